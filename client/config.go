@@ -1,0 +1,23 @@
+package client
+
+// Config describes a [Client]. Edges and Credential are required.
+type Config struct {
+	// Edges are host:port addresses of the edges' binary listeners. The client
+	// starts at a random one and moves on when a connection fails.
+	Edges []string
+	// Credential is the gateway's identity. It is not needed with a Transport.
+	Credential *Credential
+	// Window is the most writes in flight, 1 to 16. The default is 16.
+	Window int
+	// MaxQueued is the most unfinished writes the client holds; publishing
+	// waits while it is reached. The default is 4,096.
+	MaxQueued int
+	// Outbox, if set, stores every write before it is sent, and the client
+	// carries on with what it finds there.
+	Outbox Outbox
+	// Recovered is called with the outcome of each write found in the Outbox,
+	// like the callback of [Client.PublishAsync].
+	Recovered func(Write, Result, error)
+	// Transport replaces the default [TLSTransport].
+	Transport Transport
+}

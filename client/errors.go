@@ -1,0 +1,56 @@
+package client
+
+import "errors"
+
+// An Outcome is what became of a write.
+type Outcome uint8
+
+// The outcomes. The zero value is none of them.
+const (
+	Ran        Outcome = iota + 1 // it took effect exactly once
+	DidNotRun                     // it has not taken effect and never will; publishing it again is safe
+	MayHaveRun                    // it takes effect at most once; publishing it again may double it
+)
+
+func (o Outcome) String() string {
+	switch o {
+	case Ran:
+		return "ran"
+	case DidNotRun:
+		return "did not run"
+	case MayHaveRun:
+		return "may have run"
+	}
+	return "no outcome"
+}
+
+// Causes of an [Error], for errors.Is.
+var (
+	ErrInvalid  = errors.New("invalid write")
+	ErrRefused  = errors.New("refused by the broker")
+	ErrUnknown  = errors.New("the cluster cannot tell what became of it")
+	ErrRejected = errors.New("the cluster does not accept this client")
+	ErrClosed   = errors.New("the client is closed")
+	ErrBusy     = errors.New("the cluster said to retry later")
+)
+
+// An Error is the end of a write that was not acknowledged.
+type Error struct {
+	Outcome Outcome // DidNotRun or MayHaveRun
+	Err     error
+}
+
+func (e *Error) Error() string { return "write " + e.Outcome.String() + ": " + e.Err.Error() }
+
+func (e *Error) Unwrap() error { return e.Err }
+
+// OutcomeOf says what the error from a publish means for the write.
+func OutcomeOf(err error) Outcome {
+	if err == nil {
+		return Ran
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Outcome
+	}
+	return MayHaveRun
+}

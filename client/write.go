@@ -1,0 +1,36 @@
+package client
+
+// A Write is one record to append to a topic.
+type Write struct {
+	Topic   string
+	Payload []byte
+	// Tag is the application's own mark, such as a line or reading number. It
+	// is never sent. The outbox keeps it with the write, and [Client.LastTag]
+	// reports the newest, so that an application can resume after a crash.
+	Tag uint64
+}
+
+// A Result describes a write that took effect.
+type Result struct {
+	Commit  uint64 // the record's commit number; 0 if ReplyLost
+	Offset  uint64 // the record's offset in its topic; 0 if ReplyLost
+	Session uint64
+	Request uint64
+	// ReplyLost means "applied, reply no longer held": the write took effect
+	// exactly once, but its session ended before a reply got through.
+	ReplyLost bool
+}
+
+// Stats counts what a client has done since it was made.
+type Stats struct {
+	Connects       uint64 // connections on which an edge greeted the client
+	Registrations  uint64 // sessions granted
+	Refusals       uint64 // retry-later answers
+	SessionsLost   uint64 // sessions that ended without the client closing them
+	Retransmits    uint64 // frames sent again for lack of an answer
+	KeepAlives     uint64
+	FramesSent     uint64
+	FramesReceived uint64
+	BytesSent      uint64
+	BytesReceived  uint64
+}
