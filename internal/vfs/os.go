@@ -1,0 +1,111 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
+)
+
+// osBlockSize is a multiple of the sector size of every common disk.
+const osBlockSize = 4096
+
+// OS returns the folder at path on the real file system.
+func OS(path string) FS { return osFS(filepath.Clean(path)) }
+
+type osFS string
+
+func (d osFS) Path() string            { return string(d) }
+func (d osFS) BlockSize() int          { return osBlockSize }
+func (d osFS) join(name string) string { return filepath.Join(string(d), name) }
+
+// Lock claims the folder itself, so there is no lock file to delete by
+// mistake or to carry along in a copy.
+func (d osFS) Lock() (io.Closer, error) {
+	if err := makeDir(string(d)); err != nil {
+		return nil, err
+	}
+	lock := flock.New(string(d), flock.SetFlag(os.O_RDONLY))
+	switch ok, err := lock.TryLock(); {
+	case err != nil:
+		return nil, err
+	case !ok:
+		return nil, ErrLocked
+	}
+	return lock, nil
+}
+
+// makeDir is os.MkdirAll, but the new folders survive a power cut.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return osFS(parent).SyncDir()
+}
+
+func (d osFS) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	var names []string
+	for _, e := range entries {
+		if !e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+func (d osFS) Open(name string, mode Mode) (File, error) {
+	flags := os.O_RDWR
+	if mode&Create != 0 {
+		flags |= os.O_CREATE | os.O_TRUNC
+	}
+	open := os.OpenFile
+	if mode&Direct != 0 {
+		open = openDirect
+	}
+	f, err := open(d.join(name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (d osFS) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+func (d osFS) Remove(name string) error     { return os.Remove(d.join(name)) }
+
+func (d osFS) SyncDir() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d osFS) Free() (int64, error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(string(d), &s); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	return int64(s.Bavail) * int64(s.Bsize), nil //nolint:unconvert // Bsize's type differs between systems.
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

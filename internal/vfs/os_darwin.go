@@ -1,0 +1,22 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// On macOS, os.File.Sync already flushes the drive's cache with F_FULLFSYNC.
+
+func openDirect(path string, flags int, perm fs.FileMode) (*os.File, error) {
+	f, err := os.OpenFile(path, flags, perm)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := unix.FcntlInt(f.Fd(), unix.F_NOCACHE, 1); err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "fcntl", Path: path, Err: err}, f.Close())
+	}
+	return f, nil
+}

@@ -1,0 +1,20 @@
+package vfs
+
+import (
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func openDirect(path string, flags int, perm fs.FileMode) (*os.File, error) {
+	return os.OpenFile(path, flags|unix.O_DIRECT, perm)
+}
+
+// Sync leaves out timestamps, which would cost a second write.
+func (f osFile) Sync() error {
+	if err := unix.Fdatasync(int(f.Fd())); err != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
