@@ -20,3 +20,5 @@ func openDirect(path string, flags int, perm fs.FileMode) (*os.File, error) {
 	}
 	return f, nil
 }
+
+func adviseHugePages([]byte) {}

@@ -18,3 +18,6 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+// adviseHugePages is only a hint, so a refusal does not matter.
+func adviseHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) }
