@@ -1,0 +1,124 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+)
+
+// ReplicaAddresses are one replica's listeners, each as host:port.
+type ReplicaAddresses struct {
+	Peer    string `toml:"peer" json:"peer"`       // replicas
+	Link    string `toml:"link" json:"link"`       // edges
+	Admin   string `toml:"admin" json:"admin"`     // operators, over HTTPS
+	Metrics string `toml:"metrics" json:"metrics"` // plain HTTP on the node's own host; empty for none
+}
+
+// EdgeAddresses are one edge's listeners, each as host:port.
+type EdgeAddresses struct {
+	Binary  string `toml:"binary" json:"binary"`
+	HTTPS   string `toml:"https" json:"https"`
+	Metrics string `toml:"metrics" json:"metrics"` // as for a replica
+}
+
+// A host's nodes take ports upwards from a base port: replicas the first
+// hundred and edges the rest, ten for each node.
+const (
+	DefaultBasePort = 7400
+
+	portsPerNode   = 10
+	edgePortOffset = 100
+	loopback       = "127.0.0.1"
+)
+
+// ReplicaAt returns the addresses of the nth replica on host, from 0.
+func ReplicaAt(host string, basePort, nth int) ReplicaAddresses {
+	port := basePort + nth*portsPerNode
+	return ReplicaAddresses{Peer: join(host, port), Link: join(host, port+1), Admin: join(host, port+2), Metrics: join(loopback, port+3)}
+}
+
+// EdgeAt returns the addresses of the nth edge on host, from 0.
+func EdgeAt(host string, basePort, nth int) EdgeAddresses {
+	port := basePort + edgePortOffset + nth*portsPerNode
+	return EdgeAddresses{Binary: join(host, port), HTTPS: join(host, port+1), Metrics: join(loopback, port+3)}
+}
+
+func join(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// Host returns the host of a validated address.
+func Host(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// IsLoopback reports whether host can be reached only from its own machine.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// listenAddress returns where a node binds in order to be reached at
+// advertised. Without a listen host, a loopback address stays as it is and any
+// other becomes every interface, since a name may stand for a NAT or a proxy.
+func listenAddress(advertised, listenHost string) string {
+	host, port, _ := net.SplitHostPort(advertised)
+	if listenHost == "" && IsLoopback(host) {
+		return advertised
+	}
+	return net.JoinHostPort(listenHost, port)
+}
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9_.])?$`)
+
+// CheckHost reports why other machines could not dial host, if they could not.
+func CheckHost(host string) error {
+	if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(host) {
+		return fmt.Errorf("%q is not a host name or an IP address that can be dialled (give no port)", host)
+	}
+	return nil
+}
+
+func checkListen(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%s is %q; want host:port", key, address)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("%s is %q; the port must be from 1 to 65535", key, address)
+	}
+	return nil
+}
+
+func checkMetrics(key, address string) error {
+	if address == "" {
+		return nil
+	}
+	return checkListen(key, address)
+}
+
+// checkDial checks addresses that other nodes dial.
+func checkDial(key string, addresses []string) error {
+	seen := make(map[string]bool)
+	for _, address := range addresses {
+		if err := checkListen(key, address); err != nil {
+			return err
+		}
+		if err := CheckHost(Host(address)); err != nil {
+			return fmt.Errorf("%s: %w", key, err)
+		}
+		if seen[address] {
+			return fmt.Errorf("%s: %s is given twice", key, address)
+		}
+		seen[address] = true
+	}
+	return nil
+}
+
+func (a ReplicaAddresses) validate(key string) error {
+	return errors.Join(checkListen(key+".peer", a.Peer), checkListen(key+".link", a.Link),
+		checkListen(key+".admin", a.Admin), checkMetrics(key+".metrics", a.Metrics))
+}
+
+func (a EdgeAddresses) validate(key string) error {
+	return errors.Join(checkListen(key+".binary", a.Binary), checkListen(key+".https", a.HTTPS),
+		checkMetrics(key+".metrics", a.Metrics))
+}

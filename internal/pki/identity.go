@@ -1,0 +1,199 @@
+// Package pki issues and checks the certificates that every Harrowgate link
+// is authenticated with. A cluster has one [Authority]; each replica, edge,
+// gateway, consumer and operator holds a [Credential] that states its
+// [Identity].
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Limits on an identity. They keep a certificate, and so a TLS resumption
+// ticket, small.
+const (
+	MaxNameLen  = 128
+	MaxTopics   = 32
+	MaxTopicLen = 255
+)
+
+// A Role says what the holder of a credential may do.
+type Role string
+
+// The roles.
+const (
+	RoleReplica  Role = "replica"
+	RoleEdge     Role = "edge"
+	RoleGateway  Role = "gateway"
+	RoleConsumer Role = "consumer"
+	RoleAdmin    Role = "admin"
+)
+
+var roles = []Role{RoleReplica, RoleEdge, RoleGateway, RoleConsumer, RoleAdmin}
+
+// ServerName is the DNS name that every server of this role holds in its
+// certificate. Clients ask for it instead of a host name, so that one TLS
+// session resumes at any edge.
+func (r Role) ServerName() string { return string(r) + ".harrowgate" }
+
+func (r Role) serves() bool { return r == RoleReplica || r == RoleEdge }
+
+// An Identity is what a certificate says of its holder. Only Name identifies
+// a credential: a rotated certificate with the same name keeps its session.
+type Identity struct {
+	Cluster  [16]byte
+	Name     string
+	Role     Role
+	Topics   []string // allowed topic prefixes; none means every topic
+	Priority bool     // admitted ahead of others when the session table is full
+	Issued   uint64   // Unix nanoseconds; revocation is by name and this time
+}
+
+// ReplicaName is the credential and folder name of replica index.
+func ReplicaName(index int) string { return "replica-" + strconv.Itoa(index) }
+
+// EdgeName is the credential and folder name of edge index.
+func EdgeName(index int) string { return "edge-" + strconv.Itoa(index) }
+
+// AdminName is the name of the operator credential that a new cluster has.
+const AdminName = "admin"
+
+var reservedName = regexp.MustCompile(`^(admin|(replica|edge)-[0-9]+)$`)
+
+// ReplicaIndex returns the index of the replica that id names, if it is one.
+func (id Identity) ReplicaIndex() (int, bool) {
+	index, err := strconv.Atoi(strings.TrimPrefix(id.Name, "replica-"))
+	return index, err == nil && index >= 0 && id.Role == RoleReplica && id.Name == ReplicaName(index)
+}
+
+// Allows reports whether id may use a topic, or every topic under a prefix.
+func (id Identity) Allows(topic string) bool {
+	for _, prefix := range id.Topics {
+		if strings.HasPrefix(topic, prefix) {
+			return true
+		}
+	}
+	return len(id.Topics) == 0
+}
+
+// CheckName reports why name cannot name a credential, if it cannot.
+func CheckName(name string) error {
+	switch {
+	case name == "":
+		return errors.New("a credential's name is empty")
+	case len(name) > MaxNameLen:
+		return fmt.Errorf("name %.40q... has %d bytes; the most is %d", name, len(name), MaxNameLen)
+	case !utf8.ValidString(name) || strings.ContainsRune(name, utf8.RuneError):
+		return fmt.Errorf("name %q is not UTF-8", name)
+	case strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return fmt.Errorf("name %+q has an invisible or control character", name)
+	case strings.TrimSpace(name) != name:
+		return fmt.Errorf("name %q begins or ends with a space", name)
+	}
+	return nil
+}
+
+// Validate reports why a certificate cannot carry id, if it cannot.
+func (id Identity) Validate() error {
+	if err := CheckName(id.Name); err != nil {
+		return err
+	}
+	if !slices.Contains(roles, id.Role) {
+		return fmt.Errorf("unknown role %q", id.Role)
+	}
+	// Revocation goes by name, so revoking such a credential would shut out the node.
+	if reservedName.MatchString(id.Name) && !strings.HasPrefix(id.Name, string(id.Role)) {
+		return fmt.Errorf("name %q is reserved for the cluster's own use", id.Name)
+	}
+	if len(id.Topics) > MaxTopics {
+		return fmt.Errorf("%d topic prefixes; the most is %d", len(id.Topics), MaxTopics)
+	}
+	for _, prefix := range id.Topics {
+		if prefix == "" || len(prefix) > MaxTopicLen {
+			return fmt.Errorf("topic prefix %.40q must have 1 to %d bytes", prefix, MaxTopicLen)
+		}
+	}
+	return nil
+}
+
+// The name is the certificate's common name. The rest is its one URI:
+//
+//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...
+const (
+	uriScheme  = "harrowgate"
+	uriVersion = "v1"
+)
+
+func (id Identity) uri() *url.URL {
+	query := url.Values{"issued": {strconv.FormatUint(id.Issued, 10)}, "topic": id.Topics}
+	if id.Priority {
+		query.Set("priority", "1")
+	}
+	return &url.URL{
+		Scheme:   uriScheme,
+		Host:     hex.EncodeToString(id.Cluster[:]),
+		Path:     "/" + uriVersion + "/" + string(id.Role),
+		RawQuery: query.Encode(),
+	}
+}
+
+// parseURI returns the cluster, the role and the query of cert's URI.
+func parseURI(cert *x509.Certificate) (cluster [16]byte, role Role, query url.Values, err error) {
+	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != uriScheme {
+		return cluster, "", nil, errors.New("not a Harrowgate certificate")
+	}
+	uri := cert.URIs[0]
+	version, roleName, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
+	if version != uriVersion {
+		return cluster, "", nil, fmt.Errorf("certificate format %q is unknown; this build reads %s", version, uriVersion)
+	}
+	raw, err := hex.DecodeString(uri.Host)
+	if err != nil || len(raw) != len(cluster) {
+		return cluster, "", nil, fmt.Errorf("certificate has a malformed cluster id %q", uri.Host)
+	}
+	query, err = url.ParseQuery(uri.RawQuery)
+	if err != nil {
+		return cluster, "", nil, fmt.Errorf("certificate has a malformed identity: %w", err)
+	}
+	return [16]byte(raw), Role(roleName), query, nil
+}
+
+// IdentityOf reads the identity in cert. It does not verify the certificate.
+func IdentityOf(cert *x509.Certificate) (Identity, error) {
+	cluster, role, query, err := parseURI(cert)
+	if err != nil {
+		return Identity{}, err
+	}
+	issued, err := strconv.ParseUint(query.Get("issued"), 10, 64)
+	if err != nil {
+		return Identity{}, fmt.Errorf("certificate has a malformed time of issue: %w", err)
+	}
+	id := Identity{
+		Cluster:  cluster,
+		Name:     cert.Subject.CommonName,
+		Role:     role,
+		Topics:   query["topic"],
+		Priority: query.Get("priority") == "1",
+		Issued:   issued,
+	}
+	return id, id.Validate()
+}
+
+// PeerIdentity returns the identity of the other end of a connection that was
+// set up with [Credential.ServerTLS] or [Credential.ClientTLS].
+func PeerIdentity(state tls.ConnectionState) (Identity, error) {
+	if len(state.PeerCertificates) == 0 {
+		return Identity{}, errors.New("the peer sent no certificate")
+	}
+	return IdentityOf(state.PeerCertificates[0])
+}
