@@ -1,0 +1,151 @@
+package flat
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// flushBytes is how much an Encoder gathers before it writes.
+const flushBytes = 256 << 10
+
+// Encoder writes little-endian fields and keeps the first error.
+type Encoder struct {
+	w       io.Writer
+	buf     []byte
+	written int64
+	err     error
+}
+
+// NewEncoder returns an Encoder that writes to w.
+func NewEncoder(w io.Writer) *Encoder { return &Encoder{w: w} }
+
+// Uint writes v as an unsigned LEB128 varint.
+func (e *Encoder) Uint(v uint64) { e.buf = binary.AppendUvarint(e.buf, v) }
+
+// Word writes v as eight bytes.
+func (e *Encoder) Word(v uint64) { e.buf = binary.LittleEndian.AppendUint64(e.buf, v) }
+
+// Bool writes one byte, 0 or 1.
+func (e *Encoder) Bool(v bool) {
+	if v {
+		e.Uint(1)
+	} else {
+		e.Uint(0)
+	}
+}
+
+// Raw writes b as it is.
+func (e *Encoder) Raw(b []byte) {
+	if len(e.buf) >= flushBytes {
+		e.flush()
+	}
+	e.buf = append(e.buf, b...)
+}
+
+// Bytes writes b after its length.
+func (e *Encoder) Bytes(b []byte) {
+	e.Uint(uint64(len(b)))
+	e.Raw(b)
+}
+
+func (e *Encoder) flush() {
+	if e.err == nil {
+		var n int
+		n, e.err = e.w.Write(e.buf)
+		e.written += int64(n)
+	}
+	e.buf = e.buf[:0]
+}
+
+// Flush writes what is left, and returns the total written and the first error.
+func (e *Encoder) Flush() (int64, error) {
+	e.flush()
+	return e.written, e.err
+}
+
+// Decoder reads what an Encoder wrote. After the first error it returns zeros.
+type Decoder struct {
+	r   *bufio.Reader
+	key Key // scratch
+	err error
+}
+
+// NewDecoder returns a Decoder that takes from r only the bytes it decodes.
+func NewDecoder(r *bufio.Reader) *Decoder { return &Decoder{r: r} }
+
+// Err returns the first error.
+func (d *Decoder) Err() error { return d.err }
+
+// Fail records an error, unless there is one already.
+func (d *Decoder) Fail(format string, args ...any) {
+	if d.err == nil {
+		d.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (d *Decoder) note(err error) {
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	d.err = err
+}
+
+// Uint reads a varint.
+func (d *Decoder) Uint() uint64 {
+	if d.err != nil {
+		return 0
+	}
+	v, err := binary.ReadUvarint(d.r)
+	if err != nil {
+		d.note(err)
+		return 0
+	}
+	return v
+}
+
+// AtMost reads a varint, and fails in the name of what if it is above limit.
+func (d *Decoder) AtMost(what string, limit uint64) uint64 {
+	v := d.Uint()
+	if v > limit {
+		d.Fail("%s is %d, above the limit of %d", what, v, limit)
+		return 0
+	}
+	return v
+}
+
+// Bool reads one byte, 0 or 1.
+func (d *Decoder) Bool() bool { return d.AtMost("a flag", 1) == 1 }
+
+// Word reads eight bytes.
+func (d *Decoder) Word() uint64 {
+	d.Raw(d.key[:8])
+	return binary.LittleEndian.Uint64(d.key[:])
+}
+
+// Key reads sixteen bytes.
+func (d *Decoder) Key() Key {
+	d.Raw(d.key[:])
+	return d.key
+}
+
+// Raw fills b.
+func (d *Decoder) Raw(b []byte) {
+	if d.err == nil {
+		if _, err := io.ReadFull(d.r, b); err != nil {
+			d.note(err)
+		}
+	}
+	if d.err != nil {
+		clear(b)
+	}
+}
+
+// Bytes reads a length of at most limit, and that many bytes into a new slice.
+func (d *Decoder) Bytes(what string, limit uint64) []byte {
+	b := make([]byte, d.AtMost(what, limit))
+	d.Raw(b)
+	return b
+}

@@ -1,0 +1,115 @@
+package session
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/flat"
+)
+
+// Sessions that lapse together, or a lowered limit, must not make one entry
+// slow, so each Advance does a bounded share of the work.
+const (
+	countPerAdvance = 4096 // lapsed sessions counted
+	shedPerAdvance  = 1024 // sessions, and receipts, dropped to meet a lowered limit
+)
+
+// lapseCount counts the oldest sessions whose leases have run out. It may lag,
+// so it feeds Room and Pressure but never a verdict, and it is not checkpointed.
+type lapseCount struct {
+	count   int
+	through Commit   // sessions last active at or before this are counted
+	next    flat.Ref // the oldest session that is not counted
+}
+
+// Advance moves the table's time to now, the timestamp of the log entry about
+// to be applied. It ignores a time earlier than the last.
+func (t *Table) Advance(now time.Duration) {
+	if now > t.logTime {
+		if !t.frozen {
+			t.clock += now - t.logTime
+		}
+		t.logTime = now
+	}
+	for i := 0; i < shedPerAdvance && t.slots.Len() > t.limits.Slots && t.lapsed(t.slots.Oldest()); i++ {
+		t.end(t.slots.Oldest(), &t.counts.Evicted)
+	}
+	for i := 0; i < shedPerAdvance && t.history.Len() > t.limits.Receipts; i++ {
+		t.forgetOldest()
+	}
+	t.countLapsed(countPerAdvance)
+}
+
+// SetFrozen stops or restarts the clock that leases run on. Freeze it while
+// clients' requests are kept out of the log through no fault of theirs.
+func (t *Table) SetFrozen(frozen bool) { t.frozen = frozen }
+
+// Frozen reports whether leases are frozen.
+func (t *Table) Frozen() bool { return t.frozen }
+
+func (t *Table) idle(s *slot) time.Duration { return t.clock - s.lastUse }
+
+func (t *Table) lapsed(r flat.Ref) bool { return t.idle(t.slots.At(r)) >= t.limits.Lease }
+
+// renew records activity in r and returns the slot for writing.
+func (t *Table) renew(r flat.Ref) *slot {
+	t.uncount(r)
+	s := t.slots.Use(r)
+	t.stamp(r, s)
+	return s
+}
+
+// stamp starts the lease of r, which has just become the newest session.
+func (t *Table) stamp(r flat.Ref, s *slot) {
+	s.lastCommit, s.lastUse = t.commit, t.clock
+	if t.lapse.next == 0 {
+		t.lapse.next = r
+	}
+	t.fold(uint64(s.id)+uint64(t.clock), uint64(t.commit))
+}
+
+// uncount prepares for r to leave its place in the order of activity.
+func (t *Table) uncount(r flat.Ref) {
+	if r == t.lapse.next {
+		t.lapse.next = t.slots.Newer(r)
+	} else if t.slots.At(r).lastCommit <= t.lapse.through {
+		t.lapse.count--
+	}
+}
+
+func (t *Table) countLapsed(limit int) {
+	for l := &t.lapse; limit > 0 && l.next != 0 && t.lapsed(l.next); limit-- {
+		l.count++
+		l.through = t.slots.At(l.next).lastCommit
+		l.next = t.slots.Newer(l.next)
+	}
+}
+
+// Pressure reports whether active sessions fill half the table or more. Holders
+// should then be told to finish their requests and close.
+func (t *Table) Pressure() bool { return 2*(t.slots.Len()-t.lapse.count) >= t.limits.Slots }
+
+// reservedShare is the part of the table kept for priority credentials.
+const reservedShare = 64
+
+// Room says how many registrations can be admitted. It is advice for whoever
+// lets registrations into the log: Register gives any slot to any credential.
+type Room struct {
+	// Available is the free slots plus the lapsed ones. Just after many leases
+	// run out together it is too low, and catches up with each Advance.
+	Available int
+	// Reserved is how many of those to keep for priority credentials: a 64th
+	// of the table once any such credential has registered, and 0 until then.
+	Reserved int
+}
+
+// Room returns the room for new sessions.
+func (t *Table) Room() Room {
+	var room Room
+	if free := t.limits.Slots - t.slots.Len(); free >= 0 {
+		room.Available = free + t.lapse.count
+	}
+	if t.priority {
+		room.Reserved = min(room.Available, t.limits.Slots/reservedShare)
+	}
+	return room
+}

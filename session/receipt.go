@@ -1,0 +1,112 @@
+package session
+
+// Digest summarises the checksums of a session's requests 1 to n, in order.
+// The digest of no requests is 0.
+type Digest uint64
+
+// Add returns the digest extended by one request: the first output of
+// SplitMix64 seeded with d xor c.
+func (d Digest) Add(c Checksum) Digest {
+	z := (uint64(d) ^ uint64(c)) + 0x9e3779b97f4a7c15
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return Digest(z ^ z>>31)
+}
+
+// Receipt says which requests of an ended session ran. The zero Receipt says
+// that this is unknown.
+type Receipt struct {
+	Known     bool
+	Session   ID         // 0 if nothing ran
+	Nonce     Nonce      // zero if nothing ran
+	Watermark RequestNum // requests 1 to Watermark ran, and no other did or will
+	Refused   uint16     // bit i: request Watermark-i was refused
+	Digest    Digest     // of requests 1 to Watermark; trust the receipt only if it matches yours
+}
+
+// memory is what the table remembers of a credential's ended sessions.
+type memory struct {
+	latest  ID      // the last session to end
+	horizon ID      // above this, every ended session that ran anything is in kept
+	kept    [2]stub // newest first; id is 0 where there is none
+	refused [2]uint16
+}
+
+// stub is a stored receipt, less the bits in memory.refused, which pack better there.
+type stub struct {
+	nonce     Nonce
+	id        ID
+	watermark RequestNum
+	digest    Digest
+}
+
+func (m *memory) receipt(i int) Receipt {
+	s := &m.kept[i]
+	return Receipt{Known: true, Session: s.id, Nonce: s.nonce, Watermark: s.watermark, Refused: m.refused[i], Digest: s.digest}
+}
+
+// byNonce returns the receipt for a nonce that is not live and never will be.
+// Its session, if it had one, was numbered above since.
+func (m *memory) byNonce(nonce Nonce, since Commit) Receipt {
+	for i := range m.kept {
+		if m.kept[i].id != 0 && m.kept[i].nonce == nonce {
+			return m.receipt(i)
+		}
+	}
+	return Receipt{Known: ID(since) >= m.horizon}
+}
+
+// Receipt returns what ran in credential's session id, given the state after
+// commit number applied. It is unknown for a live or future session.
+func (t *Table) Receipt(applied Commit, credential Key, id ID) Receipt {
+	if Commit(id) > applied || t.find(&credential, id) != 0 {
+		return Receipt{}
+	}
+	m := t.recall(&credential)
+	for i := range m.kept {
+		if id != 0 && m.kept[i].id == id {
+			return m.receipt(i)
+		}
+	}
+	return Receipt{Known: id > m.horizon}
+}
+
+// recall returns the memory of a credential, which for one that is not
+// remembered holds only the table's horizon. It is valid until the next call.
+func (t *Table) recall(credential *Key) *memory {
+	if r := t.history.Find(credential); r != 0 {
+		return t.history.At(r)
+	}
+	t.stranger.horizon = t.horizon
+	return &t.stranger
+}
+
+// remember records that s, the session of credential, is ending.
+func (t *Table) remember(credential *Key, s *slot) {
+	var m *memory
+	r := t.history.Find(credential)
+	if r != 0 {
+		m = t.history.Use(r)
+	} else {
+		_, m = t.history.Add(credential)
+		m.horizon = t.horizon
+	}
+	m.latest = s.id
+	if s.watermark > 0 {
+		m.horizon = max(m.horizon, m.kept[1].id)
+		m.kept = [2]stub{{s.nonce, s.id, s.watermark, s.digest}, m.kept[0]}
+		m.refused = [2]uint16{s.refused, m.refused[0]}
+	}
+	t.fold(uint64(m.horizon)+uint64(m.kept[0].digest)+uint64(m.kept[1].digest), uint64(s.id))
+	if r == 0 && t.history.Len() > t.limits.Receipts {
+		t.forgetOldest()
+	}
+}
+
+func (t *Table) forgetOldest() {
+	r := t.history.Oldest()
+	t.horizon = max(t.horizon, t.history.At(r).latest)
+	t.history.Remove(r)
+	t.counts.Forgotten++
+	t.fold(uint64(t.horizon), t.counts.Forgotten)
+}

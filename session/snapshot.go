@@ -1,0 +1,220 @@
+package session
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/flat"
+)
+
+// A snapshot holds only what the log determines, in order of use, so tables
+// that applied the same log write the same bytes whatever their memory layout.
+// Fields are LEB128 varints unless a size is given; sized ones are little-endian.
+// The caller adds a checksum.
+//
+//	| version | slots | lease | receipts | commit | log time | clock | frozen |
+//	| priority | horizon | digest 8 | 13 counts | n | n sessions | m | m credentials |
+//
+//	session:    | key 16 | nonce 16 | id | window | watermark | refused | digest 8 |
+//	            | last commit | last use | min(window, watermark) replies, newest first |
+//	reply:      | checksum 8 | commit | value |
+//	credential: | key 16 | latest | horizon | k | k receipts, newest first |
+//	receipt:    | nonce 16 | id | watermark | refused | digest 8 |
+const snapshotVersion = 1
+
+// Snapshot is an unchanging image of a Table. Any one goroutine may use it.
+type Snapshot struct {
+	header
+	slots   flat.LRUView[slot]
+	rings   flat.View[ring]
+	history flat.LRUView[memory]
+}
+
+// Snapshot returns an image of the table without copying its contents: the
+// table copies a page when it first changes it. Release the image when done.
+func (t *Table) Snapshot() *Snapshot {
+	return &Snapshot{header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), history: t.history.Freeze()}
+}
+
+// Release ends the snapshot, which must not be written afterwards.
+func (s *Snapshot) Release() {
+	s.slots.Release()
+	s.rings.Release()
+	s.history.Release()
+}
+
+// WriteTo writes the snapshot in the form that Load reads.
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	e := flat.NewEncoder(w)
+	e.Uint(snapshotVersion)
+	s.encode(e)
+	e.Uint(uint64(s.slots.Len()))
+	for key, live := range s.slots.All() {
+		e.Raw(key[:])
+		live.encode(e, &s.rings)
+	}
+	e.Uint(uint64(s.history.Len()))
+	for key, m := range s.history.All() {
+		e.Raw(key[:])
+		m.encode(e)
+	}
+	return e.Flush()
+}
+
+// Load reads one snapshot from r, and no more.
+func Load(r *bufio.Reader) (*Table, error) {
+	d, t := flat.NewDecoder(r), new(Table)
+	if v := d.Uint(); v != snapshotVersion {
+		d.Fail("format version %d is not supported; this build reads version %d", v, snapshotVersion)
+	}
+	t.decode(d)
+	var previous slot
+	for n := d.AtMost("the number of sessions", MaxSlots); n > 0 && d.Err() == nil; n-- {
+		s := add(d, &t.slots)
+		s.decode(d, &t.rings)
+		if s.lastCommit <= previous.lastCommit || s.lastCommit > t.commit || s.lastUse < previous.lastUse || s.lastUse > t.clock {
+			d.Fail("session %d is out of order", s.id)
+		}
+		previous = *s
+	}
+	for n := d.AtMost("the number of receipts", MaxReceipts); n > 0 && d.Err() == nil; n-- {
+		add(d, &t.history).decode(d)
+	}
+	if err := d.Err(); err != nil {
+		return nil, fmt.Errorf("session table: %w", err)
+	}
+	t.lapse.next = t.slots.Oldest()
+	t.countLapsed(MaxSlots)
+	return t, nil
+}
+
+// add reads a key and adds it to l.
+func add[T any](d *flat.Decoder, l *flat.LRU[T]) *T {
+	key := d.Key()
+	if l.Find(&key) != 0 {
+		d.Fail("credential %x appears twice", key)
+		return new(T)
+	}
+	_, value := l.Add(&key)
+	return value
+}
+
+func duration(d *flat.Decoder) time.Duration {
+	return time.Duration(d.AtMost("a time", math.MaxInt64))
+}
+
+func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusals", math.MaxUint16)) }
+
+func (h *header) encode(e *flat.Encoder) {
+	e.Uint(uint64(h.limits.Slots))
+	e.Uint(uint64(h.limits.Lease))
+	e.Uint(uint64(h.limits.Receipts))
+	e.Uint(uint64(h.commit))
+	e.Uint(uint64(h.logTime))
+	e.Uint(uint64(h.clock))
+	e.Bool(h.frozen)
+	e.Bool(h.priority)
+	e.Uint(uint64(h.horizon))
+	e.Word(h.digest)
+	for _, count := range h.counts.fields() {
+		e.Uint(*count)
+	}
+}
+
+func (h *header) decode(d *flat.Decoder) {
+	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
+	h.limits.Lease = duration(d)
+	h.limits.Receipts = int(d.AtMost("the receipt limit", MaxReceipts))
+	if err := h.limits.Validate(); err != nil {
+		d.Fail("%w", err)
+	}
+	h.commit = Commit(d.Uint())
+	h.logTime = duration(d)
+	h.clock = time.Duration(d.AtMost("the lease clock", uint64(h.logTime)))
+	h.frozen = d.Bool()
+	h.priority = d.Bool()
+	h.horizon = ID(d.Uint())
+	h.digest = d.Word()
+	for _, count := range h.counts.fields() {
+		*count = d.Uint()
+	}
+}
+
+func (s *slot) encode(e *flat.Encoder, rings *flat.View[ring]) {
+	e.Raw(s.nonce[:])
+	e.Uint(uint64(s.id))
+	e.Uint(uint64(s.window))
+	e.Uint(uint64(s.watermark))
+	e.Uint(uint64(s.refused))
+	e.Word(uint64(s.digest))
+	e.Uint(uint64(s.lastCommit))
+	e.Uint(uint64(s.lastUse))
+	for age := range s.replies() {
+		h := &s.latest
+		if age > 0 {
+			h = &rings.At(s.ring)[(s.watermark-age)%MaxWindow]
+		}
+		e.Word(uint64(h.checksum))
+		e.Uint(uint64(h.commit))
+		e.Uint(h.value)
+	}
+}
+
+func (s *slot) decode(d *flat.Decoder, rings *flat.Pool[ring]) {
+	s.nonce = d.Key()
+	s.id = ID(d.Uint())
+	if s.window = uint8(d.AtMost("a window", MaxWindow)); s.window == 0 || s.id == 0 {
+		d.Fail("a session has no number or no window")
+	}
+	s.watermark = RequestNum(d.AtMost("a watermark", math.MaxInt64))
+	s.refused = refusals(d)
+	s.digest = Digest(d.Word())
+	s.lastCommit = Commit(d.Uint())
+	s.lastUse = duration(d)
+	if s.replies() > 1 {
+		s.ring = rings.Alloc()
+	}
+	for age := range s.replies() {
+		h := &s.latest
+		if age > 0 {
+			h = &rings.Edit(s.ring)[(s.watermark-age)%MaxWindow]
+		}
+		*h = held{checksum: Checksum(d.Word()), commit: Commit(d.Uint()), value: d.Uint()}
+	}
+}
+
+func (m *memory) encode(e *flat.Encoder) {
+	e.Uint(uint64(m.latest))
+	e.Uint(uint64(m.horizon))
+	n := 0
+	for n < len(m.kept) && m.kept[n].id != 0 {
+		n++
+	}
+	e.Uint(uint64(n))
+	for i := range n {
+		s := &m.kept[i]
+		e.Raw(s.nonce[:])
+		e.Uint(uint64(s.id))
+		e.Uint(uint64(s.watermark))
+		e.Uint(uint64(m.refused[i]))
+		e.Word(uint64(s.digest))
+	}
+}
+
+func (m *memory) decode(d *flat.Decoder) {
+	m.latest = ID(d.Uint())
+	m.horizon = ID(d.Uint())
+	for i := range d.AtMost("a credential's number of receipts", uint64(len(m.kept))) {
+		s := &m.kept[i]
+		s.nonce = d.Key()
+		if s.id = ID(d.Uint()); s.id == 0 {
+			d.Fail("a receipt has no session number")
+		}
+		s.watermark = RequestNum(d.Uint())
+		m.refused[i] = refusals(d)
+		s.digest = Digest(d.Word())
+	}
+}

@@ -1,0 +1,158 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/flat"
+)
+
+type (
+	// Key identifies a credential, typically by a hash of its name.
+	Key = [16]byte
+	// Nonce is a client's random name for a session before it has an ID.
+	Nonce = [16]byte
+	// Commit is an operation's position in the log. The first is 1.
+	Commit uint64
+	// ID is a session number: the commit number of its registration.
+	ID uint64
+	// RequestNum counts a session's requests from 1.
+	RequestNum uint64
+	// Checksum identifies a request's contents.
+	Checksum uint64
+)
+
+// Table is the client table. Make one with New or Load.
+type Table struct {
+	header
+	slots   flat.LRU[slot]   // live sessions, by last activity
+	rings   flat.Pool[ring]  // earlier replies of the sessions that have any
+	history flat.LRU[memory] // credentials, by when a session last ended
+	lapse   lapseCount
+
+	stranger memory // scratch for recall
+}
+
+// header is the replicated state that is not kept by credential.
+type header struct {
+	limits   Limits
+	commit   Commit        // of the latest operation
+	logTime  time.Duration // of the latest entry
+	clock    time.Duration // logTime, less the time spent frozen
+	frozen   bool
+	priority bool // a priority credential has asked for a session
+	horizon  ID   // applies to credentials that are not in history
+	digest   uint64
+	counts   Counts
+}
+
+// slot is a live session.
+type slot struct {
+	nonce      Nonce
+	id         ID
+	watermark  RequestNum
+	digest     Digest
+	lastCommit Commit
+	lastUse    time.Duration // on the table's clock
+	latest     held          // the reply to request watermark
+	ring       flat.Ref      // 0 until a second reply must be kept
+	refused    uint16        // bit i: request watermark-i was refused
+	window     uint8
+}
+
+// held is a stored reply with the checksum of its request.
+type held struct {
+	checksum Checksum
+	commit   Commit
+	value    uint64
+}
+
+// ring holds the reply to request n at n % MaxWindow. Most sessions end after
+// one request, so rings are kept apart from slots and given out on demand.
+type ring [MaxWindow]held
+
+// New returns an empty table.
+func New(limits Limits) (*Table, error) {
+	t := new(Table)
+	if err := t.SetLimits(limits); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// Commit returns the commit number of the latest operation.
+func (t *Table) Commit() Commit { return t.commit }
+
+// Digest returns a running hash of every decision made and of the state it
+// left. Tables that have applied the same log have the same digest.
+func (t *Table) Digest() uint64 { return t.digest }
+
+func (t *Table) fold(a, b uint64) { t.digest = flat.Mix(t.digest^a, b) }
+
+func (t *Table) begin(at Commit) {
+	if at <= t.commit {
+		panic(fmt.Sprintf("session: operation %d after %d", at, t.commit))
+	}
+	t.commit = at
+}
+
+// find returns the slot of credential's live session if that session is id.
+func (t *Table) find(credential *Key, id ID) flat.Ref {
+	if r := t.slots.Find(credential); r != 0 && t.slots.At(r).id == id {
+		return r
+	}
+	return 0
+}
+
+// Live returns the number and nonce of credential's session, or 0 if it has none.
+func (t *Table) Live(credential Key) (ID, Nonce) {
+	r := t.slots.Find(&credential)
+	if r == 0 {
+		return 0, Nonce{}
+	}
+	s := t.slots.At(r)
+	return s.id, s.nonce
+}
+
+// KeepAlive renews the lease of session id and reports whether it is live.
+func (t *Table) KeepAlive(at Commit, credential Key, id ID) bool {
+	t.begin(at)
+	r := t.find(&credential, id)
+	if r != 0 {
+		t.renew(r)
+	}
+	return r != 0
+}
+
+// Close ends session id at its client's request and reports whether it was
+// live. A late or repeated close never touches a newer session.
+func (t *Table) Close(at Commit, credential Key, id ID) bool {
+	return t.endByID(at, &credential, id, &t.counts.Closed)
+}
+
+// End is Close on an operator's behalf. The client learns of it from its next
+// request, as it would of an eviction.
+func (t *Table) End(at Commit, credential Key, id ID) bool {
+	return t.endByID(at, &credential, id, &t.counts.EndedByOperator)
+}
+
+func (t *Table) endByID(at Commit, credential *Key, id ID, count *uint64) bool {
+	t.begin(at)
+	r := t.find(credential, id)
+	if r != 0 {
+		t.end(r, count)
+	}
+	return r != 0
+}
+
+// end frees a slot, leaves a receipt in its place and adds one to count.
+func (t *Table) end(r flat.Ref, count *uint64) {
+	credential, s := t.slots.Key(r), t.slots.At(r)
+	t.remember(&credential, s)
+	if s.ring != 0 {
+		t.rings.Free(s.ring)
+	}
+	t.uncount(r)
+	t.slots.Remove(r)
+	*count++
+}
