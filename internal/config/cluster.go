@@ -75,6 +75,11 @@ func (c Cluster) BinaryAddresses() []string {
 	return collect(c.Edges, func(e EdgeAddresses) string { return e.Binary })
 }
 
+// HTTPSAddresses lists where the edges serve HTTPS.
+func (c Cluster) HTTPSAddresses() []string {
+	return collect(c.Edges, func(e EdgeAddresses) string { return e.HTTPS })
+}
+
 // HTTPSURLs lists the edges' base URLs.
 func (c Cluster) HTTPSURLs() []string {
 	return collect(c.Edges, func(e EdgeAddresses) string { return "https://" + e.HTTPS })

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// An Overview is the cluster as its replicas describe it.
+type Overview struct {
+	// Primary is nil unless a majority of the replicas is normal in its view.
+	Primary  *int      `json:"primary"`
+	View     uint64    `json:"view"`
+	Replicas []Replica `json:"replicas"`
+}
+
+// Replica is a replica's status, or why it gave none.
+type Replica struct {
+	Status
+	Lag   uint64 `json:"lag"` // commit numbers behind the most advanced replica
+	Error string `json:"error,omitempty"`
+
+	err error
+}
+
+func unreachable(index int, err error) Replica {
+	return Replica{Status: Status{Index: index, Status: Unreachable}, Error: err.Error(), err: err}
+}
+
+func summarize(replicas []Replica) Overview {
+	o := Overview{Replicas: replicas}
+	var commit uint64
+	normalIn := make(map[uint64]int)
+	for _, r := range replicas {
+		o.View, commit = max(o.View, r.View), max(commit, r.Commit)
+		if r.Status.Status == Normal {
+			normalIn[r.View]++
+		}
+	}
+	for i, r := range replicas {
+		if r.err == nil {
+			replicas[i].Lag = commit - r.Commit
+		}
+		if r.IsPrimary && r.Status.Status == Normal && normalIn[r.View] >= o.majority() {
+			o.Primary, o.View = &i, r.View
+		}
+	}
+	return o
+}
+
+func (o Overview) majority() int { return len(o.Replicas)/2 + 1 }
+
+// with lists the replicas that have a status.
+func (o Overview) with(status string) (indexes []int) {
+	for _, r := range o.Replicas {
+		if r.Status.Status == status {
+			indexes = append(indexes, r.Index)
+		}
+	}
+	return indexes
+}
+
+// AllNormal reports whether there is a primary and every replica is serving.
+func (o Overview) AllNormal() bool {
+	return o.Primary != nil && len(o.with(Normal)) == len(o.Replicas)
+}
+
+// refusal returns the error of a replica that refused the operator's credential.
+func (o Overview) refusal() error {
+	for _, r := range o.Replicas {
+		if errors.Is(r.err, ErrForbidden) {
+			return r.err
+		}
+	}
+	return nil
+}
+
+// Problem says what a cluster without a primary waits for.
+func (o Overview) Problem() string {
+	down, count := o.with(Unreachable), len(o.Replicas)
+	switch {
+	case o.Primary != nil:
+		return fmt.Sprintf("replica %d is still the primary, in view %d", *o.Primary, o.View)
+	case len(down) == count:
+		return "no replica answers (replica 0: " + o.Replicas[0].Error + ")"
+	}
+	awaited := slices.Clone(down)
+	var reasons []string
+	for _, r := range o.Replicas {
+		awaited = append(awaited, r.WaitingFor...)
+		if r.Waiting != "" && !slices.Contains(reasons, r.Waiting) {
+			reasons = append(reasons, r.Waiting)
+		}
+	}
+	slices.Sort(awaited)
+	awaited = slices.Compact(awaited)
+	// A replica that has restarted cannot vote until a running majority lets it rejoin.
+	if voters := len(o.with(Normal)) + len(o.with(ViewChange)); voters < o.majority() {
+		reasons = append(reasons, fmt.Sprintf("a view needs %d replicas that kept running, or else all %d", o.majority(), count))
+	} else if len(reasons) == 0 {
+		reasons = append(reasons, "a view change is under way")
+	}
+	if len(awaited) == 0 {
+		return strings.Join(reasons, "; ")
+	}
+	return "waiting for " + ListReplicas(awaited) + ": " + strings.Join(reasons, "; ")
+}
+
+// ListReplicas names replicas in a sentence.
+func ListReplicas(indexes []int) string {
+	words := make([]string, len(indexes))
+	for i, index := range indexes {
+		words[i] = strconv.Itoa(index)
+	}
+	if len(words) == 1 {
+		return "replica " + words[0]
+	}
+	return "replicas " + strings.Join(words, ", ")
+}

@@ -1,0 +1,64 @@
+package admin
+
+// Credential is what one replica remembers of a credential's name.
+type Credential struct {
+	Commit        uint64    `json:"commit"`  // the replica had applied through here
+	Session       *Session  `json:"session"` // nil if it has no live session
+	Receipts      []Receipt `json:"receipts"`
+	Horizon       uint64    `json:"horizon"`        // sessions at or below this number may have been forgotten
+	RevokedBefore uint64    `json:"revoked_before"` // Unix nanoseconds; 0 if never revoked
+	TableFull     bool      `json:"table_full"`     // no slot is free
+	DiskFull      bool      `json:"disk_full"`
+}
+
+// Session is a live session.
+type Session struct {
+	Number         uint64  `json:"number"`
+	Nonce          string  `json:"nonce"` // hexadecimal
+	Window         int     `json:"window"`
+	AppliedThrough uint64  `json:"applied_through"`
+	IdleMS         int64   `json:"idle_ms"`
+	Replies        []Reply `json:"replies"` // oldest first
+}
+
+// Reply is a stored reply.
+type Reply struct {
+	Request uint64 `json:"request"`
+	Refused bool   `json:"refused"`
+	Commit  uint64 `json:"commit"`
+	Offset  uint64 `json:"offset"`
+}
+
+// Receipt is what remains of an ended session. Newer ones come first.
+type Receipt struct {
+	Session        uint64 `json:"session"`
+	Nonce          string `json:"nonce"`
+	AppliedThrough uint64 `json:"applied_through"`
+	Refused        uint16 `json:"refused"` // bit i: request AppliedThrough-i was refused
+}
+
+// MaxTopicPage bounds [TopicQuery.Limit].
+const MaxTopicPage = 100_000
+
+// A TopicQuery asks for the first Limit topics, in byte order of name, that
+// begin with Prefix and sort after After.
+type TopicQuery struct {
+	Prefix string `json:"prefix"`
+	After  string `json:"after"`
+	Limit  int    `json:"limit"`
+}
+
+// Topic describes a topic.
+type Topic struct {
+	Name       string `json:"name"`
+	Records    uint64 `json:"records"` // ever written, retained or not
+	LastCommit uint64 `json:"last_commit"`
+}
+
+// Consumer describes a named position.
+type Consumer struct {
+	Name     string `json:"name"`
+	Prefix   string `json:"prefix"`
+	Position uint64 `json:"position"`
+	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record under Prefix
+}

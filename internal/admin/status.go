@@ -1,0 +1,84 @@
+package admin
+
+import "time"
+
+// The values of [Status.Status].
+const (
+	Normal      = "normal" // serving
+	ViewChange  = "view_change"
+	Recovering  = "recovering" // started, and not yet rejoined
+	ColdStart   = "cold_start" // no view can form without every replica
+	Diverged    = "diverged"   // its state differs from the others'
+	Unreachable = "unreachable"
+)
+
+// Status is one replica's account of itself.
+type Status struct {
+	Index     int    `json:"index"`
+	Status    string `json:"status"`
+	View      uint64 `json:"view"`
+	IsPrimary bool   `json:"is_primary"` // of View, and taking writes
+	// WaitingFor lists the replicas that it has yet to hear from, and Waiting
+	// says in a phrase what it waits for. Both are empty when all is normal.
+	WaitingFor []int  `json:"waiting_for,omitempty"`
+	Waiting    string `json:"waiting,omitempty"`
+
+	Commit     uint64 `json:"commit"` // highest applied commit number
+	Digest     string `json:"digest"` // of the state at Commit, in hexadecimal
+	Op         uint64 `json:"op"`     // last entry in the log
+	Checkpoint uint64 `json:"checkpoint_op"`
+
+	Sessions     int    `json:"sessions"`
+	SessionBytes int64  `json:"session_bytes"`
+	Receipts     int    `json:"receipts"` // credentials remembered
+	ReceiptBytes int64  `json:"receipt_bytes"`
+	Topics       int    `json:"topics"`
+	Consumers    int    `json:"consumers"`
+	Revocations  int    `json:"revocations"`
+	Limits       Limits `json:"limits"`
+
+	Retention Retention `json:"retention"`
+	Log       Log       `json:"log"`
+	Counters  Counters  `json:"counters"`
+	Edges     int       `json:"edges"` // connected to it
+
+	// Serve fills these in.
+	Version            string    `json:"version"`
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+}
+
+// Limits are the replicated limits now in force.
+type Limits struct {
+	Sessions int   `json:"sessions"`
+	LeaseMS  int64 `json:"lease_ms"`
+	Receipts int   `json:"receipts"`
+	Topics   int   `json:"topics"`
+}
+
+// Retention says when unread records may be dropped. Zero means never.
+type Retention struct {
+	MaxAgeMS int64 `json:"max_age_ms"`
+	MaxBytes int64 `json:"max_bytes"`
+}
+
+// Log describes the records that a replica holds.
+type Log struct {
+	Floor  uint64 `json:"floor"` // records at or below this commit number may be gone
+	Bytes  int64  `json:"bytes"` // counted against the budget
+	Budget int64  `json:"budget"`
+	Full   bool   `json:"full"` // new writes are told to retry later
+	// What keeps the floor from rising, if anything: a named consumer, or else
+	// a topic that no named consumer covers.
+	PinnedByConsumer string `json:"pinned_by_consumer,omitempty"`
+	PinnedByTopic    string `json:"pinned_by_topic,omitempty"`
+}
+
+// Counters only rise while a process lives.
+type Counters struct {
+	Writes        uint64 `json:"writes"`     // took effect
+	Duplicates    uint64 `json:"duplicates"` // retries answered without running again
+	Registrations uint64 `json:"registrations"`
+	Refusals      uint64 `json:"refusals"` // registrations told to retry later
+	Evictions     uint64 `json:"evictions"`
+	ViewChanges   uint64 `json:"view_changes"`
+}
