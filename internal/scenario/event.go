@@ -1,0 +1,124 @@
+package scenario
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+// Action is what an event does.
+type Action string
+
+// Actions on gateways. A consumer accepts Outage and Reboot.
+const (
+	Outage     Action = "outage"
+	Disconnect Action = "disconnect"
+	Reboot     Action = "reboot"
+	Reset      Action = "reset"
+	Vanish     Action = "vanish"
+	Reregister Action = "reregister"
+	Clone      Action = "clone"
+	Surge      Action = "surge"
+)
+
+// Actions on replicas. An edge accepts Kill, Restart and Pause.
+const (
+	Kill      Action = "kill"
+	PowerLoss Action = "power_loss"
+	Restart   Action = "restart"
+	Pause     Action = "pause"
+	Partition Action = "partition"
+	Deafen    Action = "deafen"
+	Wipe      Action = "wipe"
+	OldDisk   Action = "old_disk"
+)
+
+// TargetKind is the sort of thing that an event acts on.
+type TargetKind string
+
+// The kinds of target.
+const (
+	OnGroup    TargetKind = "group"
+	OnConsumer TargetKind = "consumer"
+	OnReplicas TargetKind = "replica"
+	OnEdges    TargetKind = "edge"
+)
+
+var actionsOn = map[TargetKind][]Action{
+	OnGroup:    {Outage, Disconnect, Reboot, Reset, Vanish, Reregister, Clone, Surge},
+	OnConsumer: {Outage, Reboot},
+	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk},
+	OnEdges:    {Kill, Restart, Pause},
+}
+
+// Event is something that happens to a group, a consumer, some replicas or some edges.
+type Event struct {
+	At        Range
+	Action    Action
+	On        TargetKind
+	Index     int      // of the group or consumer
+	Selectors []string // the target as written
+	Length    Range
+	Fraction  float64
+	Every     float64 // 0 if it happens once
+	Factor    float64
+	Age       float64
+}
+
+// OnCluster reports whether the event acts on replicas or edges.
+func (e *Event) OnCluster() bool { return e.On == OnReplicas || e.On == OnEdges }
+
+var (
+	replicaSelector = regexp.MustCompile(`^(?:primary|all|(backup)([1-4])|(replica)([0-4]))$`)
+	edgeSelector    = regexp.MustCompile(`^(?:edges|(edge)(0|[1-9][0-9]{0,3}))$`)
+)
+
+// Resolve gives the indexes, ascending, of the nodes that the event's selectors match. There is
+// one entry in busy for each replica, or for each edge: whether it is under an action.
+func (e *Event) Resolve(primary int, busy []bool) ([]int, error) {
+	pattern := replicaSelector
+	if e.On == OnEdges {
+		pattern = edgeSelector
+	}
+	var all, backups, matched []int
+	for i := range busy {
+		all = append(all, i)
+		if i != primary && !busy[i] {
+			backups = append(backups, i)
+		}
+	}
+	for _, selector := range e.Selectors {
+		from, n := all, primary
+		switch m := pattern.FindStringSubmatch(selector); {
+		case selector == "all" || selector == "edges":
+			matched = append(matched, all...)
+			continue
+		case m[1] == "backup":
+			n, _ = strconv.Atoi(m[2])
+			from, n = backups, n-1
+		case selector != "primary":
+			n, _ = strconv.Atoi(m[len(m)-1])
+		}
+		if n < 0 || n >= len(from) {
+			return nil, fmt.Errorf("selector %q matches no %s", selector, e.On)
+		}
+		matched = append(matched, from[n])
+	}
+	slices.Sort(matched)
+	return slices.Compact(matched), nil
+}
+
+// Edges is the fewest edges that the scenario's selectors need.
+func (s *Scenario) Edges() int {
+	need := 0
+	for _, e := range s.Events {
+		for _, selector := range e.Selectors {
+			if m := edgeSelector.FindStringSubmatch(selector); m != nil && e.On == OnEdges {
+				n, _ := strconv.Atoi(m[2])
+				need = max(need, n+1)
+			}
+		}
+	}
+	return need
+}

@@ -1,0 +1,129 @@
+// Package scenario reads the files that scenarios/FORMAT.md describes and makes their draws:
+// which writes fall due, when, with which bytes, and what goes wrong. It performs nothing.
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Scenario is a checked scenario file. Times are seconds from the start of the run.
+// It is not changed once made, so any number of goroutines may draw from it.
+type Scenario struct {
+	Seed      uint64
+	Duration  float64
+	Warmup    float64
+	Drain     float64
+	TableCap  int
+	Groups    []Group
+	Consumers []Consumer
+	Events    []Event
+}
+
+// Range is an interval that is drawn from uniformly.
+type Range struct{ Lo, Hi float64 }
+
+// Group is a number of gateways that behave alike.
+type Group struct {
+	Name     string
+	Count    int
+	Start    Range
+	Backlog  Range
+	Periodic bool
+	Interval float64
+	Spread   float64
+	Burst    float64
+	Skew     float64
+	Command  bool // kind = "command"
+	Topics   []string
+	Payload  []Range
+	Depth    int
+	Link     Link
+
+	topicTotals   []float64 // running totals of the weights
+	payloadTotals []float64
+}
+
+// Prefix is what all of the group's topics start with.
+func (g *Group) Prefix() string { return g.Name + "/" }
+
+// Link is how a gateway's network treats each message. The zero value is an ideal link.
+type Link struct {
+	RTT        Range
+	Loss       [2]float64 // by Direction
+	Duplicate  float64
+	LateChance float64
+	LateMost   float64
+}
+
+// Consumer is a downstream reader.
+type Consumer struct {
+	Name    string
+	Sources []int // indexes of groups
+	Start   float64
+	Speed   float64 // records a second; may be infinite
+}
+
+// Overrides are a runner's changes to a file. The zero value changes nothing.
+type Overrides struct {
+	Scale      float64 `json:"scale,omitempty"`
+	Seed       *uint64 `json:"seed,omitempty"`
+	TableCap   int     `json:"table_cap,omitempty"` // taken as it is, not scaled
+	IdealLinks bool    `json:"ideal_links,omitempty"`
+}
+
+// With returns a copy of s with the overrides applied.
+func (s *Scenario) With(o Overrides) (*Scenario, error) {
+	if o.Scale == 0 {
+		o.Scale = 1
+	}
+	if !(o.Scale > 0) || math.IsInf(o.Scale, 0) {
+		return nil, fmt.Errorf("scale is %v: it must be a finite number above 0", o.Scale)
+	}
+	scaled := func(n int) int { return int(min(maxCount+1, max(1, math.Floor(float64(n)*o.Scale+0.5)))) }
+	c := *s
+	c.TableCap = scaled(s.TableCap)
+	c.Groups = slices.Clone(s.Groups)
+	for i := range c.Groups {
+		g := &c.Groups[i]
+		if g.Count = scaled(g.Count); g.Count > maxCount {
+			return nil, fmt.Errorf("scale %v gives group %q more than %d gateways", o.Scale, g.Name, maxCount)
+		}
+		if o.IdealLinks {
+			g.Link = Link{}
+		}
+	}
+	c.Consumers = slices.Clone(s.Consumers)
+	for i := range c.Consumers {
+		c.Consumers[i].Speed *= o.Scale
+	}
+	if o.Seed != nil {
+		c.Seed = *o.Seed
+	}
+	if o.TableCap < 0 {
+		return nil, fmt.Errorf("table cap is %d: it must be at least 1", o.TableCap)
+	}
+	if o.TableCap > 0 {
+		c.TableCap = o.TableCap
+	}
+	return &c, nil
+}
+
+// Gateways is the size of the fleet, clones aside.
+func (s *Scenario) Gateways() int {
+	n := 0
+	for i := range s.Groups {
+		n += s.Groups[i].Count
+	}
+	return n
+}
+
+// Seconds converts a scenario's time. One that is too long for a Duration, such as inf, gives the longest.
+func Seconds(t float64) time.Duration {
+	if t >= math.MaxInt64/1e9 {
+		return math.MaxInt64
+	}
+	return time.Duration(math.Round(t * 1e9))
+}
