@@ -1,0 +1,58 @@
+package audit
+
+import (
+	"fmt"
+	"strconv"
+
+	"corvale.example/harrowgate/internal/drill/record"
+	"corvale.example/harrowgate/internal/scenario"
+)
+
+// Reply is what a writer is told of its record.
+type Reply struct{ Commit, Offset, Session, Request uint64 }
+
+// hash stands for "write n had this reply". Its mark is a byte of it that is never 0.
+func (r Reply) hash(n uint64) (hash uint64, mark byte) {
+	hash = n
+	for _, word := range [...]uint64{r.Commit, r.Offset, r.Session, r.Request} {
+		hash = scenario.Mix(hash) ^ word
+	}
+	hash = scenario.Mix(hash)
+	return hash, byte(1 + hash%255)
+}
+
+// Tally notes how a device's writes end, in the order of their numbers.
+type Tally struct{ record.Device }
+
+func (t *Tally) next(n uint64) {
+	if n != t.Writes {
+		panic(fmt.Sprintf("device %#x: write %d ended when write %d was next", t.ID, n, t.Writes))
+	}
+	t.Writes++
+}
+
+// Replied notes that write n was acknowledged with a reply.
+func (t *Tally) Replied(n uint64, r Reply) {
+	t.next(n)
+	hash, mark := r.hash(n)
+	t.Replies += hash
+	t.Marks += uint64(mark)
+}
+
+// Ended notes that write n ended in another way.
+func (t *Tally) Ended(n uint64, outcome record.Outcome) {
+	t.next(n)
+	if last := len(t.Exceptions) - 1; last >= 0 {
+		if e := &t.Exceptions[last]; e.Outcome == outcome && e.From+e.Count == n {
+			e.Count++
+			return
+		}
+	}
+	t.Exceptions = append(t.Exceptions, record.Exception{From: n, Count: 1, Outcome: outcome})
+}
+
+// AppendCredential appends the name of the credential that a device writes under.
+func AppendCredential(b []byte, s *scenario.Scenario, id scenario.ID) []byte {
+	b = append(append(b, s.Groups[id.Group()].Name...), '-')
+	return strconv.AppendInt(b, int64(id.Index()), 10)
+}

@@ -1,0 +1,80 @@
+package record
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/google/renameio/v2"
+)
+
+// Format is the version of the record files, which are gzipped JSON.
+const Format = 1
+
+// maxBytes limits the JSON of one record. An observer's takes four bytes for every three writes.
+const maxBytes = 4 << 30
+
+// Encode gives the bytes of r's file.
+func (r *Record) Encode() ([]byte, error) {
+	r.Format = Format
+	level := gzip.DefaultCompression
+	if r.Observer != nil {
+		level = gzip.BestSpeed // it is large, and mostly random
+	}
+	var file bytes.Buffer
+	zipper, err := gzip.NewWriterLevel(&file, level)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(json.NewEncoder(zipper).Encode(r), zipper.Close())
+	return file.Bytes(), err
+}
+
+// Save writes r to a file, whole or not at all.
+func (r *Record) Save(path string) error {
+	data, err := r.Encode()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, data, 0o644)
+}
+
+// Decode reads what Encode wrote.
+func Decode(data []byte) (*Record, error) {
+	zipped, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, fmt.Errorf("not a drill record: %w", err)
+	}
+	text, err := io.ReadAll(io.LimitReader(zipped, maxBytes))
+	if err != nil {
+		return nil, fmt.Errorf("damaged drill record: %w", err)
+	}
+	var r Record
+	err = json.Unmarshal(text, &r)
+	switch {
+	case r.Format != 0 && r.Format != Format:
+		return nil, fmt.Errorf("drill record of format %d: this build reads format %d", r.Format, Format)
+	case err != nil:
+		return nil, fmt.Errorf("not a drill record: %w", err)
+	case r.Format == 0 || (r.Shard == nil) == (r.Observer == nil):
+		return nil, errors.New("not a drill record: it is neither a shard's nor an observer's")
+	}
+	return &r, nil
+}
+
+// Load reads a record's file.
+func Load(path string) (*Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := Decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}

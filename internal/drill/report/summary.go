@@ -1,0 +1,138 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+)
+
+// maxFaultLines keeps a summary short when a run has many faults.
+const maxFaultLines = 8
+
+var english = message.NewPrinter(language.English)
+
+func number[T int | uint64 | float64](n T) string {
+	return english.Sprintf("%d", int64(math.Round(float64(n))))
+}
+
+func (m Millis) String() string {
+	switch {
+	case m.infinite():
+		return "never"
+	case m >= 1000:
+		return fmt.Sprintf("%.2f s", m/1000)
+	case m >= 10:
+		return fmt.Sprintf("%.0f ms", float64(m))
+	}
+	return fmt.Sprintf("%.1f ms", float64(m))
+}
+
+// Title names the scenario and every override.
+func (r *Report) Title() string {
+	title, o := r.Scenario, r.Overrides
+	if o.Scale != 0 {
+		title += fmt.Sprintf(", scale %g", o.Scale)
+	}
+	if o.TableCap != 0 {
+		title += fmt.Sprintf(", table cap %d", o.TableCap)
+	}
+	if o.Seed != nil {
+		title += fmt.Sprintf(", seed %d", *o.Seed)
+	}
+	if o.IdealLinks {
+		title += ", ideal links"
+	}
+	return title
+}
+
+// Setting says what ran.
+func (r *Report) Setting() string {
+	return fmt.Sprintf("%s gateways, %s slots, %d replicas, %g s", number(r.Gateways), number(r.Table.Cap), r.Replicas, r.Duration)
+}
+
+// Fact is one labelled line of the summary.
+type Fact struct{ Label, Text string }
+
+// Facts are the figures of the whole run.
+func (r *Report) Facts() []Fact {
+	w := r.Writes
+	facts := []Fact{
+		{"Writes", fmt.Sprintf("%s acknowledged, %s rejected, %s unknown, %s abandoned, %s pending",
+			number(w.Acknowledged), number(w.Rejected), number(w.Unknown), number(w.Abandoned), number(w.Pending))},
+		{"Rate", fmt.Sprintf("%s writes/s, %.2f messages each; longest gap %v, at %.1f s",
+			number(r.AckedPerSecond), r.MessagesPerWrite, r.LongestGap, r.LongestGapAt)},
+		{"Table", fmt.Sprintf("peak %s of %s; %s registrations, %s refusals, %s evictions",
+			number(r.Table.Peak), number(r.Table.Cap), number(r.Table.Registrations), number(r.Table.Refusals), number(r.Table.Evictions))},
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		if g := r.Groups[name]; g.ReturnFirstAck != nil {
+			facts = append(facts, Fact{"Returns", fmt.Sprintf("%s: first acknowledgement p99 %v, worst %v; backlog p99 %v",
+				name, g.ReturnFirstAck.P99, g.ReturnFirstAck.Max, g.ReturnBacklog.P99)})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Consumers)) {
+		c := r.Consumers[name]
+		facts = append(facts, Fact{"Consumer", fmt.Sprintf("%s: %s records, lag p99 %v", name, number(c.Records), c.Lag.P99)})
+	}
+	for i, f := range r.Faults {
+		if i == maxFaultLines {
+			facts = append(facts, Fact{"Fault", fmt.Sprintf("and %d more", len(r.Faults)-i)})
+			break
+		}
+		text := fmt.Sprintf("%s at %.1f s", f.What, f.At)
+		if f.Forever {
+			text += ", for good"
+		} else if f.Until > f.At {
+			text += fmt.Sprintf(", until %.1f s", f.Until)
+		}
+		if f.Outside {
+			text += " (from outside)"
+		}
+		facts = append(facts, Fact{"Fault", text})
+	}
+	facts = append(facts, Fact{"Drill", fmt.Sprintf("behind its schedule by p99 %v, worst %v", r.Runner.Behind.P99, r.Runner.Behind.Max)})
+	for _, note := range r.Notes {
+		facts = append(facts, Fact{"Note", note})
+	}
+	return facts
+}
+
+// Verdict is the audit in a sentence.
+func (r *Report) Verdict() string {
+	if len(r.Violations) > 0 {
+		return "AUDIT FAILED."
+	}
+	return fmt.Sprintf("Audit passed: %s records, none lost, doubled or out of order; replicas and consumers agree.", number(r.Records))
+}
+
+// Summary is the report for a terminal.
+func (r *Report) Summary() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s: %s\n\n", r.Title(), r.Setting())
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "Ready latency\tp50\tp99\tp99.9\tmax\tworst 10 s p99\tlongest wait")
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		g := r.Groups[name]
+		l := g.ReadyLatency
+		fmt.Fprintf(table, "  %s\t%v\t%v\t%v\t%v\t%v\t%v\n", name, l.P50, l.P99, l.P999, l.Max, g.WorstWindowP99, g.LongestWait)
+	}
+	_ = table.Flush() // a Builder cannot fail
+	b.WriteByte('\n')
+	for _, fact := range r.Facts() {
+		fmt.Fprintf(&b, "%-9s %s\n", fact.Label, fact.Text)
+	}
+	fmt.Fprintf(&b, "\n%s\n", r.Verdict())
+	for _, v := range r.Violations {
+		fmt.Fprintf(&b, "  %s: %s\n", v.Kind, number(v.Count))
+		for _, example := range v.Examples {
+			fmt.Fprintf(&b, "    %s\n", example)
+		}
+	}
+	return b.String()
+}
