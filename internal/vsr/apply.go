@@ -1,0 +1,114 @@
+package vsr
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+// maxApplyJobs bounds the chunks of entries that wait for the state machine.
+const maxApplyJobs = 8
+
+// An applier feeds committed entries to the state machine.
+type applier struct {
+	loading  bool // the state is being replaced by a checkpoint's
+	started  Op   // handed to the lane
+	last     Header
+	finished Op
+	floor    uint64 // from Machine.Summary
+	jobs     int
+
+	reading bool
+	retry   time.Duration // after a read met a hole
+}
+
+func (r *Replica) loadCheckpoint(at Header) {
+	if at.Op == 0 {
+		return
+	}
+	r.applier.loading = true
+	var install func()
+	r.run(LaneBulk, "load the checkpoint", func() error {
+		return r.disk.ReadCheckpoint(func(state io.Reader) (err error) {
+			install, err = r.machine.Load(state)
+			return err
+		})
+	}, func() { r.replaceState(at, install) }, nil)
+}
+
+func (r *Replica) replaceState(at Header, install func()) {
+	a := &r.applier
+	a.started, a.last = at.Op, at
+	r.run(LaneApply, "install a checkpoint", func() error {
+		install()
+		return nil
+	}, func() { a.loading, a.finished = false, at.Op }, nil)
+}
+
+// apply takes entries from memory, or from the disk when it is far behind.
+func (r *Replica) apply() {
+	a := &r.applier
+	for !a.loading && a.started < r.commit && a.jobs < maxApplyJobs && r.err == nil {
+		next := a.started + 1
+		if !r.log.holds(next) {
+			r.replay(next)
+			return
+		}
+		entries := r.log.entries(next, r.commit, int64(r.cfg.ChunkBytes))
+		tags := make([]any, len(entries))
+		for i := range tags {
+			s := r.log.at(next + Op(i))
+			tags[i], s.tag = s.tag, nil
+		}
+		r.applyEntries(entries, tags)
+	}
+}
+
+func (r *Replica) replay(from Op) {
+	a := &r.applier
+	if a.reading || r.now < a.retry {
+		return
+	}
+	a.reading = true
+	var entries []Entry
+	through := r.log.base.Op
+	r.run(LaneRead, "replay the log", func() (err error) {
+		entries, err = r.read(from, through)
+		return err
+	}, func() {
+		if a.reading = false; !a.loading && from == a.started+1 {
+			r.applyEntries(entries, make([]any, len(entries)))
+		}
+	}, func() { a.reading, a.retry = false, r.now+r.cfg.Heartbeat })
+}
+
+func (r *Replica) applyEntries(entries []Entry, tags []any) {
+	a := &r.applier
+	for i := range entries {
+		e := &entries[i]
+		if e.Op != a.last.Op+1 || e.Parent != a.last.Sum {
+			r.stop(fmt.Errorf("op %d in the log does not follow applied op %d", e.Op, a.last.Op))
+			return
+		}
+		a.started, a.last = e.Op, e.Header
+		r.saver.owed += int64(e.Size())
+	}
+	a.jobs++
+	var marks []mark
+	var floor uint64
+	r.run(LaneApply, "apply", func() error {
+		for i, e := range entries {
+			r.machine.Apply(e, tags[i])
+			var digest uint64
+			if digest, floor = r.machine.Summary(); e.Op%r.cfg.DigestEvery == 0 {
+				marks = append(marks, mark{e.Op, digest})
+			}
+		}
+		return nil
+	}, func() {
+		a.jobs--
+		a.finished, a.floor = entries[len(entries)-1].Op, floor
+		r.primary.open = r.mode == leading && a.finished >= r.primary.opening
+		r.digests.record(marks, r.cfg.DigestEvery)
+	}, nil)
+}

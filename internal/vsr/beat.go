@@ -1,0 +1,101 @@
+package vsr
+
+import "time"
+
+// A peer is what this replica last heard from another.
+type peer struct {
+	Beat
+	heard   time.Duration
+	up      bool // it has been heard since its connection last closed
+	serving int  // reads running for it
+}
+
+// pulse times this replica's own beats.
+type pulse struct {
+	last   Beat
+	due    time.Duration
+	ticked time.Duration
+}
+
+// live reports whether another replica has been heard lately.
+func (r *Replica) live(i int) bool { return r.peers[i].up && r.now-r.peers[i].heard <= r.cfg.Suspect }
+
+// PeerDown says that the connection carrying a peer's beats has closed.
+func (r *Replica) PeerDown(i int) {
+	if r.enter() {
+		r.peers[i].up = false
+		if i == r.cfg.primaryOf(r.meta.View) {
+			r.backup.patience = r.now
+		}
+		r.settle()
+	}
+}
+
+// SetFull tells the peers whether this replica's disk is nearly full.
+func (r *Replica) SetFull(full bool) { r.full = full }
+
+// watchClock forgives silence during which this process did not run: the
+// peers' beats may be waiting in its sockets.
+func (r *Replica) watchClock() {
+	gap := r.now - r.pulse.ticked - r.cfg.Heartbeat
+	if gap > 0 {
+		for i := range r.peers {
+			r.peers[i].heard = min(r.now, r.peers[i].heard+gap)
+		}
+		if r.backup.patience > r.pulse.ticked {
+			r.backup.patience = min(r.now+r.cfg.Suspect, r.backup.patience+gap)
+		}
+		r.primary.quorate += gap
+	}
+	r.pulse.ticked = r.now
+}
+
+func (r *Replica) complaining() bool {
+	return (r.mode == waiting || r.mode == following) && r.now >= r.backup.patience
+}
+
+// beat tells the peers of this replica's state when that is due, and at once
+// when its part changes.
+func (r *Replica) beat() {
+	p, complaining := &r.pulse, r.complaining()
+	if r.now < p.due && p.last.View == r.meta.View && p.last.Complaining == complaining &&
+		p.last.Leading == (r.mode == leading) && p.last.Member == r.member() {
+		return
+	}
+	mark := r.digests.latest
+	m := &Beat{
+		Boot: r.boot, Seq: p.last.Seq + 1, View: r.meta.View,
+		Leading: r.mode == leading, Standing: r.mode == standing, Complaining: complaining,
+		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Full: r.full,
+		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
+		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
+	}
+	p.last, p.due = *m, r.now+r.cfg.Heartbeat
+	r.broadcast(m)
+	if r.mode == standing {
+		r.election.invited = false // repeat it, in case it was lost
+	}
+}
+
+func (r *Replica) onBeat(from int, m *Beat) {
+	p := &r.peers[from]
+	if m.Boot == p.Boot && m.Seq <= p.Seq {
+		return
+	}
+	p.Beat, p.heard, p.up = *m, r.now, true
+	r.saver.released = max(r.saver.released, m.Keep)
+	r.compareDigest(from, m)
+	r.onAck(from, m.View, m.Boot, m.Acked)
+	if from != r.cfg.primaryOf(m.View) || m.View < r.meta.View {
+		return
+	}
+	switch {
+	case m.Leading:
+		r.onPrimaryBeat(from, m)
+	case m.View > r.meta.View:
+	case m.Standing:
+		r.backup.patience = r.now + r.cfg.Suspect
+	default:
+		r.backup.patience = r.now // it gave up, or restarted
+	}
+}

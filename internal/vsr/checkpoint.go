@@ -1,0 +1,74 @@
+package vsr
+
+import (
+	"io"
+	"time"
+)
+
+// A saver takes checkpoints and trims the log behind them.
+type saver struct {
+	current, previous Op
+	owed              int64 // bytes applied since the last snapshot
+	urgent            bool
+
+	busy  bool // from the snapshot until it is on disk
+	at    Header
+	state io.WriterTo // a snapshot that waits for its entry to be synced
+
+	released Op // retention needs nothing before this, by any replica's word
+	due      time.Duration
+	trimmed  Op
+	trimming bool
+}
+
+// Checkpoint asks for a checkpoint soon, and for the log to be trimmed right up to it.
+func (r *Replica) Checkpoint() { r.saver.urgent = true }
+
+// saveCheckpoint staggers the replicas' checkpoints, so that a quorum is never
+// writing one at the same time by design.
+func (r *Replica) saveCheckpoint() {
+	s, a := &r.saver, &r.applier
+	limit := r.cfg.CheckpointBytes + r.cfg.CheckpointBytes*int64(r.cfg.Index)/16
+	switch {
+	case s.state != nil && s.at.Op <= r.writer.synced:
+		at, state := s.at, s.state
+		s.state = nil
+		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
+			s.previous, s.current, s.busy = s.current, at.Op, false
+			if s.urgent {
+				s.previous, s.urgent = at.Op, false
+			}
+			r.counts.Checkpoints++
+		}, nil)
+	case s.busy || a.loading || r.transfer.active || r.transfer.busy:
+	case a.started == s.current:
+		if s.urgent {
+			s.previous, s.urgent = s.current, false
+		}
+	case s.urgent || s.owed >= limit:
+		s.busy, s.at, s.owed = true, a.last, 0
+		var state io.WriterTo
+		r.run(LaneApply, "take a snapshot", func() error {
+			state = r.machine.Snapshot()
+			return nil
+		}, func() { s.state = state }, nil)
+	}
+}
+
+// release follows the retention floor. The log stays back to the checkpoint
+// before the current one, so that a backup that lags a little needs no transfer.
+func (r *Replica) release() {
+	s := &r.saver
+	if r.now >= s.due {
+		s.due = r.now + 4*r.cfg.Suspect // each change costs a sync
+		if floor := r.applier.floor; floor > 0 && !r.transfer.installing {
+			s.released = max(s.released, min(r.disk.Locate(floor+1), r.applier.finished))
+		}
+		r.meta.Keep = max(r.meta.Keep, s.released)
+	}
+	if before := min(r.writer.saved.Keep, s.previous+1); before > s.trimmed && !s.trimming {
+		s.trimming = true
+		r.run(LaneBulk, "trim the log", func() error { return r.disk.Trim(before) },
+			func() { s.trimming, s.trimmed = false, before }, nil)
+	}
+}

@@ -1,0 +1,50 @@
+package vsr
+
+import (
+	"cmp"
+	"time"
+)
+
+const maxChunkBytes = 2 << 20
+
+// Config sets up a Replica. Zero fields, but for the first two, take defaults.
+type Config struct {
+	Index    int
+	Replicas int // 3 or 5
+
+	Heartbeat time.Duration // between beats; 20 ms
+	Suspect   time.Duration // silence after which a peer counts as down; 150 ms
+
+	// PipelineBytes and PipelineEntries bound what a replica holds that is not
+	// yet synced, committed or applied: a primary stops proposing, and a backup
+	// drops entries and fetches them later. 32 MiB and 256.
+	PipelineBytes   int64
+	PipelineEntries int
+	// TailBytes of finished entries stay in memory for peers; 16 MiB.
+	TailBytes int64
+	// ChunkBytes is how much one fetch or read moves; 2 MiB, which is the most.
+	ChunkBytes int
+	// CheckpointBytes of log are applied between checkpoints; 256 MiB.
+	CheckpointBytes int64
+	// Scrub is the pause between reads that look for damage; 250 ms.
+	Scrub time.Duration
+	// DigestEvery is the distance between ops at which digests are compared; 8.
+	DigestEvery Op
+}
+
+func (c Config) withDefaults() Config {
+	c.Heartbeat = cmp.Or(c.Heartbeat, 20*time.Millisecond)
+	c.Suspect = cmp.Or(c.Suspect, 150*time.Millisecond)
+	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
+	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
+	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
+	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, maxChunkBytes), maxChunkBytes)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 256<<20)
+	c.Scrub = cmp.Or(c.Scrub, 250*time.Millisecond)
+	c.DigestEvery = cmp.Or(c.DigestEvery, 8)
+	return c
+}
+
+func (c *Config) quorum() int { return c.Replicas/2 + 1 }
+
+func (c *Config) primaryOf(v View) int { return int(v % View(c.Replicas)) }

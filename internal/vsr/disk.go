@@ -1,0 +1,97 @@
+package vsr
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrMissing means that the disk does not hold what was asked for, whole. It
+// is the only error of a Disk that does not stop the replica.
+var ErrMissing = errors.New("not on this disk")
+
+// Meta is what a replica remembers beside its log and checkpoint.
+type Meta struct {
+	View View // it speaks in no earlier view
+	Keep Op   // retention has released every entry before this one
+	// Whole is false from when the disk is found empty or cut short by damage
+	// until the replica has rejoined. Formatting sets it.
+	Whole bool
+}
+
+// Recovered is what a Disk held when it was opened. All of it is synced.
+type Recovered struct {
+	Meta Meta // zero if it is missing or damaged
+	// Checkpoint is the last entry that the checkpoint covers; zero if there
+	// is no checkpoint or it does not verify.
+	Checkpoint Header
+	// Head is the last entry of the unbroken hash chain that continues from
+	// Checkpoint, or Checkpoint itself. Nothing after it can be read or comes
+	// back later.
+	Head Header
+	// Damaged says that something synced is gone from Meta, Checkpoint or the
+	// log after it. A torn tail is not damage, nor is a hole below Checkpoint.
+	// The store must not forget damage across a second crash: it clears
+	// Meta.Whole on disk before it removes the evidence.
+	Damaged bool
+}
+
+// A Disk holds a replica's durable state. Every change is synced before its
+// method returns.
+//
+// SaveMeta, Append, Truncate and InstallCheckpoint are called from LaneLog.
+// Fill, Trim, WriteCheckpoint, ReceiveCheckpoint and ReadReceived are called
+// from LaneBulk. The other methods are called from any goroutine, and Hole and
+// Locate never wait for the device.
+type Disk interface {
+	SaveMeta(Meta) error
+
+	// Append adds consecutive entries after the head.
+	Append(entries []Entry) error
+	// Truncate removes every entry after head, which is not before the checkpoint.
+	Truncate(head Header) error
+	// Read returns consecutive, verified entries starting with from: at least
+	// one, and no more once they pass maxBytes. It returns ErrMissing if from
+	// is not held or is found damaged; Hole reports that damage from then on.
+	// The entries' bytes are never changed afterwards.
+	Read(from Op, maxBytes int) ([]Entry, error)
+	// Hole returns the first range of ops within [from, through] that the disk
+	// does not hold.
+	Hole(from, through Op) (first, last Op, found bool)
+	// Fill stores consecutive committed entries that lie in a hole, at or
+	// before the head. Any that it already holds are ignored.
+	Fill(entries []Entry) error
+	// Locate returns a held op, as late as its index allows, whose First is at
+	// most the commit number; 0 if there is none. Reading on from that op
+	// reaches the commit number soon.
+	Locate(number uint64) Op
+	// Trim lets the disk drop entries before an op that the checkpoint covers.
+	Trim(before Op) error
+
+	// WriteCheckpoint replaces the checkpoint with the state after entry at,
+	// which is synced in the log and later than the current checkpoint.
+	WriteCheckpoint(at Header, state io.WriterTo) error
+	// ReadCheckpoint passes the checkpoint's state to load.
+	ReadCheckpoint(load func(io.Reader) error) error
+	// CheckpointChunk returns up to maxBytes of a checkpoint's file for a
+	// peer. With op 0 it takes the current checkpoint. The one before it stays
+	// readable too; any other gives ErrMissing.
+	CheckpointChunk(op Op, offset int64, maxBytes int) (Chunk, error)
+	// ReceiveCheckpoint stores a chunk of a peer's checkpoint. Chunks come in
+	// order, and offset 0 starts anew. They need not be synced yet.
+	ReceiveCheckpoint(Chunk) error
+	// ReadReceived verifies and syncs the received file, passes its state to
+	// load and returns the entry that it covers. A bad file gives ErrMissing.
+	ReadReceived(load func(io.Reader) error) (Header, error)
+	// InstallCheckpoint makes the received file the checkpoint, and its entry
+	// the head. Every entry held at this time is committed and before that
+	// one, and stays; the ops between them are a hole.
+	InstallCheckpoint() error
+}
+
+// A Chunk is part of a checkpoint's file.
+type Chunk struct {
+	Op     Op // the entry that the checkpoint covers
+	Offset int64
+	Size   int64 // of the whole file
+	Data   []byte
+}

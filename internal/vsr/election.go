@@ -1,0 +1,234 @@
+package vsr
+
+import (
+	"math/bits"
+	"time"
+)
+
+// An election is this replica's part in changing the view. The replica with
+// the newest log stands, so no log moves before the view opens.
+type election struct {
+	agreed   bool // a quorum is complaining
+	agreedAt time.Duration
+	failures int           // candidacies lost in a row
+	shyUntil time.Duration // after one, the others go first
+
+	// As a voter or the candidate: the invitation that began this view.
+	invite *Invite
+	owed   bool // the vote is yet to be sent
+
+	// As the candidate.
+	invited  bool
+	deadline time.Duration
+	votes    [MaxReplicas]*Vote
+}
+
+// able reports whether the replica could lead without delay.
+func (r *Replica) able() bool {
+	return r.now >= r.election.shyUntil && !r.diskStalled() && !r.transfer.active &&
+		!r.applier.loading && r.applier.started >= r.log.base.Op
+}
+
+// electorate returns how many replicas, this one included, are members that
+// complain; whether every replica complains; and how many disks are not whole.
+func (r *Replica) electorate() (members int, everyone bool, damaged int) {
+	everyone = true
+	for i := range r.cfg.Replicas {
+		member, whole, complains := r.member(), r.meta.Whole, true
+		if p := &r.peers[i]; i != r.cfg.Index {
+			member, whole, complains = p.Member, p.Whole || !r.live(i), r.live(i) && p.Complaining
+		}
+		everyone = everyone && complains
+		if member && complains {
+			members++
+		}
+		if !whole {
+			damaged++
+		}
+	}
+	return members, everyone, damaged
+}
+
+// considerStanding starts a view change once enough replicas complain. Each
+// waits a turn for every better candidate, which may be unable to hear a quorum.
+func (r *Replica) considerStanding() {
+	e := &r.election
+	if !r.complaining() || r.transfer.installing {
+		e.agreed = false
+		return
+	}
+	members, everyone, damaged := r.electorate()
+	warm := r.member() && members >= r.cfg.quorum()
+	cold := everyone && damaged < r.cfg.quorum() && (members < r.cfg.quorum() || e.failures > 0)
+	if !warm && !cold {
+		e.agreed = false
+		return
+	}
+	if !e.agreed {
+		e.agreed, e.agreedAt = true, r.now
+	}
+	if r.now >= e.agreedAt+time.Duration(r.rank(cold))*r.cfg.Suspect/3 {
+		r.stand(cold)
+	}
+}
+
+// rank counts the replicas that should stand before this one: the able first,
+// then by newest log, then in turn after the last primary.
+func (r *Replica) rank(cold bool) (rank int) {
+	n, head, able := r.cfg.Replicas, r.log.head().Stamp(), r.able()
+	last := r.cfg.primaryOf(r.highestView())
+	turn := func(i int) int { return (i + n - 1 - last) % n }
+	if !able {
+		rank = n
+	}
+	for i := range n {
+		p := &r.peers[i]
+		if !r.live(i) || p.Leading || !p.Member && !cold || able && !p.Able {
+			continue
+		}
+		if head.Before(p.Head) || head == p.Head && turn(i) < turn(r.cfg.Index) {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (r *Replica) highestView() View {
+	v := r.meta.View
+	for i := range r.peers {
+		v = max(v, r.peers[i].View)
+	}
+	return v
+}
+
+// stand begins this replica's next view, above any that it has heard of.
+func (r *Replica) stand(cold bool) {
+	v := r.highestView() + 1
+	for r.cfg.primaryOf(v) != r.cfg.Index {
+		v++
+	}
+	r.enterView(v)
+	r.mode = standing
+	r.transfer.abandon()
+	e := &r.election
+	e.invite = &Invite{View: v, Cold: cold}
+	for i := range r.cfg.Replicas {
+		e.invite.Boots[i] = r.peers[i].Boot
+	}
+	e.invite.Boots[r.cfg.Index] = r.boot
+	e.owed, e.invited, e.votes = true, false, [MaxReplicas]*Vote{}
+	e.deadline = r.now + 2*r.cfg.Suspect<<min(e.failures, 5)
+}
+
+// onInvite votes at most once in a view: only the invitation that moved this
+// run into the view is ever answered.
+func (r *Replica) onInvite(from int, m *Invite) {
+	e := &r.election
+	if from != r.cfg.primaryOf(m.View) || m.Boots[r.cfg.Index] != r.boot || !m.Cold && !r.member() {
+		return
+	}
+	if m.View > r.meta.View {
+		r.enterView(m.View)
+		e.invite = m
+	}
+	if r.mode == waiting && e.invite != nil && *e.invite == *m {
+		e.owed = true
+	}
+}
+
+// campaign sends the invitation and the vote, once their view is on disk.
+func (r *Replica) campaign() {
+	e := &r.election
+	if e.invite == nil || !r.viewSaved() {
+		return
+	}
+	if r.mode == standing && !e.invited {
+		e.invited = true
+		r.broadcast(e.invite)
+	}
+	if !e.owed {
+		return
+	}
+	e.owed = false
+	candidate := r.cfg.primaryOf(r.meta.View)
+	vote := &Vote{
+		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
+		Whole: r.meta.Whole, Head: r.log.head().Stamp(), Roster: r.logRoster(),
+	}
+	if candidate == r.cfg.Index {
+		r.onVote(candidate, vote)
+	} else {
+		r.host.Send(candidate, vote)
+	}
+}
+
+func (r *Replica) onVote(from int, m *Vote) {
+	e := &r.election
+	if r.mode != standing || m.View != r.meta.View || m.Candidate != r.boot || m.Boot != e.invite.Boots[from] {
+		return
+	}
+	e.votes[from] = m
+	need := r.cfg.quorum()
+	if e.invite.Cold {
+		need = r.cfg.Replicas
+	}
+	good, undecided := r.tally()
+	switch {
+	case bits.OnesCount(good) >= need && good&(1<<r.cfg.Index) != 0:
+		r.openView(e.invite)
+	case bits.OnesCount(good|undecided) < need:
+		r.withdraw()
+	}
+}
+
+// tally returns, as bit sets, the replicas whose votes count for this one, and
+// the live ones that have yet to vote.
+func (r *Replica) tally() (good, undecided uint) {
+	e := &r.election
+	var newest Roster
+	damaged := 0
+	for _, v := range e.votes {
+		if v != nil {
+			newest.merge(&v.Roster)
+			if !v.Whole {
+				damaged++
+			}
+		}
+	}
+	for i, v := range e.votes[:r.cfg.Replicas] {
+		switch {
+		case v == nil:
+			if i == r.cfg.Index || r.live(i) {
+				undecided |= 1 << i
+			}
+		case r.log.head().Stamp().Before(v.Head):
+			// It may hold a committed entry that this replica lacks.
+		case e.invite.Cold && damaged >= r.cfg.quorum():
+			// Every copy of a committed entry may be gone.
+		case !e.invite.Cold && newest[i].Boot != v.Boot:
+			// A later run of the voter has rejoined, and may not know of this promise.
+			r.counts.VotesDiscarded++
+		default:
+			good |= 1 << i
+		}
+	}
+	return good, undecided
+}
+
+func (r *Replica) watchCandidacy() {
+	if r.mode == standing && r.now >= r.election.deadline {
+		r.withdraw()
+	}
+}
+
+func (r *Replica) withdraw() {
+	r.election.failures++
+	r.election.shyUntil = r.now + 2*r.cfg.Suspect
+	r.counts.CandidaciesLost++
+	r.resign()
+}
+
+// resign ends this replica's claim on its view, for good.
+func (r *Replica) resign() {
+	r.mode, r.election.invite, r.backup.patience = waiting, nil, r.now
+}

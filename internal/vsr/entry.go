@@ -1,0 +1,142 @@
+package vsr
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A View is a period with one primary: replica view mod n.
+type View uint64
+
+// An Op is an entry's place in the log, from 1.
+type Op uint64
+
+// A Stamp names an entry: a view has one primary, which fills each op once.
+type Stamp struct {
+	View View
+	Op   Op
+}
+
+// Before reports whether s was made in an earlier view than t, or earlier in
+// the same view.
+func (s Stamp) Before(t Stamp) bool { return s.View < t.View || s.View == t.View && s.Op < t.Op }
+
+// Kind says who reads an entry's body.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	KindBatch  Kind = iota + 1 // the state machine's commands
+	KindRoster                 // opens a view or rejoins a replica; the state machine sees only its time
+)
+
+// The entry format.
+const (
+	EntryVersion = 1
+	HeaderSize   = 80
+	MaxBody      = 2 << 20
+)
+
+// ErrDamaged means that bytes are not the entry that was written.
+var ErrDamaged = errors.New("damaged entry")
+
+// A Header describes an entry. The zero Header stands before op 1.
+//
+//	| sum 8 | body sum 8 | parent 8 | view 8 | op 8 | commit 8 | time 8 | last 8 |
+//	| numbers 4 | body length 4 | version 1 | kind 1 | zero 6 |
+//
+// Little-endian. Sums are XXH3-64, and sum covers the rest of the header.
+type Header struct {
+	Sum     uint64
+	BodySum uint64
+	Parent  uint64 // Sum of the entry before
+	View    View
+	Op      Op
+	Commit  Op            // the highest op that was known to be committed when this one was made
+	Time    time.Duration // log time
+	Last    uint64        // the highest commit number used by this entry or any before it
+	Numbers uint32        // how many commit numbers this entry uses
+	Length  uint32        // of the body
+	Kind    Kind
+}
+
+// Stamp returns the entry's name.
+func (h *Header) Stamp() Stamp { return Stamp{h.View, h.Op} }
+
+// First returns the commit number of the entry's first operation.
+func (h *Header) First() uint64 { return h.Last - uint64(h.Numbers) + 1 }
+
+// Size returns the size of the whole entry.
+func (h *Header) Size() int { return HeaderSize + int(h.Length) }
+
+// Append appends the header's bytes.
+func (h *Header) Append(b []byte) []byte {
+	for _, v := range [...]uint64{
+		h.Sum, h.BodySum, h.Parent, uint64(h.View), uint64(h.Op), uint64(h.Commit), uint64(h.Time), h.Last,
+	} {
+		b = le.AppendUint64(b, v)
+	}
+	b = le.AppendUint32(le.AppendUint32(b, h.Numbers), h.Length)
+	return append(b, EntryVersion, byte(h.Kind), 0, 0, 0, 0, 0, 0)
+}
+
+// DecodeHeader reads and verifies the header at the start of b.
+func DecodeHeader(b []byte) (Header, error) {
+	if len(b) < HeaderSize {
+		return Header{}, fmt.Errorf("%w: the header is cut short", ErrDamaged)
+	}
+	h := Header{
+		Sum: le.Uint64(b), BodySum: le.Uint64(b[8:]), Parent: le.Uint64(b[16:]), View: View(le.Uint64(b[24:])),
+		Op: Op(le.Uint64(b[32:])), Commit: Op(le.Uint64(b[40:])), Time: time.Duration(le.Uint64(b[48:])),
+		Last: le.Uint64(b[56:]), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]), Kind: Kind(b[73]),
+	}
+	switch {
+	case h.Sum != xxh3.Hash(b[8:HeaderSize]):
+		return Header{}, fmt.Errorf("%w: wrong header checksum", ErrDamaged)
+	case b[72] != EntryVersion:
+		return Header{}, fmt.Errorf("log entry version %d is unknown: this build reads version %d", b[72], EntryVersion)
+	case h.Length > MaxBody:
+		return Header{}, fmt.Errorf("%w: a body of %d bytes", ErrDamaged, h.Length)
+	}
+	return h, nil
+}
+
+// An Entry is one element of the log. Its bytes are the same on every replica,
+// on disk and on the wire, and never change.
+type Entry struct {
+	Header
+	Bytes []byte // header and body
+}
+
+// Body returns what follows the header.
+func (e *Entry) Body() []byte { return e.Bytes[HeaderSize:] }
+
+// Seal makes an entry of buf, whose first HeaderSize bytes it overwrites. It
+// sets the header's Length and its own two sums.
+func Seal(h Header, buf []byte) Entry {
+	h.Length, h.BodySum = uint32(len(buf)-HeaderSize), xxh3.Hash(buf[HeaderSize:])
+	h.Append(buf[:0])
+	h.Sum = xxh3.Hash(buf[8:HeaderSize])
+	le.PutUint64(buf, h.Sum)
+	return Entry{h, buf}
+}
+
+// DecodeEntry reads and verifies the entry at the start of b, which it aliases.
+func DecodeEntry(b []byte) (Entry, error) {
+	h, err := DecodeHeader(b)
+	switch {
+	case err != nil:
+		return Entry{}, err
+	case len(b) < h.Size():
+		return Entry{}, fmt.Errorf("%w: op %d is cut short", ErrDamaged, h.Op)
+	case h.BodySum != xxh3.Hash(b[HeaderSize:h.Size()]):
+		return Entry{}, fmt.Errorf("%w: wrong body checksum at op %d", ErrDamaged, h.Op)
+	}
+	return Entry{h, b[:h.Size():h.Size()]}, nil
+}
+
+var le = binary.LittleEndian

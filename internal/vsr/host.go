@@ -1,0 +1,49 @@
+package vsr
+
+import (
+	"io"
+	"time"
+)
+
+// A Lane is a queue of slow work that runs in order, off the replica's goroutine.
+type Lane int
+
+// The lanes.
+const (
+	LaneLog   Lane = iota // appends and syncs
+	LaneApply             // the state machine
+	LaneRead              // reads for peers and for replay
+	LaneBulk              // checkpoints, repair, trimming
+	Lanes                 // how many there are
+)
+
+// A Host gives a Replica its clock, network and goroutines. The Replica calls
+// it only from its own goroutine, and no method may call back at once.
+type Host interface {
+	// Now reads a monotonic clock.
+	Now() time.Duration
+	// Random returns 64 bits that no earlier process has drawn.
+	Random() uint64
+	// Send queues a message, which may be lost, repeated or reordered. The
+	// message is never changed afterwards, and may go to several peers.
+	Send(to int, m Message)
+	// Run calls work on the lane, after all earlier work of that lane, and
+	// then done on the replica's goroutine, in the same order.
+	Run(lane Lane, work, done func())
+}
+
+// A Machine is the replicated state.
+type Machine interface {
+	// Apply runs a committed entry, of any kind, on LaneApply. The tag is what
+	// Propose was given, if this process proposed this very entry, or nil.
+	Apply(e Entry, tag any)
+	// Summary describes the state, on LaneApply. Replicas compare digests.
+	// No commit number at or below floor will be read again.
+	Summary() (digest, floor uint64)
+	// Snapshot captures the state, on LaneApply. It is written once, on
+	// LaneBulk, while applying goes on.
+	Snapshot() io.WriterTo
+	// Load reads a snapshot on LaneBulk, without touching the current state.
+	// Its result, if called, is called on LaneApply and replaces that state.
+	Load(r io.Reader) (install func(), err error)
+}

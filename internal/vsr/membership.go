@@ -1,0 +1,47 @@
+package vsr
+
+import "errors"
+
+// ErrReplaced stops a replica whose place another process has taken.
+var ErrReplaced = errors.New("another process has rejoined as this replica; run only one of them")
+
+// member reports whether this run may vote and acknowledge.
+func (r *Replica) member() bool { return r.since != Stamp{} }
+
+// Serving reports whether the replica may answer from its applied state.
+func (r *Replica) Serving() bool {
+	return r.member() && !r.applier.loading && r.applier.finished >= r.since.Op
+}
+
+// checkMembership follows what the primary's log says of this run.
+func (r *Replica) checkMembership() {
+	if r.mode != following || r.log.header(r.backup.match).View != r.meta.View {
+		return // the log may still end in entries that the primary lacks
+	}
+	me := r.logRoster()[r.cfg.Index]
+	switch {
+	case me.Boot == r.boot:
+		if !r.member() && r.mayJoin(me) {
+			r.since, r.meta.Whole = me.Since, true
+			r.counts.Rejoins++
+		}
+	case !r.member():
+	case r.roster[r.cfg.Index].Boot == r.boot && !me.Cold:
+		r.stop(ErrReplaced)
+	default:
+		// The cold start that admitted this run did not last.
+		r.since, r.boot = Stamp{}, r.host.Random()
+	}
+}
+
+// mayJoin reports whether the disk holds the whole retained log through the
+// entry that admits this run. That entry must be committed, unless every
+// replica voted for it: then nobody else could commit it.
+func (r *Replica) mayJoin(me Incarnation) bool {
+	op := me.Since.Op
+	if op > r.writer.synced || op > r.commit && !me.Cold || r.transfer.active || !r.viewSaved() {
+		return false
+	}
+	_, _, hole := r.hole()
+	return !hole
+}

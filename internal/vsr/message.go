@@ -1,0 +1,139 @@
+package vsr
+
+// A Channel is a class of messages that should not queue behind the others.
+type Channel int
+
+// The channels.
+const (
+	ChannelControl Channel = iota // heartbeats, votes, acknowledgements, requests
+	ChannelLog                    // new entries
+	ChannelBulk                   // old entries and checkpoints
+	Channels                      // how many there are
+)
+
+// A Message passes between replicas.
+type Message interface {
+	Channel() Channel
+	kind() byte
+	fields(*codec)
+}
+
+type control struct{}
+
+// Channel returns ChannelControl.
+func (control) Channel() Channel { return ChannelControl }
+
+// A Beat is every replica's heartbeat to every other. It is the sender's whole
+// public state, so a lost one needs no retry.
+type Beat struct {
+	control
+	Boot, Seq uint64
+	View      View
+
+	Leading     bool // it is the primary of View
+	Standing    bool // it is collecting votes for View
+	Complaining bool // it has no working primary
+	Member      bool // it has rejoined
+	Able        bool // it could lead at once
+	Whole       bool // Meta.Whole
+	Full        bool // its disk is nearly full
+
+	Head       Stamp
+	Acked      Op // as in Ack
+	Commit     Op
+	Checkpoint Op
+	Keep       Op
+	DigestOp   Op
+	Digest     uint64 // of its state after DigestOp
+	Roster     Roster // of its log
+}
+
+// An Invite asks for votes that make the sender the primary of View. It names
+// the runs that may vote, so no vote is older than the invitation, and no
+// voter started after it.
+type Invite struct {
+	control
+	View  View
+	Cold  bool // every replica votes, rejoined or not
+	Boots [MaxReplicas]uint64
+}
+
+// A Vote promises to accept nothing from a view before View.
+type Vote struct {
+	control
+	View      View
+	Boot      uint64
+	Candidate uint64 // the boot that invited it
+	Whole     bool
+	Head      Stamp
+	Roster    Roster // of its log
+}
+
+// A TakeOver tells a backup that the primary of View wants it to stand now.
+type TakeOver struct {
+	control
+	View View
+}
+
+// A Rejoin asks the primary to admit a new run of the sender. Previous is the
+// incarnation that it replaces, so a late copy cannot displace a newer run.
+type Rejoin struct {
+	control
+	Boot     uint64
+	Previous Stamp
+}
+
+// A Prepare carries the primary's commit point and any new entry.
+type Prepare struct {
+	View    View
+	Commit  Op
+	Entries []Entry
+}
+
+// Channel returns ChannelLog.
+func (*Prepare) Channel() Channel { return ChannelLog }
+
+// An Ack says that the sender has synced the log of View's primary through Op.
+type Ack struct {
+	control
+	View View
+	Boot uint64
+	Op   Op
+}
+
+// A Fetch asks for entries. A Repair fetch is for a hole, and ends with Through.
+type Fetch struct {
+	control
+	From, Through Op
+	Repair        bool
+}
+
+// Fetched answers a Fetch. It has no entries if the sender lacks From. Only
+// the primary of View sends entries after Commit.
+type Fetched struct {
+	View    View
+	Commit  Op
+	From    Op
+	Repair  bool
+	Entries []Entry
+}
+
+// Channel returns ChannelBulk.
+func (*Fetched) Channel() Channel { return ChannelBulk }
+
+// A FetchChunk asks for part of a checkpoint; op 0 means the current one.
+type FetchChunk struct {
+	control
+	Op     Op
+	Offset int64
+}
+
+// FetchedChunk answers a FetchChunk. Its size is 0 if the checkpoint is gone.
+type FetchedChunk struct {
+	View   View
+	Roster Roster // committed, and no older than the checkpoint
+	Chunk
+}
+
+// Channel returns ChannelBulk.
+func (*FetchedChunk) Channel() Channel { return ChannelBulk }

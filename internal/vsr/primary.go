@@ -1,0 +1,200 @@
+package vsr
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxTimeLead is how far log time may run ahead of the last committed entry,
+// so that an outage or a pause ages no lease by more than this.
+const maxTimeLead = time.Second
+
+// primary is the state of the replica that leads.
+type primary struct {
+	opening Op   // the view's first entry
+	open    bool // that entry is applied
+	roster  Roster
+	acked   [MaxReplicas]Op
+	stamped time.Duration // when the head was made
+	quorate time.Duration // when a quorum was last in touch
+
+	heir      int // the replica being handed to
+	heirUntil time.Duration
+	heirTold  bool
+}
+
+// openView makes the winner of an election the primary.
+func (r *Replica) openView(invite *Invite) {
+	opening := Stamp{r.meta.View, r.log.head().Op + 1}
+	r.mode, r.election = leading, election{}
+	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
+	r.counts.ViewsOpened++
+	if invite.Cold {
+		for i := range r.cfg.Replicas {
+			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true}
+		}
+		r.since, r.meta.Whole = opening, true
+		r.counts.ColdStarts++
+	}
+	r.proposeRoster()
+}
+
+func (r *Replica) proposeRoster() {
+	c := codec{parts: [][]byte{make([]byte, HeaderSize, 256)}}
+	r.primary.roster.fields(&c)
+	r.propose(KindRoster, c.parts[0], 0, nil)
+}
+
+// Leading reports whether this replica is a primary that has applied every
+// entry of earlier views, and in which view.
+func (r *Replica) Leading() (View, bool) { return r.meta.View, r.mode == leading && r.primary.open }
+
+// CanPropose reports whether the replica is leading and has room for an entry.
+func (r *Replica) CanPropose() bool {
+	if _, ok := r.Leading(); !ok || r.now < r.primary.heirUntil {
+		return false
+	}
+	return r.log.bytesAfter(min(r.applier.finished, r.writer.synced)) < r.cfg.PipelineBytes &&
+		r.InFlight() < r.cfg.PipelineEntries
+}
+
+// InFlight returns how many entries are not yet committed.
+func (r *Replica) InFlight() int { return int(r.log.head().Op - r.commit) }
+
+// Propose adds an entry that uses so many commit numbers. The replica keeps
+// buf, which is HeaderSize spare bytes and then the body. The tag comes back in
+// Machine.Apply, unless the view ends first. CanPropose must be true.
+func (r *Replica) Propose(buf []byte, numbers int, tag any) {
+	if !r.CanPropose() || len(buf) > HeaderSize+MaxBody {
+		panic(fmt.Sprintf("vsr: a proposal of %d bytes, with CanPropose %v", len(buf), r.CanPropose()))
+	}
+	r.enter()
+	r.propose(KindBatch, buf, numbers, tag)
+	r.settle()
+}
+
+func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
+	head := r.log.head()
+	at := min(head.Time+r.now-r.primary.stamped, r.log.header(r.commit).Time+maxTimeLead)
+	r.primary.stamped = r.now
+	e := Seal(Header{
+		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
+		Last: head.Last + uint64(numbers), Numbers: uint32(numbers), Kind: kind,
+	}, buf)
+	r.log.push(e, tag)
+	r.broadcast(&Prepare{View: r.meta.View, Commit: r.commit, Entries: []Entry{e}})
+}
+
+// onAck counts only the run that the log admits: an earlier run's disk may be gone.
+func (r *Replica) onAck(from int, view View, boot uint64, op Op) {
+	if p := &r.primary; r.mode == leading && view == r.meta.View && boot == p.roster[from].Boot {
+		p.acked[from] = max(p.acked[from], min(op, r.log.head().Op))
+	}
+}
+
+func (r *Replica) advanceCommit() {
+	if r.mode != leading {
+		return
+	}
+	acked := r.primary.acked
+	acked[r.cfg.Index] = r.writer.synced
+	slices.Sort(acked[:])
+	op := acked[MaxReplicas-r.cfg.quorum()]
+	if op <= r.commit || op < r.primary.opening {
+		return
+	}
+	r.commitThrough(op)
+	if r.InFlight() == 0 {
+		r.broadcast(&Prepare{View: r.meta.View, Commit: op}) // no entry may follow to carry it
+	}
+}
+
+// onRejoin admits a new run. That run is silent until the entry commits, so it
+// commits on a quorum of the others.
+func (r *Replica) onRejoin(from int, m *Rejoin) {
+	p := &r.primary
+	if r.mode != leading || p.roster[from].Since != m.Previous || p.roster[from].Boot == m.Boot {
+		return
+	}
+	p.roster[from] = Incarnation{Boot: m.Boot, Since: Stamp{r.meta.View, r.log.head().Op + 1}}
+	p.acked[from] = 0
+	r.proposeRoster()
+}
+
+// watchQuorum makes a primary that cannot work give way, and one that has been
+// passed by a failed candidate move above it, since that replica cannot come back down.
+func (r *Replica) watchQuorum() {
+	if r.mode != leading {
+		return
+	}
+	p, backers, passed := &r.primary, 1, false
+	for i := range r.cfg.Replicas {
+		if peer := &r.peers[i]; r.live(i) {
+			passed = passed || peer.View > r.meta.View && peer.Complaining
+			if peer.View == r.meta.View && !peer.Complaining && peer.Boot == p.roster[i].Boot &&
+				(peer.Member || p.roster[i].Cold) {
+				backers++
+			}
+		}
+	}
+	switch {
+	case backers < r.cfg.quorum():
+		if r.now-p.quorate > 2*r.cfg.Suspect {
+			r.counts.Resignations++
+			r.resign()
+		}
+	case r.diskStalled() && r.commit > r.writer.synced:
+		r.counts.Resignations++
+		r.resign()
+	case passed && r.commit >= p.opening:
+		r.stand(false)
+	default:
+		p.quorate = r.now
+	}
+}
+
+// Handover begins to pass the primary's part to a replica, or with -1 to the
+// best one. If that has not happened within a timeout, this one carries on.
+func (r *Replica) Handover(to int) error {
+	r.enter()
+	if _, ok := r.Leading(); !ok {
+		return errors.New("this replica is not the primary")
+	}
+	p, heir := &r.primary, -1
+	for step := 1; step < r.cfg.Replicas; step++ {
+		i := (r.cfg.Index + step) % r.cfg.Replicas
+		peer := &r.peers[i]
+		if (to < 0 || to == i) && r.live(i) && peer.Member && peer.Able && peer.View == r.meta.View &&
+			(heir < 0 || p.acked[i] > p.acked[heir]) {
+			heir = i
+		}
+	}
+	switch {
+	case heir >= 0:
+		p.heir, p.heirUntil, p.heirTold = heir, r.now+r.cfg.Suspect, false
+		r.settle()
+		return nil
+	case to < 0:
+		return errors.New("no backup is ready to lead")
+	default:
+		return fmt.Errorf("replica %d is not a backup that is ready to lead", to)
+	}
+}
+
+// handOver tells the heir to stand once it holds the whole log.
+func (r *Replica) handOver() {
+	p := &r.primary
+	if r.mode == leading && r.now < p.heirUntil && !p.heirTold && p.acked[p.heir] == r.log.head().Op {
+		p.heirTold = true
+		r.host.Send(p.heir, &TakeOver{View: r.meta.View})
+	}
+}
+
+func (r *Replica) onTakeOver(m *TakeOver) {
+	if m.View == r.meta.View && r.mode == following && r.member() && !r.transfer.active {
+		r.counts.Handovers++
+		r.stand(false)
+	}
+}

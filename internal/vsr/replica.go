@@ -1,0 +1,220 @@
+// Package vsr is Viewstamped Replication for disks that may come back empty,
+// old or damaged. It does no I/O: a Host carries its messages and runs its slow
+// work, so the server and the simulator drive the same code.
+//
+// Three rules keep committed entries. A view's primary holds a log at least as
+// new as a quorum's, and commits nothing before its own opening entry. A backup
+// gives up an entry only for a different one from a newer primary. A replica
+// that starts neither votes nor acknowledges until the log has admitted this
+// very run of it, unless all replicas vote. docs/replication.md has the argument.
+package vsr
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// mode is a replica's part in its current view.
+type mode uint8
+
+const (
+	waiting   mode = iota // it has not heard from the view's primary, or was that primary
+	following             // it takes entries from the view's primary
+	standing              // it is collecting votes
+	leading
+)
+
+// A Replica is one member of a cluster. One goroutine owns it.
+type Replica struct {
+	cfg     Config
+	host    Host
+	disk    Disk
+	machine Machine
+	err     error
+	now     time.Duration
+
+	meta  Meta // the disk may be behind: see writer.saved
+	mode  mode
+	boot  uint64
+	since Stamp // the entry that admitted this run; zero until it is a member
+	full  bool
+
+	log    tail
+	commit Op
+	roster Roster // of the committed log, as far as this run has seen it
+
+	peers [MaxReplicas]peer
+
+	pulse    pulse
+	election election
+	primary  primary
+	backup   backup
+	writer   writer
+	applier  applier
+	saver    saver
+	transfer transfer
+	repair   repair
+	digests  digests
+	counts   Counts
+}
+
+// New returns a replica that starts from what its disk held. Check Err.
+func New(cfg Config, host Host, disk Disk, machine Machine, found Recovered) *Replica {
+	r := &Replica{cfg: cfg.withDefaults(), host: host, disk: disk, machine: machine, now: host.Now()}
+	r.boot = host.Random()
+	r.meta = found.Meta
+	r.meta.View = max(r.meta.View, found.Head.View)
+	r.meta.Whole = r.meta.Whole && !found.Damaged
+	r.commit = max(found.Head.Commit, found.Checkpoint.Op)
+	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
+	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
+	r.pulse.ticked = r.now
+	if err := r.loadTail(found); err != nil {
+		r.stop(fmt.Errorf("read the end of the log: %w", err))
+		return r
+	}
+	r.loadCheckpoint(found.Checkpoint)
+	return r
+}
+
+// Err returns why the replica has stopped, or nil. A stopped replica does
+// nothing more, and its process should exit.
+func (r *Replica) Err() error { return r.err }
+
+func (r *Replica) stop(err error) {
+	if r.err == nil {
+		r.err, r.mode, r.since = err, waiting, Stamp{}
+	}
+}
+
+// Tick moves the timers. Call it every few milliseconds.
+func (r *Replica) Tick() {
+	if r.enter() {
+		r.watchClock()
+		r.watchQuorum()
+		r.watchCandidacy()
+		r.mendHistory()
+		r.scrub()
+		r.release()
+		r.settle()
+	}
+}
+
+// Step handles a message from another replica.
+func (r *Replica) Step(from int, m Message) {
+	if from < 0 || from >= r.cfg.Replicas || from == r.cfg.Index || !r.enter() {
+		return
+	}
+	switch m := m.(type) {
+	case *Beat:
+		r.onBeat(from, m)
+	case *Invite:
+		r.onInvite(from, m)
+	case *Vote:
+		r.onVote(from, m)
+	case *TakeOver:
+		r.onTakeOver(m)
+	case *Rejoin:
+		r.onRejoin(from, m)
+	case *Prepare:
+		r.onPrepare(from, m)
+	case *Ack:
+		r.onAck(from, m.View, m.Boot, m.Op)
+	case *Fetch:
+		r.onFetch(from, m)
+	case *Fetched:
+		if m.Repair {
+			r.onRepair(m)
+		} else {
+			r.onFetched(from, m)
+		}
+	case *FetchChunk:
+		r.onFetchChunk(from, m)
+	case *FetchedChunk:
+		r.onChunk(from, m)
+	}
+	r.settle()
+}
+
+// enter begins an event, and reports whether the replica still runs.
+func (r *Replica) enter() bool {
+	r.now = r.host.Now()
+	return r.err == nil
+}
+
+// settle ends every event: it starts whatever the new state allows. No handler
+// needs to know what its change sets off.
+func (r *Replica) settle() {
+	for _, step := range settleSteps {
+		if r.err != nil {
+			return
+		}
+		step(r)
+	}
+}
+
+var settleSteps []func(*Replica)
+
+func init() {
+	settleSteps = []func(*Replica){
+		(*Replica).checkMembership, (*Replica).considerStanding, (*Replica).campaign,
+		(*Replica).advanceCommit, (*Replica).handOver, (*Replica).catchUp, (*Replica).advanceTransfer,
+		(*Replica).acknowledge, (*Replica).flush, (*Replica).apply, (*Replica).saveCheckpoint,
+		(*Replica).evict, (*Replica).beat,
+	}
+}
+
+// run does work on a lane. An error stops the replica, unless it is ErrMissing
+// and missing is set to handle it.
+func (r *Replica) run(lane Lane, what string, work func() error, done, missing func()) {
+	var err error
+	r.host.Run(lane, func() { err = work() }, func() {
+		switch {
+		case !r.enter():
+		case err == nil:
+			done()
+		case missing != nil && errors.Is(err, ErrMissing):
+			missing()
+		default:
+			r.stop(fmt.Errorf("%s: %w", what, err))
+		}
+		r.settle()
+	})
+}
+
+// enterView moves to a later view, in which nothing is known yet.
+func (r *Replica) enterView(v View) {
+	r.meta.View, r.mode = v, waiting
+	r.backup = backup{match: r.commit, patience: r.now + r.cfg.Suspect}
+	r.election.invite, r.election.agreed = nil, false
+}
+
+// viewSaved reports whether the replica may speak in its view.
+func (r *Replica) viewSaved() bool { return r.writer.saved.View == r.meta.View }
+
+// commitThrough records that the log is committed through op.
+func (r *Replica) commitThrough(op Op) {
+	for ; r.commit < op; r.commit++ {
+		r.roster.absorb(&r.log.at(r.commit + 1).Entry)
+	}
+}
+
+// logRoster returns the newest incarnations in the log, committed or not.
+func (r *Replica) logRoster() Roster {
+	roster := r.roster
+	if r.log.lastRoster > r.commit {
+		for op := r.commit + 1; op <= r.log.head().Op; op++ {
+			roster.absorb(&r.log.at(op).Entry)
+		}
+	}
+	return roster
+}
+
+func (r *Replica) broadcast(m Message) {
+	for i := range r.cfg.Replicas {
+		if i != r.cfg.Index {
+			r.host.Send(i, m)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package vsr
+
+// MaxReplicas is the size of the largest cluster.
+const MaxReplicas = 5
+
+// An Incarnation is one run of a replica that the log has admitted.
+type Incarnation struct {
+	Boot  uint64 // drawn at random by that run
+	Since Stamp  // the entry that admitted it
+	Cold  bool   // that entry opened a view on every replica's vote
+}
+
+// A Roster holds each replica's newest incarnation. It is the body of a
+// KindRoster entry.
+//
+//	| (boot 8 | view 8 | op 8 | cold 1) x 5 |
+type Roster [MaxReplicas]Incarnation
+
+// merge keeps the newer incarnation of each replica.
+func (r *Roster) merge(other *Roster) {
+	for i := range r {
+		if r[i].Since.Before(other[i].Since) {
+			r[i] = other[i]
+		}
+	}
+}
+
+// absorb merges in the roster that e carries, if it carries one.
+func (r *Roster) absorb(e *Entry) {
+	if e.Kind == KindRoster {
+		var other Roster
+		other.fields(newDecoder(e.Body()))
+		r.merge(&other)
+	}
+}
+
+func (r *Roster) fields(c *codec) {
+	for i := range r {
+		number(c, &r[i].Boot)
+		r[i].Since.fields(c)
+		c.flags(&r[i].Cold)
+	}
+}
+
+func (s *Stamp) fields(c *codec) {
+	number(c, &s.View)
+	number(c, &s.Op)
+}

@@ -1,0 +1,102 @@
+package vsr
+
+import "fmt"
+
+// The states that a replica reports.
+const (
+	StateNormal     = "normal"      // it serves, under a working primary
+	StateViewChange = "view_change" // it has rejoined, and has no working primary
+	StateRecovering = "recovering"  // it has yet to rejoin, or to catch up with its rejoining
+	StateStopped    = "stopped"
+)
+
+// Counts are totals since the replica started.
+type Counts struct {
+	ViewsOpened, ColdStarts, CandidaciesLost, Resignations, Handovers uint64
+	VotesDiscarded, Rejoins, Truncations                              uint64
+	CatchUps, Transfers, Repairs, Checkpoints                         uint64
+}
+
+// Status describes a replica for operators and for its host.
+type Status struct {
+	State   string
+	View    View
+	Primary int // -1 while none is known to work
+	Member  bool
+	Whole   bool
+
+	Head, Synced, Commit, Applied, Checkpoint, Keep Op
+
+	Reason  string // why the state is not normal
+	Waiting []int  // the replicas whose return would end that
+	Peers   []PeerStatus
+	Counts
+}
+
+// PeerStatus is what a replica knows of another. Its own entry is zero.
+type PeerStatus struct {
+	Live, Member, Full, Differs bool
+	View                        View
+	Commit                      Op
+}
+
+// Status describes the replica.
+func (r *Replica) Status() Status {
+	s := Status{
+		View: r.meta.View, Primary: -1, Member: r.member(), Whole: r.meta.Whole, Counts: r.counts,
+		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
+		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas),
+	}
+	for i := range s.Peers {
+		p := &r.peers[i]
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, p.Full, r.digests.differs[i], p.View, p.Commit}
+	}
+	if r.mode == leading || r.mode == following && !r.complaining() {
+		s.Primary = r.cfg.primaryOf(r.meta.View)
+	}
+	s.State = StateRecovering
+	switch first, last, hole := r.hole(); {
+	case r.err != nil:
+		s.State, s.Reason = StateStopped, r.err.Error()
+	case s.Primary < 0:
+		if r.member() {
+			s.State = StateViewChange
+		}
+		s.Reason, s.Waiting = r.stallReason()
+	case r.Serving():
+		s.State = StateNormal
+	case r.transfer.active:
+		s.Reason = fmt.Sprintf("fetching a checkpoint: %d of %d bytes", r.transfer.offset, r.transfer.size)
+	case hole:
+		s.Reason = fmt.Sprintf("fetching retained entries %d to %d", first, last)
+	case r.member():
+		s.Reason = "applying the log"
+	default:
+		s.Reason = "catching up and waiting for a quorum of others to admit it"
+	}
+	return s
+}
+
+// stallReason says what a replica without a primary is waiting for.
+func (r *Replica) stallReason() (reason string, absent []int) {
+	members := 0
+	for i := range r.cfg.Replicas {
+		switch self := i == r.cfg.Index; {
+		case self && r.member() || r.live(i) && r.peers[i].Member:
+			members++
+		case !self && !r.live(i):
+			absent = append(absent, i)
+		}
+	}
+	switch _, _, damaged := r.electorate(); {
+	case members >= r.cfg.quorum():
+		return "choosing a primary", nil
+	case damaged >= r.cfg.quorum():
+		return fmt.Sprintf("%d of %d disks are empty or damaged, so acknowledged writes may be lost; "+
+			"the cluster will not start by itself", damaged, r.cfg.Replicas), absent
+	case len(absent) > 0:
+		return fmt.Sprintf("only %d replicas in reach kept running or rejoined; a view needs %d of those, "+
+			"or all %d replicas: start or replace replicas %v", members, r.cfg.quorum(), r.cfg.Replicas, absent), absent
+	}
+	return "all replicas are choosing the newest log", nil
+}

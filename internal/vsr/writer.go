@@ -1,0 +1,67 @@
+package vsr
+
+import "time"
+
+// A writer brings the disk up to the state in memory, one job at a time, so
+// that whatever arrives during a sync shares the next.
+type writer struct {
+	saved   Meta
+	written Op // the disk will agree with memory through here, after cut and the running job
+	synced  Op // it agrees through here now
+
+	cut     *Header // truncate the disk to this entry
+	install bool    // then make the received checkpoint the head
+
+	busy    bool
+	started time.Duration
+}
+
+// flush saves the view before any entry of that view, and the retention point
+// before anything is trimmed to it.
+func (r *Replica) flush() {
+	w, head := &r.writer, r.log.head().Op
+	if w.busy || w.saved == r.meta && w.written == head && w.cut == nil && !w.install {
+		return
+	}
+	meta, stale, cut, install := r.meta, w.saved != r.meta, w.cut, w.install
+	entries := r.log.entries(w.written+1, head, r.cfg.PipelineBytes)
+	w.written += Op(len(entries))
+	w.cut, w.install, w.busy, w.started = nil, false, true, r.now
+	r.run(LaneLog, "write the log", func() (err error) {
+		if stale {
+			err = r.disk.SaveMeta(meta)
+		}
+		if err == nil && cut != nil {
+			err = r.disk.Truncate(*cut)
+		}
+		if err == nil && install {
+			err = r.disk.InstallCheckpoint()
+		}
+		if err == nil && len(entries) > 0 {
+			err = r.disk.Append(entries)
+		}
+		return err
+	}, func() {
+		w.saved, w.busy = meta, false
+		if !w.install {
+			w.synced = w.written
+		}
+		if install {
+			r.installed()
+		}
+	}, nil)
+}
+
+// truncate removes the entries after op, which are not committed.
+func (r *Replica) truncate(op Op) {
+	if w := &r.writer; op < w.written {
+		head := *r.log.header(op)
+		w.cut, w.written, w.synced = &head, op, min(w.synced, op)
+	}
+	r.log.cut(op)
+}
+
+// diskStalled reports whether a write has run for several timeouts.
+func (r *Replica) diskStalled() bool {
+	return r.writer.busy && r.now-r.writer.started > 4*r.cfg.Suspect
+}

@@ -1,0 +1,99 @@
+package wire
+
+import "fmt"
+
+// A Reply is the outcome of one write. Commit and Offset are the original
+// reply's, for Applied, Replayed and AlreadyApplied. A refused write stays
+// Refused when it is repeated, and its Commit is where it was refused.
+type Reply struct {
+	Result         Result
+	Commit, Offset uint64
+}
+
+// A Receipt says what an ended session did. Through 0 is proof that nothing ran.
+type Receipt struct {
+	Session uint64
+	Through uint64 // requests 1 to Through were applied or refused, and no others ever will be
+	Refused uint16 // bit i: request Through-i was refused
+	Digest  uint64 // running digest of the checksums of requests 1 to Through
+}
+
+// An Answer answers one Submit or Close.
+//
+//	| result 1 | flags 1 | session 8 | commit 8 | retry after 4 | next 8 |
+//	| nonce 16, if flagged | receipt, if flagged | first 8 | count 1 | replies |
+//	flags:   pressure 1, nonce 2, receipt 4
+//	receipt: | session 8 | through 8 | refused 2 | digest 8 |
+//	reply:   | result 1 | commit 8 | offset 8 |
+type Answer struct {
+	// Result is OK or Registered if the session is live, and only then are
+	// there replies. Otherwise it is Closed, SessionEnded, Stale (a
+	// registration), RetryLater or Invalid (since is not committed).
+	Result     Result
+	Pressure   bool   // others want a slot: finish and close
+	Session    uint64 // 0 for a registration that was not granted
+	Commit     uint64 // a number already committed, for the next since; may be 0 with RetryLater
+	RetryAfter uint32 // milliseconds, with RetryLater here or in a reply
+	Next       uint64 // the request number that a live session expects
+	Nonce      Nonce  // set exactly when answering a registration
+
+	// Known says, with SessionEnded, Stale or Closed, that Receipt holds the
+	// session's outcome. Without it the outcome is unknown.
+	Known   bool
+	Receipt Receipt
+
+	First   uint64 // the Submit's First
+	Replies []Reply
+}
+
+const (
+	answerPressure = 1 << iota
+	answerNonce
+	answerReceipt
+)
+
+// Append appends the frame.
+func (a *Answer) Append(b []byte) []byte {
+	start, named := len(b), a.Nonce != Nonce{}
+	b = append(Begin(b, TypeAnswer), byte(a.Result),
+		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt))
+	b = le.AppendUint64(le.AppendUint64(b, a.Session), a.Commit)
+	b = le.AppendUint64(le.AppendUint32(b, a.RetryAfter), a.Next)
+	if named {
+		b = append(b, a.Nonce[:]...)
+	}
+	if r := &a.Receipt; a.Known {
+		b = le.AppendUint64(le.AppendUint64(b, r.Session), r.Through)
+		b = le.AppendUint64(le.AppendUint16(b, r.Refused), r.Digest)
+	}
+	b = append(le.AppendUint64(b, a.First), byte(len(a.Replies)))
+	for _, r := range a.Replies {
+		b = le.AppendUint64(le.AppendUint64(append(b, byte(r.Result)), r.Commit), r.Offset)
+	}
+	return End(b, start)
+}
+
+// Decode reads a body.
+func (a *Answer) Decode(body []byte) error {
+	c := NewCursor(body)
+	result, flags := Result(c.U8()), c.U8()
+	*a = Answer{
+		Result: result, Pressure: flags&answerPressure != 0, Known: flags&answerReceipt != 0,
+		Session: c.U64(), Commit: c.U64(), RetryAfter: c.U32(), Next: c.U64(), Replies: a.Replies[:0],
+	}
+	if flags&answerNonce != 0 {
+		a.Nonce = c.ID()
+	}
+	if a.Known {
+		a.Receipt = Receipt{Session: c.U64(), Through: c.U64(), Refused: c.U16(), Digest: c.U64()}
+	}
+	a.First = c.U64()
+	count := int(c.U8())
+	if count > MaxWindow {
+		return fmt.Errorf("%w: %d replies in one answer, and the limit is %d", ErrMalformed, count, MaxWindow)
+	}
+	for range count {
+		a.Replies = append(a.Replies, Reply{Result: Result(c.U8()), Commit: c.U64(), Offset: c.U64()})
+	}
+	return c.Finish("answer")
+}

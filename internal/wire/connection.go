@@ -1,0 +1,98 @@
+package wire
+
+import "fmt"
+
+// A Greeting is an edge's first frame on a connection.
+//
+//	| cluster 16 | commit 8 | lease 4 |
+type Greeting struct {
+	Cluster [16]byte
+	Commit  uint64 // a recent commit number, above 0
+	Lease   uint32 // milliseconds
+}
+
+// Append appends the frame.
+func (m *Greeting) Append(b []byte) []byte {
+	out := append(Begin(b, TypeGreeting), m.Cluster[:]...)
+	return End(le.AppendUint32(le.AppendUint64(out, m.Commit), m.Lease), len(b))
+}
+
+// Decode reads a body.
+func (m *Greeting) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Greeting{Cluster: c.ID(), Commit: c.U64(), Lease: c.U32()}
+	return c.Finish("greeting")
+}
+
+// A Ping tests a connection. The edge itself answers with a Pong.
+//
+//	| token 8 |
+type Ping struct{ Token uint64 }
+
+// Append appends the frame.
+func (m *Ping) Append(b []byte) []byte {
+	return End(le.AppendUint64(Begin(b, TypePing), m.Token), len(b))
+}
+
+// Decode reads a body.
+func (m *Ping) Decode(body []byte) error {
+	c := NewCursor(body)
+	m.Token = c.U64()
+	return c.Finish("ping")
+}
+
+// A Pong answers a Ping.
+//
+//	| token 8 | commit 8 |
+type Pong struct {
+	Token  uint64
+	Commit uint64 // a recent commit number
+}
+
+// Append appends the frame.
+func (m *Pong) Append(b []byte) []byte {
+	return End(le.AppendUint64(le.AppendUint64(Begin(b, TypePong), m.Token), m.Commit), len(b))
+}
+
+// Decode reads a body.
+func (m *Pong) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Pong{Token: c.U64(), Commit: c.U64()}
+	return c.Finish("pong")
+}
+
+// ErrorCode says why a connection is being closed.
+type ErrorCode uint8
+
+// The error codes. Only CodeBusy is worth another try.
+const (
+	CodeMalformed ErrorCode = iota + 1
+	CodeTooLarge
+	CodeVersion
+	CodeForbidden
+	CodeRevoked
+	CodeBusy
+)
+
+// An Error is the last frame on a connection. It says nothing about requests
+// sent earlier.
+//
+//	| code 1 | text |
+type Error struct {
+	Code ErrorCode
+	Text string
+}
+
+func (m *Error) Error() string { return fmt.Sprintf("connection refused: %q", m.Text) }
+
+// Append appends the frame.
+func (m *Error) Append(b []byte) []byte {
+	return End(append(append(Begin(b, TypeError), byte(m.Code)), m.Text...), len(b))
+}
+
+// Decode reads a body.
+func (m *Error) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Error{Code: ErrorCode(c.U8()), Text: string(c.Rest())}
+	return c.Finish("error")
+}

@@ -1,0 +1,168 @@
+package wire
+
+import "fmt"
+
+// A Read asks for the records of a topic prefix, in commit order.
+//
+//	| id 8 | after 8 | at least 8 | limit 4 | max bytes 4 | wait 4 | replica 1 | prefix length 1 | prefix |
+type Read struct {
+	ID       uint64 // echoed in Records
+	After    uint64 // records above this commit number; 0 starts at the oldest retained record
+	AtLeast  uint64 // the replica first waits until it has applied this commit number
+	Limit    uint32 // most records; 0 for no limit
+	MaxBytes uint32 // stop after about this many bytes; 0 for the server's limit
+	Wait     uint32 // milliseconds to wait while there is no such record
+	Replica  uint8  // 0 for any replica, otherwise its index + 1
+	Prefix   []byte
+}
+
+// Append appends the frame.
+func (m *Read) Append(b []byte) []byte {
+	out := le.AppendUint64(le.AppendUint64(le.AppendUint64(Begin(b, TypeRead), m.ID), m.After), m.AtLeast)
+	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Limit), m.MaxBytes), m.Wait)
+	return End(AppendText(append(out, m.Replica), m.Prefix), len(b))
+}
+
+// Decode reads a body.
+func (m *Read) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Read{
+		ID: c.U64(), After: c.U64(), AtLeast: c.U64(), Limit: c.U32(), MaxBytes: c.U32(), Wait: c.U32(),
+		Replica: c.U8(), Prefix: c.Text(),
+	}
+	return c.Finish("read")
+}
+
+// RecordsHeadSize is the size of a Records frame without records.
+const RecordsHeadSize = HeaderSize + 37
+
+// Records answers a Read.
+//
+//	| id 8 | result 1 | through 8 | floor 8 | head 8 | count 4 | records |
+//
+// To build one in place, reserve RecordsHeadSize bytes, append each Record,
+// and call Seal.
+type Records struct {
+	ID      uint64
+	Result  Result // OK, Truncated, Forbidden or RetryLater
+	Through uint64 // every matching record up to here is included: the next After
+	Floor   uint64 // records at or below this commit number may be gone
+	Head    uint64 // the replica's highest applied commit number
+	Count   uint32
+	Data    []byte // the records; read them with Record.Next
+}
+
+func (m *Records) appendHead(b []byte) []byte {
+	b = append(le.AppendUint64(Begin(b, TypeRecords), m.ID), byte(m.Result))
+	return le.AppendUint32(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, m.Through), m.Floor), m.Head), m.Count)
+}
+
+// Append appends the frame.
+func (m *Records) Append(b []byte) []byte { return End(append(m.appendHead(b), m.Data...), len(b)) }
+
+// Seal writes m, but for Data, over the first RecordsHeadSize bytes of frame.
+func (m *Records) Seal(frame []byte) Frame {
+	m.appendHead(frame[:0])
+	return End(frame, 0)
+}
+
+// Decode reads a body.
+func (m *Records) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Records{
+		ID: c.U64(), Result: Result(c.U8()), Through: c.U64(), Floor: c.U64(), Head: c.U64(),
+		Count: c.U32(), Data: c.Rest(),
+	}
+	return c.Finish("records")
+}
+
+// A Record is a write that took effect.
+//
+//	| commit 8 | offset 8 | session 8 | request 8 | payload length 4 |
+//	| topic length 1 | topic | credential length 1 | credential | payload |
+type Record struct {
+	Commit, Offset, Session, Request uint64
+	Topic, Credential, Payload       []byte
+}
+
+// Append appends the record.
+func (r *Record) Append(b []byte) []byte {
+	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, r.Commit), r.Offset), r.Session), r.Request)
+	b = AppendText(AppendText(le.AppendUint32(b, uint32(len(r.Payload))), r.Topic), r.Credential)
+	return append(b, r.Payload...)
+}
+
+// Next reads the first record of data and returns what follows it.
+func (r *Record) Next(data []byte) (rest []byte, err error) {
+	c := NewCursor(data)
+	r.Commit, r.Offset, r.Session, r.Request = c.U64(), c.U64(), c.U64(), c.U64()
+	size := c.U32()
+	r.Topic, r.Credential, r.Payload = c.Text(), c.Text(), c.Bytes(int(size))
+	return c.Rest(), c.Finish("record")
+}
+
+// PositionOp is what a Position does. Each may be repeated safely.
+type PositionOp uint8
+
+// The operations on a named position.
+const (
+	PositionOpen    PositionOp = iota + 1 // return it, first making it at Commit if it is new
+	PositionAdvance                       // raise it to Commit
+	PositionDelete
+)
+
+// A Position operates on a consumer's named position.
+//
+//	| id 8 | op 1 | commit 8 | name length 1 | name | prefix length 1 | prefix |
+type Position struct {
+	ID           uint64 // echoed in Positioned
+	Op           PositionOp
+	Commit       uint64
+	Name, Prefix []byte
+}
+
+// Append appends the frame.
+func (m *Position) Append(b []byte) []byte {
+	out := le.AppendUint64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(m.Op)), m.Commit)
+	return End(AppendText(AppendText(out, m.Name), m.Prefix), len(b))
+}
+
+// Decode reads a body.
+func (m *Position) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.U64(), Name: c.Text(), Prefix: c.Text()}
+	switch err := c.Finish("position"); {
+	case err != nil:
+		return err
+	case m.Op < PositionOpen || m.Op > PositionDelete:
+		return fmt.Errorf("%w: unknown position operation %d", ErrMalformed, m.Op)
+	case len(m.Name) == 0 || len(m.Name) > MaxName:
+		return fmt.Errorf("%w: a position's name has 1 to %d bytes, not %d", ErrMalformed, MaxName, len(m.Name))
+	}
+	return nil
+}
+
+// Positioned answers a Position.
+//
+//	| id 8 | result 1 | commit 8 |
+type Positioned struct {
+	ID uint64
+	// Result is OK, NotFound, Forbidden, Conflict (the name has another
+	// prefix), Invalid (Commit is not committed), Truncated, Refused (too many
+	// positions) or RetryLater.
+	Result Result
+	Commit uint64 // the position now
+}
+
+// Append appends the frame.
+func (m *Positioned) Append(b []byte) []byte {
+	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
+	return End(le.AppendUint64(out, m.Commit), len(b))
+}
+
+// Decode reads a body.
+func (m *Positioned) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.U64()}
+	return c.Finish("positioned")
+}

@@ -1,0 +1,156 @@
+package wire
+
+import "fmt"
+
+// MaxBatch bounds the commands of one Batch, in bytes.
+const MaxBatch = 512 << 10
+
+// BatchHeadSize is the size of a Batch frame without commands.
+const BatchHeadSize = HeaderSize + 17
+
+// A Batch carries commands from an edge to the primary. A replica that is not
+// the primary of View drops it, and the edge sends it again when it learns of
+// a newer view or reconnects.
+//
+//	| id 8 | view 8 | flags 1: probe 1, control 2 | commands |
+//
+// To build one in place, reserve BatchHeadSize bytes, append each Command, and
+// call Seal.
+type Batch struct {
+	ID       uint64 // echoed in Answers
+	View     uint64
+	Probe    bool // answer from applied state, and log nothing
+	Control  bool // only positions and closes: logged even when the disk is nearly full
+	Commands []byte
+}
+
+func (m *Batch) appendHead(b []byte) []byte {
+	b = le.AppendUint64(le.AppendUint64(Begin(b, TypeBatch), m.ID), m.View)
+	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2))
+}
+
+// Append appends the frame.
+func (m *Batch) Append(b []byte) []byte { return End(append(m.appendHead(b), m.Commands...), len(b)) }
+
+// Seal writes m, but for Commands, over the first BatchHeadSize bytes of frame.
+func (m *Batch) Seal(frame []byte) Frame {
+	m.appendHead(frame[:0])
+	return End(frame, 0)
+}
+
+// Decode reads a body. CheckCommands checks its commands.
+func (m *Batch) Decode(body []byte) error {
+	c := NewCursor(body)
+	id, view, flags := c.U64(), c.U64(), c.U8()
+	*m = Batch{ID: id, View: view, Probe: flags&1 != 0, Control: flags&2 != 0, Commands: c.Rest()}
+	if len(m.Commands) > MaxBatch {
+		return fmt.Errorf("%w: a batch of %d bytes, and the limit is %d", ErrTooLarge, len(m.Commands), MaxBatch)
+	}
+	return c.Finish("batch")
+}
+
+// Answers answers a Batch. Frames holds, for each command in order, a whole
+// frame for its sender or four zero bytes.
+//
+//	| id 8 | frames |
+type Answers struct {
+	ID     uint64
+	Frames []byte // read them with NextAnswer
+}
+
+// BeginAnswers appends the start of an Answers frame, which End completes.
+func BeginAnswers(b []byte, id uint64) []byte { return le.AppendUint64(Begin(b, TypeAnswers), id) }
+
+// AppendNoAnswer appends the mark of a command that has no answer.
+func AppendNoAnswer(b []byte) []byte { return append(b, 0, 0, 0, 0) }
+
+// Append appends the frame.
+func (m *Answers) Append(b []byte) []byte {
+	return End(append(BeginAnswers(b, m.ID), m.Frames...), len(b))
+}
+
+// Decode reads a body.
+func (m *Answers) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Answers{ID: c.U64(), Frames: c.Rest()}
+	return c.Finish("answers")
+}
+
+// NextAnswer takes the first answer from Answers.Frames. It is nil for a
+// command that has none.
+func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
+	if len(frames) >= 4 && le.Uint32(frames) == 0 {
+		return nil, frames[4:], nil
+	}
+	if f, rest, err = Split(frames, MaxFrame); f == nil && err == nil {
+		err = fmt.Errorf("%w: answers are cut short", ErrMalformed)
+	}
+	return f, rest, err
+}
+
+// State is what a replica tells each edge, regularly and when it changes.
+//
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 |
+//	flags: serving 1, primary 2, pressure 4, full 8
+type State struct {
+	View            uint64
+	Commit          uint64 // highest applied commit number
+	Credits         uint32 // new registrations that this edge may have in flight
+	PriorityCredits uint32 // further ones, for priority credentials
+	Lease           uint32 // milliseconds
+	Serving         bool   // it answers reads
+	Primary         bool   // it takes batches for View
+	Pressure        bool   // slots are scarce
+	Full            bool   // the disk budget is nearly used up
+}
+
+// Append appends the frame.
+func (m *State) Append(b []byte) []byte {
+	out := le.AppendUint64(le.AppendUint64(Begin(b, TypeState), m.View), m.Commit)
+	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
+	return End(append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)), len(b))
+}
+
+// Decode reads a body.
+func (m *State) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = State{View: c.U64(), Commit: c.U64(), Credits: c.U32(), PriorityCredits: c.U32(), Lease: c.U32()}
+	flags := c.U8()
+	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	return c.Finish("state")
+}
+
+// A Revocation refuses a name's certificates that were issued before a time.
+type Revocation struct {
+	Key          Key
+	IssuedBefore uint64 // Unix nanoseconds
+}
+
+// MaxRevocations bounds the list of one Revoked frame.
+const MaxRevocations = 1 << 17
+
+// Revoked tells an edge of revocations. They only ever grow, so an edge keeps
+// the highest time it has heard for each key. A replica sends all that it
+// knows before its first State with Serving set.
+//
+//	| (key 16 | issued before 8)... |
+type Revoked struct{ List []Revocation }
+
+// Append appends the frame.
+func (m *Revoked) Append(b []byte) []byte {
+	out := Begin(b, TypeRevoked)
+	for i := range m.List {
+		out = le.AppendUint64(append(out, m.List[i].Key[:]...), m.List[i].IssuedBefore)
+	}
+	return End(out, len(b))
+}
+
+// Decode reads a body.
+func (m *Revoked) Decode(body []byte) error {
+	c := NewCursor(body)
+	m.List = m.List[:0]
+	for c.Len() > 0 {
+		m.List = append(m.List, Revocation{Key: c.ID(), IssuedBefore: c.U64()})
+	}
+	return c.Finish("revocations")
+}

@@ -1,0 +1,41 @@
+package wire
+
+import "strconv"
+
+// Result is the outcome of a request. Zero is invalid.
+type Result uint8
+
+// The results. docs/protocol.md says where each can appear.
+const (
+	OK             Result = iota + 1 // the session is live, or the read or position succeeded
+	Registered                       // the session with this nonce is live
+	Closed                           // the session is not live any more
+	Applied                          // the write ran now
+	Refused                          // the broker declined the write, which used up its number
+	Replayed                         // the latest write, again; the original reply is attached
+	AlreadyApplied                   // an earlier write, again; rejected, with the original reply
+	Conflict                         // the number belongs to another write
+	Stale                            // a write whose reply is gone, or an outdated registration
+	Gap                              // not run yet: an earlier write is missing
+	SessionEnded                     // the session is not in the table
+	RetryLater                       // not run yet: no room now
+	Invalid                          // the request can never succeed
+	Truncated                        // the read starts below the retention floor
+	Forbidden                        // the credential has no right to this
+	NotFound                         // no position has this name
+)
+
+var resultNames = [...]string{
+	OK: "ok", Registered: "registered", Closed: "closed", Applied: "applied", Refused: "refused",
+	Replayed: "replayed", AlreadyApplied: "already_applied", Conflict: "conflict", Stale: "stale",
+	Gap: "gap", SessionEnded: "session_ended", RetryLater: "retry_later", Invalid: "invalid",
+	Truncated: "truncated", Forbidden: "forbidden", NotFound: "not_found",
+}
+
+// String returns the name that the HTTPS interface and the docs use.
+func (r Result) String() string {
+	if r == 0 || int(r) >= len(resultNames) {
+		return "result " + strconv.Itoa(int(r))
+	}
+	return resultNames[r]
+}

@@ -1,0 +1,170 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+)
+
+// A Nonce names a registration before it has a session number. It is never zero.
+type Nonce = [16]byte
+
+// A Write is one request: a record to append.
+type Write struct {
+	Checksum       uint64
+	Topic, Payload []byte
+}
+
+// Size returns the bytes that the write takes in a Submit.
+func (w *Write) Size() int { return 13 + len(w.Topic) + len(w.Payload) }
+
+// Checksum identifies a write's content: the first eight bytes of
+// SHA-256(topic length 1 | topic | payload).
+func Checksum(topic, payload []byte) uint64 {
+	var head [1 + MaxTopic]byte
+	var sum [sha256.Size]byte
+	h := sha256.New()
+	h.Write(AppendText(head[:0], topic))
+	h.Write(payload)
+	return le.Uint64(h.Sum(sum[:0]))
+}
+
+// CheckTopic returns an error unless the topic is 1 to MaxTopic bytes of UTF-8
+// without ASCII control characters.
+func CheckTopic(topic []byte) error {
+	if len(topic) == 0 || len(topic) > MaxTopic {
+		return fmt.Errorf("a topic has 1 to %d bytes, not %d", MaxTopic, len(topic))
+	}
+	for _, c := range topic {
+		if c < ' ' || c == 0x7f {
+			return fmt.Errorf("topic %q holds a control character", topic)
+		}
+	}
+	if !utf8.Valid(topic) {
+		return fmt.Errorf("topic %q is not UTF-8", topic)
+	}
+	return nil
+}
+
+// A Submit carries consecutive writes of one session. With Session 0 it is a
+// registration, and its writes run only in that nonce's session. With a
+// session and no writes it is a keep-alive.
+//
+//	| session 8 | registration, if session is 0 | first 8 | count 1 | writes |
+//	registration: | nonce 16 | since 8 | window 1 | finished 16 |
+//	write:        | checksum 8 | payload length 4 | topic length 1 | topic | payload |
+type Submit struct {
+	Session uint64
+
+	Nonce    Nonce
+	Since    uint64
+	Window   uint8
+	Finished Nonce // the previous session's nonce, if the client is done with it
+
+	First  uint64 // request number of Writes[0]; 0 without writes
+	Writes []Write
+}
+
+// Append appends the frame.
+func (s *Submit) Append(b []byte) []byte {
+	return End(s.AppendBody(Begin(b, TypeSubmit)), len(b))
+}
+
+// AppendBody appends the frame's body alone.
+func (s *Submit) AppendBody(b []byte) []byte {
+	b = le.AppendUint64(b, s.Session)
+	if s.Session == 0 {
+		b = append(b, s.Nonce[:]...)
+		b = append(le.AppendUint64(b, s.Since), s.Window)
+		b = append(b, s.Finished[:]...)
+	}
+	b = append(le.AppendUint64(b, s.First), byte(len(s.Writes)))
+	for i := range s.Writes {
+		w := &s.Writes[i]
+		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload)))
+		b = append(AppendText(b, w.Topic), w.Payload...)
+	}
+	return b
+}
+
+// Decode reads a body and checks its shape. Verify checks its content.
+func (s *Submit) Decode(body []byte) error {
+	c := NewCursor(body)
+	*s = Submit{Session: c.U64(), Writes: s.Writes[:0]}
+	if s.Session == 0 {
+		s.Nonce, s.Since, s.Window, s.Finished = c.ID(), c.U64(), c.U8(), c.ID()
+	}
+	s.First = c.U64()
+	count := int(c.U8())
+	if count > MaxWindow {
+		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, count, MaxWindow)
+	}
+	for range count {
+		sum, size := c.U64(), c.U32()
+		if size > MaxPayload {
+			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
+		}
+		s.Writes = append(s.Writes, Write{Checksum: sum, Topic: c.Text(), Payload: c.Bytes(int(size))})
+	}
+	if err := c.Finish("submit"); err != nil {
+		return err
+	}
+	switch {
+	case count > 0 && (s.First == 0 || s.First > math.MaxInt64):
+		return fmt.Errorf("%w: request number %d is not from 1 to 2^63-1", ErrMalformed, s.First)
+	case s.Session != 0:
+	case s.Nonce == Nonce{}:
+		return fmt.Errorf("%w: the nonce is zero", ErrMalformed)
+	case s.Window == 0 || s.Window > MaxWindow:
+		return fmt.Errorf("%w: window %d is not from 1 to %d", ErrMalformed, s.Window, MaxWindow)
+	case s.Since == 0 && count > 0:
+		return fmt.Errorf("%w: a registration with since 0 cannot carry writes", ErrMalformed)
+	}
+	return nil
+}
+
+// Verify checks every write's topic and checksum.
+func (s *Submit) Verify() error {
+	for i := range s.Writes {
+		w := &s.Writes[i]
+		err := CheckTopic(w.Topic)
+		if err == nil && w.Checksum != Checksum(w.Topic, w.Payload) {
+			err = errors.New("the checksum does not match the topic and payload")
+		}
+		if err != nil {
+			return fmt.Errorf("%w: request %d: %w", ErrMalformed, s.First+uint64(i), err)
+		}
+	}
+	return nil
+}
+
+// Numbers returns how many commit numbers the submit uses: one for a
+// registration, then one for each write, and at least one.
+func (s *Submit) Numbers() int {
+	if s.Session == 0 {
+		return 1 + len(s.Writes)
+	}
+	return max(1, len(s.Writes))
+}
+
+// A Close ends a session. A quiet one is not answered.
+//
+//	| session 8 | flags 1: quiet 1 |
+type Close struct {
+	Session uint64
+	Quiet   bool
+}
+
+// Append appends the frame.
+func (m *Close) Append(b []byte) []byte {
+	return End(append(le.AppendUint64(Begin(b, TypeClose), m.Session), Flag(m.Quiet, 1)), len(b))
+}
+
+// Decode reads a body.
+func (m *Close) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Close{Session: c.U64(), Quiet: c.U8()&1 != 0}
+	return c.Finish("close")
+}
