@@ -157,6 +157,12 @@ func (c *Client) Commit(ctx context.Context, change Change) (Changed, error) {
 	return askPrimary[Changed](ctx, c, pathCommit, change)
 }
 
+// Supersede revokes every earlier certificate with this one's name.
+func (c *Client) Supersede(ctx context.Context, current *pki.Credential) error {
+	_, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}})
+	return err
+}
+
 // Inspect asks every replica what it remembers of a credential.
 func (c *Client) Inspect(ctx context.Context, name string) []Answer[Credential] {
 	return askAll[Credential](ctx, c.replicas, c.Timeout, pathInspect, inspectRequest{name})
