@@ -1,60 +1,289 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	defaultMaxQueued = 4096
+	// maxQueuedBytes also makes publishing wait, whatever Config.MaxQueued is.
+	maxQueuedBytes = 64 << 20
+	// goodbyeWait is how long Close waits to have its session's end confirmed.
+	goodbyeWait = 2 * time.Second
 )
 
 // A Client publishes under one credential. It is safe for concurrent use.
-type Client struct{}
+// While idle it holds one goroutine, which reads its connection.
+type Client struct {
+	outbox    Outbox
+	maxQueued int
+	born      time.Time
+	waking    atomic.Int32 // Publish calls that have their outcome but have not yet resumed
 
-// New returns a client at once, and connects in the background.
-func New(cfg Config) (*Client, error) { return nil, errors.ErrUnsupported }
+	mu      sync.Mutex
+	core    *gateway.Core
+	edges   edges
+	conn    *connection   // nil between a failure and the next dial
+	changed chan struct{} // closed when something that await may test has changed
+	alarm   alarm
 
-// Dial is [New], and then waits until an edge has greeted the client.
-func Dial(ctx context.Context, cfg Config) (*Client, error) { return nil, errors.ErrUnsupported }
+	pumping   bool // a goroutine is in pump, which it leaves only with nothing to do
+	spare     []gateway.Finished
+	reporting bool // callbacks are being made
 
-// Publish appends one record and waits for its acknowledgement.
-func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Result, error) {
-	return Result{}, errors.ErrUnsupported
+	queued, queuedBytes int    // of unfinished writes
+	newest, reported    uint64 // sequence numbers: the last write queued, and the last reported
+	stored              uint64 // the last in the outbox
+	unsaved             []Write
+	lastTag             uint64
+
+	closing    bool  // it takes no more writes
+	cause      error // why it is stopping
+	killed     bool
+	saveFailed bool
+	stopped    bool
 }
 
-// PublishAsync queues a write, waiting only while the queue is full. If it
-// returns nil, done is called once with the outcome. The payload must not
-// change until then. Callbacks run one at a time, in the order of the writes,
-// never inside PublishAsync; they may call PublishAsync but must not block.
-// PublishAsync and LinkUp never call the Transport on the caller's goroutine.
-func (c *Client) PublishAsync(ctx context.Context, w Write, done func(Result, error)) error {
-	return errors.ErrUnsupported
+// New returns a client at once, and connects in the background.
+func New(cfg Config) (*Client, error) {
+	if cfg.MaxQueued < 0 {
+		return nil, fmt.Errorf("MaxQueued is %d, and cannot be negative", cfg.MaxQueued)
+	}
+	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), born: time.Now()}
+	var err error
+	if c.edges, err = newEdges(cfg.Edges, cfg.Credential, pki.RoleGateway, cfg.Transport); err != nil {
+		return nil, err
+	}
+	state, writes, err := c.load(cfg.Recovered)
+	if err != nil {
+		return nil, err
+	}
+	c.core, err = gateway.New(gateway.Config{Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64}, state, writes)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kick()
+	return c, nil
+}
+
+// load returns what the outbox holds, and counts its writes as queued.
+func (c *Client) load(recovered func(Write, Result, error)) (gateway.State, []gateway.Write, error) {
+	if c.outbox == nil {
+		return gateway.State{}, nil, nil
+	}
+	saved, err := c.outbox.Load()
+	if err != nil {
+		return gateway.State{}, nil, err
+	}
+	writes := make([]gateway.Write, len(saved.Writes))
+	for i, w := range saved.Writes {
+		call, err := newCall(w, func(r Result, err error) {
+			if recovered != nil {
+				recovered(w, r, err)
+			}
+		})
+		if err != nil {
+			return gateway.State{}, nil, fmt.Errorf("outbox: %w", err)
+		}
+		writes[i] = c.count(call)
+	}
+	c.stored, c.lastTag = c.newest, saved.LastTag
+	state, err := gateway.DecodeState(saved.State)
+	if err != nil {
+		return gateway.State{}, nil, fmt.Errorf("outbox: %w", err)
+	}
+	return state, writes, nil
+}
+
+// Dial is [New], and then waits until an edge has greeted the client. A gateway
+// that must store writes while its link is down uses New.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	c, err := New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	err = c.await(ctx, func() bool { return c.edges.greeted })
+	c.mu.Unlock()
+	if err != nil {
+		c.Kill()
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	return c, nil
 }
 
 // Register asks for a session without writing, and returns at the first grant
-// or refusal (ErrBusy). Publishing does not need it.
+// or refusal ([ErrBusy]). The client keeps asking after a refusal, and keeps
+// the session alive until others want its slot. Publishing does not need it.
 func (c *Client) Register(ctx context.Context) (session uint64, err error) {
-	return 0, errors.ErrUnsupported
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closing {
+		return 0, cmp.Or(c.cause, ErrClosed)
+	}
+	if session := c.core.Register(); session != 0 {
+		return session, nil
+	}
+	before := c.core.Stats()
+	c.kick()
+	err = c.await(ctx, func() bool {
+		now := c.core.Stats()
+		return now.Registrations > before.Registrations || now.Refusals > before.Refusals
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case c.core.Stats().Registrations == before.Registrations:
+		return 0, ErrBusy
+	}
+	return c.core.LastSession(), nil
 }
 
 // Sync waits until every write queued so far is in the outbox.
-func (c *Client) Sync(ctx context.Context) error { return errors.ErrUnsupported }
+func (c *Client) Sync(ctx context.Context) error {
+	if c.outbox == nil {
+		return errors.New("the client has no outbox")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	target := c.newest
+	return c.await(ctx, func() bool { return c.stored >= target })
+}
 
-// Flush waits until every write queued so far has finished.
-func (c *Client) Flush(ctx context.Context) error { return errors.ErrUnsupported }
+// Flush waits until every write queued so far has finished, well or badly, and
+// its callback has returned.
+func (c *Client) Flush(ctx context.Context) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	target := c.newest
+	return c.await(ctx, func() bool { return c.reported >= target || c.drained() })
+}
 
 // LastTag returns the Tag of the newest write that the outbox has stored.
-func (c *Client) LastTag() uint64 { return 0 }
+func (c *Client) LastTag() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lastTag
+}
 
 // LinkUp tells the client that the network is back. It replaces its connection
 // at once and forgets its back-off.
-func (c *Client) LinkUp() {}
+func (c *Client) LinkUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cause == nil {
+		c.hangUp()
+		c.core.LinkUp(c.now())
+		c.kick()
+	}
+}
 
 // Stats returns the client's counters. It also works after Close or Kill.
-func (c *Client) Stats() Stats { return Stats{} }
+func (c *Client) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Stats(c.core.Stats())
+}
 
-// Close waits for queued writes, gives up the session and disconnects.
-func (c *Client) Close(ctx context.Context) error { return errors.ErrUnsupported }
+// Close waits for queued writes, gives up the session and disconnects. If ctx
+// ends first, the remaining writes fail with [ErrClosed]; an outbox keeps them
+// for the next client. Close returns an error if any write was left so, or if
+// the client had failed. Do not call it from a callback.
+func (c *Client) Close(ctx context.Context) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if errors.Is(c.cause, ErrClosed) {
+		c.stopAndWait()
+		return nil
+	}
+	c.closing = true
+	c.broadcast()
+	c.core.Leave()
+	c.kick()
+	err := c.await(ctx, c.drained)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, goodbyeWait)
+		defer cancel()
+		// An unconfirmed close costs the next client a wait, and nothing else.
+		_ = c.await(ctx, func() bool { return c.core.Left() || !c.core.Connected() })
+	}
+	c.stopAndWait()
+	if err == nil && !errors.Is(c.cause, ErrClosed) {
+		err = c.cause
+	}
+	return err
+}
 
 // Kill stops the client with no goodbye: it sends nothing more and closes its
-// Conn. It waits for a running callback, so do not call it from one, or under a
-// lock that one takes. Afterwards each queued write has either had its callback
-// or is in the outbox, never both, and no callback follows.
-func (c *Client) Kill() {}
+// Conn. It waits for callbacks, so do not call it from one, or under a lock
+// that one takes. Afterwards each queued write has either had its callback or
+// is in the outbox, never both, and no callback follows.
+func (c *Client) Kill() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.killed = c.killed || c.cause == nil
+	c.stopAndWait()
+}
+
+func (c *Client) drained() bool { return c.queued == 0 && !c.reporting && c.cause == nil }
+
+func (c *Client) stopAndWait() {
+	c.stop(ErrClosed)
+	_ = c.await(context.Background(), func() bool { return c.stopped })
+}
+
+// stop begins the client's end, which pump completes. The first cause stays.
+func (c *Client) stop(cause error) {
+	if c.cause == nil {
+		c.cause, c.closing = cause, true
+		c.core.Disconnected(c.now())
+		c.hangUp()
+		c.kick()
+	}
+}
+
+// await waits until done, which it calls under the lock, returns true. It gives
+// up when ctx ends or the client has stopped. The caller holds the lock.
+func (c *Client) await(ctx context.Context, done func() bool) error {
+	for !done() {
+		if c.stopped {
+			return c.cause
+		}
+		if ctx.Err() != nil {
+			return c.edges.explain(ctx.Err())
+		}
+		if c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed := c.changed
+		c.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		c.mu.Lock()
+	}
+	return nil
+}
+
+func (c *Client) broadcast() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.born) }

@@ -3,9 +3,16 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
+	"slices"
+	"sync/atomic"
+
+	"corvale.example/harrowgate/internal/wire"
 )
+
+// readBuffer is a connection's first read buffer. It holds the largest Answer,
+// and grows only for a consumer's records.
+const readBuffer = 512
 
 // A TLSTransport gives each connection a TLS stream and one goroutine, which
 // reads it. It resumes TLS sessions, across edges too. It serves one
@@ -15,9 +22,85 @@ type TLSTransport struct {
 	Config *tls.Config
 	// DialContext opens the underlying connection. The default dials TCP.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+
+	ticket lastTicket
 }
+
+// The protocol's own pings take the place of TCP keep-alives.
+var tcpDialer = net.Dialer{KeepAlive: -1}
 
 // Dial implements [Transport].
 func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn, error) {
-	return nil, errors.ErrUnsupported
+	dial := t.DialContext
+	if dial == nil {
+		dial = tcpDialer.DialContext
+	}
+	raw, err := dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	config := t.Config.Clone()
+	config.DynamicRecordSizingDisabled = true // a frame is of use only whole: one record, one write
+	if config.ClientSessionCache == nil {
+		config.ClientSessionCache = &t.ticket
+	}
+	conn := tlsConn{tls.Client(raw, config)}
+	if err := conn.stream.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	go func() { r.Closed(conn.read(r)) }()
+	return conn, nil
 }
+
+type tlsConn struct{ stream *tls.Conn }
+
+func (c tlsConn) Send(frame []byte) error {
+	_, err := c.stream.Write(frame)
+	return err
+}
+
+// Close skips TLS's closing alert, whose write can block. Frames carry their
+// own lengths, so a cut stream cannot be mistaken for a whole one.
+func (c tlsConn) Close() error { return c.stream.NetConn().Close() }
+
+func (c tlsConn) read(r Receiver) error {
+	buf := make([]byte, 0, readBuffer)
+	for {
+		n, readErr := c.stream.Read(buf[len(buf):cap(buf)])
+		rest := buf[:len(buf)+n]
+		for {
+			frame, after, err := wire.Split(rest, wire.MaxFrame)
+			if err != nil {
+				return err
+			}
+			if frame == nil {
+				break
+			}
+			r.Frame(frame)
+			rest = after
+		}
+		if readErr != nil {
+			return readErr
+		}
+		if len(rest) < len(buf)+n {
+			rest = append(buf[:0], rest...)
+		}
+		if buf = rest; len(buf) == cap(buf) {
+			buf = slices.Grow(buf, len(buf))
+		}
+	}
+}
+
+// lastTicket is a session cache of one. All edges of a cluster answer to one
+// server name and share their ticket key, so the key does not matter.
+type lastTicket struct {
+	state atomic.Pointer[tls.ClientSessionState]
+}
+
+func (t *lastTicket) Get(string) (*tls.ClientSessionState, bool) {
+	state := t.state.Load()
+	return state, state != nil
+}
+
+func (t *lastTicket) Put(_ string, state *tls.ClientSessionState) { t.state.Store(state) }

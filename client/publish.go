@@ -1,0 +1,216 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// The limits of a write, in bytes.
+const (
+	MaxTopic   = wire.MaxTopic
+	MaxPayload = wire.MaxPayload
+)
+
+// A call is one write in the client's care.
+type call struct {
+	write wire.Write // slices of buf
+	buf   []byte
+	seq   uint64
+
+	done func(Result, error) // nil for Publish, which waits on wake instead
+	wake chan struct{}
+	// These are guarded by the client's lock.
+	result  Result
+	err     error
+	settled bool // the outcome is set, and wake is or will be signalled
+	forgot  bool // Publish has returned without the outcome
+}
+
+var calls = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
+
+// newCall checks a write and copies it.
+func newCall(w Write, done func(Result, error)) (*call, error) {
+	if len(w.Payload) > MaxPayload {
+		return nil, fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrInvalid, len(w.Payload), MaxPayload)
+	}
+	k := calls.Get().(*call)
+	buf := append(append(slices.Grow(k.buf[:0], len(w.Topic)+len(w.Payload)), w.Topic...), w.Payload...)
+	topic, payload := buf[:len(w.Topic)], buf[len(w.Topic):]
+	if err := wire.CheckTopic(topic); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	*k = call{
+		write: wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload},
+		buf:   buf, done: done, wake: k.wake,
+	}
+	return k, nil
+}
+
+func (k *call) release() {
+	k.done, k.err = nil, nil
+	calls.Put(k)
+}
+
+// Publish appends one record and waits for its acknowledgement. Concurrent
+// calls share frames. It does not keep the payload.
+//
+// If ctx ends first, the write is withdrawn if it can be, and the error's
+// outcome is DidNotRun. Otherwise it is MayHaveRun, and the client carries on
+// with the write, so do not publish it again.
+func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Result, error) {
+	k, err := c.enqueue(ctx, Write{Topic: topic, Payload: payload}, nil)
+	if err != nil {
+		return Result{}, err
+	}
+	if !c.pumping && c.waking.Load() > 0 {
+		// The callers that the last answer woke will write again in a moment.
+		// Letting them run first puts all their writes in one frame.
+		c.pumping = true
+		c.mu.Unlock()
+		runtime.Gosched()
+		c.mu.Lock()
+		c.pumping = false
+	}
+	c.pumpHere(false)
+	c.mu.Unlock()
+
+	select {
+	case <-k.wake:
+	case <-ctx.Done():
+		if err := c.forget(k, ctx.Err()); err != nil {
+			return Result{}, err
+		}
+		<-k.wake
+	}
+	c.waking.Add(-1)
+	defer k.release()
+	return k.result, k.err
+}
+
+// forget gives up waiting for a call, unless its outcome is in.
+func (c *Client) forget(k *call, cause error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k.settled {
+		return nil
+	}
+	err := &Error{Outcome: MayHaveRun, Err: c.edges.explain(cause)}
+	if c.outbox == nil && c.core.Withdraw(k) {
+		err.Outcome = DidNotRun
+		c.uncount(k)
+		c.broadcast()
+	}
+	k.forgot = true
+	return err
+}
+
+// PublishAsync queues a copy of a write, and waits only while the queue is
+// full; ctx bounds that wait alone. If it returns nil, done is called once with
+// the outcome. Otherwise the write did not run.
+//
+// Callbacks run one at a time, in the order of the writes, and never inside a
+// publishing call. The client sends nothing while one runs. A callback must not
+// wait for the client. It may call PublishAsync if the queue is sure to have
+// room, and its own write no longer counts then. PublishAsync and LinkUp never call the Transport on the
+// caller's goroutine.
+func (c *Client) PublishAsync(ctx context.Context, w Write, done func(Result, error)) error {
+	if done == nil {
+		done = func(Result, error) {}
+	}
+	if _, err := c.enqueue(ctx, w, done); err != nil {
+		return err
+	}
+	c.kick()
+	c.mu.Unlock()
+	return nil
+}
+
+// enqueue hands a write to the core. Unless it fails, it returns with the lock.
+func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error)) (*call, error) {
+	k, err := newCall(w, done)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, &Error{Outcome: DidNotRun, Err: err}
+	}
+	c.mu.Lock()
+	if err = c.await(ctx, c.hasRoom); err == nil && c.closing {
+		err = cmp.Or(c.cause, ErrClosed)
+	}
+	if err != nil {
+		c.mu.Unlock()
+		return nil, &Error{Outcome: DidNotRun, Err: err}
+	}
+	c.core.Add(c.count(k))
+	if c.outbox != nil {
+		k.buf = nil // the outbox may keep the payload
+		c.unsaved = append(c.unsaved, Write{Topic: w.Topic, Payload: k.write.Payload, Tag: w.Tag})
+	}
+	return k, nil
+}
+
+func (c *Client) hasRoom() bool {
+	return c.closing || c.queued < c.maxQueued && c.queuedBytes < maxQueuedBytes
+}
+
+func (c *Client) count(k *call) gateway.Write {
+	c.newest++
+	k.seq = c.newest
+	c.queued++
+	c.queuedBytes += k.write.Size()
+	return gateway.Write{Write: k.write, Ref: k}
+}
+
+func (c *Client) uncount(k *call) {
+	c.queued--
+	c.queuedBytes -= k.write.Size()
+}
+
+// report hands out outcomes. The caller holds the lock, which report lets go.
+func (c *Client) report(finished []gateway.Finished) {
+	for i := range finished {
+		k := finished[i].Ref.(*call)
+		k.result, k.err = c.resultOf(&finished[i].Outcome)
+		k.settled = true
+		c.uncount(k)
+		if k.done == nil && !k.forgot {
+			c.waking.Add(1)
+		}
+	}
+	c.reporting = true
+	c.mu.Unlock()
+	for i := range finished {
+		switch k := finished[i].Ref.(*call); {
+		case k.done != nil:
+			k.done(k.result, k.err)
+			k.release()
+		case !k.forgot:
+			k.wake <- struct{}{}
+		}
+	}
+	c.mu.Lock()
+	c.reporting = false
+}
+
+func (c *Client) resultOf(o *gateway.Outcome) (Result, error) {
+	switch o.Status {
+	case gateway.Acknowledged, gateway.ReplyLost:
+		return Result{
+			Commit: o.Commit, Offset: o.Offset, Session: o.Session, Request: o.Request,
+			ReplyLost: o.Status == gateway.ReplyLost,
+		}, nil
+	case gateway.Refused:
+		return Result{}, &Error{Outcome: DidNotRun, Err: ErrRefused}
+	case gateway.Unknown:
+		return Result{}, &Error{Outcome: MayHaveRun, Err: ErrUnknown}
+	}
+	if o.Status == gateway.Unsent && c.outbox == nil {
+		return Result{}, &Error{Outcome: DidNotRun, Err: c.cause}
+	}
+	return Result{}, &Error{Outcome: MayHaveRun, Err: c.cause}
+}

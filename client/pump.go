@@ -1,0 +1,198 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// maxInlineBytes is the most queued data with which a caller or the reader
+// sends for itself. It fits a socket's buffer, so that neither is held up.
+const maxInlineBytes = 16 << 10
+
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// The client has no goroutine for its logic. Whoever brings news (a caller, the
+// reader, the timer) runs pump, unless somebody already is. All the methods in
+// this file are called with the lock held, and return with it.
+
+// kick has a new goroutine pump.
+func (c *Client) kick() {
+	if c.pumping {
+		return
+	}
+	c.pumping = true
+	go func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.pump(true, true)
+	}()
+}
+
+// pumpHere pumps on the caller's goroutine for as long as that cannot block it.
+func (c *Client) pumpHere(mayCallBack bool) {
+	if !c.pumping {
+		c.pumping = true
+		c.pump(false, mayCallBack)
+	}
+}
+
+// pump does what the core asks until it asks nothing.
+func (c *Client) pump(mayBlock, mayCallBack bool) {
+	for !c.stopped {
+		if !mayBlock && c.slow() || !mayCallBack && c.core.HasFinished() {
+			c.pumping = false
+			c.kick()
+			return
+		}
+		if c.core.HasFinished() {
+			c.reportFinished()
+			continue
+		}
+		if !c.step() {
+			break
+		}
+	}
+	c.pumping = false
+}
+
+func (c *Client) slow() bool {
+	_, inMemory := c.outbox.(*MemoryOutbox)
+	return c.queuedBytes > maxInlineBytes || c.outbox != nil && !inMemory || c.cause != nil
+}
+
+func (c *Client) reportFinished() {
+	finished := c.core.Finished(c.spare)
+	last := finished[len(finished)-1].Ref.(*call).seq
+	c.report(finished)
+	clear(finished)
+	c.spare, c.reported = finished, last
+	c.broadcast()
+}
+
+// step saves and sends once, and reports whether it let go of the lock.
+func (c *Client) step() (again bool) {
+	now := c.now()
+	c.tendConnection(now)
+	conn := c.conn
+	if c.core.Connected() && conn.sender == nil {
+		return false // greeted before Dial returned, which pumps again
+	}
+	buf := frameBuffers.Get().(*[]byte)
+	defer frameBuffers.Put(buf)
+	effects := c.core.Poll(now, (*buf)[:0])
+	*buf = effects.Frames
+	c.setAlarm(now, c.core.Deadline())
+
+	saving := c.outbox != nil && !c.saveFailed && (effects.Save || len(c.unsaved) > 0)
+	if saving {
+		c.save(effects.Remove)
+	}
+	if len(effects.Frames) > 0 && c.conn == conn {
+		c.send(conn, effects.Frames)
+		return true
+	}
+	if !saving && c.cause != nil {
+		c.finish()
+	}
+	return saving
+}
+
+// save commits everything since the last save as one change, so writes that
+// are queued during one sync share the next.
+func (c *Client) save(remove int) {
+	state := c.core.State()
+	change, newest := Change{Add: c.unsaved, Remove: remove, State: state.Append(make([]byte, 0, gateway.StateSize))}, c.newest
+	c.unsaved = nil
+	c.mu.Unlock()
+	err := c.outbox.Commit(change)
+	c.mu.Lock()
+	if err != nil {
+		c.saveFailed = true
+		c.stop(err)
+		c.cause = err // even if it was stopping already
+		return
+	}
+	if c.stored = newest; len(change.Add) > 0 {
+		c.lastTag = change.Add[len(change.Add)-1].Tag
+		c.broadcast()
+	}
+}
+
+func (c *Client) send(conn *connection, frames []byte) {
+	sender := conn.sender
+	c.mu.Unlock()
+	var err error
+	for len(frames) > 0 && err == nil {
+		var frame wire.Frame
+		if frame, frames, err = wire.Split(frames, wire.MaxClientFrame); err == nil {
+			err = sender.Send(frame)
+		}
+	}
+	c.mu.Lock()
+	if err != nil {
+		c.connectionFailed(conn, err)
+	}
+}
+
+// finish fails the writes that a stopping client still holds.
+func (c *Client) finish() {
+	c.setAlarm(0, gateway.Never)
+	left := c.core.Abandon()
+	if c.killed && c.outbox != nil && !c.saveFailed {
+		left = slices.DeleteFunc(left, func(f gateway.Finished) bool { return f.Ref.(*call).done != nil })
+	}
+	c.report(left)
+	c.stopped = true
+	c.broadcast()
+}
+
+// An alarm is a timer that is seldom reset: ringing early does no harm.
+type alarm struct {
+	timer     *time.Timer
+	at, setAt time.Duration // at is 0 while it is not set
+}
+
+const (
+	// alarmLaziness is how long a timer that is set too early is left alone.
+	alarmLaziness = 20 * time.Millisecond
+	// busyRecheck is the timer's period while a send or save blocks the pump.
+	busyRecheck = 100 * time.Millisecond
+)
+
+func (c *Client) setAlarm(now, at time.Duration) {
+	a := &c.alarm
+	switch {
+	case at == gateway.Never || c.cause != nil:
+		if a.at = 0; a.timer != nil {
+			a.timer.Stop()
+		}
+		return
+	case a.at != 0 && a.at <= at && (a.at == at || now-a.setAt < alarmLaziness):
+		return
+	case a.timer == nil:
+		a.timer = time.AfterFunc(at-now, c.ring)
+	default:
+		a.timer.Reset(at - now)
+	}
+	a.at, a.setAt = at, now
+}
+
+// ring is the timer's function, and so takes the lock itself.
+func (c *Client) ring() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.alarm.at = 0
+	if !c.pumping {
+		c.pumping = true
+		c.pump(true, true)
+		return
+	}
+	// Only hanging up can free a pump that is blocked on a dead connection.
+	now := c.now()
+	c.tendConnection(now)
+	c.setAlarm(now, max(c.core.Deadline(), now+busyRecheck))
+}

@@ -1,0 +1,208 @@
+// Package gateway is the logic of a publishing client, without I/O: when to
+// connect, register, send, repeat and close, and what each answer proves.
+//
+// Its host reports what happens through Add, Receive, Disconnected and LinkUp.
+// After each of those, and at Deadline, it does the following, in this order:
+//
+//  1. It takes Finished and reports each outcome, which may Add more writes.
+//  2. It calls Link, and hangs up or dials as told.
+//  3. It calls Poll, saves durably what that asks, and only then sends its frames.
+//
+// Time is a duration since any fixed moment, and never goes back.
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// Never is the deadline of a core that waits for nothing.
+const Never = time.Duration(math.MaxInt64)
+
+// Config describes a Core.
+type Config struct {
+	Window int           // 1 to wire.MaxWindow
+	Random func() uint64 // for nonces and jitter
+}
+
+// Stats counts what a core has done.
+type Stats struct {
+	Connects       uint64
+	Registrations  uint64
+	Refusals       uint64
+	SessionsLost   uint64
+	Retransmits    uint64
+	KeepAlives     uint64
+	FramesSent     uint64
+	FramesReceived uint64
+	BytesSent      uint64
+	BytesReceived  uint64
+}
+
+// Effects is the work that Poll asks of the host.
+type Effects struct {
+	// Save asks the host to store, in one atomic step and before it sends
+	// Frames: every write added so far, less the Remove oldest, and State.
+	Save   bool
+	Remove int
+	Frames []byte // whole frames, back to back
+}
+
+// A Core publishes under one credential. It is not safe for concurrent use.
+type Core struct {
+	cfg   Config
+	state State
+	visit visit
+	link  link
+	pace  pacer
+	stats Stats
+
+	queue    queue      // unfinished writes; the first state.Numbered have request numbers
+	finished []Finished // not yet taken by the host
+	remove   int        // finished since the last save
+	dirty    bool       // state differs from the last save in a way that matters
+
+	commitAt time.Duration // when state.Commit was last known to be recent
+	wary     int           // registrations still to be made without writes
+	hold     bool          // Register wants a session, even with nothing to write
+	leaving  bool          // Leave was called
+	goodbye  request       // the close that Leave waits to have confirmed
+	granted  uint64
+	open     uint64 // a closed session whose close is unconfirmed, or 0
+}
+
+// New returns a core that carries on from a saved state and its writes, oldest
+// first. A new client has the zero State and no writes. The core is
+// disconnected and asks to dial at once.
+func New(cfg Config, saved State, writes []Write) (*Core, error) {
+	if cfg.Window < 1 || cfg.Window > wire.MaxWindow {
+		return nil, fmt.Errorf("window %d is not from 1 to %d", cfg.Window, wire.MaxWindow)
+	}
+	if saved.Numbered > len(writes) {
+		return nil, fmt.Errorf("the saved state has %d writes in flight, but only %d were saved", saved.Numbered, len(writes))
+	}
+	c := &Core{cfg: cfg, state: saved, link: link{lease: defaultLease}}
+	for _, w := range writes {
+		c.Add(w)
+	}
+	for i := range saved.Numbered {
+		c.queue.at(i).sends = 1 // it may have been, before the reboot
+		c.visit.bytes += writes[i].Size()
+	}
+	return c, nil
+}
+
+// Add queues a write. The core keeps its slices until the write is finished.
+func (c *Core) Add(w Write) { c.queue.push(entry{Write: w}) }
+
+// Withdraw removes the write with this Ref if it is certain not to have run,
+// and reports whether it did. A host that saves writes must not use it.
+func (c *Core) Withdraw(ref any) bool {
+	for i := c.queue.len() - 1; i >= c.state.Numbered; i-- {
+		if c.queue.at(i).Ref == ref {
+			c.queue.delete(i)
+			return true
+		}
+	}
+	return false
+}
+
+// Pending returns the number of writes that Finished has yet to return.
+func (c *Core) Pending() int { return c.queue.len() + len(c.finished) }
+
+// HasFinished reports whether Finished has outcomes to return.
+func (c *Core) HasFinished() bool { return len(c.finished) > 0 }
+
+// Finished returns the outcomes reached since its last call, in the order in
+// which the writes were added. It takes over spare, an earlier result or nil.
+func (c *Core) Finished(spare []Finished) []Finished {
+	if len(c.finished) == 0 {
+		return spare[:0]
+	}
+	out := c.finished
+	c.finished = spare[:0]
+	c.remove += len(out)
+	return out
+}
+
+// Abandon ends the core's work and returns every pending write. One whose
+// outcome is open is Unfinished if it may have been sent, and otherwise Unsent.
+func (c *Core) Abandon() []Finished {
+	out := slices.Grow(c.finished, c.queue.len())
+	for i := range c.queue.len() {
+		e := c.queue.at(i)
+		switch {
+		case e.outcome.Status != 0:
+		case i < c.state.Numbered:
+			e.outcome.Status = Unfinished
+		default:
+			e.outcome.Status = Unsent
+		}
+		out = append(out, Finished{Write: e.Write, Outcome: e.outcome})
+	}
+	c.queue, c.finished, c.state.Numbered = queue{}, nil, 0
+	return out
+}
+
+// Register asks for a session and keeps it alive until others want its slot.
+// It returns the session's number if there already is one.
+func (c *Core) Register() (session uint64) {
+	if c.hold = true; c.visit.trustUntil == 0 {
+		return 0 // a session saved before a reboot is closed, not used
+	}
+	return c.state.Session
+}
+
+// LastSession returns the number of the session most recently granted.
+func (c *Core) LastSession() uint64 { return c.granted }
+
+// Leave asks the core to give up its session once its writes have finished.
+func (c *Core) Leave() { c.leaving, c.hold = true, false }
+
+// Left reports that nothing is pending and the cluster has confirmed the close.
+func (c *Core) Left() bool { return c.Pending() == 0 && !c.state.active() && c.open == 0 }
+
+// State returns what Effects.Save asks the host to store.
+func (c *Core) State() State { return c.state }
+
+// Stats returns the core's counters.
+func (c *Core) Stats() Stats { return c.stats }
+
+// Poll returns what to save and send now, and appends the frames to buf. It
+// does nothing while Finished has outcomes to return: a write must be reported
+// before it is forgotten.
+func (c *Core) Poll(now time.Duration, buf []byte) Effects {
+	if len(c.finished) > 0 {
+		return Effects{Frames: buf}
+	}
+	start := len(buf)
+	if c.link.phase == up {
+		buf = c.endTurn(now, buf)
+		c.beginTurn(now)
+		buf = c.transmit(now, buf)
+		buf = c.keepAlive(now, buf)
+		buf = c.sayGoodbye(now, buf)
+		buf = c.ping(now, buf)
+	}
+	c.stats.BytesSent += uint64(len(buf) - start)
+	effects := Effects{Save: c.dirty, Remove: c.remove, Frames: buf}
+	c.dirty, c.remove = false, 0
+	return effects
+}
+
+// Deadline returns when Link and Poll next have something to do unprompted.
+func (c *Core) Deadline() time.Duration {
+	if c.link.phase != up {
+		return c.link.until
+	}
+	return min(c.pingAt(), c.hangUpAt(), c.resendAt(), c.idleAt(), c.goodbyeAt())
+}
+
+// jitter returns a random duration below d.
+func (c *Core) jitter(d time.Duration) time.Duration {
+	return time.Duration(c.cfg.Random() % uint64(max(d, 1)))
+}

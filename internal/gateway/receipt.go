@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/session"
+)
+
+// ended settles every numbered write of a session that is over, or of a
+// registration that can no longer be granted. A write goes back in the queue,
+// to be numbered in the next session, only on proof that it did not run.
+func (c *Core) ended(m *wire.Answer) {
+	a := &c.state.Attempt
+	if a.Session != 0 || m.Known && m.Receipt.Through > 0 {
+		c.stats.SessionsLost++
+	}
+	if !m.Known && a.Session == 0 {
+		c.wary = waryRegistrations
+	}
+	if !m.Known || !c.agrees(&m.Receipt) {
+		c.giveUp()
+		return
+	}
+	r := &m.Receipt
+	ran := int(r.Through - a.Done)
+	for i := range a.Numbered {
+		e := c.queue.at(i)
+		switch {
+		case i >= ran:
+			e.request = request{}
+		case e.outcome.Status != 0:
+		case r.Refused>>(ran-1-i)&1 != 0:
+			e.outcome.Status = Refused
+		default:
+			e.outcome.Status = ReplyLost
+		}
+	}
+	if a.Session == 0 {
+		a.Session = r.Session
+	}
+	c.finishAnswered()
+	c.endAttempt()
+}
+
+// agrees reports whether a receipt describes exactly what this client sent,
+// and contradicts no reply that it has had.
+func (c *Core) agrees(r *wire.Receipt) bool {
+	a := &c.state.Attempt
+	if r.Through < a.Done || r.Through-a.Done > uint64(a.Numbered) {
+		return false
+	}
+	digest, ran := a.Digest, int(r.Through-a.Done)
+	for i := range a.Numbered {
+		if e := c.queue.at(i); i < ran {
+			digest = extendDigest(digest, e.Checksum)
+		} else if e.outcome.Status != 0 {
+			return false
+		}
+	}
+	return r.Through == 0 || digest == r.Digest && (a.Session == 0 || a.Session == r.Session)
+}
+
+// giveUp ends the attempt. Its unanswered writes are unknown.
+func (c *Core) giveUp() {
+	for i := range c.state.Numbered {
+		if e := c.queue.at(i); e.outcome.Status == 0 {
+			e.outcome.Status = Unknown
+		}
+	}
+	c.finishAnswered()
+	c.endAttempt()
+}
+
+// changeCluster forgets everything that another cluster said. A cluster that
+// was restored or salvaged has a new id, and may or may not hold the writes
+// that were in flight.
+func (c *Core) changeCluster(id [16]byte) {
+	if c.state.active() {
+		c.giveUp()
+	}
+	c.state, c.open = State{Cluster: id}, 0
+}
+
+func extendDigest(digest, checksum uint64) uint64 {
+	return uint64(session.Digest(digest).Add(session.Checksum(checksum)))
+}

@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	// minPause and maxPause bound the wait after retry-later. Between them it is
+	// the cluster's hint, or a doubling wait if that is longer.
+	minPause    = 10 * time.Millisecond
+	maxPause    = 30 * time.Second
+	maxOwnPause = time.Second
+)
+
+// Receive takes one frame from the current connection. After an error the host
+// must hang up and call Disconnected. An edge's refusal is a *wire.Error.
+func (c *Core) Receive(now time.Duration, frame []byte) error {
+	f, rest, err := wire.Split(frame, wire.MaxFrame)
+	if err != nil {
+		return err
+	}
+	if f == nil || len(rest) > 0 {
+		return fmt.Errorf("%w: %d bytes are not one whole frame", wire.ErrMalformed, len(frame))
+	}
+	c.stats.FramesReceived++
+	c.stats.BytesReceived += uint64(len(f))
+	c.link.heard, c.link.waiting = now, false
+
+	switch f.Type() {
+	case wire.TypeAnswer:
+		var replies [wire.MaxWindow]wire.Reply
+		a := wire.Answer{Replies: replies[:0]}
+		// Before the greeting it is not known which cluster is speaking.
+		if err = a.Decode(f.Body()); err == nil && c.link.phase == up {
+			c.answered(now, &a)
+		}
+	case wire.TypeGreeting:
+		var g wire.Greeting
+		if err = g.Decode(f.Body()); err == nil {
+			c.greeted(now, &g)
+		}
+	case wire.TypePong:
+		var p wire.Pong
+		if err = p.Decode(f.Body()); err == nil && c.link.phase == up {
+			c.link.silences = min(c.link.silences, 1)
+			c.ponged(now, &p)
+		}
+	case wire.TypeError:
+		refusal := new(wire.Error)
+		if err = refusal.Decode(f.Body()); err == nil {
+			err = refusal
+		}
+	default:
+		err = fmt.Errorf("%w: an edge sent a frame of type %d", wire.ErrMalformed, f.Type())
+	}
+	return err
+}
+
+func (c *Core) answered(now time.Duration, m *wire.Answer) {
+	c.link.stalled, c.link.failures, c.link.silences = false, 0, 0
+	c.sawCommit(now, m.Commit)
+	if m.Result == wire.Closed && m.Session == c.open {
+		c.open = 0
+	}
+	a := &c.state.Attempt
+	byNonce := m.Nonce != wire.Nonce{}
+	if !a.active() || byNonce && m.Nonce != a.Nonce || !byNonce && (m.Session == 0 || m.Session != a.Session) {
+		return
+	}
+	if (m.Result == wire.OK || m.Result == wire.Registered) && m.Session != 0 {
+		c.live(now, m)
+		return
+	}
+	if byNonce && a.Session != 0 {
+		return // a late copy of the registration; asking by number proves more
+	}
+	switch m.Result {
+	case wire.Stale, wire.SessionEnded, wire.Closed:
+		c.ended(m)
+	default: // retry-later, or a since that this primary has yet to see committed
+		c.pause(now, m.RetryAfter)
+	}
+}
+
+// live takes an answer from a session that was in the table.
+func (c *Core) live(now time.Duration, m *wire.Answer) {
+	v, a := &c.visit, &c.state.Attempt
+	if a.Session == 0 {
+		a.Session, c.granted, c.open = m.Session, m.Session, 0
+		c.state.Commit = max(c.state.Commit, m.Session)
+		c.stats.Registrations++
+		if v.bare.sends == 1 && len(m.Replies) == 0 {
+			c.pace.sample(now - v.bare.sentAt)
+		}
+		if v.paused {
+			v.retry(now)
+		}
+	}
+	v.activeAt, v.trustUntil = now, now+c.link.lease
+	if m.Pressure && !v.pressure {
+		v.turnStart, v.turnLast = now, a.Done+turnWrites
+	}
+	v.pressure = m.Pressure
+	c.takeReplies(now, m)
+}
+
+func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
+	v, a := &c.visit, &c.state.Attempt
+	var gap, busy bool
+	var timed *entry
+	for i, r := range m.Replies {
+		index := m.First + uint64(i) - a.Done - 1 // wraps for a finished request
+		if index >= uint64(a.Numbered) || c.queue.at(int(index)).outcome.Status != 0 {
+			continue
+		}
+		e := c.queue.at(int(index))
+		if e.sends == 1 {
+			timed = e
+		}
+		switch r.Result {
+		case wire.Applied, wire.Replayed, wire.AlreadyApplied:
+			e.outcome = Outcome{Status: Acknowledged, Commit: r.Commit, Offset: r.Offset}
+		case wire.Refused:
+			e.outcome.Status = Refused
+		case wire.Conflict, wire.Stale:
+			// Only a copy of this client's outbox can have used the number, and
+			// it may have run this very write under another.
+			e.outcome.Status, v.spoiled = Unknown, true
+		case wire.Gap:
+			gap = true
+		default:
+			busy = true
+		}
+	}
+	if timed != nil {
+		c.pace.sample(now - timed.sentAt)
+	}
+	if c.finishAnswered() {
+		v.refusals = 0
+	}
+	switch {
+	case busy:
+		c.pause(now, m.RetryAfter)
+	case gap && !v.retrying:
+		// The gap may answer a copy older than the last repeat, so allow that
+		// repeat one round trip.
+		v.retry(max(now, v.repeatedAt+max(c.pace.mean, minPause)))
+	}
+}
+
+// finishAnswered finishes the oldest writes, as far as they have outcomes.
+func (c *Core) finishAnswered() (progress bool) {
+	a := &c.state.Attempt
+	for a.Numbered > 0 && c.queue.at(0).outcome.Status != 0 {
+		e := c.queue.at(0)
+		a.Done, a.Numbered, a.Digest = a.Done+1, a.Numbered-1, extendDigest(a.Digest, e.Checksum)
+		e.outcome.Session, e.outcome.Request = a.Session, a.Done
+		c.visit.bytes -= e.Size()
+		c.finished = append(c.finished, Finished{Write: e.Write, Outcome: e.outcome})
+		c.queue.pop()
+		c.dirty, progress = true, true
+	}
+	return progress
+}
+
+// pause stops all sending until the time that the cluster named, plus up to
+// half as much again so that a herd spreads out.
+func (c *Core) pause(now time.Duration, hintMillis uint32) {
+	v := &c.visit
+	c.stats.Refusals++
+	if v.paused {
+		return
+	}
+	own := min(minPause<<min(v.refusals, 10), maxOwnPause)
+	wait := min(max(time.Duration(hintMillis)*time.Millisecond, own), maxPause)
+	v.retry(now + wait + c.jitter(wait/2))
+	v.paused = true
+	v.refusals++
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	// maxBytesInFlight stops the numbering of further writes. It bounds what a
+	// repeat costs, and what an edge holds for one gateway.
+	maxBytesInFlight = 1 << 20
+	// byteTime is added to the timeout for each byte in flight.
+	byteTime = 2 * time.Microsecond
+	// submitOverhead is the most that a Submit frame takes beside its writes.
+	submitOverhead = wire.HeaderSize + 58
+)
+
+// awaiting reports whether a write or a registration is unanswered.
+func (c *Core) awaiting() bool {
+	return c.state.Numbered > 0 || c.state.active() && c.state.Session == 0
+}
+
+// resendAt returns when to repeat what is unanswered. The oldest numbered
+// write always is: it would have been finished otherwise.
+func (c *Core) resendAt() time.Duration {
+	v := &c.visit
+	switch {
+	case !c.awaiting():
+		return Never
+	case v.retrying:
+		return v.retryAt
+	}
+	oldest := v.bare
+	if c.state.Numbered > 0 {
+		oldest = c.queue.at(0).request
+	}
+	timeout := c.pace.timeout()
+	return oldest.sentAt + timeout + timeout/2048*time.Duration(v.timerNoise) + time.Duration(v.bytes)*byteTime
+}
+
+// transmit numbers what the window allows and sends it, in one frame with
+// whatever is due to be repeated.
+func (c *Core) transmit(now time.Duration, buf []byte) []byte {
+	v, a := &c.visit, &c.state.Attempt
+	if !a.active() {
+		return buf
+	}
+	if !c.awaiting() {
+		v.retrying, v.paused = false, false
+	}
+	asked := a.Numbered > 0 || v.bare.sends > 0
+	repeat := asked && now >= c.resendAt()
+	if v.paused && !repeat {
+		return buf
+	}
+	from := a.Numbered
+	if repeat {
+		from = 0
+		if !v.retrying {
+			c.pace.timedOut()
+			c.stats.Retransmits++
+		}
+		v.retrying, v.paused, v.repeatedAt, v.timerNoise = false, false, now, uint8(c.cfg.Random())
+	}
+	c.number(now)
+	if from < a.Numbered {
+		return c.sendWrites(now, buf, from)
+	}
+	if a.Session == 0 && (repeat || !asked) {
+		v.retrying = false
+		v.bare.sent(now)
+		return c.submit(now, buf, 0, 0)
+	}
+	return buf
+}
+
+func (c *Core) number(now time.Duration) {
+	v, a := &c.visit, &c.state.Attempt
+	for a.Numbered < min(int(a.Window), c.queue.len()) && v.bytes < maxBytesInFlight && !c.turnOver(now) {
+		v.bytes += c.queue.at(a.Numbered).Size()
+		a.Numbered++
+		c.dirty = true
+	}
+}
+
+// sendWrites sends the numbered writes from index from through the last
+// unanswered one, in as few frames as hold them.
+func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
+	end := c.state.Numbered
+	for c.queue.at(end-1).outcome.Status != 0 {
+		end--
+	}
+	size := submitOverhead
+	for i := from; i < end; i++ {
+		e := c.queue.at(i)
+		e.sent(now)
+		if size += e.Size(); size > wire.MaxClientFrame {
+			buf = c.submit(now, buf, from, i)
+			from, size = i, submitOverhead+e.Size()
+		}
+	}
+	return c.submit(now, buf, from, end)
+}
+
+// submit appends one frame with the writes at indexes from to end, exclusive.
+func (c *Core) submit(now time.Duration, buf []byte, from, end int) []byte {
+	var writes [wire.MaxWindow]wire.Write
+	for i := from; i < end; i++ {
+		writes[i-from] = c.queue.at(i).Write.Write
+	}
+	s := &c.state
+	m := wire.Submit{
+		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Finished: s.Finished,
+		Writes: writes[:end-from],
+	}
+	if end > from {
+		m.First = s.Done + 1 + uint64(from)
+	}
+	c.link.expect(now)
+	if !c.link.stalled {
+		c.link.stalled, c.link.stallStart = true, now
+	}
+	c.stats.FramesSent++
+	return m.Append(buf)
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const stateVersion = 1
+
+// StateSize is the size of an encoded State.
+const StateSize = 91
+
+// State is what a client must remember through a reboot, beside its writes.
+//
+//	| version 1 | cluster 16 | commit 8 | finished 16 |
+//	| nonce 16 | since 8 | window 1 | session 8 | done 8 | digest 8 | numbered 1 |
+type State struct {
+	Cluster  [16]byte   // the cluster to which all the rest belongs
+	Commit   uint64     // the highest commit number seen
+	Finished wire.Nonce // of the last session that the client closed
+	Attempt
+}
+
+// An Attempt is one registration and the session that it may have made. It is
+// zero between sessions.
+type Attempt struct {
+	Nonce    wire.Nonce
+	Since    uint64
+	Window   uint8
+	Session  uint64 // 0 until an answer gives it
+	Done     uint64 // requests 1 to Done are finished
+	Digest   uint64 // of their checksums
+	Numbered int    // the oldest writes have numbers from Done+1, and may have been sent
+}
+
+func (a *Attempt) active() bool { return a.Nonce != wire.Nonce{} }
+
+// Append appends the state's encoding.
+func (s *State) Append(b []byte) []byte {
+	le := binary.LittleEndian
+	b = le.AppendUint64(append(append(b, stateVersion), s.Cluster[:]...), s.Commit)
+	b = le.AppendUint64(append(append(b, s.Finished[:]...), s.Nonce[:]...), s.Since)
+	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(append(b, s.Window), s.Session), s.Done), s.Digest)
+	return append(b, byte(s.Numbered))
+}
+
+// DecodeState reads what Append wrote. No bytes are the zero State.
+func DecodeState(b []byte) (State, error) {
+	if len(b) == 0 {
+		return State{}, nil
+	}
+	c := wire.NewCursor(b)
+	if version := c.U8(); version != stateVersion {
+		return State{}, fmt.Errorf("session state version %d is unknown; this program reads version %d", version, stateVersion)
+	}
+	s := State{Cluster: c.ID(), Commit: c.U64(), Finished: c.ID(), Attempt: Attempt{
+		Nonce: c.ID(), Since: c.U64(), Window: c.U8(), Session: c.U64(), Done: c.U64(), Digest: c.U64(), Numbered: int(c.U8()),
+	}}
+	valid := s.Attempt == Attempt{} ||
+		s.active() && s.Window >= 1 && s.Window <= wire.MaxWindow && s.Numbered <= int(s.Window)
+	if c.Finish("session state") != nil || !valid {
+		return State{}, errors.New("the session state is damaged")
+	}
+	return s, nil
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	// Under pressure a session takes no new writes after turnWrites more of
+	// them or after turnTime, whichever comes first.
+	turnWrites = 64
+	turnTime   = time.Second
+	// maxSinceAge is how old a commit number may be for writes to ride on it.
+	// If the cluster has forgotten that far back, their outcome is unknown.
+	maxSinceAge = 2 * idlePing
+	// waryRegistrations are made without writes after such a lapse.
+	waryRegistrations = 64
+	// idleShare divides the lease into the idle time after which a session is
+	// closed, or kept alive if it is being held.
+	idleShare = 3
+)
+
+// A visit is what the client knows of the current attempt but need not save.
+type visit struct {
+	// New writes are numbered only before trustUntil. Later the session may
+	// have ended and its receipt been dropped, and a write sent to it would be
+	// unknown for no good reason.
+	trustUntil time.Duration
+	spoiled    bool          // someone else has used this session's numbers
+	activeAt   time.Duration // the last answer or keep-alive
+	bare       request       // the registration without writes
+	bytes      int           // of the numbered writes
+
+	pressure  bool
+	turnStart time.Duration
+	turnLast  uint64 // the last request number of the turn
+
+	repeatedAt time.Duration
+	timerNoise uint8 // this much of 1/2048 of the timeout is added to it
+	retrying   bool  // repeat at retryAt instead of at the timeout
+	retryAt    time.Duration
+	paused     bool // told to retry later: send nothing until retryAt
+	refusals   int  // retry-later answers in a row
+}
+
+func (v *visit) retry(at time.Duration) { v.retrying, v.retryAt, v.paused = true, at, false }
+
+// beginTurn draws a nonce if there is work and no session.
+func (c *Core) beginTurn(now time.Duration) {
+	if c.state.active() || c.queue.len() == 0 && !c.hold {
+		return
+	}
+	a := Attempt{Since: c.state.Commit, Window: uint8(c.cfg.Window)}
+	for !a.active() {
+		binary.LittleEndian.PutUint64(a.Nonce[:], c.cfg.Random())
+		binary.LittleEndian.PutUint64(a.Nonce[8:], c.cfg.Random())
+	}
+	c.state.Attempt, c.visit, c.dirty = a, visit{}, true
+	if c.wary > 0 {
+		c.wary--
+	} else if a.Since > 0 {
+		c.visit.trustUntil = c.commitAt + maxSinceAge
+	}
+}
+
+// turnOver reports that the session must take no more writes.
+func (c *Core) turnOver(now time.Duration) bool {
+	v, a := &c.visit, &c.state.Attempt
+	return v.spoiled || now >= v.trustUntil ||
+		v.pressure && (a.Done+uint64(a.Numbered) >= v.turnLast || now >= v.turnStart+turnTime)
+}
+
+// endTurn closes a session that has nothing in flight and no reason to stay.
+func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
+	a := &c.state.Attempt
+	if a.Session == 0 || a.Numbered > 0 {
+		return buf
+	}
+	stay := !c.turnOver(now)
+	if c.queue.len() == 0 {
+		stay = stay && !c.visit.pressure && !c.leaving && (c.hold || now < c.idleAt())
+	}
+	if stay {
+		return buf
+	}
+	c.open, c.goodbye, c.hold = a.Session, request{}, c.hold && !c.visit.pressure
+	c.state.Finished = a.Nonce
+	c.endAttempt()
+	if c.leaving && c.queue.len() == 0 {
+		return buf // sayGoodbye sends this close
+	}
+	c.stats.FramesSent++
+	return (&wire.Close{Session: c.open, Quiet: true}).Append(buf)
+}
+
+func (c *Core) endAttempt() { c.state.Attempt, c.visit, c.dirty = Attempt{}, visit{}, true }
+
+func (c *Core) idleAt() time.Duration {
+	if c.state.Session == 0 || c.state.Numbered > 0 {
+		return Never
+	}
+	return c.visit.activeAt + c.link.lease/idleShare
+}
+
+// keepAlive renews a held session. Any other is closed instead, which costs
+// one message and not two in every third of a lease.
+func (c *Core) keepAlive(now time.Duration, buf []byte) []byte {
+	if now < c.idleAt() {
+		return buf
+	}
+	c.visit.activeAt = now
+	c.stats.KeepAlives++
+	return c.submit(now, buf, 0, 0)
+}
+
+func (c *Core) goodbyeAt() time.Duration {
+	switch {
+	case !c.leaving || c.open == 0 || c.state.active():
+		return Never
+	case c.goodbye.sends == 0:
+		return 0
+	}
+	return c.goodbye.sentAt + c.pace.timeout()
+}
+
+// sayGoodbye has the last close confirmed: the next client with this
+// credential may not know the nonce, and would have to wait for the slot.
+func (c *Core) sayGoodbye(now time.Duration, buf []byte) []byte {
+	if now < c.goodbyeAt() {
+		return buf
+	}
+	if c.goodbye.sends > 0 {
+		c.pace.timedOut()
+	}
+	c.goodbye.sent(now)
+	c.link.expect(now)
+	c.stats.FramesSent++
+	return (&wire.Close{Session: c.open}).Append(buf)
+}
