@@ -1,0 +1,219 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/local"
+)
+
+const (
+	// upProgressEvery is how often a slow start says what it waits for.
+	upProgressEvery = 5 * time.Second
+	maxLocalEdges   = 256
+)
+
+func init() { register(newUpCommand) }
+
+type upFlags struct {
+	dir             string
+	replicas, edges int
+	limits          config.Limits
+	diskBudget      config.Size
+	json            bool
+}
+
+func newUpCommand() *cobra.Command {
+	f := upFlags{limits: config.DefaultLimits(), diskBudget: config.DefaultDiskBudget}
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Run a whole cluster on this machine",
+		Long: `Up starts replicas and edges as processes of their own, on free loopback ports,
+and stops them on SIGINT or SIGTERM. It makes the cluster if DIR holds none, and
+otherwise carries on with the same data and ports. A process that dies is
+reported with the command that restarts it, and is not restarted.`,
+		Example: `  harrowgate up --dir demo
+  harrowgate up --dir tiny --sessions 2 --lease 5s --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, f) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "", "the cluster's folder, made if it is new")
+	flags.IntVar(&f.limits.Sessions, "sessions", f.limits.Sessions, "slots in the session table")
+	flags.Var(&f.limits.Lease, "lease", "how long a silent session is safe from eviction")
+	flags.IntVar(&f.replicas, "replicas", 5, "replicas in a new cluster: 5 or 3")
+	flags.IntVar(&f.edges, "edges", 2, "edges in a new cluster")
+	flags.Var(&f.diskBudget, "disk-budget", "most that each replica of a new cluster stores")
+	flags.BoolVar(&f.json, "json", false, "print one line of JSON when ready")
+	return cmd
+}
+
+// check refuses flags that are out of bounds, or that would reshape the cluster in the folder.
+func (f upFlags) check(given func(flag string) bool) error {
+	switch {
+	case f.dir == "":
+		return errors.New("give the cluster's folder with --dir; it is made if it is new")
+	case f.replicas != 3 && f.replicas != 5:
+		return fmt.Errorf("--replicas is %d; a cluster has 5 or 3", f.replicas)
+	case f.edges < 1 || f.edges > maxLocalEdges:
+		return fmt.Errorf("--edges is %d; it must be from 1 to %d", f.edges, maxLocalEdges)
+	case f.diskBudget < config.MinDiskBudget:
+		return fmt.Errorf("--disk-budget is %v; it must be at least %v", f.diskBudget, config.MinDiskBudget)
+	}
+	if c, err := config.LoadCluster(f.dir); err == nil {
+		if given("replicas") && f.replicas != len(c.Replicas) || given("edges") && f.edges != len(c.Edges) ||
+			given("disk-budget") && f.diskBudget != c.DiskBudget {
+			return fmt.Errorf("%s already holds a cluster of %d replicas and %d edges with a disk budget of %v; "+
+				"--replicas, --edges and --disk-budget shape only a new one", f.dir, len(c.Replicas), len(c.Edges), c.DiskBudget)
+		}
+	}
+	return f.limits.Validate()
+}
+
+func runUp(cmd *cobra.Command, f upFlags) error {
+	if err := f.check(cmd.Flags().Changed); err != nil {
+		return err
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// A reader that stops after the first line must not take the cluster with it.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+
+	ctx, stderr := cmd.Context(), cmd.ErrOrStderr()
+	crashes := make(chan local.Crash, f.replicas+maxLocalEdges)
+	c, err := local.Launch(local.Options{
+		Binary: binary, Dir: f.dir, Replicas: f.replicas, Edges: f.edges, DiskBudget: f.diskBudget,
+		Sessions: f.limits.Sessions, Lease: f.limits.Lease.Duration,
+		OnCrash: func(crash local.Crash) { crashes <- crash },
+	})
+	if err != nil {
+		return err
+	}
+	err = awaitLocalCluster(ctx, c, stderr)
+	if err == nil {
+		err = f.applyLimits(ctx, c, cmd.Flags().Changed)
+	}
+	if err == nil {
+		err = f.announce(cmd.OutOrStdout(), c)
+	}
+	for err == nil && ctx.Err() == nil {
+		select {
+		case crash := <-crashes:
+			fmt.Fprintf(stderr, "%s ended (%s); see %s\nTo start it again: %s\n",
+				crash.Node.Name, crash.State, crash.Node.Log, shellWords(crash.Node.Command...))
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, c.Close())
+}
+
+// awaitLocalCluster has no time limit, because a replica may have a long log to fetch.
+func awaitLocalCluster(ctx context.Context, c *local.Cluster, progress io.Writer) error {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, upProgressEvery)
+		err := c.WaitReady(attempt)
+		cancel()
+		if !errors.Is(err, local.ErrNotReady) || ctx.Err() != nil {
+			return err
+		}
+		fmt.Fprintln(progress, err)
+	}
+}
+
+// applyLimits commits the limits that were given, since an existing cluster has its own.
+func (f upFlags) applyLimits(ctx context.Context, c *local.Cluster, given func(flag string) bool) error {
+	primary, err := c.Admin.Primary(ctx)
+	if err != nil {
+		return err
+	}
+	var change admin.Configure
+	if given("sessions") && f.limits.Sessions != primary.Limits.Sessions {
+		change.Sessions = &f.limits.Sessions
+	}
+	if lease := f.limits.Lease.Milliseconds(); given("lease") && lease != primary.Limits.LeaseMS {
+		change.LeaseMS = &lease
+	}
+	if change != (admin.Configure{}) {
+		_, err = c.Admin.Commit(ctx, admin.Change{Configure: &change})
+	}
+	return err
+}
+
+type upNode struct {
+	Index   int      `json:"index"`
+	PID     int      `json:"pid"`
+	Data    string   `json:"data,omitempty"`
+	Command []string `json:"command"`
+	Log     string   `json:"log"`
+}
+
+type upReady struct {
+	HTTP     []string `json:"http"`
+	Binary   []string `json:"binary"`
+	Replicas []upNode `json:"replicas"`
+	Edges    []upNode `json:"edges"`
+}
+
+func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
+	ready := upReady{HTTP: c.HTTP(), Binary: c.Gateways()}
+	for i, r := range c.Replicas {
+		ready.Replicas = append(ready.Replicas, upNode{i, r.PID(), r.Data, r.Command, r.Log})
+	}
+	for i, e := range c.Edges {
+		ready.Edges = append(ready.Edges, upNode{Index: i, PID: e.PID(), Command: e.Command, Log: e.Log})
+	}
+	if f.json {
+		return json.NewEncoder(w).Encode(ready)
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "The cluster is up. Its logs are in %s. Ctrl-C stops it.\n\n", filepath.Dir(c.Replicas[0].Log))
+	for i, r := range c.Replicas {
+		fmt.Fprintf(&text, "  %-10s pid %d\n", r.Name, ready.Replicas[i].PID)
+	}
+	for i, e := range c.Edges {
+		fmt.Fprintf(&text, "  %-10s pid %-8d binary %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.HTTP[i])
+	}
+	fmt.Fprintf(&text, `
+Next, in another terminal:
+
+  harrowgate status --dir %[1]s
+  harrowgate credential issue meter-1 --dir %[1]s --role gateway --out meter-1.pem
+  harrowgate credential issue billing --dir %[1]s --role consumer --out billing.pem
+  echo 21.5 | harrowgate publish --dir %[1]s --credential meter-1.pem --topic readings/meter-1
+  harrowgate consume --dir %[1]s --credential billing.pem --prefix readings/
+`, shellWords(f.dir))
+	_, err := io.WriteString(w, text.String())
+	return err
+}
+
+var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// shellWords writes a command so that it can be pasted into a shell.
+func shellWords(words ...string) string {
+	quoted := make([]string, len(words))
+	for i, word := range words {
+		if quoted[i] = word; !plainShellWord.MatchString(word) {
+			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(quoted, " ")
+}

@@ -1,0 +1,9 @@
+package local
+
+import "syscall"
+
+// childAttributes keeps the terminal's signals from a child, so that the
+// harness decides the order of stopping, and ends the child if the harness dies.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
