@@ -105,3 +105,6 @@ func (t *Table) Inspect(credential Key) Record {
 	}
 	return record
 }
+
+// Len returns the number of live sessions, lapsed ones included.
+func (t *Table) Len() int { return t.slots.Len() }

@@ -72,7 +72,7 @@ func Load(r *bufio.Reader) (*Table, error) {
 	}
 	t.decode(d)
 	var previous slot
-	for n := d.AtMost("the number of sessions", MaxSlots); n > 0 && d.Err() == nil; n-- {
+	for range d.List("sessions", MaxSlots) {
 		s := add(d, &t.slots)
 		s.decode(d, &t.rings)
 		if s.lastCommit <= previous.lastCommit || s.lastCommit > t.commit || s.lastUse < previous.lastUse || s.lastUse > t.clock {
@@ -80,7 +80,7 @@ func Load(r *bufio.Reader) (*Table, error) {
 		}
 		previous = *s
 	}
-	for n := d.AtMost("the number of receipts", MaxReceipts); n > 0 && d.Err() == nil; n-- {
+	for range d.List("remembered credentials", MaxReceipts) {
 		add(d, &t.history).decode(d)
 	}
 	if err := d.Err(); err != nil {

@@ -104,14 +104,20 @@ func (t *Table) find(credential *Key, id ID) flat.Ref {
 	return 0
 }
 
-// Live returns the number and nonce of credential's session, or 0 if it has none.
-func (t *Table) Live(credential Key) (ID, Nonce) {
-	r := t.slots.Find(&credential)
-	if r == 0 {
-		return 0, Nonce{}
+// Live returns the number of credential's session, or 0 if it has none.
+func (t *Table) Live(credential Key) ID {
+	if r := t.slots.Find(&credential); r != 0 {
+		return t.slots.At(r).id
 	}
-	s := t.slots.At(r)
-	return s.id, s.nonce
+	return 0
+}
+
+// Expected returns the request that session id will run next, or 0 if it is not live.
+func (t *Table) Expected(credential Key, id ID) RequestNum {
+	if r := t.find(&credential, id); r != 0 {
+		return t.slots.At(r).watermark + 1
+	}
+	return 0
 }
 
 // KeepAlive renews the lease of session id and reports whether it is live.

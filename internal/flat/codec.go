@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 )
 
 // flushBytes is how much an Encoder gathers before it writes.
@@ -24,6 +25,13 @@ func NewEncoder(w io.Writer) *Encoder { return &Encoder{w: w} }
 
 // Uint writes v as an unsigned LEB128 varint.
 func (e *Encoder) Uint(v uint64) { e.buf = binary.AppendUvarint(e.buf, v) }
+
+// Uints writes several varints.
+func (e *Encoder) Uints(values ...uint64) {
+	for _, v := range values {
+		e.Uint(v)
+	}
+}
 
 // Word writes v as eight bytes.
 func (e *Encoder) Word(v uint64) { e.buf = binary.LittleEndian.AppendUint64(e.buf, v) }
@@ -114,6 +122,19 @@ func (d *Decoder) AtMost(what string, limit uint64) uint64 {
 		return 0
 	}
 	return v
+}
+
+// List reads a count of at most limit, and yields 0, 1, ... up to it or until
+// the first error.
+func (d *Decoder) List(what string, limit uint64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		n := d.AtMost("the number of "+what, limit)
+		for i := 0; uint64(i) < n && d.err == nil; i++ {
+			if !yield(i) {
+				return
+			}
+		}
+	}
 }
 
 // Bool reads one byte, 0 or 1.

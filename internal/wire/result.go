@@ -39,3 +39,9 @@ func (r Result) String() string {
 	}
 	return resultNames[r]
 }
+
+// Why a write was Refused. Its reply carries this in place of an offset.
+const (
+	RefusedForbidden  = 1 // the credential has no right to the topic
+	RefusedTopicLimit = 2 // the topic is new, and the cluster has as many as it allows
+)
