@@ -22,7 +22,7 @@ type Receipt struct {
 //
 //	| result 1 | flags 1 | session 8 | commit 8 | retry after 4 | next 8 |
 //	| nonce 16, if flagged | receipt, if flagged | first 8 | count 1 | replies |
-//	flags:   pressure 1, nonce 2, receipt 4
+//	flags:   pressure 1, nonce 2, receipt 4, taken 8
 //	receipt: | session 8 | through 8 | refused 2 | digest 8 |
 //	reply:   | result 1 | commit 8 | offset 8 |
 type Answer struct {
@@ -31,6 +31,7 @@ type Answer struct {
 	// registration), RetryLater or Invalid (since is not committed).
 	Result     Result
 	Pressure   bool   // others want a slot: finish and close
+	Taken      bool   // with RetryLater: what is in the way is the credential's own live session
 	Session    uint64 // 0 for a registration that was not granted
 	Commit     uint64 // a number already committed, for the next since; may be 0 with RetryLater
 	RetryAfter uint32 // milliseconds, with RetryLater here or in a reply
@@ -50,13 +51,14 @@ const (
 	answerPressure = 1 << iota
 	answerNonce
 	answerReceipt
+	answerTaken
 )
 
 // Append appends the frame.
 func (a *Answer) Append(b []byte) []byte {
 	start, named := len(b), a.Nonce != Nonce{}
 	b = append(Begin(b, TypeAnswer), byte(a.Result),
-		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt))
+		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt)|Flag(a.Taken, answerTaken))
 	b = le.AppendUint64(le.AppendUint64(b, a.Session), a.Commit)
 	b = le.AppendUint64(le.AppendUint32(b, a.RetryAfter), a.Next)
 	if named {
@@ -78,7 +80,7 @@ func (a *Answer) Decode(body []byte) error {
 	c := NewCursor(body)
 	result, flags := Result(c.U8()), c.U8()
 	*a = Answer{
-		Result: result, Pressure: flags&answerPressure != 0, Known: flags&answerReceipt != 0,
+		Result: result, Pressure: flags&answerPressure != 0, Known: flags&answerReceipt != 0, Taken: flags&answerTaken != 0,
 		Session: c.U64(), Commit: c.U64(), RetryAfter: c.U32(), Next: c.U64(), Replies: a.Replies[:0],
 	}
 	if flags&answerNonce != 0 {

@@ -1,0 +1,271 @@
+package edge
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	// streamPatience and callPatience are how long a registration waits in
+	// silence before its client is told retry_later. A stream then stays in the
+	// queue; a call leaves it, and gets its place back when it returns.
+	streamPatience = 500 * time.Millisecond
+	callPatience   = 100 * time.Millisecond
+	// The hint is a quarter of the time waited so far, within these bounds.
+	minHint = 100 * time.Millisecond
+	maxHint = 4 * time.Second
+	// grace is how long after its hint a client may take to ask again.
+	grace = 15 * time.Second
+	// maxApplication bounds the frames queued under one nonce.
+	maxApplication = 2 * wire.MaxWindow
+	// priorityLead puts priority credentials ahead of any real wait.
+	priorityLead = 1 << 62
+)
+
+// admission shares the primary's credits among new registrations, oldest first.
+type admission struct {
+	queue    credentialHeap // by when each began to wait
+	inFlight int            // registrations that hold a credit
+	// credits and priorityCredits are the primary's latest, or 0 once the table
+	// has turned out to be fuller than they said.
+	credits, priorityCredits int
+}
+
+func (a *admission) hasCredit(priority bool) bool {
+	if priority {
+		return a.inFlight < a.credits+a.priorityCredits
+	}
+	return a.inFlight < a.credits
+}
+
+// An applicant is a credential's standing with admission.
+type applicant struct {
+	admitted wire.Nonce // its frames go straight to the log
+	// waiters are the frames of the one registration that waits, for a probe's
+	// answer or in the queue.
+	waiters []waiter
+	// waitingSince is its place in the queue, which it keeps until keptUntil.
+	waitingSince, keptUntil time.Duration
+	due                     time.Duration // when to tell it that it waits, or give up on it
+	told                    bool          // and it has not asked again since
+}
+
+func (a *applicant) waitsWith(nonce wire.Nonce) bool {
+	return len(a.waiters) > 0 && a.waiters[0].nonce == nonce
+}
+
+// admit passes a command on, unless it is a registration that must wait.
+func (c *Core) admit(now time.Duration, t ticket, s *summary, body []byte) {
+	cred := t.conn.credential
+	a := &cred.applicant
+	if !s.registers() || s.nonce == a.admitted {
+		c.forward(t, s, body)
+		return
+	}
+	// The queue is empty whenever an ordinary credit is free, and holds no
+	// priority credential whenever any is.
+	if len(a.waiters) == 0 && c.admission.hasCredit(t.conn.identity.Priority) && !cred.account.contested(now) {
+		a.admitted, t.credit = s.nonce, true
+		c.admission.inFlight++
+		c.forward(t, s, body)
+		return
+	}
+	if c.apply(now, t, s, body) {
+		c.probe(t.conn, body)
+	}
+}
+
+// apply adds a frame to its credential's application, and reports whether that
+// began a new one.
+func (c *Core) apply(now time.Duration, t ticket, s *summary, body []byte) (began bool) {
+	cred := t.conn.credential
+	a := &cred.applicant
+	if len(a.waiters) > 0 && !a.waitsWith(s.nonce) && s.since >= a.waiters[0].since {
+		c.turnAway(cred, c.hint(now, a))
+	}
+	began = len(a.waiters) == 0
+	if began && now >= a.keptUntil {
+		a.waitingSince = now
+	}
+	w, kept := waiter{}, false
+	if began || a.waitsWith(s.nonce) && len(a.waiters) < maxApplication {
+		w, kept = c.keep(now, t, s, body)
+	}
+	if !kept {
+		c.finish(t)
+		c.retryLater(t.conn, s, c.hint(now, a))
+		return false
+	}
+	a.waiters = append(a.waiters, w)
+	if began || a.told {
+		c.bePatient(now, cred)
+	}
+	return began
+}
+
+func (c *Core) bePatient(now time.Duration, cred *credential) {
+	a := &cred.applicant
+	a.told, a.due = false, now+streamPatience
+	if a.waiters[0].conn.style == Calls {
+		a.due = now + callPatience
+	}
+	a.keptUntil = max(a.keptUntil, a.due+grace)
+	c.wake(cred, a.due)
+}
+
+// heardFromApplicant notes a retry that was dropped as a duplicate.
+func (c *Core) heardFromApplicant(now time.Duration, cred *credential, r *Request) {
+	if a := &cred.applicant; a.told && a.waitsWith(r.nonce) {
+		c.bePatient(now, cred)
+	}
+}
+
+// hint returns when a client should ask again, and keeps its place until then.
+func (c *Core) hint(now time.Duration, a *applicant) time.Duration {
+	hint := c.jitter(min(max((now-a.waitingSince)/4, minHint), maxHint))
+	a.keptUntil = max(a.keptUntil, now+hint+grace)
+	return hint
+}
+
+// probed takes the primary's view of a registration. refusal is nil unless it
+// would be told retry_later.
+func (c *Core) probed(now time.Duration, cred *credential, nonce wire.Nonce, refusal *wire.Answer) {
+	switch a := &cred.applicant; {
+	case !a.waitsWith(nonce):
+	case refusal == nil:
+		c.release(cred, false)
+	case refusal.Taken:
+		c.stats.Contested++
+		cred.account.contest(now)
+		c.turnAway(cred, time.Duration(refusal.RetryAfter)*time.Millisecond+c.jitter(minHint))
+	default:
+		c.enqueue(cred)
+	}
+}
+
+func (c *Core) enqueue(cred *credential) {
+	key := cred.applicant.waitingSince
+	if cred.applicant.waiters[0].conn.identity.Priority {
+		key -= priorityLead
+	}
+	c.stats.Queued++
+	c.admission.queue.set(cred, key)
+}
+
+// grant spends the free credits on the front of the queue.
+func (c *Core) grant() {
+	for {
+		cred := c.admission.queue.first()
+		if cred == nil || !c.admission.hasCredit(cred.applicant.waiters[0].conn.identity.Priority) {
+			return
+		}
+		c.release(cred, true)
+	}
+}
+
+// release sends a credential's application to the log.
+func (c *Core) release(cred *credential, credit bool) {
+	waiters := c.takeApplication(cred)
+	cred.applicant.admitted = waiters[0].nonce
+	if credit {
+		waiters[0].credit = true
+		c.admission.inFlight++
+	}
+	for i := range waiters {
+		c.forward(waiters[i].ticket, &waiters[i].summary, waiters[i].body)
+	}
+}
+
+// turnAway ends a credential's application with retry_later.
+func (c *Core) turnAway(cred *credential, hint time.Duration) {
+	for _, w := range c.takeApplication(cred) {
+		c.finish(w.ticket)
+		c.retryLater(w.conn, &w.summary, hint)
+	}
+}
+
+func (c *Core) takeApplication(cred *credential) []waiter {
+	waiters := cred.applicant.waiters
+	cred.applicant.waiters = nil
+	c.admission.queue.remove(cred)
+	for i := range waiters {
+		c.waitingBytes -= waiters[i].size
+	}
+	return waiters
+}
+
+// withdrawFrom drops the waiting frames of a connection that has ended.
+func (c *Core) withdrawFrom(conn *Conn) {
+	a := &conn.credential.applicant
+	if a.waiters = c.discardFrom(conn, a.waiters); len(a.waiters) == 0 {
+		c.takeApplication(conn.credential)
+	}
+}
+
+func (c *Core) expireApplication(now time.Duration, cred *credential) {
+	a := &cred.applicant
+	switch {
+	case len(a.waiters) == 0:
+	case now < a.due:
+		c.wake(cred, a.due)
+	case a.told || a.hasCall():
+		c.turnAway(cred, c.hint(now, a))
+	default:
+		hint := c.hint(now, a)
+		a.told, a.due = true, a.keptUntil
+		latest := &a.waiters[len(a.waiters)-1]
+		c.retryLater(latest.conn, &latest.summary, hint)
+		c.wake(cred, a.due)
+	}
+}
+
+func (a *applicant) hasCall() bool {
+	for i := range a.waiters {
+		if a.waiters[i].conn.style == Calls {
+			return true
+		}
+	}
+	return false
+}
+
+// registrationAnswered learns from the log's answer to a registration. It
+// reports true if it put the command back in the queue, so that the client is
+// not to see this answer.
+func (c *Core) registrationAnswered(now time.Duration, t ticket, cmd *wire.Command, answer *wire.Answer) (requeued bool) {
+	cred := t.conn.credential
+	a := &cred.applicant
+	if answer.Result == wire.Registered {
+		a.keptUntil = 0
+		if a.waitsWith(answer.Nonce) {
+			c.release(cred, false)
+		}
+	}
+	if answer.Result != wire.RetryLater {
+		return false
+	}
+	if a.admitted == answer.Nonce {
+		a.admitted = wire.Nonce{}
+	}
+	if answer.Taken {
+		c.stats.Contested++
+		cred.account.contest(now)
+		return false
+	}
+
+	// Other edges took the slots first. Wait for the primary's next word.
+	c.admission.credits = 0
+	if t.conn.identity.Priority {
+		c.admission.priorityCredits = 0
+	}
+	var m wire.Submit
+	if t.requeued || t.conn.closed || m.Decode(cmd.Body) != nil {
+		return false
+	}
+	t.credit, t.requeued = false, true
+	s := summarize(&m, cmd.Denied)
+	if c.apply(now, t, &s, cmd.Body) {
+		c.enqueue(cred)
+	}
+	return true
+}

@@ -1,0 +1,113 @@
+package edge
+
+import (
+	"fmt"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// A summary is what the edge's stages need to know of a command.
+type summary struct {
+	session uint64
+	nonce   wire.Nonce // set exactly for a registration
+	since   uint64
+	first   uint64
+	id      uint64 // of a position, read or ping
+	denied  uint16
+	writes  uint8
+	kind    wire.Kind
+	quiet   bool
+}
+
+func (s *summary) registers() bool { return s.kind == wire.KindSubmit && s.session == 0 }
+
+func summarize(m *wire.Submit, denied uint16) summary {
+	return summary{
+		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since,
+		first: m.First, writes: uint8(len(m.Writes)), denied: denied, //nolint:gosec // At most wire.MaxWindow.
+	}
+}
+
+// A Request is a client's frame that has been checked. It aliases the frame,
+// and may be reused.
+type Request struct {
+	summary
+	frameType wire.Type
+	body      []byte
+	forbidden bool // a read or position outside the credential's topics
+	submit    wire.Submit
+}
+
+// Parse checks a frame's shape, its checksums and the sender's rights. That is
+// most of a request's cost, so Parse may run at the same time as any other
+// call. After an error the host calls Fail.
+func (conn *Conn) Parse(frame wire.Frame, r *Request) error {
+	r.summary, r.frameType, r.body, r.forbidden = summary{}, frame.Type(), frame.Body(), false
+	id := &conn.identity
+	switch r.frameType {
+	case wire.TypePing:
+		var m wire.Ping
+		err := m.Decode(r.body)
+		r.id = m.Token
+		return err
+	case wire.TypeSubmit, wire.TypeClose:
+		if id.Role != Gateway {
+			return forbidden("only a gateway may hold a session and write, and %q has the role %s", id.Name, id.Role)
+		}
+		if r.frameType == wire.TypeClose {
+			return r.parseClose()
+		}
+		return r.parseSubmit(id)
+	case wire.TypeRead, wire.TypePosition:
+		if id.Role == Gateway {
+			return forbidden("only a consumer may read records and keep positions, and %q has the role %s", id.Name, id.Role)
+		}
+		if r.frameType == wire.TypeRead {
+			return r.parseRead(id)
+		}
+		return r.parsePosition(id)
+	default:
+		return fmt.Errorf("%w: a client cannot send frame type %d", wire.ErrMalformed, r.frameType)
+	}
+}
+
+func (r *Request) parseSubmit(id *Identity) error {
+	m := &r.submit
+	if err := m.Decode(r.body); err != nil {
+		return err
+	}
+	if err := m.Verify(); err != nil {
+		return err
+	}
+	var denied uint16
+	for i := range m.Writes {
+		if !id.covers(m.Writes[i].Topic) {
+			denied |= 1 << i
+		}
+	}
+	r.summary = summarize(m, denied)
+	return nil
+}
+
+func (r *Request) parseClose() error {
+	var m wire.Close
+	err := m.Decode(r.body)
+	r.summary = summary{kind: wire.KindClose, session: m.Session, quiet: m.Quiet}
+	return err
+}
+
+func (r *Request) parseRead(id *Identity) error {
+	var m wire.Read
+	err := m.Decode(r.body)
+	r.id, r.forbidden = m.ID, !id.covers(m.Prefix)
+	return err
+}
+
+func (r *Request) parsePosition(id *Identity) error {
+	var m wire.Position
+	err := m.Decode(r.body)
+	r.summary = summary{kind: wire.KindPosition, id: m.ID}
+	// The cluster lets only a position's owner move or delete it.
+	r.forbidden = m.Op == wire.PositionOpen && !id.covers(m.Prefix)
+	return err
+}

@@ -1,0 +1,188 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// A credential pays for what it asks of the cluster in time, and gets the price
+// back when the request turns out to be useful. So only waste is limited, and a
+// publisher whose writes apply can go as fast as it likes.
+const (
+	// maxDebt is the burst: a credential that owes more is throttled.
+	maxDebt = 20 * time.Second
+
+	// Charged to account.requests.
+	commandCost  = 20 * time.Millisecond // a command for the log
+	chatterCost  = 2 * time.Millisecond  // a frame that does not reach the log
+	badFrameCost = time.Second
+	writeReward  = 4 * commandCost // also pays for a visit's close, and for retries
+
+	// Charged to account.joins.
+	registrationCost = 100 * time.Millisecond // returned when the session's first write applies
+	connectionCost   = 200 * time.Millisecond
+	contestCost      = 500 * time.Millisecond // refused because its own session is live
+
+	// throttledHint is the mean extra retry time of a throttled request.
+	throttledHint = 200 * time.Millisecond
+	// clonedAfter is how many contests, each within remembered of the last, mark
+	// a credential as cloned.
+	clonedAfter = 5
+)
+
+// A debt is the time by which a credential will have paid its charges.
+type debt time.Duration
+
+func (d *debt) charge(now, cost time.Duration) {
+	*d = debt(min(max(time.Duration(*d), now)+cost, now+maxDebt+cost))
+}
+
+func (d *debt) refund(amount time.Duration) { *d = max(0, *d-debt(amount)) }
+
+// excess returns how long it will be until the debt is within maxDebt.
+func (d *debt) excess(now time.Duration) time.Duration {
+	return max(0, time.Duration(*d)-now-maxDebt)
+}
+
+// Cause says how a credential misbehaves.
+type Cause string
+
+// The causes for which a credential is listed.
+const (
+	Babbling     Cause = "babbling"      // many requests that apply nothing
+	CrashLooping Cause = "crash-looping" // many connections or registrations that write nothing
+	Cloned       Cause = "cloned"        // keeps registering while its own session is in use
+)
+
+// An account has two debts, so that a clone or a crash loop that registers in
+// vain does not slow the writes of the session that is live.
+type account struct {
+	requests, joins debt
+	charged         wire.Nonce // the latest registration paid for
+
+	contests    int
+	lastContest time.Duration
+
+	cause       Cause
+	refusals    uint64
+	lastOffence time.Duration
+}
+
+func (a *account) connected(now time.Duration) {
+	if a.joins.excess(now) > 0 {
+		a.offend(now, a.joinCause(now))
+	}
+	a.joins.charge(now, connectionCost)
+}
+
+// contested reports whether a registration is likely to find the credential's
+// own session in its way, and so should be tried outside the log first.
+func (a *account) contested(now time.Duration) bool {
+	return a.contests > 0 && now-a.lastContest < remembered
+}
+
+func (a *account) contest(now time.Duration) {
+	if !a.contested(now) {
+		a.contests = 0
+	}
+	a.contests++
+	a.lastContest, a.charged = now, wire.Nonce{}
+	a.joins.charge(now, contestCost)
+	if a.contests >= clonedAfter {
+		a.offend(now, Cloned)
+	}
+}
+
+func (a *account) joinCause(now time.Duration) Cause {
+	if a.contested(now) && a.contests >= clonedAfter {
+		return Cloned
+	}
+	return CrashLooping
+}
+
+func (a *account) offend(now time.Duration, cause Cause) { a.cause, a.lastOffence = cause, now }
+
+func (a *account) listed(now time.Duration) bool {
+	return a.cause != "" && now-a.lastOffence < remembered
+}
+
+// chargeCommand pays for a command, or returns how long the credential must wait.
+func (c *Core) chargeCommand(now time.Duration, cred *credential, r *Request) (wait time.Duration) {
+	a := &cred.account
+	joins := r.registers() && r.nonce != a.charged && r.nonce != cred.applicant.admitted
+	if wait = a.requests.excess(now); wait > 0 {
+		a.offend(now, Babbling)
+	} else if wait = a.joins.excess(now); joins && wait > 0 {
+		a.offend(now, a.joinCause(now))
+	} else {
+		a.requests.charge(now, commandCost)
+		if joins {
+			a.joins.charge(now, registrationCost)
+			a.charged = r.nonce
+		}
+		return 0
+	}
+	a.refusals++
+	c.stats.Throttled++
+	return wait
+}
+
+// chargeChatter pays for a frame that cost only the edge, or returns a pause.
+func (c *Core) chargeChatter(now time.Duration, cred *credential) (pause time.Duration) {
+	a := &cred.account
+	if a.requests.excess(now) > 0 {
+		a.offend(now, Babbling)
+		return commandCost
+	}
+	a.requests.charge(now, chatterCost)
+	return 0
+}
+
+// settle refunds a command that was useful, or that the cluster had no room for.
+func (c *Core) settle(cred *credential, answer *wire.Answer) {
+	a := &cred.account
+	noRoom := answer.Result == wire.RetryLater
+	for i, reply := range answer.Replies {
+		noRoom = noRoom || reply.Result == wire.RetryLater
+		if reply.Result == wire.Applied {
+			c.stats.Applied++
+			a.requests.refund(writeReward)
+			if i == 0 && answer.First == 1 {
+				a.joins.refund(2 * registrationCost) // a stale registration may have come first
+			}
+		}
+	}
+	if noRoom {
+		a.requests.refund(commandCost - chatterCost)
+	}
+}
+
+// A Throttled is a credential that has misbehaved in the last minute.
+type Throttled struct {
+	Name        string `json:"name"`
+	Cause       Cause  `json:"cause"`
+	Refusals    uint64 `json:"refusals"` // requests that the throttle answered retry_later
+	Connections int    `json:"connections"`
+	AgoMillis   int64  `json:"ago_ms"` // since the latest offence
+}
+
+// Throttled lists the credentials that misbehave, worst first. Its cost grows
+// with the number of connections.
+func (c *Core) Throttled(now time.Duration) []Throttled {
+	list := []Throttled{}
+	for _, cred := range c.credentials {
+		if a := &cred.account; a.listed(now) {
+			list = append(list, Throttled{
+				Name: string(cred.name), Cause: a.cause, Refusals: a.refusals,
+				Connections: len(cred.conns), AgoMillis: (now - a.lastOffence).Milliseconds(),
+			})
+		}
+	}
+	slices.SortFunc(list, func(a, b Throttled) int {
+		return cmp.Or(cmp.Compare(b.Refusals, a.Refusals), cmp.Compare(a.Name, b.Name))
+	})
+	return list
+}

@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	// One credential may have this much awaiting an answer: many times what an
+	// honest client's window and retries need.
+	maxCredentialCommands = 256
+	maxCredentialBytes    = 2 * wire.MaxWindow * wire.MaxClientFrame
+	// commandOverhead is about what an edge spends on a command beside its body.
+	commandOverhead = 96
+	// overloadHint is the mean retry time given when there is no room.
+	overloadHint = 100 * time.Millisecond
+)
+
+// A ticket stands for a command from the moment the edge accepts it until
+// finish. It says where the answer goes and what the command has taken.
+type ticket struct {
+	conn   *Conn
+	size   int
+	slots  uint32 // of the credential's flying
+	credit bool   // it uses one of the edge's credits for registrations
+	// requeued says that the table turned this registration away once already,
+	// in spite of a credit.
+	requeued bool
+}
+
+// A waiter is a command that the edge keeps back: an early arrival, or a
+// registration without a credit.
+type waiter struct {
+	ticket
+	summary
+	body    []byte
+	arrived time.Duration
+}
+
+// hasRoom reports whether a command fits in memory. The last eighth is kept for
+// what frees resources and for priority credentials.
+func (c *Core) hasRoom(conn *Conn, r *Request) bool {
+	limit := c.config.MaxPendingBytes
+	if r.kind == wire.KindSubmit && !conn.identity.Priority {
+		limit -= limit / 8
+	}
+	cred := conn.credential
+	return c.outbox.bytes < limit && cred.pending < maxCredentialCommands && cred.pendingBytes < maxCredentialBytes
+}
+
+func (c *Core) issueTicket(conn *Conn, r *Request) ticket {
+	cred := conn.credential
+	t := ticket{conn: conn, size: len(r.body) + commandOverhead, slots: cred.flying.mark(conn, r)}
+	cred.pending++
+	cred.pendingBytes += t.size
+	return t
+}
+
+func (c *Core) finish(t ticket) {
+	cred := t.conn.credential
+	cred.flying.clear(t.slots)
+	cred.pending--
+	cred.pendingBytes -= t.size
+}
+
+// keep copies a command that has to wait. It reports false if there is no room.
+func (c *Core) keep(now time.Duration, t ticket, s *summary, body []byte) (waiter, bool) {
+	if c.waitingBytes+t.size > c.config.MaxWaitingBytes {
+		return waiter{}, false
+	}
+	c.waitingBytes += t.size
+	return waiter{ticket: t, summary: *s, body: slices.Clone(body), arrived: now}, true
+}
+
+// discardFrom drops the waiters that came on conn.
+func (c *Core) discardFrom(conn *Conn, waiters []waiter) []waiter {
+	return slices.DeleteFunc(waiters, func(w waiter) bool {
+		if w.conn == conn {
+			c.waitingBytes -= w.size
+			c.finish(w.ticket)
+		}
+		return w.conn == conn
+	})
+}
