@@ -1,0 +1,50 @@
+package store
+
+// SegmentSizeFor returns the segment size that suits a disk budget. The segment
+// being written cannot be trimmed, so it must be a small part of the budget.
+func SegmentSizeFor(budget int64) int64 { return min(max(budget/32, 64<<10), DefaultSegmentSize) }
+
+// Usage is the size of the folder's files, in bytes.
+type Usage struct {
+	Log         int64 // entries and their frames
+	Checkpoints int64 // the last two, and the file that the next will overwrite
+	Spare       int64 // files, and ends of files, that hold nothing: the log grows into them first
+}
+
+// Used returns the bytes that count against a disk budget.
+func (u Usage) Used() int64 { return u.Log + u.Checkpoints }
+
+// Usage may be called from any goroutine, and never waits for the device.
+func (s *Store) Usage() Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u := Usage{Log: s.logBytes(), Checkpoints: s.scratchSize, Spare: s.spareBytes()}
+	for _, seg := range s.segments {
+		u.Spare += seg.size - seg.end
+	}
+	for _, c := range s.checkpoints {
+		u.Checkpoints += c.size
+	}
+	return u
+}
+
+// Used is Usage().Used().
+func (s *Store) Used() int64 { return s.Usage().Used() }
+
+// Free returns the room left on the file system, not counting Usage.Spare.
+func (s *Store) Free() (int64, error) { return s.fs.Free() }
+
+// logBytes and spareBytes need Store.mu.
+func (s *Store) logBytes() (n int64) {
+	for _, seg := range s.segments {
+		n += seg.end
+	}
+	return n
+}
+
+func (s *Store) spareBytes() (n int64) {
+	for _, spare := range s.spares {
+		n += spare.size
+	}
+	return n
+}
