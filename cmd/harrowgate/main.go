@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/telemetry"
 )
 
 var commands []func() *cobra.Command
@@ -24,6 +26,7 @@ func newRootCommand() *cobra.Command {
 		Example: `  harrowgate drill                  # start a cluster, break it, and audit it
   harrowgate up --dir demo          # run a cluster on this machine
   harrowgate status --dir demo`,
+		Version:       telemetry.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

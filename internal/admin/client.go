@@ -168,6 +168,11 @@ func (c *Client) Inspect(ctx context.Context, name string) []Answer[Credential] 
 	return askAll[Credential](ctx, c.replicas, c.Timeout, pathInspect, inspectRequest{name})
 }
 
+// InspectPrimary asks the primary what it remembers of a credential.
+func (c *Client) InspectPrimary(ctx context.Context, name string) (Credential, error) {
+	return askPrimary[Credential](ctx, c, pathInspect, inspectRequest{name})
+}
+
 // Topics asks the primary for one page of topics.
 func (c *Client) Topics(ctx context.Context, query TopicQuery) ([]Topic, error) {
 	return askPrimary[[]Topic](ctx, c, pathTopics, query)

@@ -1,11 +1,14 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // ReplicaAddresses are one replica's listeners, each as host:port.
@@ -33,14 +36,14 @@ const (
 	loopback       = "127.0.0.1"
 )
 
-// ReplicaAt returns the addresses of the nth replica on host, from 0.
-func ReplicaAt(host string, basePort, nth int) ReplicaAddresses {
+// replicaAt returns the addresses of the nth replica on host, from 0.
+func replicaAt(host string, basePort, nth int) ReplicaAddresses {
 	port := basePort + nth*portsPerNode
 	return ReplicaAddresses{Peer: join(host, port), Link: join(host, port+1), Admin: join(host, port+2), Metrics: join(loopback, port+3)}
 }
 
-// EdgeAt returns the addresses of the nth edge on host, from 0.
-func EdgeAt(host string, basePort, nth int) EdgeAddresses {
+// edgeAt returns the addresses of the nth edge on host, from 0.
+func edgeAt(host string, basePort, nth int) EdgeAddresses {
 	port := basePort + edgePortOffset + nth*portsPerNode
 	return EdgeAddresses{Binary: join(host, port), HTTPS: join(host, port+1), Metrics: join(loopback, port+3)}
 }
@@ -121,4 +124,46 @@ func (a ReplicaAddresses) validate(key string) error {
 func (a EdgeAddresses) validate(key string) error {
 	return errors.Join(checkListen(key+".binary", a.Binary), checkListen(key+".https", a.HTTPS),
 		checkMetrics(key+".metrics", a.Metrics))
+}
+
+// Place gives a spec its addresses: a replica on each of replicaHosts, and
+// edgesPerHost edges on each of edgeHosts. A host may be named more than once.
+func (s *Spec) Place(replicaHosts, edgeHosts []string, edgesPerHost, basePort int) error {
+	replicasOn, edgesOn := make(map[string]int), make(map[string]int)
+	var errs []error
+	for _, host := range replicaHosts {
+		host = strings.TrimSpace(host)
+		s.Replicas = append(s.Replicas, replicaAt(host, basePort, replicasOn[machine(host)]))
+		replicasOn[machine(host)]++
+		errs = append(errs, CheckHost(host))
+	}
+	for _, host := range edgeHosts {
+		host = strings.TrimSpace(host)
+		for range edgesPerHost {
+			s.Edges = append(s.Edges, edgeAt(host, basePort, edgesOn[machine(host)]))
+			edgesOn[machine(host)]++
+		}
+		errs = append(errs, CheckHost(host))
+	}
+	return cmp.Or(errs...)
+}
+
+// machine maps hosts that are known to be one machine to one name.
+func machine(host string) string {
+	if IsLoopback(host) {
+		return loopback
+	}
+	return strings.ToLower(host)
+}
+
+// NextEdge returns the first addresses on host that none of the cluster's edges has.
+func (c Cluster) NextEdge(host string, basePort int) EdgeAddresses {
+	for nth := 0; ; nth++ {
+		next := edgeAt(host, basePort, nth)
+		if !slices.ContainsFunc(c.Edges, func(e EdgeAddresses) bool {
+			return machine(Host(e.Binary)) == machine(host) && edgeAt(Host(e.Binary), basePort, nth).Binary == e.Binary
+		}) {
+			return next
+		}
+	}
 }

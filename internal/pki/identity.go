@@ -94,7 +94,7 @@ func CheckName(name string) error {
 	case len(name) > MaxNameLen:
 		return fmt.Errorf("name %.40q... has %d bytes; the most is %d", name, len(name), MaxNameLen)
 	case !utf8.ValidString(name) || strings.ContainsRune(name, utf8.RuneError):
-		return fmt.Errorf("name %q is not UTF-8", name)
+		return fmt.Errorf("name %q is not UTF-8; save the file that holds it as UTF-8", name)
 	case strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return fmt.Errorf("name %+q has an invisible or control character", name)
 	case strings.TrimSpace(name) != name:

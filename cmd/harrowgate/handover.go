@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+)
+
+func init() { register(newHandoverCommand) }
+
+func newHandoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "handover",
+		Short:   "Make another replica the primary",
+		Example: "  harrowgate handover --dir grid\n  harrowgate handover --to 2 --dir grid",
+		Args:    cobra.NoArgs,
+	}
+	target := cmd.Flags().String("to", "", "the `index` of the replica to take over (default any that is ready)")
+	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) (err error) {
+		to := admin.AnyReplica
+		if cmd.Flags().Changed("to") {
+			if to, err = op.replicaIndex(*target); err != nil {
+				return err
+			}
+		}
+		before, after, err := op.client.Handover(ctx, to)
+		if err != nil {
+			return err
+		}
+		return op.printf(map[string]any{"previous": before.Index, "primary": after.Index, "view": after.View},
+			"Replica %d is the primary, in view %d (it was replica %d).", after.Index, after.View, before.Index)
+	})
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/pki"
+)
+
+func init() { register(newInitCommand) }
+
+const maxEdgesPerHost = 256
+
+func newInitCommand() *cobra.Command {
+	var (
+		dir                     string
+		replicaHosts, edgeHosts []string
+		edgesPerHost, basePort  int
+	)
+	spec := config.Spec{Limits: config.DefaultLimits(), DiskBudget: config.DefaultDiskBudget}
+	cmd := &cobra.Command{
+		Use:   "init --dir D --replicas HOST,... --edges HOST,...",
+		Short: "Make a new cluster's authority and a folder for each node",
+		Long: `Make a new cluster's authority and a folder for each node.
+
+Copy each replica-N and edge-N folder to its host. Keep the rest, above all
+authority/, on the operator's machine. Host names are better than addresses:
+a replacement machine can take over its predecessor's name.`,
+		Example: `  harrowgate init --dir grid --replicas r0,r1,r2,r3,r4 --edges e0,e1 --disk-budget 400GiB
+  harrowgate init --dir big --replicas r0,r1,r2,r3,r4 --edges e0,e1,e2,e3 --edges-per-host 6`,
+		Args: cobra.NoArgs,
+	}
+	out := newOutput(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", "the `folder` to make")
+	flags.StringSliceVar(&replicaHosts, "replicas", nil, "the `hosts` of 5 replicas, or of 3, as other machines reach them")
+	flags.StringSliceVar(&edgeHosts, "edges", nil, "the `hosts` of the edges, as gateways reach them")
+	flags.IntVar(&edgesPerHost, "edges-per-host", 1, "edge processes on each of those hosts")
+	flags.IntVar(&basePort, "base-port", config.DefaultBasePort, "replicas listen from this port up, and edges from 100 above it")
+	flags.StringVar(&spec.ListenHost, "listen", "", "the IP `address` that nodes bind (default every interface, or loopback for a loopback host)")
+	flags.Var(&spec.DiskBudget, "disk-budget", "most that each replica keeps on disk")
+	flags.BoolVar(&spec.DrillOnly, "drill-only", false, "allow fault injection for the cluster's whole life; never for production")
+	addLimitFlags(cmd, &spec.Limits)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if dir == "" || len(replicaHosts) == 0 || len(edgeHosts) == 0 {
+			return errors.New(`init needs --dir, --replicas and --edges; for a cluster on this machine, "harrowgate up" needs no init`)
+		}
+		if edgesPerHost < 1 || edgesPerHost > maxEdgesPerHost {
+			return fmt.Errorf("--edges-per-host is %d; it must be from 1 to %d", edgesPerHost, maxEdgesPerHost)
+		}
+		if err := spec.Place(replicaHosts, edgeHosts, edgesPerHost, basePort); err != nil {
+			return err
+		}
+		cluster, err := config.Create(dir, spec)
+		if err != nil {
+			return err
+		}
+		return printCluster(out, cluster)
+	}
+	return cmd
+}
+
+func addLimitFlags(cmd *cobra.Command, limits *config.Limits) {
+	cmd.Flags().IntVar(&limits.Sessions, "sessions", limits.Sessions, "slots in the session table, up to 1048576")
+	cmd.Flags().Var(&limits.Lease, "lease", "how long a silent session is safe from eviction")
+	cmd.Flags().IntVar(&limits.Receipts, "receipts", limits.Receipts, "credentials whose ended sessions are remembered")
+	cmd.Flags().IntVar(&limits.Topics, "topics", limits.Topics, "most topics")
+}
+
+// A nodeFolder is a node's folder and where it goes.
+type nodeFolder struct {
+	Name      string `json:"name"`
+	Dir       string `json:"dir"`
+	Host      string `json:"host"`
+	Addresses any    `json:"addresses"`
+}
+
+func replicaFolder(c config.Cluster, i int) nodeFolder {
+	return nodeFolder{pki.ReplicaName(i), c.ReplicaDir(i), config.Host(c.Replicas[i].Peer), c.Replicas[i]}
+}
+
+func edgeFolder(c config.Cluster, i int) nodeFolder {
+	return nodeFolder{pki.EdgeName(i), c.EdgeDir(i), config.Host(c.Edges[i].Binary), c.Edges[i]}
+}
+
+func printCluster(out *output, c config.Cluster) error {
+	result := struct {
+		Cluster  config.ID    `json:"cluster"`
+		Replicas []nodeFolder `json:"replicas"`
+		Edges    []nodeFolder `json:"edges"`
+	}{Cluster: c.ID}
+	for i := range c.Replicas {
+		result.Replicas = append(result.Replicas, replicaFolder(c, i))
+	}
+	for i := range c.Edges {
+		result.Edges = append(result.Edges, edgeFolder(c, i))
+	}
+	return out.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Made cluster %v in %s.\n\n", c.ID, c.Dir)
+		tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
+		for i, node := range result.Replicas {
+			r := c.Replicas[i]
+			tableRow(w, node.Dir, node.Host, "harrowgate replica --dir "+node.Name, r.Peer+" (peer), "+r.Link+" (link), "+r.Admin+" (admin)")
+		}
+		for i, node := range result.Edges {
+			e := c.Edges[i]
+			tableRow(w, node.Dir, node.Host, "harrowgate edge --dir "+node.Name, e.Binary+" (binary), https://"+e.HTTPS)
+		}
+		fmt.Fprintf(w, "\nKeep the rest here, and back up authority/. The cluster starts once all %d replicas are up.\n", len(c.Replicas))
+	})
+}

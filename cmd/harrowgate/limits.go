@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/config"
+)
+
+func init() {
+	register(newLimitsCommand)
+	register(newRetentionCommand)
+}
+
+func newLimitsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "limits",
+		Short:   "Show or change the session cap, the lease and the other limits",
+		Long:    "Show or change the limits. A change is committed, so it holds on every replica and across restarts.",
+		Example: "  harrowgate limits --dir grid\n  harrowgate limits --dir grid --sessions 400000 --lease 1m",
+		Args:    cobra.NoArgs,
+	}
+	var limits config.Limits
+	addLimitFlags(cmd, &limits)
+	cmd.Flags().Lookup("lease").DefValue = "0"
+	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		s, err := op.configure(ctx, admin.Configure{
+			Sessions: ifGiven(cmd, "sessions", limits.Sessions),
+			LeaseMS:  ifGiven(cmd, "lease", limits.Lease.Milliseconds()),
+			Receipts: ifGiven(cmd, "receipts", limits.Receipts),
+			Topics:   ifGiven(cmd, "topics", limits.Topics),
+		})
+		if err != nil {
+			return err
+		}
+		return op.print(s.Limits, func(w io.Writer) {
+			tableRow(w, "LIMIT", "VALUE", "IN USE")
+			tableRow(w, "sessions", s.Limits.Sessions, s.Sessions)
+			tableRow(w, "receipts", s.Limits.Receipts, s.Receipts)
+			tableRow(w, "topics", s.Limits.Topics, s.Topics)
+			tableRow(w, "lease", fromMillis(s.Limits.LeaseMS))
+		})
+	})
+}
+
+func newRetentionCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retention",
+		Short: "Show or set when unread records may be dropped",
+		Long: `Show or set when unread records may be dropped.
+
+With no limit, a record is kept until every named consumer that covers it has
+read it, and for good if none covers it; a full disk then refuses new writes.
+With a limit, older records are dropped even if nobody has read them.`,
+		Example: `  harrowgate retention --dir grid
+  harrowgate retention --dir grid --max-age 7d --max-size 300GiB
+  harrowgate retention --dir grid --max-age 0 --max-size 0    # never drop an unread record`,
+		Args: cobra.NoArgs,
+	}
+	var age config.Duration
+	var size config.Size
+	cmd.Flags().Var(&age, "max-age", "drop records older than this, counting only time that the cluster ran; 0 for no limit")
+	cmd.Flags().Var(&size, "max-size", "drop the oldest records beyond this size; 0 for no limit")
+	cmd.Flags().Lookup("max-age").DefValue, cmd.Flags().Lookup("max-size").DefValue = "0", "0"
+	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		s, err := op.configure(ctx, admin.Configure{
+			MaxAgeMS: ifGiven(cmd, "max-age", age.Milliseconds()),
+			MaxBytes: ifGiven(cmd, "max-size", int64(size)),
+		})
+		if err != nil {
+			return err
+		}
+		return op.printf(s.Retention, "Retention: %s.\nLog: %s.", describeRetention(s.Retention), describeLog(s.Log))
+	})
+}
+
+func ifGiven[T any](cmd *cobra.Command, flag string, value T) *T {
+	if cmd.Flags().Changed(flag) {
+		return &value
+	}
+	return nil
+}
+
+func fromMillis(ms int64) config.Duration {
+	return config.Duration{Duration: time.Duration(ms) * time.Millisecond}
+}
+
+// configure commits a change, unless it is empty, and returns the primary's status after it.
+func (op *operator) configure(ctx context.Context, change admin.Configure) (admin.Status, error) {
+	if change != (admin.Configure{}) {
+		if _, err := op.client.Commit(ctx, admin.Change{Configure: &change}); err != nil {
+			return admin.Status{}, err
+		}
+	}
+	return op.client.Primary(ctx)
+}
+
+func describeRetention(r admin.Retention) string {
+	age, size := fromMillis(r.MaxAgeMS).String(), config.Size(r.MaxBytes).Rounded()
+	switch {
+	case r.MaxAgeMS > 0 && r.MaxBytes > 0:
+		return "until read, but at most " + age + " and " + size
+	case r.MaxAgeMS > 0:
+		return "until read, but at most " + age
+	case r.MaxBytes > 0:
+		return "until read, but at most " + size
+	default:
+		return "until read, with no age or size limit"
+	}
+}
+
+func describeLog(log admin.Log) string {
+	text := config.Size(log.Bytes).Rounded() + " of " + config.Size(log.Budget).Rounded()
+	if log.Full {
+		text += ", FULL: new writes are told to retry later"
+	}
+	switch {
+	case log.PinnedByConsumer != "":
+		text += "; pinned by consumer " + quote(log.PinnedByConsumer)
+	case log.PinnedByTopic != "":
+		text += "; pinned by topic " + quote(log.PinnedByTopic) + ", which no named consumer covers"
+	}
+	return text
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/config"
+)
+
+const dirVariable = "HARROWGATE_DIR"
+
+// An operator is what a command has to work with on the operator's machine.
+type operator struct {
+	*output
+	cluster config.Cluster
+	client  *admin.Client // nil for a command that asks no node
+}
+
+type operation func(ctx context.Context, op *operator, args []string) error
+
+// onFolder completes a command that works on the cluster's folder.
+func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
+	op := &operator{output: newOutput(cmd)}
+	dir := cmd.Flags().String("dir", os.Getenv(dirVariable), "the cluster's `folder` (default $"+dirVariable+")")
+	cmd.Flags().Lookup("dir").DefValue = ""
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if *dir == "" {
+			return errors.New("give the cluster's folder with --dir, or set " + dirVariable)
+		}
+		if op.cluster, err = config.LoadCluster(*dir); err != nil {
+			return err
+		}
+		return run(cmd.Context(), op, args)
+	}
+	return cmd
+}
+
+// onCluster completes a command that talks to the running cluster.
+func onCluster(cmd *cobra.Command, run operation) *cobra.Command {
+	timeout := config.Duration{Duration: 10 * time.Second}
+	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
+	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) (err error) {
+		if op.client, err = admin.Open(op.cluster); err != nil {
+			return err
+		}
+		defer op.client.Close()
+		ctx, cancel := context.WithTimeout(ctx, timeout.Duration)
+		defer cancel()
+		return run(ctx, op, args)
+	})
+}
+
+// commandGroup makes a command that only holds others, and fails if none is named.
+func commandGroup(use, short string, members ...*cobra.Command) *cobra.Command {
+	var names, examples []string
+	for _, member := range members {
+		first, _, _ := strings.Cut(member.Example, "\n")
+		names, examples = append(names, member.Name()), append(examples, first)
+	}
+	cmd := &cobra.Command{
+		Use:                use,
+		Short:              short,
+		Example:            strings.Join(examples, "\n"),
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
+		Args:               cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return fmt.Errorf("%q needs one of: %s", cmd.CommandPath(), strings.Join(names, ", "))
+		},
+	}
+	cmd.AddCommand(members...)
+	return cmd
+}
+
+// oneArgument is cobra.ExactArgs(1) with an error that says what is missing.
+func oneArgument(what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != 1 {
+			return fmt.Errorf("%q takes %s, and was given %d arguments", cmd.CommandPath(), what, len(args))
+		}
+		return nil
+	}
+}
+
+// replicaIndex reads "2" or "replica-2".
+func (op *operator) replicaIndex(text string) (int, error) {
+	index, err := strconv.Atoi(strings.TrimPrefix(text, "replica-"))
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a replica's index, such as 2", text)
+	}
+	return index, op.cluster.CheckReplica(index)
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+)
+
+// output prints a command's result for a person or, with --json, for a program.
+type output struct {
+	cmd  *cobra.Command
+	json bool
+}
+
+func newOutput(cmd *cobra.Command) *output {
+	o := &output{cmd: cmd}
+	cmd.Flags().BoolVar(&o.json, "json", false, "print the result as one line of JSON")
+	return o
+}
+
+// print writes value as JSON, or else what text writes, with tab-separated cells aligned.
+func (o *output) print(value any, text func(w io.Writer)) error {
+	if o.json {
+		return json.NewEncoder(o.cmd.OutOrStdout()).Encode(value)
+	}
+	var page bytes.Buffer
+	w := tabwriter.NewWriter(&page, 0, 0, 2, ' ', 0)
+	text(w)
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	_, err := page.WriteTo(o.cmd.OutOrStdout())
+	return err
+}
+
+// printf is print for a result of a sentence or two.
+func (o *output) printf(value any, format string, args ...any) error {
+	return o.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// tableRow writes one line of a table.
+func tableRow(w io.Writer, cells ...any) {
+	words := make([]string, len(cells))
+	for i, cell := range cells {
+		words[i] = fmt.Sprint(cell)
+	}
+	fmt.Fprintln(w, strings.Join(words, "\t"))
+}
+
+// quote keeps a name that a client chose from acting on a terminal or a table.
+func quote(name string) string {
+	if quoted := strconv.Quote(name); name == "" || quoted != `"`+name+`"` || strings.Contains(name, " ") {
+		return quoted
+	}
+	return name
+}
+
+// orEmpty makes a list that is empty in JSON, not null.
+func orEmpty[T any](list []T) []T { return append([]T{}, list...) }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+)
+
+func init() {
+	register(func() *cobra.Command { return commandGroup("session", "Act on a session", newSessionEndCommand()) })
+}
+
+func newSessionEndCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "end NAME",
+		Short: "End a credential's session and free its slot",
+		Long: `End a credential's session and free its slot.
+
+The session leaves a receipt, so its gateway still learns which writes took
+effect. The gateway may register again; to stop that, revoke the credential.`,
+		Example: "  harrowgate session end gw-17 --dir grid",
+		Args:    oneArgument("a credential's name"),
+	}
+	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+		name := args[0]
+		seen, err := op.client.InspectPrimary(ctx, name)
+		if err != nil {
+			return err
+		}
+		if seen.Session == nil {
+			return fmt.Errorf("%q has no session", name)
+		}
+		end := admin.EndSession{Name: name, Session: seen.Session.Number}
+		// Not found means that the session ended in the meantime.
+		if _, err := op.client.Commit(ctx, admin.Change{EndSession: &end}); err != nil && !errors.Is(err, admin.ErrNotFound) {
+			return err
+		}
+		return op.printf(map[string]any{"ended": end}, "Ended session %d of %s.", end.Session, quote(name))
+	})
+}

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/telemetry"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+func init() { register(newVersionCommand) }
+
+func newVersionCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "version",
+		Short:   "Print this build's version",
+		Example: "  harrowgate version --json",
+		Args:    cobra.NoArgs,
+	}
+	out := newOutput(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		version, platform := telemetry.Version(), runtime.GOOS+"/"+runtime.GOARCH
+		return out.printf(
+			map[string]any{"version": version, "go": runtime.Version(), "platform": platform, "protocol": wire.Version, "config_format": config.Format},
+			"harrowgate %s (%s, %s, protocol %d)", version, runtime.Version(), platform, wire.Version)
+	}
+	return cmd
+}
