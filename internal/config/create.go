@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/store"
+	"corvale.example/harrowgate/internal/vfs"
 )
 
 // A Spec describes a cluster to be made. Zero values mean the defaults.
@@ -116,7 +118,7 @@ func (c Cluster) populate(authority *pki.Authority) error {
 // formatData gives a replica of a new cluster the data folder that lets it
 // start the cluster. An empty folder never does.
 func (c Cluster) formatData(index int) error {
-	return os.Mkdir(c.DataDir(index), folderMode)
+	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index})
 }
 
 func (c Cluster) replica(index int) Replica {

@@ -3,17 +3,13 @@ package config
 import (
 	"errors"
 	"fmt"
-	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/session"
 )
 
-// Bounds on the limits.
+// The disk budget of each replica.
 const (
-	MaxSessions = 1 << 20
-	MaxReceipts = 1 << 24
-	MaxTopics   = 1 << 24
-	MinLease    = 100 * time.Millisecond
-	MaxLease    = 24 * time.Hour
-
 	DefaultDiskBudget = 4 * GiB
 	MinDiskBudget     = 16 * MiB
 )
@@ -29,16 +25,17 @@ type Limits struct {
 
 // DefaultLimits returns the limits of a cluster that was given no others.
 func DefaultLimits() Limits {
-	return Limits{Sessions: 1 << 16, Lease: Duration{30 * time.Second}, Receipts: 1 << 20, Topics: 1 << 20}
+	l := broker.DefaultLimits()
+	return Limits{Sessions: l.Sessions, Lease: Duration{l.Lease}, Receipts: l.Receipts, Topics: l.Topics}
 }
 
 // Validate reports the limits that are out of bounds.
 func (l Limits) Validate() error {
 	return errors.Join(
-		within("sessions", l.Sessions, 1, MaxSessions),
-		within("lease", l.Lease.Duration, MinLease, MaxLease),
-		within("receipts", l.Receipts, 0, MaxReceipts),
-		within("topics", l.Topics, 1, MaxTopics),
+		within("sessions", l.Sessions, 1, session.MaxSlots),
+		within("lease", l.Lease.Duration, session.MinLease, session.MaxLease),
+		within("receipts", l.Receipts, 0, session.MaxReceipts),
+		within("topics", l.Topics, 1, broker.MaxTopics),
 	)
 }
 

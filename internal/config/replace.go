@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/vfs"
 )
 
 // ReplacedFolder keeps what the data folders of replaced replicas held.
@@ -71,8 +72,16 @@ func (a ReplicaAddresses) movedTo(host string) ReplicaAddresses {
 // emptyData moves a replica's data aside, since it may be the last copy of something.
 func (c Cluster) emptyData(index int) error {
 	data := c.DataDir(index)
-	files, err := os.ReadDir(data)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	folder := vfs.OS(data)
+	lock, err := folder.Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("%s is %w; stop that replica first", data, err)
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	files, err := folder.List()
+	if err != nil {
 		return err
 	}
 	if len(files) > 0 {

@@ -1,0 +1,201 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/pki"
+)
+
+type inspection struct {
+	Name     string              `json:"name"`
+	Replicas []replicaMemory     `json:"replicas"`
+	Outcome  *admin.Outcome      `json:"outcome,omitempty"` // by the most advanced replica
+	Findings []string            `json:"findings"`          // reasons for which it may be refused
+	Edges    []throttledOnAnEdge `json:"throttled"`
+}
+
+type replicaMemory struct {
+	Index int `json:"index"`
+	*admin.Credential
+	Outcome *admin.Outcome `json:"outcome,omitempty"`
+	Error   string         `json:"error,omitempty"`
+}
+
+func newInspectCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "inspect NAME",
+		Short: "Show a credential as each replica sees it: did a request land, and why is it refused?",
+		Long: `Show a credential as each replica sees it: did a request land, and why is it refused?
+
+Request numbers start again in each session. Without --session, --request means
+the live session, or else the last one that wrote anything.`,
+		Example: `  harrowgate credential inspect gw-17 --dir grid
+  harrowgate credential inspect gw-17 --request 4411 --dir grid
+  harrowgate credential inspect gw-17 --file gw-17.pem --dir grid    # check this certificate too`,
+		Args: oneArgument("a credential's name"),
+	}
+	request := cmd.Flags().Uint64("request", 0, "say what became of this request `number`")
+	session := cmd.Flags().Uint64("session", 0, "the `number` of that request's session")
+	file := cmd.Flags().String("file", "", "the credential's PEM `file`, to check for expiry and revocation")
+	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) (err error) {
+		if err := pki.CheckName(args[0]); err != nil {
+			return err
+		}
+		if *request == 0 && (*session != 0 || cmd.Flags().Changed("request")) {
+			return errors.New("give --request a request's number, which is 1 or more")
+		}
+		var held *pki.Credential
+		if *file != "" {
+			if held, err = pki.Load(*file); err != nil {
+				return err
+			}
+		}
+		in, newest, err := op.inspect(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if *request > 0 {
+			in.follow(newest, cmp.Or(*session, newest.Latest()), *request)
+		}
+		in.Findings = orEmpty(slices.Concat(op.certificateFindings(in.Name, held, newest), in.stateFindings(newest, held)))
+		return op.print(in, in.write)
+	})
+}
+
+// inspect also returns the memory of the most advanced replica.
+func (op *operator) inspect(ctx context.Context, name string) (*inspection, *admin.Credential, error) {
+	in := &inspection{Name: name}
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		all, _ := op.throttled(ctx) // an edge that is down throttles nobody
+		in.Edges = orEmpty(slices.DeleteFunc(all, func(t throttledOnAnEdge) bool { return t.Name != name }))
+	})
+	answers := op.client.Inspect(ctx, name)
+	wg.Wait()
+	var newest *admin.Credential
+	for i, answer := range answers {
+		if answer.Err != nil {
+			in.Replicas = append(in.Replicas, replicaMemory{Index: i, Error: answer.Err.Error()})
+			continue
+		}
+		seen := &answer.Value
+		seen.Receipts = orEmpty(seen.Receipts)
+		in.Replicas = append(in.Replicas, replicaMemory{Index: i, Credential: seen})
+		if newest == nil || seen.Commit > newest.Commit {
+			newest = seen
+		}
+	}
+	if newest == nil {
+		return nil, nil, fmt.Errorf("no replica answered (replica 0: %w)", answers[0].Err)
+	}
+	return in, newest, nil
+}
+
+func (in *inspection) follow(newest *admin.Credential, session, request uint64) {
+	in.Outcome = new(newest.Outcome(session, request))
+	for i, r := range in.Replicas {
+		if r.Credential != nil {
+			in.Replicas[i].Outcome = new(r.Credential.Outcome(session, request))
+		}
+	}
+}
+
+func (op *operator) certificateFindings(name string, held *pki.Credential, seen *admin.Credential) []string {
+	switch {
+	case held == nil:
+		return nil
+	case held.Cluster != op.cluster.ID:
+		return []string{"that certificate belongs to another cluster"}
+	case held.Name != name:
+		return []string{fmt.Sprintf("that certificate is for %q", held.Name)}
+	case time.Now().After(held.Expires):
+		return []string{"that certificate expired on " + held.Expires.Format(time.DateOnly)}
+	case held.Issued < seen.RevokedBefore:
+		return []string{"that certificate is revoked"}
+	case len(held.Topics) > 0:
+		return []string{fmt.Sprintf("that certificate is a %s's, only for %s", held.Role, describeTopics(held.Topics))}
+	default:
+		return nil
+	}
+}
+
+func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential) (findings []string) {
+	if seen.RevokedBefore > 0 && held == nil {
+		findings = append(findings, "its certificates issued before "+formatIssued(seen.RevokedBefore)+" are revoked")
+	}
+	if seen.DiskFull {
+		findings = append(findings, "the disk budget is used up, so every new write is told to retry later")
+	}
+	if seen.TableFull && seen.Session == nil {
+		findings = append(findings, "every slot is taken, so it waits its turn to register")
+	}
+	if s := seen.Session; s != nil && slices.ContainsFunc(s.Replies, func(r admin.Reply) bool { return r.Refused }) {
+		findings = append(findings, "a recent write was refused: its topic is outside the certificate's, or the topic limit is reached")
+	}
+	for _, t := range in.Edges {
+		findings = append(findings, fmt.Sprintf("edge %d throttles it: %v", t.Edge, t.Cause))
+	}
+	return findings
+}
+
+func (in *inspection) write(w io.Writer) {
+	tableRow(w, "REPLICA", "COMMIT", "SESSION", "APPLIED THROUGH", "IDLE", "RECEIPTS (SESSION:THROUGH)", "")
+	for _, r := range in.Replicas {
+		if r.Credential == nil {
+			tableRow(w, r.Index, "-", "-", "-", "-", "-", r.Error)
+			continue
+		}
+		var receipts []string
+		for _, receipt := range r.Receipts {
+			receipts = append(receipts, fmt.Sprintf("%d:%d", receipt.Session, receipt.AppliedThrough))
+		}
+		kept, result := cmp.Or(strings.Join(receipts, " "), "none"), ""
+		if r.Outcome != nil {
+			result = r.Outcome.Result
+		}
+		if s := r.Session; s != nil {
+			tableRow(w, r.Index, r.Commit, s.Number, s.AppliedThrough, fromMillis(s.IdleMS), kept, result)
+		} else {
+			tableRow(w, r.Index, r.Commit, "none", "-", "-", kept, result)
+		}
+	}
+	fmt.Fprintln(w)
+	if in.Outcome != nil {
+		fmt.Fprintln(w, describeOutcome(*in.Outcome))
+	}
+	for _, finding := range in.Findings {
+		fmt.Fprintf(w, "Note: %s.\n", finding)
+	}
+	if len(in.Findings) == 0 {
+		fmt.Fprintf(w, "The cluster has no reason to refuse %s.\n", quote(in.Name))
+	}
+}
+
+func describeOutcome(o admin.Outcome) string {
+	if o.Session == 0 {
+		return fmt.Sprintf("The outcome of request %d is unknown: the cluster remembers no session of this name.", o.Request)
+	}
+	subject := fmt.Sprintf("Request %d of session %d ", o.Request, o.Session)
+	if o.Reply != nil {
+		return subject + fmt.Sprintf("took effect, at commit %d and offset %d.", o.Reply.Commit, o.Reply.Offset)
+	}
+	return subject + map[string]string{
+		admin.Applied:    "took effect.",
+		admin.Refused:    "was refused, and stored nothing.",
+		admin.Ran:        "ran. Its reply is no longer held; it took effect unless its topic was refused.",
+		admin.NotYet:     "has not run so far, and still may.",
+		admin.NotApplied: "did not run, and never will.",
+		admin.Unknown:    "has an unknown outcome: the cluster does not remember that session.",
+	}[o.Result]
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/edgeserver"
+)
+
+func init() { register(newEdgeCommand) }
+
+func newEdgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "edge --dir D",
+		Short: "Run an edge",
+		Long: `Run an edge until SIGINT or SIGTERM.
+
+An edge holds gateways' and consumers' connections, and stores nothing. It can
+be stopped at any time: its clients move to another.`,
+		Example: "  harrowgate edge --dir /var/lib/harrowgate/edge-0",
+	}
+	most := cmd.Flags().Uint("max-connections", 0, "most client connections (default what the open-file limit allows)")
+	return asNode(cmd, func(dir string, log *slog.Logger) error {
+		edge, err := config.LoadEdge(dir)
+		if err != nil {
+			return err
+		}
+		return edgeserver.Run(cmd.Context(), edge, edgeserver.Options{Logger: log.With("node", edge.Credential.Name), MaxConnections: int(*most)})
+	})
+}

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/telemetry"
+)
+
+// asNode completes a command that runs a node from its folder until it is signalled.
+func asNode(cmd *cobra.Command, run func(dir string, log *slog.Logger) error) *cobra.Command {
+	dir := cmd.Flags().String("dir", "", "the node's `folder`")
+	format := cmd.Flags().String("log-format", "json", "json or text")
+	level := cmd.Flags().String("log-level", "info", "debug, info, warn or error")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *dir == "" {
+			return errors.New("give the node's folder with --dir")
+		}
+		log, err := telemetry.NewLogger(cmd.ErrOrStderr(), *format, *level)
+		if err != nil {
+			return err
+		}
+		return run(*dir, log)
+	}
+	return cmd
+}

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/pki"
+)
+
+func init() { register(newStatusCommand) }
+
+const (
+	edgeStatusPath = "/v1/admin/status"
+	expiryWarning  = 30 * 24 * time.Hour
+	statusInterval = 50 * time.Millisecond
+)
+
+type clusterStatus struct {
+	Cluster config.ID `json:"cluster"`
+	admin.Overview
+	Problem  string       `json:"problem,omitempty"` // why there is no primary
+	Waiting  int          `json:"waiting_registrations"`
+	Edges    []edgeStatus `json:"edges"`
+	Warnings []string     `json:"warnings"`
+}
+
+type edgeStatus struct {
+	Index int `json:"index"`
+	*edge.Stats
+	Error string `json:"error,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the view, each node's state, the session table and the log",
+		Long: `Show the view, each node's state, the session table and the log.
+
+It works while nodes are down or frozen, and says what a stalled cluster waits
+for. It exits non-zero if there is no primary.`,
+		Example: `  harrowgate status --dir grid
+  harrowgate status --dir grid --json
+  harrowgate status --dir grid --wait --timeout 10m    # between the steps of a rolling restart`,
+		Args: cobra.NoArgs,
+	}
+	wait := cmd.Flags().Bool("wait", false, "wait until every replica is normal, and fail if one is not by the timeout")
+	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		// The timeout limits the waiting, and never cuts a survey short.
+		status := op.survey(cmd.Context())
+		for *wait && !status.AllNormal() && ctx.Err() == nil {
+			time.Sleep(statusInterval)
+			status = op.survey(cmd.Context())
+		}
+		if err := op.print(status, status.write); err != nil {
+			return err
+		}
+		if status.Primary == nil {
+			return errors.New("the cluster has no primary")
+		}
+		if *wait && !status.AllNormal() {
+			return errors.New("not every replica is normal")
+		}
+		return nil
+	})
+}
+
+func (op *operator) survey(ctx context.Context) clusterStatus {
+	s := clusterStatus{Cluster: op.cluster.ID}
+	var edges []admin.Answer[edge.Stats]
+	var wg sync.WaitGroup
+	wg.Go(func() { edges = admin.AskEdges[edge.Stats](ctx, op.client, edgeStatusPath) })
+	s.Overview = op.client.Status(ctx)
+	wg.Wait()
+	if s.Primary == nil {
+		s.Problem = s.Overview.Problem()
+	}
+	for i, answer := range edges {
+		if answer.Err != nil {
+			s.Edges = append(s.Edges, edgeStatus{Index: i, Error: answer.Err.Error()})
+			continue
+		}
+		s.Edges = append(s.Edges, edgeStatus{Index: i, Stats: &answer.Value})
+		s.Waiting += answer.Value.Waiting
+	}
+	s.Warnings = orEmpty(op.warnings(s.Overview))
+	return s
+}
+
+func (op *operator) warnings(o admin.Overview) (warnings []string) {
+	expiring := func(name string, at time.Time) {
+		if !at.IsZero() && time.Until(at) < expiryWarning {
+			warnings = append(warnings, fmt.Sprintf("the certificate of %s expires on %s; run \"harrowgate renew\"", name, at.Format(time.DateOnly)))
+		}
+	}
+	if own, err := op.cluster.Admin(); err == nil {
+		expiring(own.Name, own.Expires)
+	}
+	normal := 0
+	for _, r := range o.Replicas {
+		expiring(pki.ReplicaName(r.Index), r.CertificateExpires)
+		switch r.Status.Status {
+		case admin.Normal:
+			normal++
+		case admin.Diverged:
+			warnings = append(warnings, fmt.Sprintf("replica %d disagrees with the others; keep its data for study, and replace it", r.Index))
+		}
+	}
+	if o.Primary != nil && normal == len(o.Replicas)/2+1 {
+		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
+	}
+	return warnings
+}
+
+func (s clusterStatus) write(w io.Writer) {
+	if s.Primary == nil {
+		fmt.Fprintf(w, "Cluster %v has NO PRIMARY (view %d): %s.\n", s.Cluster, s.View, s.Problem)
+	} else {
+		fmt.Fprintf(w, "Cluster %v: view %d, primary replica %d.\n", s.Cluster, s.View, *s.Primary)
+	}
+	fmt.Fprintln(w)
+	s.writeReplicas(w)
+	fmt.Fprintln(w)
+	s.writeEdges(w)
+	if r := s.mostAdvanced(); r.Limits.Sessions > 0 {
+		fmt.Fprintln(w)
+		fmt.Fprintf(w, "Sessions\t%d of %d slots (%s), lease %v; %d registrations waiting\n",
+			r.Sessions, r.Limits.Sessions, config.Size(r.SessionBytes).Rounded(), fromMillis(r.Limits.LeaseMS), s.Waiting)
+		fmt.Fprintf(w, "Receipts\t%d of %d credentials (%s)\n", r.Receipts, r.Limits.Receipts, config.Size(r.ReceiptBytes).Rounded())
+		fmt.Fprintf(w, "Topics\t%d, with %d named consumers\n", r.Topics, r.Consumers)
+		fmt.Fprintf(w, "Log\t%s\n", describeLog(r.Log))
+		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", describeRetention(r.Retention), r.Log.Floor)
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
+	}
+}
+
+// mostAdvanced is the replica whose state is shown as the cluster's.
+func (s clusterStatus) mostAdvanced() admin.Replica {
+	if s.Primary != nil {
+		return s.Replicas[*s.Primary]
+	}
+	return slices.MaxFunc(s.Replicas, func(a, b admin.Replica) int { return cmp.Compare(a.Commit, b.Commit) })
+}
+
+func (s clusterStatus) writeReplicas(w io.Writer) {
+	tableRow(w, "REPLICA", "STATUS", "VIEW", "COMMIT", "LAG", "SESSIONS", "DISK", "")
+	for _, r := range s.Replicas {
+		if r.Error != "" {
+			tableRow(w, r.Index, r.Status.Status, "-", "-", "-", "-", "-", r.Error)
+			continue
+		}
+		note := r.Waiting
+		if s.Primary != nil && *s.Primary == r.Index {
+			note = "primary"
+		}
+		tableRow(w, r.Index, r.Status.Status, r.View, r.Commit, r.Lag, r.Sessions, config.Size(r.Log.Bytes).Rounded(), note)
+	}
+}
+
+func (s clusterStatus) writeEdges(w io.Writer) {
+	tableRow(w, "EDGE", "STATUS", "REPLICAS", "CONNECTIONS", "WAITING", "LONGEST WAIT", "")
+	for _, e := range s.Edges {
+		if e.Stats == nil {
+			tableRow(w, e.Index, admin.Unreachable, "-", "-", "-", "-", e.Error)
+			continue
+		}
+		status := "ready"
+		if e.Primary < 0 {
+			status = "no_primary"
+		}
+		tableRow(w, e.Index, status, e.Links, e.Connections, e.Waiting, fromMillis(e.LongestWaitMillis), "")
+	}
+}
