@@ -14,7 +14,7 @@ import (
 
 	"corvale.example/harrowgate/internal/admin"
 	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edgeserver"
 	"corvale.example/harrowgate/internal/pki"
 )
 
@@ -37,7 +37,7 @@ type clusterStatus struct {
 
 type edgeStatus struct {
 	Index int `json:"index"`
-	*edge.Stats
+	*edgeserver.Status
 	Error string `json:"error,omitempty"`
 }
 
@@ -77,9 +77,9 @@ for. It exits non-zero if there is no primary.`,
 
 func (op *operator) survey(ctx context.Context) clusterStatus {
 	s := clusterStatus{Cluster: op.cluster.ID}
-	var edges []admin.Answer[edge.Stats]
+	var edges []admin.Answer[edgeserver.Status]
 	var wg sync.WaitGroup
-	wg.Go(func() { edges = admin.AskEdges[edge.Stats](ctx, op.client, edgeStatusPath) })
+	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
 	s.Overview = op.client.Status(ctx)
 	wg.Wait()
 	if s.Primary == nil {
@@ -90,7 +90,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 			s.Edges = append(s.Edges, edgeStatus{Index: i, Error: answer.Err.Error()})
 			continue
 		}
-		s.Edges = append(s.Edges, edgeStatus{Index: i, Stats: &answer.Value})
+		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
 	s.Warnings = orEmpty(op.warnings(s.Overview))
@@ -172,14 +172,14 @@ func (s clusterStatus) writeReplicas(w io.Writer) {
 func (s clusterStatus) writeEdges(w io.Writer) {
 	tableRow(w, "EDGE", "STATUS", "REPLICAS", "CONNECTIONS", "WAITING", "LONGEST WAIT", "")
 	for _, e := range s.Edges {
-		if e.Stats == nil {
+		if e.Status == nil {
 			tableRow(w, e.Index, admin.Unreachable, "-", "-", "-", "-", e.Error)
 			continue
 		}
 		status := "ready"
-		if e.Primary < 0 {
-			status = "no_primary"
+		if !e.Ready {
+			status = "not_ready"
 		}
-		tableRow(w, e.Index, status, e.Links, e.Connections, e.Waiting, fromMillis(e.LongestWaitMillis), "")
+		tableRow(w, e.Index, status, e.Links, e.Connections, e.Waiting, fromMillis(e.LongestWaitMillis), e.NotReady)
 	}
 }

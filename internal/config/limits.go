@@ -8,6 +8,9 @@ import (
 	"corvale.example/harrowgate/session"
 )
 
+// MaxSessions is the largest session table.
+const MaxSessions = session.MaxSlots
+
 // The disk budget of each replica.
 const (
 	DefaultDiskBudget = 4 * GiB
@@ -32,7 +35,7 @@ func DefaultLimits() Limits {
 // Validate reports the limits that are out of bounds.
 func (l Limits) Validate() error {
 	return errors.Join(
-		within("sessions", l.Sessions, 1, session.MaxSlots),
+		within("sessions", l.Sessions, 1, MaxSessions),
 		within("lease", l.Lease.Duration, session.MinLease, session.MaxLease),
 		within("receipts", l.Receipts, 0, session.MaxReceipts),
 		within("topics", l.Topics, 1, broker.MaxTopics),

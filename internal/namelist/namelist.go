@@ -18,6 +18,7 @@ import (
 
 const (
 	separators = ",;\t|"
+	codeFence  = "```" // around a list that was pasted from a ticket or a chat
 
 	// headingRows is how far down a heading may be, under a sheet's titles.
 	headingRows = 20
@@ -28,6 +29,9 @@ var headings = []string{"name", "names", "credential", "credentials", "gateway",
 
 // A spreadsheet shows, and saves, a long serial number like 1.23457E+14.
 var rounded = regexp.MustCompile(`^[0-9][.,][0-9]+[Ee]\+[0-9]+$`)
+
+// A sheet's last row may add up the others.
+var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|count):?$`)
 
 // A List is the names in a file, in order, each once.
 type List struct {
@@ -102,7 +106,7 @@ func findHeading(text string, wanted []string) (separator rune, heading row, col
 // trimmed and no empty cells at the end.
 func split(text string, separator rune, limit int) ([]row, error) {
 	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.Comma, reader.FieldsPerRecord = separator, -1
 	reader.TrimLeadingSpace = separator != '\t'
 	var rows []row
 	for len(rows) != limit {
@@ -120,7 +124,7 @@ func split(text string, separator rune, limit int) ([]row, error) {
 				filled = i + 1
 			}
 		}
-		if filled > 0 {
+		if filled > 0 && !strings.HasPrefix(cells[0], codeFence) {
 			rows = append(rows, row{line, cells[:filled]})
 		}
 	}
@@ -174,6 +178,12 @@ func collect(rows []row, column, width int) ([]string, error) {
 		}
 		if rounded.MatchString(name) {
 			return nil, fmt.Errorf("line %d: %q is a number that a spreadsheet has rounded; format the column as text and save it again", r.line, name)
+		}
+		if strings.HasPrefix(name, "# ") {
+			return nil, fmt.Errorf("line %d, %q, looks like a comment and not a name; remove it", r.line, name)
+		}
+		if totals.MatchString(name) {
+			return nil, fmt.Errorf("line %d, %q, looks like a row of totals and not a name; remove it", r.line, name)
 		}
 		if first, seen := lineOf[name]; seen {
 			return nil, fmt.Errorf("line %d repeats %q from line %d; two devices cannot share a name", r.line, name, first)

@@ -36,6 +36,8 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"titles":            "Fleet, spring;;\n;;\nSite;NAME ;kW\n\"A; north\";gw-1;1,5\nB;007;2\nC;Zürich-3;\n",
 		"separator line":    "sep=;\nsite;gateway\nA;gw-1\nB;007\nC;Zürich-3\n",
 		"two sheets joined": "name,site\ngw-1,A\nname,site\n007,B\nZürich-3,\"two\nlines\"\n",
+		"pasted":            "```csv\ngw-1\n007\nZürich-3\n```\n",
+		"numbered":          "#,name\n#1,gw-1\n#2,007\n#3,Zürich-3\n",
 		"UTF-16":            utf16,
 	} {
 		if list, err := read(t, text, ""); err != nil || !slices.Equal(list.Names, []string{"gw-1", "007", "Zürich-3"}) {
@@ -57,6 +59,8 @@ func TestChosenColumn(t *testing.T) {
 func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                           "no names",
+		"name,kW\ngw-1,2\nTotal,2\n": "line 3, \"Total\", looks like a row of totals",
+		"gw-1\n# south 2\ngw-2\n":    "line 2, \"# south 2\", looks like a comment",
 		"name\n\n":                   "no names",
 		"gw-1\n\ngw-2\ngw-1\n":       `line 4 repeats "gw-1" from line 1`,
 		"gw-1,north\ngw-2,south\n":   "line 1 has several columns",
