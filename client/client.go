@@ -27,6 +27,7 @@ const (
 // While idle it holds one goroutine, which reads its connection.
 type Client struct {
 	outbox    Outbox
+	owner     string // the credential's name, if known
 	maxQueued int
 	born      time.Time
 	waking    atomic.Int32 // Publish calls that have their outcome but have not yet resumed
@@ -65,6 +66,9 @@ func New(cfg Config) (*Client, error) {
 	if c.edges, err = newEdges(cfg.Edges, cfg.Credential, pki.RoleGateway, cfg.Transport); err != nil {
 		return nil, err
 	}
+	if cfg.Credential != nil {
+		c.owner = cfg.Credential.Name()
+	}
 	state, writes, err := c.load(cfg.Recovered)
 	if err != nil {
 		return nil, err
@@ -101,7 +105,7 @@ func (c *Client) load(recovered func(Write, Result, error)) (gateway.State, []ga
 		writes[i] = c.count(call)
 	}
 	c.stored, c.lastTag = c.newest, saved.LastTag
-	state, err := gateway.DecodeState(saved.State)
+	state, err := decodeState(saved.State, c.owner)
 	if err != nil {
 		return gateway.State{}, nil, fmt.Errorf("outbox: %w", err)
 	}
@@ -191,6 +195,22 @@ func (c *Client) LinkUp() {
 	}
 }
 
+// Trouble returns what is holding the client up: why it has stopped, why its
+// last connection failed, or [ErrBusy]. It is nil if nothing is known to.
+func (c *Client) Trouble() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trouble()
+}
+
+func (c *Client) trouble() error {
+	err := cmp.Or(c.cause, c.edges.trouble)
+	if err == nil && c.core.Deferred() {
+		return ErrBusy
+	}
+	return err
+}
+
 // Stats returns the client's counters. It also works after Close or Kill.
 func (c *Client) Stats() Stats {
 	c.mu.Lock()
@@ -263,7 +283,7 @@ func (c *Client) await(ctx context.Context, done func() bool) error {
 			return c.cause
 		}
 		if ctx.Err() != nil {
-			return c.edges.explain(ctx.Err())
+			return explain(ctx.Err(), c.trouble())
 		}
 		if c.changed == nil {
 			c.changed = make(chan struct{})

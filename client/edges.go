@@ -66,14 +66,6 @@ func (e *edges) failed(err error) error {
 	return nil
 }
 
-// explain adds the connection's trouble, if any, to the error of a context.
-func (e *edges) explain(err error) error {
-	if e.trouble == nil {
-		return err
-	}
-	return fmt.Errorf("%w (%s)", err, e.trouble.Error())
-}
-
 // mismatched reports whether the peer is not an edge of this client's cluster
 // and protocol version, or takes the client for no member of its own.
 func mismatched(err error) bool {

@@ -1,6 +1,9 @@
 package client
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // An Outcome is what became of a write.
 type Outcome uint8
@@ -31,7 +34,7 @@ var (
 	ErrUnknown  = errors.New("the cluster cannot tell what became of it")
 	ErrRejected = errors.New("the cluster does not accept this client")
 	ErrClosed   = errors.New("the client is closed")
-	ErrBusy     = errors.New("the cluster said to retry later")
+	ErrBusy     = errors.New("the cluster said to retry later: it has no free slot or disk, or the credential is in use elsewhere")
 )
 
 // An Error is the end of a write that was not acknowledged.
@@ -53,4 +56,12 @@ func OutcomeOf(err error) Outcome {
 		return e.Outcome
 	}
 	return MayHaveRun
+}
+
+// explain adds to a context's error what was holding things up, if anything.
+func explain(err, trouble error) error {
+	if trouble == nil {
+		return err
+	}
+	return fmt.Errorf("%w (%s)", err, trouble.Error())
 }

@@ -181,7 +181,7 @@ func (x *exchange) hangUp() {
 func (x *exchange) explain(err error) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.edges.explain(err)
+	return explain(err, x.edges.trouble)
 }
 
 // pause waits for a random time that doubles with the failures so far.

@@ -101,7 +101,7 @@ func (c *Client) forget(k *call, cause error) error {
 	if k.settled {
 		return nil
 	}
-	err := &Error{Outcome: MayHaveRun, Err: c.edges.explain(cause)}
+	err := &Error{Outcome: MayHaveRun, Err: explain(cause, c.trouble())}
 	if c.outbox == nil && c.core.Withdraw(k) {
 		err.Outcome = DidNotRun
 		c.uncount(k)

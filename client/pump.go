@@ -104,8 +104,7 @@ func (c *Client) step() (again bool) {
 // save commits everything since the last save as one change, so writes that
 // are queued during one sync share the next.
 func (c *Client) save(remove int) {
-	state := c.core.State()
-	change, newest := Change{Add: c.unsaved, Remove: remove, State: state.Append(make([]byte, 0, gateway.StateSize))}, c.newest
+	change, newest := Change{Add: c.unsaved, Remove: remove, State: encodeState(c.core.State(), c.owner)}, c.newest
 	c.unsaved = nil
 	c.mu.Unlock()
 	err := c.outbox.Commit(change)

@@ -160,6 +160,9 @@ func (c *Core) Register() (session uint64) {
 // LastSession returns the number of the session most recently granted.
 func (c *Core) LastSession() uint64 { return c.granted }
 
+// Deferred reports that the cluster's last word on the pending work was retry-later.
+func (c *Core) Deferred() bool { return c.visit.refusals > 0 && c.awaiting() }
+
 // Leave asks the core to give up its session once its writes have finished.
 func (c *Core) Leave() { c.leaving, c.hold = true, false }
 

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/pki"
+)
+
+// access holds the flags with which publish and consume reach a cluster.
+type access struct {
+	dir     string
+	edges   []string
+	timeout time.Duration
+}
+
+func (a *access) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&a.dir, "dir", "", "the cluster's folder, which names its edges and can issue a credential")
+	cmd.Flags().StringSliceVar(&a.edges, "edges", nil, "the edges' binary listeners, as host:port,host:port")
+	cmd.Flags().DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to try to reach the cluster")
+}
+
+func (a *access) addresses() ([]string, error) {
+	switch {
+	case a.timeout <= 0:
+		return nil, fmt.Errorf("--timeout is %v, and must be above 0", a.timeout)
+	case len(a.edges) > 0:
+		return a.edges, nil
+	case a.dir == "":
+		return nil, errors.New("say where the cluster is, with --dir or --edges")
+	}
+	cluster, err := config.LoadCluster(a.dir)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.BinaryAddresses(), nil
+}
+
+// credential reads file or, if there is none, has the folder's authority issue
+// a credential that is kept only in memory.
+func (a *access) credential(file, name string, role pki.Role) (*client.Credential, error) {
+	if file != "" {
+		return client.LoadCredential(file)
+	}
+	if a.dir == "" {
+		return nil, fmt.Errorf("--credential is needed without --dir; make one with: harrowgate credential issue NAME --role %s", role)
+	}
+	cluster, err := config.LoadCluster(a.dir)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := cluster.Authority()
+	if err != nil {
+		return nil, fmt.Errorf("no --credential was given, and none can be issued: %w", err)
+	}
+	issued, err := authority.Issue(pki.Identity{Name: name, Role: role})
+	if err != nil {
+		return nil, err
+	}
+	return client.ParseCredential(issued.PEM())
+}

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/pki"
+)
+
+func init() { register(newConsumeCommand) }
+
+// commitPeriod is how often consume stores a named position while it runs.
+const commitPeriod = time.Second
+
+type follower struct {
+	access
+	cfg            client.ConsumerConfig
+	credentialFile string
+	replica        int
+	limit          uint64
+	follow         bool
+	remove         bool
+	json           bool
+}
+
+func newConsumeCommand() *cobra.Command {
+	var f follower
+	cmd := &cobra.Command{
+		Use:   "consume [PREFIX]",
+		Short: "Print the records of the topics that begin with a prefix",
+		Long: `Print the records of every topic that begins with PREFIX, in commit order, one
+payload to a line. The command ends when it has caught up, unless --follow.
+
+With --name the position is kept in the cluster: the next run carries on from
+there, and the cluster retains what that name has yet to read. The position
+moves only over what has been printed, so a run that is killed may be followed
+by repeats, but never by a gap.`,
+		Example: `  harrowgate consume valves/ --dir demo
+  harrowgate consume meters/ --dir demo --name billing --follow --json
+  harrowgate consume --edges edge1:7400 --credential reader.pem --after 1200 --limit 10`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: f.run,
+	}
+	f.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.credentialFile, "credential", "", `a consumer's PEM file (default: one named "consume", issued from --dir)`)
+	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
+	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, and print nothing")
+	flags.Uint64Var(&f.cfg.After, "after", 0, "start after this commit number")
+	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
+	flags.BoolVarP(&f.follow, "follow", "f", false, "keep waiting for new records")
+	flags.IntVar(&f.replica, "replica", 0, "read only from the replica with this index")
+	flags.BoolVar(&f.json, "json", false, "print each record as a line of JSON, with its payload in base64")
+	return cmd
+}
+
+func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
+	if len(args) > 0 {
+		f.cfg.Prefix = args[0]
+	}
+	if cmd.Flags().Changed("replica") {
+		f.cfg.Replica = &f.replica
+	}
+	if f.cfg.Edges, err = f.addresses(); err != nil {
+		return err
+	}
+	if f.cfg.Credential, err = f.credential(f.credentialFile, "consume", pki.RoleConsumer); err != nil {
+		return err
+	}
+	consumer, err := client.NewConsumer(f.cfg)
+	if err != nil {
+		return err
+	}
+	defer consumer.Close()
+	if f.remove {
+		ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+		defer cancel()
+		return consumer.DeletePosition(ctx)
+	}
+
+	var printed, stored uint64
+	storedAt := time.Now()
+	store := func() error {
+		if f.cfg.Name == "" || printed == stored {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), f.timeout)
+		defer cancel()
+		stored, storedAt = printed, time.Now()
+		if err := consumer.Commit(ctx, printed); err != nil {
+			return fmt.Errorf("store position %d: %w", printed, err)
+		}
+		return nil
+	}
+	err = f.print(cmd, consumer, func(through uint64) error {
+		if printed = through; time.Since(storedAt) < commitPeriod {
+			return nil
+		}
+		return store()
+	})
+	return errors.Join(err, store())
+}
+
+// print prints batches, and calls printed after each has left the buffer.
+func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed func(through uint64) error) error {
+	out := bufio.NewWriterSize(cmd.OutOrStdout(), 256<<10)
+	format := chooseFormat(f.json, cmd.OutOrStdout())
+	for count, reached := uint64(0), false; ; reached = true {
+		batch, err := f.next(cmd, consumer, reached)
+		if err != nil {
+			if f.follow && cmd.Context().Err() != nil {
+				return nil // the only way to end --follow
+			}
+			return err
+		}
+		records, through := batch.Records, batch.Through
+		full := f.limit > 0 && count+uint64(len(records)) >= f.limit
+		if full {
+			records = records[:f.limit-count]
+			through = records[len(records)-1].Commit
+		}
+		count += uint64(len(records))
+		for i := range records {
+			_, _ = out.Write(format(out.AvailableBuffer(), &records[i])) // Flush returns the error
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		if err := printed(through); err != nil || full || batch.CaughtUp && !f.follow {
+			return err
+		}
+	}
+}
+
+// next gives up after the timeout, unless it follows a cluster that it has reached.
+func (f *follower) next(cmd *cobra.Command, consumer *client.Consumer, reached bool) (client.Batch, error) {
+	const longPoll = 3 * time.Second // an idle cluster answers within this
+	for {
+		wait := f.timeout
+		if reached {
+			wait += longPoll
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), wait)
+		batch, err := consumer.Next(ctx)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return batch, err
+		}
+		if !f.follow || !reached {
+			return batch, fmt.Errorf("no answer in %v: %w", wait, err)
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: still trying:", err)
+	}
+}

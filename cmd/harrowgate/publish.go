@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+func init() { register(newPublishCommand) }
+
+// maxParallel bounds --parallel.
+const maxParallel = 1024
+
+type publisher struct {
+	access
+	credentials []string
+	parallel    int
+	window      int
+	outbox      string
+	resume      bool
+	json        bool
+}
+
+func newPublishCommand() *cobra.Command {
+	var p publisher
+	cmd := &cobra.Command{
+		Use:   "publish TOPIC [FILE]",
+		Short: "Append each line of a file or of standard input to a topic",
+		Long: `Append each line of FILE, or of standard input, to TOPIC as one record, exactly
+once and in order. Blank lines are skipped; a byte order mark and line ends are
+not part of a record. The command fails unless every line is acknowledged.
+
+One credential has at most 16 lines in flight. Several, from --parallel or from
+repeating --credential, share the lines out and go that much faster, but keep
+order only within each share.`,
+		Example: `  echo 'open valve 7' | harrowgate publish valves/7 --dir demo
+  harrowgate publish meters/1 readings.txt --edges edge1:7400 --credential gw1.pem
+  harrowgate publish meters/1 readings.txt --dir demo --credential gw1.pem --outbox gw1.outbox --resume
+  harrowgate publish import/2026 huge.txt --dir demo --parallel 64`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: p.run,
+	}
+	p.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringArrayVar(&p.credentials, "credential", nil, "a gateway's PEM file (default: one issued for this run from --dir)")
+	flags.IntVar(&p.parallel, "parallel", 1, "how many credentials to issue for this run, without --credential")
+	flags.IntVar(&p.window, "window", wire.MaxWindow, "lines in flight for each credential, 1 to 16")
+	flags.StringVar(&p.outbox, "outbox", "", "a file that keeps lines until they are acknowledged; the next run finishes what it holds")
+	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input that --outbox has already taken")
+	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
+	return cmd
+}
+
+func (p *publisher) check(topic string) error {
+	switch {
+	case p.parallel < 1 || p.parallel > maxParallel:
+		return fmt.Errorf("--parallel %d is not from 1 to %d", p.parallel, maxParallel)
+	case p.window < 1 || p.window > wire.MaxWindow:
+		return fmt.Errorf("--window %d is not from 1 to %d", p.window, wire.MaxWindow)
+	case p.parallel > 1 && len(p.credentials) > 0:
+		return errors.New("--parallel issues its own credentials: repeat --credential instead")
+	case p.outbox != "" && len(p.credentials) != 1:
+		return errors.New("an outbox belongs to one credential: give --credential once")
+	case p.resume && p.outbox == "":
+		return errors.New("--resume needs --outbox")
+	}
+	return wire.CheckTopic([]byte(topic))
+}
+
+func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
+	ctx, topic, input := cmd.Context(), args[0], cmd.InOrStdin()
+	if err := p.check(topic); err != nil {
+		return err
+	}
+	if len(args) == 2 && args[1] != "-" {
+		file, err := os.Open(args[1])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input = file
+	}
+	tally := newTally(cmd.OutOrStdout(), p.json, p.outbox != "")
+	cfg := client.Config{Window: p.window, Recovered: tally.recovered}
+	if cfg.Edges, err = p.addresses(); err != nil {
+		return err
+	}
+	if p.outbox != "" {
+		outbox, openErr := client.OpenOutbox(p.outbox)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, outbox.Close()) }()
+		cfg.Outbox = outbox
+	}
+	clients, err := p.connect(ctx, cfg)
+	defer func() {
+		for _, c := range clients {
+			c.Kill()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	defer tally.watch(cmd.ErrOrStderr(), clients)()
+
+	// A read of standard input cannot be interrupted, so it is left behind.
+	fed := make(chan error, 1)
+	go func() { fed <- p.feed(ctx, clients, topic, input, tally) }()
+	select {
+	case err = <-fed:
+	case <-ctx.Done():
+		err = errors.New("interrupted")
+	}
+	for _, c := range clients {
+		if closeErr := c.Close(ctx); err == nil {
+			err = closeErr
+		}
+	}
+	return tally.conclude(topic, err)
+}
+
+func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*client.Client, err error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	files := p.credentials
+	if len(files) == 0 {
+		files = make([]string, p.parallel)
+	}
+	run, names := strings.ToLower(rand.Text()[:8]), map[string]bool{}
+	for i, file := range files {
+		if cfg.Credential, err = p.credential(file, fmt.Sprintf("publish-%s-%d", run, i), pki.RoleGateway); err != nil {
+			return clients, err
+		}
+		name := cfg.Credential.Name()
+		if names[name] {
+			return clients, fmt.Errorf("credential %q is given twice, and has only one session", name)
+		}
+		names[name] = true
+		var c *client.Client
+		if cfg.Outbox != nil {
+			c, err = client.New(cfg) // it stores lines while the cluster is out of reach
+		} else {
+			c, err = client.Dial(ctx, cfg)
+		}
+		if err != nil {
+			return clients, err
+		}
+		clients = append(clients, c)
+	}
+	return clients, nil
+}
+
+// feed queues the input's lines on the clients in turn.
+func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic string, input io.Reader, tally *tally) error {
+	lines := newLineReader(input)
+	if p.resume {
+		if err := lines.skipThrough(clients[0].LastTag()); err != nil {
+			return err
+		}
+	}
+	for i := 0; lines.next(); i++ {
+		line := lines.number
+		tally.queued.Add(1)
+		err := clients[i%len(clients)].PublishAsync(ctx, client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()},
+			func(r client.Result, err error) { tally.add(line, false, r, err) })
+		if err != nil {
+			return fmt.Errorf("stopped at line %d: %w", line, err)
+		}
+	}
+	return lines.err()
+}

@@ -1,0 +1,129 @@
+// Consumer keeps a count of records and bytes for each topic, and counts each
+// record exactly once even if it is killed at any moment.
+//
+// The method: store the position in the same atomic write as the effect. Here
+// that is one file, replaced whole; with a database it is one transaction. The
+// named position in the cluster is moved afterwards, and only tells the cluster
+// what it may discard.
+//
+//	go run ./examples/consumer -edges HOST:PORT -credential reader.pem -ledger ledger.json
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"corvale.example/harrowgate/client"
+)
+
+var (
+	edges      = flag.String("edges", "", "the edges, as host:port,host:port")
+	credential = flag.String("credential", "consumer.pem", "a consumer's credential")
+	ledgerFile = flag.String("ledger", "ledger.json", "where the totals and the position are kept")
+	prefix     = flag.String("prefix", "meters/", "the topics to follow")
+	name       = flag.String("name", "ledger", "the position's name in the cluster")
+	follow     = flag.Bool("follow", false, "keep waiting for new records")
+)
+
+type ledger struct {
+	Cluster  string           `json:"cluster"`
+	Position uint64           `json:"position"`
+	Topics   map[string]total `json:"topics"`
+}
+
+type total struct {
+	Records int `json:"records"`
+	Bytes   int `json:"bytes"`
+}
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+
+	cred, err := client.LoadCredential(*credential)
+	if err != nil {
+		return err
+	}
+	book, err := load(*ledgerFile)
+	if err != nil {
+		return err
+	}
+	consumer, err := client.NewConsumer(client.ConsumerConfig{
+		Edges: strings.Split(*edges, ","), Credential: cred,
+		Prefix: *prefix, Name: *name, After: book.Position, Cluster: book.Cluster,
+	})
+	if err != nil {
+		return err
+	}
+	defer consumer.Close()
+
+	for {
+		batch, err := consumer.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for _, r := range batch.Records {
+			t := book.Topics[r.Topic]
+			book.Topics[r.Topic] = total{Records: t.Records + 1, Bytes: t.Bytes + len(r.Payload)}
+		}
+		book.Cluster, book.Position = batch.Cluster, batch.Through
+		if err := book.save(*ledgerFile); err != nil {
+			return err
+		}
+		if err := consumer.Commit(ctx, batch.Through); err != nil {
+			return err
+		}
+		if len(batch.Records) > 0 {
+			fmt.Printf("counted %d records, through commit %d\n", len(batch.Records), batch.Through)
+		}
+		if batch.CaughtUp && !*follow {
+			return nil
+		}
+	}
+}
+
+func load(file string) (*ledger, error) {
+	book := &ledger{Topics: map[string]total{}}
+	text, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return book, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return book, json.Unmarshal(text, book)
+}
+
+// save replaces the file atomically, and returns once the new one is durable.
+func (l *ledger) save(file string) error {
+	text, err := json.MarshalIndent(l, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(file, text, 0o600); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
