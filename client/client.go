@@ -41,7 +41,8 @@ type Client struct {
 
 	pumping   bool // a goroutine is in pump, which it leaves only with nothing to do
 	spare     []gateway.Finished
-	reporting bool // callbacks are being made
+	wakes     []chan struct{} // unused ones of Publish
+	reporting bool            // callbacks are being made
 
 	queued, queuedBytes int    // of unfinished writes
 	newest, reported    uint64 // sequence numbers: the last write queued, and the last reported

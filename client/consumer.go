@@ -216,6 +216,8 @@ func (c *Consumer) read(read *wire.Read, wait time.Duration) (f fetched, err err
 			return f, err
 		case f.head.Result == wire.Truncated:
 			return f, fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, read.After, f.head.Floor)
+		case f.head.Result == wire.Invalid && c.cfg.Replica != nil:
+			return f, fmt.Errorf("the cluster has no replica %d", *c.cfg.Replica)
 		case f.head.Result != wire.RetryLater:
 			return f, fmt.Errorf("%w: reading prefix %q is %s", ErrRejected, c.cfg.Prefix, f.head.Result)
 		}

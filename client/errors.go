@@ -30,7 +30,7 @@ func (o Outcome) String() string {
 // Causes of an [Error], for errors.Is.
 var (
 	ErrInvalid  = errors.New("invalid write")
-	ErrRefused  = errors.New("the credential has no right to the topic, or the cluster has no room for another topic")
+	ErrRefused  = errors.New("refused")
 	ErrUnknown  = errors.New("the cluster cannot tell what became of it")
 	ErrRejected = errors.New("the cluster does not accept this client")
 	ErrClosed   = errors.New("the client is closed")

@@ -50,8 +50,7 @@ func (c *Consumer) position(ctx context.Context, x *exchange, op wire.PositionOp
 		if err := m.Decode(wire.Frame(*frame).Body()); err != nil {
 			return 0, err
 		}
-		// A repeated delete finds nothing.
-		if m.Result == wire.OK || m.Result == wire.NotFound && op == wire.PositionDelete {
+		if m.Result == wire.OK {
 			return m.Commit, nil
 		}
 		if m.Result != wire.RetryLater {

@@ -33,7 +33,7 @@ type call struct {
 	forgot  bool // Publish has returned without the outcome
 }
 
-var calls = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
+var calls = sync.Pool{New: func() any { return new(call) }}
 
 // newCall checks a write and copies it.
 func newCall(w Write, done func(Result, error)) (*call, error) {
@@ -48,13 +48,13 @@ func newCall(w Write, done func(Result, error)) (*call, error) {
 	}
 	*k = call{
 		write: wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload},
-		buf:   buf, done: done, wake: k.wake,
+		buf:   buf, done: done,
 	}
 	return k, nil
 }
 
 func (k *call) release() {
-	k.done, k.err = nil, nil
+	*k = call{buf: k.buf}
 	calls.Put(k)
 }
 
@@ -69,6 +69,7 @@ func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Res
 	if err != nil {
 		return Result{}, err
 	}
+	k.wake = c.takeWake()
 	if !c.pumping && c.waking.Load() > 0 {
 		// The callers that the last answer woke will write again in a moment.
 		// Letting them run first puts all their writes in one frame.
@@ -90,8 +91,25 @@ func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Res
 		<-k.wake
 	}
 	c.waking.Add(-1)
-	defer k.release()
-	return k.result, k.err
+	result, err := k.result, k.err
+	c.mu.Lock()
+	if len(c.wakes) < wire.MaxWindow {
+		c.wakes = append(c.wakes, k.wake)
+	}
+	c.mu.Unlock()
+	k.release()
+	return result, err
+}
+
+// takeWake reuses channels within the client only: one from a global pool
+// would break a program's tests that run under testing/synctest.
+func (c *Client) takeWake() chan struct{} {
+	if len(c.wakes) == 0 {
+		return make(chan struct{}, 1)
+	}
+	wake := c.wakes[len(c.wakes)-1]
+	c.wakes = c.wakes[:len(c.wakes)-1]
+	return wake
 }
 
 // forget gives up waiting for a call, unless its outcome is in.
@@ -205,7 +223,7 @@ func (c *Client) resultOf(o *gateway.Outcome) (Result, error) {
 			ReplyLost: o.Status == gateway.ReplyLost,
 		}, nil
 	case gateway.Refused:
-		return Result{}, &Error{Outcome: DidNotRun, Err: ErrRefused}
+		return Result{}, &Error{Outcome: DidNotRun, Err: refusal(o.Reason)}
 	case gateway.Unknown:
 		return Result{}, &Error{Outcome: MayHaveRun, Err: ErrUnknown}
 	}
@@ -213,4 +231,14 @@ func (c *Client) resultOf(o *gateway.Outcome) (Result, error) {
 		return Result{}, &Error{Outcome: DidNotRun, Err: c.cause}
 	}
 	return Result{}, &Error{Outcome: MayHaveRun, Err: c.cause}
+}
+
+func refusal(reason uint64) error {
+	switch reason {
+	case wire.RefusedForbidden:
+		return fmt.Errorf("%w: the credential has no right to the topic", ErrRefused)
+	case wire.RefusedTopicLimit:
+		return fmt.Errorf("%w: the topic is new, and the cluster has as many as it allows", ErrRefused)
+	}
+	return fmt.Errorf("%w by the broker, for a reason that is no longer held", ErrRefused)
 }

@@ -145,7 +145,7 @@ func (t *tally) conclude(topic string, stopped error) error {
 		if t.ran == 1 {
 			noun = "record"
 		}
-		fmt.Fprintf(t.out, "published %d %s to %s", t.ran, noun, quote(topic))
+		fmt.Fprintf(t.out, "published %d %s to %s", t.ran, noun, topic)
 		if t.fromOutbox > 0 {
 			fmt.Fprintf(t.out, " (%d from the outbox, to their own topics)", t.fromOutbox)
 		}

@@ -124,7 +124,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 		case wire.Applied, wire.Replayed, wire.AlreadyApplied:
 			e.outcome = Outcome{Status: Acknowledged, Commit: r.Commit, Offset: r.Offset}
 		case wire.Refused:
-			e.outcome.Status = Refused
+			e.outcome = Outcome{Status: Refused, Reason: r.Offset}
 		case wire.Conflict, wire.Stale:
 			// Only a copy of this client's outbox can have used the number, and
 			// it may have run this very write under another.

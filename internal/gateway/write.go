@@ -32,6 +32,7 @@ type Outcome struct {
 	Status           Status
 	Session, Request uint64
 	Commit, Offset   uint64
+	Reason           uint64 // with Refused: one of wire's reasons, or 0 if only a receipt told
 }
 
 // Finished is a write with its outcome.
