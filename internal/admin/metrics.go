@@ -56,5 +56,10 @@ func Metrics(s Status) []telemetry.Metric {
 		counter("refusals_total", "Registrations told to retry later.", s.Counters.Refusals),
 		counter("evictions_total", "Sessions evicted after their lease ran out.", s.Counters.Evictions),
 		counter("view_changes_total", "View changes that the replica took part in.", s.Counters.ViewChanges),
+		counter("entries_total", "Log entries proposed as the primary.", s.Counters.Entries),
+		counter("batches_shed_total", "Edges' batches told to retry later for want of queue or disk.", s.Counters.BatchesShed),
+		counter("peer_messages_dropped_total", "Messages that found a peer's queue full.", s.Counters.MessagesDropped),
+		counter("repairs_total", "Stretches of log fetched from peers to fill holes.", s.Counters.Repairs),
+		counter("transfers_total", "Checkpoints fetched from peers.", s.Counters.Transfers),
 	}
 }

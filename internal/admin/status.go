@@ -24,7 +24,7 @@ type Status struct {
 	Waiting    string `json:"waiting,omitempty"`
 
 	Commit     uint64 `json:"commit"` // highest applied commit number
-	Digest     string `json:"digest"` // of the state at Commit, in hexadecimal
+	Digest     string `json:"digest"` // of the state at Commit, in hexadecimal; empty just after loading a checkpoint
 	Op         uint64 `json:"op"`     // last entry in the log
 	Checkpoint uint64 `json:"checkpoint_op"`
 
@@ -81,4 +81,10 @@ type Counters struct {
 	Refusals      uint64 `json:"refusals"` // registrations told to retry later
 	Evictions     uint64 `json:"evictions"`
 	ViewChanges   uint64 `json:"view_changes"`
+
+	Entries         uint64 `json:"entries"`          // proposed as the primary
+	BatchesShed     uint64 `json:"batches_shed"`     // answered without the log, for want of queue or disk
+	MessagesDropped uint64 `json:"messages_dropped"` // found a peer's queue full
+	Repairs         uint64 `json:"repairs"`          // stretches of log fetched to fill holes
+	Transfers       uint64 `json:"transfers"`        // checkpoints fetched from peers
 }

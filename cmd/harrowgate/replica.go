@@ -1,0 +1,40 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/replicaserver"
+)
+
+func init() {
+	register(func() *cobra.Command {
+		return newReplicaCommandWith(func(config.Replica, *replicaserver.Options) error { return nil })
+	})
+}
+
+// newReplicaCommandWith lets adjust change the server's options before it starts.
+func newReplicaCommandWith(adjust func(config.Replica, *replicaserver.Options) error) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replica --dir D",
+		Short: "Run a replica",
+		Long: `Run a replica until SIGINT or SIGTERM. A primary hands over before it stops.
+
+A replica that starts does not trust its disk to be current: it rejoins through
+the others, or with all of them if no majority kept running.`,
+		Example: "  harrowgate replica --dir /var/lib/harrowgate/replica-0",
+	}
+	return asNode(cmd, func(dir string, log *slog.Logger) error {
+		replica, err := config.LoadReplica(dir)
+		if err != nil {
+			return err
+		}
+		options := replicaserver.Options{Logger: log.With("node", replica.Credential.Name)}
+		if err := adjust(replica, &options); err != nil {
+			return err
+		}
+		return replicaserver.Run(cmd.Context(), replica, options)
+	})
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// maxPeekBytes bounds an edge's batches that wait to be answered without the
+// log. It is more than an edge ever has unanswered.
+const maxPeekBytes = 128 << 20
+
+// ErrFlooded means that an edge has sent more than it may have unanswered.
+var ErrFlooded = errors.New("the edge has too many unanswered requests")
+
+// A Request is a checked frame from an edge.
+type Request struct {
+	isRead  bool
+	read    wire.Read
+	batch   wire.Batch
+	numbers int
+}
+
+// Parse checks a frame, which r then aliases. It needs no Node, so a host can
+// call it beside one.
+func (r *Request) Parse(frame wire.Frame) (err error) {
+	switch r.isRead = frame.Type() == wire.TypeRead; frame.Type() {
+	case wire.TypeRead:
+		return r.read.Decode(frame.Body())
+	case wire.TypeBatch:
+		if err = r.batch.Decode(frame.Body()); err == nil {
+			r.numbers, err = wire.CheckCommands(r.batch.Commands)
+		}
+		return err
+	default:
+		return fmt.Errorf("%w: an edge cannot send frame type %d", wire.ErrMalformed, frame.Type())
+	}
+}
+
+// Frame takes a frame from an edge: it is Parse, then Receive.
+func (n *Node) Frame(from *Edge, frame wire.Frame) error {
+	var r Request
+	if err := r.Parse(frame); err != nil {
+		return err
+	}
+	return n.Receive(from, &r)
+}
+
+// Receive takes a request, and keeps none of its bytes. After an error the host
+// closes the link and calls Disconnect.
+func (n *Node) Receive(from *Edge, r *Request) error {
+	if r.isRead {
+		return n.beginRead(from, r.read)
+	}
+	b, t := &r.batch, n.term
+	switch {
+	case t == nil || vsr.View(b.View) != t.view:
+		return nil // the edge sends it again when it hears of the next view
+	case b.Probe:
+		return n.peek(from, b, (*broker.Broker).Probe)
+	case !n.hasQueueRoom(from) || !n.hasDiskRoom(b.Control):
+		n.counts.Shed++
+		return n.peek(from, b, (*broker.Broker).Peek)
+	}
+	n.enqueue(sender{edge: from, id: b.ID, numbers: r.numbers}, b.Commands)
+	n.propose()
+	return nil
+}
+
+// hasQueueRoom always has room for an edge with nothing queued, so that a few
+// busy edges cannot shut out the rest.
+func (n *Node) hasQueueRoom(e *Edge) bool {
+	limit := n.config.EdgeQueueBytes
+	return e.queuedBytes == 0 || e.queuedBytes < limit && n.term.queuedBytes < 4*limit
+}
+
+// peek answers a batch from applied state.
+func (n *Node) peek(from *Edge, b *wire.Batch, answer func(b *broker.Broker, dst, commands []byte) []byte) error {
+	size := wire.BatchHeadSize + len(b.Commands)
+	if from.peekBytes+size > maxPeekBytes {
+		return ErrFlooded
+	}
+	from.peekBytes += size
+	commands, frame := bytes.Clone(b.Commands), wire.BeginAnswers(nil, b.ID)
+	n.host.Run(vsr.LaneApply, func() { frame = answer(n.machine.broker, frame, commands) }, func() {
+		from.peekBytes -= size
+		n.answer(from, wire.End(frame, 0))
+	})
+	return nil
+}

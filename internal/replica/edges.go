@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// stateEvery is the longest that an edge goes without a State frame.
+const stateEvery = 20 * time.Millisecond
+
+// An Edge is one link from an edge. It is told the node's state until its
+// first Read, and from then on gets only records.
+type Edge struct {
+	send        func(frame []byte) // nil once disconnected
+	place       int                // in edges.list
+	revocations int                // how many it has been sent
+
+	queuedBytes int
+	peekBytes   int
+	read        *read // unanswered
+}
+
+// edges are the links that are told the node's state.
+type edges struct {
+	list []*Edge
+	told role
+	due  time.Duration
+	turn int // shifts the credits that do not divide evenly
+}
+
+// A role is the part of the state that edges must hear of at once.
+type role struct {
+	view                   uint64
+	serving, primary, full bool
+	revocations            int
+}
+
+func (n *Node) role() role {
+	view, _ := n.vsr.Leading()
+	return role{
+		view: uint64(view), serving: n.vsr.Serving(), primary: n.term != nil && n.applied.Configured,
+		full: n.term != nil && n.term.full, revocations: len(n.applied.revocations),
+	}
+}
+
+// Connect adds a link. The node hands send each frame for it, in order and
+// never to be changed; send must neither wait nor call the node.
+func (n *Node) Connect(send func(frame []byte)) *Edge {
+	e := &Edge{send: send, place: len(n.edges.list)}
+	n.edges.list = append(n.edges.list, e)
+	n.tell(e)
+	return e
+}
+
+// Disconnect ends a link. Its batches may still be logged.
+func (n *Node) Disconnect(e *Edge) {
+	n.edges.remove(e)
+	e.send = nil
+}
+
+func (s *edges) remove(e *Edge) {
+	if e.place < 0 {
+		return
+	}
+	s.list = slices.Delete(s.list, e.place, e.place+1)
+	for _, later := range s.list[e.place:] {
+		later.place--
+	}
+	e.place = -1
+}
+
+func (n *Node) announceChanges() {
+	if n.role() != n.edges.told {
+		n.announce()
+	}
+}
+
+// announceRegularly is quicker while some edge has no credit and may get one
+// at the next turn.
+func (n *Node) announceRegularly() {
+	room := n.applied.Room
+	scarce := func(slots int) bool { return slots > 0 && slots < len(n.edges.list) }
+	if n.host.Now() >= n.edges.due || n.term != nil && scarce(room.Available-room.Reserved) {
+		n.announce()
+	}
+}
+
+func (n *Node) announce() {
+	s := &n.edges
+	s.told, s.due, s.turn = n.role(), n.host.Now()+stateEvery, s.turn+1
+	for _, e := range s.list {
+		n.tell(e)
+	}
+}
+
+// tell sends an edge the revocations that it lacks, and then the state.
+func (n *Node) tell(e *Edge) {
+	a := &n.applied
+	for chunk := range slices.Chunk(a.revocations[min(e.revocations, len(a.revocations)):], wire.MaxRevocations) {
+		m := wire.Revoked{List: make([]wire.Revocation, len(chunk))}
+		for i := range chunk {
+			m.List[i] = chunk[i].Revocation
+		}
+		e.revocations += len(chunk)
+		e.send(m.Append(nil))
+	}
+	r := n.role()
+	m := wire.State{
+		View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
+		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
+	}
+	if r.primary {
+		reserved := min(a.Room.Reserved, a.Room.Available)
+		m.Credits, m.PriorityCredits = n.edges.share(e, a.Room.Available-reserved), n.edges.share(e, reserved)
+	}
+	e.send(m.Append(make([]byte, 0, 48)))
+}
+
+// share divides slots among the edges, so that their credits add up to it.
+func (s *edges) share(e *Edge, slots int) uint32 {
+	count := len(s.list)
+	return uint32((max(slots, 0) + (e.place+s.turn)%count) / count)
+}
+
+// answer sends an Answers frame. When slots are scarce fresh credits go first,
+// since the edge spends those that the answers give back.
+func (n *Node) answer(e *Edge, frame []byte) {
+	if e.send == nil {
+		return
+	}
+	if n.applied.Pressure && e.place >= 0 {
+		n.tell(e)
+	}
+	e.send(frame)
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"io"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vsr"
+)
+
+// machine is the broker as replication sees it. It belongs to vsr.LaneApply.
+type machine struct {
+	broker   *broker.Broker
+	digest   uint64
+	answered []*proposal
+}
+
+// applied is the broker's state after a job on the apply lane, as the node sees it.
+type applied struct {
+	broker.Admission
+	commit      uint64
+	floor       uint64
+	revocations []broker.Revocation
+	answered    []*proposal // by that job
+	// digest is of the state when it first reached commit, since idle entries
+	// move the clock and use no commit number. It is 0 if a checkpoint hid that.
+	digest uint64
+}
+
+func (m *machine) report() applied {
+	_, commit := m.broker.Applied()
+	a := applied{
+		Admission: m.broker.Admission(), commit: commit, floor: m.broker.Floor(),
+		revocations: m.broker.Revocations(), answered: m.answered, digest: m.digest,
+	}
+	m.answered = nil
+	return a
+}
+
+func (m *machine) Apply(e vsr.Entry, tag any) {
+	var parts []broker.Part
+	if p, ok := tag.(*proposal); ok {
+		parts, m.answered = p.beginAnswers(), append(m.answered, p)
+	}
+	m.broker.Apply(e, parts)
+	if e.Numbers > 0 {
+		m.digest = m.broker.Digest()
+	}
+}
+
+func (m *machine) Summary() (digest, floor uint64) { return m.broker.Digest(), m.broker.Floor() }
+
+func (m *machine) Snapshot() io.WriterTo { return m.broker.Snapshot() }
+
+func (m *machine) Load(r io.Reader) (install func(), err error) {
+	loaded, err := broker.Load(r)
+	return func() {
+		m.broker.Replace(loaded)
+		m.digest = 0
+	}, err
+}

@@ -1,0 +1,156 @@
+// Package replica is one replica without I/O: replication and the broker, and
+// what stands between them and the edges. The server and the simulator drive
+// the same Node.
+//
+// A Node is not safe for concurrent use. Only the work that it hands to its
+// Host runs beside it.
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vsr"
+)
+
+// TickInterval is how often a host calls Tick.
+const TickInterval = 5 * time.Millisecond
+
+// A Host is the node's clock, network and goroutines.
+type Host interface {
+	vsr.Host
+	// Spawn is Run for work that needs no order and may wait for the disk.
+	Spawn(work, done func())
+}
+
+// A Disk is the replica's store.
+type Disk interface {
+	vsr.Disk
+	// Used returns, without waiting, the bytes that count against the budget.
+	Used() int64
+	// Free returns how many more bytes the file system has room for.
+	Free() (int64, error)
+}
+
+// Config describes a Node. The zero value of any field after DiskBudget takes
+// its default.
+type Config struct {
+	vsr.Config
+	Limits     broker.Limits // committed if this node is a new cluster's first primary
+	DiskBudget int64
+
+	// EntryBytes of commands make an entry full; 1 MiB, which is the most.
+	EntryBytes int
+	// EdgeQueueBytes from one edge, and four times as much from all, may wait
+	// for the log. Further batches are answered without it. 16 MiB.
+	EdgeQueueBytes int
+}
+
+func (c Config) withDefaults() Config {
+	// The other half of an entry is room for the verdicts of any earlier one.
+	const maxEntryBytes = vsr.MaxBody / 2
+	c.EntryBytes = min(cmp.Or(c.EntryBytes, maxEntryBytes), maxEntryBytes)
+	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(256<<20, c.DiskBudget/16))
+	return c
+}
+
+// A Node is one replica.
+type Node struct {
+	config  Config
+	host    Host
+	disk    Disk
+	vsr     *vsr.Replica
+	machine machine
+
+	applied applied
+	view    vsr.View
+	term    *term // nil unless this node is the primary
+	edges   edges
+	reads   reads
+	budget  budget
+	counts  Counts
+}
+
+// Counts are totals since the node started.
+type Counts struct {
+	Views   uint64 // entered, whether or not they came to have a primary
+	Entries uint64 // proposed
+	Shed    uint64 // batches answered without the log, for want of queue or disk
+}
+
+// New returns a node that starts from what its disk held. Check Err.
+func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
+	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New()}}
+	n.applied = n.machine.report()
+	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
+	n.view, _ = n.vsr.Leading()
+	return n
+}
+
+// Err returns why the node has stopped, or nil.
+func (n *Node) Err() error { return n.vsr.Err() }
+
+// Tick moves the timers.
+func (n *Node) Tick() {
+	n.vsr.Tick()
+	n.watchDisk()
+	n.pollReads()
+	n.settle()
+	n.announceRegularly()
+}
+
+// Step handles a message from another replica.
+func (n *Node) Step(from int, m vsr.Message) {
+	n.vsr.Step(from, m)
+	n.settle()
+}
+
+// PeerDown says that the connection carrying a peer's beats has closed.
+func (n *Node) PeerDown(peer int) {
+	n.vsr.PeerDown(peer)
+	n.settle()
+}
+
+// settle ends every event with whatever the new state allows.
+func (n *Node) settle() {
+	n.followView()
+	n.announceChanges()
+	n.propose()
+}
+
+// observed is the host as replication sees it. It lets the node act on what
+// each finished job has changed.
+type observed struct {
+	vsr.Host
+	node *Node
+}
+
+func (o observed) Run(lane vsr.Lane, work, done func()) {
+	n := o.node
+	if lane != vsr.LaneApply {
+		o.Host.Run(lane, work, func() {
+			done()
+			n.settle()
+		})
+		return
+	}
+	var report applied
+	o.Host.Run(lane, func() {
+		work()
+		report = n.machine.report()
+	}, func() {
+		done()
+		n.absorb(report)
+		n.settle()
+	})
+}
+
+// absorb takes in the broker's new state, and delivers the answers behind it.
+func (n *Node) absorb(report applied) {
+	n.applied, n.applied.answered = report, nil
+	for _, p := range report.answered {
+		n.deliver(p)
+	}
+}

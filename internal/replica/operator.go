@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vsr"
+)
+
+// maxChanges bounds the operators' changes that wait to be committed.
+const maxChanges = 64
+
+// Why a change may fail. It may have been committed all the same.
+var (
+	ErrNotPrimary = errors.New("this replica is not the primary")
+	ErrBusy       = errors.New("too many changes are waiting to be committed")
+)
+
+type change struct {
+	done func(commit uint64, err error) // nil once called
+}
+
+func (c *change) finish(commit uint64, err error) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(commit, err)
+	}
+}
+
+// Commit logs count of the broker's own commands, even on a full disk. It calls
+// done once, perhaps at once, with a commit number at or after theirs. done
+// must neither wait nor call the node.
+func (n *Node) Commit(commands []byte, count int, done func(commit uint64, err error)) {
+	t := n.term
+	if t == nil {
+		done(0, ErrNotPrimary)
+		return
+	}
+	t.changes = slices.DeleteFunc(t.changes, func(c *change) bool { return c.done == nil })
+	if len(t.changes) >= maxChanges {
+		done(0, ErrBusy)
+		return
+	}
+	c := &change{done}
+	t.changes = append(t.changes, c)
+	n.enqueue(sender{change: c, numbers: count}, commands)
+	n.propose()
+}
+
+// Query calls ask between two entries, where it may read the broker, and then
+// done as any lane's. Writes wait for ask, so it must be quick.
+func (n *Node) Query(ask func(*broker.Broker), done func()) {
+	n.host.Run(vsr.LaneApply, func() { ask(n.machine.broker) }, done)
+}
+
+// Handover begins to pass the primary's part to a replica, or with -1 to the best one.
+func (n *Node) Handover(to int) error {
+	if n.term == nil {
+		return ErrNotPrimary
+	}
+	defer n.settle()
+	return n.vsr.Handover(to)
+}
+
+// Revocations returns every applied revocation, in commit order. The list only
+// grows, and any goroutine may read it.
+func (n *Node) Revocations() []broker.Revocation { return n.applied.revocations }
+
+// Status describes a node.
+type Status struct {
+	vsr.Status
+	Serving   bool
+	IsPrimary bool // and edges are told so
+	// Number is the highest commit number applied. Replicas at the same Number
+	// have the same Digest, which is 0 where a checkpoint has left it unknown.
+	Number, Digest uint64
+
+	DiskUsed    int64
+	DiskFull    bool // this replica's own
+	Edges       int
+	QueuedBytes int
+	Work        Counts
+}
+
+// Status describes the node, without waiting for any lane.
+func (n *Node) Status() Status {
+	r := n.role()
+	s := Status{
+		Status: n.vsr.Status(), Serving: r.serving, IsPrimary: r.primary, Number: n.applied.commit, Digest: n.applied.digest,
+		DiskUsed: n.budget.used, DiskFull: n.budget.full, Edges: len(n.edges.list), Work: n.counts,
+	}
+	if n.term != nil {
+		s.QueuedBytes = n.term.queuedBytes
+	}
+	return s
+}

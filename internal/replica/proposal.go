@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// A proposal is the commands of one entry, and who waits for their answers.
+type proposal struct {
+	buf     []byte // room for the header, then the commands; nil once proposed
+	numbers int
+	senders []sender
+	parts   []broker.Part // one for each sender
+}
+
+// A sender is an edge's batch, an operator's change, or neither.
+type sender struct {
+	edge   *Edge
+	id     uint64
+	change *change
+
+	size, numbers int
+}
+
+// answerBytes is about what one commit number adds to a batch's answers.
+const answerBytes = 64
+
+// beginAnswers runs on the apply lane.
+func (p *proposal) beginAnswers() []broker.Part {
+	p.parts = make([]broker.Part, len(p.senders))
+	for i, s := range p.senders {
+		p.parts[i].Size = s.size
+		if s.edge != nil {
+			p.parts[i].Answers = wire.BeginAnswers(make([]byte, 0, (1+s.numbers)*answerBytes), s.id)
+		}
+	}
+	return p.parts
+}
+
+// deliver sends the answers of an applied proposal. They are right even if the
+// view has ended since.
+func (n *Node) deliver(p *proposal) {
+	for i, s := range p.senders {
+		switch {
+		case s.edge != nil:
+			n.answer(s.edge, wire.End(p.parts[i].Answers, 0))
+		case s.change != nil:
+			s.change.finish(n.applied.commit, p.parts[i].Err)
+		}
+		n.budget.unwritten -= int64(s.size)
+	}
+}

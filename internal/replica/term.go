@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vsr"
+)
+
+const (
+	// An entry that is not full is proposed while fewer than eagerEntries are
+	// uncommitted, or else once gatherTime has passed since the last one.
+	eagerEntries = 2
+	gatherTime   = time.Millisecond
+
+	// idleEvery is the distance between entries that only move log time.
+	idleEvery = 250 * time.Millisecond
+	// linger is how long they go on after any command, for retention to see
+	// every topic.
+	linger = time.Minute
+)
+
+// A term is what a primary holds for the length of its view. What is queued
+// when the view ends is dropped, and the edges send it to the next primary.
+type term struct {
+	view        vsr.View
+	queue       []*proposal // only the last still takes commands
+	queuedBytes int
+	spare       []byte
+	changes     []*change // unfinished
+
+	verdicts vsr.Op // the log carries those of entries through here
+	full     bool   // as last put in the queue
+
+	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
+}
+
+// followView begins and ends terms.
+func (n *Node) followView() {
+	view, leading := n.vsr.Leading()
+	if view != n.view {
+		n.view = view
+		n.counts.Views++
+	}
+	if t := n.term; t != nil && (!leading || view != t.view) {
+		n.term, n.budget.unwritten = nil, 0
+		for _, p := range t.queue {
+			t.dequeued(p)
+		}
+		for _, c := range t.changes {
+			c.finish(0, ErrNotPrimary)
+		}
+	}
+	if n.term == nil && leading {
+		now := n.host.Now()
+		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now}
+		if !n.applied.Configured {
+			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
+		} else if n.applied.Limits.KeepBytes != n.config.Limits.KeepBytes {
+			// It goes with the disk budget, which an operator may have changed.
+			n.enqueue(sender{numbers: 1}, broker.AppendConfigure(nil, n.config.Limits, broker.FieldKeepBytes))
+		}
+	}
+}
+
+// enqueue copies commands into the next entry that has room for them.
+func (n *Node) enqueue(s sender, commands []byte) {
+	t := n.term
+	if last := len(t.queue) - 1; last < 0 || len(t.queue[last].buf)+len(commands) > vsr.HeaderSize+n.config.EntryBytes {
+		t.queue = append(t.queue, t.newProposal())
+	}
+	p := t.queue[len(t.queue)-1]
+	s.size = len(commands)
+	p.buf, p.numbers, p.senders = append(p.buf, commands...), p.numbers+s.numbers, append(p.senders, s)
+	t.queuedBytes += s.size
+	n.budget.unwritten += int64(s.size)
+	if s.edge != nil {
+		s.edge.queuedBytes += s.size
+	}
+}
+
+func (t *term) newProposal() *proposal {
+	p := &proposal{buf: slices.Grow(t.spare[:0], vsr.HeaderSize)[:vsr.HeaderSize]}
+	t.spare = nil
+	return p
+}
+
+func (t *term) dequeued(p *proposal) {
+	for _, s := range p.senders {
+		t.queuedBytes -= s.size
+		if s.edge != nil {
+			s.edge.queuedBytes -= s.size
+		}
+	}
+}
+
+// propose turns the queue into entries, as far as the pipeline allows.
+func (n *Node) propose() {
+	t := n.term
+	if t == nil {
+		return
+	}
+	now := n.host.Now()
+	for len(t.queue) > 0 && n.vsr.CanPropose() &&
+		(len(t.queue) > 1 || n.vsr.InFlight() < eagerEntries || now-t.proposed >= gatherTime) {
+		p := t.queue[0]
+		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
+		t.dequeued(p)
+		n.seal(p, now)
+	}
+	if now-t.proposed >= idleEvery && n.vsr.InFlight() == 0 && n.vsr.CanPropose() && n.timeMatters(now) {
+		n.seal(t.newProposal(), now)
+	}
+}
+
+// timeMatters reports whether a lease or an age limit may be running out.
+func (n *Node) timeMatters(now time.Duration) bool {
+	a := &n.applied
+	return a.Sessions > 0 && !a.Full || a.Limits.MaxAge > 0 && a.floor < a.commit || now-n.term.commanded < linger
+}
+
+// seal adds the verdicts that the log has yet to carry, and proposes the entry.
+func (n *Node) seal(p *proposal, now time.Duration) {
+	t := n.term
+	buf, through := n.machine.broker.AppendVerdicts(p.buf, t.verdicts, vsr.HeaderSize+vsr.MaxBody-len(p.buf))
+	if through != t.verdicts {
+		p.numbers++
+	}
+	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
+	n.counts.Entries++
+	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
+}

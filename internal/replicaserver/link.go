@@ -1,0 +1,63 @@
+package replicaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+const (
+	// maxLinks bounds the connections from edges, which leaves files for peers
+	// and the store. One more is refused.
+	maxLinks = 8192
+	// linkQueue bounds the bytes that wait for one link. A link that falls
+	// further behind is closed, and its edge sends again what is unanswered.
+	linkQueue = 64 << 20
+)
+
+// serveLink passes one link's frames to the node, and the node's to it.
+func (s *server) serveLink(_ context.Context, c *conn) error {
+	defer s.links.Add(-1)
+	if s.links.Add(1) > maxLinks {
+		return fmt.Errorf("edges already hold %d connections, which is the limit", maxLinks)
+	}
+	out := newOutbox(linkQueue)
+	var edge *replica.Edge
+	s.enter(func() {
+		edge = s.node.Connect(func(frame []byte) {
+			if !out.put(frame) {
+				c.close()
+			}
+		})
+	})
+	defer s.enter(func() { s.node.Disconnect(edge) })
+
+	err := duplex(c, out, func() error { return s.readLink(c, edge) })
+	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded} {
+		if errors.Is(err, fault) {
+			return fmt.Errorf("%s: %w", c.peer.Name, err)
+		}
+	}
+	return nil
+}
+
+func (s *server) readLink(c *conn, edge *replica.Edge) (err error) {
+	var frame wire.Frame
+	var request replica.Request
+	receive := func() { err = s.node.Receive(edge, &request) }
+	for err == nil {
+		if frame, err = wire.ReadFrame(c, frame, wire.BatchHeadSize+wire.MaxBatch); err != nil {
+			break
+		}
+		if frame.Type() == wire.TypeBatch {
+			c.socket.readAhead()
+		}
+		if err = request.Parse(frame); err == nil {
+			s.enter(receive)
+		}
+	}
+	return err
+}

@@ -1,0 +1,43 @@
+package replicaserver
+
+import (
+	"context"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica"
+)
+
+const narrateEvery = 20 * time.Millisecond
+
+// narrate logs changes in the node's state. It has a goroutine of its own, so
+// that a log that blocks holds up nothing else.
+func (s *server) narrate(ctx context.Context) {
+	var last replica.Status
+	every(ctx, narrateEvery, func() {
+		now := s.status()
+		if now.State != last.State || now.View != last.View || now.Primary != last.Primary {
+			s.log.Info("state changed", "state", now.State, "view", now.View, "primary", now.Primary,
+				"commit", now.Number, "reason", now.Reason)
+		}
+		if now.Transfers != last.Transfers {
+			s.log.Info("installed a peer's checkpoint", "op", now.Checkpoint)
+		}
+		if now.Repairs != last.Repairs && now.Serving {
+			s.warn("repaired damage to the log from a peer")
+		}
+		if now.DiskFull && !last.DiskFull {
+			s.log.Warn("the disk is nearly full; \"harrowgate status\" shows what pins the log",
+				"used", now.DiskUsed, "budget", int64(s.config.DiskBudget))
+		} else if last.DiskFull && !now.DiskFull {
+			s.log.Info("the disk has room again", "used", now.DiskUsed)
+		}
+		last = now
+	})
+}
+
+// warn logs at a limited rate, for what others can cause at will.
+func (s *server) warn(message string, args ...any) {
+	if s.warnings.Allow() {
+		s.log.Warn(message, args...)
+	}
+}
