@@ -12,7 +12,7 @@ const blockSize = 1 << 14
 
 // ExtendReplica adds r to what has been read from a replica, in a run that began after a commit number.
 func ExtendReplica(replica *record.Replica, after uint64, r *Record) {
-	Extend(record.Grow(&replica.Blocks, int((r.Commit-after-1)/blockSize)), r)
+	Extend(record.Grow(&replica.Blocks, int((max(r.Commit, after+1)-after-1)/blockSize)), r)
 }
 
 // block returns the digest of the commit numbers (from, to], if all of them were read.
@@ -26,21 +26,21 @@ func block(replica *record.Replica, index int, from, to uint64) (_ record.Sequen
 }
 
 func checkReplicas(found *record.Findings, o *record.Observer) {
-	blocks := 0
-	for _, r := range o.Replicas {
+	blocks, reads := 0, slices.Concat(o.Replicas, o.Rereads)
+	for _, r := range reads {
 		blocks = max(blocks, len(r.Blocks))
 	}
 	for b := range blocks {
 		from := o.After + uint64(b)*blockSize
 		to := min(from+blockSize, o.End)
 		first, want := -1, record.Sequence{}
-		for i := range o.Replicas {
-			switch got, whole := block(&o.Replicas[i], b, from, to); {
+		for _, r := range reads {
+			switch got, whole := block(&r, b, from, to); {
 			case whole && first < 0:
-				first, want = i, got
+				first, want = r.Index, got
 			case whole && got != want:
 				found.Add(ReplicasDisagree, "between commits %d and %d, replica %d has %d records and replica %d has %d, with other digests",
-					from+1, to, first, want.Count, i, got.Count)
+					from+1, to, first, want.Count, r.Index, got.Count)
 			}
 		}
 	}
@@ -55,9 +55,9 @@ func checkReplicas(found *record.Findings, o *record.Observer) {
 // Unread lists the replicas that were not read to the end.
 func Unread(o *record.Observer) []int {
 	var unread []int
-	for i, r := range o.Replicas {
-		if r.Through < o.End {
-			unread = append(unread, i)
+	for _, r := range slices.Concat(o.Replicas, o.Rereads) {
+		if r.Through < o.End && !slices.Contains(unread, r.Index) {
+			unread = append(unread, r.Index)
 		}
 	}
 	return unread

@@ -56,3 +56,17 @@ func AppendCredential(b []byte, s *scenario.Scenario, id scenario.ID) []byte {
 	b = append(append(b, s.Groups[id.Group()].Name...), '-')
 	return strconv.AppendInt(b, int64(id.Index()), 10)
 }
+
+// RecentReplies remembers the last few successful replies sent to a device. The client keeps only
+// a write's first reply, so the repeats have to be compared before they reach it.
+type RecentReplies [16]struct{ request, reply uint64 }
+
+// Agrees notes a reply, and reports whether it is the same as any earlier one to its request.
+func (h *RecentReplies) Agrees(r Reply) bool {
+	request := scenario.Mix(r.Session) + r.Request
+	reply, _ := r.hash(0)
+	slot := &h[request%uint64(len(h))]
+	agrees := slot.request != request || slot.reply == reply
+	slot.request, slot.reply = request, reply
+	return agrees
+}

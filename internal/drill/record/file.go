@@ -7,13 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 )
 
 // Format is the version of the record files, which are gzipped JSON.
 const Format = 1
+
+// Extension ends the name of a record's file.
+const Extension = ".json.gz"
 
 // maxBytes limits the JSON of one record. An observer's takes four bytes for every three writes.
 const maxBytes = 4 << 30
@@ -77,4 +83,23 @@ func Load(path string) (*Record, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil
+}
+
+// LoadAll reads the files named, and those with the Extension anywhere under the folders named.
+func LoadAll(paths []string) ([]*Record, error) {
+	var records []*Record
+	for _, root := range paths {
+		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || path != root && !strings.HasSuffix(path, Extension) {
+				return err
+			}
+			r, err := Load(path)
+			records = append(records, r)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
 }

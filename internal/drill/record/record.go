@@ -124,6 +124,7 @@ type Observer struct {
 	Stored     []Stored
 	Groups     []Sequence // every group's records
 	Replicas   []Replica
+	Rereads    []Replica `json:",omitempty"` // of those that were away, after the run
 	Consumers  []Consumer
 	OutOfOrder uint64 // pairs of one device's consecutive writes to one topic
 	Table      Table
@@ -148,6 +149,7 @@ type Sequence struct{ Count, Digest uint64 }
 
 // Replica is what was read from one replica.
 type Replica struct {
+	Index   int
 	Through uint64
 	Blocks  []Sequence  // of consecutive commit numbers
 	Skipped [][2]uint64 `json:",omitempty"` // commit numbers (after, through] retired while it was away

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/drill"
+	"corvale.example/harrowgate/internal/drill/record"
+	"corvale.example/harrowgate/internal/drill/report"
+)
+
+// drillPart runs a shard or the observer, given the text of the start time.
+type drillPart func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error)
+
+// asDrillPart gives cmd the flags that shards and the observer share, and has it save the part's record.
+func asDrillPart(cmd *cobra.Command, part drillPart) *cobra.Command {
+	plan := addPlanFlags(cmd)
+	dir := cmd.Flags().String("dir", "", "the running cluster's `folder`, with its authority")
+	start := cmd.Flags().String("start", "", "the run's start `time`, in Unix seconds or RFC 3339")
+	out := cmd.Flags().String("out", "", "write the record to this `file`, named like NAME"+record.Extension)
+	for _, name := range []string{"dir", "start", "out"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		p, err := plan(args)
+		if err != nil {
+			return err
+		}
+		if err := checkOutputs(*out); err != nil {
+			return err
+		}
+		cluster, err := config.LoadCluster(*dir)
+		if err != nil {
+			return err
+		}
+		r, err := part(p, cluster, *start)
+		if err != nil {
+			return err
+		}
+		return r.Save(*out)
+	}
+	return cmd
+}
+
+func newDrillShardCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "shard SCENARIO",
+		Short:   "Run one share of a drill's gateways against a running cluster",
+		Example: "  harrowgate drill shard steady --dir prod --shard 3/20 --start 1900000000 --out shard-3" + record.Extension,
+	}
+	which := cmd.Flags().String("shard", "0/1", "run shard `I/M`: those gateways whose number is I modulo M")
+	return asDrillPart(cmd, func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error) {
+		i, m, _ := strings.Cut(*which, "/")
+		index, indexErr := strconv.Atoi(i)
+		of, ofErr := strconv.Atoi(m)
+		if indexErr != nil || ofErr != nil || index < 0 || index >= of {
+			return nil, fmt.Errorf("--shard %q is not I/M with I from 0 to M-1", *which)
+		}
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		return drill.Shard(ctx, p, cluster, index, of, func() (time.Time, error) {
+			if start == drill.FromParent {
+				return drill.AskParent(cmd.InOrStdin(), cmd.OutOrStdout(), cancel)
+			}
+			return drill.ParseStart(start)
+		})
+	})
+}
+
+func newDrillObserveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "observe SCENARIO",
+		Short:   "Read every replica and run the consumers, while shards run the gateways",
+		Example: "  harrowgate drill observe steady --dir prod --start 1900000000 --out observer" + record.Extension,
+	}
+	var outsideFaults bool
+	addOutsideFaultsFlag(cmd, &outsideFaults)
+	return asDrillPart(cmd, func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error) {
+		at, err := drill.ParseStart(start)
+		if err != nil {
+			return nil, err
+		}
+		return drill.Observe(cmd.Context(), p, cluster, at, outsideFaults, cmd.ErrOrStderr())
+	})
+}
+
+func newDrillMergeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "merge FILE|FOLDER...",
+		Short:   "Audit a drill from the records of its shards and its observer",
+		Long:    "Audits a drill from its records alone. Folders are searched for *" + record.Extension + ".",
+		Example: `  harrowgate drill merge records --fault "70-100:power cut to the primary" --html run.html`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	outputs := addReportFlags(cmd)
+	faults := cmd.Flags().StringArray("fault", nil, "a fault applied from outside, as `AT[-UNTIL]:TEXT` in seconds from the start; may be repeated")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		records, err := record.LoadAll(args)
+		if err != nil {
+			return err
+		}
+		set, err := record.Gather(records)
+		if err != nil {
+			return err
+		}
+		for _, text := range *faults {
+			fault, err := record.ParseFault(text)
+			if err != nil {
+				return err
+			}
+			set.Observer.Faults = append(set.Observer.Faults, fault)
+		}
+		return outputs.write(cmd, report.New(set))
+	}
+	return cmd
+}

@@ -1,0 +1,93 @@
+package fleet
+
+import (
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/drill/record"
+	"corvale.example/harrowgate/internal/scenario"
+)
+
+// meter gathers the figures of a shard's gateways.
+type meter struct {
+	warmup time.Duration
+
+	mu     sync.Mutex
+	result record.Shard
+}
+
+func newMeter(s *scenario.Scenario, index, of int) meter {
+	return meter{
+		warmup: scenario.Seconds(s.Warmup),
+		result: record.Shard{Index: index, Of: of, Groups: make([]record.Group, len(s.Groups))},
+	}
+}
+
+// write notes an acknowledgement. The gateway was ready, and began to wait, at the times given.
+func (m *meter) write(group int, due, acked, ready, waitingSince time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.result.Acked.Add(acked)
+	record.Grow(&m.result.Seconds, int(acked/time.Second)).Acked++
+	m.latency(group, due, acked-due, acked-ready, acked-waitingSince)
+}
+
+// failed notes a write that counts as infinitely slow. One that is pending has waited for ever.
+func (m *meter) failed(group int, due time.Duration, pending bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var wait time.Duration
+	if pending {
+		wait = record.Forever
+	}
+	m.latency(group, due, record.Forever, record.Forever, wait)
+}
+
+func (m *meter) latency(group int, due, latency, ready, wait time.Duration) {
+	second := &record.Grow(&m.result.Seconds, int(due/time.Second)).Ready
+	second.Coarse = true
+	second.Add(ready)
+	if g := &m.result.Groups[group]; due >= m.warmup {
+		window := record.Grow(&g.Windows, int(due/record.Window))
+		window.Due.Add(latency)
+		window.Ready.Add(ready)
+		g.LongestWait = max(g.LongestWait, wait)
+	}
+}
+
+func (m *meter) waited(group int, due, wait time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if g := &m.result.Groups[group]; due >= m.warmup {
+		g.LongestWait = max(g.LongestWait, wait)
+	}
+}
+
+func (m *meter) returned(group int, took time.Duration, firstAck, backlog bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if firstAck {
+		m.result.Groups[group].FirstAck.Add(took)
+	}
+	if backlog {
+		m.result.Groups[group].Backlog.Add(took)
+	}
+}
+
+func (m *meter) behind(d time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.result.Behind.Add(d)
+}
+
+func (m *meter) addTraffic(t record.Traffic) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.result.Traffic.Add(t)
+}
+
+func (m *meter) violation(kind, format string, args ...any) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.result.Findings.Add(kind, format, args...)
+}
