@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// TestRandomFaults checks every outcome against what the cluster stored, under
+// loss, reordering, reboots, ended sessions and a table that is always full.
+func TestRandomFaults(t *testing.T) {
+	seen := map[Status]int{}
+	for seed := range uint64(300) {
+		receipts := []int{0, 1, 100}[seed%3]
+		w := newWorld(t, seed, func(l *broker.Limits) { l.Sessions, l.Receipts, l.Lease = 2, receipts, 2*time.Second })
+		var fleet []*device
+		for i := range 4 {
+			d := w.device(fmt.Sprint("gw", i), 10*time.Millisecond)
+			d.window, d.rttMax = 1+w.random.IntN(wire.MaxWindow), 300*time.Millisecond
+			d.in, d.out = path{0.1, 0.1, 0.1}, path{0.1, 0.1, 0.1}
+			d.reboot()
+			fleet = append(fleet, d)
+		}
+		written := map[*device][]string{}
+		for range 150 {
+			d := fleet[w.random.IntN(len(fleet))]
+			for _, p := range d.misbehave(len(written[d])) {
+				written[d] = append(written[d], p)
+			}
+			w.run(w.between(0, 400*time.Millisecond))
+		}
+		for _, d := range fleet {
+			d.in, d.out = path{}, path{}
+		}
+		w.run(5 * time.Minute)
+		for _, d := range fleet {
+			if err := d.audit(written[d], receipts == 100, seen); err != nil {
+				t.Fatalf("seed %d, %s: %v", seed, d.name, err)
+			}
+		}
+	}
+	for _, s := range []Status{Acknowledged, ReplyLost, Refused, Unknown} {
+		if seen[s] < 100 {
+			t.Errorf("only %d writes ended with status %d", seen[s], s)
+		}
+	}
+}
+
+// misbehave does one random thing, and returns what it wrote.
+func (d *device) misbehave(written int) (payloads []string) {
+	switch d.random.IntN(10) {
+	case 0:
+		d.reboot()
+	case 1:
+		d.cluster.EndSession(d.now, d.name)
+	case 2:
+		d.deadConn = d.conn
+	case 3:
+		d.linkUp()
+	default:
+		for i := range 1 + d.random.IntN(6) {
+			topic := "t"
+			if d.random.IntN(8) == 0 {
+				topic = gatewaytest.DeniedPrefix
+			}
+			payloads = append(payloads, fmt.Sprint(d.name, " ", written+i))
+			d.add(topic, payloads[i])
+		}
+		d.step()
+	}
+	return payloads
+}
+
+func (d *device) audit(written []string, allKnown bool, seen map[Status]int) error {
+	stored := slices.DeleteFunc(d.cluster.Payloads(), func(p string) bool { return !strings.HasPrefix(p, d.name+" ") })
+	if len(d.outcomes) != len(written) || len(d.stored) != 0 {
+		return fmt.Errorf("%d of %d writes finished, and the outbox holds %d", len(d.outcomes), len(written), len(d.stored))
+	}
+	for i, f := range d.outcomes {
+		seen[f.Status]++
+		ran := len(stored) > 0 && stored[0] == written[i]
+		if ran {
+			stored = stored[1:]
+		}
+		right := f.Status == Unknown && !allKnown || f.Status == Refused && !ran && string(f.Topic) != "t" ||
+			(f.Status == Acknowledged || f.Status == ReplyLost) && ran
+		if f.Ref != written[i] || !right {
+			return fmt.Errorf("write %q ran: %v, but outcome %d is %+v of %q", written[i], ran, i, f.Outcome, f.Ref)
+		}
+	}
+	if len(stored) > 0 {
+		return fmt.Errorf("doubled or out of order: %q", stored)
+	}
+	d.wantOriginalReplies()
+	return nil
+}
+
+// BenchmarkFleet reports waits on a fake clock, for 3,000 gateways that each
+// write every 2 s, with a slot for every 4.6 of them. The cluster takes no time.
+func BenchmarkFleet(b *testing.B) {
+	const ms = time.Millisecond
+	for _, link := range []struct {
+		rttMin, rttMax time.Duration
+		loss           float64
+	}{{40 * ms, 120 * ms, 0.001}, {200 * ms, 600 * ms, 0.01}, {40 * ms, 300 * ms, 0.05}} {
+		b.Run(fmt.Sprintf("%v-%v/loss=%v", link.rttMin, link.rttMax, link.loss), func(b *testing.B) {
+			for seed := uint64(0); b.Loop(); seed++ {
+				runFleet(b, newWorld(b, seed, slots(655)), link.rttMin, link.rttMax, link.loss)
+			}
+		})
+	}
+}
+
+func runFleet(b *testing.B, w *world, rttMin, rttMax time.Duration, loss float64) {
+	const warmup, length = 30 * time.Second, 180 * time.Second
+	var fleet []*device
+	var waits []time.Duration
+	for i := range 3000 {
+		w.after(w.between(0, 20*time.Second), func() {
+			d := w.device(fmt.Sprint("gw", i), rttMin)
+			d.rttMax, d.in.loss, d.out.loss = rttMax, loss, loss
+			fleet = append(fleet, d)
+			var due []time.Duration
+			d.onFinish = func(Finished) {
+				if due[0] > warmup {
+					waits = append(waits, w.now-due[0])
+				}
+				due = due[1:]
+			}
+			var tick func()
+			tick = func() {
+				if w.now < length {
+					due = append(due, w.now)
+					d.write("reading")
+					w.after(time.Duration(w.random.ExpFloat64()*float64(2*time.Second)), tick)
+				}
+			}
+			tick()
+		})
+	}
+	w.run(length + 20*time.Second)
+	var messages, writes float64
+	for _, d := range fleet {
+		messages, writes = messages+float64(d.messages()), writes+float64(len(d.outcomes))
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)*99/100].Milliseconds()), "p99-ms")
+	b.ReportMetric(float64(waits[len(waits)*999/1000].Milliseconds()), "p99.9-ms")
+	b.ReportMetric(float64(waits[len(waits)-1].Milliseconds()), "max-ms")
+	b.ReportMetric(messages/writes, "messages/write")
+	b.ReportMetric(float64(w.cluster.Broker.Stats().Table.Counts.PeakSessions), "slots")
+}

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+func (d *device) writeInTurn(n int, gap time.Duration) {
+	for _, p := range numbered("w", n) {
+		d.write(p)
+		d.run(gap)
+	}
+}
+
+func TestTimersSuitTheLink(t *testing.T) {
+	for _, rtt := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second, 10 * time.Second} {
+		w := newWorld(t, 1, nil)
+		d := w.device("gw", rtt)
+		w.run(10*rtt + time.Second)
+		d.writeInTurn(20, rtt+time.Millisecond)
+		d.wantOutcomes(times(20, Acknowledged)...)
+		if s := d.core.Stats(); s.Retransmits != 0 || s.Connects != 1 {
+			t.Errorf("at %v: %+v, want no repeat and one connection", rtt, s)
+		}
+
+		d.out.loss = 1
+		d.write("lost once")
+		d.out.loss = 0
+		w.run(3*rtt + 2*minSlack)
+		d.wantOutcomes(times(21, Acknowledged)...)
+	}
+}
+
+func TestTimersFollowALinkThatSlowsAndRecovers(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.device("gw", time.Millisecond)
+	d.writeInTurn(5, time.Second)
+	d.rttMin, d.rttMax = 10*time.Second, 10*time.Second
+	d.write("slow")
+	w.run(2 * time.Minute)
+	before := d.core.Stats()
+	d.writeInTurn(5, 11*time.Second)
+	if after := d.core.Stats(); after.Retransmits != before.Retransmits || after.Connects != before.Connects {
+		t.Errorf("still repeating or redialling: %+v, then %+v", before, after)
+	}
+
+	d.rttMin, d.rttMax = time.Millisecond, time.Millisecond
+	d.writeInTurn(60, time.Second)
+	if timeout := d.core.pace.timeout(); timeout > 2*minSlack {
+		t.Errorf("the timeout is still %v", timeout)
+	}
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.deadConn = d.conn
+	d.write("1")
+	w.run(minPatience + time.Second)
+	d.wantOutcomes(Acknowledged)
+
+	d.deadConn = d.conn
+	w.run(idlePing + minPatience + time.Second)
+	if d.conn == d.deadConn || !d.core.Connected() {
+		t.Error("an idle dead connection was not replaced")
+	}
+}
+
+func TestSlowClusterDoesNotCostTheConnection(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.dropSubmits = true
+	d.write("1")
+	w.run(3 * minPatience)
+	if d.dials != 1 {
+		t.Errorf("%d dials while the edge answered pings", d.dials)
+	}
+	w.run(2 * minPatience)
+	if d.dials != 2 {
+		t.Errorf("%d dials, want a second once the edge had been of no use for long", d.dials)
+	}
+}
+
+func TestRedialsBackOffUntilTheLinkIsUp(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	c, err := New(Config{Window: 1, Random: w.random.Uint64}, State{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dials := 0
+	for ; w.now < time.Minute; w.now = c.Deadline() {
+		if c.Link(w.now) != Dial {
+			t.Fatal("no dial at the deadline")
+		}
+		dials++
+		c.Disconnected(w.now)
+	}
+	if dials < 12 || dials > 35 {
+		t.Errorf("%d dials in a minute", dials)
+	}
+	c.LinkUp(time.Minute)
+	if c.Link(time.Minute) != Dial {
+		t.Error("no dial when the link came up")
+	}
+}

@@ -1,0 +1,280 @@
+package gateway
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// A world is gateways, their links and a cluster, on a fake clock.
+type world struct {
+	t       testing.TB
+	now     time.Duration
+	random  *rand.Rand
+	cluster *gatewaytest.Cluster
+	events  events
+	order   int
+}
+
+type event struct {
+	at    time.Duration
+	order int
+	do    func()
+}
+
+type events []event
+
+func (e events) Len() int { return len(e) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+}
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+func newWorld(t testing.TB, seed uint64, limits func(*broker.Limits)) *world {
+	return &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: gatewaytest.New(limits)}
+}
+
+func slots(n int) func(*broker.Limits) { return func(l *broker.Limits) { l.Sessions = n } }
+
+func (w *world) after(d time.Duration, do func()) {
+	w.order++
+	heap.Push(&w.events, event{w.now + max(d, 0), w.order, do})
+}
+
+func (w *world) run(d time.Duration) {
+	end := w.now + d
+	for len(w.events) > 0 && w.events[0].at <= end {
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.do()
+	}
+	w.now = end
+}
+
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.random.Int64N(int64(hi-lo)+1))
+}
+
+func (w *world) wantStored(want ...string) {
+	w.t.Helper()
+	if got := w.cluster.Payloads(); !slices.Equal(got, want) {
+		w.t.Fatalf("the cluster holds %q, want %q", got, want)
+	}
+}
+
+// A path is how a link treats the frames of one direction.
+type path struct {
+	loss, duplicate float64
+	late            float64 // the chance of up to 2 s more
+}
+
+// A device is a core with its host: an outbox, a link and a timer.
+type device struct {
+	*world
+	name           string
+	window         int
+	core           *Core
+	rttMin, rttMax time.Duration
+	out, in        path
+	dropSubmits    bool
+	tamper         func(*wire.Answer)
+	onFinish       func(Finished)
+
+	conn, dials int // conn is 0 while there is none
+	deadConn    int // this connection drops everything
+	alarm       time.Duration
+
+	saved    []byte
+	stored   []Write
+	unsaved  []Write
+	sent     []wire.Frame
+	outcomes []Finished
+}
+
+func (w *world) device(name string, rtt time.Duration) *device {
+	d := &device{world: w, name: name, window: wire.MaxWindow, rttMin: rtt, rttMax: rtt}
+	d.reboot()
+	return d
+}
+
+// connected returns a device that has been greeted.
+func (w *world) connected(name string) *device {
+	d := w.device(name, 20*time.Millisecond)
+	w.run(100 * time.Millisecond)
+	return d
+}
+
+// reboot keeps only what was saved.
+func (d *device) reboot() {
+	state, err := DecodeState(d.saved)
+	if err == nil {
+		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64}, state, d.stored)
+	}
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.conn = 0
+	d.step()
+}
+
+func (d *device) add(topic string, payload string) {
+	w := Write{Write: wire.Write{Topic: []byte(topic), Payload: []byte(payload)}, Ref: payload}
+	w.Checksum = wire.Checksum(w.Topic, w.Payload)
+	d.core.Add(w)
+	d.unsaved = append(d.unsaved, w)
+}
+
+func (d *device) write(payloads ...string) {
+	for _, p := range payloads {
+		d.add("t", p)
+	}
+	d.step()
+}
+
+func numbered(prefix string, n int) (payloads []string) {
+	for i := range n {
+		payloads = append(payloads, fmt.Sprint(prefix, i+1))
+	}
+	return payloads
+}
+
+func (d *device) step() {
+	for _, f := range d.core.Finished(nil) {
+		d.outcomes = append(d.outcomes, f)
+		if d.onFinish != nil {
+			d.onFinish(f)
+		}
+	}
+	switch d.core.Link(d.now) {
+	case HangUp:
+		d.conn = 0
+	case Dial:
+		d.dial()
+	case Stay:
+	}
+	effects := d.core.Poll(d.now, nil)
+	if effects.Save || len(d.unsaved) > 0 {
+		state := d.core.State()
+		d.stored, d.unsaved, d.saved = append(d.stored, d.unsaved...)[effects.Remove:], nil, state.Append(nil)
+	}
+	for frames := effects.Frames; len(frames) > 0; {
+		var frame wire.Frame
+		frame, frames, _ = wire.Split(frames, wire.MaxFrame)
+		d.send(frame)
+	}
+	if at := d.core.Deadline(); at <= d.now {
+		d.t.Fatalf("%s: at %v the deadline is %v, so its host would spin", d.name, d.now, at)
+	} else if at < d.alarm || d.alarm <= d.now {
+		d.alarm = at
+		d.after(at-d.now, func() {
+			if d.alarm == at {
+				d.step()
+			}
+		})
+	}
+}
+
+func (d *device) dial() {
+	d.dials++
+	d.conn = d.dials
+	conn := d.conn
+	d.after(d.between(d.rttMin, d.rttMax)*5/2, func() { d.answer(conn, path{}, d.cluster.Greeting()) })
+}
+
+func (d *device) carry(conn int, p path, deliver func()) {
+	if conn == d.deadConn || d.random.Float64() < p.loss {
+		return
+	}
+	for again := true; again; again = d.random.Float64() < p.duplicate {
+		delay := d.between(d.rttMin, d.rttMax) / 2
+		if d.random.Float64() < p.late {
+			delay += d.between(0, 2*time.Second)
+		}
+		d.after(delay, deliver)
+	}
+}
+
+func (d *device) send(frame wire.Frame) {
+	d.sent = append(d.sent, frame)
+	if d.dropSubmits && frame.Type() == wire.TypeSubmit {
+		return
+	}
+	conn := d.conn
+	d.carry(conn, d.out, func() {
+		answer := d.cluster.Handle(d.now, d.name, frame)
+		if answer == nil {
+			return
+		}
+		if answer.Type() == wire.TypeAnswer && d.tamper != nil {
+			var a wire.Answer
+			_ = a.Decode(answer.Body())
+			d.tamper(&a)
+			answer = a.Append(nil)
+		}
+		d.answer(conn, d.in, answer)
+	})
+}
+
+func (d *device) answer(conn int, p path, frame []byte) {
+	d.carry(conn, p, func() {
+		if conn != d.conn {
+			return
+		}
+		if err := d.core.Receive(d.now, frame); err != nil {
+			d.t.Fatal(err)
+		}
+		d.step()
+	})
+}
+
+func (d *device) linkUp() {
+	d.core.LinkUp(d.now)
+	d.step()
+}
+
+func (d *device) wantOutcomes(want ...Status) {
+	d.t.Helper()
+	var got []Status
+	for _, f := range d.outcomes {
+		got = append(got, f.Status)
+	}
+	if !slices.Equal(got, want) {
+		d.t.Fatalf("%s has outcomes %v, want %v", d.name, got, want)
+	}
+}
+
+func times(n int, s Status) []Status { return slices.Repeat([]Status{s}, n) }
+
+// wantOriginalReplies checks each acknowledgement against the stored record.
+func (d *device) wantOriginalReplies() {
+	d.t.Helper()
+	records := map[string]wire.Record{}
+	for _, r := range d.cluster.Records() {
+		records[string(r.Payload)] = r
+	}
+	for _, f := range d.outcomes {
+		r := records[string(f.Payload)]
+		want := Outcome{Status: Acknowledged, Session: r.Session, Request: r.Request, Commit: r.Commit, Offset: r.Offset}
+		if f.Status == Acknowledged && f.Outcome != want {
+			d.t.Fatalf("%q was acknowledged with %+v, but is stored as %+v", f.Payload, f.Outcome, want)
+		}
+	}
+}
+
+func (d *device) messages() uint64 {
+	s := d.core.Stats()
+	return s.FramesSent + s.FramesReceived - s.Connects
+}
