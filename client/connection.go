@@ -63,6 +63,7 @@ func (n *connection) dial(ctx context.Context, transport Transport, addr string)
 	}
 	n.cancel()
 	n.sender, n.cancel = sender, nil
+	c.core.Opened(c.now())
 	c.pumpHere(true)
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/pki"
@@ -87,6 +88,7 @@ type Consumer struct {
 	err     error
 	reads   exchange
 
+	opened      atomic.Bool // the named position has been made or found
 	positionsMu sync.Mutex
 	positions   exchange // on a connection of its own, so that a long poll delays no Commit
 

@@ -33,6 +33,11 @@ func (c *Consumer) changePosition(ctx context.Context, op wire.PositionOp, commi
 	if c.ctx.Err() != nil {
 		return ErrClosed
 	}
+	if op == wire.PositionAdvance && !c.opened.Load() {
+		if _, err := c.position(ctx, &c.positions, wire.PositionOpen, c.cfg.After); err != nil {
+			return err
+		}
+	}
 	_, err := c.position(ctx, &c.positions, op, commit)
 	return err
 }
@@ -51,6 +56,7 @@ func (c *Consumer) position(ctx context.Context, x *exchange, op wire.PositionOp
 			return 0, err
 		}
 		if m.Result == wire.OK {
+			c.opened.Store(true)
 			return m.Commit, nil
 		}
 		if m.Result != wire.RetryLater {
@@ -65,7 +71,7 @@ func (c *Consumer) position(ctx context.Context, x *exchange, op wire.PositionOp
 func positionError(result wire.Result, commit uint64) error {
 	switch result {
 	case wire.NotFound:
-		return errors.New("it does not exist: it was deleted, or Next has not been called")
+		return errors.New("it has been deleted")
 	case wire.Conflict:
 		return errors.New("it exists with another prefix")
 	case wire.Invalid:

@@ -43,7 +43,7 @@ moves only over what has been printed, so a run that is killed may be followed
 by repeats, but never by a gap.`,
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json
-  harrowgate consume --edges edge1:7400 --credential reader.pem --after 1200 --limit 10`,
+  harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: f.run,
 	}

@@ -44,7 +44,7 @@ One credential has at most 16 lines in flight. Several, from --parallel or from
 repeating --credential, share the lines out and go that much faster, but keep
 order only within each share.`,
 		Example: `  echo 'open valve 7' | harrowgate publish valves/7 --dir demo
-  harrowgate publish meters/1 readings.txt --edges edge1:7400 --credential gw1.pem
+  harrowgate publish meters/1 readings.txt --edges edge1:7500 --credential gw1.pem
   harrowgate publish meters/1 readings.txt --dir demo --credential gw1.pem --outbox gw1.outbox --resume
   harrowgate publish import/2026 huge.txt --dir demo --parallel 64`,
 		Args: cobra.RangeArgs(1, 2),

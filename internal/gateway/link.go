@@ -13,6 +13,8 @@ const (
 	// maxDoublings times, while dials time out, to suit a very slow link.
 	dialTimeout  = 10 * time.Second
 	maxDoublings = 3
+	// minGreetingWait is the least wait for a greeting on an open connection.
+	minGreetingWait = 600 * time.Millisecond
 	// minPatience is the least silence after which a connection counts as dead.
 	// The last two thirds of it are filled with pings.
 	minPatience = 5 * time.Second
@@ -86,6 +88,14 @@ func (c *Core) Link(now time.Duration) LinkAction {
 		return HangUp
 	}
 	return Stay
+}
+
+// Opened reports that the dial has succeeded. The greeting is then one round
+// trip away, and the dial took at least two. A host need not call it.
+func (c *Core) Opened(now time.Duration) {
+	if l := &c.link; l.phase == dialing {
+		l.until = now + max(minGreetingWait, now-l.began)<<min(l.silences, maxDoublings)
+	}
 }
 
 // Connected reports whether an edge has greeted the current connection.

@@ -103,3 +103,14 @@ func TestRedialsBackOffUntilTheLinkIsUp(t *testing.T) {
 		t.Error("no dial when the link came up")
 	}
 }
+
+func TestLostGreetingCostsLessThanASecond(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.device("gw", 20*time.Millisecond)
+	d.in.loss = 1
+	d.write("1")
+	w.run(100 * time.Millisecond)
+	d.in.loss = 0
+	w.run(900 * time.Millisecond)
+	d.wantOutcomes(Acknowledged)
+}

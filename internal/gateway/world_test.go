@@ -191,7 +191,13 @@ func (d *device) dial() {
 	d.dials++
 	d.conn = d.dials
 	conn := d.conn
-	d.after(d.between(d.rttMin, d.rttMax)*5/2, func() { d.answer(conn, path{}, d.cluster.Greeting()) })
+	d.after(d.between(d.rttMin, d.rttMax)*5/2, func() {
+		if conn == d.conn {
+			d.core.Opened(d.now)
+			d.step()
+			d.answer(conn, d.in, d.cluster.Greeting())
+		}
+	})
 }
 
 func (d *device) carry(conn int, p path, deliver func()) {
