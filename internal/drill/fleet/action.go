@@ -84,8 +84,7 @@ func (g *gateway) interrupted(at time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.waiting) > 0 {
-		due := g.waiting[0].at
-		g.shard.meter.waited(g.device.ID.Group(), due, at-max(due, g.cameBack, g.lastAck))
+		g.shard.meter.interrupted(g.device.ID.Group(), max(g.waiting[0].at, g.cameBack, g.lastAck), at)
 	}
 }
 

@@ -29,21 +29,21 @@ func (m *meter) write(group int, due, acked, ready, waitingSince time.Duration) 
 	defer m.mu.Unlock()
 	m.result.Acked.Add(acked)
 	record.Grow(&m.result.Seconds, int(acked/time.Second)).Acked++
-	m.latency(group, due, acked-due, acked-ready, acked-waitingSince)
+	m.latency(group, due, acked-due, acked-ready)
+	m.wait(group, waitingSince, acked)
 }
 
 // failed notes a write that counts as infinitely slow. One that is pending has waited for ever.
 func (m *meter) failed(group int, due time.Duration, pending bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var wait time.Duration
+	m.latency(group, due, record.Forever, record.Forever)
 	if pending {
-		wait = record.Forever
+		m.result.Groups[group].LongestWait = record.Forever
 	}
-	m.latency(group, due, record.Forever, record.Forever, wait)
 }
 
-func (m *meter) latency(group int, due, latency, ready, wait time.Duration) {
+func (m *meter) latency(group int, due, latency, ready time.Duration) {
 	second := &record.Grow(&m.result.Seconds, int(due/time.Second)).Ready
 	second.Coarse = true
 	second.Add(ready)
@@ -51,16 +51,19 @@ func (m *meter) latency(group int, due, latency, ready, wait time.Duration) {
 		window := record.Grow(&g.Windows, int(due/record.Window))
 		window.Due.Add(latency)
 		window.Ready.Add(ready)
-		g.LongestWait = max(g.LongestWait, wait)
 	}
 }
 
-func (m *meter) waited(group int, due, wait time.Duration) {
+// wait counts the part of a wait that lies after the warm-up, whenever its write fell due.
+func (m *meter) wait(group int, from, to time.Duration) {
+	g := &m.result.Groups[group]
+	g.LongestWait = max(g.LongestWait, to-max(from, m.warmup))
+}
+
+func (m *meter) interrupted(group int, waitingSince, at time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if g := &m.result.Groups[group]; due >= m.warmup {
-		g.LongestWait = max(g.LongestWait, wait)
-	}
+	m.wait(group, waitingSince, at)
 }
 
 func (m *meter) returned(group int, took time.Duration, firstAck, backlog bool) {

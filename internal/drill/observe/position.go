@@ -15,16 +15,29 @@ const positionInterval = 250 * time.Millisecond
 // the drill's records and no others.
 func (o *Observer) openPositions(ctx context.Context) error {
 	for _, g := range o.s.Groups {
-		position, err := o.reader(client.ConsumerConfig{Name: "drill-" + g.Name, Prefix: g.Prefix(), After: o.after})
-		if err == nil {
-			o.positions = append(o.positions, position)
-			err = position.Commit(ctx, o.after)
-		}
-		if err != nil {
+		if err := o.openPosition(ctx, client.ConsumerConfig{Name: "drill-" + g.Name, Prefix: g.Prefix(), After: o.after}); err != nil {
 			return fmt.Errorf("keep a position in %q: %w", g.Prefix(), err)
 		}
 	}
 	return nil
+}
+
+func (o *Observer) openPosition(ctx context.Context, config client.ConsumerConfig) error {
+	// Reading is what makes the position. The consumer that keeps it never reads, so it fetches nothing.
+	opener, err := o.reader(config)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = opener.Close() }()
+	if _, err := opener.Next(ctx); err != nil {
+		return err
+	}
+	keeper, err := o.reader(config)
+	if err != nil {
+		return err
+	}
+	o.positions = append(o.positions, keeper)
+	return keeper.Commit(ctx, o.after) // an earlier drill may have left it further back
 }
 
 // advancePositions frees the log as it is read. It holds back until the log has taken a quarter

@@ -74,7 +74,9 @@ func (m *monitor) add(replica int, s admin.Status, now time.Duration) {
 		m.primary = s
 	}
 	m.commit = max(m.commit, s.Commit)
-	m.states.Add(replica, s.Commit, s.Digest, s.Sessions)
+	if s.Digest != "" { // it is unknown just after a checkpoint is loaded
+		m.states.Add(replica, s.Commit, s.Digest, s.Sessions)
+	}
 	since := func(now, before uint64) uint64 { return now - min(now, before) }
 	m.table.Peak = max(m.table.Peak, s.Sessions)
 	m.table.Registrations = max(m.table.Registrations, since(s.Counters.Registrations, m.before.Registrations))
