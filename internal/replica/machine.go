@@ -12,6 +12,7 @@ type machine struct {
 	broker   *broker.Broker
 	digest   uint64
 	answered []*proposal
+	witness  func(vsr.Entry, uint64)
 }
 
 // applied is the broker's state after a job on the apply lane, as the node sees it.
@@ -44,6 +45,9 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 	m.broker.Apply(e, parts)
 	if e.Numbers > 0 {
 		m.digest = m.broker.Digest()
+	}
+	if m.witness != nil {
+		m.witness(e, m.broker.Digest())
 	}
 }
 

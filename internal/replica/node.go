@@ -45,6 +45,9 @@ type Config struct {
 	// EdgeQueueBytes from one edge, and four times as much from all, may wait
 	// for the log. Further batches are answered without it. 16 MiB.
 	EdgeQueueBytes int
+
+	// Witness, if set, is shown each applied entry and the state's digest after it.
+	Witness func(e vsr.Entry, digest uint64)
 }
 
 func (c Config) withDefaults() Config {
@@ -82,7 +85,7 @@ type Counts struct {
 
 // New returns a node that starts from what its disk held. Check Err.
 func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
-	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New()}}
+	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New(), witness: config.Witness}}
 	n.applied = n.machine.report()
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
 	n.view, _ = n.vsr.Leading()
