@@ -43,7 +43,7 @@ func (r *Replica) mendHistory() {
 	}
 	if first < r.saver.released && m.misses >= 2*r.cfg.Replicas && !r.transfer.active {
 		r.stop(fmt.Errorf("op %d is damaged and the peers have released it: start this replica again, "+
-			"and it will fetch a checkpoint", first))
+			"and it will fetch a checkpoint: %w", first, ErrMissing))
 		return
 	}
 	r.ask(&m.request, &Fetch{From: first, Through: last, Repair: true}, func(_ int, p *peer) bool {

@@ -1,0 +1,48 @@
+// Command harrowgate-sim runs the deterministic simulator over a range of
+// seeds, or replays one.
+//
+//	go run ./cmd/harrowgate-sim -seeds 100000
+//	go run ./cmd/harrowgate-sim -replay 4711
+package main
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/sim"
+)
+
+func main() {
+	first := flag.Uint64("first", 1, "the first seed")
+	seeds := flag.Int("seeds", 1000, "how many seeds to run")
+	failures := flag.Int("failures", 10, "stop after this many failing seeds")
+	replay := flag.Uint64("replay", 0, "run this seed alone, and print what happens")
+	flag.Parse()
+	debug.SetGCPercent(1600) // a run's live heap is a few megabytes
+
+	if *replay != 0 {
+		if result := sim.Run(*replay, os.Stdout); result.Err != nil {
+			fmt.Println("FAILED", result.Err)
+			os.Exit(1)
+		}
+		return
+	}
+	start := time.Now()
+	sum := sim.Sweep(*first, *seeds, *failures)
+	for _, path := range slices.Sorted(maps.Keys(sum.Paths)) {
+		fmt.Printf("%12d  %s\n", sum.Paths[path], path)
+	}
+	for _, f := range sum.Failures {
+		fmt.Printf("seed %d FAILED %v\n", f.Seed, f.Err)
+	}
+	fmt.Printf("%d seeds from %d, %d failed, %d steps a seed, %v\n",
+		sum.Seeds, *first, len(sum.Failures), sum.Steps/max(1, sum.Seeds), time.Since(start).Round(time.Second))
+	if len(sum.Failures) > 0 {
+		os.Exit(1)
+	}
+}

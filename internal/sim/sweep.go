@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"runtime"
+	"sync"
+)
+
+// A Summary adds up many runs.
+type Summary struct {
+	Seeds, Steps int
+	Paths        map[string]int
+	Failures     []Failure
+}
+
+// A Failure is a seed that broke a promise.
+type Failure struct {
+	Seed uint64
+	Err  error
+}
+
+// Sweep runs consecutive seeds on every core, until maxFailures have failed.
+func Sweep(first uint64, seeds, maxFailures int) Summary {
+	sum := Summary{Paths: map[string]int{}}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	next := first
+	for range runtime.GOMAXPROCS(0) {
+		wg.Go(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			for next < first+uint64(seeds) && len(sum.Failures) < maxFailures {
+				seed := next
+				next++
+				mu.Unlock()
+				result := Run(seed, nil)
+				mu.Lock()
+				sum.Seeds++
+				sum.Steps += result.Steps
+				for path, n := range result.Paths {
+					sum.Paths[path] += n
+				}
+				if result.Err != nil {
+					sum.Failures = append(sum.Failures, Failure{seed, result.Err})
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return sum
+}

@@ -1,0 +1,176 @@
+// Package sim runs a whole cluster, with its edges, gateways and consumers, in
+// one goroutine, and breaks it in ways that one seed decides. The replicas,
+// storage, table, edge logic and client logic are the production code. An
+// oracle checks every promise as the run goes; then the faults stop, and
+// everything must finish.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+)
+
+// healLimit is how long a healed cluster may take to finish all work.
+const healLimit = 120 * time.Second
+
+// A Result describes one run.
+type Result struct {
+	Steps int            // events run
+	Paths map[string]int // how often each notable thing happened
+	Err   error          // the broken promise, if any
+}
+
+// A World is one simulated deployment.
+type World struct {
+	plan  plan
+	rand  *rand.Rand
+	now   time.Duration
+	queue queue
+	trace io.Writer
+	self  *process // runs what no fault can stop
+	Result
+
+	healed    bool
+	network   network
+	machines  []*machine
+	edges     []*edgeHost
+	devices   []*device
+	consumers []*consumer
+	oracle    *oracle
+}
+
+// Run simulates one seed. If trace is not nil, the run tells its story there.
+func Run(seed uint64, trace io.Writer) Result {
+	r := rand.New(rand.NewPCG(seed, 0x4861_7272_6f77))
+	w := newWorld(r, drawPlan(r), trace)
+	w.guard(func() {
+		w.logf("plan %+v", w.plan)
+		w.start()
+		w.self.after(300*ms, w.misbehave)
+		w.runFor(w.plan.Length)
+		w.finish()
+	})
+	return w.Result
+}
+
+func newWorld(r *rand.Rand, p plan, trace io.Writer) *World {
+	w := &World{plan: p, rand: r, trace: trace, Result: Result{Paths: map[string]int{}}}
+	w.self = &process{w: w}
+	w.oracle = newOracle(w)
+	return w
+}
+
+func (w *World) start() {
+	for i := range w.plan.Replicas {
+		w.machines = append(w.machines, newMachine(w, i))
+	}
+	for _, m := range w.machines {
+		m.start()
+	}
+	for range w.plan.Edges {
+		w.edges = append(w.edges, newEdge(w))
+	}
+	for i := range w.plan.Gateways {
+		w.addDevice(w.oracle.addCredential(i))
+	}
+	for i := range w.plan.Consumers {
+		w.consumers = append(w.consumers, newConsumer(w, i))
+	}
+}
+
+type violation struct{ error }
+
+// failf ends the run with a broken promise.
+func (w *World) failf(format string, args ...any) {
+	panic(violation{fmt.Errorf("at %v: "+format, append([]any{w.now}, args...)...)})
+}
+
+// guard turns a violation, or a failed assertion in the product, into Err.
+func (w *World) guard(f func()) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case violation:
+			w.Err = p.error
+		default:
+			w.Err = fmt.Errorf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
+		}
+	}()
+	f()
+}
+
+func (w *World) logf(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%10.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *World) count(path string, n uint64) {
+	if n > 0 {
+		w.Paths[path] += int(n)
+	}
+}
+
+func (w *World) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *World) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func (w *World) runFor(d time.Duration) {
+	end := w.now + d
+	for len(w.queue.events) > 0 && w.queue.events[0].at <= end {
+		e := w.queue.pop()
+		w.now = e.at
+		w.Steps++
+		e.in.run(e.f)
+	}
+	w.now = end
+}
+
+// await runs until nothing is lacking, and fails with what is if that takes too long.
+func (w *World) await(limit time.Duration, lacking func() string) {
+	for end := w.now + limit; ; w.runFor(50 * ms) {
+		what := lacking()
+		if what == "" {
+			return
+		}
+		if w.now >= end {
+			w.failf("no progress in %v: %s", limit, what)
+		}
+	}
+}
+
+// finish heals everything, and requires that every write, consumer and replica finishes.
+func (w *World) finish() {
+	w.heal()
+	w.await(healLimit, func() string {
+		for _, m := range w.machines {
+			if what := m.lacking(); what != "" {
+				return what
+			}
+		}
+		for _, d := range w.devices {
+			if what := d.lacking(); what != "" {
+				return what
+			}
+		}
+		for _, c := range w.consumers {
+			if what := c.lacking(); what != "" {
+				return what
+			}
+		}
+		return ""
+	})
+	for _, m := range w.machines {
+		w.auditReplica(m)
+		m.tally()
+	}
+	for _, e := range w.edges {
+		e.tally()
+	}
+	w.oracle.finish()
+}
