@@ -30,11 +30,11 @@ func (t *Table) Advance(now time.Duration) {
 		}
 		t.logTime = now
 	}
-	for i := 0; i < shedPerAdvance && t.slots.Len() > t.limits.Slots && t.lapsed(t.slots.Oldest()); i++ {
-		t.end(t.slots.Oldest(), &t.counts.Evicted)
-	}
 	for i := 0; i < shedPerAdvance && t.history.Len() > t.limits.Receipts; i++ {
 		t.forgetOldest()
+	}
+	for i := 0; i < shedPerAdvance && t.slots.Len() > t.limits.Slots && t.lapsed(t.slots.Oldest()); i++ {
+		t.end(t.slots.Oldest(), &t.counts.Evicted)
 	}
 	t.countLapsed(countPerAdvance)
 }
@@ -104,10 +104,7 @@ type Room struct {
 
 // Room returns the room for new sessions.
 func (t *Table) Room() Room {
-	var room Room
-	if free := t.limits.Slots - t.slots.Len(); free >= 0 {
-		room.Available = free + t.lapse.count
-	}
+	room := Room{Available: max(0, t.limits.Slots-t.slots.Len()+t.lapse.count)}
 	if t.priority {
 		room.Reserved = min(room.Available, t.limits.Slots/reservedShare)
 	}

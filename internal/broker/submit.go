@@ -151,6 +151,7 @@ func admit(a *wire.Answer, admission session.Admission) {
 		attach(a, admission.Receipt)
 	case session.Busy:
 		retryLater(a, min(admission.RetryAfter, retryBusy))
+		a.Taken = true
 	case session.Full:
 		retryLater(a, min(admission.RetryAfter, spread(&a.Nonce)))
 	default:

@@ -1,0 +1,267 @@
+package session_test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"corvale.example/harrowgate/session"
+)
+
+type failer interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+func newTable(t failer, limits session.Limits) *session.Table {
+	t.Helper()
+	table, err := session.New(limits)
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	return table
+}
+
+func encode(t failer, s *session.Snapshot) []byte {
+	t.Helper()
+	defer s.Release()
+	var buf bytes.Buffer
+	if _, err := s.WriteTo(&buf); err != nil {
+		t.Fatalf("%v", err)
+	}
+	return buf.Bytes()
+}
+
+func load(data []byte) (*session.Table, error) {
+	return session.Load(bufio.NewReader(bytes.NewReader(data)))
+}
+
+// trial drives the model and two tables, of which the second keeps restarting.
+type trial struct {
+	model  model
+	tables [2]*session.Table
+	commit session.Commit
+	now    time.Duration
+	frozen bool
+	sent   []session.Registration // any may arrive again, however late
+	dead   map[session.Nonce]bool // has had a session, or was told that it never will
+
+	held      *session.Snapshot // taken some steps ago
+	heldBytes []byte
+	seen      map[string]int
+}
+
+func equal[T comparable](t *rapid.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s:\n got %+v\nwant %+v", what, got, want)
+	}
+}
+
+func (x *trial) next() session.Commit {
+	x.commit++
+	return x.commit
+}
+
+func drawKey(t *rapid.T) session.Key { return session.Key{rapid.ByteRange(1, 5).Draw(t, "credential")} }
+
+func (x *trial) register(t *rapid.T) {
+	r := session.Registration{
+		Credential: drawKey(t), Nonce: session.Nonce{1, byte(len(x.sent)), byte(len(x.sent) >> 8)},
+		Since:  x.commit + 1 - min(x.commit+1, rapid.SampledFrom([]session.Commit{1, 1, 1, 1, 2, 5, 20, 0}).Draw(t, "lag")),
+		Window: rapid.SampledFrom([]int{1, 2, 3, 16, 16, 16, 0, 17}).Draw(t, "window"),
+	}
+	if s := x.model.live[r.Credential]; s != nil && rapid.Bool().Draw(t, "finished") {
+		r.Finished = s.nonce
+	}
+	x.sent = append(x.sent, r)
+	x.deliver(t, r)
+}
+
+func (x *trial) registerAgain(t *rapid.T) {
+	if len(x.sent) == 0 {
+		t.Skip()
+	}
+	x.deliver(t, x.sent[len(x.sent)-1-rapid.IntRange(0, len(x.sent)-1).Draw(t, "age")])
+}
+
+func (x *trial) deliver(t *rapid.T, r session.Registration) {
+	at := x.next()
+	want := x.model.register(at, r)
+	for _, table := range x.tables {
+		equal(t, "peek", table.PeekRegister(at-1, r).Decision, want.Decision)
+		equal(t, "register", table.Register(at, r), want)
+	}
+	x.seen[fmt.Sprint("decision ", want.Decision)]++
+
+	switch want.Decision {
+	case session.Opened, session.TookOver:
+		equal(t, "a second life for a nonce", x.dead[r.Nonce], false)
+		x.dead[r.Nonce] = true
+	case session.Outdated:
+		x.dead[r.Nonce] = true
+		truth := session.Receipt{Known: true}
+		if i := slices.IndexFunc(x.model.all, func(s *modelSession) bool { return s.nonce == r.Nonce }); i >= 0 {
+			truth = x.model.all[i].receipt()
+		}
+		if want.Receipt.Known {
+			equal(t, "a receipt against the truth", want.Receipt, truth)
+		}
+		x.seen[fmt.Sprint("outdated, known ", want.Receipt.Known, ", ran ", truth.Watermark > 0)]++
+	default:
+	}
+}
+
+// drawSession returns a session, mostly a recent one, under its own credential or now and then another.
+func (x *trial) drawSession(t *rapid.T) (session.Key, *modelSession) {
+	if len(x.model.all) == 0 {
+		t.Skip()
+	}
+	s := x.model.all[len(x.model.all)-1-rapid.IntRange(0, len(x.model.all)-1).Draw(t, "age")]
+	if rapid.IntRange(0, 19).Draw(t, "impostor") == 7 {
+		return drawKey(t), s
+	}
+	return s.key, s
+}
+
+func (x *trial) requests(t *rapid.T) {
+	key, s := x.drawSession(t)
+	first := max(0, len(s.ran)+rapid.SampledFrom([]int{1, 1, 1, 0, -1, -2, -15, -16, 2}).Draw(t, "from"))
+	checksum, refusals := rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "content"), rapid.Uint32().Draw(t, "refusals")
+	for i := range rapid.IntRange(1, 20).Draw(t, "count") {
+		r := session.Request{Credential: key, Session: s.id, Number: session.RequestNum(first + i), Checksum: session.Checksum((first+i)*2 + checksum)}
+		reply := session.Reply{Commit: x.next(), Value: uint64(x.commit) * 3, Refused: refusals>>i&1 == 1}
+		want := x.model.request(r, reply)
+		for _, table := range x.tables {
+			peeked := want
+			if want.Verdict == session.Applied || want.Verdict == session.Gap {
+				peeked = session.Answer{Verdict: session.Undecided}
+			}
+			equal(t, "peek", table.Peek(x.commit-1, r), peeked)
+			ran := false
+			equal(t, "request", table.Request(x.commit, r, func() (uint64, bool) {
+				ran = true
+				return reply.Value, reply.Refused
+			}), want)
+			equal(t, "ran", ran, want.Verdict == session.Applied)
+		}
+		x.seen[fmt.Sprint("verdict ", want.Verdict)]++
+	}
+}
+
+func (x *trial) keepAliveOrClose(t *rapid.T) {
+	key, s := x.drawSession(t)
+	live := x.model.use(x.next(), key, s.id) != nil
+	which := rapid.IntRange(0, 2).Draw(t, "keep alive, close or end")
+	for _, table := range x.tables {
+		do := []func(session.Commit, session.Key, session.ID) bool{table.KeepAlive, table.Close, table.End}[which]
+		equal(t, "live", do(x.commit, key, s.id), live)
+	}
+	if live && which > 0 {
+		x.model.end(s)
+	}
+}
+
+func (x *trial) wait(t *rapid.T) {
+	x.advance(time.Duration(rapid.IntRange(0, 8).Draw(t, "seconds")) * time.Second)
+}
+
+func (x *trial) advance(by time.Duration) {
+	x.now += by
+	if x.frozen {
+		by = 0
+	}
+	x.model.advance(by)
+	for _, table := range x.tables {
+		table.Advance(x.now)
+	}
+}
+
+func (x *trial) drawLimits(t *rapid.T, receipts int) session.Limits {
+	return session.Limits{
+		Slots: rapid.IntRange(1, 4).Draw(t, "slots"), Receipts: rapid.IntRange(0, receipts).Draw(t, "receipts"),
+		Lease: time.Duration(rapid.IntRange(1, 10).Draw(t, "lease")) * time.Second,
+	}
+}
+
+func (x *trial) reconfigure(t *rapid.T, receipts int) {
+	x.model.limits, x.frozen = x.drawLimits(t, receipts), rapid.IntRange(0, 4).Draw(t, "frozen") == 3
+	for _, table := range x.tables {
+		equal(t, "error", table.SetLimits(x.model.limits), nil)
+		table.SetFrozen(x.frozen)
+	}
+	x.advance(0)
+}
+
+func (x *trial) restart(t *rapid.T) {
+	if x.held != nil && !bytes.Equal(encode(t, x.held), x.heldBytes) {
+		t.Fatal("a snapshot changed after it was taken")
+	}
+	x.held, x.heldBytes = x.tables[0].Snapshot(), encode(t, x.tables[1].Snapshot())
+	var err error
+	if x.tables[1], err = load(x.heldBytes); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (x *trial) check(t *rapid.T) {
+	m, lapsed := &x.model, 0
+	for _, s := range m.live {
+		if m.lapsed(s) {
+			lapsed++
+		}
+	}
+	for _, table := range x.tables {
+		stats := table.Stats()
+		equal(t, "sessions, lapsed, receipts", [3]int{stats.Sessions, stats.Lapsed, stats.Receipts}, [3]int{len(m.live), lapsed, len(m.known)})
+		equal(t, "horizon", stats.Horizon, m.horizon)
+		equal(t, "room", stats.Room.Available, max(0, m.limits.Slots-len(m.live)+lapsed))
+		equal(t, "pressure", stats.Pressure, 2*(len(m.live)-lapsed) >= m.limits.Slots)
+		equal(t, "digest", table.Digest(), x.tables[0].Digest())
+		for _, s := range m.all {
+			got := table.Receipt(x.commit, s.key, s.id)
+			if m.live[s.key] == s {
+				equal(t, "receipt of a live session", got, session.Receipt{})
+				if held := table.Inspect(s.key).Live.Replies; !slices.Equal(held, s.ran[max(0, len(s.ran)-s.window):]) {
+					t.Fatalf("holds %v of %v", held, s.ran)
+				}
+				continue
+			}
+			equal(t, "receipt", got, m.receiptOf(s))
+			if got.Known {
+				equal(t, "a receipt against the truth", got, s.receipt())
+			}
+		}
+	}
+}
+
+// TestAgainstModel compares every answer with the model's, and every receipt
+// with what really ran.
+func TestAgainstModel(t *testing.T) {
+	seen := map[string]int{}
+	for _, receipts := range []int{0, 2, 8} {
+		t.Run(fmt.Sprint("receipts up to ", receipts), rapid.MakeCheck(func(t *rapid.T) {
+			x := &trial{dead: map[session.Nonce]bool{}, seen: seen}
+			x.model = model{limits: x.drawLimits(t, receipts), live: map[session.Key]*modelSession{}}
+			x.tables = [2]*session.Table{newTable(t, x.model.limits), newTable(t, x.model.limits)}
+			for range 4 {
+				t.Repeat(map[string]func(*rapid.T){
+					"register": x.register, "register more": x.register, "register again": x.registerAgain,
+					"requests": x.requests, "more requests": x.requests, "keep alive or close": x.keepAliveOrClose,
+					"wait": x.wait, "restart": x.restart, "": x.check,
+					"reconfigure": func(t *rapid.T) { x.reconfigure(t, receipts) },
+				})
+			}
+		}))
+	}
+	t.Log(seen)
+	// 8 decisions, 7 verdicts, and an outdated nonce known or not to have run or not.
+	if len(seen) != 8+7+4 {
+		t.Error("some outcomes never occurred")
+	}
+}
