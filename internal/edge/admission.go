@@ -26,9 +26,10 @@ const (
 // admission shares the primary's credits among new registrations, oldest first.
 type admission struct {
 	queue    credentialHeap // by when each began to wait
+	latest   time.Duration  // the last place given out; no two are equal
 	inFlight int            // registrations that hold a credit
-	// credits and priorityCredits are the primary's latest, or 0 once the table
-	// has turned out to be fuller than they said.
+	// credits and priorityCredits are the primary's latest, less the slots taken
+	// since; or 0 once the table has turned out to be fuller than they said.
 	credits, priorityCredits int
 }
 
@@ -37,6 +38,15 @@ func (a *admission) hasCredit(priority bool) bool {
 		return a.inFlight < a.credits+a.priorityCredits
 	}
 	return a.inFlight < a.credits
+}
+
+// spend notes that a credit has become a session.
+func (a *admission) spend() {
+	if a.credits > 0 {
+		a.credits--
+	} else {
+		a.priorityCredits = max(0, a.priorityCredits-1)
+	}
 }
 
 // An applicant is a credential's standing with admission.
@@ -86,7 +96,8 @@ func (c *Core) apply(now time.Duration, t ticket, s *summary, body []byte) (bega
 	}
 	began = len(a.waiters) == 0
 	if began && now >= a.keptUntil {
-		a.waitingSince = now
+		c.admission.latest = max(now, c.admission.latest+1)
+		a.waitingSince = c.admission.latest
 	}
 	w, kept := waiter{}, false
 	if began || a.waitsWith(s.nonce) && len(a.waiters) < maxApplication {
@@ -237,6 +248,9 @@ func (c *Core) registrationAnswered(now time.Duration, t ticket, cmd *wire.Comma
 	a := &cred.applicant
 	if answer.Result == wire.Registered {
 		a.keptUntil = 0
+		if t.credit {
+			c.admission.spend()
+		}
 		if a.waitsWith(answer.Nonce) {
 			c.release(cred, false)
 		}

@@ -107,7 +107,7 @@ func (r *Request) parsePosition(id *Identity) error {
 	var m wire.Position
 	err := m.Decode(r.body)
 	r.summary = summary{kind: wire.KindPosition, id: m.ID}
-	// The cluster lets only a position's owner move or delete it.
-	r.forbidden = m.Op == wire.PositionOpen && !id.covers(m.Prefix)
+	// A deletion names no prefix; the cluster allows it only to the owner.
+	r.forbidden = m.Op != wire.PositionDelete && !id.covers(m.Prefix)
 	return err
 }

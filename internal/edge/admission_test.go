@@ -1,0 +1,171 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder := w.registered("holder")
+	logged := w.primary.Logged
+	first, second := w.gateway("first"), w.gateway("second")
+	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, Stream)
+	for _, g := range []*client{first, second, urgent} {
+		g.submit(1)
+		g.submit(2)
+		w.pass(20 * time.Millisecond)
+	}
+	if stats := w.core.Stats(w.now); stats.Waiting != 3 || w.primary.Logged != logged {
+		t.Fatalf("%d wait, and %d commands were logged; want 3 and 0", stats.Waiting, w.primary.Logged-logged)
+	}
+	for _, next := range []*client{urgent, first, second} {
+		next.expect("")
+		holder.close()
+		w.settle()
+		next.expect("1:applied 2:applied")
+		holder = next
+	}
+	w.requireIdle()
+}
+
+func TestWhatNeedsNoSlotPassesTheQueue(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder := w.registered("holder")
+
+	w.core = New(Config{Replicas: testReplicas}) // an edge that never saw it
+	w.announce()
+	w.gateway("waiter").submit(1)
+	moved := w.gateway("holder")
+	moved.nonce, moved.since = holder.nonce, holder.since
+	moved.submit(1)
+	w.settle()
+	moved.expect("1:applied")
+}
+
+func TestALongWaitIsAnnouncedAndKeepsItsPlace(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder, old, young := w.registered("holder"), w.gateway("old"), w.gateway("young")
+	old.submit(1)
+	w.pass(streamPatience + TickInterval)
+	old.expect("retry_later")
+	young.submit(1)
+	w.pass(100 * time.Millisecond)
+	old.submit(1)
+	holder.close()
+	w.settle()
+	old.expect("1:applied")
+	young.expect("")
+}
+
+func TestASilentApplicantLeavesTheQueue(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.registered("holder")
+	silent, gone := w.gateway("silent"), w.gateway("gone")
+	silent.submit(1)
+	gone.submit(1)
+	w.settle()
+	w.core.Closed(w.now, gone.conn)
+	w.pass(grace + 2*time.Second)
+	w.requireIdle()
+}
+
+func TestACallThatWasToldToRetryGetsNoSessionBehindItsBack(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder := w.registered("holder")
+	caller := w.open(Identity{Name: "caller", Role: Gateway}, Calls)
+	caller.submit()
+	w.pass(callPatience + TickInterval)
+	caller.expect("retry_later")
+	w.requireIdle()
+
+	// When it returns it is ahead of those who came meanwhile.
+	later := w.gateway("later")
+	later.submit()
+	w.pass(50 * time.Millisecond)
+	caller.submit()
+	w.settle()
+	holder.close()
+	w.settle()
+	caller.expect("registered")
+	later.expect("")
+}
+
+func TestARegistrationThatLosesTheRaceForASlotWaitsInstead(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	outdated := w.primary.State(0)
+	holder := w.registered("holder")
+	w.fromReplica(0, outdated.Append(nil))
+
+	loser := w.gateway("loser")
+	loser.submit(1)
+	loser.submit(2)
+	w.settle()
+	loser.expect("")
+	holder.close()
+	w.settle()
+	loser.expect("1:applied 2:applied")
+	w.requireIdle()
+}
+
+func TestHintsSpreadAHerd(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.registered("holder")
+	var herd []*client
+	for i := range 200 {
+		herd = append(herd, w.gateway(fmt.Sprint("g", i)))
+		herd[i].submit(1)
+	}
+	w.pass(streamPatience + TickInterval)
+	hints := make(map[uint32]bool)
+	for _, g := range herd {
+		hints[g.answers()[0].RetryAfter] = true
+	}
+	if len(hints) < 50 {
+		t.Fatalf("200 gateways were given only %d different times", len(hints))
+	}
+}
+
+func TestAFullQueueAnswersAtOnce(t *testing.T) {
+	w := newWorld(t, 1, Config{MaxWaitingBytes: 250})
+	w.registered("holder")
+	queued, refused := w.gateway("queued"), w.gateway("refused")
+	queued.submit(1)
+	refused.submit(1)
+	w.settle()
+	queued.expect("")
+	refused.expect("retry_later")
+}
+
+func TestAFleetLargerThanTheTableTakesEvenTurns(t *testing.T) {
+	const fleet, rounds = 50, 500
+	w := newWorld(t, 5, Config{})
+	turns := make([]int, fleet)
+	var gateways []*client
+	for i := range fleet {
+		gateways = append(gateways, w.gateway(fmt.Sprint("g", i)))
+		gateways[i].submit(1)
+	}
+	for range rounds {
+		w.pass(TickInterval)
+		for i, g := range gateways {
+			for _, a := range g.answers() {
+				if a.Result == wire.Registered {
+					turns[i]++
+					g.close()
+					w.settle()
+					g.redraw()
+					g.submit(1)
+				}
+			}
+		}
+	}
+	for i, n := range turns {
+		if n < turns[0]-2 || n > turns[0]+2 || n < 10 {
+			t.Fatalf("gateway %d had %d turns and gateway 0 had %d", i, n, turns[0])
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package edge
+
+import (
+	"go/build"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+func TestTheCoreHasNoIO(t *testing.T) {
+	pkg, err := build.ImportDir(".", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range pkg.Imports {
+		if root, _, _ := strings.Cut(path, "/"); slices.Contains([]string{"net", "os", "sync", "syscall"}, root) {
+			t.Errorf("the core imports %s", path)
+		}
+	}
+}
+
+func TestNobodyIsServedBeforeAReplicaIsHeard(t *testing.T) {
+	_, refusal := New(Config{Replicas: 3}).Open(0, Identity{Name: "g", Role: Gateway}, Stream, new(client))
+	if refusal == nil || refusal.Code != wire.CodeBusy {
+		t.Fatalf("got %v, want a busy error", refusal)
+	}
+}
+
+func TestBadFramesCloseOnlyTheirOwnConnection(t *testing.T) {
+	submit := func(w wire.Write) []byte {
+		return (&wire.Submit{Session: 2, First: 1, Writes: []wire.Write{w}}).Append(nil)
+	}
+	damaged := writeOf("t", "payload")
+	damaged.Payload[0]++
+	for _, test := range []struct {
+		name  string
+		role  Role
+		frame []byte
+		code  wire.ErrorCode
+		text  string
+	}{
+		{"checksum", Gateway, submit(damaged), wire.CodeMalformed, "checksum"},
+		{"empty topic", Gateway, submit(writeOf("", "")), wire.CodeMalformed, "topic"},
+		{"control character", Gateway, submit(writeOf("a\nb", "")), wire.CodeMalformed, "control character"},
+		{"payload", Gateway, submit(writeOf("t", strings.Repeat("x", wire.MaxPayload+1))), wire.CodeTooLarge, "limit"},
+		{"cut short", Gateway, wire.End(wire.Begin(nil, wire.TypeSubmit), 0), wire.CodeMalformed, "cut short"},
+		{"gateway acts as an edge", Gateway, (&wire.Batch{}).Append(nil), wire.CodeMalformed, "frame type 64"},
+		{"gateway acts as a replica", Gateway, (&wire.State{}).Append(nil), wire.CodeMalformed, "frame type 66"},
+		{"gateway reads", Gateway, (&wire.Read{}).Append(nil), wire.CodeForbidden, "role gateway"},
+		{"gateway keeps a position", Gateway, (&wire.Position{Op: wire.PositionOpen, Name: []byte("p")}).Append(nil), wire.CodeForbidden, "role gateway"},
+		{"consumer writes", Consumer, submit(writeOf("t", "")), wire.CodeForbidden, "role consumer"},
+		{"admin closes a session", Admin, (&wire.Close{Session: 2}).Append(nil), wire.CodeForbidden, "role admin"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			w := newWorld(t, 100, Config{})
+			bystander, c := w.registered("bystander"), w.open(Identity{Name: "bad", Role: test.role}, Stream)
+			bystander.submit(1)
+			c.send(test.frame)
+			if c.reason == nil || c.reason.Code != test.code || !strings.Contains(c.reason.Text, test.text) {
+				t.Fatalf("closed with %+v, want code %d and %q", c.reason, test.code, test.text)
+			}
+			w.settle()
+			bystander.expect("1:applied")
+			if w.primary.Logged != 2 || len(c.reads) > 0 {
+				t.Fatal("the bad frame was passed on")
+			}
+		})
+	}
+}
+
+func TestAWriteOutsideTheCredentialsTopicsIsRefused(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	g := w.open(Identity{Name: "g", Role: Gateway, Topics: []string{"meters/", "alarms"}}, Stream)
+	g.submitWrites(1, writeOf("meters/1", ""), writeOf("meters", ""), writeOf("valves/meters/", ""), writeOf("alarms", ""))
+	w.settle()
+	g.expect("1:applied 2:refused 3:refused 4:applied")
+}
+
+func TestAGatewayCannotUseAnothersSession(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	owner, thief := w.registered("owner"), w.gateway("thief")
+	thief.session = owner.session
+	thief.submit(1)
+	thief.close()
+	w.settle()
+	thief.expect("session_ended")
+	owner.submit(1)
+	w.settle()
+	owner.expect("1:applied")
+}
+
+func TestAConsumerStaysWithinItsTopics(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	for prefix, allowed := range map[string]bool{"meters/": true, "meters/7": true, "meters": false, "": false} {
+		c := w.open(Identity{Name: "c", Role: Consumer, Topics: []string{"meters/"}}, Stream)
+		c.send((&wire.Position{Op: wire.PositionOpen, Name: []byte("p" + prefix), Prefix: []byte(prefix)}).Append(nil))
+		w.settle()
+		var answer wire.Positioned
+		if err := answer.Decode(c.frames[0].Body()); err != nil || (answer.Result == wire.OK) != allowed {
+			t.Errorf("a position on %q got %v, %v", prefix, answer.Result, err)
+		}
+		c.send((&wire.Read{Prefix: []byte(prefix)}).Append(nil))
+		if relayed := len(c.reads) == 1; relayed != allowed || len(c.reads)+len(c.frames) != 2 {
+			t.Errorf("a read of %q: %d relayed, %d frames", prefix, len(c.reads), len(c.frames))
+		}
+	}
+}
+
+func TestAConnectionHasFewReadsAtOnce(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	c := w.open(Identity{Name: "c", Role: Consumer}, Stream)
+	for range maxConnReads + 1 {
+		c.send((&wire.Read{}).Append(nil))
+	}
+	var refusal wire.Records
+	if err := refusal.Decode(c.frames[0].Body()); err != nil || refusal.Result != wire.RetryLater || len(c.reads) != maxConnReads {
+		t.Fatalf("%d reads relayed, then %v, %v", len(c.reads), refusal.Result, err)
+	}
+	w.core.ReadDone(c.conn, true)
+	if c.send((&wire.Read{}).Append(nil)); len(c.reads) != maxConnReads+1 {
+		t.Fatal("a finished read did not make room")
+	}
+}
+
+func TestRevocationCutsOldCertificatesAndSparesTheRotatedOne(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	outdated := Identity{Name: "g", Role: Gateway, Issued: 10}
+	old, rotated := w.open(outdated, Stream), w.open(Identity{Name: "g", Role: Gateway, Issued: 20}, Stream)
+	old.submit(1)
+	w.settle()
+	old.expect("1:applied")
+
+	for _, before := range []uint64{20, 5} { // a lagging replica cannot undo it
+		w.fromReplica(3, (&wire.Revoked{List: []wire.Revocation{{Key: wire.KeyOf("g"), IssuedBefore: before}}}).Append(nil))
+	}
+	_, refusal := w.core.Open(w.now, outdated, Stream, new(client))
+	if old.reason == nil || old.reason.Code != wire.CodeRevoked || refusal == nil || refusal.Code != wire.CodeRevoked {
+		t.Fatalf("the live connection got %v, and a new one %v", old.reason, refusal)
+	}
+	old.submitWrites(2, writeOf("t", "too late"))
+	rotated.session = old.session
+	rotated.submit(2)
+	w.settle()
+	rotated.expect("2:applied")
+}
+
+func TestDeadConnectionsAreReapedAndTheirCredentialForgotten(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	dead, live := w.gateway("g"), w.gateway("g")
+	w.pass(supersededTimeout + time.Second)
+	if dead.reason == nil || live.reason != nil {
+		t.Fatalf("the older connection was closed with %v, and the newer with %v", dead.reason, live.reason)
+	}
+	w.pass(idleTimeout + 2*remembered)
+	if c := w.core; live.reason == nil || len(c.credentials)+c.timers.Len()+c.unconnected+c.stats.Connections != 0 {
+		t.Fatalf("closed with %v; %d credentials and %d timers are left", live.reason, len(c.credentials), c.timers.Len())
+	}
+}
+
+func TestOneCredentialHasFewConnections(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	busy := w.gateway("g")
+	for range 100 {
+		w.now += time.Millisecond
+		busy.send((&wire.Ping{}).Append(nil))
+		w.gateway("g")
+	}
+	if n := w.core.Stats(w.now).Connections; n != maxGatewayStreams || busy.reason != nil {
+		t.Fatalf("%d connections; the one in use was closed with %v", n, busy.reason)
+	}
+}

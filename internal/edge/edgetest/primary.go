@@ -1,0 +1,114 @@
+// Package edgetest stands in for the replicas in tests of an edge.
+package edgetest
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// A Primary is the real state machine over a log in memory, which commits each
+// batch at once. It is not safe for concurrent use.
+type Primary struct {
+	Broker *broker.Broker
+	// Now is the log time of the next entry.
+	Now time.Duration
+	// Forget drops entries once they are applied. Then nothing can be read.
+	Forget bool
+	// Logged counts the commands that edges have put in the log.
+	Logged int
+
+	log     memoryLog
+	last    vsr.Header
+	buffer  []byte
+	settled vsr.Op
+}
+
+// New returns a primary whose table has the given number of slots.
+func New(sessions int) *Primary {
+	p := &Primary{Broker: broker.New()}
+	limits := broker.DefaultLimits()
+	limits.Sessions = sessions
+	p.Control(broker.AppendInitialLimits(nil, limits))
+	return p
+}
+
+// Control commits one of the primary's own commands.
+func (p *Primary) Control(command []byte) { p.commit(command, 1, nil) }
+
+func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
+	header := vsr.Header{
+		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch,
+		Last: p.last.Last + uint64(numbers), Numbers: uint32(numbers), //nolint:gosec // A count.
+	}
+	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
+	entry := vsr.Seal(header, p.buffer)
+	if p.last = entry.Header; !p.Forget {
+		p.log, p.buffer = append(p.log, entry), nil
+	}
+	p.Broker.Apply(entry, parts)
+}
+
+// Answer appends the Answers frame for a batch.
+func (p *Primary) Answer(dst []byte, batch *wire.Batch) ([]byte, error) {
+	numbers, err := wire.CheckCommands(batch.Commands)
+	if err != nil {
+		return nil, err
+	}
+	frame := wire.BeginAnswers(dst, batch.ID)
+	if batch.Probe {
+		return wire.End(p.Broker.Probe(frame, batch.Commands), len(dst)), nil
+	}
+	for rest := batch.Commands; len(rest) > 0; p.Logged++ {
+		rest, _ = new(wire.Command).Next(rest)
+	}
+	parts := []broker.Part{{Size: len(batch.Commands), Answers: frame}}
+	p.commit(batch.Commands, numbers, parts)
+	if p.Forget && p.last.Op > p.settled+64 {
+		var verdicts []byte
+		if verdicts, p.settled = p.Broker.AppendVerdicts(nil, p.settled, 1<<20); len(verdicts) > 0 {
+			p.Control(verdicts)
+		}
+	}
+	return wire.End(parts[0].Answers, len(dst)), nil
+}
+
+// State returns what the primary of a view would tell its only edge.
+func (p *Primary) State(view uint64) wire.State {
+	a := p.Broker.Admission()
+	reserved := min(a.Room.Reserved, a.Room.Available)
+	return wire.State{
+		View: view, Commit: p.last.Last, Serving: true, Primary: true, Pressure: a.Pressure,
+		Lease:   uint32(a.Limits.Lease.Milliseconds()),                                  //nolint:gosec // Validated.
+		Credits: uint32(a.Room.Available - reserved), PriorityCredits: uint32(reserved), //nolint:gosec // Counts.
+	}
+}
+
+// Revoked returns every revocation so far.
+func (p *Primary) Revoked() wire.Revoked {
+	var m wire.Revoked
+	for _, r := range p.Broker.Revocations() {
+		m.List = append(m.List, r.Revocation)
+	}
+	return m
+}
+
+// Read returns the Records frame that answers a read now.
+func (p *Primary) Read(read *wire.Read) ([]byte, wire.Records, error) {
+	return p.Broker.NewReader(p.log).Read(nil, read)
+}
+
+type memoryLog []vsr.Entry
+
+func (l memoryLog) Read(from vsr.Op, _ int) ([]vsr.Entry, error) { return l[from-1 : from], nil }
+
+func (l memoryLog) Locate(number uint64) vsr.Op {
+	for i := range l {
+		if l[i].Last >= number {
+			return l[i].Op
+		}
+	}
+	return 0
+}

@@ -1,0 +1,165 @@
+package edge
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+func TestManyGatewaysShareOneBatch(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	a, b := w.gateway("a"), w.gateway("b")
+	a.submit(1, 2)
+	b.submit(1)
+	batches := w.take()
+	if len(batches) != 1 {
+		t.Fatalf("%d batches, want 1", len(batches))
+	}
+	w.fromReplica(0, w.commit(batches[0]))
+	a.expect("1:applied 2:applied")
+	b.expect("1:applied")
+	w.requireIdle()
+}
+
+func TestFailoverIsOneSlowReply(t *testing.T) {
+	w := newWorld(t, 100, Config{MaxBatchBytes: 1})
+	g := w.registered("g")
+	g.submit(1)
+	g.submit(2)
+	g.submit(3)
+	// The primary commits the first of three batches, and dies before it answers.
+	lateAnswer := w.commit(w.take()[0])
+	w.core.LinkDown(0)
+	g.submit(4)
+	if _, _, ok := w.core.Outbound(); ok || w.core.Ready(w.now) == nil {
+		t.Fatal("the edge carries on without a primary")
+	}
+
+	w.view++
+	w.announce()
+	w.settle()
+	g.expect("1:replayed 2:applied 3:applied 4:applied")
+	w.fromReplica(0, lateAnswer)
+	g.expect("")
+	w.requireIdle()
+}
+
+func TestResubmitsWhenTheLinkOrTheViewChangesUnderTheSamePrimary(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"link": func(w *world) { w.core.LinkDown(0) },
+		"view": func(w *world) { w.view += testReplicas },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 100, Config{})
+			g := w.registered("g")
+			g.submit(1)
+			w.take()
+			change(w)
+			w.announce()
+			w.settle()
+			g.expect("1:applied")
+			w.requireIdle()
+		})
+	}
+}
+
+func TestADeposedPrimaryIsNotFollowedAgain(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	g := w.registered("g")
+	outdated := w.primary.State(0)
+	w.view = 1
+	w.announce()
+	w.core.LinkDown(1)
+	w.fromReplica(0, outdated.Append(nil))
+	g.submit(1)
+	if frames := w.core.AppendOutbound(nil, 0); len(frames) > 0 {
+		t.Fatal("a batch went to the primary of an older view")
+	}
+}
+
+func TestAnswersThatDoNotFitTheirBatchReachNobody(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	a, b := w.registered("a"), w.registered("b")
+	a.submit(1)
+	b.submit(1)
+	short := wire.Answers{ID: w.take()[0].ID, Frames: (&wire.Answer{Result: wire.OK}).Append(nil)}
+	if err := w.core.LinkFrame(w.now, 0, short.Append(nil)); err == nil {
+		t.Fatal("one answer to two commands was accepted")
+	}
+	a.expect("")
+	w.core.LinkDown(0)
+	w.announce()
+	w.settle()
+	a.expect("1:applied")
+	b.expect("1:applied")
+}
+
+func TestPastSaturationTheExcessRetriesLater(t *testing.T) {
+	const limit = 64 << 10
+	w := newWorld(t, 1000, Config{MaxPendingBytes: limit})
+	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, Stream)
+	var refused *client
+	for i := range 200 {
+		g := w.gateway(strings.Repeat("g", 1+i%100) + string(rune('a'+i/100)))
+		g.submitWrites(1, writeOf("t", strings.Repeat("x", 1000)))
+		if g.heard() == "retry_later" {
+			refused = g
+		}
+	}
+	if pending := w.core.Stats(w.now).PendingBytes; refused == nil || pending > limit {
+		t.Fatalf("%d bytes pending under a limit of %d", pending, limit)
+	}
+	urgent.submit(1)
+	w.settle()
+	urgent.expect("1:applied")
+	refused.submit(1)
+	w.settle()
+	refused.expect("1:applied")
+	w.requireIdle()
+}
+
+func TestAnEdgeWithoutAPrimaryLetsItsGatewaysGo(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	g := w.gateway("g")
+	w.core.LinkDown(0)
+	for _, step := range []struct {
+		after time.Duration
+		pongs int
+	}{{time.Second, 1}, {strandedAfter, 1}} {
+		w.now += step.after
+		g.send((&wire.Ping{Token: 7}).Append(nil))
+		if len(g.frames) != step.pongs {
+			t.Fatalf("%d pongs in all, want %d", len(g.frames), step.pongs)
+		}
+	}
+}
+
+func TestReadsGoToACurrentBackup(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	w.registered("g")
+	w.pass(2 * maxReadLag)
+	reader := w.open(Identity{Name: "reader", Role: Consumer}, Stream)
+	caller := w.open(Identity{Name: "reader", Role: Consumer}, Calls)
+	choose := func(c *client, read wire.Read, want int) {
+		t.Helper()
+		got, ok := w.core.ReadFrom(w.now, c.conn, &read)
+		if !ok {
+			got = noReplica
+		}
+		if got != want {
+			t.Fatalf("replica %d was chosen, want %d", got, want)
+		}
+	}
+	w.fromReplica(1, (&wire.State{Serving: true, Commit: 1}).Append(nil))
+	w.fromReplica(2, (&wire.State{Commit: w.core.cluster.commit}).Append(nil))
+	choose(reader, wire.Read{}, 0)
+	w.fromReplica(3, (&wire.State{Serving: true, Commit: w.core.cluster.commit}).Append(nil))
+	choose(reader, wire.Read{}, 3)
+	choose(caller, wire.Read{}, 0)
+	choose(reader, wire.Read{Replica: 2}, 1)
+	choose(reader, wire.Read{Replica: 3}, noReplica)
+	w.pass(silentAfter)
+	choose(reader, wire.Read{}, 0)
+}

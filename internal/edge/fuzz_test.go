@@ -1,0 +1,106 @@
+package edge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/wire"
+)
+
+// Whatever a client sends, the edge passes on only what the primary accepts.
+func FuzzClientFrame(f *testing.F) {
+	f.Add((&wire.Submit{Nonce: wire.Nonce{1}, Since: 1, Window: 2, First: 1, Writes: []wire.Write{writeOf("t", "p")}}).Append(nil))
+	f.Add((&wire.Close{Session: 2}).Append(nil))
+	f.Add((&wire.Ping{}).Append(nil))
+	f.Add((&wire.Read{Replica: 6}).Append(nil))
+	f.Add((&wire.Position{Op: wire.PositionOpen, Name: []byte("p")}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		w := newWorld(t, 2, Config{})
+		for _, role := range []Role{Gateway, Consumer} {
+			c := w.open(Identity{Name: string(role), Role: role}, Stream)
+			for frame, rest, _ := wire.Split(data, wire.MaxClientFrame); frame != nil; frame, rest, _ = wire.Split(rest, wire.MaxClientFrame) {
+				c.send(frame)
+			}
+			for i := range c.reads {
+				w.core.ReadFrom(w.now, c.conn, &c.reads[i])
+			}
+			w.settle()
+			w.core.Closed(w.now, c.conn)
+		}
+		w.settle()
+		w.requireIdle()
+	})
+}
+
+func FuzzLinkFrame(f *testing.F) {
+	f.Add((&wire.State{View: 3, Primary: true, Credits: 1}).Append(nil))
+	f.Add((&wire.Revoked{List: []wire.Revocation{{Key: wire.KeyOf("g"), IssuedBefore: 1}}}).Append(nil))
+	f.Add((&wire.Answers{Frames: (&wire.Answer{Result: wire.RetryLater, Nonce: wire.Nonce{1}}).Append(nil)}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		w := newWorld(t, 2, Config{})
+		w.core.outbox.firstID = 0
+		g := w.gateway("g")
+		g.submit(1)
+		w.take()
+		if frame, _, _ := wire.Split(data, wire.MaxFrame); frame != nil && w.core.LinkFrame(w.now, 0, frame) != nil {
+			g.expect("")
+		}
+	})
+}
+
+// Clients that obey no rule, on tiny limits, through failovers: a call still
+// gets exactly one answer, and nothing is left behind.
+func TestRandomTrafficLeaksNothing(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		w := newWorld(t, 2, Config{Seed: seed, MaxPendingBytes: 3000, MaxWaitingBytes: 1500, MaxBatchBytes: 300})
+		clients := make([]*client, 8)
+		calling := make([]bool, len(clients))
+		connect := func(i int) {
+			clients[i], calling[i] = w.open(Identity{Name: fmt.Sprint("g", i%5), Role: Gateway, Priority: i == 3}, Style(i%2)), false
+		}
+		collect := func(i int) {
+			n := len(clients[i].answers())
+			if clients[i].conn.style == Calls && n > 0 {
+				if n > 1 || !calling[i] {
+					t.Fatalf("seed %d: a call got a second answer", seed)
+				}
+				calling[i] = false
+			}
+		}
+		for i := range clients {
+			connect(i)
+		}
+		for range 400 {
+			i := random.IntN(len(clients))
+			collect(i)
+			switch c, action := clients[i], random.IntN(20); {
+			case action == 0 || c.reason != nil:
+				w.core.Closed(w.now, c.conn)
+				connect(i)
+			case action == 1:
+				w.take()
+				w.view++
+				w.announce()
+			case action == 2:
+				c.redraw()
+			case action == 3:
+				c.close()
+			case action < 8:
+				w.pass(time.Duration(random.IntN(150)) * time.Millisecond)
+			case !calling[i]:
+				calling[i] = c.conn.style == Calls
+				c.submit(1 + random.Uint64N(5))
+			}
+		}
+		w.pass(time.Minute)
+		for i := range clients {
+			if collect(i); calling[i] {
+				t.Fatalf("seed %d: a call was never answered", seed)
+			}
+		}
+		w.requireIdle()
+	}
+}
