@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/local"
+	"corvale.example/harrowgate/internal/pki"
+)
+
+// harrowgatePeer is five replicas and their edges, with default settings but
+// for the disk budget. The load goes through the public client: one client,
+// credential and TLS connection for each of the workload's connections.
+type harrowgatePeer struct {
+	binary       string
+	edges        int
+	topics       int
+	idleSessions int
+
+	cluster *local.Cluster
+	admin   *admin.Client
+	clients []*client.Client
+	view    uint64 // when the load began
+	notes   map[string]float64
+}
+
+var harrowgate = &harrowgatePeer{notes: map[string]float64{}}
+
+const stepTimeout = time.Minute
+
+func (p *harrowgatePeer) flags(fs *flag.FlagSet) {
+	fs.StringVar(&p.binary, "harrowgate", "harrowgate", "the harrowgate executable")
+	fs.IntVar(&p.edges, "edges", 2, "harrowgate's edge processes")
+	fs.IntVar(&p.topics, "topics", 1, "harrowgate's topics; each write takes the next")
+	fs.IntVar(&p.idleSessions, "idle-sessions", 0, "sessions to put in harrowgate's table before the load")
+}
+
+func (p *harrowgatePeer) start(c *cluster) error {
+	binary, err := exec.LookPath(p.binary)
+	if err != nil {
+		return fmt.Errorf("build cmd/harrowgate and name it with -harrowgate: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	options := local.Options{
+		Binary: binary, Dir: filepath.Join(c.dir, "cluster"), Edges: p.edges, DiskBudget: 12 * config.GiB, Env: c.env,
+	}
+	if p.idleSessions > 0 {
+		options.Sessions = config.MaxSessions
+	}
+	if p.cluster, err = local.Start(ctx, options); err != nil {
+		return err
+	}
+	for _, n := range p.nodes() {
+		c.pids = append(c.pids, n.PID())
+	}
+	c.stop = func() (err error) {
+		for _, n := range p.nodes() {
+			if c.logs {
+				fmt.Fprintf(os.Stderr, "%s (%v of CPU):\n%s\n", n.Name, n.Usage().CPU, n.LogTail())
+			}
+			err = errors.Join(err, n.Kill())
+		}
+		return errors.Join(err, p.cluster.Close())
+	}
+	if p.admin, err = admin.Open(p.cluster.Config); err != nil {
+		return err
+	}
+	return p.fillTable(ctx)
+}
+
+func (p *harrowgatePeer) nodes() (all []*local.Node) {
+	for _, r := range p.cluster.Replicas {
+		all = append(all, r.Node)
+	}
+	return append(all, p.cluster.Edges...)
+}
+
+func (p *harrowgatePeer) primary() (admin.Status, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	return p.admin.Primary(ctx)
+}
+
+func (p *harrowgatePeer) leader() (int, error) {
+	status, err := p.primary()
+	p.view = status.View
+	return status.Index, err
+}
+
+func (p *harrowgatePeer) issue(name string, role pki.Role) (*client.Credential, error) {
+	credential, err := p.cluster.Authority.Issue(pki.Identity{Name: name, Role: role})
+	if err != nil {
+		return nil, err
+	}
+	return client.ParseCredential(credential.PEM())
+}
+
+// prepare connects and registers every client. Clients reach only edges.
+func (p *harrowgatePeer) prepare(w workload, _ []int) (func() (result, error), error) {
+	topics, edges := make([]string, p.topics), p.cluster.Gateways()
+	for i := range topics {
+		topics[i] = "bench/" + strconv.Itoa(i)
+	}
+	p.clients = make([]*client.Client, w.Conns)
+	return remoteSlots(w, func(conn int) (slots []writer, err error) {
+		credential, err := p.issue("gateway-"+strconv.Itoa(conn), pki.RoleGateway)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		defer cancel()
+		c, err := client.Dial(ctx, client.Config{Edges: edges, Credential: credential, Window: w.Depth})
+		if err != nil {
+			return nil, err
+		}
+		p.clients[conn] = c
+		for range w.Depth {
+			slots = append(slots, publisher(c, topics))
+		}
+		_, err = c.Register(ctx)
+		return slots, err
+	})
+}
+
+// publisher is one slot. The client retries by itself, so an attempt that
+// follows a time-out only goes on waiting for the same write.
+func publisher(c *client.Client, topics []string) writer {
+	outcome, waiting := make(chan error, 1), false
+	done := func(_ client.Result, err error) { outcome <- err }
+	return func(ctx context.Context, id uint64, payload []byte) error {
+		if !waiting {
+			write := client.Write{Topic: topics[id%uint64(len(topics))], Payload: payload}
+			if err := c.PublishAsync(ctx, write, done); err != nil {
+				return err
+			}
+			waiting = true
+		}
+		select {
+		case err := <-outcome:
+			waiting = false
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// stored reads every record from one replica, so it shows a write stored twice.
+func (p *harrowgatePeer) stored(server int) (int64, error) {
+	return p.readAll(&server, "records/s read afterwards")
+}
+
+// readAll counts records until it has caught up, and notes its speed.
+func (p *harrowgatePeer) readAll(replica *int, note string) (count int64, err error) {
+	credential, err := p.issue("reader", pki.RoleConsumer)
+	if err != nil {
+		return 0, err
+	}
+	consumer, err := client.NewConsumer(client.ConsumerConfig{Edges: p.cluster.Gateways(), Credential: credential, Replica: replica})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = consumer.Close() }()
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	began := time.Now()
+	for batch := (client.Batch{}); !batch.CaughtUp; count += int64(len(batch.Records)) {
+		if batch, err = consumer.Next(ctx); err != nil {
+			return 0, err
+		}
+	}
+	p.notes[note] = float64(count) / time.Since(began).Seconds()
+	return count, nil
+}
+
+func (p *harrowgatePeer) operate(e event, follower int) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	switch e {
+	case handOver:
+		_, _, err = p.admin.Handover(ctx, admin.AnyReplica)
+	case rebuildFollower:
+		err = p.rebuild(ctx, p.cluster.Replicas[follower])
+	default:
+		// The wait lets a backlog build up that takes a while to read.
+		time.Sleep(eventAt)
+		_, err = p.readAll(nil, "records/s catching up")
+	}
+	return err
+}
+
+// rebuild notes how long an empty replica takes to hold the table, and to serve.
+func (p *harrowgatePeer) rebuild(ctx context.Context, r *local.Replica) error {
+	if err := errors.Join(r.Kill(), r.EmptyDisk()); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := r.Start(); err != nil {
+		return err
+	}
+	const table = "ms to rebuild the table"
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		status, _ := p.admin.ReplicaStatus(ctx, r.Index) // it fails until the process listens
+		if status.Sessions > 0 && p.notes[table] == 0 {
+			p.notes[table] = float64(time.Since(began).Milliseconds())
+		}
+		if status.Status == admin.Normal {
+			p.notes["ms to rebuild the records too"] = float64(time.Since(began).Milliseconds())
+			return nil
+		}
+	}
+	return fmt.Errorf("replica %d did not come back: %w", r.Index, ctx.Err())
+}
+
+func (p *harrowgatePeer) addNotes(notes map[string]float64) {
+	maps.Copy(notes, p.notes)
+	for _, c := range p.clients {
+		stats := c.Stats()
+		notes["reconnections"] += float64(stats.Connects - 1)
+		notes["further registrations"] += float64(stats.Registrations - 1)
+		notes["retry-later answers"] += float64(stats.Refusals)
+	}
+	if status, err := p.primary(); err == nil {
+		notes["views passed"] = float64(status.View - p.view)
+	}
+}

@@ -1,0 +1,228 @@
+package main
+
+import (
+	"context"
+	crand "crypto/rand"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	payloadSize = 256
+	startUp     = 200 * time.Millisecond // time to start the goroutines
+	warmUp      = time.Second
+	drain       = 3 * time.Second // wait for writes still in flight at the end
+	eventAt     = 3 * time.Second
+	maxFailover = 40 * time.Second
+)
+
+// A writer is one in-flight slot of a connection. A call is one attempt; the
+// load repeats it, with the same id, until it succeeds.
+type writer func(ctx context.Context, id uint64, payload []byte) error
+
+type result struct {
+	PerSec         float64 // acknowledgements in the window
+	P50, P99, P999 float64 // ms, of acknowledged writes due after the warm-up
+	MaxGapMs       int     // longest time without an acknowledgement, after the warm-up
+	P99Before      float64 // ms, of writes due after the warm-up and before the workload's event
+	P99After       float64 // and of those due from the event on
+	Acked          int64   // warm-up and drain included
+	InDoubt        int64   // sent, and unanswered when the drain ended
+	Unsent         int64   // open loop: due, but the connection never had a free slot
+	Errors         int64   // attempts that failed and were retried
+	FirstError     string  `json:",omitempty"`
+}
+
+// connect dials w.Conns connections, each of which yields w.Depth writers.
+func connect(w workload, parallel int, dial func(conn int) ([]writer, error)) ([][]writer, error) {
+	conns := make([][]writer, w.Conns)
+	errs := make([]error, parallel)
+	var wg sync.WaitGroup
+	for p := range parallel {
+		wg.Go(func() {
+			for i := p; i < w.Conns && errs[p] == nil; i += parallel {
+				conns[i], errs[p] = dial(i)
+			}
+		})
+	}
+	wg.Wait()
+	for _, err := range errs {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return conns, nil
+}
+
+// remoteLoad is prepare for a peer whose clients run in this process.
+func remoteLoad(w workload, dial func(conn int) (writer, error)) (func() (result, error), error) {
+	return remoteSlots(w, func(i int) ([]writer, error) {
+		write, err := dial(i)
+		return slices.Repeat([]writer{write}, w.Depth), err
+	})
+}
+
+// remoteSlots is remoteLoad for a peer whose slots each have their own state.
+func remoteSlots(w workload, dial func(conn int) ([]writer, error)) (func() (result, error), error) {
+	debug.SetGCPercent(400) // the generator shares its cores with the servers
+	conns, err := connect(w, 64, dial)
+	return func() (result, error) { return generate(w, conns), nil }, err
+}
+
+// A generator is the state of one run of a workload.
+type generator struct {
+	workload
+	start   time.Time
+	stopped atomic.Bool
+	ackedAt []atomic.Bool // by millisecond since start
+
+	mu        sync.Mutex
+	res       result
+	inWindow  int64
+	latencies [2][]time.Duration // of writes due before eventAt, and from then on
+}
+
+func generate(w workload, conns [][]writer) result {
+	g := &generator{
+		workload: w,
+		start:    time.Now().Add(startUp),
+		ackedAt:  make([]atomic.Bool, (w.Window + maxFailover + time.Minute).Milliseconds()),
+	}
+	var wg sync.WaitGroup
+	var cancels []context.CancelFunc
+	for i, slots := range conns {
+		ctx, cancel := context.WithCancel(context.Background()) // one each: a shared one is contended
+		cancels = append(cancels, cancel)
+		next := new(atomic.Int64)
+		for _, write := range slots {
+			wg.Go(func() { g.slot(ctx, i, next, write) })
+		}
+	}
+	time.Sleep(time.Until(g.start.Add(warmUp + w.Window)))
+	for w.failover() && time.Since(g.start) < maxFailover {
+		if now := time.Since(g.start); g.longestGap(now-time.Second, now) < 500 {
+			break // acknowledgements flow again
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	end := time.Since(g.start)
+	g.stopped.Store(true)
+	defer time.AfterFunc(drain, func() {
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}).Stop()
+	wg.Wait()
+
+	r := g.res
+	r.PerSec = float64(g.inWindow) / w.Window.Seconds()
+	r.MaxGapMs = g.longestGap(warmUp, end)
+	if w.Rate > 0 {
+		r.Unsent = g.planned() - r.Acked - r.InDoubt
+	}
+	before, after, all := g.latencies[0], g.latencies[1], slices.Concat(g.latencies[:]...)
+	for _, l := range [][]time.Duration{before, after, all} {
+		slices.Sort(l)
+	}
+	r.P50, r.P99, r.P999 = quantileMs(all, .5), quantileMs(all, .99), quantileMs(all, .999)
+	r.P99Before, r.P99After = quantileMs(before, .99), quantileMs(after, .99)
+	return r
+}
+
+// planned is the number of writes in an open loop's schedule.
+func (g *generator) planned() int64 {
+	return int64(float64(g.Rate) * (warmUp + g.Window).Seconds())
+}
+
+// slot sends writes one at a time. In an open loop write number id is due at
+// id/Rate and its latency counts from then, however late it is sent.
+func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, write writer) {
+	var acked, inWindow, inDoubt int64
+	var latencies [2][]time.Duration
+	payload := make([]byte, payloadSize)
+	crand.Read(payload)
+	time.Sleep(time.Until(g.start))
+	for ctx.Err() == nil {
+		id := (next.Add(1)-1)*int64(g.Conns) + int64(conn)
+		due := time.Since(g.start)
+		if g.Rate > 0 {
+			if id >= g.planned() {
+				break
+			}
+			due = time.Duration(id * int64(time.Second) / int64(g.Rate))
+			time.Sleep(time.Until(g.start.Add(due)))
+		} else if g.stopped.Load() {
+			break
+		}
+		if !g.deliver(ctx, write, uint64(id), payload) {
+			inDoubt++
+			break
+		}
+		now := time.Since(g.start)
+		acked++
+		if mark := &g.ackedAt[now.Milliseconds()]; !mark.Load() {
+			mark.Store(true)
+		}
+		if now >= warmUp && now < warmUp+g.Window {
+			inWindow++
+		}
+		if due >= eventAt {
+			latencies[1] = append(latencies[1], now-due)
+		} else if due >= warmUp {
+			latencies[0] = append(latencies[0], now-due)
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.res.Acked += acked
+	g.res.InDoubt += inDoubt
+	g.inWindow += inWindow
+	for i := range latencies {
+		g.latencies[i] = append(g.latencies[i], latencies[i]...)
+	}
+}
+
+// deliver retries one write until it is acknowledged or ctx ends.
+func (g *generator) deliver(ctx context.Context, write writer, id uint64, payload []byte) bool {
+	for {
+		timeout := 20 * time.Second
+		if g.failover() { // jittered, so that some client always probes
+			timeout = 250*time.Millisecond + rand.N(500*time.Millisecond)
+		}
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		err := write(attempt, id, payload)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err == nil
+		}
+		g.mu.Lock()
+		if g.res.Errors++; g.res.Errors == 1 {
+			g.res.FirstError = err.Error()
+		}
+		g.mu.Unlock()
+		time.Sleep(50*time.Millisecond + rand.N(100*time.Millisecond))
+	}
+}
+
+// longestGap returns the longest run of milliseconds with no acknowledgement.
+func (g *generator) longestGap(from, to time.Duration) (longest int) {
+	gap := 0
+	for ms := from.Milliseconds(); ms < to.Milliseconds(); ms++ {
+		if gap++; g.ackedAt[ms].Load() {
+			gap = 0
+		}
+		longest = max(longest, gap)
+	}
+	return longest
+}
+
+func quantileMs(sorted []time.Duration, q float64) float64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return float64(sorted[int(q*float64(len(sorted)-1))].Microseconds()) / 1000
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"time"
+)
+
+// run measures one workload on a fresh cluster and prints its record.
+func run(args []string) error {
+	fs := flag.NewFlagSet("run", flag.ExitOnError)
+	peerName := fs.String("peer", "", fmt.Sprint(slices.Sorted(maps.Keys(peers))))
+	loadName := fs.String("workload", "", fmt.Sprint(slices.Sorted(maps.Keys(workloads))))
+	window := fs.Duration("window", 10*time.Second, "measured time, after the warm-up")
+	env := fs.String("server-env", "", "the servers' environment, such as 'GOMAXPROCS=8 GOGC=400'")
+	logs := fs.Bool("logs", false, "copy the servers' logs to standard error")
+	profile := fs.String("cpuprofile", "", "write the generator's CPU profile to this file")
+	harrowgate.flags(fs)
+	if err := fs.Parse(args); err != nil {
+		return err
+	}
+	p := peers[*peerName]
+	w, ok := workloads[*loadName]
+	if p == nil || !ok {
+		return errors.New("unknown -peer or -workload; see peers run -h")
+	}
+	w.Window = *window
+	if *profile != "" {
+		f, err := os.Create(*profile)
+		if err != nil {
+			return err
+		}
+		if err := pprof.StartCPUProfile(f); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	c, err := newCluster(strings.Fields(*env), *logs)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	if err := p.start(c); err != nil {
+		return fmt.Errorf("start: %w", err)
+	}
+	rec, err := measure(p, c, w)
+	if err != nil {
+		return err
+	}
+	rec.Peer, rec.Workload = *peerName, *loadName
+	return json.NewEncoder(os.Stdout).Encode(rec)
+}
+
+func measure(p peer, c *cluster, w workload) (rec record, err error) {
+	leader, err := p.leader()
+	if err != nil {
+		return rec, fmt.Errorf("find leader: %w", err)
+	}
+	servers := []int{leader} // the leader first
+	for i := 1; i < replicas; i++ {
+		servers = append(servers, (leader+i)%replicas)
+	}
+	happen, err := w.Event.stage(p, c, servers)
+	if err != nil {
+		return rec, err
+	}
+	// Clients keep off the server that suffers, so that no figure holds reconnection time.
+	if w.failover() {
+		servers = servers[1:]
+	} else if w.Event != noEvent {
+		servers = servers[:replicas-1]
+	}
+	load, err := p.prepare(w, servers)
+	if err != nil {
+		return rec, fmt.Errorf("prepare: %w", err)
+	}
+	if now, err := p.leader(); err != nil || now != leader {
+		return rec, errors.Join(fmt.Errorf("the leader moved from %d to %d before the load", leader, now), err)
+	}
+
+	happened := make(chan error, 1)
+	time.AfterFunc(startUp+eventAt, func() { happened <- happen() })
+	serverCPU, clientCPU := c.cpuSeconds(), cpuSeconds(os.Getpid())
+	if rec.result, err = load(); err != nil {
+		return rec, fmt.Errorf("load: %w", err)
+	}
+	if millions := float64(rec.Acked) / 1e6; millions > 0 && w.Event == noEvent {
+		rec.ServerCPUPerM = (c.cpuSeconds() - serverCPU) / millions
+		rec.ClientCPUPerM = (cpuSeconds(os.Getpid()) - clientCPU) / millions
+	}
+	if err := <-happened; err != nil {
+		return rec, fmt.Errorf("event: %w", err)
+	}
+	rec.PeakRSSMiB = c.peakRSSMiB()
+	if err := eventually(func() (err error) { rec.Stored, err = p.stored(servers[0]); return err }); err != nil {
+		log.Printf("count stored writes: %v", err)
+		rec.Stored = -1
+	}
+	rec.Notes = map[string]float64{}
+	if n, ok := p.(interface{ addNotes(map[string]float64) }); ok {
+		n.addNotes(rec.Notes)
+	}
+	if w.Event != noEvent && !w.failover() {
+		rec.Notes["p99 ms before the event"], rec.Notes["p99 ms after the event"] = rec.P99Before, rec.P99After
+	}
+	return rec, nil
+}
