@@ -159,5 +159,7 @@ func (d *device) lacking() string {
 	if d.gone || !d.proc.dead && d.core.Pending() == 0 {
 		return ""
 	}
-	return fmt.Sprintf("device %d (%s) has %d writes pending, in %+v", d.id, d.cred.name, d.core.Pending(), d.core.State().Attempt)
+	a := d.core.State().Attempt
+	return fmt.Sprintf("device %d (%s) has %d writes pending after request %d of session %d; %+v",
+		d.id, d.cred.name, d.core.Pending(), a.Done, a.Session, d.core.Stats())
 }

@@ -92,7 +92,7 @@ func (m *machine) start() {
 		m.node.Tick()
 		if err := m.node.Err(); err != nil {
 			m.stopped(err)
-		} else if m.bad && !m.rotten && m.node.Status().Member {
+		} else if m.bad && !m.rotten && m.node.Status().Member && m.node.Status().Whole {
 			w.logf("replica %d has a good disk again", m.index)
 			m.bad = false
 		}

@@ -8,7 +8,8 @@ import (
 // An election is this replica's part in changing the view. The replica with
 // the newest log stands, so no log moves before the view opens.
 type election struct {
-	agreed   bool // a quorum is complaining
+	governed time.Duration // when it last had a working primary
+	agreed   bool          // a quorum is complaining
 	agreedAt time.Duration
 	failures int           // candidacies lost in a row
 	shyUntil time.Duration // after one, the others go first
@@ -53,13 +54,17 @@ func (r *Replica) electorate() (members int, everyone bool, damaged int) {
 // waits a turn for every better candidate, which may be unable to hear a quorum.
 func (r *Replica) considerStanding() {
 	e := &r.election
+	if r.hasPrimary() {
+		e.governed = r.now
+	}
 	if !r.complaining() || r.transfer.installing {
 		e.agreed = false
 		return
 	}
 	members, everyone, damaged := r.electorate()
 	warm := r.member() && members >= r.cfg.quorum()
-	cold := everyone && damaged < r.cfg.quorum() && (members < r.cfg.quorum() || e.failures > 0)
+	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.cfg.Suspect
+	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog()
 	if !warm && !cold {
 		e.agreed = false
 		return
@@ -70,6 +75,19 @@ func (r *Replica) considerStanding() {
 	if r.now >= e.agreedAt+time.Duration(r.rank(cold))*r.cfg.Suspect/3 {
 		r.stand(cold)
 	}
+}
+
+func (r *Replica) hasNewestLog() bool {
+	for i := range r.cfg.Replicas {
+		if r.log.head().Stamp().Before(r.peers[i].Head) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Replica) hasPrimary() bool {
+	return r.mode == leading || r.mode == following && !r.complaining()
 }
 
 // rank counts the replicas that should stand before this one: the able first,

@@ -69,7 +69,7 @@ func New(cfg Config, host Host, disk Disk, machine Machine, found Recovered) *Re
 	r.commit = max(found.Head.Commit, found.Checkpoint.Op)
 	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
-	r.pulse.ticked = r.now
+	r.pulse.ticked, r.election.governed = r.now, r.now
 	if err := r.loadTail(found); err != nil {
 		r.stop(fmt.Errorf("read the end of the log: %w", err))
 		return r

@@ -23,7 +23,7 @@ type Status struct {
 	View    View
 	Primary int // -1 while none is known to work
 	Member  bool
-	Whole   bool
+	Whole   bool // its disk lacks nothing that it should hold
 
 	Head, Synced, Commit, Applied, Checkpoint, Keep Op
 
@@ -43,7 +43,7 @@ type PeerStatus struct {
 // Status describes the replica.
 func (r *Replica) Status() Status {
 	s := Status{
-		View: r.meta.View, Primary: -1, Member: r.member(), Whole: r.meta.Whole, Counts: r.counts,
+		View: r.meta.View, Primary: -1, Member: r.member(), Counts: r.counts,
 		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
 		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas),
 	}
@@ -51,11 +51,12 @@ func (r *Replica) Status() Status {
 		p := &r.peers[i]
 		s.Peers[i] = PeerStatus{r.live(i), p.Member, p.Full, r.digests.differs[i], p.View, p.Commit}
 	}
-	if r.mode == leading || r.mode == following && !r.complaining() {
+	if r.hasPrimary() {
 		s.Primary = r.cfg.primaryOf(r.meta.View)
 	}
-	s.State = StateRecovering
-	switch first, last, hole := r.hole(); {
+	first, last, hole := r.hole()
+	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !hole
+	switch {
 	case r.err != nil:
 		s.State, s.Reason = StateStopped, r.err.Error()
 	case s.Primary < 0:

@@ -61,14 +61,15 @@ func (r *Replica) advanceTransfer() {
 	}
 }
 
-// onFetchChunk answers only as a member, since only a member knows the roster.
+// onFetchChunk answers only as a member. Its own admission is then in the roster
+// that it sends, or in an entry after the checkpoint.
 func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
 	var chunk Chunk
 	r.serve(from, func() (err error) {
 		chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.cfg.ChunkBytes)
 		return err
 	}, func() {
-		if chunk.Size == 0 || !r.member() || r.roster[r.cfg.Index].Boot != r.boot {
+		if chunk.Size == 0 || !r.member() {
 			chunk = Chunk{Op: m.Op, Offset: m.Offset}
 		}
 		r.host.Send(from, &FetchedChunk{View: r.meta.View, Roster: r.roster, Chunk: chunk})
@@ -129,7 +130,11 @@ func (r *Replica) moveTo(at Header, install func()) {
 	r.truncate(r.commit)
 	r.log = tail{base: at}
 	r.commit, r.backup.match = at.Op, at.Op
-	r.roster.merge(&t.roster)
+	if r.roster.merge(&t.roster); t.roster == (Roster{}) {
+		// The source has just started cold, and cannot say who joined in the
+		// skipped entries. This replica may vote again once the log tells it.
+		r.roster, r.since = Roster{}, Stamp{}
+	}
 	w.written, w.install = at.Op, true
 	t.installing, t.at, t.install = true, at, install
 	r.applier.loading = true
