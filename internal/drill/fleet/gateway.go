@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -151,6 +152,9 @@ func (g *gateway) oldest() time.Duration {
 func (g *gateway) finish(r client.Result, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.client == nil && errors.Is(err, client.ErrClosed) {
+		return // the last words of a killed client, which a device without power does not hear
+	}
 	n := g.tally.Writes
 	if n >= g.handed {
 		g.shard.fail(fmt.Errorf("the client of %s finished a write that it did not have", g.shard.s.Name(g.device.ID)))
