@@ -196,11 +196,11 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 Next, in another terminal:
 
   harrowgate status --dir %[1]s
-  harrowgate credential issue meter-1 --dir %[1]s --role gateway --out meter-1.pem
+  echo 'open valve 7' | harrowgate publish valves/7 --dir %[1]s
+  harrowgate consume valves/ --dir %[1]s
   harrowgate credential issue billing --dir %[1]s --role consumer --out billing.pem
-  echo 21.5 | harrowgate publish --dir %[1]s --credential meter-1.pem --topic readings/meter-1
-  harrowgate consume --dir %[1]s --credential billing.pem --prefix readings/
-`, shellWords(f.dir))
+  curl --cert billing.pem --cacert billing.pem '%[2]s/v1/records?prefix=valves/'
+`, shellWords(f.dir), ready.HTTP[0])
 	_, err := io.WriteString(w, text.String())
 	return err
 }
