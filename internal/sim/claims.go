@@ -107,7 +107,9 @@ func (o *oracle) read(replica int, request *wire.Read, m *wire.Records) {
 		}
 		var found bool
 		if data, found = bytes.CutPrefix(data, want.Append(nil)); !found {
-			o.w.failf("replica %d showed a consumer something other than the record at %d", replica, wr.commit)
+			var got wire.Record
+			_, _ = got.Next(data) // nothing shows as a zero record
+			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
 		}
 	}
 	if len(data) > 0 {

@@ -48,13 +48,13 @@ func (r *Replica) replaceState(at Header, install func()) {
 // apply takes entries from memory, or from the disk when it is far behind.
 func (r *Replica) apply() {
 	a := &r.applier
-	for !a.loading && a.started < r.commit && a.jobs < maxApplyJobs && r.err == nil {
+	for !a.loading && a.started < r.applicable() && a.jobs < maxApplyJobs && r.err == nil {
 		next := a.started + 1
 		if !r.log.holds(next) {
 			r.replay(next)
 			return
 		}
-		entries := r.log.entries(next, r.commit, int64(r.cfg.ChunkBytes))
+		entries := r.log.entries(next, r.applicable(), int64(r.cfg.ChunkBytes))
 		tags := make([]any, len(entries))
 		for i := range tags {
 			s := r.log.at(next + Op(i))

@@ -12,6 +12,7 @@ type writer struct {
 	cut     *Header // truncate the disk to this entry
 	install bool    // then make the received checkpoint the head
 
+	cutting bool // the running job truncates
 	busy    bool
 	started time.Duration
 }
@@ -26,7 +27,7 @@ func (r *Replica) flush() {
 	meta, stale, cut, install := r.meta, w.saved != r.meta, w.cut, w.install
 	entries := r.log.entries(w.written+1, head, r.cfg.PipelineBytes)
 	w.written += Op(len(entries))
-	w.cut, w.install, w.busy, w.started = nil, false, true, r.now
+	w.cut, w.install, w.cutting, w.busy, w.started = nil, false, cut != nil, true, r.now
 	r.run(LaneLog, "write the log", func() (err error) {
 		if stale {
 			err = r.disk.SaveMeta(meta)
@@ -42,7 +43,7 @@ func (r *Replica) flush() {
 		}
 		return err
 	}, func() {
-		w.saved, w.busy = meta, false
+		w.saved, w.cutting, w.busy = meta, false, false
 		if !w.install {
 			w.synced = w.written
 		}
@@ -59,6 +60,15 @@ func (r *Replica) truncate(op Op) {
 		w.cut, w.written, w.synced = &head, op, min(w.synced, op)
 	}
 	r.log.cut(op)
+}
+
+// applicable returns how far the log may be applied. Consumers read applied
+// entries from the disk, so it must not still hold other entries at their ops.
+func (r *Replica) applicable() Op {
+	if w := &r.writer; w.cut != nil || w.cutting {
+		return min(r.commit, w.synced)
+	}
+	return r.commit
 }
 
 // diskStalled reports whether a write has run for several timeouts.
