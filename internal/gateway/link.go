@@ -18,6 +18,7 @@ const (
 	// minPatience is the least silence after which a connection counts as dead.
 	// The last two thirds of it are filled with pings.
 	minPatience = 5 * time.Second
+	maxPatience = 4 * maxTrip
 	pingSteps   = 6
 	// slowestByte is how long a byte may take on a link that is not dead.
 	slowestByte = 100 * time.Microsecond
@@ -94,7 +95,7 @@ func (c *Core) Link(now time.Duration) LinkAction {
 // trip away, and the dial took at least two. A host need not call it.
 func (c *Core) Opened(now time.Duration) {
 	if l := &c.link; l.phase == dialing {
-		l.until = now + max(minGreetingWait, now-l.began)<<min(l.silences, maxDoublings)
+		l.until = now + min(max(minGreetingWait, now-l.began)<<min(l.silences, maxDoublings), 2*maxTrip)
 	}
 }
 
@@ -155,7 +156,7 @@ func (c *Core) sawCommit(now time.Duration, commit uint64) {
 }
 
 func (c *Core) patience() time.Duration {
-	return max(minPatience, pingSteps*c.pace.base())<<min(c.link.silences, maxDoublings) +
+	return min(max(minPatience, pingSteps*c.pace.base())<<min(c.link.silences, maxDoublings), maxPatience) +
 		time.Duration(c.visit.bytes)*slowestByte
 }
 

@@ -114,3 +114,20 @@ func TestLostGreetingCostsLessThanASecond(t *testing.T) {
 	w.run(900 * time.Millisecond)
 	d.wantOutcomes(Acknowledged)
 }
+
+func TestSuspensionIsNotTakenForARoundTrip(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.in.loss = 1
+	d.write("1")
+	w.run(instant)
+	w.now, w.events, d.in.loss = w.now+time.Hour, nil, 0
+	if err := d.core.Receive(w.now, w.cluster.Handle(w.now, "gw", d.sent[0])); err != nil {
+		t.Fatal(err)
+	}
+	d.out.loss = 1
+	d.write("2")
+	d.out.loss = 0
+	w.run(time.Second)
+	d.wantOutcomes(Acknowledged, Acknowledged)
+}

@@ -11,6 +11,9 @@ const (
 	maxBackedOff = 3 * time.Second
 	// maxBackoffSteps is more than it takes to reach that cap.
 	maxBackoffSteps = 10
+	// maxTrip is the longest round trip that is believed. A longer one more
+	// likely spans a suspension of the device.
+	maxTrip = 15 * time.Second
 	// handshakeTrips is the number of round trips from a dial to the greeting.
 	handshakeTrips = 3
 )
@@ -25,13 +28,16 @@ type pacer struct {
 // guess starts the estimate from a handshake, unless it agrees with the last.
 func (p *pacer) guess(handshake time.Duration) {
 	p.backoff = 0
-	if trip := handshake / handshakeTrips; !p.measured || trip > p.base() {
+	if trip := handshake / handshakeTrips; trip <= maxTrip && (!p.measured || trip > p.base()) {
 		*p = pacer{mean: trip, deviation: trip / 2}
 	}
 }
 
 // sample takes the round trip of a request that was sent only once.
 func (p *pacer) sample(trip time.Duration) {
+	if trip > maxTrip {
+		return
+	}
 	if !p.measured {
 		*p = pacer{mean: trip, deviation: trip / 2, measured: true}
 		return
