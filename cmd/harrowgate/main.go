@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -12,7 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/telemetry"
+	"corvale.example/harrowgate/internal/vsr"
 )
+
+// exitDiverged tells a supervisor not to start the replica again on the same data.
+const exitDiverged = 3
 
 var commands []func() *cobra.Command
 
@@ -45,6 +50,9 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "harrowgate:", err)
+		if errors.Is(err, vsr.ErrDiverged) {
+			os.Exit(exitDiverged)
+		}
 		os.Exit(1)
 	}
 }

@@ -109,11 +109,8 @@ func (op *operator) warnings(o admin.Overview) (warnings []string) {
 	normal := 0
 	for _, r := range o.Replicas {
 		expiring(pki.ReplicaName(r.Index), r.CertificateExpires)
-		switch r.Status.Status {
-		case admin.Normal:
+		if r.Status.Status == admin.Normal {
 			normal++
-		case admin.Diverged:
-			warnings = append(warnings, fmt.Sprintf("replica %d disagrees with the others; keep its data for study, and replace it", r.Index))
 		}
 	}
 	if o.Primary != nil && normal == len(o.Replicas)/2+1 {

@@ -50,7 +50,7 @@ func newTopicsCommand() *cobra.Command {
 }
 
 func newConsumersCommand() *cobra.Command {
-	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record under its prefix, so 0 means that it has read everything."
+	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything."
 	list := func(use string) *cobra.Command {
 		return onCluster(&cobra.Command{
 			Use:     use,

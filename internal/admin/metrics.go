@@ -32,7 +32,6 @@ func Metrics(s Status) []telemetry.Metric {
 	return []telemetry.Metric{
 		flag("replica_normal", "Whether the replica is serving.", s.Status == Normal),
 		flag("replica_primary", "Whether the replica is the primary.", s.IsPrimary),
-		flag("replica_diverged", "Whether the replica's state differs from the others'.", s.Status == Diverged),
 		telemetry.Gauge("replica_view", "The replica's view.", s.View),
 		telemetry.Gauge("replica_commit", "Highest commit number applied.", s.Commit),
 		telemetry.Gauge("replica_edges", "Edges connected.", s.Edges),

@@ -60,5 +60,5 @@ type Consumer struct {
 	Name     string `json:"name"`
 	Prefix   string `json:"prefix"`
 	Position uint64 `json:"position"`
-	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record under Prefix
+	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic
 }

@@ -1,0 +1,90 @@
+# For one cluster, scraped as in prometheus.yml. Each "runbook" names a section of docs/runbook.md.
+groups:
+  - name: harrowgate
+    rules:
+      - alert: HarrowgateNoPrimary
+        expr: absent(harrowgate_replica_primary == 1)
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: The cluster has no primary, and acknowledges nothing.
+          runbook: Lost quorum
+      - alert: HarrowgateNoSpareReplica
+        expr: sum(harrowgate_replica_normal) == floor(count(up{job="harrowgate-replica"}) / 2) + 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: One more replica down would stop the cluster.
+          runbook: Dead disk or machine
+      - alert: HarrowgateNodeDown
+        expr: up{job=~"harrowgate-.+"} == 0 or harrowgate_healthy == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: Dead disk or machine
+      - alert: HarrowgateReplicaNotServing
+        expr: harrowgate_replica_normal == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is running but has not rejoined."
+          runbook: Dead disk or machine
+      - alert: HarrowgateNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"harrowgate-.+"}[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. The last line of each run's log says why."
+          runbook: Dead disk or machine
+      - alert: HarrowgateViewsFlapping
+        expr: max(max_over_time(harrowgate_replica_view[10m]) - min_over_time((harrowgate_replica_view > 0)[10m:])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: The primary keeps changing. Look for a slow disk, a lossy link or a starved CPU.
+          runbook: Lost quorum
+      - alert: HarrowgateDiskFilling
+        expr: harrowgate_log_bytes / harrowgate_log_budget_bytes > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its disk budget. Writes stop at 90%."
+          runbook: Full disk
+      - alert: HarrowgateDiskFull
+        expr: harrowgate_log_full == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for new writes."
+          runbook: Full disk
+      - alert: HarrowgateRegistrationsWaiting
+        expr: max(harrowgate_edge_longest_wait_seconds) > 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Gateways wait {{ $value | humanizeDuration }} for a session."
+          runbook: Reconnect storm
+      - alert: HarrowgateEdgeNearlyFull
+        expr: harrowgate_edge_connections / harrowgate_edge_connections_limit > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has little room for the connections of a lost edge or a storm."
+          runbook: Reconnect storm
+      - alert: HarrowgateEdgeNotReady
+        expr: harrowgate_edge_ready == 0 and on() harrowgate_replica_primary == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the primary."
+          runbook: Lost quorum
+      - alert: HarrowgateTopicsNearlyExhausted
+        expr: max(harrowgate_topics / harrowgate_topics_limit) > 0.9
+        labels: {severity: ticket}
+        annotations:
+          summary: Writes to new topics will soon be refused. Raise the limit with harrowgate limits --topics.
+      - alert: HarrowgateCertificateExpiring
+        expr: harrowgate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: Expiring certificates
