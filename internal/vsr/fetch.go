@@ -124,8 +124,9 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 	case m.From > r.writer.synced:
 		reply(nil) // the disk may still hold entries that a received checkpoint replaces
 	default:
+		// The view may change during the read, so it takes only what is committed.
 		var entries []Entry
-		through = min(through, r.writer.synced)
+		through = min(through, r.commit, r.writer.synced)
 		r.serve(from, func() (err error) {
 			entries, err = r.read(m.From, through)
 			return err
