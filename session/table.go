@@ -31,6 +31,7 @@ type Table struct {
 	lapse   lapseCount
 
 	stranger memory // scratch for recall
+	upcoming upcoming
 }
 
 // header is the replicated state that is not kept by credential.
@@ -58,6 +59,7 @@ type slot struct {
 	ring       flat.Ref      // 0 until a second reply must be kept
 	refused    uint16        // bit i: request watermark-i was refused
 	window     uint8
+	_          [16]byte // with its key and links, exactly two cache lines
 }
 
 // held is a stored reply with the checksum of its request.

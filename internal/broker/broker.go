@@ -28,6 +28,7 @@ type Broker struct {
 	walk    walker
 	replies [wire.MaxWindow]wire.Reply
 	verdict verdictWriter
+	ahead   lookahead
 
 	mu      sync.Mutex // guards what follows, which other goroutines read
 	visible visible
@@ -105,7 +106,11 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.index.begin(e.Op, b.commit)
 
 	partStart := 0
+	b.ahead.start(&e)
 	for b.walk.start(&e); b.walk.next(); {
+		if b.walk.at > b.ahead.through {
+			b.prefetch()
+		}
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}

@@ -30,10 +30,12 @@ type LRU[T any] struct {
 	count          int
 }
 
+// The key and the links lie at a node's two ends, so that loading both loads all
+// of a node of two cache lines.
 type node[T any] struct {
 	key          Key
-	older, newer Ref
 	value        T
+	older, newer Ref
 }
 
 // Len returns the number of elements.
