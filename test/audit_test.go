@@ -54,7 +54,7 @@ func audit(outcomes [][]outcome, records []record) error {
 			told.Commit, told.Offset, told.ReplyLost = r.Commit, r.Offset, false
 		}
 		if err := outcomes[r.gateway][r.number].err; err != nil || told != r.Result {
-			return fmt.Errorf("wrong reply: %+v was answered %+v, %v", r, told, err)
+			return errors.Join(fmt.Errorf("wrong reply: %+v was answered %+v", r, told), err)
 		}
 		next[r.gateway]++
 	}

@@ -46,7 +46,7 @@ const (
 )
 
 // Crash is a process that ended without being asked to.
-type Crash struct {
+type Crash struct { //nolint:errname // an event first, and an error where it ends a wait
 	Node    *Node
 	State   string // such as "exit status 1"
 	LogTail string
