@@ -115,7 +115,7 @@ func (op *operator) certificateFindings(name string, held *pki.Credential, seen 
 	switch {
 	case held == nil:
 		return nil
-	case held.Cluster != op.cluster.ID:
+	case held.Authority() != op.cluster.AuthorityID():
 		return []string{"that certificate belongs to another cluster"}
 	case held.Name != name:
 		return []string{fmt.Sprintf("that certificate is for %q", held.Name)}

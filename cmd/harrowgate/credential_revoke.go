@@ -69,7 +69,7 @@ func (op *operator) revocationTime(names []string, keep string) (uint64, error) 
 		if err != nil {
 			return 0, err
 		}
-		if kept.Cluster != op.cluster.ID {
+		if kept.Authority() != op.cluster.AuthorityID() {
 			return 0, fmt.Errorf("%s belongs to another cluster", keep)
 		}
 		if len(names) != 1 || kept.Name != names[0] {

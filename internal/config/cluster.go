@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 type Cluster struct {
 	Format     int                `toml:"format"`
 	ID         ID                 `toml:"id"`
+	Origin     *ID                `toml:"origin,omitempty" comment:"This cluster was salvaged. Its authority was made for this one."`
 	ListenHost string             `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
 	DiskBudget Size               `toml:"disk_budget"`
 	Limits     Limits             `toml:"initial_limits"`
@@ -115,7 +117,7 @@ func (c Cluster) Authority() (*pki.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return authority, c.owns(file, authority.Cluster())
+	return authority.For(c.ID), owns(file, authority.Cluster(), c.AuthorityID())
 }
 
 // Admin loads the operator's credential.
@@ -125,12 +127,15 @@ func (c Cluster) Admin() (*pki.Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	return credential, c.owns(file, credential.Cluster)
+	return credential, owns(file, credential.Cluster, c.ID)
 }
 
-func (c Cluster) owns(file string, id ID) error {
-	if id != c.ID {
-		return fmt.Errorf("%s belongs to cluster %v, but %s describes cluster %v", file, id, ClusterFile, c.ID)
+// AuthorityID is what [pki.Credential.Authority] returns for the cluster's credentials.
+func (c Cluster) AuthorityID() ID { return *cmp.Or(c.Origin, &c.ID) }
+
+func owns(file string, got, want ID) error {
+	if got != want {
+		return fmt.Errorf("%s belongs to cluster %v, but %s names cluster %v", file, got, ClusterFile, want)
 	}
 	return nil
 }

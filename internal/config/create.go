@@ -26,7 +26,7 @@ type Spec struct {
 
 // Create makes a new cluster in dir: its authority, the operator's credential
 // and every node's folder. It overwrites nothing, and undoes its work if it fails.
-func Create(dir string, spec Spec) (_ Cluster, err error) {
+func Create(dir string, spec Spec) (Cluster, error) {
 	authority, err := pki.NewAuthority(spec.DrillOnly)
 	if err != nil {
 		return Cluster{}, err
@@ -41,10 +41,29 @@ func Create(dir string, spec Spec) (_ Cluster, err error) {
 		Edges:      spec.Edges,
 		Dir:        dir,
 	}
+	return c.create(authority, Cluster.formatAll)
+}
+
+// CreateSuccessor makes, in dir, a cluster with a new id and c's authority,
+// addresses and settings. fill makes its data folders.
+func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error) (Cluster, error) {
+	authority, err := c.Authority()
+	if err != nil {
+		return Cluster{}, err
+	}
+	c.Dir, c.Origin = dir, new(c.AuthorityID())
+	rand.Read(c.ID[:])
+	return c.create(authority.For(c.ID), fill)
+}
+
+func (c Cluster) create(authority *pki.Authority, fill func(Cluster) error) (Cluster, error) {
 	if err := c.Validate(); err != nil {
 		return Cluster{}, err
 	}
 	made, err := c.claimFolders()
+	if err == nil {
+		err = fill(c)
+	}
 	if err == nil {
 		err = c.populate(authority)
 	}
@@ -99,7 +118,7 @@ func (c Cluster) populate(authority *pki.Authority) error {
 		writeFile(c.authorityFile(ticketKeyFile), append(keyText, '\n')),
 	)
 	for i := range c.Replicas {
-		err = errors.Join(err, c.replica(i).Save(), c.formatData(i))
+		err = errors.Join(err, c.replica(i).Save())
 	}
 	for i := range c.Edges {
 		err = errors.Join(err, c.edge(i, key).Save())
@@ -115,9 +134,16 @@ func (c Cluster) populate(authority *pki.Authority) error {
 	return c.Save() // last, so that a folder with a cluster.toml is complete
 }
 
-// formatData gives a replica of a new cluster the data folder that lets it
+func (c Cluster) formatAll() (err error) {
+	for i := range c.Replicas {
+		err = errors.Join(err, c.FormatData(i))
+	}
+	return err
+}
+
+// FormatData gives a replica of a new cluster the data folder that lets it
 // start the cluster. An empty folder never does.
-func (c Cluster) formatData(index int) error {
+func (c Cluster) FormatData(index int) error {
 	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index})
 }
 

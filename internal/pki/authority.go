@@ -57,8 +57,9 @@ func parseRoot(der []byte) (*root, error) {
 
 // An Authority issues one cluster's credentials. It is safe for concurrent use.
 type Authority struct {
-	root *root
-	key  crypto.PrivateKey
+	root    *root
+	key     crypto.PrivateKey
+	cluster [16]byte
 }
 
 // NewAuthority makes the authority, and so the id, of a new cluster. The
@@ -93,7 +94,7 @@ func NewAuthority(drillOnly bool) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{root: root, key: key}, nil
+	return &Authority{root: root, key: key, cluster: cluster}, nil
 }
 
 // LoadAuthority reads an authority from a PEM file.
@@ -119,7 +120,7 @@ func ParseAuthority(data []byte) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{root: root, key: pair.PrivateKey}, nil
+	return &Authority{root: root, key: pair.PrivateKey, cluster: root.cluster}, nil
 }
 
 // PEM encodes the authority's certificate and private key.
@@ -128,8 +129,13 @@ func (a *Authority) PEM() []byte { return keyPairPEM(a.root.cert.Raw, a.key) }
 // CertificatePEM encodes the authority's certificate alone, which is public.
 func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.root.cert.Raw) }
 
-// Cluster returns the id of the authority's cluster.
-func (a *Authority) Cluster() [16]byte { return a.root.cluster }
+// Cluster returns the id of the cluster that a issues for.
+func (a *Authority) Cluster() [16]byte { return a.cluster }
+
+// For returns the same authority, issuing for a cluster salvaged from its own.
+func (a *Authority) For(cluster [16]byte) *Authority {
+	return &Authority{root: a.root, key: a.key, cluster: cluster}
+}
 
 // DrillOnly reports whether the cluster was made for drills.
 func (a *Authority) DrillOnly() bool { return a.root.drillOnly }
@@ -150,7 +156,7 @@ func (a *Authority) IssueFor(lifetime time.Duration, id Identity, hosts ...strin
 	if lifetime <= 0 {
 		return nil, errors.New("a certificate's lifetime must be above zero")
 	}
-	id.Cluster = a.root.cluster
+	id.Cluster = a.cluster
 	if id.Issued == 0 {
 		id.Issued = uint64(time.Now().UnixNano())
 	}

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -53,8 +54,8 @@ func Parse(data []byte) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	if root.cluster != id.Cluster {
-		return nil, fmt.Errorf("its certificate is of cluster %x and its authority of cluster %x", id.Cluster, root.cluster)
+	if !bytes.Equal(pair.Leaf.AuthorityKeyId, root.cert.SubjectKeyId) {
+		return nil, fmt.Errorf("its certificate was not issued by its authority, that of cluster %x", root.cluster)
 	}
 	return &Credential{
 		Identity: id,
@@ -93,6 +94,10 @@ func keyPairPEM(cert []byte, key any) []byte {
 	return append(certificatePEM(cert), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...)
 }
 
+// Authority returns the id of c's authority: that of the cluster that it was
+// made for. A salvaged cluster has a new id under the same authority.
+func (c *Credential) Authority() [16]byte { return c.root.cluster }
+
 // DrillOnly reports whether c's cluster was made for drills. Fault injection
 // refuses to run in any other.
 func (c *Credential) DrillOnly() bool { return c.root.drillOnly }
@@ -104,7 +109,7 @@ var ErrWrongRole = errors.New("wrong role")
 // ServerTLS returns a new configuration that accepts only this cluster's
 // certificates with one of the given roles. It does not check revocation.
 func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
-	config := baseTLS(accept)
+	config := c.baseTLS(accept)
 	config.Certificates = []tls.Certificate{c.cert}
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = c.root.pool
@@ -114,7 +119,7 @@ func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
 // ClientTLS returns a new configuration that accepts only this cluster's
 // servers of the given role, whatever address they were dialled at.
 func (c *Credential) ClientTLS(server Role) *tls.Config {
-	config := baseTLS([]Role{server})
+	config := c.baseTLS([]Role{server})
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil }
 	config.RootCAs = c.root.pool
 	config.ServerName = server.ServerName()
@@ -123,7 +128,7 @@ func (c *Credential) ClientTLS(server Role) *tls.Config {
 
 var curves = []tls.CurveID{tls.X25519, tls.CurveP256}
 
-func baseTLS(accept []Role) *tls.Config {
+func (c *Credential) baseTLS(accept []Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: curves,
@@ -135,6 +140,10 @@ func baseTLS(accept []Role) *tls.Config {
 			}
 			if !slices.Contains(accept, peer.Role) {
 				return fmt.Errorf("%w: %q is a %s, and this link takes %v", ErrWrongRole, peer.Name, peer.Role, accept)
+			}
+			// The fleet outlives a salvage. The old cluster's own members must not.
+			if peer.Cluster != c.Cluster && !peer.Role.inFleet() && !c.Role.inFleet() {
+				return fmt.Errorf("%q belongs to cluster %x, and this is cluster %x", peer.Name, peer.Cluster, c.Cluster)
 			}
 			return nil
 		},

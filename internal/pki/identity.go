@@ -48,6 +48,8 @@ func (r Role) ServerName() string { return string(r) + ".harrowgate" }
 
 func (r Role) serves() bool { return r == RoleReplica || r == RoleEdge }
 
+func (r Role) inFleet() bool { return r == RoleGateway || r == RoleConsumer }
+
 // An Identity is what a certificate says of its holder. Only Name identifies
 // a credential: a rotated certificate with the same name keeps its session.
 type Identity struct {

@@ -145,6 +145,20 @@ func TestResumptionAcrossEdgesKeepsIdentityAndRoleCheck(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFleetOutlivesASalvage(t *testing.T) {
+	old := newAuthority(t)
+	edge := issue(t, old.For([16]byte{1}), Identity{Name: "edge-0", Role: RoleEdge})
+	for role, admitted := range map[Role]bool{RoleGateway: true, RoleConsumer: true, RoleAdmin: false, RoleEdge: false, RoleReplica: false} {
+		client := issue(t, old, Identity{Name: "x", Role: role}).ClientTLS(RoleEdge)
+		if !admitted {
+			client.VerifyConnection = nil // the server must refuse by itself
+		}
+		if _, clientErr, err := handshake(t, client, edge.ServerTLS(role)); (err == nil && clientErr == nil) != admitted {
+			t.Errorf("an old %s: %v, %v", role, clientErr, err)
+		}
+	}
+}
+
 func TestInvalidIdentitiesAreNotIssued(t *testing.T) {
 	a := newAuthority(t)
 	for want, id := range map[string]Identity{
@@ -196,7 +210,7 @@ func TestUnusableFilesAreExplained(t *testing.T) {
 	for want, data := range map[string][]byte{
 		"not a PEM":            []byte("hello"),
 		"holds 1 certificates": a.PEM(),
-		"authority of cluster": bytes.Replace(good, a.CertificatePEM(), newAuthority(t).CertificatePEM(), 1),
+		"not issued by":        bytes.Replace(good, a.CertificatePEM(), newAuthority(t).CertificatePEM(), 1),
 	} {
 		if _, err := Parse(data); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
