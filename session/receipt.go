@@ -30,7 +30,6 @@ type memory struct {
 	horizon ID      // above this, every ended session that ran anything is in kept
 	kept    [2]stub // newest first; id is 0 where there is none
 	refused [2]uint16
-	epoch   uint32 // the journal's, when it last changed
 }
 
 // stub is a stored receipt, less the bits in memory.refused, which pack better there.
@@ -92,7 +91,7 @@ func (t *Table) remember(credential *Key, s *slot) {
 		_, m = t.history.Add(credential)
 		m.horizon = t.horizon
 	}
-	m.latest, m.epoch = s.id, t.journal.epoch
+	m.latest = s.id
 	if s.watermark > 0 {
 		m.horizon = max(m.horizon, m.kept[1].id)
 		m.kept = [2]stub{{s.nonce, s.id, s.watermark, s.digest}, m.kept[0]}

@@ -31,15 +31,12 @@ type Snapshot struct {
 	slots   flat.LRUView[slot]
 	rings   flat.View[ring]
 	history flat.LRUView[memory]
-	journal journal
 }
 
 // Snapshot returns an image of the table without copying its contents: the
 // table copies a page when it first changes it. Release the image when done.
 func (t *Table) Snapshot() *Snapshot {
-	changes := t.journal
-	t.journal = journal{base: t.commit, epoch: changes.epoch + 1}
-	return &Snapshot{journal: changes, header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), history: t.history.Freeze()}
+	return &Snapshot{header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), history: t.history.Freeze()}
 }
 
 // Release ends the snapshot, which must not be written afterwards.

@@ -32,7 +32,6 @@ type Table struct {
 
 	stranger memory // scratch for recall
 	upcoming upcoming
-	journal  journal
 }
 
 // header is the replicated state that is not kept by credential.
@@ -158,9 +157,6 @@ func (t *Table) endByID(at Commit, credential *Key, id ID, count *uint64) bool {
 func (t *Table) end(r flat.Ref, count *uint64) {
 	credential, s := t.slots.Key(r), t.slots.At(r)
 	t.remember(&credential, s)
-	if Commit(s.id) <= t.journal.base {
-		t.journal.ended = append(t.journal.ended, credential)
-	}
 	if s.ring != 0 {
 		t.rings.Free(s.ring)
 	}

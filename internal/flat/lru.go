@@ -116,14 +116,14 @@ func (l *LRU[T]) Bytes() int64 { return l.nodes.Bytes() + l.index.Bytes() }
 
 // Freeze returns a view of the present contents.
 func (l *LRU[T]) Freeze() LRUView[T] {
-	return LRUView[T]{nodes: l.nodes.Freeze(), oldest: l.oldest, newest: l.newest, count: l.count}
+	return LRUView[T]{nodes: l.nodes.Freeze(), oldest: l.oldest, count: l.count}
 }
 
 // LRUView is an unchanging image of an LRU. Any one goroutine may use it.
 type LRUView[T any] struct {
-	nodes          View[node[T]]
-	oldest, newest Ref
-	count          int
+	nodes  View[node[T]]
+	oldest Ref
+	count  int
 }
 
 // Len returns the number of elements.
@@ -140,17 +140,6 @@ func (v *LRUView[T]) All() iter.Seq2[*Key, *T] {
 			r = n.newer
 		}
 	}
-}
-
-// Tail returns the longest run of newest elements that keep accepts. It shares
-// v's pages and is not released.
-func (v *LRUView[T]) Tail(keep func(*T) bool) LRUView[T] {
-	tail := LRUView[T]{nodes: v.nodes}
-	for r := v.newest; r != 0 && keep(&v.nodes.At(r).value); r = v.nodes.At(r).older {
-		tail.oldest = r
-		tail.count++
-	}
-	return tail
 }
 
 // Release ends the view.
