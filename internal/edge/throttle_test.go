@@ -90,3 +90,26 @@ func TestOneCredentialCannotFillTheEdge(t *testing.T) {
 		t.Fatalf("%d bytes are pending", pending)
 	}
 }
+func TestACloneNeitherSlowsTheOriginalNorFillsTheLog(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	original, clone := w.registered("g"), w.gateway("g")
+	original.submit(1)
+	w.settle()
+	original.expect("1:applied")
+	logged := w.primary.Logged
+	for n := uint64(2); n <= 300; n++ {
+		clone.redraw()
+		clone.submit(1)
+		original.submit(n)
+		w.pass(time.Millisecond)
+		clone.expect("retry_later")
+		if answers := original.answers(); len(answers) != 1 || answers[0].Replies[0].Result != wire.Applied {
+			t.Fatalf("write %d got %+v", n, answers)
+		}
+	}
+	if n := w.primary.Logged - logged - 299; n > 1 {
+		t.Fatalf("%d of the clone's registrations were logged", n)
+	}
+	w.requireListed("g cloned")
+	w.requireIdle()
+}
