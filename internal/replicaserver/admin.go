@@ -96,7 +96,10 @@ func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
 	return served(b, func(state *broker.Broker) []admin.Consumer {
 		consumers := []admin.Consumer{}
 		for _, c := range state.Consumers() {
-			consumers = append(consumers, admin.Consumer{Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag})
+			consumers = append(consumers, admin.Consumer{
+				Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag,
+				LagBytes: c.LagBytes, Owner: c.Owner, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
+			})
 		}
 		return consumers
 	})
