@@ -61,4 +61,9 @@ type Consumer struct {
 	Prefix   string `json:"prefix"`
 	Position uint64 `json:"position"`
 	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic
+
+	LagBytes  int64  `json:"lag_bytes"` // about how much log that is
+	Owner     string `json:"owner"`     // the credential that made it
+	IdleMS    int64  `json:"idle_ms"`   // since it was made or last advanced
+	Truncated bool   `json:"truncated"` // an age or size limit released records beyond Position
 }

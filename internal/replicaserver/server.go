@@ -80,7 +80,8 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
-	disk, found, err := store.Open(options.FS, store.Identity{Cluster: cfg.Cluster, Replica: cfg.Index},
+	disk, found, err := store.Open(waitForSpace(ctx, options.FS, options.Logger),
+		store.Identity{Cluster: cfg.Cluster, Replica: cfg.Index},
 		store.Options{SegmentSize: store.SegmentSizeFor(int64(cfg.DiskBudget))})
 	if err != nil {
 		return err
