@@ -8,7 +8,6 @@ const (
 	ViewChange  = "view_change"
 	Recovering  = "recovering" // started, and not yet rejoined
 	ColdStart   = "cold_start" // no view can form without every replica
-	Diverged    = "diverged"   // its state differs from the others'
 	Unreachable = "unreachable"
 )
 

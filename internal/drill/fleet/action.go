@@ -122,7 +122,7 @@ func (g *gateway) powerOn() {
 			g.outbox = new(client.MemoryOutbox)
 		}
 		config.Outbox = g.outbox
-		config.Recovered = func(_ client.Write, r client.Result, err error) { g.finish(r, err) }
+		config.Recovered = func(w client.Write, r client.Result, err error) { g.finish(w.Tag, r, err) }
 	}
 	c := g.shard.connect(g.link, g.tls, config)
 	g.mu.Lock()

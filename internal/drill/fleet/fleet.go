@@ -5,7 +5,6 @@ package fleet
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -27,6 +26,7 @@ type Shard struct {
 	edges    []string
 	gateways []*gateway
 	meter    meter
+	dials    chan struct{} // see pacedTransport
 
 	start      time.Time
 	ctx        context.Context // ends with the run
@@ -38,7 +38,7 @@ type Shard struct {
 
 // New issues the shard's credentials, in memory. Gateways of kind "command" get priority.
 func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of)}
+	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of), dials: make(chan struct{}, maxDials)}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
 	for d := range s.Devices(index, of) {
@@ -59,12 +59,9 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 	return shard, issuing.Wait()
 }
 
-// dialer sends no TCP keep-alives, which would pass beneath the emulated link.
-var dialer = net.Dialer{KeepAlive: -1}
-
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.
 func (shard *Shard) connect(l *link.Link, credential *tls.Config, config client.Config) *client.Client {
-	l.Attach(&client.TLSTransport{Config: credential, DialContext: dialer.DialContext})
+	l.Attach(&pacedTransport{shard: shard, TLSTransport: client.TLSTransport{Config: credential}})
 	config.Edges, config.Transport = shard.edges, l
 	c, err := client.New(config)
 	if err != nil {
@@ -90,6 +87,11 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	}
 	err = context.Cause(shard.ctx)
 	shard.fail(nil)
+	// All fall silent first: on an overloaded machine, stopping them one by one takes long.
+	for _, g := range shard.gateways {
+		g.link.SetDown(true)
+		g.link.Silence()
+	}
 	for _, g := range shard.gateways {
 		g.stop()
 	}

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -23,7 +22,6 @@ type gateway struct {
 	group  *scenario.Group
 	tls    *tls.Config
 	link   *link.Link
-	done   func(client.Result, error)
 	recent audit.RecentReplies // guarded by the link
 
 	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
@@ -31,9 +29,9 @@ type gateway struct {
 	timer      *time.Timer
 	tick       due
 	changes    []change
-	off, down  int // how many occurrences keep it so
-	outbox     client.Outbox
-	spareLinks []*link.Link // of throwaway clients
+	off, down  int           // how many occurrences keep it so
+	outbox     client.Outbox // changed only while there is no client
+	spareLinks []*link.Link  // of throwaway clients
 
 	mu       sync.Mutex
 	client   *client.Client // nil while it is off
@@ -57,7 +55,7 @@ type due struct {
 
 func newGateway(shard *Shard, d *scenario.Device) *gateway {
 	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
-	g.link, g.done, g.tally.ID = link.New(shard.s, d.ID, g.watch), g.finish, d.ID
+	g.link, g.tally.ID = link.New(shard.s, d.ID, g.watch), d.ID
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g
@@ -126,9 +124,10 @@ func (g *gateway) add(d due) {
 func (g *gateway) handOver() {
 	s, id := g.shard.s, g.device.ID
 	for g.client != nil && g.handed < g.made && g.handed-g.tally.Writes < uint64(g.group.Depth) {
-		w := client.Write{Topic: g.group.Topics[s.Topic(id, g.handed)], Payload: s.Payload(nil, id, g.handed)}
-		if err := g.client.PublishAsync(g.shard.ctx, w, g.done); err != nil {
-			g.shard.fail(fmt.Errorf("write %d of %s: %w", g.handed, s.Name(id), err))
+		n := g.handed
+		w := client.Write{Topic: g.group.Topics[s.Topic(id, n)], Payload: s.Payload(nil, id, n), Tag: n}
+		if err := g.client.PublishAsync(g.shard.ctx, w, func(r client.Result, err error) { g.finish(n, r, err) }); err != nil {
+			g.shard.fail(fmt.Errorf("write %d of %s: %w", n, s.Name(id), err))
 			return
 		}
 		g.handed++
@@ -149,15 +148,14 @@ func (g *gateway) oldest() time.Duration {
 }
 
 // finish is the client's callback, which comes in the order of the writes.
-func (g *gateway) finish(r client.Result, err error) {
+func (g *gateway) finish(n uint64, r client.Result, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.client == nil && errors.Is(err, client.ErrClosed) {
+	if g.client == nil && g.outbox == nil {
 		return // the last words of a killed client, which a device without power does not hear
 	}
-	n := g.tally.Writes
-	if n >= g.handed {
-		g.shard.fail(fmt.Errorf("the client of %s finished a write that it did not have", g.shard.s.Name(g.device.ID)))
+	if n != g.tally.Writes || n >= g.handed {
+		g.shard.fail(fmt.Errorf("the client of %s finished write %d when write %d was next", g.shard.s.Name(g.device.ID), n, g.tally.Writes))
 		return
 	}
 	switch outcome := client.OutcomeOf(err); {

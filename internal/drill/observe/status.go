@@ -148,9 +148,4 @@ func (o *Observer) Unreachable() []int {
 func (m *monitor) close(o *record.Observer) {
 	o.Table, o.Samples, o.Changes = m.table, m.samples, m.changes
 	m.states.Close(o)
-	for i, s := range m.latest {
-		if s.Status == admin.Diverged {
-			o.Findings.Add(audit.ReplicasDisagree, "replica %d says that it has diverged", i)
-		}
-	}
 }
