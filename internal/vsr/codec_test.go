@@ -1,0 +1,93 @@
+package vsr
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite the golden file")
+
+func samples() []Message {
+	first := Seal(Header{Parent: 1, View: 2, Op: 3, Commit: 2, Time: 5, Last: 9, Numbers: 4, Kind: KindBatch},
+		append(make([]byte, HeaderSize), "body"...))
+	second := Seal(Header{Parent: first.Sum, View: 2, Op: 4, Kind: KindBatch}, make([]byte, HeaderSize))
+	roster := Roster{1: {Boot: 7, Since: Stamp{2, 1}, Cold: true}, 4: {Boot: 8, Since: Stamp{3, 6}}}
+	return []Message{
+		&Beat{
+			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Full: true, Head: Stamp{4, 5},
+			Acked: 6, Commit: 7, Checkpoint: 8, Keep: 9, DigestOp: 10, Digest: 11, Roster: roster,
+		},
+		&Invite{View: 1, Cold: true, Boots: [MaxReplicas]uint64{2, 3, 4, 5, 6}},
+		&Vote{View: 1, Boot: 2, Candidate: 3, Whole: true, Head: Stamp{4, 5}, Roster: roster},
+		&TakeOver{View: 1},
+		&Rejoin{Boot: 1, Previous: Stamp{2, 3}},
+		&Prepare{View: 1, Commit: 2, Entries: []Entry{first}},
+		&Ack{View: 1, Boot: 2, Op: 3},
+		&Fetch{From: 1, Through: 2, Repair: true},
+		&Fetched{View: 1, Commit: 2, From: 3, Repair: true, Entries: []Entry{first, second}},
+		&FetchChunk{Op: 1, Offset: 2},
+		&FetchedChunk{View: 1, Roster: roster, Chunk: Chunk{Op: 2, Offset: 3, Size: 9, Data: []byte("chunk")}},
+	}
+}
+
+func flat(m Message) []byte { return bytes.Join(Encode(m), nil) }
+
+func TestMessagesKeepTheirBytes(t *testing.T) {
+	var got strings.Builder
+	for _, m := range samples() {
+		fmt.Fprintf(&got, "%T %s\n", m, hex.EncodeToString(flat(m)))
+		if back, err := Decode(flat(m)); err != nil || !reflect.DeepEqual(back, m) {
+			t.Errorf("%+v came back as %+v, %v", m, back, err)
+		}
+	}
+	const golden = "testdata/messages-v1.txt"
+	if *update {
+		if err := os.WriteFile(golden, []byte(got.String()), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want, err := os.ReadFile(golden); err != nil || got.String() != string(want) {
+		t.Errorf("the encoding differs from %s (%v):\n%s", golden, err, got.String())
+	}
+}
+
+func TestUnknownVersionIsNamed(t *testing.T) {
+	b := flat(&TakeOver{})
+	b[0] = 9
+	if _, err := Decode(b); err == nil || !strings.Contains(err.Error(), "version 9") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestEveryFlippedBitOfAnEntryIsFound(t *testing.T) {
+	e := Seal(Header{View: 1, Op: 1, Kind: KindBatch}, append(make([]byte, HeaderSize), "open valve 7"...))
+	for bit := range 8 * len(e.Bytes) {
+		b := bytes.Clone(e.Bytes)
+		b[bit/8] ^= 1 << (bit % 8)
+		if _, err := DecodeEntry(b); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("bit %d: got %v", bit, err)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		f.Add(flat(m))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m, err := Decode(b)
+		if err != nil {
+			return
+		}
+		if again, err := Decode(flat(m)); err != nil || !reflect.DeepEqual(again, m) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
+		}
+	})
+}
