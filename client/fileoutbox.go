@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ var (
 	stateKey     = []byte("state")
 	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
 
+	errOutboxBlank   = errors.New("the database is blank")
 	errOutboxDamaged = errors.New("the file is damaged")
 )
 
@@ -43,30 +45,54 @@ type FileOutbox struct {
 // OpenOutbox opens the outbox at path, and makes it if there is no such file.
 // Close it after the client that uses it.
 func OpenOutbox(path string) (*FileOutbox, error) {
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: outboxLockWait, FreelistType: bolt.FreelistMapType})
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		return nil, fmt.Errorf("outbox %s is in use by another client", path)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open outbox %s: %w", path, err)
-	}
-	if err := errors.Join(db.Update(prepareOutbox), syncDir(filepath.Dir(path))); err != nil {
-		return nil, errors.Join(fmt.Errorf("open outbox %s: %w", path, err), db.Close())
-	}
-	return &FileOutbox{db: db}, nil
-}
-
-// prepareOutbox formats an empty database and checks the version of any other.
-func prepareOutbox(tx *bolt.Tx) error {
-	if name, _ := tx.Cursor().First(); name == nil {
-		if _, err := tx.CreateBucket(writesBucket); err != nil {
-			return err
-		}
-		meta, err := tx.CreateBucket(metaBucket)
+	var o FileOutbox
+	err := guarded(func() (err error) {
+		o.db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: outboxLockWait, FreelistType: bolt.FreelistMapType})
 		if err != nil {
 			return err
 		}
-		return errors.Join(meta.Put(versionKey, seal([]byte{outboxVersion})), meta.Put(stateKey, seal(make([]byte, 8))))
+		if err := o.db.View(checkOutbox); !errors.Is(err, errOutboxBlank) {
+			return err
+		}
+		return errors.Join(o.db.Update(formatOutbox), syncDir(filepath.Dir(path)))
+	})
+	switch {
+	case err == nil:
+		return &o, nil
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return nil, fmt.Errorf("outbox %s is in use by another client", path)
+	case o.db != nil:
+		err = errors.Join(err, o.db.Close())
+	}
+	return nil, fmt.Errorf("open outbox %s: %w", path, err)
+}
+
+// guarded turns bbolt's ways of meeting a damaged page, a panic or a fault in
+// its memory map, into an error.
+func guarded(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errOutboxDamaged, cause)
+		}
+	}()
+	return read()
+}
+
+func formatOutbox(tx *bolt.Tx) error {
+	if _, err := tx.CreateBucket(writesBucket); err != nil {
+		return err
+	}
+	meta, err := tx.CreateBucket(metaBucket)
+	if err != nil {
+		return err
+	}
+	return errors.Join(meta.Put(versionKey, seal([]byte{outboxVersion})), meta.Put(stateKey, seal(make([]byte, 8))))
+}
+
+func checkOutbox(tx *bolt.Tx) error {
+	if name, _ := tx.Cursor().First(); name == nil {
+		return errOutboxBlank
 	}
 	meta := tx.Bucket(metaBucket)
 	if meta == nil {
@@ -97,7 +123,7 @@ func syncDir(path string) error {
 // Load implements [Outbox].
 func (o *FileOutbox) Load() (Snapshot, error) {
 	var s Snapshot
-	err := o.db.View(func(tx *bolt.Tx) error {
+	load := func(tx *bolt.Tx) error {
 		state, err := unseal(tx.Bucket(metaBucket).Get(stateKey), 8)
 		if err != nil {
 			return err
@@ -108,8 +134,8 @@ func (o *FileOutbox) Load() (Snapshot, error) {
 			s.Writes = append(s.Writes, w)
 			return err
 		})
-	})
-	if err != nil {
+	}
+	if err := guarded(func() error { return o.db.View(load) }); err != nil {
 		return Snapshot{}, fmt.Errorf("read outbox %s: %w", o.db.Path(), err)
 	}
 	return s, nil

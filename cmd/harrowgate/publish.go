@@ -87,7 +87,7 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		if err != nil {
 			return err
 		}
-		defer file.Close()
+		defer func() { _ = file.Close() }()
 		input = file
 	}
 	tally := newTally(cmd.OutOrStdout(), p.json, p.outbox != "")

@@ -73,7 +73,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	defer consumer.Close()
+	defer func() { _ = consumer.Close() }()
 
 	for {
 		batch, err := consumer.Next(ctx)

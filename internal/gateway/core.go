@@ -185,7 +185,7 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 	start := len(buf)
 	if c.link.phase == up {
 		buf = c.endTurn(now, buf)
-		c.beginTurn(now)
+		c.beginTurn()
 		buf = c.transmit(now, buf)
 		buf = c.keepAlive(now, buf)
 		buf = c.sayGoodbye(now, buf)

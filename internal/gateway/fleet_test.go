@@ -30,9 +30,7 @@ func TestRandomFaults(t *testing.T) {
 		written := map[*device][]string{}
 		for range 150 {
 			d := fleet[w.random.IntN(len(fleet))]
-			for _, p := range d.misbehave(len(written[d])) {
-				written[d] = append(written[d], p)
-			}
+			written[d] = append(written[d], d.misbehave(len(written[d]))...)
 			w.run(w.between(0, 400*time.Millisecond))
 		}
 		for _, d := range fleet {

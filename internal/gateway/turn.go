@@ -48,7 +48,7 @@ type visit struct {
 func (v *visit) retry(at time.Duration) { v.retrying, v.retryAt, v.paused = true, at, false }
 
 // beginTurn draws a nonce if there is work and no session.
-func (c *Core) beginTurn(now time.Duration) {
+func (c *Core) beginTurn() {
 	if c.state.active() || c.queue.len() == 0 && !c.hold {
 		return
 	}

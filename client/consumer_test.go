@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/wire"
+)
+
+func (f *fake) consumer(cfg ConsumerConfig) *Consumer {
+	cfg.Edges, cfg.Transport = []string{"edge"}, f
+	c, err := NewConsumer(cfg)
+	check(f.t, err)
+	f.t.Cleanup(func() { check(f.t, c.Close()) })
+	return c
+}
+
+// catchUp returns the payloads up to the end of the log, and the last batch.
+func catchUp(t *testing.T, c *Consumer) (payloads []string, batch Batch) {
+	t.Helper()
+	for !batch.CaughtUp {
+		var err error
+		batch, err = c.Next(t.Context())
+		check(t, err)
+		for _, r := range batch.Records {
+			payloads = append(payloads, string(r.Payload))
+		}
+	}
+	return payloads, batch
+}
+
+func TestConsumerReadsItsPrefixOnceThroughLostAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		publisher := f.client(Config{})
+		var want []string
+		for _, name := range names(40) {
+			want = append(want, name+strings.Repeat(".", 200_000)) // so there are several batches
+			check(t, publisher.PublishAsync(t.Context(), Write{Topic: "a/" + name, Payload: []byte(want[len(want)-1])}, nil))
+			check(t, publisher.PublishAsync(t.Context(), Write{Topic: "b/" + name}, nil))
+		}
+		check(t, publisher.Close(t.Context()))
+
+		c := f.consumer(ConsumerConfig{Prefix: "a/"})
+		first, err := c.Next(t.Context())
+		check(t, err)
+		if r := first.Records[0]; r.Topic != "a/w1" || r.Credential != "gw" || r.Request != 1 || first.CaughtUp {
+			t.Fatalf("the first record is request %d of %s to %s", r.Request, r.Credential, r.Topic)
+		}
+		f.set(faults{loseAnswers: true})
+		time.AfterFunc(time.Minute, func() { f.set(faults{}) })
+		if rest, _ := catchUp(t, c); !slices.Equal(rest, want[len(first.Records):]) {
+			t.Errorf("%d records follow the first %d, of 40", len(rest), len(first.Records))
+		}
+	})
+}
+
+func TestNamedPositionResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		publisher, cfg := f.client(Config{}), ConsumerConfig{Name: "billing"}
+		for _, payload := range []string{"1", "2"} {
+			_, err := publisher.Publish(t.Context(), "t", []byte(payload))
+			check(t, err)
+			c := f.consumer(cfg)
+			got, last := catchUp(t, c)
+			if !slices.Equal(got, []string{payload}) {
+				t.Fatalf("read %q, want %q", got, payload)
+			}
+			check(t, errors.Join(c.Commit(t.Context(), last.Through), c.Close()))
+			if _, err := c.Next(t.Context()); !errors.Is(err, ErrClosed) {
+				t.Errorf("after Close: %v", err)
+			}
+		}
+		_, err := f.consumer(ConsumerConfig{Name: "billing", Prefix: "other"}).Next(t.Context())
+		if err == nil || !strings.Contains(err.Error(), "another prefix") {
+			t.Errorf("with another prefix: %v", err)
+		}
+		check(t, f.consumer(cfg).DeletePosition(t.Context()))
+		if got, _ := catchUp(t, f.consumer(cfg)); len(got) != 2 {
+			t.Errorf("after deleting the position: %q", got)
+		}
+	})
+}
+
+func TestConsumerErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, func(l *broker.Limits) { l.MaxAge = time.Minute })
+		publisher := f.client(Config{})
+		for range 5 {
+			_, err := publisher.Publish(t.Context(), "t", make([]byte, 1000))
+			check(t, err)
+			time.Sleep(time.Minute)
+		}
+		next := func(cfg ConsumerConfig, want error) {
+			t.Helper()
+			if _, err := f.consumer(cfg).Next(within(t, time.Second)); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+		next(ConsumerConfig{After: 2}, ErrTruncated)
+		next(ConsumerConfig{After: 2, Cluster: strings.Repeat("f", 32)}, ErrOtherCluster)
+		f.set(faults{refusal: &wire.Error{Code: wire.CodeRevoked}})
+		next(ConsumerConfig{}, ErrRejected)
+		f.set(faults{down: map[string]bool{"edge": true}})
+		next(ConsumerConfig{}, context.DeadlineExceeded)
+	})
+}
+
+func FuzzDecodeRecords(f *testing.F) {
+	f.Add((&wire.Record{Topic: []byte("t"), Payload: []byte("p")}).Append(nil), uint32(1))
+	f.Fuzz(func(t *testing.T, data []byte, count uint32) {
+		if records, err := decodeRecords(nil, &wire.Records{Count: count, Data: data}); err == nil && len(records) != int(count) {
+			t.Errorf("%d records, and %d announced", len(records), count)
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/local"
+	"corvale.example/harrowgate/internal/local/localtest"
+)
+
+func TestLinesAsPeopleSaveThem(t *testing.T) {
+	for name, text := range map[string]string{
+		"clean":       "a\n b\n",
+		"spreadsheet": "\ufeffa\r\n\r\n \t\r\n b",
+		"UTF-16":      "\xff\xfea\x00\r\x00\n\x00 \x00b\x00",
+	} {
+		var got []string
+		lines := newLineReader(strings.NewReader(text))
+		for lines.next() {
+			got = append(got, string(lines.text))
+		}
+		if err := lines.err(); err != nil || !slices.Equal(got, []string{"a", " b"}) {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestLongestLine(t *testing.T) {
+	longest := strings.Repeat("x", client.MaxPayload)
+	for _, extra := range []string{"x", longest} {
+		lines := newLineReader(strings.NewReader(longest + "\r\n\n" + longest + extra + "\n"))
+		if !lines.next() || lines.next() || !strings.Contains(fmt.Sprint(lines.err()), "line 3: it is longer") {
+			t.Errorf("with %d bytes too many: %v", len(extra), lines.err())
+		}
+	}
+}
+
+func TestRecordFormatsKeepTextAsText(t *testing.T) {
+	r := client.Record{Topic: `a"\é`, Credential: "gw", Payload: []byte("\x1b[2J\n")}
+	var got client.Record
+	if err := json.Unmarshal(appendRecordJSON(nil, &r), &got); err != nil || got.Topic != r.Topic || string(got.Payload) != string(r.Payload) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if line := string(appendPayloadForTerminal(nil, &r)); line != `"\x1b[2J\n"`+"\n" {
+		t.Errorf("a terminal gets %q", line)
+	}
+}
+
+// A shell runs commands on one cluster's folder.
+type shell struct {
+	*testing.T
+	dir string
+}
+
+func (s shell) try(stdin string, args ...string) (string, error) {
+	var out strings.Builder
+	root := newRootCommand()
+	root.SetArgs(append(args, "--dir", s.dir))
+	root.SetIn(strings.NewReader(stdin))
+	root.SetOut(&out)
+	err := root.ExecuteContext(localtest.Context(s))
+	return out.String(), err
+}
+
+func (s shell) run(stdin string, args ...string) string {
+	s.Helper()
+	out, err := s.try(stdin, args...)
+	if err != nil {
+		s.Fatalf("%q: %v", args, err)
+	}
+	return out
+}
+
+func (s shell) want(want string, args ...string) {
+	s.Helper()
+	if got := s.run("", args...); got != want {
+		s.Errorf("%q printed %q, want %q", args, got, want)
+	}
+}
+
+func (s shell) fails(want, stdin string, args ...string) {
+	s.Helper()
+	if _, err := s.try(stdin, args...); err == nil || !strings.Contains(err.Error(), want) {
+		s.Errorf("%q gave %v, want an error with %q", args, err, want)
+	}
+}
+
+func TestPublishAndConsume(t *testing.T) {
+	dir, files := localtest.Start(t, local.Options{}).Dir, t.TempDir()
+	gw1, gw2, outbox := filepath.Join(files, "gw1.pem"), filepath.Join(files, "gw2.pem"), filepath.Join(files, "outbox")
+	shell{t, dir}.run("", "credential", "issue", "gw1", "--role", "gateway", "--topics", "own/", "--out", gw1)
+	shell{t, dir}.run("", "credential", "issue", "gw2", "--role", "gateway", "--out", gw2)
+
+	t.Run("positions", func(t *testing.T) {
+		s := shell{t, dir}
+		var second lineOutcome
+		printed := strings.Split(s.run("1\n\n2\n3\n", "publish", "a/b", "--json"), "\n")
+		if err := json.Unmarshal([]byte(printed[1]), &second); err != nil || second.Line != 3 || *second.Offset != 1 {
+			t.Fatalf("printed %q, %v", printed, err)
+		}
+		s.want("1\n2\n3\n", "consume", "a/")
+		s.want("3\n", "consume", "a/", "--after", fmt.Sprint(*second.Commit), "--replica", "2")
+		s.want("1\n2\n", "consume", "a/", "--name", "n", "--limit", "2")
+		s.want("3\n", "consume", "a/", "--name", "n")
+		s.want("", "consume", "a/", "--name", "n")
+		s.want("", "consume", "--name", "n", "--delete")
+		s.want("1\n2\n3\n", "consume", "a/", "--name", "n")
+	})
+
+	t.Run("a file in parallel", func(t *testing.T) {
+		s, file := shell{t, dir}, filepath.Join(files, "lines")
+		var lines []string
+		for i := range 5000 {
+			lines = append(lines, fmt.Sprintf("%04d", i))
+		}
+		if err := os.WriteFile(file, []byte(strings.Join(lines, "\n")), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s.run("", "publish", "many", file, "--parallel", "8")
+		if got := slices.Sorted(strings.FieldsSeq(s.run("", "consume", "many"))); !slices.Equal(got, lines) {
+			t.Errorf("%d records, which are not the %d lines", len(got), len(lines))
+		}
+	})
+
+	t.Run("resuming", func(t *testing.T) {
+		s := shell{t, dir}
+		args := []string{"publish", "own/r", "--credential", gw1, "--outbox", outbox, "--resume"}
+		s.run("1\n2\n", args...)
+		s.run("1\n2\n3\n", args...)
+		s.fails("are not those", "1\nx\n3\n4\n", args...)
+		s.fails("shorter", "1\n", args...)
+		s.fails(`belongs to credential "gw1"`, "", "publish", "own/r", "--credential", gw2, "--outbox", outbox)
+		s.want("1\n2\n3\n", "consume", "own/r")
+	})
+
+	t.Run("bad input", func(t *testing.T) {
+		s := shell{t, dir}
+		s.fails("no right to the topic", "1\n", "publish", "other", "--credential", gw1)
+		s.fails("stopped at line 2", "kept\n"+strings.Repeat("x", 1<<20), "publish", "long")
+		s.want("kept\n", "consume", "long")
+		s.fails("control character", "", "publish", "a\tb")
+		s.fails("no such file", "", "publish", "t", filepath.Join(files, "missing"))
+		s.fails("given twice", "", "publish", "t", "--credential", gw1, "--credential", gw1)
+		s.fails("missing port", "", "publish", "t", "--edges", "localhost")
+		s.fails("role gateway", "", "consume", "--credential", gw1)
+		s.fails("no replica 9", "", "consume", "--replica", "9")
+	})
+}
