@@ -144,6 +144,17 @@ func (t *Table) End(at Commit, credential Key, id ID) bool {
 	return t.endByID(at, &credential, id, &t.counts.EndedByOperator)
 }
 
+// Disown forgets every session and receipt, so that the outcome of any earlier
+// session is unknown and no earlier nonce can register. It is for a log that
+// continues after losing committed entries, whose receipts could be wrong. The
+// lost entries' commit numbers must be below at.
+func (t *Table) Disown(at Commit) {
+	t.begin(at)
+	*t = Table{header: t.header}
+	t.horizon = ID(at)
+	t.fold(uint64(t.horizon), 0)
+}
+
 func (t *Table) endByID(at Commit, credential *Key, id ID, count *uint64) bool {
 	t.begin(at)
 	r := t.find(credential, id)

@@ -17,6 +17,7 @@ const (
 	kindRevoke                                // key and name; | issued before 8 |
 	kindEndSession                            // key; | session 8 |
 	kindDropConsumer                          // name
+	kindDisown                                // empty
 )
 
 // The reasons, beside an invalid limit, for which Part.Err is set.
@@ -73,6 +74,10 @@ func AppendDropConsumer(dst []byte, name string) []byte {
 	return named(kindDropConsumer, name, nil).Append(dst)
 }
 
+// AppendDisown appends the command that forgets every session and receipt, for
+// a cluster salvaged from an incomplete log. All else is kept.
+func AppendDisown(dst []byte) []byte { return (&wire.Command{Kind: kindDisown}).Append(dst) }
+
 // named cuts a name that is too long to one byte over the limit, which keeps
 // the envelope whole and matches nothing.
 func named(kind wire.Kind, name string, body []byte) *wire.Command {
@@ -109,6 +114,9 @@ func (b *Broker) control() error {
 		if !b.table.End(session.Commit(at), cmd.Key, id) {
 			return ErrNoSession
 		}
+		return nil
+	case cmd.Kind == kindDisown && c.Len() == 0:
+		b.table.Disown(session.Commit(at))
 		return nil
 	case cmd.Kind == kindDropConsumer:
 		i, found := b.consumers.find(cmd.Name)

@@ -162,6 +162,8 @@ func (s *script) command() []byte {
 		return s.configure(verb == "initial-limits")
 	case "settle":
 		return s.verdicts()
+	case "disown":
+		return AppendDisown(nil)
 	case "full":
 		return AppendFull(nil, s.args[1] == "on")
 	case "end":
