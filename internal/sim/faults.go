@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/vfs"
 )
 
@@ -18,9 +19,9 @@ var faults = []struct {
 	{"failed sync", func(w *World) { w.sabotage((*vfs.Mem).FailNextSync) }},
 	{"full device", func(w *World) { w.sabotage(func(fs *vfs.Mem) { fs.SetCapacity(0) }) }},
 	{"stalled disk", func(w *World) { w.victim().stalledTil = w.now + w.while() }},
-	{"wiped disk", func(w *World) { w.spoil(func(m *machine) { m.fs = vfs.NewMem(w.rand.Uint64()) }) }},
-	{"old disk", (*World).rollBack},
-	{"bit flip at rest", func(w *World) { w.spoil(w.flipBits) }},
+	{"wiped disk", func(w *World) { w.spoil(w.victim(), func(m *machine) { m.fs = vfs.NewMem(w.rand.Uint64()) }) }},
+	{"old disk", func(w *World) { w.spoil(w.victim(), w.rollBack) }},
+	{"bit flip at rest", func(w *World) { w.spoil(w.victim(), w.flipBits) }},
 	{"bit flip in use", (*World).rot},
 	{"pause", func(w *World) { w.pause(w.victim().process) }},
 	{"clock jump", (*World).jumpClock},
@@ -32,6 +33,8 @@ var faults = []struct {
 		m := w.victim()
 		m.run(func() { _ = m.node.Handover(-1) }) // It fails unless m is the primary.
 	}},
+	{"lagging minority", (*World).lag},
+	{"operator", (*World).operate},
 	{"broken link", func(w *World) {
 		if m := w.victim(); len(m.links) > 0 {
 			pick(w.rand, m.links...).sever()
@@ -50,8 +53,8 @@ func (w *World) misbehave() {
 	if w.healed || len(w.plan.Faults) == 0 {
 		return
 	}
-	if m := pick(w.rand, w.machines...); slices.Contains(w.plan.Faults, "old disk") {
-		m.copies = append(m.copies[max(0, len(m.copies)-2):], m.fs.Clone(w.rand.Uint64()))
+	if slices.Contains(w.plan.Faults, "old disk") {
+		w.keepCopies(pick(w.rand, w.machines...))
 	}
 	name := pick(w.rand, w.plan.Faults...)
 	w.logf("fault: %s", name)
@@ -111,35 +114,39 @@ func (w *World) sabotage(plant func(*vfs.Mem)) {
 	}
 }
 
-// spoilable returns a replica whose disk may go bad within P9, or nil.
-func (w *World) spoilable() *machine {
-	m, others := w.victim(), 0
+// condemn marks a replica's disk as bad, if P9 allows one more.
+func (w *World) condemn(m *machine) bool {
+	others := 0
 	for _, other := range w.machines {
 		if other.bad && other != m {
 			others++
 		}
 	}
 	if others >= w.plan.Replicas/2 {
-		return nil
+		return false
 	}
 	w.logf("the disk of replica %d goes bad", m.index)
 	w.count("two bad disks at once", uint64(others))
 	m.bad, m.rotten = true, true
-	return m
+	return true
 }
 
-func (w *World) spoil(harm func(*machine)) {
-	if m := w.spoilable(); m != nil {
+func (w *World) spoil(m *machine, harm func(*machine)) {
+	if w.condemn(m) {
 		w.bounce(m, harm)
 	}
 }
 
-func (w *World) rollBack() {
-	w.spoil(func(m *machine) {
-		if len(m.copies) > 0 {
-			m.fs = pick(w.rand, m.copies...).Clone(w.rand.Uint64())
-		}
-	})
+func (w *World) keepCopies(machines ...*machine) {
+	for _, m := range machines {
+		m.copies = append(m.copies[max(0, len(m.copies)-2):], m.fs.Clone(w.rand.Uint64()))
+	}
+}
+
+func (w *World) rollBack(m *machine) {
+	if len(m.copies) > 0 {
+		m.fs = pick(w.rand, m.copies...).Clone(w.rand.Uint64())
+	}
 }
 
 func (w *World) flipBits(m *machine) {
@@ -150,7 +157,7 @@ func (w *World) flipBits(m *machine) {
 
 // rot damages a running replica's disk. Only a restart is sure to find all of it.
 func (w *World) rot() {
-	if m := w.spoilable(); m != nil {
+	if m := w.victim(); w.condemn(m) {
 		w.flipBits(m)
 		run := m.process
 		w.self.after(w.upTo(2*time.Second), func() {
@@ -158,6 +165,37 @@ func (w *World) rot() {
 				w.bounce(m, func(*machine) {})
 			}
 		})
+	}
+}
+
+// lag lets a bare quorum commit, and then takes the disks of some of it and
+// cuts off the rest, so that those who missed the entries are the majority.
+func (w *World) lag() {
+	order, half := w.rand.Perm(w.plan.Replicas), w.plan.Replicas/2
+	w.keepCopies(w.machines...)
+	w.isolate(order[:half]...)
+	w.self.after(w.upTo(400*ms), func() {
+		if w.healed {
+			return
+		}
+		lost := 1 + w.rand.IntN(half)
+		w.isolate(order[half+lost:]...)
+		for _, i := range order[half : half+lost] {
+			w.spoil(w.machines[i], w.rollBack)
+		}
+		w.self.after(w.while(), func() { w.isolate() })
+	})
+}
+
+// operate ends a session or changes the table's limits, as an operator would.
+func (w *World) operate() {
+	command := broker.AppendEndSession(nil, pick(w.rand, w.oracle.credentials...).name, 0)
+	if w.chance(0.5) {
+		limits := broker.Limits{Sessions: 1 + w.rand.IntN(5), Lease: pick(w.rand, 200*ms, time.Second)}
+		command = broker.AppendConfigure(nil, limits, pick(w.rand, broker.FieldSessions, broker.FieldLease))
+	}
+	if m := w.primary(); m != nil {
+		m.run(func() { m.node.Commit(command, 1, func(uint64, error) {}) })
 	}
 }
 

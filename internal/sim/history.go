@@ -3,13 +3,15 @@ package sim
 import (
 	"encoding/binary"
 
+	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/vsr"
 	"corvale.example/harrowgate/internal/wire"
 )
 
-// learn adds a committed entry to the history, and checks the table's decisions in it.
-func (o *oracle) learn(e vsr.Entry, answers []byte) {
-	gaveUp := map[*credential]bool{} // it closed its session, or registered anew
+// learn adds a committed entry to the history, and checks the table's decisions
+// in it. It returns the credentials that closed their sessions.
+func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
+	gaveUp := map[*credential]bool{}
 	var cmd wire.Command
 	for commands := e.Body(); len(commands) > 0; {
 		var frame wire.Frame
@@ -39,7 +41,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) {
 			o.learnWrites(e, s, &submit, &answer)
 		}
 	}
-	o.checkEvictions(e, gaveUp)
+	return gaveUp
 }
 
 // learnSession checks that a nonce makes one session, once (P3), and that an
@@ -104,9 +106,11 @@ func (o *oracle) addRecord(wr *write, s *sessionHistory, request uint64, reply w
 }
 
 // checkEvictions checks that the table is within its limit, and that a session
-// left it only by its own credential's doing or after its lease (P5).
-func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool) {
-	limits, live := &o.w.plan.Limits, 0
+// left it only by its credential's or an operator's doing, or after its lease (P5).
+func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool, before *broker.Stats) {
+	after := o.reference.Stats()
+	ended := after.Table.Counts.EndedByOperator - before.Table.Counts.EndedByOperator
+	lease, live := min(before.Limits.Lease, after.Limits.Lease), 0
 	for _, cred := range o.credentials {
 		s := cred.live
 		switch {
@@ -115,14 +119,18 @@ func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool) {
 			live++
 		case gaveUp[cred]:
 			cred.live = nil
-		case e.Time-s.active < limits.Lease:
+		case e.Time-s.active < lease && ended > 0:
+			cred.live = nil
+			ended--
+		case e.Time-s.active < lease:
 			o.w.failf("P5: session %d was evicted %v after its last request", s.number, e.Time-s.active)
 		default:
 			cred.live = nil
 			o.w.count("table: eviction", 1)
 		}
 	}
-	if live > limits.Sessions {
-		o.w.failf("the table holds %d sessions, and its limit is %d", live, limits.Sessions)
+	// A lowered limit evicts nobody, but the table must not grow while above it.
+	if limit := max(before.Limits.Sessions, after.Limits.Sessions); live > max(limit, before.Table.Sessions) {
+		o.w.failf("the table holds %d sessions, and its limit is %d", live, limit)
 	}
 }

@@ -124,9 +124,10 @@ func (o *oracle) extend(e vsr.Entry) {
 	if e.Kind != vsr.KindBatch {
 		parts = nil
 	}
+	before := o.reference.Stats()
 	o.reference.Apply(e, parts)
 	o.log = append(o.log, committed{e.Sum, o.reference.Digest()})
 	if parts != nil {
-		o.learn(e, parts[0].Answers)
+		o.checkEvictions(e, o.learn(e, parts[0].Answers), &before)
 	}
 }
