@@ -27,7 +27,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var closing wire.Close
 		var answer wire.Answer
 		switch {
-		case cred == nil:
+		case cred == nil || cmd.Kind >= wire.KindBroker:
 		case cmd.Kind == wire.KindClose && closing.Decode(cmd.Body) == nil:
 			gaveUp[cred] = gaveUp[cred] || cred.live != nil && cred.live.number == closing.Session
 		case submit.Decode(cmd.Body) != nil || frame == nil || answer.Decode(frame.Body()) != nil:
