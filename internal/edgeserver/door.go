@@ -15,14 +15,23 @@ import (
 const (
 	// handshakeTimeout allows two round trips of a ten-second link.
 	handshakeTimeout = 25 * time.Second
-	// stalledAfter is how long a handshake may wait for its peer before a
-	// newcomer that finds no room takes its place.
-	stalledAfter = 250 * time.Millisecond
 	// roomPoll is how often a listener without room looks again.
 	roomPoll = 2 * time.Millisecond
 	// acceptBackoff is the pause after accept itself fails.
 	acceptBackoff = 20 * time.Millisecond
 )
+
+// The stages at which a handshake waits for its peer.
+const (
+	awaitingHello    = iota // it follows the connection at once
+	awaitingFinished        // it takes a round trip, and the edge has done its part
+	stageCount
+)
+
+// stalledAfter is how long a handshake may wait at each stage before a newcomer
+// that finds no room takes its place. If the second were below a slow link's
+// round trip, a storm would evict every handshake and never end.
+var stalledAfter = [stageCount]time.Duration{250 * time.Millisecond, 11 * time.Second}
 
 // A door admits connections on all of an edge's listeners and runs their TLS
 // handshakes under three separate limits:
@@ -41,7 +50,7 @@ type door struct {
 	handshakes atomic.Int64
 
 	mu      sync.Mutex
-	waiting list.List // of *handshake that wait for their peer, longest wait first
+	waiting [stageCount]list.List // of *handshake, longest wait first
 
 	full, resumed, failed, evicted, refused atomic.Uint64
 }
@@ -81,11 +90,7 @@ func (d *door) serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		for d.handshakes.Load() >= d.maxHandshakes && !d.evictStalled() && ctx.Err() == nil {
 			time.Sleep(roomPoll)
 		}
-		s, err := newSocket(tcp, &d.sockets)
-		if err != nil {
-			_ = tcp.Close()
-			continue
-		}
+		s := newSocket(tcp, &d.sockets)
 		d.handshakes.Add(1)
 		running.Go(func() {
 			if conn := d.shake(ctx, s, config); conn != nil {
@@ -98,7 +103,7 @@ func (d *door) serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 // shake returns nil, with the socket closed, if the handshake fails.
 func (d *door) shake(ctx context.Context, s *socket, config *tls.Config) *tls.Conn {
 	defer d.handshakes.Add(-1)
-	defer context.AfterFunc(ctx, func() { _ = s.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = s.TCPConn.Close() })()
 
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
 	h := &handshake{door: d, socket: s}
@@ -122,20 +127,23 @@ func (d *door) shake(ctx context.Context, s *socket, config *tls.Config) *tls.Co
 	return conn
 }
 
-// evictStalled closes the handshake that has waited longest for its peer, if
-// that is long enough to call it stalled.
+// evictStalled closes a handshake that is stalled, if there is one.
 func (d *door) evictStalled() bool {
+	var stalled *handshake
 	d.mu.Lock()
-	front := d.waiting.Front()
-	if front == nil || time.Since(front.Value.(*handshake).waitingSince) < stalledAfter {
-		d.mu.Unlock()
-		return false
+	for stage := range d.waiting {
+		front := d.waiting[stage].Front()
+		if front != nil && time.Since(front.Value.(*handshake).waitingSince) >= stalledAfter[stage] {
+			stalled = d.waiting[stage].Remove(front).(*handshake)
+			break
+		}
 	}
-	h := d.waiting.Remove(front).(*handshake)
 	d.mu.Unlock()
-	d.evicted.Add(1)
-	_ = h.socket.Close()
-	return true
+	if stalled != nil {
+		d.evicted.Add(1)
+		_ = stalled.socket.TCPConn.Close()
+	}
+	return stalled != nil
 }
 
 // A handshake holds a processor except while it is blocked on its socket.
@@ -143,6 +151,7 @@ type handshake struct {
 	door         *door
 	socket       *socket
 	computing    bool
+	stage        int
 	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
 	waitingSince time.Time
 }
@@ -154,23 +163,29 @@ func (h *handshake) yield() {
 	}
 }
 
+func (h *handshake) write(p []byte) (int, error) {
+	h.yield()
+	h.stage = awaitingFinished
+	return h.socket.TCPConn.Write(p)
+}
+
 func (h *handshake) read(p []byte) (int, error) {
 	d := h.door
 	h.yield()
 	d.mu.Lock()
 	h.waitingSince = time.Now().Add(-h.waited)
 	var place *list.Element
-	if h.waited >= stalledAfter {
-		place = d.waiting.PushFront(h)
+	if h.waited >= stalledAfter[h.stage] {
+		place = d.waiting[h.stage].PushFront(h)
 	} else {
-		place = d.waiting.PushBack(h)
+		place = d.waiting[h.stage].PushBack(h)
 	}
 	d.mu.Unlock()
 
 	n, err := h.socket.TCPConn.Read(p)
 
 	d.mu.Lock()
-	d.waiting.Remove(place)
+	d.waiting[h.stage].Remove(place)
 	h.waited = time.Since(h.waitingSince)
 	d.mu.Unlock()
 	if err == nil {

@@ -26,7 +26,7 @@ import (
 
 const (
 	// DefaultMaxHandshakes bounds unfinished TLS handshakes.
-	DefaultMaxHandshakes = 2048
+	DefaultMaxHandshakes = 8192
 	// reservedFiles is how many open files are kept from clients, for links,
 	// reads and metrics; or a quarter of the limit, if that is less.
 	reservedFiles = 768
@@ -64,15 +64,16 @@ type server struct {
 	door    *door
 	links   []*link
 	relay   *relay
-	senders []*sender
+	poller  *poller
+	outlets [outletCount]outlet
 	// clients counts the goroutines that work for one connection or read.
 	clients sync.WaitGroup
 
 	mu         sync.Mutex
 	core       *edge.Core
 	streams    map[*stream]struct{}
-	nextSender int
-	stirred    []*sender // have been given frames since mu was locked
+	nextOutlet int
+	stirred    []*outlet // have been given frames since mu was locked
 }
 
 // Run serves until ctx ends.
@@ -82,6 +83,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if err != nil {
 		return err
 	}
+	defer s.poller.close()
 	binary, err := listen(ctx, "binary", cfg.Listen.Binary)
 	if err != nil {
 		return err
@@ -104,10 +106,8 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	for _, l := range s.links {
 		start(l.run)
 	}
-	for _, sender := range s.senders {
-		start(sender.run)
-	}
 	start(s.tick)
+	group.Go(func() error { return s.poller.run(ctx) })
 	group.Go(func() error { return s.serveStreams(ctx, binary) })
 	group.Go(func() error { return s.serveHTTPS(ctx, https) })
 	group.Go(func() error { return s.serveMetrics(ctx) })
@@ -138,10 +138,14 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		options.Dial = new(net.Dialer).DialContext
 	}
 
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
 	s := &server{
 		ctx: ctx, config: cfg, log: options.Logger, sparse: newSparseLog(options.Logger), started: time.Now(),
 		dial: options.Dial, linkTLS: cfg.Credential.ClientTLS(pki.RoleReplica),
-		streams: make(map[*stream]struct{}),
+		poller: poller, streams: make(map[*stream]struct{}),
 		core: edge.New(edge.Config{
 			Cluster: cfg.Cluster, Replicas: len(cfg.Replicas), MaxPendingBytes: options.MaxPendingBytes,
 			Seed: rand.Uint64(), //nolint:gosec // For jitter.
@@ -150,7 +154,6 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.linkTLS.DynamicRecordSizingDisabled = true
 	s.door = newDoor(maxSockets, options.MaxHandshakes, s.sparse)
 	s.relay = newRelay(s, reserved*2/3)
-	s.senders = newSenders()
 	for index := range cfg.Replicas {
 		s.links = append(s.links, newLink(s, index))
 	}
@@ -187,13 +190,12 @@ func (s *server) lock() time.Duration {
 	return time.Since(s.started)
 }
 
-// unlock wakes whoever the core has made work for.
+// unlock gives the core back, and sends what it produced meanwhile.
 func (s *server) unlock() {
 	primary, _, due := s.core.Outbound()
-	var woken [maxSenders]*sender
-	count := copy(woken[:], s.stirred)
-	for _, sender := range s.stirred {
-		sender.handOver()
+	var frames delivery
+	for _, o := range s.stirred {
+		frames.add(o)
 	}
 	s.stirred = s.stirred[:0]
 	s.mu.Unlock()
@@ -201,9 +203,7 @@ func (s *server) unlock() {
 	if due {
 		signal(s.links[primary].due)
 	}
-	for _, sender := range woken[:count] {
-		signal(sender.due)
-	}
+	frames.run(&s.clients)
 }
 
 func signal(due chan<- struct{}) {

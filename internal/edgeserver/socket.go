@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -21,64 +20,54 @@ var errSlowReader = errors.New("the peer does not read its answers")
 
 // A socket is the TCP connection under a TLS connection. Once detached, its
 // Write never blocks: what the kernel will not take waits in a bounded backlog
-// that a goroutine of its own drains. So a few writers can serve every
-// connection, and a stalled peer delays none of the others.
+// that a goroutine of its own drains. So whoever has an answer can write it,
+// and a stalled peer delays no other.
 type socket struct {
 	*net.TCPConn
-	raw       syscall.RawConn
 	open      *atomic.Int64 // the door's count of sockets
 	closed    atomic.Bool
 	handshake *handshake // set only until the handshake ends
-	// failed, if set, detaches the socket. It is called when a backlog cannot
-	// be written, and closes the socket.
-	failed func()
+
+	// Set by detach.
+	descriptor *descriptor
+	failed     func()
 
 	mu        sync.Mutex
 	backlog   []byte
 	allowance int           // backlog permitted beyond maxAnswerBacklog, for records
 	drained   chan struct{} // non-nil while a backlog drains; closed when it is gone
-	attempt   writeAttempt
-	tryWrite  func(fd uintptr) bool // attempt.try, bound once so that a write allocates nothing
 }
 
-type writeAttempt struct {
-	rest []byte
-	err  error
-}
-
-func (a *writeAttempt) try(fd uintptr) bool {
-	n, err := syscall.Write(int(fd), a.rest)
-	switch {
-	case err == nil:
-		a.rest = a.rest[n:]
-	case !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR):
-		a.err = err
-	}
-	return true
-}
-
-func newSocket(tcp *net.TCPConn, open *atomic.Int64) (*socket, error) {
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
+func newSocket(tcp *net.TCPConn, open *atomic.Int64) *socket {
 	open.Add(1)
-	s := &socket{TCPConn: tcp, raw: raw, open: open}
-	s.tryWrite = s.attempt.try
-	return s, nil
+	return &socket{TCPConn: tcp, open: open}
+}
+
+// detach must come before the socket is shared. failed is called if a backlog
+// cannot be written, and closes the socket.
+func (s *socket) detach(failed func()) error {
+	d, err := newDescriptor(s.TCPConn)
+	if err == nil {
+		s.descriptor, s.failed = d, failed
+	}
+	return err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.handshake != nil {
+	switch {
+	case s.descriptor != nil:
+		return s.descriptor.read(p)
+	case s.handshake != nil:
 		return s.handshake.read(p)
+	default:
+		return s.TCPConn.Read(p)
 	}
-	return s.TCPConn.Read(p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	if s.failed == nil {
+	if s.descriptor == nil {
 		if s.handshake != nil {
-			s.handshake.yield()
+			return s.handshake.write(p)
 		}
 		return s.TCPConn.Write(p)
 	}
@@ -86,16 +75,11 @@ func (s *socket) Write(p []byte) (int, error) {
 	defer s.mu.Unlock()
 	rest := p
 	if s.drained == nil {
-		s.attempt = writeAttempt{rest: p}
-		err := errors.Join(s.raw.Write(s.tryWrite), s.attempt.err)
-		rest, s.attempt = s.attempt.rest, writeAttempt{}
-		if err != nil {
-			return 0, err
+		n, err := s.descriptor.tryWrite(p)
+		if err != nil || n == len(p) {
+			return n, err
 		}
-		if len(rest) == 0 {
-			return len(p), nil
-		}
-		s.drained = make(chan struct{})
+		rest, s.drained = p[n:], make(chan struct{})
 		go s.drain()
 	}
 	if len(s.backlog)+len(rest) > maxAnswerBacklog+s.allowance {
@@ -111,7 +95,6 @@ func (s *socket) drain() {
 		s.mu.Lock()
 		chunk := s.backlog
 		if len(chunk) == 0 || s.closed.Load() {
-			_ = s.SetWriteDeadline(time.Time{})
 			close(s.drained)
 			s.backlog, s.drained = nil, nil
 			s.mu.Unlock()
@@ -119,9 +102,9 @@ func (s *socket) drain() {
 		}
 		s.mu.Unlock()
 
-		_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := s.TCPConn.Write(chunk); err != nil {
+		if s.descriptor.writeAll(chunk, writeTimeout) != nil {
 			s.failed()
+			_ = s.Close()
 		}
 		s.mu.Lock()
 		s.backlog = s.backlog[len(chunk):]
@@ -155,6 +138,9 @@ func (s *socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	s.open.Add(-1)
+	defer s.open.Add(-1)
+	if s.descriptor != nil {
+		return s.descriptor.close()
+	}
 	return s.TCPConn.Close()
 }

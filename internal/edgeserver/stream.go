@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +18,8 @@ const (
 	// lingerTime is how long a refused client's bytes are read and ignored.
 	// Closing at once would reset the connection and could destroy the reason.
 	lingerTime = time.Second
-	// framesPerLock bounds one connection's turn at the core.
-	framesPerLock = 32
-	readBuffer    = 1024
+	// maxPause bounds how long a throttled stream goes unread.
+	maxPause = time.Second
 )
 
 // A stream is a connection that speaks the binary protocol.
@@ -30,10 +28,14 @@ type stream struct {
 	name   string
 	tls    *tls.Conn
 	socket *socket
-	sender *sender
+	outlet *outlet
 	conn   *edge.Conn // nil if the core refused it
 
-	partial []byte // the start of a frame; the reader's own
+	// The reader's own.
+	partial []byte // the start of a frame
+	pause   time.Duration
+
+	polling polling
 	refused atomic.Bool
 	ended   atomic.Bool
 
@@ -55,94 +57,40 @@ func (s *server) serveStreams(ctx context.Context, l *net.TCPListener) error {
 
 func (s *server) openStream(conn *tls.Conn, socket *socket) {
 	identity, err := identityOf(conn)
+	st := &stream{server: s, name: identity.Name, tls: conn, socket: socket}
+	if err == nil {
+		err = socket.detach(st.end)
+	}
 	if err != nil {
+		s.sparse.warn("cannot take a connection", "error", err)
 		_ = socket.Close()
 		return
 	}
-	st := &stream{server: s, name: identity.Name, tls: conn, socket: socket}
-	socket.failed = st.end
 
 	now := s.lock()
 	s.streams[st] = struct{}{}
-	st.sender = s.senders[s.nextSender]
-	s.nextSender = (s.nextSender + 1) % len(s.senders)
+	st.outlet = &s.outlets[s.nextOutlet]
+	s.nextOutlet = (s.nextOutlet + 1) % len(s.outlets)
 	var refusal *wire.Error
 	if st.conn, refusal = s.core.Open(now, identity, edge.Stream, st); refusal != nil {
 		st.Close(refusal)
 	}
 	s.unlock()
-	// A new goroutine, because the handshake has grown this one's stack.
-	s.clients.Go(st.read)
+	s.poller.add(st)
 }
 
-var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
-
-func (st *stream) read() {
-	defer st.end()
-	buffer := make([]byte, readBuffer)
-	for {
-		n, err := st.tls.Read(buffer)
-		scratch := scratchPool.Get().(*scratch)
-		pause := st.feed(buffer[:n], scratch)
-		scratchPool.Put(scratch)
-		if err != nil {
-			return
-		}
-		time.Sleep(pause)
-	}
-}
-
-// scratch is room for the requests of one turn at the core.
-type scratch [framesPerLock]edge.Request
-
-// feed takes the stream's next bytes, and returns how long to pause before
-// reading more.
-func (st *stream) feed(data []byte, requests *scratch) (pause time.Duration) {
-	continued := len(st.partial) > 0
-	if continued {
-		st.partial = append(st.partial, data...)
-		data = st.partial
-	}
-	for !st.refused.Load() {
-		count, rest, err := st.parse(data, requests)
-		if count == 0 && err == nil {
-			break
-		}
-		data, continued = rest, false
-
-		s := st.server
-		now := s.lock()
-		for i := range count {
-			pause += s.core.Receive(now, st.conn, &requests[i])
-		}
-		if err != nil {
-			s.core.Fail(now, st.conn, err)
-		}
-		s.unlock()
-		if err != nil {
-			data = nil
-		}
-	}
-	switch {
-	case len(data) == 0 || st.refused.Load():
-		st.partial = nil
-	case !continued:
-		st.partial = slices.Clone(data)
-	}
+// takePause returns how long the reader should leave the stream alone.
+func (st *stream) takePause() time.Duration {
+	pause := min(st.pause, maxPause)
+	st.pause = 0
 	return pause
 }
 
-func (st *stream) parse(data []byte, requests *scratch) (count int, rest []byte, err error) {
-	for ; count < len(requests); count++ {
-		var frame wire.Frame
-		if frame, data, err = wire.Split(data, wire.MaxClientFrame); frame == nil {
-			break
-		}
-		if err = st.conn.Parse(frame, &requests[count]); err != nil {
-			break
-		}
-	}
-	return count, data, err
+// fail refuses a stream that sent what err describes.
+func (st *stream) fail(err error) {
+	s := st.server
+	s.core.Fail(s.lock(), st.conn, err)
+	s.unlock()
 }
 
 // Send implements edge.Peer.
@@ -161,8 +109,8 @@ func (st *stream) Close(reason *wire.Error) {
 }
 
 func (st *stream) stage(frame []byte, last bool) {
-	if s := st.server; st.sender.stage(st, frame, last) {
-		s.stirred = append(s.stirred, st.sender)
+	if s := st.server; st.outlet.stage(st, frame, last) {
+		s.stirred = append(s.stirred, st.outlet)
 	}
 }
 
@@ -185,7 +133,7 @@ func (st *stream) Read(read wire.Read) {
 	})
 }
 
-// write runs on the stream's sender.
+// write is called by the stream's outlet.
 func (st *stream) write(frames []byte, last bool) {
 	_, err := st.tls.Write(frames)
 	if errors.Is(err, errSlowReader) {
@@ -216,5 +164,6 @@ func (st *stream) end() {
 		st.cancelReads()
 	}
 	s.unlock()
+	s.poller.remove(st)
 	_ = st.socket.Close()
 }

@@ -3,10 +3,13 @@ package edgeserver
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/pki"
@@ -175,11 +178,41 @@ func TestStalledHandshakesKeepNobodyOut(t *testing.T) {
 				must(conn.Write([]byte{22, 3, 1, 1, 0, 1})) // the start of a hello
 			}
 		}
-		time.Sleep(2 * stalledAfter)
+		time.Sleep(2 * stalledAfter[awaitingHello])
 		e.gateway("g").publish(1, nil)
 		if s := e.status(); s.EvictedHandshakes == 0 {
 			t.Fatalf("no handshake made room: %+v", s)
 		}
+	}
+}
+
+// A slowLink delays the first thing that it reads.
+type slowLink struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (l *slowLink) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	time.Sleep(l.delay)
+	l.delay = 0
+	return n, err
+}
+
+func TestAStormOnSlowLinksEnds(t *testing.T) {
+	e := newCluster(t, 100).start(Options{MaxHandshakes: 4})
+	var group errgroup.Group
+	for i := range 10 {
+		config := e.credential(fmt.Sprint("g", i), pki.RoleGateway).ClientTLS(pki.RoleEdge)
+		group.Go(func() error {
+			conn := tls.Client(&slowLink{must(net.Dial("tcp", e.binary)), 600 * time.Millisecond}, config)
+			defer conn.Close()
+			_, err := wire.ReadFrame(conn, nil, wire.MaxFrame)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -199,8 +232,8 @@ func TestAtTheConnectionLimitNewcomersAreRefusedPromptly(t *testing.T) {
 
 func TestAGatewayThatNeverReadsIsDroppedAndSlowsNobody(t *testing.T) {
 	e := startEdge(t)
-	var others []*peer // enough that one shares its sender
-	for i := range maxSenders {
+	var others []*peer // enough that one shares its outlet
+	for i := range outletCount {
 		others = append(others, e.gateway(string(rune('a'+i))))
 	}
 	deaf := e.gateway("deaf")

@@ -1,0 +1,135 @@
+package edgeserver
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// errDrained ends a turn of reading. crypto/tls takes it as temporary, and
+// keeps the part of a record that it has.
+var errDrained error = unix.EAGAIN
+
+// A descriptor is a socket that Go's own poller no longer watches. That poller
+// would wake a thread for every packet, which costs more than the request.
+type descriptor struct {
+	fd int
+
+	mu     sync.RWMutex // read-held for each use of fd
+	closed bool
+
+	// inbox is what the poller has read and TLS has yet to take.
+	inbox []byte
+	// writable is set while writeAll waits for room.
+	writable atomic.Pointer[chan struct{}]
+}
+
+func newDescriptor(tcp *net.TCPConn) (*descriptor, error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var d descriptor
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { d.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(err, dupErr); err != nil {
+		return nil, err
+	}
+	_ = tcp.Close()
+	return &d, nil
+}
+
+func (d *descriptor) read(p []byte) (int, error) {
+	if len(d.inbox) == 0 {
+		return 0, errDrained
+	}
+	n := copy(p, d.inbox)
+	d.inbox = d.inbox[n:]
+	return n, nil
+}
+
+// fill reads what has arrived into buffer, as the inbox. It returns 0 and no
+// error at the end of the stream.
+func (d *descriptor) fill(buffer []byte) (int, error) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.closed {
+		return 0, net.ErrClosed
+	}
+	n, err := receive(d.fd, buffer)
+	d.inbox = buffer[:n]
+	return n, err
+}
+
+// tryWrite writes as much as the kernel takes now.
+func (d *descriptor) tryWrite(p []byte) (int, error) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.closed {
+		return 0, net.ErrClosed
+	}
+	n, err := transmit(d.fd, p)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return n, err
+}
+
+func receive(fd int, p []byte) (int, error) {
+	n, err := unix.Read(fd, p)
+	return max(n, 0), err
+}
+
+func transmit(fd int, p []byte) (int, error) {
+	n, err := unix.Write(fd, p)
+	return max(n, 0), err
+}
+
+func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {
+	writable := make(chan struct{}, 1)
+	d.writable.Store(&writable)
+	defer d.writable.Store(nil)
+	expired := time.After(timeout)
+	for {
+		n, err := d.tryWrite(p)
+		if p = p[n:]; err != nil || len(p) == 0 {
+			return err
+		}
+		select {
+		case <-writable:
+		case <-expired:
+			return os.ErrDeadlineExceeded
+		}
+	}
+}
+
+func (d *descriptor) wakeWriter() {
+	if writable := d.writable.Load(); writable != nil {
+		signal(*writable)
+	}
+}
+
+// watch adds the descriptor to an epoll set, or has the set report it afresh.
+func (d *descriptor) watch(epoll, operation int) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.closed {
+		return net.ErrClosed
+	}
+	return unix.EpollCtl(epoll, operation, d.fd, &unix.EpollEvent{
+		Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(d.fd), //nolint:gosec // A descriptor.
+	})
+}
+
+func (d *descriptor) close() error {
+	defer d.wakeWriter()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	return unix.Close(d.fd)
+}

@@ -1,0 +1,121 @@
+package edgeserver
+
+import "sync"
+
+const (
+	outletCount = 16
+	// writesPerWriter is how many writes are worth another goroutine.
+	writesPerWriter = 64
+)
+
+// An outlet keeps the frames of its share of the streams in order. It has no
+// goroutine: whoever made the core produce frames writes them, after letting go
+// of the core. That never blocks (see socket), so an outlet holds only what
+// came while it was being written.
+type outlet struct {
+	staged parcel // guarded by server.mu
+
+	mu      sync.Mutex
+	ready   parcel
+	spare   parcel
+	writing bool
+}
+
+// A parcel is frames for several streams, back to back.
+type parcel struct {
+	frames []byte
+	items  []item
+}
+
+// An item is one write: consecutive frames for the same stream.
+type item struct {
+	stream *stream
+	size   int
+	last   bool // end the stream after it
+}
+
+func (p *parcel) reset() {
+	clear(p.items)
+	p.frames, p.items = p.frames[:0], p.items[:0]
+}
+
+// stage queues a frame, and reports whether it is the first since handOver.
+func (o *outlet) stage(to *stream, frame []byte, last bool) (first bool) {
+	p := &o.staged
+	p.frames = append(p.frames, frame...)
+	if n := len(p.items); n > 0 && p.items[n-1].stream == to {
+		p.items[n-1].size += len(frame)
+		p.items[n-1].last = last
+		return false
+	}
+	p.items = append(p.items, item{stream: to, size: len(frame), last: last})
+	return len(p.items) == 1
+}
+
+// handOver makes the staged frames ready. Unless someone is writing already, it
+// returns how many writes they need, and the caller must see to write.
+func (o *outlet) handOver() (writes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.ready.frames = append(o.ready.frames, o.staged.frames...)
+	o.ready.items = append(o.ready.items, o.staged.items...)
+	o.staged.reset()
+	if o.writing {
+		return 0
+	}
+	o.writing = true
+	return len(o.ready.items)
+}
+
+// write returns when nothing is ready.
+func (o *outlet) write() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.ready.items) > 0 {
+		p := o.ready
+		o.ready = o.spare
+		o.mu.Unlock()
+		frames := p.frames
+		for _, it := range p.items {
+			it.stream.write(frames[:it.size], it.last)
+			frames = frames[it.size:]
+		}
+		p.reset()
+		o.mu.Lock()
+		o.spare = p
+	}
+	o.writing = false
+}
+
+// A delivery is the outlets that one holder of the core must write.
+type delivery struct {
+	outlets [outletCount]*outlet
+	writes  [outletCount]int
+	count   int
+}
+
+func (d *delivery) add(o *outlet) {
+	if writes := o.handOver(); writes > 0 {
+		d.outlets[d.count], d.writes[d.count] = o, writes
+		d.count++
+	}
+}
+
+// run gives each full share to a new goroutine, and writes the rest itself.
+func (d *delivery) run(writers *sync.WaitGroup) {
+	start, writes := 0, 0
+	for i := range d.count {
+		if writes += d.writes[i]; writes >= writesPerWriter {
+			share := append([]*outlet(nil), d.outlets[start:i+1]...)
+			writers.Go(func() { writeOutlets(share) })
+			start, writes = i+1, 0
+		}
+	}
+	writeOutlets(d.outlets[start:d.count])
+}
+
+func writeOutlets(outlets []*outlet) {
+	for _, o := range outlets {
+		o.write()
+	}
+}
