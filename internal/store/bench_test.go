@@ -59,13 +59,16 @@ func (l *benchLog) open() {
 
 func (l *benchLog) append(meanSize int) {
 	const sigma = 0.8
-	size := float64(meanSize) * math.Exp(sigma*l.rng.NormFloat64()-sigma*sigma/2)
-	e := child(l.last, 0, l.payload[:min(int(size), vsr.MaxBody)])
+	var group []vsr.Entry
+	for size := 1 + int(float64(meanSize)*math.Exp(sigma*l.rng.NormFloat64()-sigma*sigma/2)); size > 0; size -= vsr.MaxBody {
+		e := child(l.last, 0, l.payload[:min(size, vsr.MaxBody)])
+		group, l.bytes, l.last = append(group, e), l.bytes+int64(e.Size()), e.Header
+	}
 	start := time.Now()
-	if err := l.Append([]vsr.Entry{e}); err != nil {
+	if err := l.Append(group); err != nil {
 		l.b.Error(err)
 	}
-	l.waits, l.bytes, l.last = append(l.waits, time.Since(start)), l.bytes+int64(e.Size()), e.Header
+	l.waits = append(l.waits, time.Since(start))
 }
 
 // grow adds history that is not measured.
@@ -115,7 +118,7 @@ func measure(b *testing.B, logs []*benchLog, meanSize int) {
 // BenchmarkAppend runs five logs on one disk. Give it a count, such as
 // -benchtime 1000x: there are spares for only 1 GiB.
 func BenchmarkAppend(b *testing.B) {
-	for _, meanSize := range []int{1 << 10, 16 << 10, 128 << 10, 512 << 10} {
+	for _, meanSize := range []int{1 << 10, 16 << 10, 128 << 10, 512 << 10, 2 << 20} {
 		for _, files := range []string{"new", "recycled"} {
 			b.Run(fmt.Sprintf("%dKiB/%s", meanSize>>10, files), func(b *testing.B) {
 				logs := newBenchLogs(b)
