@@ -52,7 +52,10 @@ func claim(fsys vfs.FS) (io.Closer, []string, error) {
 // no entry by trying.
 func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error) {
 	var found vsr.Recovered
-	s := &Store{fs: fsys, id: id, opts: opts.withDefaults(), nextSeq: 1, readSlots: make(chan struct{}, maxReaders)}
+	s := &Store{fs: fsys, id: id, opts: opts.withDefaults(), nextSeq: 1, readBuffers: make(chan []byte, maxReaders)}
+	for range maxReaders {
+		s.readBuffers <- nil
+	}
 	lock, names, err := claim(fsys)
 	if err == nil {
 		s.lock = lock

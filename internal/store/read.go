@@ -75,19 +75,28 @@ func collect(frames *frameScanner, from vsr.Op, maxBytes int) (entries []vsr.Ent
 // readFrames reads part of a segment into new memory. Bytes that the file no
 // longer has, if it is there at all, are left out.
 func (s *Store) readFrames(seg *segment, start, end int64) (frameScanner, error) {
-	s.readSlots <- struct{}{}
-	defer func() { <-s.readSlots }()
-	base := roundDown(start, s.fs.BlockSize())
-	var data []byte
-	err := withFile(s.fs, seg.name, func(f vfs.File) (err error) {
-		data, err = readAt(f, newBuffer(s.fs, end-base), base, readPiece)
-		return err
+	buf := <-s.readBuffers
+	if buf == nil {
+		buf = s.segmentBuffer()
+	}
+	defer func() { s.readBuffers <- buf }()
+	block, data := s.fs.BlockSize(), []byte(nil)
+	err := withFile(s.fs, seg.name, func(f vfs.File) error {
+		for off := start; off < end; {
+			base := roundDown(off, block)
+			got, err := readAt(f, buf[:min(roundUp(end, block)-base, int64(len(buf)))], base, readPiece)
+			stop := min(base+int64(len(got)), end)
+			if err != nil || stop <= off {
+				return err
+			}
+			data, off = append(data, got[off-base:stop-base]...), stop
+		}
+		return nil
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return frameScanner{}, fmt.Errorf("reading the log in %s: %w", s.fs.Path(), err)
 	}
-	n := int64(len(data))
-	return frameScanner{key: seg.key, data: data[min(start-base, n):min(end-base, n)], off: start}, nil
+	return frameScanner{key: seg.key, data: data, off: start}, nil
 }
 
 // reindex reads the span that holds op, if any, and keeps in the index only

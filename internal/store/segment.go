@@ -63,6 +63,8 @@ type segmentWriter struct {
 	appender
 }
 
+func (s *Store) segmentBuffer() []byte { return newBuffer(s.fs, min(maxWrite, s.opts.SegmentSize)) }
+
 // startSegment gives w a new segment, in a spare file if recycle allows.
 func (s *Store) startSegment(w *segmentWriter, recycle bool) error {
 	if err := s.closeSegment(w); err != nil {
@@ -97,7 +99,7 @@ func (s *Store) startSegment(w *segmentWriter, recycle bool) error {
 		return err
 	}
 	if w.buf == nil {
-		w.buf = newBuffer(s.fs, min(maxWrite, s.opts.SegmentSize))
+		w.buf = s.segmentBuffer()
 	}
 	w.seg, w.appender = seg, appender{file: f, block: s.fs.BlockSize(), buf: w.buf, size: old.size}
 	// Until the name is durable, a spare could come back as the segment it was.

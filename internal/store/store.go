@@ -79,8 +79,8 @@ type Store struct {
 	publishing sync.Mutex
 	received   *checkpoint // verified and synced, but not yet installed
 
-	// readSlots holds a token for each log read that is using the device.
-	readSlots chan struct{}
+	// A log read takes one of these while it uses the device. Each is nil until needed.
+	readBuffers chan []byte
 
 	mu          sync.Mutex // never held during I/O
 	err         error
