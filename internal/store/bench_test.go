@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -20,13 +19,6 @@ import (
 // The benchmarks use the disk that holds TMPDIR.
 
 const benchReplicas = 5
-
-// buffered sends all I/O through the page cache.
-type buffered struct{ vfs.FS }
-
-func (b buffered) Open(name string, mode vfs.Mode) (vfs.File, error) {
-	return b.FS.Open(name, mode&^vfs.Direct)
-}
 
 // A benchLog appends entries of log-normal sizes to a store of its own.
 type benchLog struct {
@@ -42,9 +34,6 @@ type benchLog struct {
 
 func newBenchLog(b *testing.B, seed int) *benchLog {
 	l := &benchLog{b: b, fs: vfs.OS(b.TempDir()), rng: rand.New(rand.NewPCG(uint64(seed), 0))}
-	if os.Getenv("STORE_BUFFERED") != "" {
-		l.fs = buffered{l.fs}
-	}
 	l.payload = noise(l.rng, vsr.MaxBody)
 	l.open()
 	b.Cleanup(func() { check(b, l.Close()) })
@@ -201,5 +190,23 @@ func BenchmarkOpen(b *testing.B) {
 	for b.Loop() {
 		check(b, l.Close())
 		l.open()
+	}
+}
+
+// BenchmarkViewChange does a backup's disk work for a new view that drops its
+// last entry, early in a recycled segment: the worst case, as the cut frees it all.
+func BenchmarkViewChange(b *testing.B) {
+	l := newBenchLog(b, 0)
+	for b.Loop() {
+		b.StopTimer()
+		l.grow(DefaultSegmentSize, 1<<20)
+		check(b, errors.Join(l.WriteCheckpoint(l.last, bytes.NewReader(nil)), l.closeSegment(&l.log), l.Trim(l.last.Op)))
+		l.append(1000)
+		kept := l.last
+		l.append(1000)
+		b.StartTimer()
+		check(b, errors.Join(l.SaveMeta(vsr.Meta{}), l.Truncate(kept)))
+		l.last = kept
+		l.append(1000)
 	}
 }

@@ -92,21 +92,46 @@ func (s *Store) WriteCheckpoint(at vsr.Header, state io.WriterTo) error {
 		if head := s.headOp(); at.Op == 0 || at.Op > head {
 			return fmt.Errorf("op %d is not in the log, whose head is op %d", at.Op, head)
 		}
-		f, err := s.fs.Open(scratchName, vfs.Direct)
-		if errors.Is(err, fs.ErrNotExist) {
-			f, err = s.fs.Open(scratchName, vfs.Direct|vfs.Create)
-		}
-		if err != nil {
-			return err
-		}
-		out := &appender{file: f, block: s.fs.BlockSize(), buf: s.checkpointBuffer()}
-		if err := errors.Join(encodeCheckpoint(out, s.id.Cluster, at, state), f.Close()); err != nil {
-			return err
-		}
-		s.publishing.Lock()
-		defer s.publishing.Unlock()
-		return s.publish(scratchName, checkpoint{at, out.end()})
+		return s.writeCheckpoint(at, state)
 	})
+}
+
+// StartAt begins an empty store's history at a checkpoint, whose entry becomes
+// the head. Fill then stores entries up to that one, and Append those after it.
+// It is for building a folder that no replica is using yet.
+func (s *Store) StartAt(at vsr.Header, state io.WriterTo) error {
+	return s.change("starting at a checkpoint", func() error {
+		if head := s.headOp(); head != 0 || at.Op == 0 {
+			return fmt.Errorf("cannot start at op %d with the head at op %d", at.Op, head)
+		}
+		if err := s.applyCuts(); err != nil {
+			return err
+		}
+		if err := s.writeCheckpoint(at, state); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.head = at
+		return nil
+	})
+}
+
+func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
+	f, err := s.fs.Open(scratchName, vfs.Direct)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = s.fs.Open(scratchName, vfs.Direct|vfs.Create)
+	}
+	if err != nil {
+		return err
+	}
+	out := &appender{file: f, block: s.fs.BlockSize(), buf: s.checkpointBuffer()}
+	if err := errors.Join(encodeCheckpoint(out, s.id.Cluster, at, state), f.Close()); err != nil {
+		return err
+	}
+	s.publishing.Lock()
+	defer s.publishing.Unlock()
+	return s.publish(scratchName, checkpoint{at, out.end()})
 }
 
 // publish makes a synced file the current checkpoint, unless a later one was

@@ -138,3 +138,15 @@ func TestInstallOvertakesACheckpointBeingWritten(t *testing.T) {
 		t.Fatalf("the state is %q, then %q", before, after)
 	}
 }
+
+func TestStartAtACheckpoint(t *testing.T) {
+	r := memRig(t)
+	r.extend(1, 2, 3, 4, 5)
+	check(t, errors.Join(r.StartAt(r.want[4].Header, strings.NewReader("state")), r.Fill(r.want[3:5]), r.Append(r.want[5:])))
+	if found := r.crash(5, false); found.Checkpoint != r.want[4].Header || must(r.state()) != "state" {
+		t.Fatalf("recovered %+v", found)
+	}
+	r.lacks(1, 2)
+	r.holds(3, 5)
+	wantError(t, r.StartAt(r.want[5].Header, nil), "with the head at op 5")
+}

@@ -2,10 +2,11 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -48,70 +49,75 @@ func TestSmallLogTakesLittleSpace(t *testing.T) {
 	}
 }
 
-// The lanes and several readers run at once. Committed entries are known in
-// advance; the log lane also appends and truncates entries of other views.
+// A race runs both lanes and several readers at once. The committed entries are
+// known in advance.
+type race struct {
+	*rig
+	committed, floor atomic.Uint64
+}
+
+// logLane also appends and truncates entries of another view.
+func (r *race) logLane() (err error) {
+	op := vsr.Op(r.committed.Load())
+	if op == r.top() {
+		return io.EOF
+	}
+	if op%10 == 0 {
+		err = errors.Join(r.Append([]vsr.Entry{child(r.want[op].Header, 9, nil)}), r.Truncate(r.want[op].Header))
+	}
+	defer r.committed.Add(1)
+	return errors.Join(err, r.Append(r.want[op+1:op+2]))
+}
+
+func (r *race) bulkLane() error {
+	op := vsr.Op(r.committed.Load())
+	if op < 50 {
+		return nil
+	}
+	r.floor.Store(uint64(op - 40))
+	return errors.Join(r.WriteCheckpoint(r.want[op].Header, bytes.NewReader(r.want[op].Bytes)),
+		r.Fill(r.want[op-49:op-45]), r.Trim(op-40))
+}
+
+func (r *race) reader() error {
+	r.Usage()
+	if _, err := r.CheckpointChunk(0, 0, 1000); err != nil && !errors.Is(err, vsr.ErrMissing) {
+		return err
+	}
+	through := vsr.Op(r.committed.Load())
+	from := through + 1 - vsr.Op(rand.Uint64N(min(uint64(through), 60)+1))
+	entries, err := r.Read(from, 8<<10)
+	if errors.Is(err, vsr.ErrMissing) && (from > through || uint64(from) < r.floor.Load()) {
+		return nil
+	}
+	for i, e := range entries {
+		if op := from + vsr.Op(i); op <= through && !bytes.Equal(e.Bytes, r.want[op].Bytes) {
+			return fmt.Errorf("op %d reads wrong", op)
+		}
+	}
+	return err
+}
+
 func TestReadersRaceBothLanes(t *testing.T) {
 	for name, fsys := range map[string]vfs.FS{"os": vfs.OS(t.TempDir()), "mem": vfs.NewMem(1)} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, fsys, 1, Options{SegmentSize: 16 << 10, CacheSize: 4 << 10})
+			r := &race{rig: newRig(t, fsys, 1, Options{SegmentSize: 16 << 10, CacheSize: 4 << 10})}
 			for range 600 {
 				r.extend(r.rng.IntN(3000))
 			}
-			var committed, floor atomic.Uint64
-			ctx, stop := context.WithCancel(t.Context())
-			var group errgroup.Group
-			repeat := func(step func() error) {
+			group, ctx := errgroup.WithContext(t.Context())
+			for _, step := range []func() error{r.logLane, r.bulkLane, r.reader, r.reader, r.reader} {
 				group.Go(func() (err error) {
-					defer stop()
-					for err == nil && ctx.Err() == nil {
+					for ; err == nil && ctx.Err() == nil; runtime.Gosched() {
 						err = step()
 					}
 					return err
 				})
 			}
-			repeat(func() error {
-				op := vsr.Op(committed.Load())
-				if op == r.top() {
-					stop()
-					return nil
-				}
-				var err error
-				if op%10 == 0 {
-					err = errors.Join(r.Append([]vsr.Entry{child(r.want[op].Header, 9, nil)}), r.Truncate(r.want[op].Header))
-				}
-				defer committed.Add(1)
-				return errors.Join(err, r.Append(r.want[op+1:op+2]))
-			})
-			repeat(func() error {
-				op := vsr.Op(committed.Load())
-				if op < 50 {
-					return nil
-				}
-				floor.Store(uint64(op - 40))
-				return errors.Join(r.WriteCheckpoint(r.want[op].Header, bytes.NewReader(r.want[op].Bytes)),
-					r.Fill(r.want[op-49:op-45]), r.Trim(op-40))
-			})
-			for range 3 {
-				repeat(func() error {
-					through := vsr.Op(committed.Load())
-					from := through + 1 - vsr.Op(rand.Uint64N(min(uint64(through), 60)+1))
-					entries, err := r.Read(from, 8<<10)
-					if errors.Is(err, vsr.ErrMissing) && (from > through || uint64(from) < floor.Load()) {
-						return nil
-					}
-					for i, e := range entries {
-						if op := from + vsr.Op(i); op <= through && !bytes.Equal(e.Bytes, r.want[op].Bytes) {
-							return fmt.Errorf("op %d reads wrong", op)
-						}
-					}
-					r.Usage()
-					if _, err := r.CheckpointChunk(0, 0, 1000); err != nil && !errors.Is(err, vsr.ErrMissing) {
-						return err
-					}
-					return err
-				})
+			if err := group.Wait(); !errors.Is(err, io.EOF) || vsr.Op(r.committed.Load()) != r.top() {
+				t.Fatal(err)
 			}
-			check(t, errors.Join(group.Wait(), r.Close()))
+			check(t, r.Close())
 			if found := r.open(); found.Damaged || found.Head != r.want[r.top()].Header {
 				t.Fatalf("recovered %+v", found)
 			}
