@@ -180,8 +180,10 @@ func BenchmarkCheckpoint(b *testing.B) {
 					b.Fatal(err)
 				}
 				load = append(load, time.Since(start))
+				runtime.GC() // of the loaded copy, which a replica would not have
 			}
 			x.requireAllApplied(b)
+			b.Log("longest waits, in order:", wait)
 			for name, times := range map[string][]time.Duration{"capture": capture, "write": write, "wait": wait, "load": load} {
 				slices.Sort(times)
 				b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-ms")
