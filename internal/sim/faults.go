@@ -17,7 +17,12 @@ var faults = []struct {
 	{"crash of all", (*World).crashAll},
 	{"crash in a write", (*World).crashInWrite},
 	{"failed sync", func(w *World) { w.sabotage((*vfs.Mem).FailNextSync) }},
-	{"full device", func(w *World) { w.sabotage(func(fs *vfs.Mem) { fs.SetCapacity(0) }) }},
+	{"full device", func(w *World) {
+		w.sabotage(func(fs *vfs.Mem) {
+			fs.SetCapacity(0)
+			w.self.after(3*time.Second, func() { fs.SetCapacity(roomyDisk) })
+		})
+	}},
 	{"stalled disk", func(w *World) { w.victim().stalledTil = w.now + w.while() }},
 	{"wiped disk", func(w *World) { w.spoil(w.victim(), func(m *machine) { m.fs = vfs.NewMem(w.rand.Uint64()) }) }},
 	{"old disk", func(w *World) { w.spoil(w.victim(), w.rollBack) }},

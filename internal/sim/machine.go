@@ -13,6 +13,8 @@ import (
 	"corvale.example/harrowgate/internal/vsr"
 )
 
+const roomyDisk = 1 << 40
+
 // A machine runs one replica, again and again, on a disk that can go bad. It
 // is that replica's host.
 type machine struct {
@@ -69,7 +71,7 @@ func (m *machine) start() {
 	}
 	w, p := m.w, &m.w.plan
 	m.process, m.lanes, m.links, m.rotten = w.spawn(), [vsr.Lanes]struct{ work, done pipe }{}, nil, false
-	m.fs.SetCapacity(1 << 40)
+	m.fs.SetCapacity(roomyDisk)
 	disk, found, err := store.Open(m.fs, m.identity(),
 		store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: w.rand.Uint64})
 	if m.node = nil; err != nil {

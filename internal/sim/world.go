@@ -139,6 +139,10 @@ func (w *World) await(limit time.Duration, lacking func() string) {
 			return
 		}
 		if w.now >= end {
+			w.logf("state: %+v", w.oracle.reference.Stats())
+			for i, e := range w.edges {
+				w.logf("edge %d: %+v", i, e.core.Stats(e.proc.Now()))
+			}
 			w.failf("no progress in %v: %s", limit, what)
 		}
 	}
