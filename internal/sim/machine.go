@@ -111,7 +111,7 @@ func (m *machine) start() {
 // stopped restarts a replica that has stopped itself for a cause that a fault gave it.
 func (m *machine) stopped(err error) {
 	injected := errors.Is(err, vfs.ErrHalted) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
-	if !(m.sabotaged && injected || m.bad && errors.Is(err, vsr.ErrMissing)) {
+	if expected := m.sabotaged && injected || m.bad && errors.Is(err, vsr.ErrMissing); !expected {
 		m.w.failf("replica %d stopped: %v", m.index, err)
 	}
 	m.w.logf("replica %d stopped: %v", m.index, err)
