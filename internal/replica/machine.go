@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"io"
 
 	"corvale.example/harrowgate/internal/broker"
@@ -23,7 +24,7 @@ type applied struct {
 	revocations []broker.Revocation
 	answered    []*proposal // by that job
 	// digest is of the state when it first reached commit, since idle entries
-	// move the clock and use no commit number. It is 0 if a checkpoint hid that.
+	// move the clock and use no commit number.
 	digest uint64
 }
 
@@ -53,12 +54,34 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 
 func (m *machine) Summary() (digest, floor uint64) { return m.broker.Digest(), m.broker.Floor() }
 
-func (m *machine) Snapshot() io.WriterTo { return m.broker.Snapshot() }
+// snapshot keeps the digest too, or a cluster that restarts with nothing more
+// to commit could not show that its replicas agree.
+//
+//	| digest 8 | the broker's snapshot, which has the version |
+type snapshot struct {
+	digest uint64
+	broker io.WriterTo
+}
+
+func (s snapshot) WriteTo(w io.Writer) (int64, error) {
+	head, err := w.Write(binary.LittleEndian.AppendUint64(nil, s.digest))
+	if err != nil {
+		return int64(head), err
+	}
+	rest, err := s.broker.WriteTo(w)
+	return int64(head) + rest, err
+}
+
+func (m *machine) Snapshot() io.WriterTo { return snapshot{m.digest, m.broker.Snapshot()} }
 
 func (m *machine) Load(r io.Reader) (install func(), err error) {
+	var digest uint64
+	if err := binary.Read(r, binary.LittleEndian, &digest); err != nil {
+		return nil, err
+	}
 	loaded, err := broker.Load(r)
 	return func() {
 		m.broker.Replace(loaded)
-		m.digest = 0
+		m.digest = digest
 	}, err
 }

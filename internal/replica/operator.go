@@ -73,7 +73,7 @@ type Status struct {
 	Serving   bool
 	IsPrimary bool // and edges are told so
 	// Number is the highest commit number applied. Replicas at the same Number
-	// have the same Digest, which is 0 where a checkpoint has left it unknown.
+	// have the same Digest; it is 0 before the first commit.
 	Number, Digest uint64
 
 	DiskUsed    int64
