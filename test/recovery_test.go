@@ -28,6 +28,7 @@ const waitingTime = 2 * time.Second
 var bulkyTraffic = traffic{gateways: 12, rate: 600, padding: 4 << 10}
 
 func TestReplicaRepairsItsDiskUnderLoad(t *testing.T) {
+	t.Parallel()
 	released := bulkyTraffic
 	released.release = true
 	for name, run := range map[string]struct {
@@ -101,6 +102,7 @@ func TestDamageUnderARunningReplicaIsNeverServed(t *testing.T) {
 // A write is on three replicas only. One of them forgets it while the other two
 // are cut off, and meets the two that never had it: a majority without the write.
 func TestMajorityWithoutAnAcknowledgedWriteWaits(t *testing.T) {
+	t.Parallel()
 	const precious = "acknowledged by three"
 	for name, forget := range map[string]func(*local.Replica, local.DiskCopy) error{
 		"old disk":      (*local.Replica).RestoreDisk,

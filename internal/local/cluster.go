@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -213,7 +214,10 @@ func (c *Cluster) addNodes() {
 		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
 	}
 	for i := range c.Config.Edges {
-		c.Edges = append(c.Edges, node(pki.EdgeName(i), "edge", c.Config.EdgeDir(i)))
+		n := node(pki.EdgeName(i), "edge", c.Config.EdgeDir(i))
+		// Edges that each take every core for their own spend their time waking threads.
+		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/len(c.Config.Edges)))}
+		c.Edges = append(c.Edges, n)
 	}
 }
 

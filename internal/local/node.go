@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,7 +27,8 @@ type Node struct {
 	Command []string // what starts it
 
 	cluster  *Cluster
-	injected bool // Command reads fault orders
+	defaults []string // environment that the user's own overrides
+	injected bool     // Command reads fault orders
 
 	mu         sync.Mutex
 	process    *process
@@ -77,7 +79,7 @@ func (n *Node) Start() error {
 	}
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append(os.Environ(), n.cluster.options.Env...)
+	cmd.Env = slices.Concat(n.defaults, os.Environ(), n.cluster.options.Env)
 	if n.injected {
 		n.control.close()
 		if n.control, cmd.ExtraFiles, err = newControl(); err != nil {
