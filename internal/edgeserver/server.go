@@ -88,12 +88,12 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer binary.Close()
+	defer func() { _ = binary.Close() }()
 	https, err := listen(ctx, "HTTPS", cfg.Listen.HTTPS)
 	if err != nil {
 		return err
 	}
-	defer https.Close()
+	defer func() { _ = https.Close() }()
 	s.log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
 		"max_connections", s.door.maxSockets)
 	if options.Listening != nil {
