@@ -70,7 +70,7 @@ func (c *Core) admit(now time.Duration, t ticket, s *summary, body []byte) {
 	cred := t.conn.credential
 	a := &cred.applicant
 	if !s.registers() || s.nonce == a.admitted {
-		c.forward(t, s, body)
+		c.forward(now, t, s, body)
 		return
 	}
 	// The queue is empty whenever an ordinary credit is free, and holds no
@@ -78,11 +78,11 @@ func (c *Core) admit(now time.Duration, t ticket, s *summary, body []byte) {
 	if len(a.waiters) == 0 && c.admission.hasCredit(t.conn.identity.Priority) && !cred.account.contested(now) {
 		a.admitted, t.credit = s.nonce, true
 		c.admission.inFlight++
-		c.forward(t, s, body)
+		c.forward(now, t, s, body)
 		return
 	}
 	if c.apply(now, t, s, body) {
-		c.probe(t.conn, body)
+		c.probe(now, t.conn, body)
 	}
 }
 
@@ -145,7 +145,7 @@ func (c *Core) probed(now time.Duration, cred *credential, nonce wire.Nonce, ref
 	switch a := &cred.applicant; {
 	case !a.waitsWith(nonce):
 	case refusal == nil:
-		c.release(cred, false)
+		c.release(now, cred, false)
 	case refusal.Taken:
 		c.stats.Contested++
 		cred.account.contest(now)
@@ -165,18 +165,18 @@ func (c *Core) enqueue(cred *credential) {
 }
 
 // grant spends the free credits on the front of the queue.
-func (c *Core) grant() {
+func (c *Core) grant(now time.Duration) {
 	for {
 		cred := c.admission.queue.first()
 		if cred == nil || !c.admission.hasCredit(cred.applicant.waiters[0].conn.identity.Priority) {
 			return
 		}
-		c.release(cred, true)
+		c.release(now, cred, true)
 	}
 }
 
 // release sends a credential's application to the log.
-func (c *Core) release(cred *credential, credit bool) {
+func (c *Core) release(now time.Duration, cred *credential, credit bool) {
 	waiters := c.takeApplication(cred)
 	cred.applicant.admitted = waiters[0].nonce
 	if credit {
@@ -184,7 +184,7 @@ func (c *Core) release(cred *credential, credit bool) {
 		c.admission.inFlight++
 	}
 	for i := range waiters {
-		c.forward(waiters[i].ticket, &waiters[i].summary, waiters[i].body)
+		c.forward(now, waiters[i].ticket, &waiters[i].summary, waiters[i].body)
 	}
 }
 
@@ -252,7 +252,7 @@ func (c *Core) registrationAnswered(now time.Duration, t ticket, cmd *wire.Comma
 			c.admission.spend()
 		}
 		if a.waitsWith(answer.Nonce) {
-			c.release(cred, false)
+			c.release(now, cred, false)
 		}
 	}
 	if answer.Result != wire.RetryLater {

@@ -30,8 +30,9 @@ func (c *Core) answers(now time.Duration, m *wire.Answers) error {
 			c.commandAnswered(now, t, &cmd, frame)
 		}
 	}
+	c.stats.AnswerTimes.add(now-b.began, len(b.tickets))
 	c.outbox.retire(i)
-	c.grant()
+	c.grant(now)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/wire"
 )
@@ -30,6 +31,7 @@ const (
 // has only a connection: the registration keeps its own while it waits.
 type batch struct {
 	lane    lane
+	began   time.Duration
 	frame   []byte // wire.BatchHeadSize bytes, then the commands
 	tickets []ticket
 }
@@ -49,16 +51,16 @@ type outbox struct {
 }
 
 // forward queues a command for the log.
-func (c *Core) forward(t ticket, s *summary, body []byte) {
+func (c *Core) forward(now time.Duration, t ticket, s *summary, body []byte) {
 	l := logLane
 	if s.kind == wire.KindPosition || s.kind == wire.KindClose && c.cluster.full {
 		l = controlLane
 	}
-	c.add(l, t, wire.Command{Kind: s.kind, Denied: s.denied, Body: body})
+	c.add(now, l, t, wire.Command{Kind: s.kind, Denied: s.denied, Body: body})
 }
 
 // probe asks the primary whether a registration needs a slot.
-func (c *Core) probe(conn *Conn, body []byte) {
+func (c *Core) probe(now time.Duration, conn *Conn, body []byte) {
 	m := &c.submit
 	if err := m.Decode(body); err != nil {
 		panic("edge: a checked registration does not decode: " + err.Error())
@@ -66,10 +68,10 @@ func (c *Core) probe(conn *Conn, body []byte) {
 	m.First, m.Writes = 0, m.Writes[:0]
 	c.frame = m.AppendBody(c.frame[:0])
 	c.stats.Probes++
-	c.add(probeLane, ticket{conn: conn}, wire.Command{Kind: wire.KindSubmit, Body: c.frame})
+	c.add(now, probeLane, ticket{conn: conn}, wire.Command{Kind: wire.KindSubmit, Body: c.frame})
 }
 
-func (c *Core) add(l lane, t ticket, cmd wire.Command) {
+func (c *Core) add(now time.Duration, l lane, t ticket, cmd wire.Command) {
 	cred := t.conn.credential
 	cmd.Key, cmd.Name, cmd.Priority = cred.key, cred.name, t.conn.identity.Priority
 
@@ -80,6 +82,7 @@ func (c *Core) add(l lane, t ticket, cmd wire.Command) {
 			b.frame = slices.Clone(b.frame) // it may wait long, and is charged by its length
 		}
 		b = o.begin(l)
+		b.began = now
 	}
 	b.frame = cmd.Append(b.frame)
 	b.tickets = append(b.tickets, t)

@@ -101,7 +101,7 @@ func (c *Core) state(now time.Duration, from int, m *wire.State) {
 	if from == cl.primary {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
 		c.admission.credits, c.admission.priorityCredits = int(m.Credits), int(m.PriorityCredits)
-		c.grant()
+		c.grant(now)
 	}
 }
 

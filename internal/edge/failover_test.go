@@ -38,9 +38,13 @@ func TestFailoverIsOneSlowReply(t *testing.T) {
 	}
 
 	w.view++
+	w.now += 100 * time.Millisecond
 	w.announce()
 	w.settle()
 	g.expect("1:replayed 2:applied 3:applied 4:applied")
+	if h := w.core.Stats(w.now).AnswerTimes; h.Count != 5 || h.Counts[0] != 1 || h.Counts[8] != 4 || h.Bound(8) != 128*time.Millisecond {
+		t.Fatalf("the registration was quick and four writes took 100 ms, not %+v", h)
+	}
 	w.fromReplica(0, lateAnswer)
 	g.expect("")
 	w.requireIdle()

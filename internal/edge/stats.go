@@ -30,6 +30,32 @@ type Stats struct {
 	Throttled      uint64 `json:"throttled"`
 	BadFrames      uint64 `json:"bad_frames"`
 	Reaped         uint64 `json:"reaped"`
+
+	AnswerTimes Histogram `json:"-"`
+}
+
+// A Histogram counts commands by how long their batch took, from its first
+// command to the primary's answer.
+type Histogram struct {
+	// Counts[i] took at most Bound(i), and more than Bound(i-1).
+	Counts  [16]uint64
+	Count   uint64 // slower ones included
+	Seconds float64
+}
+
+// Bound returns the longest time that Counts[i] includes.
+func (*Histogram) Bound(i int) time.Duration { return 500 * time.Microsecond << i }
+
+func (h *Histogram) add(took time.Duration, commands int) {
+	n := uint64(commands) //nolint:gosec // A count.
+	h.Count += n
+	h.Seconds += took.Seconds() * float64(n)
+	for i := range h.Counts {
+		if took <= h.Bound(i) {
+			h.Counts[i] += n
+			return
+		}
+	}
 }
 
 // Stats returns the edge's state and counts.

@@ -13,6 +13,10 @@ const (
 // of the core. That never blocks (see socket), so an outlet holds only what
 // came while it was being written.
 type outlet struct {
+	// bulk marks the consumers' outlet. A write there may wait while records are
+	// encrypted for the same stream, so it gets a goroutine of its own.
+	bulk bool
+
 	staged parcel // guarded by server.mu
 
 	mu      sync.Mutex
@@ -92,10 +96,15 @@ type delivery struct {
 	outlets [outletCount]*outlet
 	writes  [outletCount]int
 	count   int
+	bulk    *outlet
 }
 
 func (d *delivery) add(o *outlet) {
-	if writes := o.handOver(); writes > 0 {
+	switch writes := o.handOver(); {
+	case writes == 0:
+	case o.bulk:
+		d.bulk = o
+	default:
 		d.outlets[d.count], d.writes[d.count] = o, writes
 		d.count++
 	}
@@ -103,6 +112,9 @@ func (d *delivery) add(o *outlet) {
 
 // run gives each full share to a new goroutine, and writes the rest itself.
 func (d *delivery) run(writers *sync.WaitGroup) {
+	if d.bulk != nil {
+		writers.Go(d.bulk.write)
+	}
 	start, writes := 0, 0
 	for i := range d.count {
 		if writes += d.writes[i]; writes >= writesPerWriter {

@@ -59,13 +59,14 @@ type server struct {
 	sparse  *sparseLog
 	started time.Time
 
-	dial    func(ctx context.Context, network, address string) (net.Conn, error)
-	linkTLS *tls.Config
-	door    *door
-	links   []*link
-	relay   *relay
-	poller  *poller
-	outlets [outletCount]outlet
+	dial       func(ctx context.Context, network, address string) (net.Conn, error)
+	linkTLS    *tls.Config
+	door       *door
+	links      []*link
+	relay      *relay
+	poller     *poller
+	outlets    [outletCount]outlet
+	bulkOutlet outlet
 	// clients counts the goroutines that work for one connection or read.
 	clients sync.WaitGroup
 
@@ -145,7 +146,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s := &server{
 		ctx: ctx, config: cfg, log: options.Logger, sparse: newSparseLog(options.Logger), started: time.Now(),
 		dial: options.Dial, linkTLS: cfg.Credential.ClientTLS(pki.RoleReplica),
-		poller: poller, streams: make(map[*stream]struct{}),
+		bulkOutlet: outlet{bulk: true}, poller: poller, streams: make(map[*stream]struct{}),
 		core: edge.New(edge.Config{
 			Cluster: cfg.Cluster, Replicas: len(cfg.Replicas), MaxPendingBytes: options.MaxPendingBytes,
 			Seed: rand.Uint64(), //nolint:gosec // For jitter.

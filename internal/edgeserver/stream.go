@@ -69,8 +69,11 @@ func (s *server) openStream(conn *tls.Conn, socket *socket) {
 
 	now := s.lock()
 	s.streams[st] = struct{}{}
-	st.outlet = &s.outlets[s.nextOutlet]
-	s.nextOutlet = (s.nextOutlet + 1) % len(s.outlets)
+	st.outlet = &s.bulkOutlet
+	if identity.Role == edge.Gateway {
+		st.outlet = &s.outlets[s.nextOutlet]
+		s.nextOutlet = (s.nextOutlet + 1) % len(s.outlets)
+	}
 	var refusal *wire.Error
 	if st.conn, refusal = s.core.Open(now, identity, edge.Stream, st); refusal != nil {
 		st.Close(refusal)
