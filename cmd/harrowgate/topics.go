@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/config"
 )
 
 func init() {
@@ -76,9 +78,14 @@ func listConsumers(ctx context.Context, op *operator, _ []string) error {
 		return err
 	}
 	return op.print(map[string]any{"consumers": orEmpty(consumers)}, func(w io.Writer) {
-		tableRow(w, "CONSUMER", "PREFIX", "POSITION", "LAG")
+		tableRow(w, "CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")
 		for _, c := range consumers {
-			tableRow(w, quote(c.Name), quote(c.Prefix), c.Position, c.Lag)
+			var note string
+			if c.Truncated {
+				note = "retention dropped records that it had not read"
+			}
+			tableRow(w, quote(c.Name), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
+				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)
 		}
 	})
 }

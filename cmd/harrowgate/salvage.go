@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/salvage"
+)
+
+func init() { register(newSalvageCommand) }
+
+func newSalvageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "salvage INDEX --out FOLDER",
+		Short: "Make a new cluster from one replica's data, when most disks are lost",
+		Long: `Make a new cluster from one replica's data, when most disks are lost.
+
+This is the last resort: writes that the survivor lacks are lost, even if they
+were acknowledged. The new cluster has a new id and new node certificates, with
+the old addresses, records, named positions and gateways' credentials. Every
+old session ends, and its unfinished writes are reported as unknown.
+
+The old folders are only read. FOLDER needs room for twice the survivor's data.`,
+		Example: "  harrowgate salvage 2 --dir grid --data /mnt/rescued/data --out grid2",
+		Args:    oneArgument("the index of the replica whose data survived"),
+	}
+	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
+	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
+	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+		index, err := op.replicaIndex(args[0])
+		if err != nil {
+			return err
+		}
+		if *out == "" {
+			return errors.New("give the new cluster's folder with --out")
+		}
+		if primary := op.client.Status(ctx).Primary; primary != nil {
+			return fmt.Errorf("the cluster is running, with replica %d as its primary; to mend a replica use \"harrowgate replace\"", *primary)
+		}
+		successor, report, err := salvage.Run(op.cluster, index, cmp.Or(*data, op.cluster.DataDir(index)), *out)
+		if err != nil {
+			return err
+		}
+		return op.print(struct {
+			Cluster config.ID `json:"cluster"`
+			salvage.Report
+		}{successor.ID, report}, func(w io.Writer) {
+			fmt.Fprintf(w, "Made cluster %v in %s, with %d topics and %d named consumers.\n", successor.ID, *out, report.Topics, report.Consumers)
+			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes and revocations are lost.\n", report.Floor, report.Through)
+			if report.Damaged {
+				fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
+			}
+			fmt.Fprintf(w, "%d sessions were ended. New commit numbers are above %d.\n", report.Sessions, report.Resumes)
+			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
+		})
+	})
+}
