@@ -115,7 +115,7 @@ func (g *gateway) powerOn() {
 	if g.off--; g.off > 0 {
 		return
 	}
-	config := client.Config{Window: min(g.group.Depth, wire.MaxWindow), MaxQueued: g.group.Depth + 1}
+	config := client.Config{Window: min(g.group.Depth, wire.MaxWindow)}
 	// Only a reboot reads an outbox, so the other gateways are spared its cost.
 	if slices.ContainsFunc(g.device.Occurrences, func(o scenario.Occurrence) bool { return o.Action == scenario.Reboot }) {
 		if g.outbox == nil {
@@ -154,7 +154,7 @@ func (shard *Shard) kill(c *client.Client, l *link.Link) {
 
 func (g *gateway) reregister(event int) {
 	shard, id := g.shard, g.device.ID
-	l := link.New(shard.s, scenario.NewID(id.Group(), event+1, id.Index()), func([]byte) {})
+	l := link.New(shard.s, &shard.clock, scenario.NewID(id.Group(), event+1, id.Index()), func([]byte) {})
 	g.spareLinks = append(g.spareLinks, l)
 	shard.throwaways.Go(func() {
 		c := shard.connect(l, g.tls, client.Config{Window: min(g.group.Depth, wire.MaxWindow)})

@@ -28,7 +28,7 @@ type Shard struct {
 	meter    meter
 	dials    chan struct{} // see pacedTransport
 
-	start      time.Time
+	clock      link.Clock
 	ctx        context.Context // ends with the run
 	fail       context.CancelCauseFunc
 	scheduled  atomic.Int64 // gateways whose schedule has not run out
@@ -70,15 +70,15 @@ func (shard *Shard) connect(l *link.Link, credential *tls.Config, config client.
 	return c
 }
 
-func (shard *Shard) now() time.Duration { return time.Since(shard.start) }
+func (shard *Shard) now() time.Duration { return shard.clock.Now() }
 
 // Run plays the scenario from start, until every write has finished or the drain has ended.
 func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, error) {
-	shard.start = start
+	shard.clock.Start = start
 	shard.ctx, shard.fail = context.WithCancelCause(ctx)
 	shard.scheduled.Store(int64(len(shard.gateways)))
 	for _, g := range shard.gateways {
-		g.begin()
+		g.rearm()
 	}
 	s := shard.s
 	err := link.Sleep(shard.ctx, scenario.Seconds(s.Duration)-shard.now())

@@ -14,7 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/wire"
 )
 
-// gateway is one device. It has no goroutine: one timer plays its schedule, and the client's
+// gateway is one device. It has no goroutine: the clock plays its schedule, and the client's
 // callbacks finish its writes.
 type gateway struct {
 	shard  *Shard
@@ -26,7 +26,6 @@ type gateway struct {
 
 	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
 	stepping   sync.Mutex
-	timer      *time.Timer
 	tick       due
 	changes    []change
 	off, down  int           // how many occurrences keep it so
@@ -55,7 +54,7 @@ type due struct {
 
 func newGateway(shard *Shard, d *scenario.Device) *gateway {
 	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
-	g.link, g.tally.ID = link.New(shard.s, d.ID, g.watch), d.ID
+	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, g.watch), d.ID
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g
@@ -64,13 +63,6 @@ func newGateway(shard *Shard, d *scenario.Device) *gateway {
 func (g *gateway) nextTick() {
 	at, count := g.device.NextTick()
 	g.tick = due{scenario.Seconds(at), count}
-}
-
-func (g *gateway) begin() {
-	g.stepping.Lock()
-	defer g.stepping.Unlock()
-	g.timer = time.AfterFunc(record.Forever, g.step)
-	g.rearm()
 }
 
 // next is the time of the next tick or change.
@@ -85,7 +77,7 @@ func (g *gateway) rearm() {
 	if next := g.next(); next == record.Forever {
 		g.shard.scheduled.Add(-1)
 	} else {
-		g.timer.Reset(next - g.shard.now())
+		g.shard.clock.At(next, g.step)
 	}
 }
 
@@ -120,12 +112,20 @@ func (g *gateway) add(d due) {
 	g.handOver()
 }
 
+// maxHanded keeps the client's queue from filling, which would block the gateway. It is far
+// above the client's window, so a greater depth would send nothing sooner.
+const maxHanded = 128
+
+var payloads = sync.Pool{New: func() any { return new([]byte) }}
+
 // handOver gives the client the oldest waiting writes, up to the group's depth.
 func (g *gateway) handOver() {
-	s, id := g.shard.s, g.device.ID
-	for g.client != nil && g.handed < g.made && g.handed-g.tally.Writes < uint64(g.group.Depth) {
+	s, id, payload := g.shard.s, g.device.ID, payloads.Get().(*[]byte)
+	defer payloads.Put(payload)
+	for g.client != nil && g.handed < g.made && g.handed-g.tally.Writes < uint64(min(g.group.Depth, maxHanded)) {
 		n := g.handed
-		w := client.Write{Topic: g.group.Topics[s.Topic(id, n)], Payload: s.Payload(nil, id, n), Tag: n}
+		*payload = s.Payload(*payload, id, n)
+		w := client.Write{Topic: g.group.Topics[s.Topic(id, n)], Payload: *payload, Tag: n}
 		if err := g.client.PublishAsync(g.shard.ctx, w, func(r client.Result, err error) { g.finish(n, r, err) }); err != nil {
 			g.shard.fail(fmt.Errorf("write %d of %s: %w", n, s.Name(id), err))
 			return
@@ -233,7 +233,6 @@ func (g *gateway) watch(frame []byte) {
 func (g *gateway) stop() {
 	g.stepping.Lock()
 	defer g.stepping.Unlock()
-	g.timer.Stop()
 	g.powerOff()
 	g.giveUpAll(record.Pending)
 }

@@ -11,6 +11,9 @@ import (
 	"corvale.example/harrowgate/internal/scenario"
 )
 
+// maxInline is the largest request that is sure to fit in a socket's buffer, and so not to hold up the clock.
+const maxInline = 8 << 10
+
 // conn is one connection: a client.Conn to the client, and a client.Receiver to the socket.
 type conn struct {
 	link    *Link
@@ -60,7 +63,18 @@ func (c *conn) Send(frame []byte) error {
 }
 
 func (c *conn) write(frame []byte) {
-	c.writing.Lock()
+	if len(frame) <= maxInline && c.writing.TryLock() {
+		c.writeLocked(frame)
+		return
+	}
+	held := bytes.Clone(frame)
+	go func() {
+		c.writing.Lock()
+		c.writeLocked(held)
+	}()
+}
+
+func (c *conn) writeLocked(frame []byte) {
 	_ = c.socket.Send(frame)
 	c.writing.Unlock()
 	c.link.mu.Lock()
@@ -103,7 +117,7 @@ func deliver(delays []float64, frame []byte, c *conn, arrive func(*conn, []byte)
 			continue
 		}
 		held := bytes.Clone(frame)
-		time.AfterFunc(scenario.Seconds(delay), func() { arrive(c, held) })
+		c.link.clock.After(scenario.Seconds(delay), func() { arrive(c, held) })
 	}
 }
 
@@ -113,7 +127,7 @@ func (c *conn) Closed(err error) {
 	l.mu.Lock()
 	delay := max(time.Until(c.lastReply), scenario.Seconds(l.s.RoundTrip(l.id, l.messages[scenario.Request])/2))
 	l.mu.Unlock()
-	time.AfterFunc(delay+time.Millisecond, func() {
+	l.clock.After(delay+Grain, func() {
 		if r := c.client(); r != nil {
 			r.Closed(err)
 		}

@@ -19,6 +19,7 @@ var errDisconnected = errors.New("the link was disconnected")
 // Link is one device's network. It is a client.Transport.
 type Link struct {
 	s     *scenario.Scenario
+	clock *Clock
 	id    scenario.ID
 	watch func(frame []byte)
 
@@ -32,8 +33,8 @@ type Link struct {
 
 // New returns a link that is up, and needs Attach before it is dialled. It shows watch each
 // frame that the cluster sends, even one that it then drops; the calls do not overlap.
-func New(s *scenario.Scenario, id scenario.ID, watch func(frame []byte)) *Link {
-	return &Link{s: s, id: id, watch: watch}
+func New(s *scenario.Scenario, clock *Clock, id scenario.ID, watch func(frame []byte)) *Link {
+	return &Link{s: s, clock: clock, id: id, watch: watch}
 }
 
 // Attach sets what makes the real connections.

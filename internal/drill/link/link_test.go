@@ -65,7 +65,7 @@ func connected(t *testing.T, keys string, test func(t *testing.T, l *Link, c cli
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		l, gateway, edge := New(s, 0, func([]byte) {}), new(end), new(end)
+		l, gateway, edge := New(s, &Clock{Start: time.Now()}, 0, func([]byte) {}), new(end), new(end)
 		l.Attach(edge)
 		c, err := l.Dial(t.Context(), "", gateway)
 		if err != nil {
