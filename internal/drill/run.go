@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,7 +103,7 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 		}
 		return r.playParts(ctx)
 	}
-	edges := cmp.Or(r.Options.Edges, max(2, processes, r.Plan.Edges()))
+	edges := cmp.Or(r.Edges, max(2, processes, r.EdgesNeeded()))
 	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", cmp.Or(r.Replicas, 5), edges, r.Gateways())
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -162,7 +163,7 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 	if r.Records != r.work {
 		err = last.Save(filepath.Join(r.Records, "observer"+record.Extension))
 	}
-	return append(records, last), cmp.Or(ctx.Err(), err)
+	return slices.Concat(records, []*record.Record{last}), cmp.Or(ctx.Err(), err)
 }
 
 // startShards returns the start time once every shard is ready for it.

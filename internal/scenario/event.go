@@ -109,8 +109,8 @@ func (e *Event) Resolve(primary int, busy []bool) ([]int, error) {
 	return slices.Compact(matched), nil
 }
 
-// Edges is the fewest edges that the scenario's selectors need.
-func (s *Scenario) Edges() int {
+// EdgesNeeded is the fewest edges that the scenario's selectors need.
+func (s *Scenario) EdgesNeeded() int {
 	need := 0
 	for _, e := range s.Events {
 		for _, selector := range e.Selectors {

@@ -209,6 +209,7 @@ func (o *Observer) Progress() Progress {
 }
 
 func await(ctx context.Context, done func() bool) {
-	for !done() && link.Sleep(ctx, pollInterval) == nil { //nolint:revive // the condition is the work
+	for !done() && ctx.Err() == nil {
+		_ = link.Sleep(ctx, pollInterval)
 	}
 }

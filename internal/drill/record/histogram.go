@@ -82,8 +82,8 @@ func (h *Histogram) Quantile(q float64) time.Duration {
 		if rank <= n {
 			bucket := int(h.First) + i
 			shift := max(0, bucket>>h.precision()-1)
-			end := time.Duration(bucket-shift<<h.precision()+1) << shift
-			return min(end*time.Microsecond, h.Max)
+			end := int64(bucket-shift<<h.precision()+1) << shift
+			return min(time.Duration(end)*time.Microsecond, h.Max)
 		}
 		rank -= n
 	}
