@@ -164,17 +164,17 @@ func (s *Store) publish(name string, c checkpoint) error {
 	if len(old) == 0 {
 		return nil
 	}
+	// If a crash brings this third name back, Open removes it.
 	var err error
 	if oldName := checkpointName(old[0].at.Op); recycle {
 		err = s.fs.Rename(oldName, scratchName)
 	} else {
 		err = s.fs.Remove(oldName)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	// The old name must be gone for good before its file is overwritten.
-	return s.fs.SyncDir()
+	return err
 }
 
 // findCheckpoint returns the checkpoint at op, or the current one for op 0.

@@ -24,7 +24,7 @@ const (
 
 // metaRecord is the contents of a meta file.
 //
-//	| sum 8 | "HGMETA" | version 2 | cluster 16 | replica 4 | whole 1 | zero 3 |
+//	| sum 8 | "HGMETA" | version 2 | cluster 16 | replica 4 | whole 1 | capped 1 | zero 2 |
 //	| generation 8 | view 8 | keep 8 | sealed 8 | zero 56 |
 //
 // Little-endian. The sum is XXH3-64 of the other 120 bytes, in every version.
@@ -33,6 +33,7 @@ type metaRecord struct {
 	id         Identity
 	generation uint64 // counts saves, from 1
 	sealed     vsr.Op // the log was synced through here
+	capped     bool   // and it ends there, though the files have yet to be cut
 }
 
 func (m *metaRecord) encode(b []byte) {
@@ -43,6 +44,9 @@ func (m *metaRecord) encode(b []byte) {
 	le.PutUint32(b[32:], uint32(m.id.Replica))
 	if m.Whole {
 		b[36] = 1
+	}
+	if m.capped {
+		b[37] = 1
 	}
 	for i, v := range [...]uint64{m.generation, uint64(m.View), uint64(m.Keep), uint64(m.sealed)} {
 		le.PutUint64(b[40+8*i:], v)
@@ -63,6 +67,7 @@ func decodeMeta(b []byte) (metaRecord, error) {
 		id:         Identity{Cluster: [16]byte(b[16:]), Replica: int(le.Uint32(b[32:]))},
 		generation: le.Uint64(b[40:]),
 		sealed:     vsr.Op(le.Uint64(b[64:])),
+		capped:     b[37] == 1,
 	}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -105,25 +106,29 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 		return found, err
 	}
 	found.Checkpoint = s.current().at
-	if found.Head, err = s.followChain(found.Checkpoint); err != nil {
+	limit := vsr.Op(math.MaxUint64)
+	if meta.capped {
+		limit = meta.sealed
+	}
+	if found.Head, err = s.followChain(found.Checkpoint, limit); err != nil {
+		return found, err
+	}
+	// Any segment that reaches the checkpoint may end in a torn or damaged frame.
+	err = s.forgetAfter(found.Head, func(seg *segment) bool { return seg.last == 0 || seg.last >= found.Checkpoint.Op })
+	if err != nil {
 		return found, err
 	}
 
 	// The first copy of the meta record is complete before any other file is made.
 	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
 	found.Damaged = metaLost || len(badCheckpoints) > 0 || max(synced, meta.sealed) > found.Head.Op
-	meta.id, meta.sealed, meta.Whole = s.id, found.Head.Op, meta.Whole && !found.Damaged
+	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
+	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
 	if err := writeMeta(s.fs, &s.meta, expendable); err != nil {
 		return found, err
 	}
-	if err := s.removeLeftovers(names, badCheckpoints); err != nil {
-		return found, err
-	}
-	// Any segment that reaches the checkpoint may end in a torn or damaged frame.
-	return found, s.forgetAfter(found.Head, func(seg *segment) bool {
-		return seg.last == 0 || seg.last >= found.Checkpoint.Op
-	})
+	return found, s.removeLeftovers(names, badCheckpoints)
 }
 
 // survey syncs and lists the segments and spares, and returns the checkpoints,
@@ -157,14 +162,14 @@ func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
 }
 
 // followChain returns the last entry of the hash chain that continues from
-// head. A run is a chain already, so only the ends of runs are read.
-func (s *Store) followChain(head vsr.Header) (vsr.Header, error) {
+// head, up to op limit. A run is a chain already, so only its ends are read.
+func (s *Store) followChain(head vsr.Header, limit vsr.Op) (vsr.Header, error) {
 	for {
 		r := s.index.find(head.Op + 1)
-		if r == nil {
+		if r == nil || head.Op >= limit {
 			return head, nil
 		}
-		last := r.last
+		last := min(r.last, limit)
 		entries, err := s.Read(head.Op+1, 1)
 		if err != nil || entries[0].Parent != head.Sum {
 			return head, err

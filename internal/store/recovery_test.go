@@ -304,3 +304,42 @@ func TestMisuseIsFatal(t *testing.T) {
 		r.crash(3, false)
 	}
 }
+
+func TestOpenMendsTheBadMetaCopyBeforeItTouchesTheGoodOne(t *testing.T) {
+	for seed := range uint64(400) {
+		r := newRig(t, vfs.NewMem(seed), seed, Options{})
+		r.mem.Kill()
+		r.mem.FlipBit(metaNames[seed%2], 400)
+		r.mem.HaltAfter(int(seed / 2 % 7))
+		if _, _, err := Open(r.fs, testID, r.opts); !errors.Is(err, vfs.ErrHalted) {
+			t.Fatalf("opening did not halt: %v", err)
+		}
+		r.crash(0, false)
+	}
+}
+
+func TestCrashRightAfterRecyclingRevivesNothing(t *testing.T) {
+	r := memRig(t)
+	r.add(10)
+	r.checkpoint(10, "state")
+	check(t, errors.Join(r.Trim(6), r.startSegment(&r.log, true)))
+	r.crash(10, false)
+	r.lacks(1, 5)
+}
+
+// A device may return bad bytes once and good ones the next time.
+func TestHiddenEntriesStayHiddenWhenTheyReadWellAgain(t *testing.T) {
+	for op, damaged := range map[vsr.Op]bool{3: true, 7: false} {
+		r := memRig(t)
+		r.add(7)
+		name := r.files(segmentPrefix)[op/6]
+		good := readFile(r.fs, name)
+		r.flip(op, 150)
+		r.crash(op-1, damaged)
+		writeFile(t, r.fs, name, good)
+		r.crash(op-1, damaged)
+		r.view++
+		r.add(2)
+		r.crash(op+1, false)
+	}
+}

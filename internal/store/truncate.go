@@ -99,7 +99,11 @@ func (s *Store) applyCuts() error {
 		}
 		s.mu.Unlock()
 	}
-	return nil
+	if !s.meta.capped {
+		return nil
+	}
+	s.meta.capped = false
+	return writeMeta(s.fs, &s.meta, 0)
 }
 
 func (c cut) apply(fsys vfs.FS) error {

@@ -88,7 +88,8 @@ func (m *Mem) SetCapacity(bytes int64) {
 }
 
 // FlipBit inverts one bit of a file, on the disk and in the cache. It reports
-// whether the file has that bit on the disk.
+// whether the file has that bit on the disk. If an unsynced write covers the
+// bit, the fault can pass: the bit may read well again after a power cut.
 func (m *Mem) FlipBit(name string, bit int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -1,0 +1,53 @@
+# Telling a torn tail from damage, and keeping the dead dead
+
+After a crash, a bad checksum is either a write that never finished, which is harmless, or decay in an entry
+that was acknowledged. Cutting the log silently in the second case is how a committed write is lost. Recycled
+files add a second danger, since they are full of well-formed old entries, and payloads a third, since a
+gateway may send bytes that look like a frame.
+
+## Torn or damaged
+
+| option | verdict |
+|---|---|
+| Any good entry after a bad one means damage | Wrong. The sectors of one unsynced group reach the disk in any order, so ordinary power cuts would count as damage, and three of them would stop a cold start. |
+| A second, separate write after each sync | Exact, but a second device write on the path of every acknowledgement. Not built. |
+| **Each frame names the op that was durable before it was written** | Chosen. Eight bytes an entry and no extra I/O. Pebble's log does much the same with an offset. |
+
+The last append has no later frame to vouch for it. So the meta record also holds a synced op, saved at every
+open and orderly stop, which exposes a deleted last segment too. What remains is decay in the last append
+before a crash. That disk looks old by one append, and replication already has to survive two old disks.
+
+## Stale and forged frames
+
+A frame's tag is keyed by a random secret for each segment and covers the frame's offset. The secret is in the
+file's name and not in a header: a header is one more thing whose damage loses 64 MiB, and rewriting it is one
+more write to order. Recycling is then a rename, which voids every old frame at once. XXH3 is no MAC, but no
+gateway ever sees a tag or a marker, so a forger has only a blind guess.
+
+Truncation could have been a record that says "ignore what follows op N". Then damage to that record would
+revive the entries. So it is physical: files are cut or removed from the back, each durably, and never
+written again. The cost is in the view change. Saving the view, truncating a recycled 64 MiB segment near its
+start and appending again took 13.5, 14.3 and 18.2 ms on a heavily shared machine (`-bench ViewChange`). A view
+change that drops nothing pays none of it.
+
+The cut after damage waits until the log next changes. An eager cut would let a cluster with three damaged
+disks erase what a salvage needs, just by starting. For the same reason a bad checkpoint falls back to the one
+before: otherwise one flipped bit discards the whole retained log.
+
+The first version of that delay had a bug, which the crash test found about once in 15,000 seeds. An entry
+that read badly at one start and well at the next came back, after the replica had reported a log without it.
+The first guess, that the same bit had flipped twice, was wrong: a flip under an unsynced write is a passing
+fault, like a bad read on real hardware. The meta record now caps the log until the cut has been made.
+
+## The meta record
+
+Writing two copies in turn, one for each save, survives tearing, but decay in the newer copy then brings back
+an older view without a sign. So every save writes both. A rename would be atomic too, but needs free space,
+and a full disk must still be able to change view.
+
+## Are the tests sharp?
+
+Twenty faults were planted one at a time: a missing sync of a file or the folder in each place, cached reads at
+recovery, cutting from the front, a tag without its offset, and so on. The tests caught 17. Two survivors, a
+constant secret and overwriting the good meta copy first, each got a test. The third showed that a folder sync
+after recycling a checkpoint's file was not needed, and it was removed.
