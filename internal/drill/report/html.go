@@ -31,7 +31,7 @@ type mark struct {
 
 type band struct {
 	X, Width, LabelY float64
-	Label            string
+	Label, Title     string
 }
 
 // step is a round number that cuts span into at most parts pieces.
@@ -78,7 +78,11 @@ func (r *Report) chart(title, class string, seconds int, limit float64, value fu
 	c.Line = points.String()
 	c.Area = fmt.Sprintf("%g,%g %s%g,%g", x(0.5), y(0), c.Line, x(float64(len(timeline))-0.5), y(0))
 	for i, f := range r.Faults {
-		c.Faults = append(c.Faults, band{x(f.At), max(0, x(f.Until)-x(f.At)), float64(12 + i%4*14), f.What})
+		label := f.What
+		if len(r.Faults) > 2 { // there is room only for the action
+			label, _, _ = strings.Cut(label, " ")
+		}
+		c.Faults = append(c.Faults, band{x(f.At), max(0, x(f.Until)-x(f.At)), float64(12 + i%2*14), label, f.What})
 	}
 	return c
 }

@@ -136,8 +136,9 @@ func (r *Report) mergeTimeline(set *record.Set) {
 		}
 	}
 	for _, sample := range set.Observer.Samples {
-		if i := int(sample.At / time.Second); i >= 0 && i < len(r.Timeline) {
-			r.Timeline[i].Sessions = max(r.Timeline[i].Sessions, sample.Sessions)
+		// A sample stands until the next, since sessions outlast an outage in which nobody answers.
+		for i := max(0, int(sample.At/time.Second)); i < len(r.Timeline); i++ {
+			r.Timeline[i].Sessions = sample.Sessions
 		}
 	}
 }

@@ -59,8 +59,8 @@ func (r *Report) Setting() string {
 // Fact is one labelled line of the summary.
 type Fact struct{ Label, Text string }
 
-// Facts are the figures of the whole run.
-func (r *Report) Facts() []Fact {
+// Facts are the figures of the whole run, with at most so many faults.
+func (r *Report) Facts(faults int) []Fact {
 	w := r.Writes
 	facts := []Fact{
 		{"Writes", fmt.Sprintf("%s acknowledged, %s rejected, %s unknown, %s abandoned, %s pending",
@@ -81,7 +81,7 @@ func (r *Report) Facts() []Fact {
 		facts = append(facts, Fact{"Consumer", fmt.Sprintf("%s: %s records, lag p99 %v", name, number(c.Records), c.Lag.P99)})
 	}
 	for i, f := range r.Faults {
-		if i == maxFaultLines {
+		if i == faults {
 			facts = append(facts, Fact{"Fault", fmt.Sprintf("and %d more", len(r.Faults)-i)})
 			break
 		}
@@ -124,7 +124,7 @@ func (r *Report) Summary() string {
 	}
 	_ = table.Flush() // a Builder cannot fail
 	b.WriteByte('\n')
-	for _, fact := range r.Facts() {
+	for _, fact := range r.Facts(maxFaultLines) {
 		fmt.Fprintf(&b, "%-9s %s\n", fact.Label, fact.Text)
 	}
 	fmt.Fprintf(&b, "\n%s\n", r.Verdict())
