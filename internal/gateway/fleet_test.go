@@ -154,3 +154,45 @@ func runFleet(b *testing.B, w *world, rttMin, rttMax time.Duration, loss float64
 	b.ReportMetric(messages/writes, "messages/write")
 	b.ReportMetric(float64(w.cluster.Broker.Stats().Table.Counts.PeakSessions), "slots")
 }
+
+// BenchmarkReturn reports, on a fake clock, how long 2,000 gateways that come
+// back over 10 s take to connect and send 40 stored writes, 8 at a
+// time. Their links take 200 to 600 ms and lose 1% of frames.
+func BenchmarkReturn(b *testing.B) {
+	for _, n := range []int{600, 400, 200} {
+		b.Run(fmt.Sprint("slots=", n), func(b *testing.B) { runReturn(b, n) })
+	}
+}
+
+func runReturn(b *testing.B, tableSize int) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		w := newWorld(b, seed, slots(tableSize))
+		var first, last []time.Duration
+		for i := range 2000 {
+			w.after(w.between(0, 10*time.Second), func() {
+				d := &device{world: w, name: fmt.Sprint("gw", i), window: 8, rttMin: 200 * time.Millisecond, rttMax: 600 * time.Millisecond}
+				d.in.loss, d.out.loss = 0.01, 0.01
+				back := w.now
+				d.onFinish = func(Finished) {
+					switch len(d.outcomes) {
+					case 1:
+						first = append(first, w.now-back)
+					case 40:
+						last = append(last, w.now-back)
+					}
+				}
+				d.reboot()
+				d.write(numbered("w", 40)...)
+			})
+		}
+		if w.run(time.Minute); len(last) != 2000 {
+			b.Fatalf("%d gateways finished", len(last))
+		}
+		slices.Sort(first)
+		slices.Sort(last)
+		b.ReportMetric(first[1980].Seconds(), "first-p99-s")
+		b.ReportMetric(last[1980].Seconds(), "all-p99-s")
+		b.ReportMetric(last[1000].Seconds(), "all-p50-s")
+		b.ReportMetric(float64(w.cluster.Broker.Stats().Table.Counts.Registered)/2000, "sessions/gateway")
+	}
+}

@@ -11,7 +11,7 @@ const (
 	// Under pressure a session takes no new writes after turnWrites more of
 	// them or after turnTime, whichever comes first.
 	turnWrites = 64
-	turnTime   = time.Second
+	turnTime   = 250 * time.Millisecond
 	// maxSinceAge is how old a commit number may be for writes to ride on it.
 	// If the cluster has forgotten that far back, their outcome is unknown.
 	maxSinceAge = 2 * idlePing
