@@ -55,15 +55,15 @@ func (d Duration) String() string {
 // Set parses text.
 func (d *Duration) Set(text string) error {
 	hours, inDays := strings.CutSuffix(text, "d")
-	unit := time.Duration(1)
+	unit := int64(1)
 	if inDays {
 		hours, unit = hours+"h", 24
 	}
 	value, err := time.ParseDuration(hours)
-	if err != nil || value < 0 || value > math.MaxInt64/unit || inDays && strings.Trim(hours, "0123456789.") != "h" {
+	if err != nil || value < 0 || int64(value) > math.MaxInt64/unit || inDays && strings.Trim(hours, "0123456789.") != "h" {
 		return fmt.Errorf("%q is not a duration such as 30s, 12h or 7d", text)
 	}
-	d.Duration = value * unit
+	d.Duration = value * time.Duration(unit)
 	return nil
 }
 
