@@ -14,6 +14,7 @@ import (
 
 	"corvale.example/harrowgate/internal/admin"
 	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edgeserver"
 	"corvale.example/harrowgate/internal/pki"
 )
@@ -86,7 +87,9 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 		s.Problem = s.Overview.Problem()
 	}
 	for i, answer := range edges {
-		if answer.Err != nil {
+		if errors.Is(answer.Err, admin.ErrNotServing) {
+			answer.Value = edgeserver.Status{NotReady: answer.Err.Error(), Stats: edge.Stats{Primary: -1}}
+		} else if answer.Err != nil {
 			s.Edges = append(s.Edges, edgeStatus{Index: i, Error: answer.Err.Error()})
 			continue
 		}
@@ -129,7 +132,7 @@ func (s clusterStatus) write(w io.Writer) {
 	s.writeReplicas(w)
 	fmt.Fprintln(w)
 	s.writeEdges(w)
-	if r := s.mostAdvanced(); r.Limits.Sessions > 0 {
+	if r := s.mostAdvanced(); r.Commit > 0 {
 		fmt.Fprintln(w)
 		fmt.Fprintf(w, "Sessions\t%d of %d slots (%s), lease %v; %d registrations waiting\n",
 			r.Sessions, r.Limits.Sessions, config.Size(r.SessionBytes).Rounded(), fromMillis(r.Limits.LeaseMS), s.Waiting)
@@ -158,9 +161,11 @@ func (s clusterStatus) writeReplicas(w io.Writer) {
 			tableRow(w, r.Index, r.Status.Status, "-", "-", "-", "-", "-", r.Error)
 			continue
 		}
-		note := r.Waiting
+		var note string // without a primary, the first line has said it all
 		if s.Primary != nil && *s.Primary == r.Index {
 			note = "primary"
+		} else if s.Primary != nil {
+			note = r.Waiting
 		}
 		tableRow(w, r.Index, r.Status.Status, r.View, r.Commit, r.Lag, r.Sessions, config.Size(r.Log.Bytes).Rounded(), note)
 	}

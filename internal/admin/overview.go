@@ -96,11 +96,8 @@ func (o Overview) Problem() string {
 	}
 	slices.Sort(awaited)
 	awaited = slices.Compact(awaited)
-	// A replica that has restarted cannot vote until a running majority lets it rejoin.
-	if voters := len(o.with(Normal)) + len(o.with(ViewChange)); voters < o.majority() {
-		reasons = append(reasons, fmt.Sprintf("a view needs %d replicas that kept running, or else all %d", o.majority(), count))
-	} else if len(reasons) == 0 {
-		reasons = append(reasons, "a view change is under way")
+	if len(reasons) == 0 {
+		reasons = []string{fmt.Sprintf("a view needs %d of the %d replicas", o.majority(), count)}
 	}
 	if len(awaited) == 0 {
 		return strings.Join(reasons, "; ")
