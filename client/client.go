@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
@@ -30,7 +29,6 @@ type Client struct {
 	owner     string // the credential's name, if known
 	maxQueued int
 	born      time.Time
-	waking    atomic.Int32 // Publish calls that have their outcome but have not yet resumed
 
 	mu      sync.Mutex
 	core    *gateway.Core
@@ -39,10 +37,15 @@ type Client struct {
 	changed chan struct{} // closed when something that await may test has changed
 	alarm   alarm
 
-	pumping   bool // a goroutine is in pump, which it leaves only with nothing to do
-	spare     []gateway.Finished
-	wakes     []chan struct{} // unused ones of Publish
-	reporting bool            // callbacks are being made
+	pumping bool // a goroutine is in pump, which it leaves only with nothing to do
+	spare   []gateway.Finished
+	wakes   []chan struct{} // unused ones of Publish
+	// waking counts the Publish calls that have their outcome but have not yet
+	// resumed. Several are likely to write again at once, so nothing is sent
+	// while they are gathering, and their writes share one frame.
+	waking    int
+	gathering bool
+	reporting bool // callbacks are being made
 
 	queued, queuedBytes int    // of unfinished writes
 	newest, reported    uint64 // sequence numbers: the last write queued, and the last reported

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -70,15 +69,6 @@ func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Res
 		return Result{}, err
 	}
 	k.wake = c.takeWake()
-	if !c.pumping && c.waking.Load() > 0 {
-		// The callers that the last answer woke will write again in a moment.
-		// Letting them run first puts all their writes in one frame.
-		c.pumping = true
-		c.mu.Unlock()
-		runtime.Gosched()
-		c.mu.Lock()
-		c.pumping = false
-	}
 	c.pumpHere(false)
 	c.mu.Unlock()
 
@@ -90,11 +80,16 @@ func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Res
 		}
 		<-k.wake
 	}
-	c.waking.Add(-1)
 	result, err := k.result, k.err
 	c.mu.Lock()
 	if len(c.wakes) < wire.MaxWindow {
 		c.wakes = append(c.wakes, k.wake)
+	}
+	if c.waking--; c.waking == 0 && c.gathering {
+		// A new goroutine usually runs only once this one blocks, so the frame
+		// also takes this caller's next write.
+		c.gathering = false
+		c.kick()
 	}
 	c.mu.Unlock()
 	k.release()
@@ -197,10 +192,10 @@ func (c *Client) report(finished []gateway.Finished) {
 		k.settled = true
 		c.uncount(k)
 		if k.done == nil && !k.forgot {
-			c.waking.Add(1)
+			c.waking++
 		}
 	}
-	c.reporting = true
+	c.reporting, c.gathering = true, c.gathering || c.waking > 1
 	c.mu.Unlock()
 	for i := range finished {
 		switch k := finished[i].Ref.(*call); {

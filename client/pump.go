@@ -52,7 +52,7 @@ func (c *Client) pump(mayBlock, mayCallBack bool) {
 			c.reportFinished()
 			continue
 		}
-		if !c.step() {
+		if c.gathering || !c.step() {
 			break
 		}
 	}
