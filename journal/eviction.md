@@ -78,7 +78,7 @@ commit numbers need longer varints.
 ## A wrong guess: constant time was not fast
 
 The first version applied about 1,000,000 commit numbers a second, where several million were expected. The
-profile put nine tenths of the time on single loads: about ten dependent cache misses a visit, across the
+profile put four fifths of the time on single loads: about ten dependent cache misses a visit, across the
 index, the record, its list neighbours and the topic. Go has no prefetch instruction, but plain loads in a
 loop without branches overlap just as well. Apply now makes them for 192 commit numbers at a time (3b2454e).
 

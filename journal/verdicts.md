@@ -64,4 +64,4 @@ Two simple rules turned out wrong on paper, before they ran.
   record above its position was released.
 
 Finding the oldest record that no consumer covers takes a pass over all topics. It is spread over entries,
-and starts again when a consumer is deleted.
+and starts again when deleting a consumer uncovers its prefix.

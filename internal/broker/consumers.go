@@ -125,11 +125,14 @@ func (b *Broker) addConsumer(i int, p *wire.Position) (wire.Result, uint64) {
 }
 
 func (b *Broker) dropConsumer(i int) {
-	b.fold(xxh3.HashString(b.consumers.list[i].name), b.walk.at)
+	gone := b.consumers.list[i]
+	b.fold(xxh3.HashString(gone.name), b.walk.at)
 	b.consumers.list = slices.Delete(b.consumers.list, i, i+1)
 	b.consumers.reindex()
-	// Topics that the sweep took for covered may not be any longer.
-	b.retention.sweep = sweep{}
+	if !b.consumers.covers([]byte(gone.prefix)) {
+		// Topics that the sweep took for covered may not be any longer.
+		b.retention.sweep = sweep{}
+	}
 }
 
 // A Consumer describes a named position to an operator.
