@@ -3,6 +3,7 @@ package broker
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
@@ -110,4 +111,36 @@ func TestReadersRunBesideApply(t *testing.T) {
 	}
 	readers.Wait()
 	requireSameState(t, b, source.Broker)
+}
+
+// changingLog calls after once its first read has been answered.
+type changingLog struct {
+	memoryLog
+	after func()
+}
+
+func (l *changingLog) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	entries, err := l.memoryLog.Read(from, maxBytes)
+	if after := l.after; after != nil {
+		l.after = nil
+		after()
+	}
+	return entries, err
+}
+
+// The disk holds an uncommitted entry, which a view change replaces and commits in the middle of a read.
+func TestUncommittedEntriesAreNotBelieved(t *testing.T) {
+	f := newFleet(100, 1)
+	p := f.start(DefaultLimits())
+	f.fill(p, 1, 1)
+	wrong := p.verdicts()
+	wrong[len(wrong)-2] = 77 // the offset
+	log := &changingLog{memoryLog: memoryLog{entries: append(slices.Clone(p.log.entries), seal(p.head, p.now, 1, wrong))}}
+	log.after = func() {
+		p.commitEntry(p.verdicts())
+		log.entries = p.log.entries
+	}
+	if records, _ := readAll(t, p.NewReader(log), wire.Read{}); len(records) != 1 || records[0].Offset != 0 {
+		t.Fatalf("%+v", records)
+	}
 }
