@@ -61,6 +61,8 @@ type Core struct {
 	pace  pacer
 	stats Stats
 
+	replies []wire.Reply // scratch space, as large as this gateway's answers
+
 	queue    queue      // unfinished writes; the first state.Numbered have request numbers
 	finished []Finished // not yet taken by the host
 	remove   int        // finished since the last save

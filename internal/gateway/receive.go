@@ -31,12 +31,12 @@ func (c *Core) Receive(now time.Duration, frame []byte) error {
 
 	switch f.Type() {
 	case wire.TypeAnswer:
-		var replies [wire.MaxWindow]wire.Reply
-		a := wire.Answer{Replies: replies[:0]}
+		a := wire.Answer{Replies: c.replies}
 		// Before the greeting it is not known which cluster is speaking.
 		if err = a.Decode(f.Body()); err == nil && c.link.phase == up {
 			c.answered(now, &a)
 		}
+		c.replies = a.Replies
 	case wire.TypeGreeting:
 		var g wire.Greeting
 		if err = g.Decode(f.Body()); err == nil {
