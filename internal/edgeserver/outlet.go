@@ -5,7 +5,7 @@ import "sync"
 const (
 	outletCount = 16
 	// writesPerWriter is how many writes are worth another goroutine.
-	writesPerWriter = 64
+	writesPerWriter = 24
 )
 
 // An outlet keeps the frames of its share of the streams in order. It has no

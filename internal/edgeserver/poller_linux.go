@@ -14,13 +14,15 @@ import (
 
 const (
 	// streamsPerReader is how many ready streams are worth another goroutine.
-	streamsPerReader = 64
-	// A busy poller looks for input only so often: gatherPerStream for each open
-	// stream, up to maxGather. Waking a thread costs more than several requests
-	// do, and so does each batch, here and at the primary.
+	streamsPerReader = 32
+	// A busy poller rests until about gatherStreams should have input, because
+	// waking a thread costs more than several requests do, and so does each batch,
+	// here and at the primary. It rests for at most gatherPerStream for each open
+	// stream, since a few clients would only be waiting for it, and maxGather.
+	gatherStreams   = 32
 	gatherPerStream = 500 * time.Nanosecond
 	minGather       = 50 * time.Microsecond
-	maxGather       = 500 * time.Microsecond
+	maxGather       = 2 * time.Millisecond
 
 	eventsPerWait = 1024
 	// stopCheck is how often an idle poller looks whether the edge is stopping.
@@ -44,6 +46,7 @@ type poller struct {
 type polling struct {
 	claim  atomic.Int32
 	hungUp atomic.Bool
+	seen   bool // guarded by poller.mu
 }
 
 // The values of polling.claim. Only one goroutine at a time reads a stream.
@@ -65,7 +68,6 @@ func newPoller() (*poller, error) {
 func (p *poller) close() { _ = unix.Close(p.epoll) }
 
 func (p *poller) add(st *stream) {
-	st.polling.claim.Store(claimed)
 	d := st.socket.descriptor
 	p.mu.Lock()
 	if !st.ended.Load() {
@@ -74,10 +76,7 @@ func (p *poller) add(st *stream) {
 	p.mu.Unlock()
 	if d.watch(p.epoll, unix.EPOLL_CTL_ADD) != nil {
 		st.end()
-		return
 	}
-	// TLS may have read past the handshake.
-	p.read([]*stream{st})
 }
 
 // remove must come before the stream's descriptor is closed.
@@ -94,6 +93,7 @@ func (p *poller) run(ctx context.Context) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	events := make([]unix.EpollEvent, eventsPerWait)
+	began := time.Now() // the latest turn
 	for ctx.Err() == nil {
 		count, err := unix.EpollWait(p.epoll, events, int(stopCheck/time.Millisecond))
 		if errors.Is(err, unix.EINTR) {
@@ -102,7 +102,8 @@ func (p *poller) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("epoll: %w", err)
 		}
-		began := time.Now()
+		sinceLast := time.Since(began)
+		began = began.Add(sinceLast)
 		ready, open := p.claim(events[:count])
 
 		for shares := (len(ready) + streamsPerReader/2) / streamsPerReader; shares > 1 && p.recruit(); shares-- {
@@ -115,8 +116,11 @@ func (p *poller) run(ctx context.Context) error {
 		}
 		p.read(ready)
 
-		rest := min(time.Duration(open)*gatherPerStream, maxGather) - time.Since(began)
-		if count > 1 && count < len(events) && rest >= minGather {
+		if count < 2 {
+			continue
+		}
+		gather := min(sinceLast*gatherStreams/time.Duration(count), time.Duration(open)*gatherPerStream, maxGather)
+		if rest := gather - time.Since(began); rest >= minGather {
 			// time.Sleep would round up to a millisecond.
 			nap := unix.NsecToTimespec(rest.Nanoseconds())
 			_ = unix.Nanosleep(&nap, nil)
@@ -150,9 +154,11 @@ func (p *poller) claim(events []unix.EpollEvent) (ready []*stream, open int) {
 		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			st.polling.hungUp.Store(true)
 		}
-		if event.Events != unix.EPOLLOUT && st.polling.take() {
+		// The first event counts as input: TLS may have read past the handshake.
+		if (event.Events != unix.EPOLLOUT || !st.polling.seen) && st.polling.take() {
 			ready = append(ready, st)
 		}
+		st.polling.seen = true
 	}
 	return ready, len(p.streams)
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -30,6 +31,9 @@ const (
 	// reservedFiles is how many open files are kept from clients, for links,
 	// reads and metrics; or a quarter of the limit, if that is less.
 	reservedFiles = 768
+	// ballast is heap that is never touched. Without it an edge with few
+	// connections collects garbage hundreds of times a second.
+	ballast = 16 << 20
 )
 
 // keepAlive finds a connection whose peer is gone within about five minutes.
@@ -79,6 +83,7 @@ type server struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, cfg config.Edge, options Options) error {
+	defer runtime.KeepAlive(make([]byte, ballast))
 	group, ctx := errgroup.WithContext(ctx)
 	s, err := newServer(ctx, cfg, options)
 	if err != nil {
