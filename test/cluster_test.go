@@ -215,7 +215,7 @@ func (c *cluster) expectRecords(prefix string, want ...string) {
 }
 
 // expectRefusal requires a command to fail with a message that has all the words.
-func expectRefusal(t *testing.T, command []string, words ...string) {
+func expectRefusal(t testing.TB, command []string, words ...string) {
 	t.Helper()
 	ctx := localtest.Context(t)
 	out, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput()

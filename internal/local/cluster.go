@@ -178,7 +178,7 @@ func (c *Cluster) reclaimPorts() error {
 		if !config.IsLoopback(config.Host(*addr)) {
 			return fmt.Errorf("the cluster in %s has a node at %s; only a cluster on loopback can be run as a whole", c.Dir, *addr)
 		}
-		if err := c.ports.claim(*addr); err != nil {
+		if err := c.ports.reclaim(*addr); err != nil {
 			return fmt.Errorf("the cluster in %s needs a port that is taken, perhaps by one of its own nodes that still runs: %w", c.Dir, err)
 		}
 	}

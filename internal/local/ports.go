@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"time"
 )
 
 // Ports come from below every common system's ephemeral range, so that no
@@ -13,6 +14,8 @@ const (
 	firstPort = 10000
 	lastPort  = 32767
 	portTries = 1000
+
+	reclaimWait = 500 * time.Millisecond
 )
 
 // ports reserves loopback TCP ports. It holds the UDP port of the same number
@@ -37,6 +40,16 @@ func (p *ports) claim(addr string) error {
 	}
 	p.locks = append(p.locks, lock)
 	return nil
+}
+
+// reclaim is claim for an address that may have been released a moment ago. A
+// child that was being started then holds a copy of the lock until its exec.
+func (p *ports) reclaim(addr string) error {
+	err := p.claim(addr)
+	for end := time.Now().Add(reclaimWait); err != nil && time.Now().Before(end); err = p.claim(addr) {
+		time.Sleep(pollEvery)
+	}
+	return err
 }
 
 // next reserves a free address.
