@@ -336,6 +336,20 @@ func TestDiskThatFillsBehindTheReplicasBacksLosesNothing(t *testing.T) {
 	l.finish()
 }
 
+func TestPrimaryThatCannotTakeWritesGivesWay(t *testing.T) {
+	c := start(t, local.Options{Faults: true})
+	l := c.startLoad(lightTraffic)
+	for _, disable := range []func(*local.Replica, bool) error{(*local.Replica).FillDisk} {
+		primary, _ := c.roles()
+		c.must(disable(primary, true))
+		c.awaitSuccessor(primary)
+		l.progress()
+		c.must(disable(primary, false))
+		c.ready()
+	}
+	l.finish()
+}
+
 func TestRollingRestartLosesNothing(t *testing.T) {
 	c := start(t, local.Options{Sessions: 8})
 	l := c.startLoad(lightTraffic)

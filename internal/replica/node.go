@@ -99,6 +99,7 @@ func (n *Node) Err() error { return n.vsr.Err() }
 func (n *Node) Tick() {
 	n.vsr.Tick()
 	n.watchDisk()
+	n.giveWay()
 	n.pollReads()
 	n.settle()
 	n.announceRegularly()

@@ -35,6 +35,7 @@ type term struct {
 	full     bool   // as last put in the queue
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
+	fit                 time.Duration // when it last had no reason to give way
 }
 
 // followView begins and ends terms.
@@ -55,7 +56,7 @@ func (n *Node) followView() {
 	}
 	if n.term == nil && leading {
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now}
+		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now}
 		if !n.applied.Configured {
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
 		} else if n.applied.Limits.KeepBytes != n.config.Limits.KeepBytes {
