@@ -37,7 +37,9 @@ before: otherwise one flipped bit discards the whole retained log.
 The first version of that delay had a bug, which the crash test found about once in 15,000 seeds. An entry
 that read badly at one start and well at the next came back, after the replica had reported a log without it.
 The first guess, that the same bit had flipped twice, was wrong: a flip under an unsynced write is a passing
-fault, like a bad read on real hardware. The meta record now caps the log until the cut has been made.
+fault, like a bad read on real hardware. The meta record now caps the log until the cut has been made. One
+seed in 100,000 still failed, where the bad entry followed an installed checkpoint in a segment that looked too
+old to need cutting. So installing starts a new segment, and a segment that ends at a hole is cut too.
 
 ## The meta record
 

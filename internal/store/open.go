@@ -113,8 +113,10 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	if found.Head, err = s.followChain(found.Checkpoint, limit); err != nil {
 		return found, err
 	}
-	// Any segment that reaches the checkpoint may end in a torn or damaged frame.
-	err = s.forgetAfter(found.Head, func(seg *segment) bool { return seg.last == 0 || seg.last >= found.Checkpoint.Op })
+	// Cut every segment whose unreadable end may hold ops after the head.
+	err = s.forgetAfter(found.Head, func(seg *segment) bool {
+		return seg.last == 0 || seg.last >= found.Checkpoint.Op || s.index.find(seg.last+1) == nil
+	})
 	if err != nil {
 		return found, err
 	}

@@ -343,3 +343,36 @@ func TestHiddenEntriesStayHiddenWhenTheyReadWellAgain(t *testing.T) {
 		r.crash(op+1, false)
 	}
 }
+
+func TestHiddenEntriesStayHiddenWhenTheLastGoodOneIsBeforeTheCheckpoint(t *testing.T) {
+	for name, prepare := range map[string]func(r *rig) (bad []vsr.Op){
+		"a long fault": func(r *rig) []vsr.Op {
+			r.add(2)
+			r.checkpoint(3, "state")
+			return []vsr.Op{3, 4}
+		},
+		"a jump in the log": func(r *rig) []vsr.Op {
+			peer := memRig(t)
+			peer.add(3)
+			peer.checkpoint(3, "state")
+			_, _, err := sendCheckpoint(peer.Store, r.Store, 100)
+			r.want = peer.want
+			check(t, errors.Join(err, r.InstallCheckpoint(), r.Fill(r.want[3:])))
+			r.add(1)
+			return []vsr.Op{4}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := memRig(t)
+			r.add(2)
+			bad, file := prepare(r), r.log.seg.name
+			good := readFile(r.fs, file)
+			for _, op := range bad {
+				r.flip(op, 0)
+			}
+			r.crash(3, false)
+			writeFile(t, r.fs, file, good)
+			r.crash(3, false)
+		})
+	}
+}

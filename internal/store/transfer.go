@@ -126,8 +126,9 @@ func (s *Store) InstallCheckpoint() error {
 		if head := s.headOp(); c.at.Op < head {
 			return fmt.Errorf("it covers op %d, which is before the head, op %d", c.at.Op, head)
 		}
-		// Whatever lies before a checkpoint will be taken for committed.
-		if err := s.applyCuts(); err != nil {
+		// Whatever lies before a checkpoint will be taken for committed. And
+		// Open counts on the ops that Append puts in one segment being consecutive.
+		if err := errors.Join(s.applyCuts(), s.closeSegment(&s.log)); err != nil {
 			return err
 		}
 		if err := s.publish(incomingName, *c); err != nil {

@@ -46,7 +46,7 @@ func (s *Store) Truncate(head vsr.Header) error {
 }
 
 // forgetAfter makes head the head in memory, and plans to cut each chosen
-// segment after the last entry that it still holds.
+// segment after the last entry that it still holds. It calls chosen with Store.mu held.
 func (s *Store) forgetAfter(head vsr.Header, chosen func(*segment) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
