@@ -69,17 +69,14 @@ func (s *server) openStream(conn *tls.Conn, socket *socket) {
 
 	now := s.lock()
 	s.streams[st] = struct{}{}
-	st.outlet = &s.bulkOutlet
-	if identity.Role == edge.Gateway {
-		st.outlet = &s.outlets[s.nextOutlet]
-		s.nextOutlet = (s.nextOutlet + 1) % len(s.outlets)
-	}
+	st.outlet = &s.outlets[s.nextOutlet]
+	s.nextOutlet = (s.nextOutlet + 1) % loops
 	var refusal *wire.Error
 	if st.conn, refusal = s.core.Open(now, identity, edge.Stream, st); refusal != nil {
 		st.Close(refusal)
 	}
 	s.unlock()
-	s.poller.add(st)
+	st.outlet.poller.add(st)
 }
 
 // takePause returns how long the reader should leave the stream alone.
@@ -167,6 +164,6 @@ func (st *stream) end() {
 		st.cancelReads()
 	}
 	s.unlock()
-	s.poller.remove(st)
+	st.outlet.poller.remove(st)
 	_ = st.socket.Close()
 }
