@@ -21,6 +21,9 @@ const (
 	acceptBackoff = 20 * time.Millisecond
 )
 
+// useTLS answers a peer that does not speak TLS, most likely an http:// URL.
+const useTLS = "HTTP/1.0 400 Bad Request\r\n\r\nThis is a Harrowgate edge: use TLS (https://) and a client certificate.\n"
+
 // The stages at which a handshake waits for its peer.
 const (
 	awaitingHello    = iota // it follows the connection at once
@@ -113,6 +116,9 @@ func (d *door) shake(ctx context.Context, s *socket, config *tls.Config) *tls.Co
 	h.yield()
 	s.handshake = nil
 	if err != nil {
+		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+			_, _ = s.Write([]byte(useTLS))
+		}
 		d.failed.Add(1)
 		d.log.warn("TLS handshake failed", "from", s.RemoteAddr().String(), "error", err)
 		_ = s.Close()

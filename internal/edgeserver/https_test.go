@@ -266,3 +266,12 @@ func TestTheOperatorSeesABabbler(t *testing.T) {
 		t.Fatalf("got %s", text)
 	}
 }
+
+func TestPlainHTTPIsToldToUseTLS(t *testing.T) {
+	e := startEdge(t)
+	plain := e.web(e.credential("g", pki.RoleGateway))
+	plain.base = "http://" + e.https
+	if _, text := plain.do("GET", "/v1/records", ""); !bytes.Contains(text, []byte("https://")) { //nolint:bodyclose // do closes it.
+		t.Fatalf("got %q", text)
+	}
+}

@@ -5,7 +5,7 @@ import "sync"
 const (
 	outletCount = 16
 	// writesPerWriter is how many writes are worth another goroutine.
-	writesPerWriter = 64
+	writesPerWriter = 24
 )
 
 // An outlet keeps the frames of its share of the streams in order. It has no
@@ -13,13 +13,16 @@ const (
 // of the core. That never blocks (see socket), so an outlet holds only what
 // came while it was being written.
 type outlet struct {
+	// bulk marks the consumers' outlet. A write there may wait while records are
+	// encrypted for the same stream, so it gets a goroutine of its own.
+	bulk bool
+
 	staged parcel // guarded by server.mu
 
 	mu      sync.Mutex
 	ready   parcel
 	spare   parcel
 	writing bool
-	poller  *poller
 }
 
 // A parcel is frames for several streams, back to back.
@@ -93,10 +96,15 @@ type delivery struct {
 	outlets [outletCount]*outlet
 	writes  [outletCount]int
 	count   int
+	bulk    *outlet
 }
 
 func (d *delivery) add(o *outlet) {
-	if writes := o.handOver(); writes > 0 {
+	switch writes := o.handOver(); {
+	case writes == 0:
+	case o.bulk:
+		d.bulk = o
+	default:
 		d.outlets[d.count], d.writes[d.count] = o, writes
 		d.count++
 	}
@@ -104,9 +112,18 @@ func (d *delivery) add(o *outlet) {
 
 // run gives each full share to a new goroutine, and writes the rest itself.
 func (d *delivery) run(writers *sync.WaitGroup) {
-	for _, o := range d.outlets[:d.count] {
-		o.poller.ring()
+	if d.bulk != nil {
+		writers.Go(d.bulk.write)
 	}
+	start, writes := 0, 0
+	for i := range d.count {
+		if writes += d.writes[i]; writes >= writesPerWriter {
+			share := append([]*outlet(nil), d.outlets[start:i+1]...)
+			writers.Go(func() { writeOutlets(share) })
+			start, writes = i+1, 0
+		}
+	}
+	writeOutlets(d.outlets[start:d.count])
 }
 
 func writeOutlets(outlets []*outlet) {

@@ -14,13 +14,15 @@ import (
 
 const (
 	// streamsPerReader is how many ready streams are worth another goroutine.
-	streamsPerReader = 64
-	// A busy poller looks for input only so often: gatherPerStream for each open
-	// stream, up to maxGather. Waking a thread costs more than several requests
-	// do, and so does each batch, here and at the primary.
+	streamsPerReader = 32
+	// A busy poller rests until about gatherStreams should have input, because
+	// waking a thread costs more than several requests do, and so does each batch,
+	// here and at the primary. It rests for at most gatherPerStream for each open
+	// stream, since a few clients would only be waiting for it, and maxGather.
+	gatherStreams   = 32
 	gatherPerStream = 500 * time.Nanosecond
 	minGather       = 50 * time.Microsecond
-	maxGather       = 500 * time.Microsecond
+	maxGather       = 2 * time.Millisecond
 
 	eventsPerWait = 1024
 	// stopCheck is how often an idle poller looks whether the edge is stopping.
@@ -34,10 +36,6 @@ const (
 // with goroutines that last for that one turn.
 type poller struct {
 	epoll   int
-	bell    int
-	outlet  *outlet
-	parked  atomic.Bool
-	ctx     context.Context
 	readers chan struct{} // a token for each of those goroutines
 
 	mu      sync.Mutex
@@ -48,6 +46,7 @@ type poller struct {
 type polling struct {
 	claim  atomic.Int32
 	hungUp atomic.Bool
+	seen   bool // guarded by poller.mu
 }
 
 // The values of polling.claim. Only one goroutine at a time reads a stream.
@@ -62,16 +61,13 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	bell, _ := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	_ = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: -1})
-	return &poller{bell: bell, epoll: epoll, readers: make(chan struct{}, runtime.GOMAXPROCS(0)-1), streams: make(map[int32]*stream)}, nil
+	return &poller{epoll: epoll, readers: make(chan struct{}, runtime.GOMAXPROCS(0)-1), streams: make(map[int32]*stream)}, nil
 }
 
 // close must follow the end of every stream.
 func (p *poller) close() { _ = unix.Close(p.epoll) }
 
 func (p *poller) add(st *stream) {
-	st.polling.claim.Store(claimed)
 	d := st.socket.descriptor
 	p.mu.Lock()
 	if !st.ended.Load() {
@@ -80,10 +76,7 @@ func (p *poller) add(st *stream) {
 	p.mu.Unlock()
 	if d.watch(p.epoll, unix.EPOLL_CTL_ADD) != nil {
 		st.end()
-		return
 	}
-	// TLS may have read past the handshake.
-	p.read([]*stream{st})
 }
 
 // remove must come before the stream's descriptor is closed.
@@ -100,32 +93,34 @@ func (p *poller) run(ctx context.Context) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	events := make([]unix.EpollEvent, eventsPerWait)
+	began := time.Now() // the latest turn
 	for ctx.Err() == nil {
-		p.parked.Store(true)
-		wait := int(stopCheck / time.Millisecond)
-		p.outlet.mu.Lock()
-		wrote := len(p.outlet.ready.items)
-		p.outlet.mu.Unlock()
-		if wrote > 0 {
-			wait = 0
-			p.parked.Store(false)
-		}
-		count, err := unix.EpollWait(p.epoll, events[:256], wait)
-		p.parked.Store(false)
+		count, err := unix.EpollWait(p.epoll, events, int(stopCheck/time.Millisecond))
 		if errors.Is(err, unix.EINTR) {
 			continue
 		}
 		if err != nil {
 			return fmt.Errorf("epoll: %w", err)
 		}
-		began := time.Now()
+		sinceLast := time.Since(began)
+		began = began.Add(sinceLast)
 		ready, open := p.claim(events[:count])
 
+		for shares := (len(ready) + streamsPerReader/2) / streamsPerReader; shares > 1 && p.recruit(); shares-- {
+			share := ready[:len(ready)/shares]
+			ready = ready[len(share):]
+			readers.Go(func() {
+				p.read(share)
+				<-p.readers
+			})
+		}
 		p.read(ready)
-		p.outlet.write()
 
-		rest := min(time.Duration(open*loops)*gatherPerStream, gather) - time.Since(began)
-		if count+wrote > 1 && count < 256 && rest >= minGather {
+		if count < 2 {
+			continue
+		}
+		gather := min(sinceLast*gatherStreams/time.Duration(count), time.Duration(open)*gatherPerStream, maxGather)
+		if rest := gather - time.Since(began); rest >= minGather {
 			// time.Sleep would round up to a millisecond.
 			nap := unix.NsecToTimespec(rest.Nanoseconds())
 			_ = unix.Nanosleep(&nap, nil)
@@ -159,9 +154,11 @@ func (p *poller) claim(events []unix.EpollEvent) (ready []*stream, open int) {
 		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			st.polling.hungUp.Store(true)
 		}
-		if event.Events != unix.EPOLLOUT && st.polling.take() {
+		// The first event counts as input: TLS may have read past the handshake.
+		if (event.Events != unix.EPOLLOUT || !st.polling.seen) && st.polling.take() {
 			ready = append(ready, st)
 		}
+		st.polling.seen = true
 	}
 	return ready, len(p.streams)
 }
@@ -233,12 +230,3 @@ func (w *workspace) read(st *stream) bool {
 	}
 	return open && errors.Is(err, errDrained)
 }
-
-func (p *poller) ring() {
-	if p.parked.Swap(false) {
-		_, _ = unix.Write(p.bell, []byte{1, 0, 0, 0, 0, 0, 0, 0})
-	}
-}
-
-var loops = knob("LOOPS", min(8, max(1, runtime.GOMAXPROCS(0)/4)))
-var gather = time.Duration(knob("GATHER", 250)) * time.Microsecond

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -30,6 +31,9 @@ const (
 	// reservedFiles is how many open files are kept from clients, for links,
 	// reads and metrics; or a quarter of the limit, if that is less.
 	reservedFiles = 768
+	// ballast is heap that is never touched. Without it an edge with few
+	// connections collects garbage hundreds of times a second.
+	ballast = 16 << 20
 )
 
 // keepAlive finds a connection whose peer is gone within about five minutes.
@@ -59,13 +63,14 @@ type server struct {
 	sparse  *sparseLog
 	started time.Time
 
-	dial    func(ctx context.Context, network, address string) (net.Conn, error)
-	linkTLS *tls.Config
-	door    *door
-	links   []*link
-	relay   *relay
-	poller  *poller
-	outlets [outletCount]outlet
+	dial       func(ctx context.Context, network, address string) (net.Conn, error)
+	linkTLS    *tls.Config
+	door       *door
+	links      []*link
+	relay      *relay
+	poller     *poller
+	outlets    [outletCount]outlet
+	bulkOutlet outlet
 	// clients counts the goroutines that work for one connection or read.
 	clients sync.WaitGroup
 
@@ -78,6 +83,7 @@ type server struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, cfg config.Edge, options Options) error {
+	defer runtime.KeepAlive(make([]byte, ballast))
 	group, ctx := errgroup.WithContext(ctx)
 	s, err := newServer(ctx, cfg, options)
 	if err != nil {
@@ -107,11 +113,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		start(l.run)
 	}
 	start(s.tick)
-	for i := range loops {
-		p, _ := newPoller()
-		p.outlet, s.outlets[i].poller = &s.outlets[i], p
-		group.Go(func() error { return p.run(ctx) })
-	}
+	group.Go(func() error { return s.poller.run(ctx) })
 	group.Go(func() error { return s.serveStreams(ctx, binary) })
 	group.Go(func() error { return s.serveHTTPS(ctx, https) })
 	group.Go(func() error { return s.serveMetrics(ctx) })
@@ -149,7 +151,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s := &server{
 		ctx: ctx, config: cfg, log: options.Logger, sparse: newSparseLog(options.Logger), started: time.Now(),
 		dial: options.Dial, linkTLS: cfg.Credential.ClientTLS(pki.RoleReplica),
-		poller: poller, streams: make(map[*stream]struct{}),
+		bulkOutlet: outlet{bulk: true}, poller: poller, streams: make(map[*stream]struct{}),
 		core: edge.New(edge.Config{
 			Cluster: cfg.Cluster, Replicas: len(cfg.Replicas), MaxPendingBytes: options.MaxPendingBytes,
 			Seed: rand.Uint64(), //nolint:gosec // For jitter.

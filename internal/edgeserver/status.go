@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/telemetry"
 )
@@ -72,7 +74,19 @@ func (s *server) serveMetrics(ctx context.Context) error {
 			}
 			return nil
 		},
-	})
+	}, prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { out <- answerTimes(s.status().AnswerTimes) }))
+}
+
+var answerTimesDesc = prometheus.NewDesc(telemetry.Prefix+"edge_answer_seconds",
+	"Time from a request's batch being begun to the primary's answer.", nil, nil)
+
+func answerTimes(h edge.Histogram) prometheus.Metric {
+	buckets, total := make(map[float64]uint64), uint64(0)
+	for i, count := range h.Counts {
+		total += count
+		buckets[h.Bound(i).Seconds()] = total
+	}
+	return prometheus.MustNewConstHistogram(answerTimesDesc, h.Count, h.Seconds, buckets)
 }
 
 func metrics(s Status) []telemetry.Metric {

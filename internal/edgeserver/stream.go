@@ -69,14 +69,17 @@ func (s *server) openStream(conn *tls.Conn, socket *socket) {
 
 	now := s.lock()
 	s.streams[st] = struct{}{}
-	st.outlet = &s.outlets[s.nextOutlet]
-	s.nextOutlet = (s.nextOutlet + 1) % loops
+	st.outlet = &s.bulkOutlet
+	if identity.Role == edge.Gateway {
+		st.outlet = &s.outlets[s.nextOutlet]
+		s.nextOutlet = (s.nextOutlet + 1) % len(s.outlets)
+	}
 	var refusal *wire.Error
 	if st.conn, refusal = s.core.Open(now, identity, edge.Stream, st); refusal != nil {
 		st.Close(refusal)
 	}
 	s.unlock()
-	st.outlet.poller.add(st)
+	s.poller.add(st)
 }
 
 // takePause returns how long the reader should leave the stream alone.
@@ -164,6 +167,6 @@ func (st *stream) end() {
 		st.cancelReads()
 	}
 	s.unlock()
-	st.outlet.poller.remove(st)
+	s.poller.remove(st)
 	_ = st.socket.Close()
 }

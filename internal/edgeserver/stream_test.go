@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -293,4 +294,50 @@ func TestABusyPortIsNamed(t *testing.T) {
 	if err := Run(t.Context(), cfg, Options{}); err == nil || !strings.Contains(err.Error(), e.https) {
 		t.Fatalf("got %v", err)
 	}
+}
+
+// A corked connection holds back what follows the client's hello.
+type corked struct {
+	net.Conn
+	writes int
+	held   []byte
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	if c.writes++; c.writes == 1 {
+		return c.Conn.Write(p)
+	}
+	c.held = append(c.held, p...)
+	return len(p), nil
+}
+
+func TestAFrameInTheHandshakesLastPacketIsRead(t *testing.T) {
+	e := startEdge(t)
+	tcp := &corked{Conn: must(net.Dial("tcp", e.binary))}
+	defer tcp.Close()
+	p := &peer{t: t, Conn: tls.Client(tcp, e.credential("g", pki.RoleGateway).ClientTLS(pki.RoleEdge))}
+	p.send((&wire.Ping{Token: 7}).Append(nil))
+	must(tcp.Conn.Write(tcp.held))
+	p.receive(wire.TypeGreeting, &p.greeting)
+	p.receive(wire.TypePong, new(wire.Pong))
+}
+
+func TestFramesJustBeforeAHangUpStillRun(t *testing.T) {
+	e := startEdge(t)
+	const gateways = 100
+	var group sync.WaitGroup
+	for i := range gateways {
+		g := e.gateway(fmt.Sprint("g", i))
+		group.Go(func() {
+			g.publish(1, nil)
+			g.send(append(g.writeFrame(2, make([]byte, i<<10)), (&wire.Close{Session: g.session, Quiet: true}).Append(nil)...))
+			_ = g.NetConn().Close()
+		})
+	}
+	group.Wait()
+	eventually(t, "every write ran, and every session and socket is closed", func() (done bool) {
+		e.locked(func() { done = e.primary.Broker.Admission().Sessions == 0 })
+		s := e.status()
+		return done && s.Applied == 2*gateways && s.Sockets == 1
+	})
 }
