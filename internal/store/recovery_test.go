@@ -357,7 +357,7 @@ func TestHiddenEntriesStayHiddenWhenTheLastGoodOneIsBeforeTheCheckpoint(t *testi
 			peer.checkpoint(3, "state")
 			_, _, err := sendCheckpoint(peer.Store, r.Store, 100)
 			r.want = peer.want
-			check(t, errors.Join(err, r.InstallCheckpoint(), r.Fill(r.want[3:])))
+			check(t, errors.Join(err, r.InstallCheckpoint()))
 			r.add(1)
 			return []vsr.Op{4}
 		},
