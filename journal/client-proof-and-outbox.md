@@ -1,0 +1,52 @@
+# What the client may conclude, and what it saves
+
+## The problem
+
+The table never runs a request twice. A client can still double a write, by sending it under a new session
+when the old one ran it, and it can report "unknown" far more often than it has to.
+
+## Resending only on proof
+
+The only proof is a receipt that agrees with the client's own record: its range, its digest, and every reply
+already held. Anything else is unknown. The check is one function, `agrees`, and the cases are published as
+test vectors.
+
+Working through it showed three ways to turn a perfectly good new write into an unknown one. In each the
+cluster has forgotten, and cannot say that nothing ran:
+
+| the write is sent | instead |
+|---|---|
+| to a session saved before a reboot, or silent for a lease | settle or close that session first |
+| on a registration whose `since` is old | pings keep `since` under a minute old; past that, register without writes |
+| on a registration, when receipts are dropped as fast as they are made | after one such answer, make the next 64 registrations without writes |
+
+Always registering without writes would avoid the last two, and doubles the wait of nearly every write. The
+client cannot see the cluster's horizon, so with a receipt store that is far too small its first such write
+is still unknown. `TestWritesStopRidingOnceTheClusterForgetsTooFast` shows it.
+
+## An outbox belongs to a name
+
+Writing the `publish` command exposed a double that the protocol cannot see. Open an outbox with another
+credential, and the cluster truthfully says that this credential's session applied nothing. The receipt
+check passes if no request had finished, and the writes run again. The saved state now holds the
+credential's name, and another name is refused.
+
+## The store
+
+| option | for | against |
+|---|---|---|
+| **bbolt** | Atomic commits, a file lock and space reuse, all long in use. | Two syncs a commit. No checksum on data pages. |
+| an append-only file of our own | One sync. | Compaction, and telling a torn tail from damage, written again for the least observable machines in the system. |
+
+Only bbolt was built. A commit of 16 writes of 256 bytes took 0.75 ms (`BenchmarkFileOutbox`, on a shared
+machine), which is small beside a gateway's round trip. Everything since the last commit goes into the
+next, so a visit costs two commits however many writes it carries.
+
+bbolt needed three additions: a checksum on each value, a sync of the directory when the file is made, and
+a guard that turns its panic on a damaged page into an error.
+
+An outcome is reported before the write is removed. A crash between the two reports it again; the other
+order would lose it.
+
+The test in `examples/` kills a real gateway process 30 times with SIGKILL, and ends its session after half
+of them. In one run, 685 readings were stored once each and in order, 155 of them settled by receipt.
