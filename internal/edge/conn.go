@@ -16,9 +16,10 @@ const (
 	maxConns          = 256
 	// idleTimeout closes a stream that sends nothing.
 	idleTimeout = 30 * time.Minute
-	// supersededTimeout closes a gateway's silent stream once it has opened a
-	// newer one: the old one most likely died without a goodbye.
-	supersededTimeout = 15 * time.Second
+	// supersededTimeout closes a gateway's silent stream if another of its streams
+	// has been heard since: that one most likely died without a goodbye. It is
+	// longer than an idle client's time between pings.
+	supersededTimeout = 45 * time.Second
 	// remembered is how long a credential's debts and its place in the queue
 	// outlive its last connection, for at most maxUnconnected credentials.
 	remembered     = time.Minute
@@ -200,20 +201,26 @@ func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
 // reap closes a credential's dead streams, and forgets it some time after its
 // last connection.
 func (c *Core) reap(now time.Duration, cred *credential) {
-	timeout := idleTimeout
+	var latest *Conn
+	for _, conn := range cred.conns {
+		if conn.style == Stream && (latest == nil || conn.heard >= latest.heard) {
+			latest = conn
+		}
+	}
 	for i := len(cred.conns) - 1; i >= 0; i-- {
 		conn := cred.conns[i]
 		if conn.style != Stream {
 			continue
+		}
+		timeout := idleTimeout
+		if conn != latest && conn.identity.Role == Gateway {
+			timeout = supersededTimeout
 		}
 		if deadline := conn.heard + timeout; deadline > now {
 			c.wake(cred, deadline)
 		} else {
 			c.stats.Reaped++
 			c.disconnect(now, conn, &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("closed after %v of silence", timeout)})
-		}
-		if conn.identity.Role == Gateway {
-			timeout = supersededTimeout
 		}
 	}
 	switch deadline := cred.disconnected + remembered; {

@@ -149,10 +149,12 @@ func TestRevocationCutsOldCertificatesAndSparesTheRotatedOne(t *testing.T) {
 
 func TestDeadConnectionsAreReapedAndTheirCredentialForgotten(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	dead, live := w.gateway("g"), w.gateway("g")
-	w.pass(supersededTimeout + time.Second)
-	if dead.reason == nil || live.reason != nil {
-		t.Fatalf("the older connection was closed with %v, and the newer with %v", dead.reason, live.reason)
+	older, live, newer := w.gateway("g"), w.gateway("g"), w.gateway("g")
+	w.pass(30 * time.Second)
+	live.send((&wire.Ping{}).Append(nil))
+	w.pass(30 * time.Second)
+	if older.reason == nil || newer.reason == nil || live.reason != nil {
+		t.Fatalf("the silent connections were closed with %v and %v, and the live one with %v", older.reason, newer.reason, live.reason)
 	}
 	w.pass(idleTimeout + 2*remembered)
 	if c := w.core; live.reason == nil || len(c.credentials)+c.timers.Len()+c.unconnected+c.stats.Connections != 0 {
