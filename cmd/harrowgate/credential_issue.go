@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -114,7 +113,7 @@ func (is *issuer) issueOne(op *operator, name string) error {
 	if err := checkReplaceable(is.out, name); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(is.out, c.PEM(), 0o600, renameio.WithStaticPermissions(0o600), renameio.IgnoreUmask()); err != nil {
+	if err := config.WritePrivate(is.out, c.PEM()); err != nil {
 		return fmt.Errorf("write %s: %w", is.out, err)
 	}
 	return op.printf(describeIssued(c, is.out), "Wrote %s: %s %s, for %s, valid until %s.",

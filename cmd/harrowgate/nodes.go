@@ -95,14 +95,15 @@ func printReplaced(op *operator, index int, revoked, moved bool) error {
 	return op.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Copy %s to %s and run there: harrowgate replica --dir %s\n", node.Dir, node.Host, node.Name)
 		if moved {
-			fmt.Fprintln(w, "Every other node's node.toml now has the new address. Copy those too, and restart the nodes one at a time.")
+			fmt.Fprintf(w, "It joins once the others know its address. Copy each one's new node.toml, and restart them one at a time,\n"+
+				"waiting after each with: harrowgate status --wait --except %d --dir %s\n", index, shellWords(op.cluster.Dir))
 		}
 		if revoked {
 			fmt.Fprintln(w, "The old machine's certificate is revoked.")
 			return
 		}
 		fmt.Fprintf(w, "The old machine's certificate is NOT yet revoked. Keep that machine off, and once there is a primary run:\n"+
-			"  harrowgate credential revoke %s --keep %s --dir %s\n", node.Name, op.cluster.CredentialPath(node.Name), op.cluster.Dir)
+			"  harrowgate credential revoke %s --keep %s --dir %s\n", node.Name, shellWords(op.cluster.CredentialPath(node.Name)), shellWords(op.cluster.Dir))
 	})
 }
 

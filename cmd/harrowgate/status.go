@@ -56,10 +56,16 @@ for. It exits non-zero if there is no primary.`,
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "wait until every replica is normal, and fail if one is not by the timeout")
+	except := cmd.Flags().IntSlice("except", nil, "the `indexes` of replicas not to wait for")
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		for _, index := range *except {
+			if err := op.cluster.CheckReplica(index); err != nil {
+				return err
+			}
+		}
 		// The timeout limits the waiting, and never cuts a survey short.
 		status := op.survey(cmd.Context())
-		for *wait && !status.AllNormal() && ctx.Err() == nil {
+		for *wait && !status.AllNormal(*except...) && ctx.Err() == nil {
 			time.Sleep(statusInterval)
 			status = op.survey(cmd.Context())
 		}
@@ -69,7 +75,7 @@ for. It exits non-zero if there is no primary.`,
 		if status.Primary == nil {
 			return errors.New("the cluster has no primary")
 		}
-		if *wait && !status.AllNormal() {
+		if *wait && !status.AllNormal(*except...) {
 			return errors.New("not every replica is normal")
 		}
 		return nil

@@ -117,7 +117,7 @@ func TestEditedFiles(t *testing.T) {
 	file := filepath.Join(c.ReplicaDir(1), NodeFile)
 	clean := string(must(os.ReadFile(file)))
 	loadAs := func(text string) error {
-		if err := writeFile(file, []byte(text)); err != nil {
+		if err := WritePrivate(file, []byte(text)); err != nil {
 			t.Fatal(err)
 		}
 		_, err := LoadReplica(c.ReplicaDir(1))
@@ -155,7 +155,7 @@ func TestWrongFolders(t *testing.T) {
 	wantError(t, err, "it has no cluster.toml")
 
 	old := pki.Identity{Name: "edge-0", Role: pki.RoleEdge, Issued: uint64(time.Now().Add(-2 * time.Hour).UnixNano())}
-	if err := writeFile(c.CredentialPath("edge-0"), must(must(c.Authority()).IssueFor(time.Hour, old)).PEM()); err != nil {
+	if err := WritePrivate(c.CredentialPath("edge-0"), must(must(c.Authority()).IssueFor(time.Hour, old)).PEM()); err != nil {
 		t.Fatal(err)
 	}
 	_, err = LoadEdge(c.EdgeDir(0))
@@ -175,7 +175,7 @@ func TestReplaceReplicaOnAnotherHost(t *testing.T) {
 	c := create(t)
 	edited := must(LoadReplica(c.ReplicaDir(0)))
 	edited.DiskBudget = TiB
-	if err := errors.Join(edited.Save(), writeFile(filepath.Join(c.DataDir(1), "precious"), []byte("x"))); err != nil {
+	if err := errors.Join(edited.Save(), WritePrivate(filepath.Join(c.DataDir(1), "precious"), []byte("x"))); err != nil {
 		t.Fatal(err)
 	}
 	predecessor := must(LoadReplica(c.ReplicaDir(1))).Credential

@@ -113,9 +113,9 @@ func (c Cluster) populate(authority *pki.Authority) error {
 	rand.Read(key[:])
 	keyText, _ := key.MarshalText()
 	err := errors.Join(
-		writeFile(c.authorityFile(authorityKeyFile), authority.PEM()),
-		writeFile(c.authorityFile(authorityCertFile), authority.CertificatePEM()),
-		writeFile(c.authorityFile(ticketKeyFile), append(keyText, '\n')),
+		WritePrivate(c.authorityFile(authorityKeyFile), authority.PEM()),
+		WritePrivate(c.authorityFile(authorityCertFile), authority.CertificatePEM()),
+		WritePrivate(c.authorityFile(ticketKeyFile), append(keyText, '\n')),
 	)
 	for i := range c.Replicas {
 		err = errors.Join(err, c.replica(i).Save())

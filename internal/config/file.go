@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -93,8 +94,18 @@ func save(file string, value validator) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(file, text)
+	return WritePrivate(file, text)
 }
 
-// writeFile replaces file whole or not at all.
-func writeFile(file string, data []byte) error { return renameio.WriteFile(file, data, fileMode) }
+// WritePrivate replaces file, whole or not at all, with one that only its owner
+// can read, whatever the mode of the old one.
+func WritePrivate(file string, data []byte) error {
+	pending, err := renameio.NewPendingFile(file, renameio.WithStaticPermissions(fileMode), renameio.WithTempDir(filepath.Dir(file)))
+	if err != nil {
+		return err
+	}
+	if _, err = pending.Write(data); err == nil {
+		err = pending.CloseAtomicallyReplace()
+	}
+	return errors.Join(err, pending.Cleanup())
+}

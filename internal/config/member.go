@@ -61,7 +61,7 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 	if err := os.MkdirAll(filepath.Dir(file), folderMode); err != nil {
 		return nil, err
 	}
-	return credential, writeFile(file, credential.PEM())
+	return credential, WritePrivate(file, credential.PEM())
 }
 
 // AddEdge makes the folder of one more edge, records it in cluster.toml and
