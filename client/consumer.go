@@ -6,24 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"corvale.example/harrowgate/internal/pki"
 	"corvale.example/harrowgate/internal/wire"
 )
 
-const (
-	// prefetch is how many batches may wait for Next, beside one being fetched.
-	prefetch = 2
-	// longPoll is how long a replica holds a read that has nothing to return.
-	longPoll = 2 * time.Second
-	// settling is how long a new consumer reads before it counts as caught up.
-	// A write acknowledged just before it started reaches the backups in less.
-	settling = 100 * time.Millisecond
-)
+// prefetch is how many batches may wait for Next.
+const prefetch = 2
 
 // Errors that end a [Consumer], for errors.Is. So do [ErrRejected] and [ErrClosed].
 var (
@@ -96,12 +89,6 @@ type Consumer struct {
 	records []Record
 }
 
-type fetched struct {
-	frame *[]byte
-	head  wire.Records
-	batch Batch
-}
-
 // NewConsumer returns a consumer. It connects at the first call of Next.
 func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	switch {
@@ -162,70 +149,9 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 			c.cancel(err)
 			return Batch{}, err
 		}
-		f.batch.Records = c.records
+		seen := sort.Search(len(c.records), func(i int) bool { return c.records[i].Commit > f.delivered })
+		f.batch.Records = c.records[seen:]
 		return f.batch, nil
-	}
-}
-
-// fetch reads until it fails or the consumer is closed.
-func (c *Consumer) fetch() error {
-	read := wire.Read{After: c.cfg.After, Prefix: []byte(c.cfg.Prefix)}
-	if c.cfg.Replica != nil {
-		read.Replica = uint8(*c.cfg.Replica + 1)
-	}
-	if c.cfg.Name != "" {
-		position, err := c.position(c.ctx, &c.reads, wire.PositionOpen, c.cfg.After)
-		if err != nil {
-			return err
-		}
-		if read.After == 0 {
-			read.After = position
-		}
-	}
-	wait, settled := settling, time.Now().Add(settling)
-	for {
-		f, err := c.read(&read, wait)
-		if err != nil {
-			return err
-		}
-		read.After = max(read.After, f.head.Through)
-		f.batch = Batch{
-			Through: read.After, Cluster: hex.EncodeToString(c.reads.cluster[:]),
-			CaughtUp: read.After >= f.head.Head && !time.Now().Before(settled),
-		}
-		if f.batch.CaughtUp {
-			wait = longPoll
-		}
-		select {
-		case c.fetched <- f:
-		case <-c.ctx.Done():
-			return ErrClosed
-		}
-	}
-}
-
-func (c *Consumer) read(read *wire.Read, wait time.Duration) (f fetched, err error) {
-	for refusals := 0; ; refusals++ {
-		f.frame, err = c.reads.ask(c.ctx, wait, wire.TypeRecords, func(id uint64) []byte {
-			read.ID, read.AtLeast, read.Wait = id, c.reads.commit, uint32(wait.Milliseconds())
-			return read.Append(nil)
-		})
-		if err == nil {
-			err = f.head.Decode(wire.Frame(*f.frame).Body())
-		}
-		switch {
-		case err != nil || f.head.Result == wire.OK:
-			return f, err
-		case f.head.Result == wire.Truncated:
-			return f, fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, read.After, f.head.Floor)
-		case f.head.Result == wire.Invalid && c.cfg.Replica != nil:
-			return f, fmt.Errorf("the cluster has no replica %d", *c.cfg.Replica)
-		case f.head.Result != wire.RetryLater:
-			return f, fmt.Errorf("%w: reading prefix %q is %s", ErrRejected, c.cfg.Prefix, f.head.Result)
-		}
-		if err := c.reads.backOff(c.ctx, refusals); err != nil {
-			return f, err
-		}
 	}
 }
 

@@ -61,6 +61,46 @@ func TestConsumerReadsItsPrefixOnceThroughLostAnswers(t *testing.T) {
 	})
 }
 
+// The payloads' sizes swing, so that reads made ahead both overlap and leave gaps.
+func TestCatchingUpInParallelSkipsAndRepeatsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		publisher := f.client(Config{})
+		const records = 3000
+		for i := range records {
+			size := []int{4_000, 30_000, 10_000}[i/250%3]
+			check(t, publisher.PublishAsync(t.Context(), Write{Topic: "t", Payload: make([]byte, size)}, nil))
+		}
+		check(t, publisher.Close(t.Context()))
+
+		c, next := f.consumer(ConsumerConfig{}), uint64(0)
+		for batch := (Batch{}); !batch.CaughtUp; {
+			var err error
+			batch, err = c.Next(t.Context())
+			check(t, err)
+			for _, r := range batch.Records {
+				if r.Offset != next || r.Commit > batch.Through {
+					t.Fatalf("offset %d at commit %d, in a batch through %d; want offset %d", r.Offset, r.Commit, batch.Through, next)
+				}
+				next++
+			}
+		}
+		open := 0
+		f.with(func() {
+			for _, conn := range f.conns {
+				select {
+				case <-conn.closed:
+				default:
+					open++
+				}
+			}
+		})
+		if next != records || len(f.conns) != 2+maxScouts || open != 1 {
+			t.Errorf("%d records over %d connections, of which %d are still open", next, len(f.conns), open)
+		}
+	})
+}
+
 func TestNamedPositionResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFake(t, nil)
