@@ -77,6 +77,11 @@ var replicaFaults = []fault{
 		seed, bits := o.rng.Uint64(), 1+o.rng.IntN(8)
 		return []action{r.Kill, inOrder(r.Kill, func() error { return flip(r, seed, bits) }, r.Start)}
 	}},
+	{"bit_flips_while_running", func(o *round, r *local.Replica) []action {
+		seed, bits := o.rng.Uint64(), 1+o.rng.IntN(8)
+		// The restart brings the damage to light, so that it cannot pile up unseen on a third disk.
+		return []action{func() error { return flip(r, seed, bits) }, nothing, reboot(r.Node)}
+	}},
 }
 
 var edgeFaults = []struct {

@@ -103,7 +103,7 @@ func (r *Replica) FlipBits(rng *rand.Rand, n int) ([]Flip, error) {
 				flips = append(flips, flip)
 			}
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) || len(flips) == n {
+		if vanished := errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF); err != nil && !vanished || len(flips) == n {
 			return flips, err
 		}
 	}
