@@ -16,6 +16,8 @@ import (
 
 const (
 	defaultMaxQueued = 4096
+	// defaultMaxStored lets a gateway with an outbox ride out a long outage.
+	defaultMaxStored = 65536
 	// maxQueuedBytes also makes publishing wait, whatever Config.MaxQueued is.
 	maxQueuedBytes = 64 << 20
 	// goodbyeWait is how long Close waits to have its session's end confirmed.
@@ -66,6 +68,9 @@ func New(cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("MaxQueued is %d, and cannot be negative", cfg.MaxQueued)
 	}
 	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), born: time.Now()}
+	if cfg.Outbox != nil {
+		c.maxQueued = cmp.Or(cfg.MaxQueued, defaultMaxStored)
+	}
 	var err error
 	if c.edges, err = newEdges(cfg.Edges, cfg.Credential, pki.RoleGateway, cfg.Transport); err != nil {
 		return nil, err

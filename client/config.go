@@ -10,7 +10,7 @@ type Config struct {
 	// Window is the most writes in flight, 1 to 16. The default is 16.
 	Window int
 	// MaxQueued is the most unfinished writes the client holds; publishing
-	// waits while it is reached. The default is 4,096.
+	// waits while it is reached. The default is 4,096, or 65,536 with an Outbox.
 	MaxQueued int
 	// Outbox, if set, stores every write before it is sent, and the client
 	// carries on with what it finds there.

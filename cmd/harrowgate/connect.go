@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,8 @@ type access struct {
 }
 
 func (a *access) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&a.dir, "dir", "", "the cluster's folder, which names its edges and can issue a credential")
+	cmd.Flags().StringVar(&a.dir, "dir", os.Getenv(dirVariable),
+		"the cluster's folder, which names its edges and can issue a credential; $"+dirVariable+" sets the default")
 	cmd.Flags().StringSliceVar(&a.edges, "edges", nil, "the edges' binary listeners, as host:port,host:port")
 	cmd.Flags().DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to try to reach the cluster")
 }
