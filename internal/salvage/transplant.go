@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -17,14 +18,17 @@ const chunkBytes = 4 << 20
 func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (Report, error) {
 	state, base := broker.New(), found.Checkpoint.Op
 	if base > 0 {
+		var saved bytes.Buffer
 		err := source.ReadCheckpoint(func(r io.Reader) (err error) {
-			state, err = broker.Load(r)
+			if _, err = saved.ReadFrom(r); err == nil {
+				state, err = loadBroker(bytes.NewReader(saved.Bytes()))
+			}
 			return err
 		})
 		if err != nil {
 			return Report{}, err
 		}
-		if err := target.StartAt(found.Checkpoint, state.Snapshot()); err != nil {
+		if err := target.StartAt(found.Checkpoint, &saved); err != nil {
 			return Report{}, err
 		}
 	}
@@ -54,6 +58,14 @@ func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (
 		Floor: stats.Floor, Through: found.Head.Last, Resumes: added[len(added)-1].Last, Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true})
+}
+
+// loadBroker reads a replica's snapshot: a digest, and then the broker's own.
+func loadBroker(r io.Reader) (*broker.Broker, error) {
+	if _, err := io.CopyN(io.Discard, r, 8); err != nil {
+		return nil, err
+	}
+	return broker.Load(r)
 }
 
 // scan passes the entries from first through last to use, a chunk at a time.
