@@ -10,7 +10,8 @@ import (
 const (
 	// streamHold is how long an early arrival waits for the writes before it.
 	// Then it goes on, and its gap answer makes the client send them again.
-	streamHold = 200 * time.Millisecond
+	// A longer hold saves little more, and delays that news of a loss.
+	streamHold = 50 * time.Millisecond
 	// callHold is shorter because consecutive calls often go to different
 	// edges, so that each looks early.
 	callHold = 10 * time.Millisecond

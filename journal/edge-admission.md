@@ -1,0 +1,76 @@
+# What an edge keeps back: early arrivals, registrations and waste
+
+An edge decides nothing that a promise depends on, so each rule here was judged only by what it costs.
+
+## How long to hold an early arrival
+
+Requests apply in order, and links reorder them. An edge can hold a write until its predecessor comes, or pass it
+on and let the `gap` answer make the client send both again. The first guess was that a longer hold is simply
+better, and it was set to 200 ms, to cover the spread of the worst scenario's links.
+
+`pipeline.toml` could not tell holds from 0 to 2 s apart, because a burst travels in one frame. This can:
+
+```toml
+duration = 20
+warmup = 4
+[[group]]
+name = "deep16"
+count = 100
+interval = 0.1
+skew = 10
+depth = 16
+rtt = [0.04, 0.3]
+loss = [0.01, 0.05]
+duplicate = 0.02
+late = [0.02, 2]
+```
+
+`harrowgate drill FILE --seed N` for seeds 1 to 3, with `streamHold` changed, on a shared machine:
+
+| hold | p50, ms | p99, ms | messages a write | bytes a write |
+|---|---|---|---|---|
+| none | 227-229 | 705-745 | 1.69-1.70 | 562-568 |
+| **50 ms** | 221-223 | 770-803 | 1.57-1.58 | 476-485 |
+| 200 ms | 221-225 | 868-901 | 1.52-1.53 | 445-451 |
+| 500 ms | 223-225 | 934-1,040 | 1.50-1.51 | 434-437 |
+| 2 s | 221-225 | 975-1,024 | 1.49-1.51 | 435-436 |
+
+The guess was wrong for the tail. When the predecessor is lost and not merely late, `gap` is the client's
+quickest news of it, and the hold delays that. 50 ms gets two thirds of the saving in bytes for a quarter of the
+cost in p99, and covers all the reordering of 40-120 ms links. Not tried: sending `gap` at once and holding too.
+
+## Credits must be spent, not only lent
+
+The primary tells an edge how many registrations it may have in flight. Taken literally, a credit comes back
+with its answer. But that answer means that the slot is gone, and the primary's next word arrives after it, so
+the edge granted the same slot again. The second registration was refused in the log, which refusals must not
+use, and lost its turn.
+
+A test in which 50 gateways share 5 slots showed it: the first gateway's third registration was turned away
+while the table was turning over freely. Now a credit that became a session is deducted until the primary speaks
+again, and every gateway's count of turns is within 2 of the first one's. Other edges can still win a slot first;
+then the registration goes back into the queue once, and the edge waits for new credits.
+
+## Who stays in the queue
+
+| option | why not, or why |
+|---|---|
+| Answer `retry_later` at once and forget | Order is lost: the slot goes to whoever asks next. |
+| Remember only the waiting time | An old applicant is away for most of its wait, and newcomers take the slots meanwhile. |
+| Keep the request, and submit it when its turn comes | Strictly oldest first, and no round trip is lost. But an HTTPS caller who was told `retry_later` would get a session that it never hears of, and block a slot for a lease. |
+
+Binary clients, which accept an answer at any time, get the third; HTTPS callers get the second. These were
+reasoned, not measured against each other.
+
+A refusal for the credential's own live session looks like a refusal for a full table, and at first the edge
+could not tell them apart. A clone then queued, got a credit, was refused in the log, and paused the edge's
+credits for everyone: 299 attempts put 400 commands in the log. With one flag in the answer, it is at most 1.
+
+## Throttling waste, not speed
+
+A rate limit cannot work: one honest publisher does more in a second than a babbler should in an hour, and an
+honest gateway that takes turns registers as often as a crash loop. What sets them apart is that their writes
+apply. So each request is charged on arrival and refunded, with interest, when it turns out useful. The test for
+the honest case stops the clock, so that any rate limit at all would fail it.
+
+There are two debts because with one, a clone's futile registrations would throttle the original's writes.
