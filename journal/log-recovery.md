@@ -53,3 +53,5 @@ Twenty faults were planted one at a time: a missing sync of a file or the folder
 recovery, cutting from the front, a tag without its offset, and so on. The tests caught 17. Two survivors, a
 constant secret and overwriting the good meta copy first, each got a test. The third showed that a folder sync
 after recycling a checkpoint's file was not needed, and it was removed.
+
+After the last fix, 400,000 seeds of 150 steps passed (`-run RandomCrashes -seeds 400000`).

@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -8,7 +10,11 @@ import (
 )
 
 func openDirect(path string, flags int, perm fs.FileMode) (*os.File, error) {
-	return os.OpenFile(path, flags|unix.O_DIRECT, perm)
+	f, err := os.OpenFile(path, flags|unix.O_DIRECT, perm)
+	if errors.Is(err, unix.EINVAL) {
+		err = fmt.Errorf("%w: this file system has no direct I/O; use a folder on ext4 or XFS", err)
+	}
+	return f, err
 }
 
 // Sync leaves out timestamps, which would cost a second write.
