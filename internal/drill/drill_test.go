@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/config"
 	"corvale.example/harrowgate/internal/drill/audit"
 	"corvale.example/harrowgate/internal/drill/record"
 	"corvale.example/harrowgate/internal/drill/report"
@@ -156,6 +157,25 @@ func TestWriteDoubledInARealClusterIsCaught(t *testing.T) {
 	r := run(t, p, Options{Dir: cluster.Dir})
 	if !slices.ContainsFunc(r.Violations, func(f record.Finding) bool { return f.Kind == audit.Doubled && f.Count == 1 }) {
 		t.Errorf("violations: %+v", r.Violations)
+	}
+}
+
+func TestDrillsOfOtherGroupsShareASmallDisk(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Replicas: 3, Sessions: 65536, DiskBudget: 32 * config.MiB})
+	for _, text := range []string{
+		"duration = 1\n[[group]]\nname = 'first'\ncount = 1\nbacklog = 1",
+		"duration = 4\n[[group]]\nname = 'second'\ncount = 4\ninterval = 0.05\npayload = [[1, 200000, 200000]]",
+	} {
+		file := filepath.Join(t.TempDir(), "test.toml")
+		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		p, err := NewPlan(file, scenario.Overrides{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectAllAcknowledged(t, run(t, p, Options{Dir: cluster.Dir}))
 	}
 }
 

@@ -49,7 +49,7 @@ type Observer struct {
 	status    monitor
 	replicas  []*follower
 	consumers []*consumer
-	positions []*client.Consumer // one for each group
+	positions []position
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -121,7 +121,7 @@ func (o *Observer) Close() {
 	o.stop()
 	o.running.Wait()
 	for _, p := range o.positions {
-		_ = p.Close()
+		_ = p.keeper.Close()
 	}
 	o.admin.Close()
 }
@@ -151,7 +151,7 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 
 	o.stop()
 	o.running.Wait()
-	o.savePositions(ctx, func(int) uint64 { return o.end })
+	o.releasePositions(ctx)
 	o.log.ledger.Close(result)
 	o.status.close(result)
 	for _, f := range o.replicas {

@@ -3,41 +3,57 @@ package observe
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/admin"
 	"corvale.example/harrowgate/internal/drill/link"
 )
 
-const positionInterval = 250 * time.Millisecond
+const (
+	positionInterval = 250 * time.Millisecond
+	positionPrefix   = "drill-"
+)
 
-// openPositions gives each group's prefix a named position, which lets retention remove
-// the drill's records and no others.
+// position is a named position on one group's prefix. It lets retention remove the drill's records, and no others.
+type position struct {
+	group  string
+	keeper *client.Consumer
+}
+
+func isOfDrill(c admin.Consumer) bool {
+	group, ok := strings.CutPrefix(c.Name, positionPrefix)
+	return ok && c.Prefix == group+"/"
+}
+
+// openPositions opens one for each group. It also takes over those of earlier drills, which would pin the log.
 func (o *Observer) openPositions(ctx context.Context) error {
+	existing, err := o.admin.Consumers(ctx)
+	if err != nil {
+		return err
+	}
+	var groups []string
 	for _, g := range o.s.Groups {
-		if err := o.openPosition(ctx, client.ConsumerConfig{Name: "drill-" + g.Name, Prefix: g.Prefix(), After: o.after}); err != nil {
-			return fmt.Errorf("keep a position in %q: %w", g.Prefix(), err)
+		groups = append(groups, g.Name)
+	}
+	for _, c := range existing {
+		if group := strings.TrimPrefix(c.Name, positionPrefix); isOfDrill(c) && !slices.Contains(groups, group) {
+			groups = append(groups, group)
+		}
+	}
+	for _, group := range groups {
+		keeper, err := o.reader(client.ConsumerConfig{Name: positionPrefix + group, Prefix: group + "/", After: o.after})
+		if err == nil {
+			o.positions = append(o.positions, position{group, keeper})
+			err = keeper.Commit(ctx, o.after)
+		}
+		if err != nil {
+			return fmt.Errorf("keep a position for group %q: %w", group, err)
 		}
 	}
 	return nil
-}
-
-func (o *Observer) openPosition(ctx context.Context, config client.ConsumerConfig) error {
-	// Reading is what makes the position. The consumer that keeps it never reads, so it fetches nothing.
-	opener, err := o.reader(config)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = opener.Close() }()
-	if _, err := opener.Next(ctx); err != nil {
-		return err
-	}
-	keeper, err := o.reader(config)
-	if err != nil {
-		return err
-	}
-	o.positions = append(o.positions, keeper)
-	return keeper.Commit(ctx, o.after) // an earlier drill may have left it further back
 }
 
 // advancePositions frees the log as it is read. It holds back until the log has taken a quarter
@@ -45,13 +61,16 @@ func (o *Observer) openPosition(ctx context.Context, config client.ConsumerConfi
 func (o *Observer) advancePositions(ctx context.Context) {
 	await(ctx, o.status.logIsLarge)
 	for link.Sleep(ctx, positionInterval) == nil {
-		o.savePositions(ctx, o.readThrough)
+		through := o.readThrough()
+		for _, p := range o.positions {
+			_ = p.keeper.Commit(ctx, through) // a position that is not saved only keeps records longer
+		}
 	}
 }
 
-// readThrough is how far everyone who needs a group's records has read. A replica that is away
-// holds nothing back, or the others' disks would fill.
-func (o *Observer) readThrough(group int) uint64 {
+// readThrough is how far every reader has got. A replica that is away holds nothing back,
+// or the others' disks would fill.
+func (o *Observer) readThrough() uint64 {
 	through := o.log.position()
 	for i, f := range o.replicas {
 		if o.status.serving(i) {
@@ -59,18 +78,25 @@ func (o *Observer) readThrough(group int) uint64 {
 		}
 	}
 	for _, c := range o.consumers {
-		for i, g := range c.spec.Sources {
-			if g == group {
-				through = min(through, c.sources[i].through.Load())
-			}
+		for i := range c.sources {
+			through = min(through, c.sources[i].through.Load())
 		}
 	}
 	return through
 }
 
-func (o *Observer) savePositions(ctx context.Context, through func(group int) uint64) {
-	for group, position := range o.positions {
-		// A position that is not saved only keeps records longer.
-		_ = position.Commit(ctx, through(group))
+// releasePositions deletes each position whose records another named consumer covers. The others
+// move to the end: without them, the drill's records would pin the log from its start.
+func (o *Observer) releasePositions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, agreeTimeout)
+	defer cancel()
+	// Whatever fails here shows in the cluster's status, and changes nothing in the audit.
+	others, _ := o.admin.Consumers(ctx)
+	for _, p := range o.positions {
+		if slices.ContainsFunc(others, func(c admin.Consumer) bool { return !isOfDrill(c) && strings.HasPrefix(p.group+"/", c.Prefix) }) {
+			_, _ = o.admin.Commit(ctx, admin.Change{DeleteConsumer: positionPrefix + p.group})
+		} else {
+			_ = p.keeper.Commit(ctx, o.end)
+		}
 	}
 }
