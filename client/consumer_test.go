@@ -140,11 +140,12 @@ func TestConsumerErrors(t *testing.T) {
 		}
 		next := func(cfg ConsumerConfig, want error) {
 			t.Helper()
-			if _, err := f.consumer(cfg).Next(within(t, time.Second)); !errors.Is(err, want) {
+			if _, err := f.consumer(cfg).Next(within(t, time.Minute)); !errors.Is(err, want) {
 				t.Errorf("got %v, want %v", err, want)
 			}
 		}
 		next(ConsumerConfig{After: 2}, ErrTruncated)
+		next(ConsumerConfig{After: 1 << 40}, ErrOtherCluster)
 		next(ConsumerConfig{After: 2, Cluster: strings.Repeat("f", 32)}, ErrOtherCluster)
 		f.set(faults{refusal: &wire.Error{Code: wire.CodeRevoked}})
 		next(ConsumerConfig{}, ErrRejected)

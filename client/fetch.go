@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -16,6 +17,9 @@ const (
 	// settling is how long a new consumer reads before it counts as caught up.
 	// A write acknowledged just before it started reaches the backups in less.
 	settling = 100 * time.Millisecond
+	// maxBehind is how long the cluster may seem not to have reached the
+	// starting position before that position is taken to be wrong.
+	maxBehind = 3 * time.Second
 	// maxScouts is how many reads a consumer that is far behind has under way.
 	maxScouts = 4
 	// scoutBytes is the least answer that counts as full. After a smaller one
@@ -46,7 +50,8 @@ func (c *Consumer) fetch() error {
 	}
 	var ahead scouts
 	defer ahead.recall()
-	wait, settled := settling, time.Now().Add(settling)
+	began, behindSince := time.Now(), time.Time{}
+	wait, reached := settling, false
 	for {
 		f, ok := ahead.take(position)
 		if !ok {
@@ -55,11 +60,17 @@ func (c *Consumer) fetch() error {
 				return err
 			}
 		}
+		if reached = reached || f.head.Head >= c.cfg.After; !reached {
+			if behindSince = cmp.Or(behindSince, time.Now()); time.Since(behindSince) > maxBehind {
+				return fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, c.cfg.After, f.head.Head)
+			}
+			continue
+		}
 		f.delivered, position = position, max(position, f.head.Through)
 		f.batch = Batch{
 			Through: position, Cluster: hex.EncodeToString(c.reads.cluster[:]),
 			// A scout's answer may have waited long, and its head is then old.
-			CaughtUp: !ok && position >= f.head.Head && !time.Now().Before(settled),
+			CaughtUp: !ok && position >= f.head.Head && time.Since(began) >= settling,
 		}
 		if f.batch.CaughtUp {
 			wait = longPoll

@@ -120,12 +120,15 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	select {
 	case err = <-fed:
 	case <-ctx.Done():
-		err = errors.New("interrupted")
+		err = ctx.Err()
 	}
 	for _, c := range clients {
 		if closeErr := c.Close(ctx); err == nil {
 			err = closeErr
 		}
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
 	}
 	return tally.conclude(topic, err)
 }

@@ -69,7 +69,7 @@ func (t *tally) add(line uint64, recovered bool, r client.Result, err error) {
 	switch {
 	case err != nil:
 		o.Error = err.Error()
-		if t.firstFailure == nil {
+		if t.firstFailure == nil && o.Result != "in_outbox" {
 			t.firstFailure = fmt.Errorf("line %d: %w", line, err)
 		}
 	case !r.ReplyLost:
@@ -156,8 +156,10 @@ func (t *tally) conclude(topic string, stopped error) error {
 	}
 	failure := t.firstFailure
 	if failure != nil {
-		failure = fmt.Errorf("lines that did not run: %d; that may have run: %d; left in the outbox: %d. The first is %w",
-			t.notRun, t.doubt, t.kept, failure)
+		failure = fmt.Errorf("lines that did not run: %d; that may have run: %d. The first is %w", t.notRun, t.doubt, failure)
+	}
+	if t.kept > 0 {
+		failure = errors.Join(failure, fmt.Errorf("lines left in the outbox for the next run: %d", t.kept))
 	}
 	return errors.Join(stopped, failure, t.out.Flush())
 }
