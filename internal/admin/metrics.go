@@ -5,18 +5,20 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"corvale.example/harrowgate/internal/config"
 	"corvale.example/harrowgate/internal/telemetry"
 )
 
 // ServeMetrics serves a replica's metrics, health and profiles until ctx ends.
 // The replica is ready while it is normal.
-func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, log *slog.Logger) error {
+func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, log *slog.Logger, extra ...prometheus.Collector) error {
 	return telemetry.Serve(ctx, replica.Listen.Metrics, replica.Credential, log, telemetry.Source[Status]{
 		Read:    backend.Status,
 		Ready:   ready,
 		Metrics: Metrics,
-	})
+	}, extra...)
 }
 
 func ready(s Status) error {

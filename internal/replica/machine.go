@@ -19,6 +19,7 @@ type machine struct {
 // applied is the broker's state after a job on the apply lane, as the node sees it.
 type applied struct {
 	broker.Admission
+	op          vsr.Op
 	commit      uint64
 	floor       uint64
 	revocations []broker.Revocation
@@ -29,9 +30,9 @@ type applied struct {
 }
 
 func (m *machine) report() applied {
-	_, commit := m.broker.Applied()
+	op, commit := m.broker.Applied()
 	a := applied{
-		Admission: m.broker.Admission(), commit: commit, floor: m.broker.Floor(),
+		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(),
 		revocations: m.broker.Revocations(), answered: m.answered, digest: m.digest,
 	}
 	m.answered = nil

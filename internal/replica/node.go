@@ -86,7 +86,7 @@ type Counts struct {
 // New returns a node that starts from what its disk held. Check Err.
 func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New(), witness: config.Witness}}
-	n.applied = n.machine.report()
+	n.applied, n.reads.ahead.disk = n.machine.report(), disk
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
 	n.view, _ = n.vsr.Leading()
 	return n

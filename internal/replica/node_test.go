@@ -240,3 +240,29 @@ func FuzzFrame(f *testing.F) {
 		expect(t, "digest", c.nodes[c.backup(1)].Status().Digest, l.node.Status().Digest)
 	})
 }
+
+func TestCatchingUpReadsAheadAndMissesNothing(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.EntryBytes = 4000 })
+	w := c.connect(c.primary())
+	const writes = 300
+	for request := range uint64(writes) {
+		w.write("a", request+1, 1000)
+		w.write("a", request+1, 1000) // a duplicate, which is logged too
+	}
+	r := c.connect(c.nodes[c.backup(1)])
+	for read, next := (wire.Read{MaxBytes: 5000}), uint64(1); next <= writes; {
+		r.frame(read.Append(nil))
+		c.drain()
+		m := r.records[len(r.records)-1]
+		expect(t, "result", m.Result, wire.OK)
+		for data := m.Data; len(data) > 0; next++ {
+			var record wire.Record
+			data, _ = record.Next(data)
+			expect(t, "request", record.Request, next)
+		}
+		read.After = m.Through
+	}
+	expect(t, "chunks held", len(r.node.reads.ahead.chunks), maxChunks)
+	c.pass(2 * chunkLife)
+	expect(t, "chunks held later", len(r.node.reads.ahead.chunks), 0)
+}

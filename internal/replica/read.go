@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/wire"
 )
 
@@ -24,6 +23,7 @@ const (
 type reads struct {
 	waiting  []*read
 	scanners []*scanner
+	ahead    readAhead
 }
 
 type read struct {
@@ -32,11 +32,6 @@ type read struct {
 	began    time.Duration
 	deadline time.Duration
 	caughtUp bool // it has found nothing through After
-}
-
-type scanner struct {
-	reader *broker.Reader
-	buf    []byte
 }
 
 func (n *Node) beginRead(from *Edge, request wire.Read) error {
@@ -53,6 +48,7 @@ func (n *Node) beginRead(from *Edge, request wire.Read) error {
 }
 
 func (n *Node) pollReads() {
+	n.reads.ahead.expire(n.host.Now())
 	waiting := n.reads.waiting
 	n.reads.waiting = waiting[:0] // advanceRead puts back at most the read that it is given
 	for _, r := range waiting {
@@ -77,6 +73,7 @@ func (n *Node) advanceRead(r *read) {
 
 func (n *Node) scan(r *read) {
 	s := n.takeScanner()
+	s.next, s.run = 0, 0
 	var frame []byte
 	var head wire.Records
 	n.host.Spawn(func() {
@@ -84,6 +81,9 @@ func (n *Node) scan(r *read) {
 		s.buf, head, _ = s.reader.Read(s.buf[:0], &r.Read)
 		frame = bytes.Clone(s.buf)
 	}, func() {
+		if head.Through < head.Head && s.run >= n.config.EntryBytes/2 {
+			n.prefetch(s.next, aheadChunks)
+		}
 		if len(n.reads.scanners) < maxIdleScanners {
 			n.reads.scanners = append(n.reads.scanners, s)
 		}
@@ -106,7 +106,9 @@ func (n *Node) scan(r *read) {
 func (n *Node) takeScanner() *scanner {
 	last := len(n.reads.scanners) - 1
 	if last < 0 {
-		return &scanner{reader: n.machine.broker.NewReader(n.disk)}
+		s := &scanner{ahead: &n.reads.ahead}
+		s.reader = n.machine.broker.NewReader(s)
+		return s
 	}
 	s := n.reads.scanners[last]
 	n.reads.scanners = n.reads.scanners[:last]

@@ -3,7 +3,23 @@ package replicaserver
 import (
 	"context"
 	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"corvale.example/harrowgate/internal/telemetry"
+	"corvale.example/harrowgate/internal/vsr"
 )
+
+var laneNames = [vsr.Lanes]string{vsr.LaneLog: "log", vsr.LaneApply: "apply", vsr.LaneRead: "read", vsr.LaneBulk: "bulk"}
+
+func newLaneTimings() *prometheus.HistogramVec {
+	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    telemetry.Prefix + "lane_job_seconds",
+		Help:    "How long jobs take. A job of the log lane is one synced append.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 15),
+	}, []string{"lane"})
+}
 
 // A job is work to do without the node's lock, and what follows it with the lock.
 type job struct{ work, done func() }
@@ -27,7 +43,7 @@ func (l *lane) add(j job) {
 }
 
 // run works until ctx ends. It calls each job's done through enter.
-func (l *lane) run(ctx context.Context, enter func(func())) {
+func (l *lane) run(ctx context.Context, enter func(func()), timing prometheus.Observer) {
 	var jobs []job
 	for {
 		select {
@@ -42,10 +58,10 @@ func (l *lane) run(ctx context.Context, enter func(func())) {
 			if ctx.Err() != nil {
 				return
 			}
+			began := time.Now()
 			j.work()
-			if j.done != nil {
-				enter(j.done)
-			}
+			timing.Observe(time.Since(began).Seconds())
+			enter(j.done)
 		}
 		clear(jobs)
 	}

@@ -148,8 +148,9 @@ func newServer(cfg config.Replica, options Options) *server {
 
 // start starts every goroutine. They end with ctx, and once l is closed.
 func (s *server) start(ctx context.Context, l listeners) {
-	for _, lane := range s.lanes {
-		s.running.Go(func() { lane.run(ctx, s.enter) })
+	timings := newLaneTimings()
+	for i, lane := range s.lanes {
+		s.running.Go(func() { lane.run(ctx, s.enter, timings.WithLabelValues(laneNames[i])) })
 	}
 	for range poolWorkers {
 		s.running.Go(func() { s.pool.run(ctx, s.enter) })
@@ -167,7 +168,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
 	s.running.Go(func() { s.halt(admin.Serve(ctx, l.admin, s.config.Credential, backend{s}, s.log)) })
-	s.running.Go(func() { s.halt(admin.ServeMetrics(ctx, s.config, backend{s}, s.log)) })
+	s.running.Go(func() { s.halt(admin.ServeMetrics(ctx, s.config, backend{s}, s.log, timings)) })
 }
 
 // enter runs an event on the node.
