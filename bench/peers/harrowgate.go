@@ -114,7 +114,8 @@ func (p *harrowgatePeer) prepare(w workload, _ []int) (func() (result, error), e
 		topics[i] = "bench/" + strconv.Itoa(i)
 	}
 	p.clients = make([]*client.Client, w.Conns)
-	return remoteSlots(w, func(conn int) (slots []writer, err error) {
+	w.ClientRetries = true
+	return remoteLoad(w, func(conn int) (writer, error) {
 		credential, err := p.issue("gateway-"+strconv.Itoa(conn), pki.RoleGateway)
 		if err != nil {
 			return nil, err
@@ -126,35 +127,12 @@ func (p *harrowgatePeer) prepare(w workload, _ []int) (func() (result, error), e
 			return nil, err
 		}
 		p.clients[conn] = c
-		for range w.Depth {
-			slots = append(slots, publisher(c, topics))
-		}
 		_, err = c.Register(ctx)
-		return slots, err
-	})
-}
-
-// publisher is one slot. The client retries by itself, so an attempt that
-// follows a time-out only goes on waiting for the same write.
-func publisher(c *client.Client, topics []string) writer {
-	outcome, waiting := make(chan error, 1), false
-	done := func(_ client.Result, err error) { outcome <- err }
-	return func(ctx context.Context, id uint64, payload []byte) error {
-		if !waiting {
-			write := client.Write{Topic: topics[id%uint64(len(topics))], Payload: payload}
-			if err := c.PublishAsync(ctx, write, done); err != nil {
-				return err
-			}
-			waiting = true
-		}
-		select {
-		case err := <-outcome:
-			waiting = false
+		return func(ctx context.Context, id uint64, payload []byte) error {
+			_, err := c.Publish(ctx, topics[id%uint64(len(topics))], payload)
 			return err
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+		}, err
+	})
 }
 
 // stored reads every record from one replica, so it shows a write stored twice.

@@ -4,6 +4,7 @@ import (
 	"context"
 	crand "crypto/rand"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -60,16 +61,12 @@ func connect(w workload, parallel int, dial func(conn int) ([]writer, error)) ([
 
 // remoteLoad is prepare for a peer whose clients run in this process.
 func remoteLoad(w workload, dial func(conn int) (writer, error)) (func() (result, error), error) {
-	return remoteSlots(w, func(i int) ([]writer, error) {
+	debug.SetGCPercent(400) // the generator shares its cores with the servers
+	conns, err := connect(w, 64, func(i int) ([]writer, error) {
 		write, err := dial(i)
 		return slices.Repeat([]writer{write}, w.Depth), err
 	})
-}
-
-// remoteSlots is remoteLoad for a peer whose slots each have their own state.
-func remoteSlots(w workload, dial func(conn int) ([]writer, error)) (func() (result, error), error) {
-	debug.SetGCPercent(400) // the generator shares its cores with the servers
-	conns, err := connect(w, 64, dial)
+	runtime.GC()
 	return func() (result, error) { return generate(w, conns), nil }, err
 }
 
@@ -189,11 +186,10 @@ func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, writ
 // deliver retries one write until it is acknowledged or ctx ends.
 func (g *generator) deliver(ctx context.Context, write writer, id uint64, payload []byte) bool {
 	for {
-		timeout := 20 * time.Second
-		if g.failover() { // jittered, so that some client always probes
-			timeout = 250*time.Millisecond + rand.N(500*time.Millisecond)
+		attempt, cancel := ctx, func() {}
+		if g.failover() && !g.ClientRetries { // jittered, so that some client always probes
+			attempt, cancel = context.WithTimeout(ctx, 250*time.Millisecond+rand.N(500*time.Millisecond))
 		}
-		attempt, cancel := context.WithTimeout(ctx, timeout)
 		err := write(attempt, id, payload)
 		cancel()
 		if err == nil || ctx.Err() != nil {

@@ -8,7 +8,6 @@ import (
 	"log"
 	"maps"
 	"os"
-	"runtime/pprof"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +21,7 @@ func run(args []string) error {
 	window := fs.Duration("window", 10*time.Second, "measured time, after the warm-up")
 	env := fs.String("server-env", "", "the servers' environment, such as 'GOMAXPROCS=8 GOGC=400'")
 	logs := fs.Bool("logs", false, "copy the servers' logs to standard error")
-	profile := fs.String("cpuprofile", "", "write the generator's CPU profile to this file")
+	profiles := fs.String("profiles", "", "a folder for CPU profiles of the generator and of harrowgate's servers")
 	harrowgate.flags(fs)
 	if err := fs.Parse(args); err != nil {
 		return err
@@ -33,16 +32,6 @@ func run(args []string) error {
 		return errors.New("unknown -peer or -workload; see peers run -h")
 	}
 	w.Window = *window
-	if *profile != "" {
-		f, err := os.Create(*profile)
-		if err != nil {
-			return err
-		}
-		if err := pprof.StartCPUProfile(f); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
-	}
 	c, err := newCluster(strings.Fields(*env), *logs)
 	if err != nil {
 		return err
@@ -51,7 +40,7 @@ func run(args []string) error {
 	if err := p.start(c); err != nil {
 		return fmt.Errorf("start: %w", err)
 	}
-	rec, err := measure(p, c, w)
+	rec, err := measure(p, c, w, *profiles)
 	if err != nil {
 		return err
 	}
@@ -59,7 +48,7 @@ func run(args []string) error {
 	return json.NewEncoder(os.Stdout).Encode(rec)
 }
 
-func measure(p peer, c *cluster, w workload) (rec record, err error) {
+func measure(p peer, c *cluster, w workload, profiles string) (rec record, err error) {
 	leader, err := p.leader()
 	if err != nil {
 		return rec, fmt.Errorf("find leader: %w", err)
@@ -88,6 +77,7 @@ func measure(p peer, c *cluster, w workload) (rec record, err error) {
 
 	happened := make(chan error, 1)
 	time.AfterFunc(startUp+eventAt, func() { happened <- happen() })
+	defer profile(profiles, leader, w.Window)()
 	serverCPU, clientCPU := c.cpuSeconds(), cpuSeconds(os.Getpid())
 	if rec.result, err = load(); err != nil {
 		return rec, fmt.Errorf("load: %w", err)

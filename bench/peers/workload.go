@@ -12,6 +12,8 @@ type workload struct {
 	Rate   int // writes a second in an open loop; 0 for a closed loop
 	Event  event
 	Window time.Duration
+
+	ClientRetries bool // by itself, so an attempt needs no time-out
 }
 
 // An event is what happens at eventAt.
