@@ -212,5 +212,7 @@ func (p *harrowgatePeer) addNotes(notes map[string]float64) {
 	}
 	if status, err := p.primary(); err == nil {
 		notes["views passed"] = float64(status.View - p.view)
+		notes["mean ms of a synced append"] = meanMs(p.cluster.Config.Replicas[status.Index].Metrics, "lane_job_seconds", `{lane="log"}`)
+		notes["mean ms from an edge to the primary and back"] = meanMs(p.cluster.Config.Edges[0].Metrics, "edge_answer_seconds", "")
 	}
 }

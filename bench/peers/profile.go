@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strings"
 	"sync"
 	"time"
 )
@@ -53,6 +54,17 @@ func profile(dir string, leader int, window time.Duration) (wait func()) {
 		}
 	}
 	return running.Wait
+}
+
+// meanMs returns the mean of one of a server's histograms, or 0.
+func meanMs(address, name, labels string) float64 {
+	metrics, _ := get("http://" + address + "/metrics")
+	value := func(suffix string) (v float64) {
+		_, rest, _ := strings.Cut(string(metrics), "\nharrowgate_"+name+suffix+labels+" ")
+		_, _ = fmt.Sscan(rest, &v)
+		return v
+	}
+	return 1000 * value("_sum") / max(1, value("_count"))
 }
 
 func get(url string) ([]byte, error) {
