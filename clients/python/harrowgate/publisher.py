@@ -1,0 +1,303 @@
+"""The "Publishing" section of docs/protocol.md, without I/O: frames and the time go in, frames come out."""
+
+import math
+import random
+import secrets
+from collections import deque
+from dataclasses import dataclass, field
+
+from . import receipts, wire
+from .outcomes import Ack, DidNotRunError, MayHaveRunError, Outcome, RefusedError, WriteError
+from .timers import Backoff, RoundTrip
+from .wire import Result
+
+TURN_WRITES = 64
+TURN_SECONDS = 0.25
+FRESH_SECONDS = 60.0
+
+_RELEASED = wire.Write(0, b"")
+_RAN = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED)
+_REFUSALS = {1: "the credential has no right to the topic", 2: "the cluster has too many topics"}
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    """One write, from its acceptance to its outcome."""
+
+    write: wire.Write
+    reply: Outcome | None = None  # Held back until all earlier writes are finished.
+    outcome: Outcome | None = None
+    sent_once_at: float | None = None
+    reported: bool = False
+
+
+@dataclass(slots=True)
+class _Session:
+    registration: wire.Registration
+    writes_may_ride: bool
+    answered_at: float
+    number: int = 0
+    done: int = 0
+    digest: int = 0
+    in_flight: deque[Entry] = field(default_factory=deque)
+    sent: int = 0  # How many of in_flight have gone out since the last repeat.
+    pressure: bool = False
+    turn_ends_at: float = math.inf
+    last_request: float = math.inf
+
+
+class Publisher:
+    """Carries a queue of writes through as many sessions as it takes."""
+
+    def __init__(self, window: int) -> None:
+        self.waiting: deque[Entry] = deque()  # No copy of these can run.
+        self.round_trip = RoundTrip(0)
+        self.leaving = False  # Close, and see that the cluster knows, once the queue is empty.
+        self.obstacle = ""  # Why the cluster last said to wait.
+        self.unreported = 0  # Writes that failed without their caller being told.
+        self.last_error: WriteError | None = None
+        self._window = window
+        self._cluster = b""
+        self._lease = 0.0
+        self._seen = 0
+        self._seen_at = -math.inf
+        self._unknown_at = -math.inf
+        self._finished = wire.NO_NONCE
+        self._unconfirmed_close = 0
+        self._session: _Session | None = None
+        self._backoff = Backoff(0.01, 1)
+        self._holding = False
+        self._repeat_at = math.inf
+        self._repeated_at = -math.inf
+
+    def __len__(self) -> int:
+        """Count the unfinished writes."""
+        return len(self.waiting) + (len(self._session.in_flight) if self._session else 0)
+
+    def has_work(self) -> bool:
+        """Tell whether there is anything to say to an edge."""
+        return bool(self.waiting or self._session or (self.leaving and self._unconfirmed_close))
+
+    def awaits_answer(self) -> bool:
+        return self._repeat_at < math.inf
+
+    def deadline(self) -> float:
+        """Say when poll is next due, if nothing arrives first."""
+        if self._session and not self.awaits_answer():
+            return self._session.answered_at + self._lease / 3
+        return self._repeat_at
+
+    def connected(self, greeting: wire.Greeting, round_trip: float, now: float) -> None:
+        if greeting.cluster != self._cluster:
+            self._abandon("the edge now serves another cluster")
+            self._cluster, self._seen = greeting.cluster, 0
+            self._finished, self._unconfirmed_close = wire.NO_NONCE, 0
+        self._lease = greeting.lease / 1000
+        self.round_trip = RoundTrip(round_trip)
+        self.saw(greeting.commit, now)
+        if not self._holding:
+            self._repeat(now)
+
+    def saw(self, commit: int, now: float) -> None:
+        if commit:
+            self._seen, self._seen_at = max(self._seen, commit), now
+
+    def give_up(self, entry: Entry, cause: str) -> bool:
+        """Withdraw a write, unless a copy of it may run."""
+        if entry not in self.waiting:
+            return False
+        self.waiting.remove(entry)
+        self._finish(entry, DidNotRunError(cause))
+        return True
+
+    def report(self, entry: Entry) -> None:
+        """Note that the write's caller has been given an error for it."""
+        if not entry.reported and entry.outcome:
+            self.unreported -= 1
+        entry.reported = True
+
+    def stop(self, cause: str) -> None:
+        """Finish every write, by what is known of it."""
+        self._abandon(cause)
+        while self.waiting:
+            self._finish(self.waiting.popleft(), DidNotRunError(cause))
+
+    def poll(self, now: float) -> list[bytes]:
+        """Return the frames to send now."""
+        if now >= self._repeat_at:
+            if not self._holding:
+                self.round_trip.timed_out()
+            self._repeat(now)
+        if self._holding:
+            return []
+        frames = []
+        if (session := self._session) and self._should_close(session, now):
+            self._finished, self._unconfirmed_close = session.registration.nonce, session.number
+            self._forget()
+            frames.append(wire.close(session.number, quiet=True))
+        if self.waiting and not self._session:
+            registration = wire.Registration(
+                secrets.token_bytes(16), self._seen, self._window, self._finished
+            )
+            fresh = now - self._seen_at < FRESH_SECONDS < now - self._unknown_at
+            self._session = _Session(registration, writes_may_ride=fresh, answered_at=now)
+        request = self._submit(self._session, now) if self._session else self._goodbye()
+        if request and not self.awaits_answer():
+            self._repeat_at = now + self.round_trip.timeout()
+        return frames + request
+
+    def _should_close(self, session: _Session, now: float) -> bool:
+        if session.in_flight or not session.number:
+            return False
+        if self.waiting:
+            return not self._may_number(session, now)
+        return session.pressure or self.leaving or now >= session.answered_at + self._lease / 3
+
+    def _may_number(self, session: _Session, now: float) -> bool:
+        return (
+            (session.number != 0 or session.writes_may_ride)
+            and len(session.in_flight) < self._window
+            and now < min(session.answered_at + self._lease, session.turn_ends_at)
+            and session.done + len(session.in_flight) < session.last_request
+        )
+
+    def _submit(self, session: _Session, now: float) -> list[bytes]:
+        while self.waiting and self._may_number(session, now):
+            entry = self.waiting.popleft()
+            entry.sent_once_at = now
+            session.in_flight.append(entry)
+        unsent = [entry.write for entry in list(session.in_flight)[session.sent :]]
+        if not unsent and (session.number or self.awaits_answer()):
+            return []
+        first = session.done + session.sent + 1
+        session.sent = len(session.in_flight)
+        return list(wire.submit(session.number or session.registration, first, unsent))
+
+    def _goodbye(self) -> list[bytes]:
+        if self.leaving and self._unconfirmed_close and not self.awaits_answer():
+            return [wire.close(self._unconfirmed_close, quiet=False)]
+        return []
+
+    def _repeat(self, now: float) -> None:
+        self._holding, self._repeat_at, self._repeated_at = False, math.inf, now
+        if self._session:
+            self._session.sent = 0
+            for entry in self._session.in_flight:
+                entry.sent_once_at = None
+
+    def _hold(self, until: float) -> None:
+        """Send nothing until then, and then repeat."""
+        self._holding, self._repeat_at = True, until
+
+    def _wait(self, answer: wire.Answer, now: float) -> None:
+        self.obstacle = (
+            "another client is using this credential" if answer.taken else "the cluster has no room for now"
+        )
+        if not self._holding:
+            self._hold(now + max(answer.retry_after / 1000, self._backoff.next()) * random.uniform(1, 1.5))
+
+    def answered(self, answer: wire.Answer, now: float) -> None:
+        self.saw(answer.commit, now)
+        self._seen = max(self._seen, answer.session)
+        session = self._session
+        if session is None:
+            if answer.result is Result.CLOSED and answer.session == self._unconfirmed_close:
+                self._unconfirmed_close, self._repeat_at = 0, math.inf
+        elif _concerns(answer, session):
+            if answer.result in (Result.REGISTERED, Result.OK):
+                self._take_replies(session, answer, now)
+            elif answer.result in (Result.STALE, Result.SESSION_ENDED):
+                self._end(session, answer.receipt, now)
+            elif answer.result in (Result.RETRY_LATER, Result.INVALID):
+                self._wait(answer, now)
+
+    def _take_replies(self, session: _Session, answer: wire.Answer, now: float) -> None:
+        granted = not session.number
+        session.number, session.answered_at, session.pressure = answer.session, now, answer.pressure
+        self._unconfirmed_close = 0  # A credential has one session, so the last one is over.
+        if not answer.pressure:
+            session.turn_ends_at = session.last_request = math.inf
+        elif session.turn_ends_at == math.inf:
+            session.turn_ends_at = now + TURN_SECONDS
+            session.last_request = session.done + len(session.in_flight) + TURN_WRITES
+
+        setbacks = self._record(session, answer, now)
+        if Result.CONFLICT in setbacks or Result.STALE in setbacks:
+            self._abandon("another client has used this session's request numbers")
+            return
+        progressed = self._finish_answered(session)
+        if progressed or granted:
+            self.obstacle = ""
+            self._backoff.reset()
+            if self._holding and granted:
+                self._repeat(now)
+            elif not session.in_flight:
+                self._holding, self._repeat_at = False, math.inf
+            elif not self._holding:
+                self._repeat_at = now + self.round_trip.timeout()
+        if Result.RETRY_LATER in setbacks:
+            self._wait(answer, now)
+        elif Result.GAP in setbacks and not self._holding:
+            self._hold(self._repeated_at + self.round_trip.mean)
+
+    def _record(self, session: _Session, answer: wire.Answer, now: float) -> set[Result]:
+        """Keep the final replies to unanswered writes, and return the results of the others."""
+        setbacks: set[Result] = set()
+        sent_at = None
+        for index, reply in enumerate(answer.replies, answer.first - session.done - 1):
+            if not 0 <= index < len(session.in_flight) or (entry := session.in_flight[index]).reply:
+                continue
+            if reply.result in _RAN:
+                entry.reply, sent_at = Ack(reply.commit, reply.offset), entry.sent_once_at
+            elif reply.result is Result.REFUSED:
+                entry.reply = RefusedError(_REFUSALS.get(reply.offset, f"cause {reply.offset}"))
+            else:
+                setbacks.add(reply.result)
+        if sent_at is not None:
+            self.round_trip.sample(now - sent_at)
+        return setbacks
+
+    def _finish_answered(self, session: _Session) -> bool:
+        before = session.done
+        while session.in_flight and (reply := session.in_flight[0].reply):
+            entry = session.in_flight.popleft()
+            session.digest = receipts.extend(session.digest, entry.write.checksum)
+            self._finish(entry, reply)
+            session.done += 1
+            session.sent = max(session.sent - 1, 0)
+        return session.done > before
+
+    def _finish(self, entry: Entry, outcome: Outcome) -> None:
+        entry.outcome = outcome
+        entry.write = _RELEASED  # Callers keep entries for their outcomes; that should not keep payloads.
+        if isinstance(outcome, WriteError) and not entry.reported:
+            self.unreported += 1
+            self.last_error = outcome
+
+    def _end(self, session: _Session, receipt: wire.Receipt | None, now: float) -> None:
+        if receipt is None:
+            self._unknown_at = now
+        in_flight = [(entry.write.checksum, entry.reply) for entry in session.in_flight]
+        outcomes = receipts.settle(receipt, session.done, session.digest, in_flight)
+        for entry, outcome in zip(session.in_flight, outcomes, strict=True):
+            if outcome:
+                self._finish(entry, outcome)
+        self.waiting.extendleft(entry for entry in reversed(session.in_flight) if entry.outcome is None)
+        self._forget()
+
+    def _abandon(self, cause: str) -> None:
+        if self._session:
+            for entry in self._session.in_flight:
+                self._finish(entry, entry.reply or MayHaveRunError(cause))
+        self._forget()
+
+    def _forget(self) -> None:
+        self._session, self._holding, self._repeat_at = None, False, math.inf
+
+
+def _concerns(answer: wire.Answer, session: _Session) -> bool:
+    if answer.nonce is None:
+        return session.number != 0 and answer.session == session.number
+    return answer.nonce == session.registration.nonce and (
+        session.number == 0 or answer.result is Result.REGISTERED
+    )

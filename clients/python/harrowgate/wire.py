@@ -1,0 +1,204 @@
+"""The frames of docs/protocol.md that a publisher sends and receives."""
+
+import hashlib
+import re
+import struct
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+VERSION = 1
+MAX_WINDOW = 16
+MAX_TOPIC = 255
+MAX_PAYLOAD = 262_144
+MAX_FRAME_TO_EDGE = 266_240
+MAX_FRAME_FROM_EDGE = 4_194_304
+NO_NONCE = bytes(16)
+
+_GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
+_PRESSURE, _NONCE, _KNOWN, _TAKEN = 1, 2, 4, 8
+_HEADER = struct.Struct("<IBB")
+_CONTROL_BYTE = re.compile(rb"[\x00-\x1f\x7f]")
+
+
+class ProtocolError(Exception):
+    """An edge sent bytes that are not a frame of this version."""
+
+
+class Result(IntEnum):
+    OK = 1
+    REGISTERED = 2
+    CLOSED = 3
+    APPLIED = 4
+    REFUSED = 5
+    REPLAYED = 6
+    ALREADY_APPLIED = 7
+    CONFLICT = 8
+    STALE = 9
+    GAP = 10
+    SESSION_ENDED = 11
+    RETRY_LATER = 12
+    INVALID = 13
+
+
+class Write(NamedTuple):
+    checksum: int
+    encoded: bytes
+
+
+class Registration(NamedTuple):
+    nonce: bytes
+    since: int
+    window: int
+    finished: bytes
+
+
+class Greeting(NamedTuple):
+    cluster: bytes
+    commit: int
+    lease: int
+
+
+class Receipt(NamedTuple):
+    session: int
+    through: int
+    refused: int
+    digest: int
+
+
+class Reply(NamedTuple):
+    result: Result
+    commit: int
+    offset: int
+
+
+class Answer(NamedTuple):
+    result: Result
+    pressure: bool
+    taken: bool
+    session: int
+    commit: int
+    retry_after: int
+    next: int
+    nonce: bytes | None
+    receipt: Receipt | None
+    first: int
+    replies: list[Reply]
+
+
+class Pong(NamedTuple):
+    token: int
+    commit: int
+
+
+class Error(NamedTuple):
+    code: int
+    text: str
+
+
+Frame = Greeting | Answer | Pong | Error
+
+
+def write(topic: str, payload: bytes) -> Write:
+    """Encode one write. Raise ValueError if an edge would refuse it."""
+    name = topic.encode()
+    if not 1 <= len(name) <= MAX_TOPIC:
+        raise ValueError(f"the topic has {len(name)} bytes; it must have 1 to {MAX_TOPIC}")
+    if _CONTROL_BYTE.search(name):
+        raise ValueError(f"the topic {topic!r} has a control character")
+    content = bytes([len(name)]) + name + payload
+    size = len(content) - 1 - len(name)  # len(payload) would count a buffer's items, not its bytes.
+    if size > MAX_PAYLOAD:
+        raise ValueError(f"the payload has {size} bytes; the limit is {MAX_PAYLOAD}")
+    checksum = int.from_bytes(hashlib.sha256(content).digest()[:8], "little")
+    return Write(checksum, struct.pack("<QI", checksum, size) + content)
+
+
+def submit(to: int | Registration, first: int, writes: Sequence[Write]) -> Iterator[bytes]:
+    """Encode writes numbered from first, for a session or a registration, in as few frames as fit."""
+    head = struct.pack("<Q", to) if isinstance(to, int) else struct.pack("<Q16sQB16s", 0, *to)
+    room = MAX_FRAME_TO_EDGE - _HEADER.size - len(head) - struct.calcsize("<QB")
+
+    def frame(start: int, batch: list[bytes]) -> bytes:
+        return _frame(_SUBMIT, b"".join([head, struct.pack("<QB", start, len(batch)), *batch]))
+
+    batch: list[bytes] = []
+    size = 0
+    for _, encoded in writes:
+        if size + len(encoded) > room:
+            yield frame(first, batch)
+            first, batch, size = first + len(batch), [], 0
+        batch.append(encoded)
+        size += len(encoded)
+    yield frame(first if batch else 0, batch)
+
+
+def close(session: int, *, quiet: bool) -> bytes:
+    return _frame(_CLOSE, struct.pack("<QB", session, quiet))
+
+
+def ping(token: int) -> bytes:
+    return _frame(_PING, struct.pack("<Q", token))
+
+
+def _frame(kind: int, body: bytes) -> bytes:
+    return _HEADER.pack(len(body) + 2, VERSION, kind) + body
+
+
+def take_frame(buffer: bytearray) -> Frame | None:
+    """Remove and decode the buffer's first frame, or return None if it is not whole yet."""
+    if len(buffer) < _HEADER.size:
+        return None
+    length, version, kind = _HEADER.unpack_from(buffer)
+    end = length + 4
+    if version != VERSION:
+        raise ProtocolError(f"protocol version {version}; this client speaks version {VERSION}")
+    if not _HEADER.size <= end <= MAX_FRAME_FROM_EDGE:
+        raise ProtocolError(f"a frame of {end} bytes")
+    if len(buffer) < end:
+        return None
+    body = bytes(buffer[_HEADER.size : end])
+    del buffer[:end]
+    try:
+        return _decode(kind, body)
+    except (struct.error, ValueError, IndexError) as error:
+        raise ProtocolError(f"a malformed frame of type {kind}: {error}") from error
+
+
+def _decode(kind: int, body: bytes) -> Frame:
+    if kind == _ANSWER:
+        return _answer(body)
+    if kind == _GREETING:
+        return Greeting(*struct.unpack("<16sQI", body))
+    if kind == _PONG:
+        return Pong(*struct.unpack("<QQ", body))
+    if kind == _ERROR:
+        return Error(body[0], body[1:].decode(errors="replace"))
+    raise ProtocolError(f"a frame of unknown type {kind}")
+
+
+def _answer(body: bytes) -> Answer:
+    result, flags, session, commit, retry_after, expected = struct.unpack_from("<BBQQIQ", body)
+    at, nonce, receipt = 30, None, None
+    if flags & _NONCE:
+        nonce, at = body[at : at + 16], at + 16
+    if flags & _KNOWN:
+        receipt, at = Receipt(*struct.unpack_from("<QQHQ", body, at)), at + 26
+    first, count = struct.unpack_from("<QB", body, at)
+    replies = [Reply(Result(r), c, o) for r, c, o in struct.iter_unpack("<BQQ", body[at + 9 :])]
+    if len(replies) != count:
+        raise ValueError(f"{len(replies)} replies where the count is {count}")
+    pressure, taken = bool(flags & _PRESSURE), bool(flags & _TAKEN)
+    return Answer(
+        Result(result),
+        pressure,
+        taken,
+        session,
+        commit,
+        retry_after,
+        expected,
+        nonce,
+        receipt,
+        first,
+        replies,
+    )

@@ -1,0 +1,83 @@
+"""A real cluster on loopback, from `harrowgate up`."""
+
+import base64
+import functools
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple, Self
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+
+
+class Record(NamedTuple):
+    commit: int
+    offset: int
+    session: int
+    payload: bytes
+
+
+@functools.cache
+def _binary() -> Path:
+    path = REPOSITORY / "bin" / "harrowgate"
+    subprocess.run(["go", "build", "-o", path, "./cmd/harrowgate"], cwd=REPOSITORY, check=True)
+    return path
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError("the condition did not come true in 60 s")
+        time.sleep(0.02)
+
+
+class Cluster:
+    def __init__(self, *flags: str) -> None:
+        self._flags = flags
+
+    def __enter__(self) -> Self:
+        self._temporary = tempfile.TemporaryDirectory()
+        self.folder = Path(self._temporary.name) / "cluster"
+        self._up = subprocess.Popen(
+            [_binary(), "up", "--dir", self.folder, "--json", *self._flags], stdout=subprocess.PIPE
+        )
+        assert self._up.stdout
+        self._nodes = json.loads(self._up.stdout.readline())
+        self.edges: list[str] = self._nodes["binary"]
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._up.terminate()
+        self._up.communicate()
+        self._temporary.cleanup()
+
+    def run(self, *arguments: str) -> bytes:
+        return subprocess.check_output([_binary(), *arguments, "--dir", self.folder])
+
+    def credential(self, name: str, *flags: str, role: str = "gateway") -> Path:
+        path = self.folder / f"{name}.pem"
+        self.run("credential", "issue", name, "--role", role, "--out", str(path), *flags)
+        return path
+
+    def primary(self) -> Any:
+        """Return the primary's entry in `status --json`."""
+        status = json.loads(self.run("status", "--json"))
+        return status["replicas"][status["primary"]]
+
+    def signal(self, kind: str, index: int, number: signal.Signals) -> None:
+        """Signal one of the "replicas" or "edges"."""
+        os.kill(self._nodes[kind][index]["pid"], number)
+
+    def records(self, prefix: str) -> list[Record]:
+        """Read from the primary, which has applied every acknowledged write."""
+        lines = self.run("consume", prefix, "--json", "--replica", str(self.primary()["index"])).splitlines()
+        return [
+            Record(r["commit"], r["offset"], r["session"], base64.b64decode(r["payload"]))
+            for r in map(json.loads, lines)
+        ]

@@ -1,0 +1,103 @@
+"""Orders of events that a real cluster gives too rarely to test there."""
+
+import unittest
+from typing import Any
+
+from harrowgate import Ack, DidNotRunError, MayHaveRunError, wire
+from harrowgate.publisher import Entry, Publisher
+from harrowgate.wire import Reply, Result
+
+GREETING = wire.Greeting(b"a" * 16, 100, 30_000)
+SESSION = 101
+NONCE = slice(14, 30)
+
+
+def applied(request: int) -> Reply:
+    return Reply(Result.APPLIED, SESSION + request, request - 1)
+
+
+class PublisherTest(unittest.TestCase):
+    def setUp(self) -> None:
+        """Three writes and a window of two; the registration has gone out with the first two."""
+        self.publisher = Publisher(window=2)
+        self.entries = [Entry(wire.write("t", bytes([i]))) for i in range(3)]
+        self.writes = [entry.write for entry in self.entries]
+        self.publisher.waiting.extend(self.entries)
+        self.publisher.connected(GREETING, 0.01, now=0)
+        self.sent = self.publisher.poll(0)
+        self.nonce = self.sent[0][NONCE]
+
+    def answer(self, result: Result, first: int = 1, *replies: Reply, **fields: Any) -> None:
+        nonce = None if result in (Result.OK, Result.SESSION_ENDED) else self.nonce
+        answer = wire.Answer(result, False, False, SESSION, 110, 0, 0, nonce, None, first, list(replies))
+        self.publisher.answered(answer._replace(**fields), now=0)
+
+    def outcomes(self) -> list[type]:
+        return [type(entry.outcome) for entry in self.entries]
+
+    def test_a_timeout_repeats_the_same_bytes(self) -> None:
+        self.assertEqual(self.publisher.poll(0.1), [])
+        self.assertEqual(self.publisher.poll(1), self.sent)
+
+    def test_retry_later_waits_for_the_hint_and_keeps_the_nonce(self) -> None:
+        self.answer(Result.RETRY_LATER, session=0, retry_after=2000)
+        self.assertEqual(self.publisher.poll(1.9), [])
+        self.assertEqual(self.publisher.poll(3.1), self.sent)
+
+    def test_a_grant_ends_the_wait(self) -> None:
+        self.answer(Result.RETRY_LATER, session=0, retry_after=2000)
+        self.answer(Result.REGISTERED, 1, applied(1), applied(2))
+        self.assertEqual(self.publisher.poll(0), list(wire.submit(SESSION, 3, self.writes[2:])))
+
+    def test_a_reply_out_of_order_does_not_move_the_window(self) -> None:
+        self.answer(Result.REGISTERED, 2, applied(2))
+        self.assertEqual(self.publisher.poll(0), [])
+        self.assertIsNone(self.entries[1].outcome)
+        self.answer(Result.OK, 1, applied(1))
+        self.assertEqual([entry.outcome for entry in self.entries], [Ack(102, 0), Ack(103, 1), None])
+
+    def test_a_gap_repeats_from_the_oldest(self) -> None:
+        self.answer(Result.REGISTERED, 2, Reply(Result.GAP, 0, 0))
+        self.assertEqual(self.publisher.poll(0.02), list(wire.submit(SESSION, 1, self.writes[:2])))
+
+    def test_answers_about_other_sessions_are_ignored(self) -> None:
+        self.answer(Result.REGISTERED, 1, applied(1), nonce=b"x" * 16)
+        self.answer(Result.OK, 1, applied(1))
+        self.answer(Result.REGISTERED, 0)
+        self.answer(Result.STALE)
+        self.answer(Result.SESSION_ENDED, session=7)
+        self.assertEqual(len(self.publisher), 3)
+
+    def test_a_receipt_that_denies_a_reply_is_not_trusted(self) -> None:
+        self.answer(Result.REGISTERED, 2, applied(2))
+        self.answer(Result.SESSION_ENDED, receipt=wire.Receipt(0, 0, 0, 0))
+        self.assertEqual(self.outcomes(), [MayHaveRunError, Ack, type(None)])
+
+    def test_after_stale_without_a_receipt_no_write_rides(self) -> None:
+        self.answer(Result.STALE, session=0)
+        self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
+        sent = self.publisher.poll(0)
+        self.assertNotEqual(sent[0][NONCE], self.nonce)
+        self.assertEqual(sent, list(wire.submit(wire.Registration(sent[0][NONCE], 110, 2, bytes(16)), 0, [])))
+
+    def test_a_conflict_leaves_the_session(self) -> None:
+        self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))
+        self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
+
+    def test_another_cluster_gets_no_write_that_was_sent(self) -> None:
+        self.publisher.connected(wire.Greeting(b"b" * 16, 5, 30_000), 0.01, now=0)
+        sent = self.publisher.poll(0)
+        registration = wire.Registration(sent[0][NONCE], 5, 2, bytes(16))
+        self.assertEqual(sent, list(wire.submit(registration, 1, self.writes[2:])))
+        self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
+
+    def test_a_turn_ends_with_a_quiet_close_and_a_new_registration(self) -> None:
+        self.answer(Result.REGISTERED, 1, applied(1), applied(2), pressure=True)
+        close, again = self.publisher.poll(0.3)
+        self.assertEqual(close, wire.close(SESSION, quiet=True))
+        registration = wire.Registration(again[NONCE], 110, 2, finished=self.nonce)
+        self.assertEqual([again], list(wire.submit(registration, 1, self.writes[2:])))
+
+    def test_stopping_tells_sent_from_unsent(self) -> None:
+        self.publisher.stop("closed")
+        self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, DidNotRunError])

@@ -1,0 +1,7 @@
+"""The specification's test vectors."""
+
+import json
+
+from .cluster import REPOSITORY
+
+VECTORS = json.loads((REPOSITORY / "docs" / "protocol-vectors.json").read_bytes())
