@@ -27,8 +27,9 @@ const (
 	startTimeout = time.Minute
 	// startLead lets the start time reach every shard before it comes.
 	startLead = 300 * time.Millisecond
-	// gatewaysPerProcess is a good load for one shard or edge, where there are cores to spare.
-	gatewaysPerProcess = 4000
+	// Good loads for a process, where there are cores to spare.
+	gatewaysPerEdge  = 4000
+	gatewaysPerShard = 2000
 )
 
 // Options says where and how Run plays a plan. All but Binary and Progress may be left zero.
@@ -88,12 +89,12 @@ func (p *Plan) processes() int {
 	// Gateways pick edges at random, and those of a dead edge move to the others.
 	room := socketsPerProcess() * 9 / 10
 	forSockets := (fleet.Sockets(p.Scenario, 0, 1) + room - 1) / room
-	return max(1, forSockets, min(p.Gateways()/gatewaysPerProcess, runtime.GOMAXPROCS(0)/4))
+	return max(1, forSockets, min(p.Gateways()/gatewaysPerEdge, runtime.GOMAXPROCS(0)/4))
 }
 
 func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	processes := r.processes()
-	r.Shards = cmp.Or(r.Shards, processes)
+	r.Shards = cmp.Or(r.Shards, max(processes, min(r.Gateways()/gatewaysPerShard, runtime.GOMAXPROCS(0))))
 	if r.Dir != "" {
 		if r.outside, err = r.outsideFaults(r.OutsideFaults); err != nil {
 			return nil, err

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -79,8 +78,8 @@ func startWorker(ctx context.Context, binary string, args []string, index, of in
 	w := &worker{index: index, record: out}
 	args = append([]string{"drill", "shard", "--start", FromParent, "--shard", fmt.Sprintf("%d/%d", index, of), "--out", out}, args...)
 	w.cmd = exec.CommandContext(ctx, binary, args...)
-	// Each process would otherwise keep a thread spinning, and a collector running, on every core.
-	w.cmd.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/of))}, os.Environ()...)
+	// On one processor a shard never has to wake a thread to hand it a goroutine.
+	w.cmd.Env = append([]string{"GOMAXPROCS=1", "GOGC=200"}, os.Environ()...)
 	w.cmd.Stderr = &w.errors
 	var inErr, outErr error
 	w.in, inErr = w.cmd.StdinPipe()

@@ -29,6 +29,7 @@ type Shard struct {
 	dials    chan struct{} // see pacedTransport
 
 	clock      link.Clock
+	sockets    *link.Sockets
 	ctx        context.Context // ends with the run
 	fail       context.CancelCauseFunc
 	scheduled  atomic.Int64 // gateways whose schedule has not run out
@@ -61,7 +62,7 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.
 func (shard *Shard) connect(l *link.Link, credential *tls.Config, config client.Config) *client.Client {
-	l.Attach(&pacedTransport{shard: shard, TLSTransport: client.TLSTransport{Config: credential}})
+	l.Attach(&pacedTransport{shard: shard, TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}})
 	config.Edges, config.Transport = shard.edges, l
 	c, err := client.New(config)
 	if err != nil {
@@ -75,13 +76,18 @@ func (shard *Shard) now() time.Duration { return shard.clock.Now() }
 // Run plays the scenario from start, until every write has finished or the drain has ended.
 func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, error) {
 	shard.clock.Start = start
+	var err error
+	if shard.sockets, err = link.NewSockets(&shard.clock); err != nil {
+		return nil, err
+	}
+	defer shard.sockets.Close()
 	shard.ctx, shard.fail = context.WithCancelCause(ctx)
 	shard.scheduled.Store(int64(len(shard.gateways)))
 	for _, g := range shard.gateways {
 		g.rearm()
 	}
 	s := shard.s
-	err := link.Sleep(shard.ctx, scenario.Seconds(s.Duration)-shard.now())
+	err = link.Sleep(shard.ctx, scenario.Seconds(s.Duration)-shard.now())
 	for err == nil && (shard.scheduled.Load() > 0 || shard.unfinished.Load() > 0 && shard.now() < scenario.Seconds(s.Duration+s.Drain)) {
 		err = link.Sleep(shard.ctx, 20*time.Millisecond)
 	}

@@ -5,6 +5,7 @@ package link
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ import (
 )
 
 var errDisconnected = errors.New("the link was disconnected")
+
+// dialer sends no TCP keep-alives, which would pass beneath the emulated link.
+var dialer = net.Dialer{KeepAlive: -1}
 
 // Link is one device's network. It is a client.Transport.
 type Link struct {

@@ -1,0 +1,170 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sockets makes TCP connections that are all polled together, once every Grain.
+//
+// Go's own poller wakes a thread for each arrival, which costs both ends as much as the message
+// does. And once the process is saturated it is run only every 10 ms, for 128 sockets: replies
+// then wait while timers do not, until every client gives up on a connection that is alive.
+type Sockets struct {
+	clock  *Clock
+	events [1024]unix.EpollEvent
+
+	mu    sync.Mutex
+	epoll int // -1 once closed
+	open  map[int32]*socket
+}
+
+// NewSockets starts polling. The clock must have its start.
+func NewSockets(clock *Clock) (*Sockets, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sockets{clock: clock, epoll: epoll, open: map[int32]*socket{}}
+	clock.At(0, s.poll)
+	return s, nil
+}
+
+// Close stops the polling.
+func (s *Sockets) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = unix.Close(s.epoll)
+	s.epoll = -1
+}
+
+func (s *Sockets) poll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.epoll < 0 {
+		return
+	}
+	for n := len(s.events); n == len(s.events); {
+		n, _ = unix.EpollWait(s.epoll, s.events[:], 0) // it cannot be interrupted, since it does not wait
+		for _, e := range s.events[:max(0, n)] {
+			if c := s.open[e.Fd]; c != nil {
+				c.wake(e.Events&^unix.EPOLLIN != 0)
+			}
+		}
+	}
+	s.clock.At(s.clock.Now()+1, s.poll)
+}
+
+// Dial connects as a net.Dialer does. The connection has no deadlines.
+func (s *Sockets) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	// Closing the original takes the socket from Go's poller, and the copy keeps it open.
+	defer func() { _ = conn.Close() }()
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &socket{Conn: conn, sockets: s, readable: make(chan struct{}, 1)}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { c.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(err, dupErr); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.open[int32(c.fd)] = c
+	err = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(c.fd)})
+	s.mu.Unlock()
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+type socket struct {
+	net.Conn // closed; it gives the addresses
+	sockets  *Sockets
+	readable chan struct{}
+	ending   atomic.Bool // no further event will come, so reads must not wait
+	more     bool        // the last read filled its buffer
+
+	mu sync.Mutex
+	fd int // -1 once closed
+}
+
+func (c *socket) wake(ending bool) {
+	if ending {
+		c.ending.Store(true)
+	}
+	select {
+	case c.readable <- struct{}{}:
+	default:
+	}
+}
+
+// call reads or writes. It never blocks, so the scheduler need not hear of it.
+func (c *socket) call(trap uintptr, p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fd < 0 {
+		return 0, net.ErrClosed
+	}
+	n, _, errno := unix.RawSyscall(trap, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p))) //nolint:gosec // The kernel keeps no pointer.
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+func (c *socket) Read(p []byte) (int, error) {
+	for {
+		if !c.more && !c.ending.Load() {
+			<-c.readable
+		}
+		n, err := c.call(unix.SYS_READ, p)
+		c.more = n == len(p)
+		switch {
+		case n == 0 && err == nil && len(p) > 0:
+			return 0, io.EOF
+		case !errors.Is(err, unix.EAGAIN):
+			return n, err
+		}
+	}
+}
+
+func (c *socket) Write(p []byte) (written int, err error) {
+	for written < len(p) {
+		n, err := c.call(unix.SYS_WRITE, p[written:])
+		if written += n; errors.Is(err, unix.EAGAIN) {
+			time.Sleep(Grain)
+		} else if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *socket) Close() error {
+	c.mu.Lock()
+	fd := c.fd
+	c.fd = -1
+	c.mu.Unlock()
+	if fd < 0 {
+		return nil
+	}
+	c.sockets.mu.Lock()
+	delete(c.sockets.open, int32(fd))
+	c.sockets.mu.Unlock()
+	c.wake(true)
+	return unix.Close(fd)
+}
