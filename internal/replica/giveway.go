@@ -1,38 +1,41 @@
 package replica
 
-import (
-	"time"
-)
+import "time"
 
 // unfitFor is how long a primary is unfit before it gives way, and the pause
 // between tries. It lets the peers' beats show a trouble that they share.
 const unfitFor = 300 * time.Millisecond
 
 // giveWay hands over from a primary that replicates well but cannot take
-// writes, when the others could.
+// writes, for want of disk or of edges, to a backup that could.
 func (n *Node) giveWay() {
-	t, now := n.term, n.host.Now()
+	t, now, linked := n.term, n.host.Now(), len(n.edges.list) > 0
+	n.vsr.SetLinked(linked)
 	if t == nil {
 		return
 	}
-	if !n.budget.cramped {
+	if linked && !n.budget.cramped {
 		t.fit = now
 	}
 	if now-t.fit < unfitFor {
 		return
 	}
 	t.fit = now
-	var roomy []int
-	peers := n.vsr.Status().Peers
-	for i, p := range peers {
+	roomy := 0
+	var heirs []int
+	for i, p := range n.vsr.Status().Peers {
 		if p.Live && p.Member && !p.Full {
-			roomy = append(roomy, i)
+			roomy++
+		}
+		// Without edges any linked heir is better: even a full one answers repeats.
+		if p.Linked && (!p.Full || !linked) {
+			heirs = append(heirs, i)
 		}
 	}
-	if len(roomy) <= n.config.Replicas/2 {
+	if linked && roomy <= n.config.Replicas/2 {
 		return
 	}
-	for _, i := range roomy {
+	for _, i := range heirs {
 		if n.vsr.Handover(i) == nil {
 			return
 		}

@@ -34,6 +34,9 @@ func (r *Replica) PeerDown(i int) {
 // SetFull tells the peers whether this replica's disk is nearly full.
 func (r *Replica) SetFull(full bool) { r.full = full }
 
+// SetLinked tells the peers whether any edge reaches this replica.
+func (r *Replica) SetLinked(linked bool) { r.linked = linked }
+
 // watchClock forgives silence during which this process did not run: the
 // peers' beats may be waiting in its sockets.
 func (r *Replica) watchClock() {
@@ -66,7 +69,7 @@ func (r *Replica) beat() {
 	m := &Beat{
 		Boot: r.boot, Seq: p.last.Seq + 1, View: r.meta.View,
 		Leading: r.mode == leading, Standing: r.mode == standing, Complaining: complaining,
-		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Full: r.full,
+		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Full: r.full, Linked: r.linked,
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 	}

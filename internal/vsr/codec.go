@@ -137,7 +137,7 @@ func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)
 	number(c, &m.Seq)
 	number(c, &m.View)
-	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Full)
+	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Full, &m.Linked) // the byte is full
 	m.Head.fields(c)
 	for _, op := range [...]*Op{&m.Acked, &m.Commit, &m.Checkpoint, &m.Keep, &m.DigestOp} {
 		number(c, op)

@@ -21,7 +21,7 @@ func samples() []Message {
 	roster := Roster{1: {Boot: 7, Since: Stamp{2, 1}, Cold: true}, 4: {Boot: 8, Since: Stamp{3, 6}}}
 	return []Message{
 		&Beat{
-			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Full: true, Head: Stamp{4, 5},
+			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Full: true, Linked: true, Head: Stamp{4, 5},
 			Acked: 6, Commit: 7, Checkpoint: 8, Keep: 9, DigestOp: 10, Digest: 11, Roster: roster,
 		},
 		&Invite{View: 1, Cold: true, Boots: [MaxReplicas]uint64{2, 3, 4, 5, 6}},

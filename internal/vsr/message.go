@@ -37,6 +37,7 @@ type Beat struct {
 	Able        bool // it could lead at once
 	Whole       bool // Meta.Whole
 	Full        bool // its disk is nearly full
+	Linked      bool // an edge reaches it
 
 	Head       Stamp
 	Acked      Op // as in Ack

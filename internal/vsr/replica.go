@@ -34,11 +34,12 @@ type Replica struct {
 	err     error
 	now     time.Duration
 
-	meta  Meta // the disk may be behind: see writer.saved
-	mode  mode
-	boot  uint64
-	since Stamp // the entry that admitted this run; zero until it is a member
-	full  bool
+	meta   Meta // the disk may be behind: see writer.saved
+	mode   mode
+	boot   uint64
+	since  Stamp // the entry that admitted this run; zero until it is a member
+	full   bool
+	linked bool
 
 	log    tail
 	commit Op

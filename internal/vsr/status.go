@@ -35,9 +35,9 @@ type Status struct {
 
 // PeerStatus is what a replica knows of another. Its own entry is zero.
 type PeerStatus struct {
-	Live, Member, Full, Differs bool
-	View                        View
-	Commit                      Op
+	Live, Member, Full, Linked, Differs bool
+	View                                View
+	Commit                              Op
 }
 
 // Status describes the replica.
@@ -49,7 +49,7 @@ func (r *Replica) Status() Status {
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
-		s.Peers[i] = PeerStatus{r.live(i), p.Member, p.Full, r.digests.differs[i], p.View, p.Commit}
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, p.Full, p.Linked, r.digests.differs[i], p.View, p.Commit}
 	}
 	if r.hasPrimary() {
 		s.Primary = r.cfg.primaryOf(r.meta.View)
