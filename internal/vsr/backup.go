@@ -1,7 +1,9 @@
 package vsr
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -46,16 +48,18 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	}
 }
 
-func (r *Replica) onPrepare(from int, m *Prepare) {
-	if m.View < r.meta.View || from != r.cfg.primaryOf(m.View) {
+func (r *Replica) onPrepare(m *Prepare) {
+	if m.View < r.meta.View || r.cfg.Index == r.cfg.primaryOf(m.View) {
 		return
 	}
+	r.relay(m)
 	r.follow(m.View)
 	b := &r.backup
 	for _, e := range m.Entries {
 		b.head = max(b.head, e.Op)
 		if !r.accept(e) {
-			b.behind = true
+			// Entries take different ways, so one may only be early. A roster goes straight.
+			b.behind = b.behind || e.Kind == KindRoster
 			r.holdEarly(e)
 		}
 	}
@@ -97,17 +101,14 @@ func (r *Replica) accept(e Entry) bool {
 
 func (r *Replica) backlogged() bool { return r.log.bytesAfter(r.writer.synced) >= r.cfg.PipelineBytes }
 
-// holdEarly keeps the newest run of entries that could not be linked. Without
-// it a backup that fetches would stay one round trip behind for ever.
+// holdEarly keeps the newest entries that could not be linked, in order. Without
+// them a backup that fetches would stay one round trip behind for ever.
 func (r *Replica) holdEarly(e Entry) {
 	b := &r.backup
-	if n := len(b.early); n > 0 && e.Op != b.early[n-1].Op+1 {
-		if e.Op <= b.early[n-1].Op {
-			return
-		}
-		b.early, b.earlyBytes = nil, 0
+	at, held := slices.BinarySearchFunc(b.early, e.Op, func(e Entry, op Op) int { return cmp.Compare(e.Op, op) })
+	if !held {
+		b.early, b.earlyBytes = slices.Insert(b.early, at, e), b.earlyBytes+int64(e.Size())
 	}
-	b.early, b.earlyBytes = append(b.early, e), b.earlyBytes+int64(e.Size())
 	for b.earlyBytes > r.cfg.PipelineBytes {
 		b.dropEarly()
 	}

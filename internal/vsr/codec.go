@@ -173,6 +173,7 @@ func (m *Rejoin) fields(c *codec) {
 func (m *Prepare) fields(c *codec) {
 	number(c, &m.View)
 	number(c, &m.Commit)
+	number(c, &m.Relay)
 	c.entries(&m.Entries)
 }
 

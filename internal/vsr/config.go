@@ -12,6 +12,8 @@ type Config struct {
 	Index    int
 	Replicas int // 3 or 5
 
+	Spread Spread // Relay
+
 	Heartbeat time.Duration // between beats; 20 ms
 	Suspect   time.Duration // silence after which a peer counts as down; 150 ms
 

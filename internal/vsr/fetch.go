@@ -42,13 +42,15 @@ func (q *request) answered() { q.waiting, q.until = false, 0 }
 // while one has them, which spares the primary.
 func (r *Replica) catchUp() {
 	b := &r.backup
-	if r.mode != following || !b.behind {
+	if r.mode != following {
 		return
 	}
 	for len(b.early) > 0 && r.accept(b.early[0]) {
 		b.dropEarly()
 	}
-	r.learnCommit(0)
+	if r.learnCommit(0); !b.behind {
+		return
+	}
 	primary := r.cfg.primaryOf(r.meta.View)
 	if b.match >= b.head {
 		b.behind, b.probe, b.fetch = false, 0, request{to: (primary + 1) % r.cfg.Replicas}

@@ -88,6 +88,7 @@ type Rejoin struct {
 type Prepare struct {
 	View    View
 	Commit  Op
+	Relay   uint64 // bit i: pass it on to replica i
 	Entries []Entry
 }
 

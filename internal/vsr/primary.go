@@ -84,7 +84,7 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 		Last: head.Last + uint64(numbers), Numbers: uint32(numbers), Kind: kind,
 	}, buf)
 	r.log.push(e, tag)
-	r.broadcast(&Prepare{View: r.meta.View, Commit: r.commit, Entries: []Entry{e}})
+	r.spread(e)
 }
 
 // onAck counts only the run that the log admits: an earlier run's disk may be gone.

@@ -119,7 +119,7 @@ func (r *Replica) Step(from int, m Message) {
 	case *Rejoin:
 		r.onRejoin(from, m)
 	case *Prepare:
-		r.onPrepare(from, m)
+		r.onPrepare(m)
 	case *Ack:
 		r.onAck(from, m.View, m.Boot, m.Op)
 	case *Fetch:

@@ -33,7 +33,7 @@ var bugs = []bug{
 	},
 	{
 		"a replica follows a deposed primary", "internal/vsr/backup.go",
-		"if m.View < r.meta.View || from != r.cfg.primaryOf(m.View) {", "if from != r.cfg.primaryOf(m.View) {",
+		"if m.View < r.meta.View || r.cfg.Index ==", "if r.cfg.Index ==",
 	},
 	{
 		"a backup takes an entry that does not link", "internal/vsr/backup.go",
