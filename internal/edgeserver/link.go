@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"time"
 
 	"corvale.example/harrowgate/internal/pki"
@@ -38,7 +39,7 @@ func (s *server) dialReplica(ctx context.Context, index int) (*tls.Conn, error) 
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	address := s.config.Replicas[index]
-	tcp, err := s.dial(ctx, "tcp", address)
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -42,8 +42,6 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Minute, Interva
 // Options are the settings that are not in an edge's folder. All are optional.
 type Options struct {
 	Logger *slog.Logger
-	// Dial connects to a replica's link address.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Listening is called with the listeners' addresses once they are bound.
 	Listening func(binary, https net.Addr)
 
@@ -51,8 +49,6 @@ type Options struct {
 	MaxConnections int
 	// MaxHandshakes replaces DefaultMaxHandshakes.
 	MaxHandshakes int
-	// MaxPendingBytes replaces edge.DefaultMaxPendingBytes.
-	MaxPendingBytes int
 }
 
 // A server is a running edge.
@@ -63,7 +59,6 @@ type server struct {
 	sparse  *sparseLog
 	started time.Time
 
-	dial       func(ctx context.Context, network, address string) (net.Conn, error)
 	linkTLS    *tls.Config
 	door       *door
 	links      []*link
@@ -140,9 +135,6 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
-	}
 
 	poller, err := newPoller()
 	if err != nil {
@@ -150,10 +142,10 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}
 	s := &server{
 		ctx: ctx, config: cfg, log: options.Logger, sparse: newSparseLog(options.Logger), started: time.Now(),
-		dial: options.Dial, linkTLS: cfg.Credential.ClientTLS(pki.RoleReplica),
+		linkTLS:    cfg.Credential.ClientTLS(pki.RoleReplica),
 		bulkOutlet: outlet{bulk: true}, poller: poller, streams: make(map[*stream]struct{}),
 		core: edge.New(edge.Config{
-			Cluster: cfg.Cluster, Replicas: len(cfg.Replicas), MaxPendingBytes: options.MaxPendingBytes,
+			Cluster: cfg.Cluster, Replicas: len(cfg.Replicas),
 			Seed: rand.Uint64(), //nolint:gosec // For jitter.
 		}),
 	}
