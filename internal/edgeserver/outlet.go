@@ -1,11 +1,16 @@
 package edgeserver
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	outletCount = 16
 	// writesPerWriter is how many writes are worth another goroutine.
 	writesPerWriter = 24
+	// inlineWrites is how many are not worth even one.
+	inlineWrites = 4
 )
 
 // An outlet keeps the frames of its share of the streams in order. It has no
@@ -94,8 +99,8 @@ func (o *outlet) write() {
 // A delivery is the outlets that one holder of the core must write.
 type delivery struct {
 	outlets [outletCount]*outlet
-	writes  [outletCount]int
 	count   int
+	total   int // writes
 	bulk    *outlet
 }
 
@@ -105,25 +110,26 @@ func (d *delivery) add(o *outlet) {
 	case o.bulk:
 		d.bulk = o
 	default:
-		d.outlets[d.count], d.writes[d.count] = o, writes
+		d.outlets[d.count] = o
+		d.total += writes
 		d.count++
 	}
 }
 
-// run gives each full share to a new goroutine, and writes the rest itself.
+// run writes a few frames itself. More are shared among new goroutines, so that
+// the caller, which is mostly a link's reader, can go on.
 func (d *delivery) run(writers *sync.WaitGroup) {
 	if d.bulk != nil {
 		writers.Go(d.bulk.write)
 	}
-	start, writes := 0, 0
-	for i := range d.count {
-		if writes += d.writes[i]; writes >= writesPerWriter {
-			share := append([]*outlet(nil), d.outlets[start:i+1]...)
-			writers.Go(func() { writeOutlets(share) })
-			start, writes = i+1, 0
-		}
+	if d.total <= inlineWrites {
+		writeOutlets(d.outlets[:d.count])
+		return
 	}
-	writeOutlets(d.outlets[start:d.count])
+	outlets := slices.Clone(d.outlets[:d.count])
+	for share := range slices.Chunk(outlets, min(d.count, 1+d.count*writesPerWriter/d.total)) {
+		writers.Go(func() { writeOutlets(share) })
+	}
 }
 
 func writeOutlets(outlets []*outlet) {
