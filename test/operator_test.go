@@ -57,7 +57,7 @@ func commandJSON[T any](c *cluster, args ...string) (result T) {
 
 func (c *cluster) commandFails(args []string, words ...string) {
 	c.t.Helper()
-	expectRefusal(c.t.(*testing.T), c.folderArgs(args...), words...)
+	expectRefusal(c.t, c.folderArgs(args...), words...)
 }
 
 var argv = strings.Fields
