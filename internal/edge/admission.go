@@ -58,6 +58,8 @@ type applicant struct {
 	// waitingSince is its place in the queue, which it keeps until keptUntil.
 	waitingSince, keptUntil time.Duration
 	due                     time.Duration // when to tell it that it waits, or give up on it
+	closing                 int           // its closes that are on their way through the log
+	unprobed                bool          // the waiters' probe is yet to be sent
 	told                    bool          // and it has not asked again since
 }
 
@@ -82,7 +84,18 @@ func (c *Core) admit(now time.Duration, t ticket, s *summary, body []byte) {
 		return
 	}
 	if c.apply(now, t, s, body) {
-		c.probe(now, t.conn, body)
+		a.unprobed = true
+		c.probeApplication(now, cred)
+	}
+}
+
+// probeApplication waits for the credential's closes to be applied. Before that
+// the probe would find the session that is closing, and let a gateway with a
+// backlog take over its own slot, ahead of all who wait.
+func (c *Core) probeApplication(now time.Duration, cred *credential) {
+	if a := &cred.applicant; a.unprobed && a.closing == 0 {
+		a.unprobed = false
+		c.probe(now, a.waiters[0].conn, a.waiters[0].body)
 	}
 }
 
@@ -198,7 +211,7 @@ func (c *Core) turnAway(cred *credential, hint time.Duration) {
 
 func (c *Core) takeApplication(cred *credential) []waiter {
 	waiters := cred.applicant.waiters
-	cred.applicant.waiters = nil
+	cred.applicant.waiters, cred.applicant.unprobed = nil, false
 	c.admission.queue.remove(cred)
 	for i := range waiters {
 		c.waitingBytes -= waiters[i].size

@@ -70,6 +70,10 @@ func (c *Core) commandAnswered(now time.Duration, t ticket, cmd *wire.Command, f
 	if t.credit {
 		c.admission.inFlight--
 	}
+	if cmd.Kind == wire.KindClose {
+		cred.applicant.closing--
+		c.probeApplication(now, cred)
+	}
 	if answer := c.decodeAnswer(frame); answer != nil {
 		c.cluster.commit = max(c.cluster.commit, answer.Commit)
 		if answer.Nonce != (wire.Nonce{}) && c.registrationAnswered(now, t, cmd, answer) {

@@ -56,6 +56,9 @@ func (c *Core) forward(now time.Duration, t ticket, s *summary, body []byte) {
 	if s.kind == wire.KindPosition || s.kind == wire.KindClose && c.cluster.full {
 		l = controlLane
 	}
+	if s.kind == wire.KindClose {
+		t.conn.credential.applicant.closing++
+	}
 	c.add(now, l, t, wire.Command{Kind: s.kind, Denied: s.denied, Body: body})
 }
 
