@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,7 +119,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 func nodeConfig(cfg config.Replica) replica.Config {
 	l := cfg.Limits
 	return replica.Config{
-		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers), Spread: vsr.Spread(os.Getenv("HARROWGATE_SPREAD"))},
+		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers)},
 		DiskBudget: int64(cfg.DiskBudget),
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,

@@ -58,6 +58,7 @@ func drawPlan(r *rand.Rand) plan {
 		VSR: vsr.Config{
 			Heartbeat: 40 * ms, Suspect: 150 * ms, Scrub: pick(r, 50*ms, time.Second), DigestEvery: 1,
 			PipelineBytes: pick[int64](r, 1024, 1<<20), PipelineEntries: pick(r, 2, 8, 64),
+			RelayBytes: pick(r, 0, 1, 200), StripeBytes: pick[int64](r, 0, 1, 600),
 			TailBytes: pick[int64](r, 1, 2048, 1<<20), ChunkBytes: pick(r, 512, 2048, 16384),
 			CheckpointBytes: pick[int64](r, 1024, 4096, 16384, 1<<20),
 		},

@@ -12,8 +12,6 @@ type Config struct {
 	Index    int
 	Replicas int // 3 or 5
 
-	Spread Spread // Relay
-
 	Heartbeat time.Duration // between beats; 20 ms
 	Suspect   time.Duration // silence after which a peer counts as down; 150 ms
 
@@ -22,6 +20,10 @@ type Config struct {
 	// drops entries and fetches them later. 32 MiB and 256.
 	PipelineBytes   int64
 	PipelineEntries int
+	// An entry of RelayBytes or more reaches some backups through others; 16 KiB.
+	RelayBytes int
+	// With more than StripeBytes uncommitted, the primary sends only one copy; 1 MiB.
+	StripeBytes int64
 	// TailBytes of finished entries stay in memory for peers; 16 MiB.
 	TailBytes int64
 	// ChunkBytes is how much one fetch or read moves; 2 MiB, which is the most.
@@ -39,6 +41,8 @@ func (c Config) withDefaults() Config {
 	c.Suspect = cmp.Or(c.Suspect, 150*time.Millisecond)
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
+	c.RelayBytes = cmp.Or(c.RelayBytes, 16<<10)
+	c.StripeBytes = cmp.Or(c.StripeBytes, 1<<20)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
 	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, maxChunkBytes), maxChunkBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 256<<20)

@@ -4,17 +4,8 @@ package vsr
 // on to pass entries to another.
 const maxLag = 8
 
-// A Spread is a way of getting each entry to the backups.
-type Spread string
-
-// The ways to spread an entry.
-const (
-	Star   Spread = "star"   // the primary sends every copy
-	Relay  Spread = "relay"  // it sends to a quorum's worth, and each passes one copy on
-	Stripe Spread = "stripe" // it sends to one backup in turn, which passes it to the rest
-)
-
-// spread sends a new entry on its way to every backup.
+// spread sends a new entry on its way to every backup. The primary's network
+// would be full long before its disk or its processor if it sent every copy.
 func (r *Replica) spread(e Entry) {
 	n := r.cfg.Replicas
 	order, prompt := r.backupsByPromptness()
@@ -22,12 +13,15 @@ func (r *Replica) spread(e Entry) {
 		return &Prepare{View: r.meta.View, Commit: r.commit, Relay: relay, Entries: []Entry{e}}
 	}
 	switch {
-	case r.cfg.Spread == Star || prompt < n/2 || e.Kind == KindRoster:
+	case e.Size() < r.cfg.RelayBytes || prompt < n/2 || e.Kind == KindRoster:
 		r.broadcast(prepare(0))
-	case r.cfg.Spread == Stripe:
+	case r.log.bytesAfter(r.commit) > r.cfg.StripeBytes:
+		// Two copies are too many. Each backup in turn passes one entry to the
+		// rest, which uses every link, but lets any backup's pause hold up all.
 		via := order[int(e.Op)%prompt]
 		r.host.Send(via, prepare((1<<n-1)&^(1<<via|1<<r.cfg.Index)))
 	default:
+		// A quorum hears from the primary itself, and passes it to the others.
 		for k, via := range order[:n/2] {
 			r.host.Send(via, prepare(1<<order[n/2+k]))
 		}
