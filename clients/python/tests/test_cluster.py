@@ -51,6 +51,22 @@ class FaultTest(ClusterCase):
         self.assertNotEqual(self.cluster.primary()["index"], primary)
         self.assertEqual(len(self.assert_stored("t", payloads, pending)), 1)
 
+    def test_the_primary_hangs_and_then_dies(self) -> None:
+        # A plain death can be over before the client's first repeat. A hang is not.
+        self.start()
+        primary = self.cluster.primary()["index"]
+        payloads = numbered(200)
+        with Client(self.cluster.edges, self.cluster.credential("gw")) as client:
+            pending = [client.submit("t", payload) for payload in payloads[:100]]
+            pending[50].result()
+            self.cluster.signal("replicas", primary, signal.SIGSTOP)
+            try:
+                pending += [client.submit("t", payload) for payload in payloads[100:]]
+                pending[-1].result()
+            finally:
+                self.cluster.signal("replicas", primary, signal.SIGKILL)
+        self.assertEqual(len(self.assert_stored("t", payloads, pending)), 1)
+
     def test_an_edge_falls_silent(self) -> None:
         self.start()
         links = [self.enterContext(Link(edge)) for edge in self.cluster.edges]
