@@ -38,7 +38,7 @@ was behaviour at the corners. None of it was a wrong statement about safety.
 | send again when there is no receipt | caught |
 | send again what the receipt says ran | caught |
 | ignore the pressure flag | caught: 12 clients on 2 slots starve |
-| at a timeout, send again under a new nonce | **missed** by the SIGKILL test, probably because the failover ends before the first repeat; caught by the test added for it, in which the primary hangs first |
+| at a timeout, send again under a new nonce | **missed** by the SIGKILL test, and by one that paused the primary: that failover took 149 ms, and the first repeat was due at 171. Caught by a test that also holds back the majority for 2 s |
 
 ## Speed
 

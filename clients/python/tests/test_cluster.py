@@ -51,20 +51,24 @@ class FaultTest(ClusterCase):
         self.assertNotEqual(self.cluster.primary()["index"], primary)
         self.assertEqual(len(self.assert_stored("t", payloads, pending)), 1)
 
-    def test_the_primary_hangs_and_then_dies(self) -> None:
-        # A plain death can be over before the client's first repeat. A hang is not.
+    def test_the_primary_dies_during_an_outage(self) -> None:
+        # A plain failover is over before the client's first repeat, so this one lacks a majority at first.
         self.start()
         primary = self.cluster.primary()["index"]
+        paused = [(primary + 1) % 5, (primary + 2) % 5]
         payloads = numbered(200)
         with Client(self.cluster.edges, self.cluster.credential("gw")) as client:
             pending = [client.submit("t", payload) for payload in payloads[:100]]
-            pending[50].result()
-            self.cluster.signal("replicas", primary, signal.SIGSTOP)
+            pending[-1].result()
             try:
-                pending += [client.submit("t", payload) for payload in payloads[100:]]
-                pending[-1].result()
-            finally:
+                for index in paused:
+                    self.cluster.signal("replicas", index, signal.SIGSTOP)
                 self.cluster.signal("replicas", primary, signal.SIGKILL)
+                pending += [client.submit("t", payload) for payload in payloads[100:]]
+                self.assertRaises(MayHaveRunError, pending[100].result, timeout=2)
+            finally:
+                for index in paused:
+                    self.cluster.signal("replicas", index, signal.SIGCONT)
         self.assertEqual(len(self.assert_stored("t", payloads, pending)), 1)
 
     def test_an_edge_falls_silent(self) -> None:
