@@ -1,0 +1,169 @@
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// Version is that of the file: gzipped JSON lines, each an Event, the first a Header.
+const Version = 1
+
+// An Event is one line of the file. One field is set.
+type Event struct {
+	Header     *Header     `json:",omitzero"`
+	Call       *Call       `json:",omitzero"`
+	Answer     *Answer     `json:",omitzero"`
+	Handed     *Handed     `json:",omitzero"`
+	Outcome    *Outcome    `json:",omitzero"`
+	Record     *Record     `json:",omitzero"`
+	Reading    *Reading    `json:",omitzero"`
+	Inspection *Inspection `json:",omitzero"`
+	Position   *Position   `json:",omitzero"`
+	Table      *Table      `json:",omitzero"`
+	Fault      *Fault      `json:",omitzero"`
+	End        *End        `json:",omitzero"`
+}
+
+// A Writer writes a record. It is safe for concurrent use.
+type Writer struct {
+	start time.Time
+	file  *os.File
+
+	mu      sync.Mutex
+	zip     *gzip.Writer
+	encoder *json.Encoder
+	records map[Record]int
+	calls   int
+	err     error
+}
+
+// Create starts a record, and its clock.
+func Create(path string, h Header) (*Writer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	zip := gzip.NewWriter(file)
+	w := &Writer{start: time.Now(), file: file, zip: zip, encoder: json.NewEncoder(zip), records: map[Record]int{}}
+	h.Version = Version
+	w.Add(Event{Header: &h})
+	return w, nil
+}
+
+// Now reads the record's clock.
+func (w *Writer) Now() Time { return time.Since(w.start) }
+
+// Add appends an event. Close reports any failure.
+func (w *Writer) Add(e Event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.add(e)
+}
+
+func (w *Writer) add(e Event) {
+	if w.err == nil {
+		w.err = w.encoder.Encode(e)
+	}
+}
+
+// AddCall numbers, stamps and appends a call that is about to be sent.
+func (w *Writer) AddCall(c *Call) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.calls++
+	c.ID, c.At = w.calls, w.Now()
+	w.add(Event{Call: c})
+}
+
+// Intern returns the index of a record, and appends it if it is new.
+func (w *Writer) Intern(r Record) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	index, ok := w.records[r]
+	if !ok {
+		index = len(w.records)
+		w.records[r] = index
+		w.add(Event{Record: &r})
+	}
+	return index
+}
+
+// Size returns the bytes written so far.
+func (w *Writer) Size() (int64, error) { return w.file.Seek(0, io.SeekCurrent) }
+
+// Close finishes the file.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.zip.Close(), w.file.Close())
+}
+
+// Read reads a record.
+func Read(r io.Reader) (*History, error) {
+	zip, err := gzip.NewReader(r)
+	if err != nil {
+		return nil, fmt.Errorf("not a record: %w", err)
+	}
+	decoder := json.NewDecoder(zip)
+	var first Event
+	if err := decoder.Decode(&first); err != nil || first.Header == nil {
+		return nil, errors.New("not a record: it does not begin with a header")
+	}
+	if first.Header.Version != Version {
+		return nil, fmt.Errorf("the record has version %d, and this build reads version %d", first.Header.Version, Version)
+	}
+	h := &History{Header: *first.Header}
+	for line := 2; ; line++ {
+		var e Event
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			return h, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		if err := h.add(e); err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+func (h *History) add(e Event) error {
+	if e.Call != nil && e.Call.ID != len(h.Calls)+1 {
+		return fmt.Errorf("call %d is out of order", e.Call.ID)
+	}
+	if e.Answer != nil && (e.Answer.Call < 0 || e.Answer.Call > len(h.Calls)) {
+		return fmt.Errorf("there is no call %d", e.Answer.Call)
+	}
+	if e.Reading != nil {
+		for _, index := range e.Reading.Records {
+			if index < 0 || index >= len(h.Records) {
+				return fmt.Errorf("there is no record %d", index)
+			}
+		}
+	}
+	keep(&h.Calls, e.Call)
+	keep(&h.Answers, e.Answer)
+	keep(&h.Handed, e.Handed)
+	keep(&h.Outcomes, e.Outcome)
+	keep(&h.Records, e.Record)
+	keep(&h.Readings, e.Reading)
+	keep(&h.Inspections, e.Inspection)
+	keep(&h.Positions, e.Position)
+	keep(&h.Tables, e.Table)
+	keep(&h.Faults, e.Fault)
+	if e.End != nil {
+		h.End = e.End
+	}
+	return nil
+}
+
+func keep[T any](list *[]T, item *T) {
+	if item != nil {
+		*list = append(*list, *item)
+	}
+}

@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/promisecheck/history"
+	"corvale.example/harrowgate/promisecheck/raw"
+	"corvale.example/harrowgate/promisecheck/rig"
+)
+
+func (r *run) anHTTPS() string { return r.cluster.HTTPS[rand.IntN(len(r.cluster.HTTPS))] }
+
+// follow records what the library's consumer delivers while the faults go on.
+func (r *run) follow(ctx context.Context) error {
+	credential, err := client.LoadCredential(r.pem("consumer", r.name))
+	if err != nil {
+		return err
+	}
+	consumer, err := client.NewConsumer(client.ConsumerConfig{Edges: r.cluster.Edges, Credential: credential, Prefix: r.header.Prefix})
+	if err != nil {
+		return err
+	}
+	reading := history.Reading{Reader: "the following consumer"}
+	for {
+		batch, err := consumer.Next(ctx)
+		if err != nil {
+			r.log.Add(history.Event{Reading: &reading})
+			if ctx.Err() != nil {
+				err = nil
+			}
+			return errors.Join(err, consumer.Close())
+		}
+		for _, got := range batch.Records {
+			record := history.Record{Commit: got.Commit, Offset: got.Offset, Session: got.Session, Request: got.Request, Credential: got.Credential, Topic: got.Topic}
+			reading.Records = append(reading.Records, r.log.Intern(raw.Sighting(record, got.Payload)))
+		}
+		reading.Through = batch.Through
+	}
+}
+
+// poll reads the newest records over HTTPS, from the primary and each replica in turn.
+func (r *run) poll(ctx context.Context, reader *raw.HTTPS) {
+	var after uint64
+	for turn := 0; rig.Sleep(ctx, 50*time.Millisecond); turn++ {
+		limited, cancel := context.WithTimeout(ctx, 5*time.Second)
+		reading, err := reader.Read(limited, r.anHTTPS(), r.header.Prefix, after, turn%(r.cluster.Replicas+1)-1)
+		cancel()
+		if err == nil || len(reading.Records) > 0 {
+			r.log.Add(history.Event{Reading: &reading})
+			after = reading.Through
+		}
+	}
+}
+
+// movePosition raises and reopens a named position. Its prefix has no records,
+// so that it lets retention drop none.
+func (r *run) movePosition(ctx, load context.Context, reader *raw.HTTPS) error {
+	target := fmt.Sprintf("%s?prefix=%snone/", r.name, r.header.Prefix)
+	for rig.Sleep(load, 100*time.Millisecond) {
+		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPost, target); err == nil {
+			r.log.Add(history.Event{Position: &history.Position{Commit: commit}})
+		}
+		to := r.newest.Load()
+		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPut, fmt.Sprint(target, "&commit=", to)); err == nil {
+			r.log.Add(history.Event{Position: &history.Position{Raised: to, Commit: commit}})
+		}
+	}
+	return r.insist(ctx, func(ctx context.Context) error {
+		_, err := reader.Position(ctx, r.anHTTPS(), http.MethodDelete, r.name)
+		return err
+	})
+}
+
+func (r *run) countSessions(ctx context.Context) {
+	for rig.Sleep(ctx, time.Second) {
+		var status rig.Status
+		if r.cluster.Command(ctx, &status, "status") == nil {
+			for _, replica := range status.Replicas {
+				r.log.Add(history.Event{Table: &history.Table{Replica: replica.Index, Sessions: replica.Sessions}})
+			}
+		}
+	}
+}
+
+func (r *run) readReplicas(ctx context.Context, reader *raw.HTTPS) {
+	for replica := range r.cluster.Replicas {
+		r.problem(fmt.Sprint("reading replica ", replica), r.insist(ctx, func(ctx context.Context) error {
+			reading, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, 0, replica)
+			if err == nil {
+				reading.Final = true
+				r.log.Add(history.Event{Reading: &reading})
+			}
+			return err
+		}))
+	}
+}
+
+// insist repeats try until it succeeds, for the settling time at most.
+func (r *run) insist(ctx context.Context, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Settle)
+	defer cancel()
+	for {
+		if err := try(ctx); err == nil || !rig.Sleep(ctx, 250*time.Millisecond) {
+			return err
+		}
+	}
+}

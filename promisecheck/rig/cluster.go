@@ -1,0 +1,105 @@
+// Package rig reaches a cluster as an operator does, through the harrowgate
+// command and the cluster's folder. It can also start one, and break it.
+package rig
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// A Cluster is a running cluster's folder.
+type Cluster struct {
+	Binary   string // the harrowgate command
+	Dir      string
+	Replicas int
+	Edges    []string // binary listeners
+	HTTPS    []string
+}
+
+// Build builds the harrowgate command into dir. It must run inside the module.
+func Build(ctx context.Context, dir string) (string, error) {
+	binary := filepath.Join(dir, "harrowgate")
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "corvale.example/harrowgate/cmd/harrowgate").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building harrowgate (or name one with --harrowgate): %w: %s", err, out)
+	}
+	return binary, nil
+}
+
+// Open reads a cluster's addresses from its folder.
+func Open(binary, dir string) (*Cluster, error) {
+	text, err := os.ReadFile(filepath.Join(dir, "cluster.toml"))
+	if err != nil {
+		return nil, err
+	}
+	var file struct {
+		Replica []struct{}
+		Edge    []struct{ Binary, HTTPS string }
+	}
+	if err := toml.Unmarshal(text, &file); err != nil {
+		return nil, fmt.Errorf("cluster.toml: %w", err)
+	}
+	if len(file.Edge) == 0 {
+		return nil, errors.New("cluster.toml names no edge")
+	}
+	c := &Cluster{Binary: binary, Dir: dir, Replicas: len(file.Replica)}
+	for _, edge := range file.Edge {
+		c.Edges, c.HTTPS = append(c.Edges, edge.Binary), append(c.HTTPS, edge.HTTPS)
+	}
+	return c, nil
+}
+
+// Command runs an operator's command, and decodes what it prints into result, unless that is nil.
+func (c *Cluster) Command(ctx context.Context, result any, args ...string) error {
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, c.Binary, append(args, "--dir", c.Dir, "--json")...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return fmt.Errorf("harrowgate %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	if result == nil {
+		return nil
+	}
+	return json.Unmarshal(out, result)
+}
+
+// Issue writes NAME.pem for each name into the new folder out.
+func (c *Cluster) Issue(ctx context.Context, out, role, topics string, names ...string) error {
+	list := out + ".txt"
+	if err := os.WriteFile(list, []byte(strings.Join(names, "\n")+"\n"), 0o600); err != nil {
+		return err
+	}
+	return c.Command(ctx, nil, "credential", "issue", "--list", list, "--role", role, "--topics", topics, "--out", out)
+}
+
+// Status is the part of "harrowgate status" that is used here.
+type Status struct {
+	Primary  int
+	Replicas []struct{ Index, Sessions int }
+}
+
+// Settle waits until every replica is normal.
+func (c *Cluster) Settle(ctx context.Context, limit time.Duration) (Status, error) {
+	var status Status
+	err := c.Command(ctx, &status, "status", "--wait", "--timeout", limit.String())
+	return status, err
+}
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
