@@ -35,6 +35,9 @@ var (
 	rate        = flag.Float64("rate", 0, "writes/s in all, open loop and uneven across gateways; 0 for a closed loop")
 	payloadSize = flag.Int("payload", 256, "bytes in a payload")
 	https       = flag.Bool("https", false, "write over HTTPS, one call at a time on each connection")
+	consume     = flag.Bool("consume", false, "after the warmup, also time a consumer that starts from the oldest record")
+	rtt         = flag.Duration("rtt", 0, "round trip from edges to replicas, and from the consumer to edges")
+	bandwidth   = flag.Float64("bandwidth", 100, "with -rtt, MB/s of each of those connections")
 	warmup      = flag.Duration("warmup", time.Second, "time before measuring")
 	profile     = flag.String("profile", "", "save a CPU profile of the first edge in this file")
 	duration    = flag.Duration("duration", 4*time.Second, "time measured")
@@ -60,9 +63,14 @@ func run() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	retention := admin.Configure{MaxBytes: new(int64(512 << 20))} // nobody reads the records
+	retention := admin.Configure{MaxBytes: new(int64(1 << 30))} // nobody reads the records
 	if _, err := cluster.Admin.Commit(ctx, admin.Change{Configure: &retention}); err != nil {
 		return err
+	}
+	if *rtt > 0 {
+		if err := moveEdgesAway(ctx, cluster); err != nil {
+			return err
+		}
 	}
 
 	empty := measure(cluster)
@@ -137,6 +145,9 @@ func load(ctx context.Context, cluster *local.Cluster, gateways []gateway) (befo
 	time.Sleep(*warmup)
 	before = measure(cluster)
 	measuring.Store(true)
+	if *consume {
+		group.Go(func() error { return catchUp(ctx, cluster) })
+	}
 	if *profile != "" {
 		group.Go(func() error { return saveProfile(cluster.Config.Edges[0].Metrics) })
 	}
