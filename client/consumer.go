@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -149,8 +148,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 			c.cancel(err)
 			return Batch{}, err
 		}
-		seen := sort.Search(len(c.records), func(i int) bool { return c.records[i].Commit > f.delivered })
-		f.batch.Records = c.records[seen:]
+		f.batch.Records = c.records
 		return f.batch, nil
 	}
 }

@@ -61,8 +61,7 @@ func TestConsumerReadsItsPrefixOnceThroughLostAnswers(t *testing.T) {
 	})
 }
 
-// The payloads' sizes swing, so that reads made ahead both overlap and leave gaps.
-func TestCatchingUpInParallelSkipsAndRepeatsNothing(t *testing.T) {
+func TestCatchingUpSkipsAndRepeatsNothingThoughAnAnswerIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFake(t, nil)
 		publisher := f.client(Config{})
@@ -73,6 +72,7 @@ func TestCatchingUpInParallelSkipsAndRepeatsNothing(t *testing.T) {
 		}
 		check(t, publisher.Close(t.Context()))
 
+		f.with(func() { f.loseFollowed = 5 })
 		c, next := f.consumer(ConsumerConfig{}), uint64(0)
 		for batch := (Batch{}); !batch.CaughtUp; {
 			var err error
@@ -95,7 +95,7 @@ func TestCatchingUpInParallelSkipsAndRepeatsNothing(t *testing.T) {
 				}
 			}
 		})
-		if next != records || len(f.conns) != 2+maxScouts || open != 1 {
+		if next != records || len(f.conns) != 3 || open != 1 {
 			t.Errorf("%d records over %d connections, of which %d are still open", next, len(f.conns), open)
 		}
 	})

@@ -119,6 +119,20 @@ func (x *exchange) ask(ctx context.Context, wait time.Duration, answer wire.Type
 	}
 }
 
+// next returns the answer that follows the last one unasked. It carries the next
+// id, so a lost one cannot be passed over. On any failure next returns nil, and
+// the caller asks afresh.
+func (x *exchange) next(ctx context.Context, answer wire.Type) *[]byte {
+	frame, err := x.try(ctx, 0, answer, nil)
+	if errors.Is(err, errSilent) {
+		x.timeouts++
+	}
+	if err != nil {
+		x.hangUp()
+	}
+	return frame
+}
+
 func (x *exchange) try(ctx context.Context, wait time.Duration, answer wire.Type, request func(id uint64) []byte) (*[]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, wait+exchangePatience<<min(x.timeouts, maxPatienceDoubling), errSilent)
 	defer cancel()
@@ -128,8 +142,10 @@ func (x *exchange) try(ctx context.Context, wait time.Duration, answer wire.Type
 		}
 	}
 	x.lastID++
-	if err := x.stream.conn.Send(request(x.lastID)); err != nil {
-		return nil, err
+	if request != nil {
+		if err := x.stream.conn.Send(request(x.lastID)); err != nil {
+			return nil, err
+		}
 	}
 	return x.stream.receive(ctx, func(f wire.Frame) bool {
 		return f.Type() == answer && len(f.Body()) >= 8 && binary.LittleEndian.Uint64(f.Body()) == x.lastID

@@ -30,10 +30,11 @@ type fake struct {
 }
 
 type faults struct {
-	down        map[string]bool // edges that refuse connections
-	loseAnswers bool
-	blockSends  bool
-	refusal     *wire.Error // sent in place of a greeting
+	down                   map[string]bool // edges that refuse connections
+	loseAnswers            bool
+	followed, loseFollowed int // answers sent unasked, and which of them to lose
+	blockSends             bool
+	refusal                *wire.Error // sent in place of a greeting
 }
 
 func newFake(t *testing.T, limits func(*broker.Limits)) *fake {
@@ -111,9 +112,29 @@ func (c *fakeConn) Send(frame []byte) error {
 	}
 	answer := c.cluster.Handle(time.Since(c.born), "gw", frame)
 	if answer != nil && !c.loseAnswers {
-		time.AfterFunc(fakeTrip, func() { c.receiver.Frame(answer) })
+		answers := c.follow(frame, answer)
+		time.AfterFunc(fakeTrip, func() {
+			for _, answer := range answers {
+				c.receiver.Frame(answer)
+			}
+		})
 	}
 	return nil
+}
+
+// follow returns a frame's answer, and those that an edge would send after it.
+func (c *fakeConn) follow(frame, answer wire.Frame) []wire.Frame {
+	answers := []wire.Frame{answer}
+	var read wire.Read
+	var records wire.Records
+	for frame.Type() == wire.TypeFollow && read.Decode(frame.Body()) == nil && records.Decode(answer.Body()) == nil && records.More() {
+		read.ID, read.After = records.ID+1, records.Through
+		answer = c.cluster.Handle(time.Since(c.born), "gw", read.Append(nil))
+		if c.followed++; c.followed != c.loseFollowed {
+			answers = append(answers, answer)
+		}
+	}
+	return answers
 }
 
 func (c *fakeConn) Close() error {

@@ -50,6 +50,7 @@ func TestBadFramesCloseOnlyTheirOwnConnection(t *testing.T) {
 		{"gateway acts as an edge", Gateway, (&wire.Batch{}).Append(nil), wire.CodeMalformed, "frame type 64"},
 		{"gateway acts as a replica", Gateway, (&wire.State{}).Append(nil), wire.CodeMalformed, "frame type 66"},
 		{"gateway reads", Gateway, (&wire.Read{}).Append(nil), wire.CodeForbidden, "role gateway"},
+		{"gateway follows", Gateway, (&wire.Read{Follow: true}).Append(nil), wire.CodeForbidden, "role gateway"},
 		{"gateway keeps a position", Gateway, (&wire.Position{Op: wire.PositionOpen, Name: []byte("p")}).Append(nil), wire.CodeForbidden, "role gateway"},
 		{"consumer writes", Consumer, submit(writeOf("t", "")), wire.CodeForbidden, "role consumer"},
 		{"admin closes a session", Admin, (&wire.Close{Session: 2}).Append(nil), wire.CodeForbidden, "role admin"},

@@ -119,7 +119,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request) (pause time.Du
 	case wire.TypePing:
 		c.pong(now, conn, r.id)
 		return c.chargeChatter(now, conn.credential)
-	case wire.TypeRead:
+	case wire.TypeRead, wire.TypeFollow:
 		c.read(conn, r)
 		return c.chargeChatter(now, conn.credential)
 	default:

@@ -28,7 +28,7 @@ func (c *Core) read(conn *Conn, r *Request) {
 		conn.reads++
 		conn.credential.reads++
 		c.stats.Reads++
-		m.Prefix = slices.Clone(m.Prefix)
+		m.Prefix, m.Follow = slices.Clone(m.Prefix), r.frameType == wire.TypeFollow
 		if conn.style == Calls {
 			// A caller expects to read what it has just been told is written.
 			m.AtLeast = max(m.AtLeast, c.cluster.commit)

@@ -58,11 +58,11 @@ func (conn *Conn) Parse(frame wire.Frame, r *Request) error {
 			return r.parseClose()
 		}
 		return r.parseSubmit(id)
-	case wire.TypeRead, wire.TypePosition:
+	case wire.TypeRead, wire.TypeFollow, wire.TypePosition:
 		if id.Role == Gateway {
 			return forbidden("only a consumer may read records and keep positions, and %q has the role %s", id.Name, id.Role)
 		}
-		if r.frameType == wire.TypeRead {
+		if r.frameType != wire.TypePosition {
 			return r.parseRead(id)
 		}
 		return r.parsePosition(id)

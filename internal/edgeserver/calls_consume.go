@@ -2,6 +2,7 @@ package edgeserver
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -67,7 +68,7 @@ func (l *listing) next() (done bool, err error) {
 		l.server.relay.read(l.r.Context(), l.conn, o.read, func(_ wire.Frame, records *wire.Records) {
 			done, err = l.take(records)
 		})
-		return done, err
+		return done, cmp.Or(err, l.r.Context().Err())
 	}
 	var refusal wire.Records
 	if err := refusal.Decode(o.frame.Body()); err != nil {

@@ -106,7 +106,7 @@ func (p *poller) run(ctx context.Context) error {
 		began = began.Add(sinceLast)
 		ready, open := p.claim(events[:count])
 
-		for shares := (len(ready) + streamsPerReader/2) / streamsPerReader; shares > 1 && p.recruit(); shares-- {
+		for shares := (len(ready) + streamsPerReader/2) / streamsPerReader; shares > 1 && take(p.readers); shares-- {
 			share := ready[:len(ready)/shares]
 			ready = ready[len(share):]
 			readers.Go(func() {
@@ -127,15 +127,6 @@ func (p *poller) run(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (p *poller) recruit() bool {
-	select {
-	case p.readers <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }
 
 // claim returns the streams that have input and no reader, and how many are open.

@@ -4,17 +4,23 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/wire"
 )
 
 const (
 	// maxReadBytes is about the most that one read brings.
 	maxReadBytes = 1 << 20
+	// maxFollowBytes replaces it for a follower that is behind, and took its last
+	// answer within quickDelivery. A replica is asked once a round trip, so this
+	// much must outlast one.
+	maxFollowBytes = 3 << 20
+	quickDelivery  = 250 * time.Millisecond
+	// maxFollowers bounds the followers whose reads overlap. Others take one read
+	// after another.
+	maxFollowers = 32
 	maxReadWait  = 30 * time.Second
 	// readTimeout is how long a replica may take beyond a read's wait.
 	readTimeout = 10 * time.Second
@@ -24,7 +30,10 @@ const (
 	maxIdleReadLinks = 16
 )
 
-var errNoReplica = errors.New("no replica that could answer it is serving")
+var (
+	errNoReplica = errors.New("no replica that could answer it is serving")
+	errAbandoned = errors.New("the replica stopped serving, or took too long")
+)
 
 // A relay passes reads to replicas, each on a connection that carries nothing
 // else meanwhile. So records never queue in front of a write's answer.
@@ -32,7 +41,10 @@ type relay struct {
 	server *server
 	// fetching has a token for each read that is at a replica.
 	fetching chan struct{}
-	buffers  sync.Pool // of *wire.Frame
+	// following has one for each follower whose reads overlap. It keeps its link,
+	// and no other token, while its client is slow.
+	following chan struct{}
+	buffers   sync.Pool // of *wire.Frame
 
 	mu   sync.Mutex
 	idle [][]*tls.Conn // by replica
@@ -41,75 +53,11 @@ type relay struct {
 func newRelay(s *server, files int) *relay {
 	replicas := len(s.config.Replicas)
 	return &relay{
-		server:   s,
-		fetching: make(chan struct{}, max(files-replicas*maxIdleReadLinks, files/2)),
-		buffers:  sync.Pool{New: func() any { return new(wire.Frame) }},
-		idle:     make([][]*tls.Conn, replicas),
-	}
-}
-
-// read completes a read that the core has permitted. deliver gets the answer,
-// both whole and decoded, and must not keep it.
-func (r *relay) read(ctx context.Context, conn *edge.Conn, read *wire.Read, deliver func(wire.Frame, *wire.Records)) {
-	buffer := r.buffers.Get().(*wire.Frame)
-	defer r.buffers.Put(buffer)
-
-	if read.MaxBytes == 0 || read.MaxBytes > maxReadBytes {
-		read.MaxBytes = maxReadBytes
-	}
-	read.Wait = min(read.Wait, uint32(maxReadWait/time.Millisecond))
-	var records wire.Records
-	if err := r.fetch(ctx, conn, read, buffer, &records); err != nil {
-		if ctx.Err() == nil {
-			r.server.sparse.warn("a read must be tried again", "error", err)
-		}
-		records = wire.Records{ID: read.ID, Result: wire.RetryLater, Through: read.After}
-		*buffer = records.Append((*buffer)[:0])
-	}
-	deliver(*buffer, &records)
-
-	s := r.server
-	s.lock()
-	s.core.ReadDone(conn, records.Through > read.After)
-	s.unlock()
-}
-
-func (r *relay) fetch(ctx context.Context, conn *edge.Conn, read *wire.Read, buffer *wire.Frame, records *wire.Records) error {
-	select {
-	case r.fetching <- struct{}{}:
-		defer func() { <-r.fetching }()
-	default:
-		return fmt.Errorf("the edge is at its limit of %d reads at once", cap(r.fetching))
-	}
-	s := r.server
-	index, ok := s.core.ReadFrom(s.lock(), conn, read)
-	s.unlock()
-	if !ok {
-		return errNoReplica
-	}
-
-	link := r.takeIdle(index)
-	for {
-		reused := link != nil
-		if !reused {
-			var err error
-			if link, err = s.dialReplica(ctx, index); err != nil {
-				return err
-			}
-		}
-		watched, cancel := r.watch(ctx, index, time.Duration(read.Wait)*time.Millisecond+readTimeout)
-		err := exchange(watched, link, read, buffer, records)
-		expired := watched.Err() != nil
-		cancel()
-		if err == nil && !expired {
-			r.putIdle(index, link)
-			return nil
-		}
-		_ = link.NetConn().Close()
-		// An idle link dies unnoticed when its replica restarts.
-		if link = nil; err == nil || !reused || expired {
-			return err
-		}
+		server:    s,
+		fetching:  make(chan struct{}, max(files-replicas*maxIdleReadLinks, files/2)),
+		following: make(chan struct{}, min(maxFollowers, files/16)),
+		buffers:   sync.Pool{New: func() any { return new(wire.Frame) }},
+		idle:      make([][]*tls.Conn, replicas),
 	}
 }
 
@@ -131,25 +79,6 @@ func (r *relay) watch(ctx context.Context, index int, timeout time.Duration) (co
 		cancel()
 	})
 	return ctx, cancel
-}
-
-// exchange sends a read and receives its answer. If ctx ends first it closes
-// the link.
-func exchange(ctx context.Context, link *tls.Conn, read *wire.Read, buffer *wire.Frame, records *wire.Records) error {
-	defer context.AfterFunc(ctx, func() { _ = link.NetConn().Close() })()
-	if _, err := link.Write(read.Append((*buffer)[:0])); err != nil {
-		return err
-	}
-	for {
-		frame, err := wire.ReadFrame(link, *buffer, wire.MaxFrame)
-		if err != nil {
-			return err
-		}
-		// A new link first brings the replica's state.
-		if *buffer = frame; frame.Type() == wire.TypeRecords {
-			return records.Decode(frame.Body())
-		}
-	}
 }
 
 func (r *relay) takeIdle(index int) *tls.Conn {

@@ -211,6 +211,16 @@ func signal(due chan<- struct{}) {
 	}
 }
 
+// take takes a token if one is free.
+func take(tokens chan<- struct{}) bool {
+	select {
+	case tokens <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 func (s *server) tick(ctx context.Context) {
 	ticker := time.NewTicker(edge.TickInterval)
 	defer ticker.Stop()

@@ -287,6 +287,44 @@ func TestAConsumerThatStallsSlowsNobodyAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
+	e := startEdge(t)
+	g := e.gateway("g")
+	const written = 40
+	for n := range uint64(written) {
+		g.publish(n+1, make([]byte, n<<12))
+	}
+	// More than may overlap their reads, and all slow to begin with.
+	var followers []*peer
+	for i := range maxFollowers + 2 {
+		p := e.connect(e.credential("c", pki.RoleConsumer))
+		_ = p.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10)
+		p.send((&wire.Read{ID: 7, Follow: true, Limit: uint32(i % 2 * 3)}).Append(nil))
+		followers = append(followers, p)
+	}
+	for _, p := range followers {
+		var records wire.Records
+		var r wire.Record
+		id, offset := uint64(7), uint64(0)
+		for more := true; more; more = records.More() {
+			if p.receive(wire.TypeRecords, &records); records.ID != id {
+				t.Fatalf("answer %d came in place of %d", records.ID, id)
+			}
+			for data := records.Data; len(data) > 0; offset++ {
+				if data = must(r.Next(data)); r.Offset != offset {
+					t.Fatalf("offset %d came in place of %d", r.Offset, offset)
+				}
+			}
+			id++
+		}
+		if offset != written {
+			t.Fatalf("%d records, then %v", offset, records.Result)
+		}
+		p.send((&wire.Ping{}).Append(nil))
+		p.receive(wire.TypePong, new(wire.Pong)) // and nothing before it
+	}
+}
+
 func TestABusyPortIsNamed(t *testing.T) {
 	e := startEdge(t)
 	cfg := e.edgeConfig()

@@ -14,11 +14,20 @@ type Read struct {
 	Wait     uint32 // milliseconds to wait while there is no such record
 	Replica  uint8  // 0 for any replica, otherwise its index + 1
 	Prefix   []byte
+
+	// Follow makes the frame a TypeFollow, which only an edge takes. It answers
+	// as if the client sent the next read, with the next ID, after each Records
+	// that has More. Decode leaves it false, since it is not in the body.
+	Follow bool
 }
 
 // Append appends the frame.
 func (m *Read) Append(b []byte) []byte {
-	out := le.AppendUint64(le.AppendUint64(le.AppendUint64(Begin(b, TypeRead), m.ID), m.After), m.AtLeast)
+	t := TypeRead
+	if m.Follow {
+		t = TypeFollow
+	}
+	out := le.AppendUint64(le.AppendUint64(le.AppendUint64(Begin(b, t), m.ID), m.After), m.AtLeast)
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Limit), m.MaxBytes), m.Wait)
 	return End(AppendText(append(out, m.Replica), m.Prefix), len(b))
 }
@@ -51,6 +60,9 @@ type Records struct {
 	Count   uint32
 	Data    []byte // the records; read them with Record.Next
 }
+
+// More reports whether the replica has more to read after this answer.
+func (m *Records) More() bool { return m.Result == OK && m.Through < m.Head }
 
 func (m *Records) appendHead(b []byte) []byte {
 	b = append(le.AppendUint64(Begin(b, TypeRecords), m.ID), byte(m.Result))

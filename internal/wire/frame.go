@@ -53,6 +53,7 @@ const (
 	TypeRecords
 	TypePosition
 	TypePositioned
+	TypeFollow
 )
 
 // Frames between an edge and a replica.

@@ -129,6 +129,14 @@ func TestFrameVectors(t *testing.T) {
 			covered[Frame(v.Bytes).Type()] = true
 			value := reflect.ValueOf(m).Elem()
 			got := describe("", value).(map[string]any)
+			if m, ok := m.(*Read); ok {
+				delete(got, "follow")
+				follow, want := *m, bytes.Clone(v.Bytes)
+				follow.Follow, want[HeaderSize-1] = true, 12
+				if frame := follow.Append(nil); !bytes.Equal(frame, want) {
+					t.Errorf("as a Follow it is %x, and should differ only in its type", frame)
+				}
+			}
 			if m, ok := m.(*Records); ok {
 				records, err := splitRecords(m.Data)
 				if err != nil {

@@ -77,7 +77,7 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 		must(m.Decode(cmd.Body))
 		_, commit := c.Broker.Applied()
 		return (&wire.Pong{Token: m.Token, Commit: commit}).Append(nil)
-	case wire.TypeRead:
+	case wire.TypeRead, wire.TypeFollow:
 		var m wire.Read
 		must(m.Decode(cmd.Body))
 		answer, _, err := c.Broker.NewReader(&c.log).Read(nil, &m)
