@@ -133,10 +133,9 @@ func (c *cluster) answer(dst []byte, batch *wire.Batch) []byte {
 	return dst
 }
 
-func (c *cluster) read(read *wire.Read) (frame []byte) {
+func (c *cluster) read(read *wire.Read) []byte {
 	for deadline := time.Now().Add(time.Duration(read.Wait) * time.Millisecond); ; time.Sleep(time.Millisecond) {
-		var head wire.Records
-		c.locked(func() { frame, head, _ = c.primary.Read(read) })
+		frame, head, _ := c.primary.Read(read)
 		if head.Count > 0 || !time.Now().Before(deadline) {
 			return frame
 		}

@@ -2,6 +2,7 @@
 package edgetest
 
 import (
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/broker"
@@ -10,7 +11,7 @@ import (
 )
 
 // A Primary is the real state machine over a log in memory, which commits each
-// batch at once. It is not safe for concurrent use.
+// batch at once. Only Read may run beside other calls.
 type Primary struct {
 	Broker *broker.Broker
 	// Now is the log time of the next entry.
@@ -46,7 +47,8 @@ func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
 	entry := vsr.Seal(header, p.buffer)
 	if p.last = entry.Header; !p.Forget {
-		p.log, p.buffer = append(p.log, entry), nil
+		p.log.add(entry)
+		p.buffer = nil
 	}
 	p.Broker.Apply(entry, parts)
 }
@@ -97,17 +99,32 @@ func (p *Primary) Revoked() wire.Revoked {
 
 // Read returns the Records frame that answers a read now.
 func (p *Primary) Read(read *wire.Read) ([]byte, wire.Records, error) {
-	return p.Broker.NewReader(p.log).Read(nil, read)
+	return p.Broker.NewReader(&p.log).Read(nil, read)
 }
 
-type memoryLog []vsr.Entry
+type memoryLog struct {
+	mu      sync.Mutex
+	entries []vsr.Entry
+}
 
-func (l memoryLog) Read(from vsr.Op, _ int) ([]vsr.Entry, error) { return l[from-1 : from], nil }
+func (l *memoryLog) add(entry vsr.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.entries = append(l.entries, entry)
+}
 
-func (l memoryLog) Locate(number uint64) vsr.Op {
-	for i := range l {
-		if l[i].Last >= number {
-			return l[i].Op
+func (l *memoryLog) Read(from vsr.Op, _ int) ([]vsr.Entry, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.entries[from-1 : from : from], nil
+}
+
+func (l *memoryLog) Locate(number uint64) vsr.Op {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.entries {
+		if l.entries[i].Last >= number {
+			return l.entries[i].Op
 		}
 	}
 	return 0
