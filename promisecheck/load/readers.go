@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/client"
@@ -44,17 +45,21 @@ func (r *run) follow(ctx context.Context) error {
 	}
 }
 
-// poll reads the newest records over HTTPS, from the primary and each replica in turn.
+// poll reads the newest records over HTTPS, as often from the primary as from a
+// named replica. No read waits for another, so some reach a node as it wakes.
 func (r *run) poll(ctx context.Context, reader *raw.HTTPS) {
-	var after uint64
-	for turn := 0; rig.Sleep(ctx, 50*time.Millisecond); turn++ {
-		limited, cancel := context.WithTimeout(ctx, 5*time.Second)
-		reading, err := reader.Read(limited, r.anHTTPS(), r.header.Prefix, after, turn%(r.cluster.Replicas+1)-1)
-		cancel()
-		if err == nil || len(reading.Records) > 0 {
-			r.log.Add(history.Event{Reading: &reading})
-			after = reading.Through
-		}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for rig.Sleep(ctx, time.Duration(r.slow*float64(40*time.Millisecond))) {
+		reads.Go(func() {
+			const overlap = 50 // commit numbers
+			limited, cancel := context.WithTimeout(ctx, 2*time.Second)
+			defer cancel()
+			after, replica := max(r.newest.Load(), overlap)-overlap, max(-1, rand.IntN(2*r.cluster.Replicas)-r.cluster.Replicas)
+			if reading, err := reader.Read(limited, r.anHTTPS(), r.header.Prefix, after, replica); err == nil || len(reading.Records) > 0 {
+				r.log.Add(history.Event{Reading: &reading})
+			}
+		})
 	}
 }
 

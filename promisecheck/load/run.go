@@ -59,12 +59,12 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	r.slow = max(1, float64(o.Gateways)*o.Duration.Seconds()/fullPace)
 	var limits struct {
 		Sessions int
-		Lease    time.Duration `json:"lease_ms"`
+		LeaseMS  int `json:"lease_ms"`
 	}
 	if err := cluster.Command(ctx, &limits, "limits", "--timeout", o.Settle.String()); err != nil {
 		return err
 	}
-	r.header = history.Header{Seed: o.Seed, Prefix: r.name + "/", Replicas: cluster.Replicas, Slots: limits.Sessions, Lease: limits.Lease * time.Millisecond}
+	r.header = history.Header{Seed: o.Seed, Prefix: r.name + "/", Replicas: cluster.Replicas, Slots: limits.Sessions, Lease: time.Duration(limits.LeaseMS) * time.Millisecond}
 	var names []string
 	for i := range o.Gateways {
 		names = append(names, fmt.Sprint(r.name, "-", i))

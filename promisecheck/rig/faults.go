@@ -42,22 +42,34 @@ const TooMuch = "roll-back-all"
 var faults = map[string]func(e *episode) []step{
 	TooMuch: func(e *episode) []step {
 		ready, spoil := e.spoil(rollBack, e.replicas)
-		return []step{ready, e.progress, func() error { return end(syscall.SIGKILL, e.replicas...) }, spoil, func() error { return start(e.replicas...) }}
+		return []step{ready, e.progress, e.killAll, spoil, e.startAll}
 	},
-	"kill-primary":  func(e *episode) []step { return e.restart(syscall.SIGKILL, nil, e.order[:1]) },
-	"kill-two":      func(e *episode) []step { return e.restart(syscall.SIGKILL, nil, e.order[:2]) },
-	"term-primary":  func(e *episode) []step { return e.restart(syscall.SIGTERM, nil, e.order[:1]) },
-	"kill-edge":     func(e *episode) []step { return e.restart(syscall.SIGKILL, nil, e.anEdge()) },
-	"wipe":          func(e *episode) []step { return e.restart(syscall.SIGKILL, wipe, e.oneOrTwo()) },
-	"roll-back":     func(e *episode) []step { return e.restart(syscall.SIGKILL, rollBack, e.oneOrTwo()) },
-	"flip":          func(e *episode) []step { return e.restart(syscall.SIGKILL, flip, e.oneOrTwo()) },
-	"pause-primary": func(e *episode) []step { return e.pause(e.order[:1]) },
-	"pause-two":     func(e *episode) []step { return e.pause(e.order[:2]) },
-	"pause-edge":    func(e *episode) []step { return e.pause(e.anEdge()) },
-	"cut":           func(e *episode) []step { return e.cut(nil) },
-	"cut-wipe":      func(e *episode) []step { return e.cut(wipe) },
-	"cut-roll-back": func(e *episode) []step { return e.cut(rollBack) },
-	"cut-flip":      func(e *episode) []step { return e.cut(flip) },
+	"kill-primary":           func(e *episode) []step { return e.restart(syscall.SIGKILL, nil, e.order[:1]) },
+	"kill-two":               func(e *episode) []step { return e.restart(syscall.SIGKILL, nil, e.order[:2]) },
+	"term-primary":           func(e *episode) []step { return e.restart(syscall.SIGTERM, nil, e.order[:1]) },
+	"kill-edge":              func(e *episode) []step { return e.restart(syscall.SIGKILL, nil, e.anEdge()) },
+	"wipe":                   func(e *episode) []step { return e.restart(syscall.SIGKILL, wipe, e.oneOrTwo()) },
+	"roll-back":              func(e *episode) []step { return e.restart(syscall.SIGKILL, rollBack, e.oneOrTwo()) },
+	"flip":                   func(e *episode) []step { return e.restart(syscall.SIGKILL, flip, e.oneOrTwo()) },
+	"pause-primary":          func(e *episode) []step { return e.pause(e.order[:1]) },
+	"pause-two":              func(e *episode) []step { return e.pause(e.order[:2]) },
+	"pause-edge":             func(e *episode) []step { return e.pause(e.anEdge()) },
+	"cut":                    func(e *episode) []step { return e.cut(nil) },
+	"cut-wipe":               func(e *episode) []step { return e.cut(wipe) },
+	"cut-roll-back":          func(e *episode) []step { return e.cut(rollBack) },
+	"cut-flip":               func(e *episode) []step { return e.cut(flip) },
+	"pause-primary-and-edge": func(e *episode) []step { return e.pause(append(e.anEdge(), e.order[0])) },
+	"kill-three": func(e *episode) []step {
+		return []step{func() error { return end(syscall.SIGKILL, e.order[:3]...) }, e.moment, func() error { return start(e.order[:3]...) }}
+	},
+	// The next two strike again before the first fault has healed.
+	"wipe-then-cut": func(e *episode) []step {
+		return append(e.restart(syscall.SIGKILL, wipe, e.order[:2]), e.moment, e.killAll, e.startAll)
+	},
+	"cut-twice": func(e *episode) []step {
+		harm := []damage{wipe, rollBack, flip}[e.Random.IntN(3)]
+		return append(e.cut(harm), e.moment, e.killAll, e.startAll)
+	},
 	"handover": func(e *episode) []step {
 		return []step{func() error { return e.Command(e.ctx, nil, "handover", "--timeout", patience.String()) }}
 	},
@@ -191,20 +203,28 @@ func (e *episode) cut(harm damage) []step {
 		ready,
 		func() error { return signal(syscall.SIGSTOP, lagging...) },
 		e.progress,
-		func() error {
-			err := end(syscall.SIGKILL, e.replicas...)
-			e.fault.Outage[0] = e.Log.Now()
-			return err
-		},
+		e.killAll,
 		spoil,
-		func() (err error) {
-			Sleep(e.ctx, time.Duration(e.Random.IntN(2500))*time.Millisecond)
-			e.fault.Outage[1] = e.Log.Now()
-			for _, i := range e.Random.Perm(len(e.replicas)) {
-				err = errors.Join(err, start(e.replicas[i]))
-				Sleep(e.ctx, time.Duration(e.Random.IntN(150))*time.Millisecond)
-			}
-			return err
-		},
+		func() error { Sleep(e.ctx, time.Duration(e.Random.IntN(2500))*time.Millisecond); return nil },
+		e.startAll,
 	}
+}
+
+func (e *episode) moment() error {
+	Sleep(e.ctx, time.Duration(e.Random.IntN(150))*time.Millisecond)
+	return e.ctx.Err()
+}
+
+func (e *episode) killAll() error {
+	err := end(syscall.SIGKILL, e.replicas...)
+	e.fault.Outage = [2]history.Time{e.Log.Now(), e.Log.Now()}
+	return err
+}
+
+func (e *episode) startAll() (err error) {
+	e.fault.Outage[1] = e.Log.Now()
+	for _, i := range e.Random.Perm(len(e.replicas)) {
+		err = errors.Join(err, e.moment(), start(e.replicas[i]))
+	}
+	return err
 }
