@@ -49,7 +49,12 @@ use, and lost its turn.
 A test in which 50 gateways share 5 slots showed it: the first gateway's third registration was turned away
 while the table was turning over freely. Now a credit that became a session is deducted until the primary speaks
 again, and every gateway's count of turns is within 2 of the first one's. Other edges can still win a slot first;
-then the registration goes back into the queue once, and the edge waits for new credits.
+then the registration goes back to its place, up to 8 times, and the edge waits for new credits.
+
+A second leak showed only on real processes. A gateway with a backlog sends its next registration right behind its
+close. The edge's question, "does this need a slot?", is answered outside the log, so it overtook the close, found
+the old session and said "no, it is a takeover". That gateway never yielded. The question now waits for the
+credential's closes to be applied.
 
 ## Who stays in the queue
 

@@ -19,6 +19,9 @@ const (
 	grace = 15 * time.Second
 	// maxApplication bounds the frames queued under one nonce.
 	maxApplication = 2 * wire.MaxWindow
+	// maxLostRaces is how often a registration goes back to its place in silence
+	// after other edges took the slot that its credit was for.
+	maxLostRaces = 8
 	// priorityLead puts priority credentials ahead of any real wait.
 	priorityLead = 1 << 62
 )
@@ -286,10 +289,10 @@ func (c *Core) registrationAnswered(now time.Duration, t ticket, cmd *wire.Comma
 		c.admission.priorityCredits = 0
 	}
 	var m wire.Submit
-	if t.requeued || t.conn.closed || m.Decode(cmd.Body) != nil {
+	if t.lostRaces >= maxLostRaces || t.conn.closed || m.Decode(cmd.Body) != nil {
 		return false
 	}
-	t.credit, t.requeued = false, true
+	t.credit, t.lostRaces = false, t.lostRaces+1
 	s := summarize(&m, cmd.Denied)
 	if c.apply(now, t, &s, cmd.Body) {
 		c.enqueue(cred)

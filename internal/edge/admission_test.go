@@ -104,6 +104,10 @@ func TestARegistrationThatLosesTheRaceForASlotWaitsInstead(t *testing.T) {
 	loser.submit(1)
 	loser.submit(2)
 	w.settle()
+	for range 3 {
+		w.fromReplica(0, outdated.Append(nil))
+		w.settle()
+	}
 	loser.expect("")
 	holder.close()
 	w.settle()

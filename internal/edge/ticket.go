@@ -25,9 +25,9 @@ type ticket struct {
 	size   int
 	slots  uint32 // of the credential's flying
 	credit bool   // it uses one of the edge's credits for registrations
-	// requeued says that the table turned this registration away once already,
-	// in spite of a credit.
-	requeued bool
+	// lostRaces is how often the table has turned this registration away in spite
+	// of a credit.
+	lostRaces uint8
 }
 
 // A waiter is a command that the edge keeps back: an early arrival, or a
