@@ -339,7 +339,7 @@ func TestDiskThatFillsBehindTheReplicasBacksLosesNothing(t *testing.T) {
 func TestPrimaryThatCannotTakeWritesGivesWay(t *testing.T) {
 	c := start(t, local.Options{Faults: true})
 	l := c.startLoad(lightTraffic)
-	for _, disable := range []func(*local.Replica, bool) error{(*local.Replica).FillDisk, (*local.Replica).MuteEdges} {
+	for _, disable := range []func(*local.Replica, bool) error{(*local.Replica).FillDisk, (*local.Replica).MuteEdges, (*local.Replica).CutEdges} {
 		primary, _ := c.roles()
 		c.must(disable(primary, true))
 		c.awaitSuccessor(primary)

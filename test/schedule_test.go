@@ -15,6 +15,8 @@ import (
 const (
 	maxStagger = 400 * time.Millisecond // between the beginnings of a round's faults
 	maxHold    = 900 * time.Millisecond // between one fault's steps
+	// Now and then a step waits longer than the timeouts of links and handshakes.
+	longHold, longHoldOdds = 3500 * time.Millisecond, 20
 )
 
 // A round is one or two overlapping faults on different nodes and, now and
@@ -60,6 +62,7 @@ var replicaFaults = []fault{
 		return cutFor(func() (action, error) { return o.Sever(r.Index, other) })
 	}},
 	{"mute_edges", func(_ *round, r *local.Replica) []action { return onAndOff(r.MuteEdges) }},
+	{"cut_edges", func(_ *round, r *local.Replica) []action { return onAndOff(r.CutEdges) }},
 	{"stall_disk", func(_ *round, r *local.Replica) []action { return onAndOff(r.StallDisk) }},
 	{"full_disk", func(_ *round, r *local.Replica) []action { return onAndOff(r.FillDisk) }},
 	{"failed_sync", func(_ *round, r *local.Replica) []action { return []action{r.FailSync, reboot(r.Node)} }},
@@ -169,6 +172,9 @@ func (o *round) add(name, target string, actions []action) {
 	for i, do := range actions {
 		o.steps = append(o.steps, step{at, fmt.Sprintf("%s %s, step %d of %d", name, target, i+1, len(actions)), do})
 		at += time.Duration(o.rng.Int64N(int64(maxHold)))
+		if o.rng.IntN(longHoldOdds) == 0 {
+			at += longHold
+		}
 	}
 }
 

@@ -8,8 +8,13 @@ import (
 	"time"
 )
 
-// deadlineCheck is how often a held read or write looks at its deadline.
-const deadlineCheck = 5 * time.Millisecond
+const (
+	// deadlineCheck is how often a held read or write looks at its deadline.
+	deadlineCheck = 5 * time.Millisecond
+	// sendBuffer is how much a cut connection takes before a write waits. Like a
+	// socket's, it hides the cut from a sender that says little.
+	sendBuffer = 256 << 10
+)
 
 // path is the two directions between this process and another.
 type path struct{ out, in gate }
@@ -22,7 +27,12 @@ type conn struct {
 
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
 
-	held      []byte // read from the socket as the path was cut
+	held []byte // read from the socket as the path was cut
+
+	mu         sync.Mutex
+	unsent     []byte
+	delivering gate // shut until the unsent bytes have gone
+
 	closeOnce sync.Once
 	closed    chan struct{}
 }
@@ -34,10 +44,8 @@ func newConn(c net.Conn, p *path) *conn {
 // pass waits until g is open, the deadline has passed or c is closed.
 func (c *conn) pass(g *gate, deadline *atomic.Pointer[time.Time]) error {
 	for {
-		select {
-		case <-c.closed:
+		if c.isClosed() {
 			return net.ErrClosed
-		default:
 		}
 		opening := g.shut()
 		if opening == nil {
@@ -72,10 +80,62 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	if cut := c.pass(&c.path.out, &c.writeDeadline); cut != nil {
-		return 0, cut
+	if c.buffer(p) {
+		return len(p), nil
+	}
+	for _, g := range []*gate{&c.path.out, &c.delivering} {
+		if cut := c.pass(g, &c.writeDeadline); cut != nil {
+			return 0, cut
+		}
 	}
 	return c.Conn.Write(p)
+}
+
+// buffer keeps p for later, if it cannot go now and there is room.
+func (c *conn) buffer(p []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	idle := c.delivering.shut() == nil
+	if idle && c.path.out.shut() == nil || len(c.unsent)+len(p) > sendBuffer || c.isClosed() {
+		return false
+	}
+	c.unsent = append(c.unsent, p...)
+	if idle {
+		c.delivering.set(true)
+		go c.deliver()
+	}
+	return true
+}
+
+func (c *conn) deliver() {
+	for {
+		c.path.out.wait()
+		c.mu.Lock()
+		late := c.unsent
+		c.unsent = nil
+		c.delivering.set(len(late) > 0)
+		c.mu.Unlock()
+		if len(late) == 0 {
+			return
+		}
+		// These bytes met their deadline when they were taken.
+		err := c.Conn.SetWriteDeadline(time.Time{})
+		if err == nil {
+			_, err = c.Conn.Write(late)
+		}
+		if err != nil {
+			_ = c.Conn.Close() // the next read or write reports it
+		}
+	}
+}
+
+func (c *conn) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
 }
 
 // Close ends local reads and writes at once. The other end learns of it only
@@ -83,13 +143,14 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) Close() (err error) {
 	c.closeOnce.Do(func() {
 		close(c.closed)
-		if c.path.out.shut() == nil {
+		if c.path.out.shut() == nil && c.delivering.shut() == nil {
 			err = c.Conn.Close()
 			return
 		}
 		err = c.Conn.SetDeadline(time.Now())
 		go func() {
 			c.path.out.wait()
+			c.delivering.wait()
 			_ = c.Conn.Close() // its owner has gone
 		}()
 	})

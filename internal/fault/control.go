@@ -19,11 +19,12 @@ const (
 
 // Settings is every fault that is in force at one replica.
 type Settings struct {
-	CutTo     []string // peer addresses that cannot hear this replica
-	CutFrom   []string // peer addresses that this replica cannot hear
-	MuteEdges bool     // edges cannot hear this replica
-	StallDisk bool     // writes and syncs hang
-	FullDisk  bool     // whatever needs new space fails with ENOSPC
+	CutTo       []string // peer addresses that cannot hear this replica
+	CutFrom     []string // peer addresses that this replica cannot hear
+	MuteEdges   bool     // edges cannot hear this replica
+	DeafToEdges bool     // this replica cannot hear edges
+	StallDisk   bool     // writes and syncs hang
+	FullDisk    bool     // whatever needs new space fails with ENOSPC
 }
 
 // Order is one message from the harness.

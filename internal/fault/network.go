@@ -23,6 +23,7 @@ func (n *Network) apply(s Settings) {
 	defer n.mu.Unlock()
 	n.settings = s
 	n.edges.out.set(s.MuteEdges)
+	n.edges.in.set(s.DeafToEdges)
 	for addr, p := range n.peers {
 		n.cut(addr, p)
 	}

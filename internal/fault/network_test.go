@@ -56,14 +56,16 @@ func TestOneWayCutDelaysOnlyThatWay(t *testing.T) {
 	expect(t, near, "late")
 }
 
-func TestCutHidesClose(t *testing.T) {
+func TestCutHidesBytesAndClose(t *testing.T) {
 	n := new(Network)
 	near, far, addr := dialPair(t, n)
 	n.apply(Settings{CutTo: []string{addr}})
+	send(t, near, "last ")
+	send(t, near, "words")
 	must(t, near.Close())
 	expectSilence(t, far)
 	n.apply(Settings{})
-	must(t, far.SetReadDeadline(time.Time{}))
+	expect(t, far, "last words")
 	if _, err := far.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("after healing: %v, want EOF", err)
 	}

@@ -71,6 +71,11 @@ func (r *Replica) MuteEdges(on bool) error {
 	return r.order(func(o *fault.Order) { o.Settings.MuteEdges = on })
 }
 
+// CutEdges is MuteEdges in both directions, so that neither end sees a close.
+func (r *Replica) CutEdges(on bool) error {
+	return r.order(func(o *fault.Order) { o.Settings.MuteEdges, o.Settings.DeafToEdges = on, on })
+}
+
 // route is the traffic from one replica to another.
 type route struct{ from, to int }
 
