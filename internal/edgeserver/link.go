@@ -20,7 +20,9 @@ const (
 	// linkSilence ends a link on which nothing arrives. A replica sends its
 	// state many times a second.
 	linkSilence = 2 * time.Second
-	linkBuffer  = 32 << 10
+	// linkPing is how often the replica is told that this edge still reaches it.
+	linkPing   = 250 * time.Millisecond
+	linkBuffer = 32 << 10
 )
 
 // A link is the connection to one replica, for batches and its state.
@@ -141,21 +143,23 @@ func (l *link) read(conn *tls.Conn) error {
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	s := l.server
-	var frames []byte
-	for {
+	pings := time.NewTicker(linkPing)
+	defer pings.Stop()
+	for frames := new(wire.Ping).Append(nil); ; {
+		if len(frames) > 0 {
+			if _, err := conn.Write(frames); err != nil {
+				return err
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-pings.C:
+			frames = new(wire.Ping).Append(frames[:0])
 		case <-l.due:
-		}
-		s.lock()
-		frames = s.core.AppendOutbound(frames[:0], l.index)
-		s.unlock()
-		if len(frames) == 0 {
-			continue
-		}
-		if _, err := conn.Write(frames); err != nil {
-			return err
+			s.lock()
+			frames = s.core.AppendOutbound(frames[:0], l.index)
+			s.unlock()
 		}
 	}
 }

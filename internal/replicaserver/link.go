@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/wire"
@@ -16,6 +17,10 @@ const (
 	// linkQueue bounds the bytes that wait for one link. A link that falls
 	// further behind is closed, and its edge sends again what is unanswered.
 	linkQueue = 64 << 20
+	// linkSilence ends a link that has pinged and then stopped. TCP would keep
+	// it for minutes, with its share of the credits, and a primary that no edge
+	// reaches would not know. Links for reads never ping.
+	linkSilence = 2 * time.Second
 )
 
 // serveLink passes one link's frames to the node, and the node's to it.
@@ -48,9 +53,16 @@ func (s *server) readLink(c *conn, edge *replica.Edge) (err error) {
 	var frame wire.Frame
 	var request replica.Request
 	receive := func() { err = s.node.Receive(edge, &request) }
-	for err == nil {
+	for pinged := false; err == nil; {
+		if pinged {
+			_ = c.socket.SetReadDeadline(time.Now().Add(linkSilence)) // if it fails, so does the read
+		}
 		if frame, err = wire.ReadFrame(c, frame, wire.BatchHeadSize+wire.MaxBatch); err != nil {
 			break
+		}
+		if frame.Type() == wire.TypePing {
+			pinged = true
+			continue
 		}
 		if frame.Type() == wire.TypeBatch {
 			c.socket.readAhead()

@@ -94,7 +94,7 @@ func TestBadConnectionsAreClosedByName(t *testing.T) {
 		{at.Peer, "replica-1", pki.RoleReplica, []byte{peerVersion, 9}, "unknown channel 9"},
 		{at.Link, "edge-5", pki.RoleEdge, []byte{2, 0, 0, 0, 9, 0}, "unknown protocol version 9"},
 		{at.Link, "edge-5", pki.RoleEdge, []byte{0, 0, 0, 1, wire.Version, 0}, "frame too large"},
-		{at.Link, "edge-5", pki.RoleEdge, (&wire.Ping{}).Append(nil), "an edge cannot send frame type"},
+		{at.Link, "edge-5", pki.RoleEdge, (&wire.Pong{}).Append(nil), "an edge cannot send frame type"},
 	} {
 		conn, _ := f.dial(c.address, c.name, c.role, c.hello)
 		f.awaitClose(conn)
