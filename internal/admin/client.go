@@ -18,6 +18,8 @@ const (
 	// before the client looks for the primary again.
 	workTimeout = 5 * time.Second
 	retryEvery  = 25 * time.Millisecond
+	// heirWait is how long a handover waits for a backup to be ready to lead.
+	heirWait = 2 * time.Second
 )
 
 // A Client operates one cluster. It is safe for concurrent use. Calls that
@@ -199,7 +201,14 @@ func (c *Client) Handover(ctx context.Context, to int) (before, after Status, er
 			return before, after, fmt.Errorf("replica %d cannot take over: its status is %s", to, status.Status)
 		}
 	}
-	if _, err := ask[struct{}](ctx, c.replicas, before.Index, workTimeout, pathHandover, handoverRequest{to}); err != nil {
+	// A backup that serves can be unready for a moment, as after losing an election.
+	for end := time.Now().Add(heirWait); ; {
+		_, err = ask[struct{}](ctx, c.replicas, before.Index, workTimeout, pathHandover, handoverRequest{to})
+		if !errors.Is(err, ErrInvalid) || time.Now().After(end) || !pause(ctx) {
+			break
+		}
+	}
+	if err != nil {
 		return before, after, fmt.Errorf("replica %d did not hand over: %w", before.Index, err)
 	}
 	if after, err = c.awaitPrimary(ctx, before.View+1); err != nil {
