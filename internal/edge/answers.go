@@ -80,6 +80,9 @@ func (c *Core) commandAnswered(now time.Duration, t ticket, cmd *wire.Command, f
 			return
 		}
 		c.settle(cred, answer)
+		if t.conn.identity.Role != Gateway {
+			cred.account.requests.refund(commandCost) // a barrier, which its read pays for
+		}
 		c.learnOrder(now, cred, answer)
 	} else if frame != nil {
 		var m wire.Positioned

@@ -53,7 +53,7 @@ type outbox struct {
 // forward queues a command for the log.
 func (c *Core) forward(now time.Duration, t ticket, s *summary, body []byte) {
 	l := logLane
-	if s.kind == wire.KindPosition || s.kind == wire.KindClose && c.cluster.full {
+	if s.kind == wire.KindPosition || s.barrier || s.kind == wire.KindClose && c.cluster.full {
 		l = controlLane
 	}
 	if s.kind == wire.KindClose {

@@ -167,3 +167,31 @@ func TestReadsGoToACurrentBackup(t *testing.T) {
 	w.pass(silentAfter)
 	choose(reader, wire.Read{}, 0)
 }
+
+func TestOnlyTheLogPassesABarrier(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	c := w.open(Identity{Name: "c", Role: Consumer}, Calls)
+	ask := func() wire.Batch {
+		var r Request
+		if err := c.conn.Barrier(&r); err != nil {
+			t.Fatal(err)
+		}
+		w.core.Receive(w.now, c.conn, &r)
+		return w.take()[0]
+	}
+
+	batch := ask()
+	fromState := wire.Answers{ID: batch.ID, Frames: w.primary.Broker.Peek(nil, batch.Commands)}
+	w.fromReplica(0, fromState.Append(nil))
+	c.expect("retry_later")
+
+	for range 5000 { // and a busy reader is not throttled for them
+		_, before := w.primary.Broker.Applied()
+		batch = ask()
+		w.fromReplica(0, w.commit(batch))
+		if a := c.answers()[0]; a.Result != wire.Closed || a.Commit < before || !batch.Control {
+			t.Fatalf("got %+v after commit %d", a, before)
+		}
+	}
+	w.requireIdle()
+}

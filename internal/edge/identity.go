@@ -29,3 +29,10 @@ func (id *Identity) covers(prefix []byte) bool {
 	}
 	return len(id.Topics) == 0
 }
+
+func (id *Identity) mayRead() error {
+	if id.Role == Gateway {
+		return forbidden("only a consumer may read records and keep positions, and %q has the role %s", id.Name, id.Role)
+	}
+	return nil
+}

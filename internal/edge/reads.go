@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,23 @@ const (
 	maxConnReads       = 4
 	maxCredentialReads = 128
 )
+
+// barrierSession is closed by a barrier. No session will ever have this number,
+// so the close changes nothing; and a replica that answers from its own state
+// cannot know that, so only the log answers it with Closed.
+const barrierSession = math.MaxUint64
+
+var barrierBody = wire.Frame((&wire.Close{Session: barrierSession}).Append(nil)).Body()
+
+// Barrier makes r a request that passes through the log and does nothing. If its
+// Answer is Closed, that answer's Commit is at or above every write that was
+// acknowledged, at any edge, before the request was made. No replica's own word
+// can promise that: it may have been deposed.
+func (conn *Conn) Barrier(r *Request) error {
+	r.summary = summary{kind: wire.KindClose, session: barrierSession, barrier: true}
+	r.frameType, r.body, r.forbidden = wire.TypeClose, barrierBody, false
+	return conn.identity.mayRead()
+}
 
 func (c *Core) read(conn *Conn, r *Request) {
 	refusal := wire.Records{ID: r.id}
@@ -29,10 +47,6 @@ func (c *Core) read(conn *Conn, r *Request) {
 		conn.credential.reads++
 		c.stats.Reads++
 		m.Prefix, m.Follow = slices.Clone(m.Prefix), r.frameType == wire.TypeFollow
-		if conn.style == Calls {
-			// A caller expects to read what it has just been told is written.
-			m.AtLeast = max(m.AtLeast, c.cluster.commit)
-		}
 		conn.peer.Read(m)
 		return
 	}
@@ -66,12 +80,12 @@ func (c *Core) Serves(now time.Duration, index int) bool {
 	return c.cluster.replicas[index].serves(now)
 }
 
-// ReadDone ends a read that Peer.Read began. advanced says that it got further
-// than where it started.
-func (c *Core) ReadDone(conn *Conn, advanced bool) {
+// ReadDone ends a read that Peer.Read began. useful says that it found records,
+// or left more to search.
+func (c *Core) ReadDone(conn *Conn, useful bool) {
 	conn.reads--
 	conn.credential.reads--
-	if advanced {
+	if useful {
 		conn.credential.account.requests.refund(chatterCost)
 	}
 }

@@ -17,6 +17,7 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
+	barrier bool
 }
 
 func (s *summary) registers() bool { return s.kind == wire.KindSubmit && s.session == 0 }
@@ -59,8 +60,8 @@ func (conn *Conn) Parse(frame wire.Frame, r *Request) error {
 		}
 		return r.parseSubmit(id)
 	case wire.TypeRead, wire.TypeFollow, wire.TypePosition:
-		if id.Role == Gateway {
-			return forbidden("only a consumer may read records and keep positions, and %q has the role %s", id.Name, id.Role)
+		if err := id.mayRead(); err != nil {
+			return err
 		}
 		if r.frameType != wire.TypePosition {
 			return r.parseRead(id)

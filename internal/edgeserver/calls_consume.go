@@ -45,6 +45,9 @@ func (c *call) records() error {
 	if c.query.Has("replica") {
 		l.read.Replica = uint8(c.queryNumber("replica", 0, uint64(len(c.server.config.Replicas)-1)) + 1) //nolint:gosec // Bounded.
 	}
+	if err := l.checkPosition(); err != nil {
+		return err
+	}
 	for {
 		done, err := l.next()
 		switch {
@@ -55,6 +58,23 @@ func (c *call) records() error {
 			return err
 		}
 	}
+}
+
+// checkPosition refuses another cluster's position, which would skip records,
+// and makes the reads include all that has been acknowledged.
+func (l *listing) checkPosition() (err error) {
+	cluster := l.server.config.Cluster.String()
+	if l.query.Has("cluster") && l.query.Get("cluster") != cluster {
+		l.complain("this is cluster %s, where a position of cluster %.40q has no meaning", cluster, l.query.Get("cluster"))
+	}
+	if l.err != nil {
+		return l.err
+	}
+	l.w.Header().Set("Harrowgate-Cluster", cluster)
+	if l.read.AtLeast, err = l.barrier(l.r.Context()); err == nil && l.read.After > l.read.AtLeast {
+		return fmt.Errorf("after is %d, and this cluster has reached only %d", l.read.After, l.read.AtLeast)
+	}
+	return err
 }
 
 // next relays one read.

@@ -163,6 +163,27 @@ func (c *caller) call(ctx context.Context, frame wire.Frame) (outcome, error) {
 	if err := c.conn.Parse(frame, &c.request); err != nil {
 		return outcome{}, err
 	}
+	return c.await(ctx)
+}
+
+// barrier returns a commit number at or above every write acknowledged so far.
+func (c *caller) barrier(ctx context.Context) (uint64, error) {
+	if err := c.conn.Barrier(&c.request); err != nil {
+		return 0, err
+	}
+	o, err := c.await(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var a wire.Answer
+	if a.Decode(o.frame.Body()) != nil || a.Result != wire.Closed {
+		return 0, &wire.Error{Code: wire.CodeBusy, Text: "the cluster has no room to confirm that this read is current"}
+	}
+	return a.Commit, nil
+}
+
+// await gives the core c.request and waits for its outcome.
+func (c *caller) await(ctx context.Context) (outcome, error) {
 	s := c.server
 	pause := s.core.Receive(s.lock(), c.conn, &c.request)
 	s.unlock()

@@ -173,10 +173,21 @@ func TestRecordsOverHTTPS(t *testing.T) {
 	if some, _ := c.records(fmt.Sprint("prefix=a/%221&limit=5&replica=2&after=", all[1].Commit)); len(some) != 5 || some[0].Request != 4 {
 		t.Fatalf("%d records", len(some))
 	}
-	last := all[len(all)-1].Commit
-	if none, through := c.records("prefix=b"); len(none) != 0 || through != fmt.Sprint(last) {
+	none, through := c.records(fmt.Sprintf("prefix=b&cluster=%x", e.authority.Cluster()))
+	if _, last := e.primary.Broker.Applied(); len(none) != 0 || through != fmt.Sprint(last) {
 		t.Fatalf("%d records through %s, want none through %d", len(none), through, last)
 	}
+	c.records("after=" + through)
+	c.expect("GET", "/v1/records?after=99999", "", 400, "invalid")
+	c.expect("GET", "/v1/records?after=1&cluster=00", "", 400, "invalid")
+}
+
+// A primary that has been deposed still serves reads, but commits nothing.
+func TestAReadIsNotAnsweredWithoutTheLog(t *testing.T) {
+	e := startEdge(t)
+	c := e.web(e.credential("c", pki.RoleConsumer))
+	e.locked(func() { e.mute = true })
+	c.expect("GET", "/v1/records", "", 503, "retry_later")
 }
 
 func TestPositionsOverHTTPS(t *testing.T) {

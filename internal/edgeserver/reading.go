@@ -63,7 +63,7 @@ func (r *relay) read(ctx context.Context, conn *edge.Conn, read *wire.Read, deli
 	r.buffers.Put(x.frame)
 	s := r.server
 	s.lock()
-	s.core.ReadDone(conn, x.records.Through > read.After)
+	s.core.ReadDone(conn, x.records.Through > read.After && (x.records.Count > 0 || x.records.More()))
 	s.unlock()
 }
 
