@@ -45,7 +45,11 @@ func (c *consumer) tick() {
 
 func (c *consumer) read() {
 	after := c.position
-	pick(c.w.rand, c.readers...).read(c.prefix, after, func(r *wire.Records) {
+	from := pick(c.w.rand, c.readers...)
+	if from.waiting() && (c.w.healed || c.w.chance(0.7)) {
+		return
+	}
+	from.read(c.prefix, after, func(r *wire.Records) {
 		switch {
 		case after != c.position:
 		case r.Result == wire.OK:
@@ -77,6 +81,11 @@ func (c *consumer) lacking() string {
 	if want := c.w.oracle.lastRecord(); !c.opened || c.position < want {
 		return fmt.Sprintf("%s has read through %d of %d", c.name, c.position, want)
 	}
+	for _, r := range c.readers {
+		if r.waiting() && !r.calm {
+			return fmt.Sprintf("replica %d has not answered a read of %s", r.machine.index, c.name)
+		}
+	}
 	return ""
 }
 
@@ -87,15 +96,21 @@ type reader struct {
 	link    *link
 	request wire.Read
 	then    func(*wire.Records) // nil once answered
+	calm    bool                // the request was made after the faults ended
 }
+
+// waiting reports whether the replica owes an answer.
+func (r *reader) waiting() bool { return r.then != nil && r.link != nil && !r.link.broken }
 
 // read asks, and forgets any earlier question.
 func (r *reader) read(prefix string, after uint64, then func(*wire.Records)) {
 	r.request = wire.Read{
 		ID: r.request.ID + 1, After: after, Prefix: []byte(prefix),
 		Limit: pick[uint32](r.w.rand, 0, 0, 1, 7), MaxBytes: pick[uint32](r.w.rand, 0, 0, 600),
+		Wait: pick[uint32](r.w.rand, 0, 0, 30, 400),
 	}
-	if r.link != nil && r.then != nil {
+	r.calm = r.w.healed
+	if r.waiting() {
 		r.link.sever() // a link takes one read at a time
 	}
 	if r.link == nil || r.link.broken {
@@ -134,7 +149,7 @@ func (w *World) auditReplica(m *machine) {
 		if position >= w.oracle.lastRecord() {
 			return ""
 		}
-		if w.now-asked > 200*ms {
+		if w.now-asked > 200*ms && !r.waiting() {
 			asked = w.now
 			r.read("", position, next)
 		}

@@ -34,6 +34,12 @@ var faults = []struct {
 		w.partition()
 		w.self.after(w.while(), func() { w.isolate() })
 	}},
+	{"choked replica", func(w *World) {
+		m := w.victim()
+		w.network.choked[m.index] = true
+		w.self.after(2*w.while(), func() { w.network.choked[m.index] = false })
+	}},
+	{"too many empty disks", (*World).swapDisks},
 	{"handover", func(w *World) {
 		m := w.victim()
 		m.run(func() { _ = m.node.Handover(-1) }) // It fails unless m is the primary.
@@ -139,6 +145,26 @@ func (w *World) condemn(m *machine) bool {
 func (w *World) spoil(m *machine, harm func(*machine)) {
 	if w.condemn(m) {
 		w.bounce(m, harm)
+	}
+}
+
+// swapDisks gives a quorum of replicas empty disks, which must admit none of
+// them, and later gives them back their own.
+func (w *World) swapDisks() {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad }) {
+		return
+	}
+	for _, i := range w.rand.Perm(w.plan.Replicas)[:w.plan.Replicas/2+1] {
+		m := w.machines[i]
+		m.crash(true)
+		own := m.fs
+		m.fs, m.bad, m.borrowed = vfs.NewMem(w.rand.Uint64()), true, true
+		w.self.after(w.upTo(100*ms), m.start)
+		w.self.after(time.Second, func() {
+			m.crash(true)
+			m.fs, m.borrowed = own, false
+			w.self.after(w.upTo(100*ms), m.start)
+		})
 	}
 }
 

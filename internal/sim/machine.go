@@ -35,6 +35,8 @@ type machine struct {
 	bad       bool
 	rotten    bool // it went bad during this run
 	sabotaged bool // a disk error is planted
+	borrowed  bool // it is one of a quorum that runs on empty disks
+	owed      int  // ops that were committed when this run began
 }
 
 func newMachine(w *World, index int) *machine {
@@ -71,6 +73,7 @@ func (m *machine) start() {
 	}
 	w, p := m.w, &m.w.plan
 	m.process, m.lanes, m.links, m.rotten = w.spawn(), [vsr.Lanes]struct{ work, done pipe }{}, nil, false
+	m.owed = len(w.oracle.log)
 	m.fs.SetCapacity(roomyDisk)
 	disk, found, err := store.Open(m.fs, m.identity(),
 		store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: w.rand.Uint64})
@@ -94,9 +97,8 @@ func (m *machine) start() {
 		m.node.Tick()
 		if err := m.node.Err(); err != nil {
 			m.stopped(err)
-		} else if m.bad && !m.rotten && m.node.Status().Member && m.node.Status().Whole {
-			w.logf("replica %d has a good disk again", m.index)
-			m.bad = false
+		} else if m.bad {
+			m.watchRecovery()
 		}
 		if w.trace != nil {
 			s := m.node.Status()
@@ -106,6 +108,29 @@ func (m *machine) start() {
 			}
 		}
 	})
+}
+
+// watchRecovery counts a disk as good again once its replica says so, and
+// checks that claim against what a power cut would leave.
+func (m *machine) watchRecovery() {
+	w, s := m.w, m.node.Status()
+	if s.Member && m.borrowed {
+		w.failf("P9: replica %d was admitted while a quorum of disks was empty", m.index)
+	}
+	if m.rotten || !s.Member || !s.Whole {
+		return
+	}
+	fs := m.fs.Clone(1)
+	fs.SetCapacity(roomyDisk)
+	disk, found, err := store.Open(fs, m.identity(), store.Options{SegmentSize: w.plan.SegmentSize, Random: w.rand.Uint64})
+	if err != nil || !found.Meta.Whole || int(found.Head.Op) < m.owed {
+		w.failf("P9: replica %d says that its disk is whole through op %d, and it holds %+v: %v", m.index, m.owed, found, err)
+	}
+	if first, _, hole := disk.Hole(w.oracle.firstRetained(), vsr.Op(m.owed)); hole {
+		w.failf("P9: replica %d says that its disk is whole, and it lacks op %d", m.index, first)
+	}
+	w.logf("replica %d has a good disk again", m.index)
+	m.bad = false
 }
 
 // stopped restarts a replica that has stopped itself for a cause that a fault gave it.
@@ -150,7 +175,8 @@ func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
 // Send implements vsr.Host. A message may reach a later run of its recipient.
 func (m *machine) Send(to int, message vsr.Message) {
 	w := m.w
-	if w.network.cut[m.index][to] || w.network.intercept != nil && w.network.intercept(m.index, to, message) {
+	if w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
+		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
 	}
 	if w.chance(0.05) {
@@ -195,7 +221,7 @@ func (m *machine) lacking() string {
 	if m.dead {
 		return fmt.Sprintf("replica %d is down", m.index)
 	}
-	if s := m.node.Status(); s.State != vsr.StateNormal || s.Number < m.w.oracle.lastRecord() {
+	if s := m.node.Status(); s.State != vsr.StateNormal || !s.Whole || s.Number < m.w.oracle.lastRecord() {
 		return fmt.Sprintf("replica %d is %s in view %d, with %d applied of %d: %s",
 			m.index, s.State, s.View, s.Applied, len(m.w.oracle.log), s.Reason)
 	}

@@ -9,6 +9,8 @@ import (
 // A network knows which replicas cannot hear which.
 type network struct {
 	cut [vsr.MaxReplicas][vsr.MaxReplicas]bool // from, to
+	// A choked replica's small messages get out, but not its entries or checkpoints.
+	choked [vsr.MaxReplicas]bool
 	// intercept, if set, sees each message between replicas, and may keep it back.
 	intercept func(from, to int, m vsr.Message) (keep bool)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"sort"
 	"time"
 
 	"corvale.example/harrowgate/internal/broker"
@@ -26,7 +27,7 @@ type oracle struct {
 	lastWrite   map[int]int // by device
 }
 
-type committed struct{ sum, digest uint64 }
+type committed struct{ sum, digest, last uint64 }
 
 // A write is one of a device's writes. Its payload starts with its index.
 type write struct {
@@ -97,6 +98,12 @@ func (o *oracle) lastRecord() uint64 {
 	return o.records[len(o.records)-1].commit
 }
 
+// firstRetained returns the first op that has a commit number above the floor.
+func (o *oracle) firstRetained() vsr.Op {
+	floor := o.reference.Floor()
+	return vsr.Op(1 + sort.Search(len(o.log), func(i int) bool { return o.log[i].last > floor }))
+}
+
 // applied checks an entry that a replica has applied (P1, P3, P9).
 func (o *oracle) applied(replica int, e vsr.Entry, digest uint64) {
 	if int(e.Op) == len(o.log)+1 {
@@ -125,8 +132,11 @@ func (o *oracle) extend(e vsr.Entry) {
 		parts = nil
 	}
 	before := o.reference.Stats()
+	if step := e.Time - before.Time; step < 0 || step > time.Second {
+		o.w.failf("P5: op %d moves log time by %v", e.Op, step)
+	}
 	o.reference.Apply(e, parts)
-	o.log = append(o.log, committed{e.Sum, o.reference.Digest()})
+	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.Last})
 	if parts != nil {
 		o.checkEvictions(e, o.learn(e, parts[0].Answers), &before)
 	}

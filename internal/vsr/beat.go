@@ -48,7 +48,8 @@ func (r *Replica) watchClock() {
 		if r.backup.patience > r.pulse.ticked {
 			r.backup.patience = min(r.now+r.cfg.Suspect, r.backup.patience+gap)
 		}
-		r.primary.quorate += gap
+		r.primary.quorate = min(r.now, r.primary.quorate+gap)
+		r.primary.flowed = min(r.now, r.primary.flowed+gap)
 	}
 	r.pulse.ticked = r.now
 }
@@ -84,6 +85,9 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	p := &r.peers[from]
 	if m.Boot == p.Boot && m.Seq <= p.Seq {
 		return
+	}
+	if m.Head != p.Head {
+		r.primary.flowed = r.now
 	}
 	p.Beat, p.heard, p.up = *m, r.now, true
 	r.saver.released = max(r.saver.released, m.Keep)

@@ -65,7 +65,7 @@ func (r *Replica) catchUp() {
 	}
 	from := max(b.match+1, b.probe)
 	r.ask(&b.fetch, &Fetch{From: from}, func(i int, p *peer) bool {
-		return i == primary || p.View == r.meta.View && p.Commit >= from
+		return i == primary || p.Member && p.View == r.meta.View && p.Commit >= from
 	})
 }
 
@@ -106,9 +106,13 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 	}
 }
 
-// onFetch serves committed entries to anyone, in any state, so that replicas
-// can mend each other before a cold start.
+// onFetch serves repairs in any state, so that replicas can mend each other
+// before a cold start. Only a member helps a backup catch up: until then its
+// checkpoint may hold what a later view than its own committed.
 func (r *Replica) onFetch(from int, m *Fetch) {
+	if !m.Repair && !r.member() {
+		return
+	}
 	reply := func(entries []Entry) {
 		r.host.Send(from, &Fetched{View: r.meta.View, Commit: r.commit, From: m.From, Repair: m.Repair, Entries: entries})
 	}

@@ -19,6 +19,7 @@ type primary struct {
 	acked   [MaxReplicas]Op
 	stamped time.Duration // when the head was made
 	quorate time.Duration // when a quorum was last in touch
+	flowed  time.Duration // when a backup's log last grew, or none needed to
 
 	heir      int // the replica being handed to
 	heirUntil time.Duration
@@ -29,7 +30,7 @@ type primary struct {
 func (r *Replica) openView(invite *Invite) {
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
-	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
+	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, flowed: r.now}
 	r.counts.ViewsOpened++
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
@@ -139,6 +140,9 @@ func (r *Replica) watchQuorum() {
 			}
 		}
 	}
+	if !r.entriesAwaited() {
+		p.flowed = r.now
+	}
 	switch {
 	case backers < r.cfg.quorum():
 		if r.now-p.quorate > 2*r.cfg.Suspect {
@@ -148,11 +152,37 @@ func (r *Replica) watchQuorum() {
 	case r.diskStalled() && r.commit > r.writer.synced:
 		r.counts.Resignations++
 		r.resign()
+	case r.now-p.flowed > 16*r.cfg.Suspect<<min(r.choked, 4):
+		// Its beats get through and its entries do not. The limit grows in case
+		// the network is only slow. It has the newest log, so it must hold back.
+		r.choked++
+		r.counts.Resignations++
+		r.election.shyUntil = r.now + 4*r.cfg.Suspect
+		r.resign()
 	case passed && r.commit >= p.opening:
 		r.stand(false)
 	default:
 		p.quorate = r.now
 	}
+}
+
+// entriesAwaited reports whether the next entry to commit has yet to reach a
+// quorum, although the backups could make one without this replica.
+func (r *Replica) entriesAwaited() bool {
+	if r.InFlight() == 0 {
+		return false
+	}
+	next := r.log.header(max(r.commit+1, r.primary.opening)).Stamp()
+	ready, holders := 0, 1
+	for i := range r.cfg.Replicas {
+		if p := &r.peers[i]; r.live(i) && p.Member && p.Able {
+			ready++
+			if !p.Head.Before(next) {
+				holders++
+			}
+		}
+	}
+	return ready >= r.cfg.quorum() && holders < r.cfg.quorum()
 }
 
 // Handover begins to pass the primary's part to a replica, or with -1 to the

@@ -40,6 +40,7 @@ type Replica struct {
 	since  Stamp // the entry that admitted this run; zero until it is a member
 	full   bool
 	linked bool
+	choked int // times that it has resigned because its entries reached no quorum
 
 	log    tail
 	commit Op

@@ -91,7 +91,7 @@ func (r *Replica) onChunk(from int, m *FetchedChunk) {
 	t.source, t.op, t.size, t.roster, t.busy = from, m.Op, m.Size, m.Roster, true
 	t.offset += int64(len(m.Data))
 	r.run(LaneBulk, "store a peer's checkpoint",
-		func() error { return r.disk.ReceiveCheckpoint(m.Chunk) }, func() { t.busy = false }, nil)
+		func() error { return r.disk.ReceiveCheckpoint(m.Chunk) }, func() { t.busy = false }, r.rejectReceived)
 }
 
 func (r *Replica) loadReceived() {
@@ -109,10 +109,13 @@ func (r *Replica) loadReceived() {
 		if t.busy = false; t.active {
 			r.moveTo(at, install)
 		}
-	}, func() {
-		t.busy = false
-		r.restartTransfer()
-	})
+	}, r.rejectReceived)
+}
+
+// rejectReceived follows a lane's finding that the chunks make no checkpoint.
+func (r *Replica) rejectReceived() {
+	r.transfer.busy = false
+	r.restartTransfer()
 }
 
 // moveTo makes a received checkpoint the head of the log. Entries not known to

@@ -2,13 +2,14 @@
 // with each of a list of bugs, changing no file, and requires that the
 // simulator's tests catch it. Run it from the module's root:
 //
-//	go run ./internal/sim/planted [part of a bug's name]
+//	go run ./internal/sim/planted [-run TestSeeds] [-seeds N] [part of a bug's name]
 package main
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,10 +18,16 @@ import (
 	"strings"
 )
 
+var (
+	run   = flag.String("run", "", "the simulator's tests to run; TestSeeds leaves out the stories")
+	seeds = flag.String("seeds", "20000", "how many seeds may be tried")
+)
+
 func main() {
+	flag.Parse()
 	caught, missed := 0, 0
 	for _, b := range bugs {
-		if !strings.Contains(b.name, strings.Join(os.Args[1:], " ")) {
+		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
 		}
 		evidence, err := try(b)
@@ -70,7 +77,7 @@ func try(b bug) (evidence string, err error) {
 		return "", err
 	}
 	out, _ := exec.CommandContext(context.Background(), "go", "test", "-vet=off", "-overlay", overlay,
-		"./internal/sim", "-failfast", "-seeds", "20000").CombinedOutput()
+		"./internal/sim", "-failfast", "-run", *run, "-seeds", *seeds).CombinedOutput()
 	found := failure.FindStringSubmatch(string(out))
 	if found == nil {
 		return "", fmt.Errorf("no promise was seen to break:\n%.600s", out)

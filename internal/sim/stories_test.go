@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/vfs"
+	"corvale.example/harrowgate/internal/vsr"
+)
+
+// These are schedules that are too long or too exact for the random faults.
+
+// A checkpoint can show an entry to be committed by a view that the disk never
+// saved. After a restart, that knowledge must not count in an earlier view,
+// whose primary has another entry there.
+func TestCommitPointOfALaterViewCommitsNothingInAnEarlierOne(t *testing.T) {
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.VSR.ChunkBytes = 1, vsr.HeaderSize
+	script(t, p, func(w *World, cast []*machine) {
+		first, second, victim, source := cast[0], cast[1], cast[2], cast[4]
+		w.until("the log was at rest", func() bool {
+			return source.node.Status().Commit == first.node.Status().Head
+		})
+		// One entry is on two replicas. The next primary puts its own at that op, and tells nobody.
+		w.isolate(first.index, source.index)
+		first.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(uint64, error) {})
+		op := first.node.Status().Head
+		var rival []envelope
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			if _, ok := m.(*vsr.Prepare); ok && from == second.index && to == victim.index {
+				rival = append(rival, envelope{from, to, m})
+			}
+			return from == second.index && m.Channel() != vsr.ChannelControl
+		}
+		w.until("the second view opened", func() bool { return len(rival) > 0 })
+		second.paused = true
+		before := victim.fs.Clone(1)
+		// A third view commits the first entry. The source learns so, and saves a checkpoint but not the view.
+		w.isolate(second.index, source.index)
+		w.until("the third view opened", func() bool { return first.leads() && first.node.Status().Commit > op })
+		source.stalledTil = w.now + time.Minute
+		w.isolate(second.index)
+		w.network.intercept = func(_, to int, m vsr.Message) bool {
+			fetched, ok := m.(*vsr.Fetched)
+			return to == source.index && m.Channel() != vsr.ChannelControl && (!ok || fetched.From != op)
+		}
+		w.until("the checkpoint was written", func() bool { return source.node.Status().Checkpoint == op })
+		// The source and the victim restart into the second view. The rival entry overtakes the source's answer.
+		var answers []envelope
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			if _, ok := m.(*vsr.Fetched); ok && from == source.index && to == victim.index {
+				answers = append(answers, envelope{from, to, m})
+			}
+			return m.Channel() != vsr.ChannelControl
+		}
+		source.crash(true)
+		victim.crash(true)
+		w.isolate(second.index, victim.index, source.index)
+		w.runFor(20 * ms)
+		source.start()
+		victim.restartOn(func(m *machine) { m.fs = before })
+		second.resume()
+		w.runFor(2 * time.Second)
+		s := source.node.Status()
+		w.expect(s.View == second.node.Status().View && s.Commit == op, "the source was in the second view, with the entry committed")
+		w.redeliver(rival[:1])
+		w.redeliver(answers)
+		w.expect(victim.node.Status().Head == op && victim.node.Status().Commit < op, "the rival entry was held and not committed")
+	})
+}
+
+// A route that drops large packets lets beats and votes through, and no entry.
+func TestPrimaryWhoseEntriesReachNobodyGivesWay(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.network.choked[cast[0].index] = true
+		w.put()
+		w.expect(!cast[0].leads(), "another replica led")
+	})
+}
+
+func TestPrimaryStaysWhileItsBackupsOnlyWaitForTheirDisks(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		view := cast[0].node.Status().View
+		for _, m := range cast[1:] {
+			m.stalledTil = w.now + 10*time.Second
+		}
+		w.put()
+		w.expect(cast[0].node.Status().View == view, "the view stayed")
+	})
+}
+
+// A replica forgives silence during its own pause. That must not extend into the future.
+func TestPrimaryElectedAsItWakesStillGivesWay(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		heir, view := cast[1], cast[1].node.Status().View
+		var beats, votes []envelope
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			switch m := m.(type) {
+			case *vsr.Vote:
+				votes = append(votes, envelope{from, to, m})
+				return true
+			case *vsr.Beat:
+				if to == heir.index && m.View == view {
+					beats = append(beats, envelope{from, to, m})
+				}
+				return to == heir.index
+			}
+			return false
+		}
+		w.runFor(50 * ms)
+		w.expect(cast[0].node.Handover(heir.index) == nil, "the handover began")
+		w.until("all had voted", func() bool { return len(votes) >= 4 })
+		w.network.intercept = nil
+		for i := range cast {
+			w.network.cut[i][heir.index] = true
+		}
+		w.runFor(2 * ms)
+		// Its last look at the clock was an hour ago when it reads its sockets.
+		heir.skew += time.Hour
+		w.redeliver(beats)
+		w.redeliver(votes)
+		w.expect(heir.node.Status().Primary == heir.index, "the heir opened its view")
+		w.put()
+	})
+}
+
+// A source that is rebuilt may come back with another file for the same op.
+func TestCheckpointThatChangesDuringItsTransferIsFetchedAgain(t *testing.T) {
+	p := calmPlan()
+	p.VSR.ChunkBytes = 128
+	script(t, p, func(w *World, cast []*machine) {
+		for cast[0].node.Status().Checkpoint == 0 || cast[1].node.Status().Checkpoint == 0 {
+			w.put()
+		}
+		changed := false
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			chunk, ok := m.(*vsr.FetchedChunk)
+			if !ok || chunk.Offset == 0 || changed {
+				return false
+			}
+			other := *chunk
+			other.Size, changed = other.Size+1, true
+			w.self.after(0, func() { w.redeliver([]envelope{{from, to, &other}}) })
+			return true
+		}
+		cast[4].restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+		run := cast[4].process
+		w.settle()
+		w.expect(changed && cast[4].process == run, "the replica began again without stopping")
+	})
+}
