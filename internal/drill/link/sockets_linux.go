@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -63,9 +66,26 @@ func (s *Sockets) poll() {
 	s.clock.At(s.clock.Now()+1, s.poll)
 }
 
+// dialerFor spreads connections to loopback over many source addresses. From one address, Linux
+// searches all the even ports before it tries an odd one, so beyond some 14,000 connections
+// to one edge each further one would take milliseconds.
+func dialerFor(addr string) *net.Dialer {
+	d := dialer
+	if to, err := netip.ParseAddrPort(addr); err == nil && to.Addr().IsLoopback() && to.Addr().Is4() {
+		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+rand.N[byte](64))}
+		d.Control = func(_, _ string, raw syscall.RawConn) error {
+			var err error
+			// Binding would otherwise claim a port for all destinations.
+			controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+			return errors.Join(controlErr, err)
+		}
+	}
+	return &d
+}
+
 // Dial connects as a net.Dialer does. The connection has no deadlines.
 func (s *Sockets) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, network, addr)
+	conn, err := dialerFor(addr).DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

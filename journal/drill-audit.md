@@ -1,0 +1,50 @@
+# Auditing a run without a list of its writes
+
+## The problem
+
+A full-scale run makes 25 to 38 million writes, on up to 1,000 load machines that have no coordinator. A shard's
+record may take 50 KiB for 300 gateways, which is under two bytes a write. The log is as little use afterwards:
+150,000 writes/s fill a data disk in minutes, so retention has removed most records before the run ends. Yet the audit
+must name a write that was lost or doubled, and check that replies match records.
+
+## What it does
+
+Every payload can be regenerated from its first 16 bytes, so the observer can judge a record's content, order and
+uniqueness alone, as it reads. What it cannot know is what the gateway was told. A shard says that in a count, two
+sums and a list of exceptions for each gateway. The observer keeps the same sum, and a byte for each write.
+
+| option | size | why not, or why |
+|---|---|---|
+| Shards list every reply | about 8 bytes a write, 200 KiB for 300 gateways | Over the limit. |
+| One digest for each gateway on both sides | 16 bytes a gateway | Wrong whenever a write ran and its gateway got no reply (a receipt, a reset, the end of the run): the observer's digest has a term that the shard's lacks. It also cannot say which write is missing. |
+| A digest for each block of 16 writes | 4 bytes a block on both sides | Leaves the neighbours of every exception unchecked, and a shard's record grows with the run. |
+| **That digest, and one byte a write at the observer** | 42 KiB for 300 gateways of `storm`; 1 byte a write | The byte is 0 for "no record" and otherwise a hash of the reply, so it names missing writes, and can be summed over exactly the writes that had replies. |
+
+Only the last was built; the other sizes are arithmetic. Most of the 42 KiB (`TestRecordOf300GatewaysIsSmall`) is not the
+audit. It is histograms, and one bit for each millisecond in which the shard had an acknowledgement: the longest gap of
+the whole fleet cannot be merged from each shard's longest gap.
+
+Repeated replies are compared on the emulated link, since the client passes on only the first.
+
+## Reading live
+
+Whichever replica's reader is ahead feeds the one ledger, so no single failure blinds it. Each reader also digests its own
+replica's records by blocks of commit numbers, and the blocks are compared at the end.
+
+Reading live has a hole: a replica that is wiped *after* its records were read would pass with anything on its disk. So
+a replica that was away is read again at the end, and the drill's positions stay put until the log has taken a quarter of its
+budget. In a short run that rereads everything. In a long one the report notes what was retired unread.
+
+## What went wrong
+
+- **The first violation ever reported was the drill's own.** An overloaded full-scale run ended with 31 gateways whose
+  replies differed from their records. The drill matched callbacks to writes by counting, and skipped the failures that a
+  killed client reports. Where an acknowledged write stood behind a failed one, its reply went to the wrong write. Each
+  callback now carries its write's number.
+- **The warm-up hid a nine-second stall.** The first run showed a maximum latency of 8.9 s beside a longest wait of 0.46 s.
+  The stalled write fell due in the warm-up and was left out; those behind it were acknowledged right after it. A wait now
+  counts from the end of the warm-up, whenever it began. The stall was a lost greeting.
+- **The greeting is a message.** Treating it as part of the handshake, which is never lost, would have been kinder and
+  defensible. The format says every message, and taking it at its word is what found that stall.
+- **A position pins the whole log,** not only its prefix, so one left by an earlier drill would fill the disk in the next.
+  A drill now moves those along with its own.
