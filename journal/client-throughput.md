@@ -45,6 +45,8 @@ of its own, and so usually at another backup. Overlaps are dropped and a gap is 
 so a wrong guess costs time and never a record. An upper bound in `Read` would avoid the overlap, which
 costs about a tenth more CPU; it was not worth a field that every client must understand.
 
+These guessed reads lost to `Follow` and were removed: see [consumer-catch-up.md](consumer-catch-up.md).
+
 ## One credential is slow, by design
 
 A credential has 16 writes in flight, so `publish` sent 100,000 lines in 12.9 s: 16 for each commit of
