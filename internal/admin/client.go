@@ -18,8 +18,9 @@ const (
 	// before the client looks for the primary again.
 	workTimeout = 5 * time.Second
 	retryEvery  = 25 * time.Millisecond
-	// heirWait is how long a handover waits for a backup to be ready to lead.
-	heirWait = 2 * time.Second
+	// A handover is asked for again after handoverTry, until heirWait has passed.
+	handoverTry = time.Second
+	heirWait    = 10 * time.Second
 )
 
 // A Client operates one cluster. It is safe for concurrent use. Calls that
@@ -201,23 +202,30 @@ func (c *Client) Handover(ctx context.Context, to int) (before, after Status, er
 			return before, after, fmt.Errorf("replica %d cannot take over: its status is %s", to, status.Status)
 		}
 	}
-	// A backup that serves can be unready for a moment, as after losing an election.
+	// A backup that serves can be unready for a moment, as after losing an
+	// election, and the primary carries on if its heir is slow to catch up.
 	for end := time.Now().Add(heirWait); ; {
-		_, err = ask[struct{}](ctx, c.replicas, before.Index, workTimeout, pathHandover, handoverRequest{to})
-		if !errors.Is(err, ErrInvalid) || time.Now().After(end) || !pause(ctx) {
+		if after, err = c.tryHandover(ctx, before, to); err == nil {
 			break
 		}
-	}
-	if err != nil {
-		return before, after, fmt.Errorf("replica %d did not hand over: %w", before.Index, err)
-	}
-	if after, err = c.awaitPrimary(ctx, before.View+1); err != nil {
-		return before, after, err
+		if time.Now().After(end) || errors.Is(err, ErrForbidden) || !pause(ctx) {
+			return before, after, fmt.Errorf("replica %d did not hand over: %w", before.Index, err)
+		}
 	}
 	if after.Index == before.Index || to != AnyReplica && after.Index != to {
 		err = fmt.Errorf("the view changed, but replica %d became the primary", after.Index)
 	}
 	return before, after, err
+}
+
+func (c *Client) tryHandover(ctx context.Context, from Status, to int) (Status, error) {
+	_, err := ask[struct{}](ctx, c.replicas, from.Index, workTimeout, pathHandover, handoverRequest{to})
+	if err != nil && !errors.Is(err, ErrNotPrimary) { // it has already gone
+		return Status{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoverTry)
+	defer cancel()
+	return c.awaitPrimary(ctx, from.View+1)
 }
 
 // AskEdges gets path from every edge at once.
