@@ -66,6 +66,7 @@ type Cluster struct {
 	probe   *pki.Credential // asks edges for a greeting
 
 	powerLosses atomic.Uint64
+	copied      atomic.Bool // scratch has been used
 	closed      atomic.Bool
 
 	cutsMu sync.Mutex
@@ -279,11 +280,12 @@ func (c *Cluster) Close() error {
 	if c.lock == nil {
 		return err
 	}
-	leftovers := c.scratch()
 	if temporary {
-		leftovers = c.Dir
+		err = errors.Join(err, os.RemoveAll(c.Dir))
+	} else if c.copied.Load() {
+		err = errors.Join(err, os.RemoveAll(c.scratch()))
 	}
-	return errors.Join(err, os.RemoveAll(leftovers), c.lock.Close())
+	return errors.Join(err, c.lock.Close())
 }
 
 // each runs do on all items at once, and joins the errors.

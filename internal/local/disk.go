@@ -22,6 +22,7 @@ type DiskCopy struct{ dir string }
 // CopyDisk copies the data folder as it is at one instant. Most of the copying
 // happens while the replica runs; it is frozen only to copy what then changed.
 func (r *Replica) CopyDisk() (DiskCopy, error) {
+	r.cluster.copied.Store(true)
 	if err := os.MkdirAll(r.cluster.scratch(), 0o700); err != nil {
 		return DiskCopy{}, err
 	}
