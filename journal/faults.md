@@ -1,0 +1,72 @@
+# Faults on real processes
+
+The simulator replaces the sockets, TLS, files and signals. The tests in `test/` exist to run those, on one machine and
+without root. All figures are from a 32-core machine that other work was loading heavily (load average 40 to 130).
+
+## How to inject
+
+These were chosen by reasoning; the alternatives were not built.
+
+| problem | chosen | not chosen |
+|---|---|---|
+| lose unsynced data | Write through, and keep an undo log until the sync returns. It costs a read before each overwrite. | Holding writes until the sync: then `kill` would lose them too, and a restart that trusts unsynced data would never be tried. FUSE or `dm-flakey` need privileges. |
+| silence after a power loss | Freeze the process, and kill it only at its restart. | A proxy that outlives the process: it puts a hop on every drill's critical path. |
+| partitions | Hold bytes at the dialling end, the only one that knows its peer below TLS. | Dropping bytes, which corrupts a TLS stream and so looks like a close. |
+| an old disk | Copy while it runs, then freeze and copy what changed. | Freezing for the whole copy, which makes every `old_disk` a long pause as well. |
+| ports that survive a restart | Ports below the ephemeral range, each locked by holding the UDP port of the same number. | Port 0: an outgoing connection may take it while its owner is down. Lock files outlive a crash. |
+
+One guess was wrong. A cut connection first blocked its writer at once. Then a test of a primary cut off from its
+edges passed with no fix in place, because a 10 s write deadline fired that a real socket buffer would have hidden.
+With a 256 KiB buffer in the wrapper the test failed, as it should.
+
+## Can the tests fail?
+
+The first run of 500 faults found no wrong answer, which says little until the suite has caught something.
+
+| planted | caught by |
+|---|---|
+| the log's sync does nothing | both random clusters, the whole-cluster crash test and the failed-sync test |
+| a restarted replica votes without rejoining | the three-holder test, with an old disk and with a damaged entry; not with an empty disk |
+
+The audit and the linearizability model each have a test with six planted histories.
+
+## What broke
+
+No run lost, doubled, reordered or falsely acknowledged a write. Everything found was a loss of availability or
+fairness, and most were found by looking at times that no test asserted.
+
+| symptom | cause | fix |
+|---|---|---|
+| All five replicas exited when their file systems filled. | Free space is polled every 100 ms, and a write met `ENOSPC` first. | A write waits for space, so a full disk is a stalled one (41cf046). |
+| One gateway waited 4 to 5 s after a restart while the others took turns every few milliseconds. | A gateway with a backlog sends its next registration right behind its close. The edge's probe overtook the close, saw a takeover that needs no slot, and let it past the queue. So busy gateways did not have to yield. | The probe waits for the close (07caa6d). |
+| Writes stopped for as long as the primary's own file system was full: 1,043 ms for a 1 s fault. | Nothing made it give way. | It hands over: 315 ms (42859aa). |
+| Writes stopped for as long as no edge reached the primary. | Its peers still heard it. On a silent cut it did not even know that its links were dead. | It hands over (66656a7), and links carry pings (7937e66). |
+| After a cold start a replica reported no digest until the next commit. | The checkpoint did not hold it. | It does now (161d98d). |
+| `handover` failed, or waited out its timeout, just after the heir had been paused. | The heir was unready for a moment, and the command asked once. | It asks again. |
+
+The wait of 4 to 5 s looked like the 5 s rule for taking over an idle session, and then like a retransmission timer
+inflated by the outage. It was neither: a trace of the gateway's frames showed it refused five times running. With the
+fix the slowest recovery in 800 faults was 0.8 s, where runs before it had 2 to 13 s, but the machine's load differed
+between them. The evidence that counts is a scripted test that failed six times in six before.
+
+## What each fault costs
+
+`go test ./test -run '^$' -bench FaultCost -benchtime 3x`: 32 gateways, 4,000 writes/s, injection on, each fault
+lasting 1 s. The longest gap between acknowledgements in milliseconds, worst of three, in two runs. With no fault it
+was 11.
+
+| fault | of the primary | of a backup |
+|---|---|---|
+| orderly stop | 12, 28 | 11, 13 |
+| kill | 32, 21 | 12, 52 |
+| failed sync | 11, 22 | 11, 14 |
+| stalled disk | 18, 12 | 9, 7 |
+| wipe, old disk or bit flips (worst) | 58, 61 | 19, 24 |
+| pause | 162, 156 | 13, 12 |
+| partition | 155, 156 | 11, 8 |
+| power loss | 158, 209 | 11, 35 |
+| full file system | 1,043 before the fix, 315 after | 11, 13 |
+| deaf | 448, 455 | 17, 24 |
+| cut off from the edges | the whole second, which is less than the links' 2 s timeout | 17, 9 |
+
+Every node served again within 660 ms of a fault's end.
