@@ -50,7 +50,7 @@ at a median of 1.1 ms.
 ## What is left, and the missed aim
 
 28 µs is not 15. In `perf`, 59% of it is in the kernel, and 42% in `write` alone, which on loopback also runs the
-receiver's side of TCP and wakes it. That is over the aim before the edge has done anything. The rest is flat: the first
+receiver's side of TCP and wakes it. The kernel's share alone is over the aim. The rest is flat: the first
 touch of each of a connection's objects, in turn. Fewer system calls (`io_uring`) would not shorten TCP's path, and were
 not tried. What does help is several writes in a frame or a packet: 4 µs each.
 
@@ -65,4 +65,4 @@ HTTPS takes 114-125 µs a write, mostly in `net/http` and the scheduler: 89,000-
   after the edge had done its part, and the storm never ended: 2.3 million failed dials for 330,000 connections. Only the
   wait for the hello is that short now.
 - That one lock around the core would be the limit. Taken once for up to 64 requests, it is about 1% of the profile. The
-  link's reader was nearer to it: while it also wrote answers, one edge stopped at 729,000-827,000 writes/s.
+  link's reader was a third of the profile with 16 in flight, because it also wrote answers; it now hands them off.
