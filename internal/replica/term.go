@@ -12,14 +12,17 @@ import (
 const (
 	// An entry that is not full is proposed while fewer than eagerEntries are
 	// uncommitted, or else once gatherTime has passed since the last one.
-	eagerEntries = 2
-	gatherTime   = time.Millisecond
 
 	// idleEvery is the distance between entries that only move log time.
 	idleEvery = 250 * time.Millisecond
 	// linger is how long they go on after any command, for retention to see
 	// every topic.
 	linger = time.Minute
+)
+
+var (
+	eagerEntries = Knob("EAGER", 2)
+	gatherTime   = time.Duration(Knob("GATHER", 1000)) * time.Microsecond
 )
 
 // A term is what a primary holds for the length of its view. What is queued
