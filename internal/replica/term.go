@@ -11,18 +11,18 @@ import (
 
 const (
 	// An entry that is not full is proposed while fewer than eagerEntries are
-	// uncommitted, or else once gatherTime has passed since the last one.
+	// uncommitted, or fewer than largeEntries if it has largeBytes, or else once
+	// gatherTime has passed since the last one.
+	eagerEntries = 2
+	largeEntries = 8
+	largeBytes   = 16 << 10
+	gatherTime   = time.Millisecond
 
 	// idleEvery is the distance between entries that only move log time.
 	idleEvery = 250 * time.Millisecond
 	// linger is how long they go on after any command, for retention to see
 	// every topic.
 	linger = time.Minute
-)
-
-var (
-	eagerEntries = Knob("EAGER", 2)
-	gatherTime   = time.Duration(Knob("GATHER", 1000)) * time.Microsecond
 )
 
 // A term is what a primary holds for the length of its view. What is queued
@@ -107,8 +107,7 @@ func (n *Node) propose() {
 		return
 	}
 	now := n.host.Now()
-	for len(t.queue) > 0 && n.vsr.CanPropose() &&
-		(len(t.queue) > 1 || n.vsr.InFlight() < eagerEntries || now-t.proposed >= gatherTime) {
+	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) {
 		p := t.queue[0]
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
 		t.dequeued(p)
@@ -117,6 +116,12 @@ func (n *Node) propose() {
 	if now-t.proposed >= idleEvery && n.vsr.InFlight() == 0 && n.vsr.CanPropose() && n.timeMatters(now) {
 		n.seal(t.newProposal(), now)
 	}
+}
+
+// ripe reports whether the first proposal has waited enough for more commands.
+func (t *term) ripe(uncommitted int, now time.Duration) bool {
+	return len(t.queue) > 1 || uncommitted < eagerEntries || uncommitted < largeEntries && t.queuedBytes >= largeBytes ||
+		now-t.proposed >= gatherTime
 }
 
 // timeMatters reports whether a lease or an age limit may be running out.

@@ -15,8 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,8 +74,6 @@ type server struct {
 // case. A primary hands its part over before it goes.
 func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	runtime.GOMAXPROCS(replica.Knob("PROCS", 0))
-	debug.SetGCPercent(replica.Knob("GC", 100))
 	if options.FS == nil {
 		options.FS = vfs.OS(cfg.DataDir())
 	}
