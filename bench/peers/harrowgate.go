@@ -179,9 +179,11 @@ func (p *harrowgatePeer) operate(e event, follower int) (err error) {
 	return err
 }
 
-// rebuild notes how long an empty replica takes to hold the table, and to serve.
+// rebuild notes how long an empty replica takes to hold the table as it was at
+// the kill, and to serve.
 func (p *harrowgatePeer) rebuild(ctx context.Context, r *local.Replica) error {
-	if err := errors.Join(r.Kill(), r.EmptyDisk()); err != nil {
+	primary, err := p.primary()
+	if err := errors.Join(err, r.Kill(), r.EmptyDisk()); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -191,7 +193,7 @@ func (p *harrowgatePeer) rebuild(ctx context.Context, r *local.Replica) error {
 	const table = "ms to rebuild the table"
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		status, _ := p.admin.ReplicaStatus(ctx, r.Index) // it fails until the process listens
-		if status.Sessions > 0 && p.notes[table] == 0 {
+		if status.Commit >= primary.Commit && p.notes[table] == 0 {
 			p.notes[table] = float64(time.Since(began).Milliseconds())
 		}
 		if status.Status == admin.Normal {

@@ -75,12 +75,16 @@ func (s snapshot) WriteTo(w io.Writer) (int64, error) {
 
 func (m *machine) Snapshot() io.WriterTo { return snapshot{m.digest, m.broker.Snapshot()} }
 
-func (m *machine) Load(r io.Reader) (install func(), err error) {
-	var digest uint64
-	if err := binary.Read(r, binary.LittleEndian, &digest); err != nil {
-		return nil, err
+// LoadSnapshot reads the state that a checkpoint holds, and its [Status.Digest].
+func LoadSnapshot(r io.Reader) (state *broker.Broker, digest uint64, err error) {
+	if err = binary.Read(r, binary.LittleEndian, &digest); err == nil {
+		state, err = broker.Load(r)
 	}
-	loaded, err := broker.Load(r)
+	return state, digest, err
+}
+
+func (m *machine) Load(r io.Reader) (install func(), err error) {
+	loaded, digest, err := LoadSnapshot(r)
 	return func() {
 		m.broker.Replace(loaded)
 		m.digest = digest

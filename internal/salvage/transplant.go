@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/store"
 	"corvale.example/harrowgate/internal/vsr"
 )
@@ -21,7 +22,7 @@ func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (
 		var saved bytes.Buffer
 		err := source.ReadCheckpoint(func(r io.Reader) (err error) {
 			if _, err = saved.ReadFrom(r); err == nil {
-				state, err = loadBroker(bytes.NewReader(saved.Bytes()))
+				state, _, err = replica.LoadSnapshot(bytes.NewReader(saved.Bytes()))
 			}
 			return err
 		})
@@ -58,14 +59,6 @@ func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (
 		Floor: stats.Floor, Through: found.Head.Last, Resumes: added[len(added)-1].Last, Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true})
-}
-
-// loadBroker reads a replica's snapshot: a digest, and then the broker's own.
-func loadBroker(r io.Reader) (*broker.Broker, error) {
-	if _, err := io.CopyN(io.Discard, r, 8); err != nil {
-		return nil, err
-	}
-	return broker.Load(r)
 }
 
 // scan passes the entries from first through last to use, a chunk at a time.
