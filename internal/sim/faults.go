@@ -24,6 +24,7 @@ var faults = []struct {
 		})
 	}},
 	{"stalled disk", func(w *World) { w.victim().stalledTil = w.now + w.while() }},
+	{"slow reads", func(w *World) { w.victim().slowTil = w.now + w.while() }},
 	{"wiped disk", func(w *World) { w.spoil(w.victim(), func(m *machine) { m.fs = vfs.NewMem(w.rand.Uint64()) }) }},
 	{"old disk", func(w *World) { w.spoil(w.victim(), w.rollBack) }},
 	{"bit flip at rest", func(w *World) { w.spoil(w.victim(), w.flipBits) }},

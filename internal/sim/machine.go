@@ -26,6 +26,8 @@ type machine struct {
 	node       *replica.Node
 	lanes      [vsr.Lanes]struct{ work, done pipe }
 	stalledTil time.Duration // the log lane does nothing before then
+	slowTil    time.Duration // nor do the read and bulk lanes before then
+	savedView  vsr.View
 	links      []*link
 
 	synced map[uint64]bool // the sums of all entries that it has ever synced
@@ -52,21 +54,6 @@ func (m *machine) identity() store.Identity {
 	return store.Identity{Cluster: clusterID, Replica: m.index}
 }
 
-// watchedDisk notes which entries reach the disk.
-type watchedDisk struct {
-	*store.Store
-	m *machine
-}
-
-func (d watchedDisk) Append(entries []vsr.Entry) error {
-	err := d.Store.Append(entries)
-	for _, e := range entries {
-		// After an error the next run may still find the entry, and sync it.
-		d.m.synced[e.Sum] = true
-	}
-	return err
-}
-
 func (m *machine) start() {
 	if !m.dead {
 		return
@@ -86,12 +73,13 @@ func (m *machine) start() {
 	if found.Damaged && !m.bad {
 		w.failf("replica %d took a crash for damage", m.index)
 	}
+	m.savedView = found.Meta.View
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: p.DiskBudget, EntryBytes: p.EntryBytes,
 		Witness: func(e vsr.Entry, digest uint64) { w.oracle.applied(m.index, e, digest) },
 	}
 	config.Index, config.Replicas = m.index, p.Replicas
-	m.node = replica.New(config, m, watchedDisk{disk, m}, found)
+	m.node = replica.New(config, m, &watchedDisk{Store: disk, m: m}, found)
 	last := ""
 	m.every(20*ms, func() {
 		m.node.Tick()
@@ -175,6 +163,7 @@ func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
 // Send implements vsr.Host. A message may reach a later run of its recipient.
 func (m *machine) Send(to int, message vsr.Message) {
 	w := m.w
+	m.checkMessage(message)
 	if w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
@@ -205,6 +194,8 @@ func (m *machine) Run(lane vsr.Lane, work, done func()) {
 	}
 	if lane == vsr.LaneLog {
 		delay += max(0, m.stalledTil-w.now)
+	} else if lane != vsr.LaneApply {
+		delay += max(0, m.slowTil-w.now)
 	}
 	l.done.put(m.process, l.work.put(m.process, delay, work)+w.upTo(w.plan.Disk/2), done)
 }

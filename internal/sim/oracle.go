@@ -25,6 +25,7 @@ type oracle struct {
 	writes      []*write
 	sessions    map[uint64]*sessionHistory
 	lastWrite   map[int]int // by device
+	views       map[vsr.View]viewHistory
 }
 
 type committed struct{ sum, digest, last uint64 }
@@ -63,7 +64,7 @@ type sessionHistory struct {
 func newOracle(w *World) *oracle {
 	return &oracle{
 		w: w, reference: broker.New(), offsets: map[string]uint64{},
-		sessions: map[uint64]*sessionHistory{}, lastWrite: map[int]int{},
+		sessions: map[uint64]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -148,5 +149,83 @@ func TestCheckpointThatChangesDuringItsTransferIsFetchedAgain(t *testing.T) {
 		run := cast[4].process
 		w.settle()
 		w.expect(changed && cast[4].process == run, "the replica began again without stopping")
+	})
+}
+
+// A replaced machine that still runs must not acknowledge for its successor.
+func TestSupersededRunHasNoAcknowledgement(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		primary, replaced := cast[0], cast[2]
+		var ghost vsr.Ack
+		w.network.intercept = func(from, _ int, m vsr.Message) bool {
+			if ack, ok := m.(*vsr.Ack); ok && from == replaced.index {
+				ghost = *ack
+			}
+			return false
+		}
+		w.put()
+		w.settle()
+		w.network.intercept = nil
+		replaced.restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+		w.settle()
+		w.isolate(primary.index, cast[1].index)
+		primary.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(uint64, error) {})
+		w.runFor(50 * ms)
+		ghost.Op = primary.node.Status().Head
+		primary.node.Step(replaced.index, &ghost)
+		w.expect(ghost.Boot != 0 && primary.node.Status().Commit < ghost.Op, "the old run's word committed nothing")
+	})
+}
+
+func TestPrimaryDeposedDuringAReadServesOnlyWhatIsCommitted(t *testing.T) {
+	p := calmPlan()
+	p.VSR.TailBytes, p.SegmentSize = 1, 1<<16
+	script(t, p, func(w *World, cast []*machine) {
+		primary, asker := cast[0], cast[4]
+		w.isolate(primary.index)
+		primary.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(uint64, error) {})
+		w.runFor(20 * ms)
+		s := primary.node.Status()
+		primary.slowTil, primary.stalledTil = w.now+time.Second, w.now+2*time.Second
+		primary.node.Step(asker.index, &vsr.Fetch{From: s.Commit})
+		w.until("another view opened", func() bool { return slices.ContainsFunc(cast[1:], (*machine).leads) })
+		w.isolate()
+		var answer *vsr.Fetched
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			if fetched, ok := m.(*vsr.Fetched); ok && from == primary.index && to == asker.index {
+				answer = fetched
+			}
+			return false
+		}
+		w.until("the read ended", func() bool { return answer != nil })
+		w.expect(s.Synced > s.Commit && answer.View > s.View && len(answer.Entries) == 1, "only the committed entry was served")
+	})
+}
+
+// It would acknowledge that checkpoint's op to a primary that has another entry there.
+func TestCheckpointOfALaterViewIsNotInstalled(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		heir, behind := cast[1], cast[4]
+		putUntilCheckpointsPass := func(op vsr.Op) {
+			for slices.ContainsFunc(cast[:4], func(m *machine) bool { return m.node.Status().Checkpoint <= op }) {
+				w.put()
+			}
+		}
+		putUntilCheckpointsPass(0)
+		asked := false
+		w.network.intercept = func(_, _ int, m vsr.Message) bool {
+			_, ok := m.(*vsr.FetchChunk)
+			asked = asked || ok
+			return ok
+		}
+		behind.restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+		w.until("the transfer began", func() bool { return asked })
+		w.network.cut[heir.index][behind.index] = true
+		w.expect(cast[0].node.Handover(heir.index) == nil, "the handover began")
+		w.until("the heir led", heir.leads)
+		putUntilCheckpointsPass(heir.node.Status().Head)
+		w.network.intercept = nil
+		w.runFor(3 * time.Second)
+		w.expect(behind.node.Status().Transfers == 0, "the replica waited to hear of the view")
 	})
 }

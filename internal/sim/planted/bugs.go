@@ -48,6 +48,34 @@ var bugs = []bug{
 		"return min(r.commit, w.synced)", "return r.commit",
 	},
 	{
+		"a view commits before its opening entry", "internal/vsr/primary.go",
+		"op <= r.commit || op < r.primary.opening", "op <= r.commit",
+	},
+	{
+		"a replica votes before it saves the view", "internal/vsr/election.go",
+		"e.invite == nil || !r.viewSaved()", "e.invite == nil",
+	},
+	{
+		"a replica votes before it rejoins", "internal/vsr/election.go",
+		" || !m.Cold && !r.member() {", " {",
+	},
+	{
+		"a cold start goes ahead on a quorum", "internal/vsr/election.go",
+		"need = r.cfg.Replicas", "need = r.cfg.quorum()",
+	},
+	{
+		"a superseded run's acknowledgement counts", "internal/vsr/primary.go",
+		" && boot == p.roster[from].Boot {", " {",
+	},
+	{
+		"a deposed primary serves its own entries", "internal/vsr/fetch.go",
+		"min(through, r.commit, r.writer.synced)", "min(through, r.writer.synced)",
+	},
+	{
+		"a later view's checkpoint is installed", "internal/vsr/transfer.go",
+		" || m.View > r.meta.View:", ":",
+	},
+	{
 		"an outage counts as log time", "internal/vsr/primary.go",
 		"const maxTimeLead = time.Second", "const maxTimeLead = 24 * time.Hour",
 	},
