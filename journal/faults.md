@@ -32,8 +32,8 @@ The audit and the linearizability model each have a test with six planted histor
 
 ## What broke
 
-No run lost, doubled, reordered or falsely acknowledged a write. Everything found was a loss of availability or
-fairness, and most were found by looking at times that no test asserted.
+No run lost, doubled, reordered or falsely acknowledged a write. Everything found was a loss of availability, of
+fairness, or of a status field, and half were found by looking at times that no test asserted.
 
 | symptom | cause | fix |
 |---|---|---|
@@ -53,7 +53,7 @@ between them. The evidence that counts is a scripted test that failed six times 
 
 `go test ./test -run '^$' -bench FaultCost -benchtime 3x`: 32 gateways, 4,000 writes/s, injection on, each fault
 lasting 1 s. The longest gap between acknowledgements in milliseconds, worst of three, in two runs. With no fault it
-was 11.
+was 11 and 6.
 
 | fault | of the primary | of a backup |
 |---|---|---|
