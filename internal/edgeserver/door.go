@@ -47,6 +47,7 @@ type door struct {
 	maxSockets    int64
 	maxHandshakes int64
 	processors    chan struct{}
+	turnstile     chan struct{} // see claim
 	log           *sparseLog
 
 	sockets    atomic.Int64
@@ -63,6 +64,7 @@ func newDoor(maxSockets, maxHandshakes int, log *sparseLog) *door {
 		maxSockets:    int64(maxSockets),
 		maxHandshakes: int64(maxHandshakes),
 		processors:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		turnstile:     make(chan struct{}, 1),
 		log:           log,
 	}
 }
@@ -162,6 +164,18 @@ type handshake struct {
 	waitingSince time.Time
 }
 
+// claim waits for a processor. Only one new handshake at a time stands in line with those that
+// are finishing: a client that has sent its last message expects its greeting within a round
+// trip, and would otherwise hang up on work that is nearly done.
+func (h *handshake) claim() {
+	if h.stage != awaitingFinished {
+		h.door.turnstile <- struct{}{}
+		defer func() { <-h.door.turnstile }()
+	}
+	h.door.processors <- struct{}{}
+	h.computing = true
+}
+
 func (h *handshake) yield() {
 	if h.computing {
 		<-h.door.processors
@@ -195,8 +209,7 @@ func (h *handshake) read(p []byte) (int, error) {
 	h.waited = time.Since(h.waitingSince)
 	d.mu.Unlock()
 	if err == nil {
-		d.processors <- struct{}{}
-		h.computing = true
+		h.claim()
 	}
 	return n, err
 }
