@@ -48,13 +48,7 @@ func (t *Table) Frozen() bool { return t.frozen }
 
 func (t *Table) idle(s *slot) time.Duration { return t.clock - s.lastUse }
 
-func (t *Table) lapsed(r flat.Ref) bool {
-	return policy == "evict" || t.idle(t.slots.At(r)) >= t.limits.Lease
-}
-
-// policy is set by the linker, to compare taking turns with "evict" (the oldest
-// session always makes room) and "refuse" (leases, but nobody is asked to leave).
-var policy string
+func (t *Table) lapsed(r flat.Ref) bool { return t.idle(t.slots.At(r)) >= t.limits.Lease }
 
 // renew records activity in r and returns the slot for writing.
 func (t *Table) renew(r flat.Ref) *slot {
@@ -92,9 +86,7 @@ func (t *Table) countLapsed(limit int) {
 
 // Pressure reports whether active sessions fill half the table or more. Holders
 // should then be told to finish their requests and close.
-func (t *Table) Pressure() bool {
-	return policy == "" && 2*(t.slots.Len()-t.lapse.count) >= t.limits.Slots
-}
+func (t *Table) Pressure() bool { return 2*(t.slots.Len()-t.lapse.count) >= t.limits.Slots }
 
 // reservedShare is the part of the table kept for priority credentials.
 const reservedShare = 64

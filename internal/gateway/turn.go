@@ -47,9 +47,6 @@ type visit struct {
 
 func (v *visit) retry(at time.Duration) { v.retrying, v.retryAt, v.paused = true, at, false }
 
-// firstWrites is set to "no" by the linker, to measure registrations that carry none.
-var firstWrites string
-
 // beginTurn draws a nonce if there is work and no session.
 func (c *Core) beginTurn() {
 	if c.state.active() || c.queue.len() == 0 && !c.hold {
@@ -63,7 +60,7 @@ func (c *Core) beginTurn() {
 	c.state.Attempt, c.visit, c.dirty = a, visit{}, true
 	if c.wary > 0 {
 		c.wary--
-	} else if a.Since > 0 && firstWrites != "no" {
+	} else if a.Since > 0 {
 		c.visit.trustUntil = c.commitAt + maxSinceAge
 	}
 }
