@@ -35,6 +35,46 @@ outcome that a client reports and every record that a replica serves against tha
 The second one came from a tidy-up made minutes after the function was written, which dropped a bound that
 looked redundant. It took 14,000 seeds to show.
 
+## What it missed
+
+A separate reading of the replication code found four faults that no seed had. Each is a story in
+`stories_test.go` that failed before its fix.
+
+| what | kind | why no seed reached it |
+|---|---|---|
+| A replica saved a checkpoint of an entry that a later view had committed, and crashed before saving that view. Restarted into an earlier view, it gave a backup its commit point, and the backup committed that view's rival entry. Now only a rejoined replica helps a backup catch up. | wrong commit | It takes three views, a stalled log, an old disk and one reordering. |
+| A primary whose beats got out and whose entries did not, as on a route that drops large packets, kept its view for ever. Now it resigns after 2.4 s. | no progress | A cut took every channel. Seeds also ask for progress only after healing, so they cannot see a stall that lasts as long as its fault. |
+| A primary elected just after a long pause forgave the pause into the future, so if it was deaf it kept its view that much longer. | no progress | The same second reason. |
+| A checkpoint whose size changed during its transfer stopped the receiver. The story edits a chunk to show it. | needless stop | The source has to be rebuilt within 1.5 s. |
+
+Two drills on binaries built with the race detector, one of them with 60 KB records, retention, and replicas
+killed, paused and wiped, reported no race.
+
+## Would it notice?
+
+Without the stories, 2,000 seeds caught four of the seven planted bugs that stories had caught first. They missed
+three empty disks, an outage counted as log time, and a superseded run's vote. A new fault and a check on log time
+catch the first two, at seeds 6 and 3. The third needs two processes running as one replica, which only a story can stage.
+
+Then we removed seventeen more conditions from the replication code, one at a time. Eight went unnoticed by
+2,500 seeds and every story, among them "commit nothing before the opening entry" and "save the view before
+voting". We had assumed that an oracle of outcomes was enough. But a broken rule loses a write only when several
+more faults follow in order, so `rules.go` now checks the rules themselves, on every message and every write.
+
+| condition removed | now caught by |
+|---|---|
+| commit only from the opening entry on | seed 49 |
+| save the view before voting; before acknowledging | seed 1; seed 1 |
+| vote only after rejoining | seed 2 |
+| count only the admitted run's acknowledgements | a story |
+| serve only committed entries from a slow read | a story |
+| refuse a later view's checkpoint | a story |
+| forget a run's acknowledgements when it is replaced | nothing. It seems redundant, since the new run must sync all that the old one acknowledged. |
+
+The simulator also took the product's word in two places. It counted a disk as good when the replica said so;
+now it opens a copy of that disk and looks. And it asked again when a read went unanswered; now every read,
+long polls included, must be answered. With all this, 60,000 seeds passed.
+
 ## Wrong guesses
 
 The first workloads almost never evicted anyone: 22 evictions in 128 seeds, and two writes known by
