@@ -59,7 +59,7 @@ func newMessage(t Type) message {
 	return map[Type]message{
 		TypeGreeting: new(Greeting), TypeSubmit: new(Submit), TypeClose: new(Close), TypeAnswer: new(Answer),
 		TypePing: new(Ping), TypePong: new(Pong), TypeError: new(Error), TypeRead: new(Read), TypeRecords: new(Records),
-		TypePosition: new(Position), TypePositioned: new(Positioned),
+		TypePosition: new(Position), TypePositioned: new(Positioned), TypeFollow: new(Read),
 		TypeBatch: new(Batch), TypeAnswers: new(Answers), TypeState: new(State), TypeRevoked: new(Revoked),
 	}[t]
 }
@@ -129,12 +129,11 @@ func TestFrameVectors(t *testing.T) {
 			covered[Frame(v.Bytes).Type()] = true
 			value := reflect.ValueOf(m).Elem()
 			got := describe("", value).(map[string]any)
+			typeName := value.Type().Name()
 			if m, ok := m.(*Read); ok {
-				delete(got, "follow")
-				follow, want := *m, bytes.Clone(v.Bytes)
-				follow.Follow, want[HeaderSize-1] = true, 12
-				if frame := follow.Append(nil); !bytes.Equal(frame, want) {
-					t.Errorf("as a Follow it is %x, and should differ only in its type", frame)
+				delete(got, "follow") // it is the frame's type, and no field
+				if m.Follow = Frame(v.Bytes).Type() == TypeFollow; m.Follow {
+					typeName = "Follow"
 				}
 			}
 			if m, ok := m.(*Records); ok {
@@ -148,15 +147,15 @@ func TestFrameVectors(t *testing.T) {
 					m.Data = r.Append(m.Data)
 				}
 			}
-			if !strings.EqualFold(value.Type().Name(), v.Type) || !reflect.DeepEqual(got, v.Fields) {
-				t.Errorf("decoded as %s\n%v, want %s\n%v", value.Type().Name(), got, v.Type, v.Fields)
+			if !strings.EqualFold(typeName, v.Type) || !reflect.DeepEqual(got, v.Fields) {
+				t.Errorf("decoded as %s\n%v, want %s\n%v", typeName, got, v.Type, v.Fields)
 			}
 			if again := m.Append([]byte("before")); !bytes.Equal(again[len("before"):], v.Bytes) {
 				t.Errorf("encoded as %x", again)
 			}
 		})
 	}
-	if len(covered) != int(TypePositioned) {
+	if len(covered) != int(TypeFollow) {
 		t.Errorf("the vectors cover only the types %v", covered)
 	}
 }
