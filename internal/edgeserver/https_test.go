@@ -1,13 +1,16 @@
 package edgeserver
 
 import (
+	"bufio"
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/pki"
 	"corvale.example/harrowgate/internal/wire"
@@ -235,7 +238,9 @@ func TestBadCallsAreExplained(t *testing.T) {
 		status             int
 		text               string
 	}{
-		{"POST", "/v1/sessions", "", 400, "JSON"},
+		{"POST", "/v1/sessions", "", 400, "JSON object that this call takes: it is empty"},
+		{"POST", "/v1/sessions", "[]", 400, "it cannot be a JSON array"},
+		{"POST", "/v1/sessions", nonceBody(1, `, "since": "7"`), 400, "since cannot be a JSON string"},
 		{"POST", "/v1/sessions", `{"nonce": "abc"}`, 400, "32 hex digits"},
 		{"POST", "/v1/sessions", nonceBody(1, `, "window": 257`), 400, "window is 257"},
 		{"POST", "/v1/sessions", nonceBody(1, `, "windw": 2`), 400, "windw"},
@@ -261,6 +266,27 @@ func TestBadCallsAreExplained(t *testing.T) {
 	g.expect("GET", "/v2/records", "", 404, "not_found")
 	g.expect("POST", "/v1/sessions", "\ufeff"+nonceBody(1, "")+"\r\n", 200, "registered")
 	g.expect("PUT", s+"/requests/1?topic=t", "", 200, "applied")
+}
+
+func TestAClientThatSendsAllOfAHugeBodyFirstIsAnswered(t *testing.T) {
+	e := startEdge(t)
+	dialer := tls.Dialer{Config: e.credential("g", pki.RoleGateway).ClientTLS(pki.RoleEdge)}
+	conn := must(dialer.DialContext(t.Context(), "tcp", e.https))
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	url, body := "https://"+e.https+"/v1/sessions/2/requests/1?topic=t", strings.Repeat("x", maxDiscarded)
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(body)))
+	if err := request.Write(conn); err != nil {
+		t.Fatal(err)
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusRequestEntityTooLarge {
+		t.Errorf("got %s", response.Status)
+	}
 }
 
 func TestTheOperatorSeesABabbler(t *testing.T) {

@@ -2,6 +2,7 @@ package edgeserver
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +20,12 @@ import (
 	"corvale.example/harrowgate/internal/wire"
 )
 
-const maxJSONBody = 4 << 10
+const (
+	maxJSONBody = 4 << 10
+	// maxDiscarded is how much of an oversized body is read before the answer.
+	// Many clients read nothing until they have sent it all, and would see only a reset.
+	maxDiscarded = 32 << 20
+)
 
 // A call is one HTTPS request.
 type call struct {
@@ -152,6 +158,9 @@ func (c *call) body(limit int64) []byte {
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge && c.err == nil {
 		c.err = &wire.Error{Code: wire.CodeTooLarge, Text: fmt.Sprintf("the body is over the limit of %d bytes", limit)}
+		if c.r.ContentLength <= maxDiscarded && c.r.Header.Get("Expect") == "" {
+			_, _ = io.CopyN(io.Discard, c.r.Body, maxDiscarded)
+		}
 	} else if err != nil {
 		c.complain("read the body: %w", err)
 	}
@@ -166,6 +175,12 @@ func (c *call) jsonBody(into any) {
 		if err = decoder.Decode(into); err == nil && !errors.Is(decoder.Decode(new(any)), io.EOF) {
 			err = errors.New("more follows the object")
 		}
+	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		// Its own text names Go types.
+		err = fmt.Errorf("%s cannot be a JSON %s", cmp.Or(wrong.Field, "it"), wrong.Value)
+	} else if errors.Is(err, io.EOF) {
+		err = errors.New("it is empty")
 	}
 	if err != nil {
 		c.complain("the body is not the JSON object that this call takes: %w", err)
