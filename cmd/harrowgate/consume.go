@@ -44,7 +44,7 @@ by repeats, but never by a gap.`,
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
-		Args: cobra.MaximumNArgs(1),
+		Args: arguments(0, 1, "at most one topic prefix"),
 		RunE: f.run,
 	}
 	f.addFlags(cmd)

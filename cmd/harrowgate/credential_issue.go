@@ -43,7 +43,7 @@ old certificate works until it expires or is revoked. The cluster need not be ru
 		Example: `  harrowgate credential issue gw-17 --dir grid --role gateway --out gw-17.pem
   harrowgate credential issue billing --dir grid --role consumer --topics meters/ --out billing.pem
   harrowgate credential issue --list fleet.csv --dir grid --role gateway --topics 'meters/{name}/' --out fleet`,
-		Args: cobra.MaximumNArgs(1),
+		Args: arguments(0, 1, "one name, or --list for many"),
 	}
 	is := &issuer{lifetime: config.Duration{Duration: pki.DefaultLifetime}}
 	source := newNameSource(cmd)
@@ -124,7 +124,9 @@ func (is *issuer) issueOne(op *operator, name string) error {
 func checkReplaceable(file, name string) error {
 	info, err := os.Stat(file)
 	if errors.Is(err, os.ErrNotExist) {
-		_, err = os.Stat(filepath.Dir(file))
+		if _, err = os.Stat(filepath.Dir(file)); err != nil {
+			return fmt.Errorf("cannot write %s: %w", file, err)
+		}
 	}
 	if info == nil || info.Mode().IsRegular() && info.Size() == 0 {
 		return err

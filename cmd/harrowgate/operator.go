@@ -80,9 +80,12 @@ func commandGroup(use, short string, members ...*cobra.Command) *cobra.Command {
 }
 
 // oneArgument is cobra.ExactArgs(1) with an error that says what is missing.
-func oneArgument(what string) cobra.PositionalArgs {
+func oneArgument(what string) cobra.PositionalArgs { return arguments(1, 1, what) }
+
+// arguments is cobra.RangeArgs with an error that says what they are.
+func arguments(least, most int, what string) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
-		if len(args) != 1 {
+		if len(args) < least || len(args) > most {
 			return fmt.Errorf("%q takes %s, and was given %d arguments", cmd.CommandPath(), what, len(args))
 		}
 		return nil

@@ -140,7 +140,9 @@ func TestBadInputIsNamedAndMakesNothing(t *testing.T) {
 		issue + "gw --out new --role replica":      "gateway, consumer or admin",
 		issue + "gw --out new --topics=":           "--topics is empty",
 		issue + "gw --out new --lifetime 0":        "above zero",
-		issue + "gw --out new/gw.pem":              "no such file",
+		issue + "gw --out new/gw.pem":              "cannot write new/gw.pem: stat new: no such file",
+		issue + "gw1 gw2 --out new":                "--list for many",
+		"publish --dir grid":                       "takes a topic",
 		issue + "--out new --list twice.txt":       "line 3 repeats",
 		issue + "--out new --list reserved.txt":    "reserved",
 	} {

@@ -47,7 +47,7 @@ order only within each share.`,
   harrowgate publish meters/1 readings.txt --edges edge1:7500 --credential gw1.pem
   harrowgate publish meters/1 readings.txt --dir demo --credential gw1.pem --outbox gw1.outbox --resume
   harrowgate publish import/2026 huge.txt --dir demo --parallel 64`,
-		Args: cobra.RangeArgs(1, 2),
+		Args: arguments(1, 2, "a topic and at most one file"),
 		RunE: p.run,
 	}
 	p.addFlags(cmd)

@@ -24,7 +24,7 @@ func newTopicsCommand() *cobra.Command {
 		Use:     "topics [PREFIX]",
 		Short:   "List topics",
 		Example: "  harrowgate topics --dir grid\n  harrowgate topics meters/ --dir grid --json",
-		Args:    cobra.MaximumNArgs(1),
+		Args:    arguments(0, 1, "at most one topic prefix"),
 	}
 	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
 		query := admin.TopicQuery{Limit: admin.MaxTopicPage}
