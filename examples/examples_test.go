@@ -155,7 +155,7 @@ func (b *bench) harrowgate(args ...string) *exec.Cmd {
 
 // endSession stands in for an eviction. A kill may have left no session.
 func (b *bench) endSession(name string) {
-	if out, err := b.harrowgate("session", "end", name).CombinedOutput(); err != nil && !strings.Contains(string(out), "has no ") {
+	if out, err := b.harrowgate("session", "end", name).CombinedOutput(); err != nil && !strings.Contains(string(out), "has no session") {
 		b.t.Fatalf("%v: %s", err, out)
 	}
 }
