@@ -8,7 +8,7 @@ every start has to be treated as a start on an old disk, and the usual recovery 
 is out. We knew from the published errata that the paper's own recovery forgets promises and cannot
 finish once every replica has restarted.
 
-The starting design had rules for this that had been reasoned out and never checked. This is what became
+The first sketch had rules for this that had been reasoned out and never checked. This is what became
 of them.
 
 ## Options
@@ -19,7 +19,7 @@ of them.
 | Quorums of five for every view change | Safe, but one dead replica stops the cluster. |
 | Quorums of three among replicas that kept running or were admitted through the log; all five otherwise | Chosen. The cost is that three restarts at once, with a fourth replica dead, wait for the dead one to be replaced by an empty one. |
 
-## What changed from the starting design
+## What changed from the first sketch
 
 **The newest log leads; no suffix moves.** The plan was the revisited paper's: the next replica in turn
 leads, and fetches the best log's suffix. But every replica already sends every other its head each 20 ms,
@@ -29,7 +29,7 @@ log. Backups then give up entries only on a conflict, which removes two errata (
 state, and a late start-of-view) by construction. We did not build the other way, so there is no number
 for it; it adds at least one round trip and one sync.
 
-**The nonce became the list of boot ids.** The design had all five answer a nonce and then persist a view.
+**The nonce became the list of boot ids.** The sketch had all five answer a nonce and then persist a view.
 Working through a one-round version (votes that echo a nonce) gave a losing schedule: X votes for the cold
 view, then stands for a later one; R's old run votes for X, crashes, rolls back, and its new run votes for
 the cold view too. The second round exists to prove that every voter's run began before any vote was
