@@ -13,7 +13,7 @@ Unless said otherwise, figures are single runs of `steady`, cut to 40-50 s, on a
 
 | cause | how it showed | change | effect |
 |---|---|---|---|
-| The edge dropped handshakes that had waited 250 ms for their peer, after doing its half | The failed dials | The edge waits longer once it has answered; a shard has 64 handshakes under way | None failed at scale 0.5 |
+| The edge dropped handshakes that had waited 250 ms for their peer, after doing its half | The failed dials | The edge waits longer once it has answered; a shard has 64 handshakes under way | Scale 1: about 110,000 failed dials |
 | A timer and a goroutine for every message | Scheduler time in the profile | One timer for each millisecond (`21e1fc0`) | Scale 0.5: shards 505 to 432 CPU s, p99 5.6 s to 123 ms. Worse at 0.75 and 1, through the next row |
 | A saturated Go process runs its timers but hardly its poller | Throughput fell to 2,000/s with every core busy, the table full and the edges idle | Shards poll their own sockets each millisecond, on one processor (`2393ff3`) | Scale 0.5: shards 583 to 436 CPU s. Scale 0.75: 2.1 to 3.9 million writes acknowledged |
 | Linux searches all even ports before any odd one | A stall at the end of every ramp, whatever the scale: each edge had just passed 14,000 connections | Dial loopback from 64 source addresses (`0f4b3ab`) | 17,000 dials to one edge: p99 1.9-3.6 s to 0.12-0.43 s (three runs each, shared machine) |

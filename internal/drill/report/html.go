@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"html/template"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,9 @@ var pageText string
 
 // The plot area of every chart, in the units of its viewBox.
 const plotWidth, plotHeight = 860.0, 130.0
+
+// maxFullLabels is how many faults a chart has room to describe. Beyond it, each gets one word.
+const maxFullLabels = 2
 
 type chart struct {
 	Title, Class string
@@ -54,6 +58,13 @@ func (r *Report) chart(title, class string, seconds int, limit float64, value fu
 			top = max(top, v)
 		}
 	}
+	faults := r.Faults
+	if len(r.Events) <= maxFullLabels { // more of them overlap, and are only listed
+		faults = slices.Concat(r.Events, faults)
+	}
+	if class == "rate" && len(faults) > 0 {
+		top *= 1.3 // room for their labels
+	}
 	row := step(top, 4)
 	top = math.Ceil(top/row) * row
 	x := func(t float64) float64 { return math.Round(10*plotWidth*min(t, span)/span) / 10 }
@@ -77,9 +88,9 @@ func (r *Report) chart(title, class string, seconds int, limit float64, value fu
 	}
 	c.Line = points.String()
 	c.Area = fmt.Sprintf("%g,%g %s%g,%g", x(0.5), y(0), c.Line, x(float64(len(timeline))-0.5), y(0))
-	for i, f := range r.Faults {
+	for i, f := range faults {
 		label := f.What
-		if len(r.Faults) > 2 { // there is room only for the action
+		if len(faults) > maxFullLabels {
 			label, _, _ = strings.Cut(label, " ")
 		}
 		c.Faults = append(c.Faults, band{x(f.At), max(0, x(f.Until)-x(f.At)), float64(12 + i%2*14), label, f.What})

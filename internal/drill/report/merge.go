@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/drill/audit"
@@ -35,10 +36,25 @@ func New(set *record.Set) *Report {
 		}
 		r.Consumers[s.Consumers[i].Name] = figures
 	}
+	r.listEvents(s)
 	r.mergeTraffic(set)
 	r.mergeTimeline(set)
 	r.addNotes(set)
 	return r
+}
+
+// listEvents gives each event on gateways or consumers the span in which it can act.
+func (r *Report) listEvents(s *scenario.Scenario) {
+	for _, e := range s.Events {
+		if e.OnCluster() || e.At.Lo >= s.Duration {
+			continue
+		}
+		until := min(e.At.Hi+e.Length.Hi, s.Duration)
+		if e.Every > 0 {
+			until = s.Duration
+		}
+		r.Events = append(r.Events, record.Fault{At: e.At.Lo, Until: until, What: fmt.Sprintf("%s %s", e.Action, e.Selectors[0])})
+	}
 }
 
 func quantiles(h *record.Histogram) Quantiles {
@@ -156,6 +172,13 @@ func (r *Report) addNotes(set *record.Set) {
 	}
 	if late := set.ShardsEnded - set.ObserverEnded; late > 0 {
 		note("A shard ran for %.1f s after the observer had stopped.", late.Seconds())
+	}
+	if r.Writes.Unknown > 0 {
+		why := ""
+		if slices.ContainsFunc(set.Scenario.Events, func(e scenario.Event) bool { return e.Action == scenario.Clone }) {
+			why = " Cloned credentials can cause that."
+		}
+		note(`Unknown writes ran at most once, but their gateways could not learn which; they count as "never".%s`, why)
 	}
 	if r.Runner.Behind.P99 > millis(laggingRunner) {
 		note("The drill itself ran late (p99 %v), and the latencies include that.", r.Runner.Behind.P99)

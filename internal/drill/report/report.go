@@ -40,6 +40,7 @@ type Report struct {
 	Groups    map[string]*Group   `json:"groups"`
 	Consumers map[string]Consumer `json:"consumers"`
 	Faults    []record.Fault      `json:"faults"`
+	Events    []record.Fault      `json:"events,omitempty"` // on gateways and consumers
 	Observed  []record.Change     `json:"observed"`
 	Processes []record.Process    `json:"processes,omitempty"`
 	Runner    Runner              `json:"runner"`
