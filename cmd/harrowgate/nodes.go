@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ func newAddEdgeCommand() *cobra.Command {
 		Example: "  harrowgate add-edge e2.example.net --dir grid",
 		Args:    oneArgument("the edge's host"),
 	}
-	basePort := cmd.Flags().Int("base-port", config.DefaultBasePort, "as for init; the edge takes the host's first unused ports")
+	basePort := cmd.Flags().Int("base-port", 0, "as for init; the edge takes the host's first unused ports (default: the cluster's)")
 	return onFolder(cmd, func(_ context.Context, op *operator, args []string) error {
 		if err := config.CheckHost(args[0]); err != nil {
 			return err
@@ -37,7 +38,7 @@ func newAddEdgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		addresses := op.cluster.NextEdge(args[0], *basePort)
+		addresses := op.cluster.NextEdge(args[0], cmp.Or(*basePort, op.cluster.BasePort()))
 		index, err := op.cluster.AddEdge(authority, addresses)
 		if err != nil {
 			return err

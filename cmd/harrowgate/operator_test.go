@@ -64,6 +64,10 @@ func TestInitAndAddEdgeReportTheirFolders(t *testing.T) {
 	if out := mustOffline(t, "add-edge x --dir big"); !strings.Contains(out, "edge-6") || !strings.Contains(out, "x:7530") {
 		t.Errorf("add-edge printed %s", out)
 	}
+	mustOffline(t, "init --dir moved --replicas a,b,c --edges x --base-port 9400")
+	if out := mustOffline(t, "add-edge x --dir moved"); !strings.Contains(out, "x:9510") {
+		t.Errorf("after init --base-port, add-edge printed %s", out)
+	}
 }
 
 func TestIssueFromAList(t *testing.T) {

@@ -156,6 +156,13 @@ func machine(host string) string {
 	return strings.ToLower(host)
 }
 
+// BasePort returns the one that the cluster was placed with: replica 0's peer port.
+func (c Cluster) BasePort() int {
+	_, text, _ := net.SplitHostPort(c.Replicas[0].Peer) // Validate has checked it
+	port, _ := strconv.Atoi(text)
+	return port
+}
+
 // NextEdge returns the first addresses on host that none of the cluster's edges has.
 func (c Cluster) NextEdge(host string, basePort int) EdgeAddresses {
 	for nth := 0; ; nth++ {
