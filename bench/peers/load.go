@@ -92,7 +92,8 @@ func generate(w workload, conns [][]writer) result {
 	var wg sync.WaitGroup
 	var cancels []context.CancelFunc
 	for i, slots := range conns {
-		ctx, cancel := context.WithCancel(context.Background()) // one each: a shared one is contended
+		// One each, since a shared one is contended. dragonboat insists on a deadline.
+		ctx, cancel := context.WithTimeout(context.Background(), w.Window+2*maxFailover)
 		cancels = append(cancels, cancel)
 		next := new(atomic.Int64)
 		for _, write := range slots {

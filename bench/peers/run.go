@@ -82,6 +82,9 @@ func measure(p peer, c *cluster, w workload, profiles string) (rec record, err e
 	if rec.result, err = load(); err != nil {
 		return rec, fmt.Errorf("load: %w", err)
 	}
+	if rec.Acked == 0 {
+		return rec, fmt.Errorf("no write was acknowledged; the first error was %q", rec.FirstError)
+	}
 	if millions := float64(rec.Acked) / 1e6; millions > 0 && w.Event == noEvent {
 		rec.ServerCPUPerM = (c.cpuSeconds() - serverCPU) / millions
 		rec.ClientCPUPerM = (cpuSeconds(os.Getpid()) - clientCPU) / millions

@@ -49,7 +49,7 @@ func (n *Node) followView() {
 		n.counts.Views++
 	}
 	if t := n.term; t != nil && (!leading || view != t.view) {
-		n.term, n.budget.unwritten = nil, 0
+		n.term = nil
 		for _, p := range t.queue {
 			t.dequeued(p)
 		}
@@ -58,6 +58,7 @@ func (n *Node) followView() {
 		}
 	}
 	if n.term == nil && leading {
+		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now}
 		if !n.applied.Configured {
