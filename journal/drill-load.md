@@ -47,3 +47,8 @@ leave out the cost that edges exist to bear. Full scale takes several machines.
 
 A gateway that loses its greeting doubles its wait each time. In `evicted`, with 10% of replies lost on 0.4-1.2 s links, the unluckiest of 16,000
 waited 57 s, probably for that reason.
+
+## The default drill's minute
+
+Compiling from an empty build cache takes 37 s on two cores, more than half of it the standard library. With a twelve-second scenario,
+`go run ./cmd/harrowgate drill` took 60.2 s beside other work, so the scenario is eight seconds.

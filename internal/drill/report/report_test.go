@@ -9,7 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/drill/record"
 )
 
-// The records in testdata are of format 1, and must stay readable. They come from
+// The records in testdata are of format 1, and must stay readable. They hold their scenario, and come from
 //
 //	harrowgate drill quick --scale 0.1 --shards 2 --records testdata
 func golden(t *testing.T) *record.Set {
