@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 1000, "how many seeds TestRandomCrashes runs")
+	seeds     = flag.Uint64("seeds", 1500, "how many seeds TestRandomCrashes runs")
 	firstSeed = flag.Uint64("seed", 0, "its first seed")
 )
 
