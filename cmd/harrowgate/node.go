@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/telemetry"
+	"corvale.example/harrowgate/internal/vfs"
 )
 
 // asNode completes a command that runs a node from its folder until it is signalled.
@@ -23,6 +24,7 @@ func asNode(cmd *cobra.Command, run func(dir string, log *slog.Logger) error) *c
 		if err != nil {
 			return err
 		}
+		vfs.PreferHugeHeap()
 		return run(*dir, log)
 	}
 	return cmd
