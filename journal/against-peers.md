@@ -1,0 +1,49 @@
+# One machine: the peers, the baseline and faults
+
+From `bench/peers` (`go run . run -peer P -workload W -window T`), on an otherwise idle 32-core virtual machine
+whose speed varies by a third between sittings. Cells list three runs. In every run the records stored equalled
+the writes acknowledged.
+
+## Speed
+
+The first three rows are one sitting with 5 s windows. dragonboat's is a second, minutes later, with 4 s windows.
+
+| | W1 k/s | W1 CPU s/M | W2 k/s | W2 p99 ms | W3 p99 ms | W3 p99.9 ms |
+|---|---|---|---|---|---|---|
+| `baseline` | 198, 185, 214 | 47, 48, 46 | 984, 983, 918 | 53, 57, 55 | 17, 23, 17 | 32, 46, 25 |
+| `f1e9398` | 236, 228, 217 | 45, 47, 47 | 1199, 1168, 1080 | 43, 45, 49 | 11.8, 9.9, 11.6 | 16, 20, 18 |
+| `nats8-always` | 75, 69, 62 | 212, 205, 212 | 127, 129, 116 | 444, 455, 486 | | |
+| `dragonboat-noop` | 206, 343, 347 | 30, 20, 20 | 281, 370, 388 | 228, 198, 94 | 7.4, 6.7, 6.9 | 11, 11, 16 |
+
+W1 is below dragonboat, not twice it. Each write there is its own TLS record each way, which dragonboat, with
+its load inside the leader, does not pay: the edges take about 28 s a million, over half of it in system calls,
+the replicas 18 and the generator 44. Together they keep 20 of the 32 cores busy, and each of a dozen hand-offs
+waits its turn. W3's latency has the same cause. With sixteen writes to a record, the servers' cost falls to 10.
+
+The generator first made a time-out for every attempt. Without it dragonboat ran W1 at up to 347k/s and
+20 s a million, against 211k/s and 51 when the targets were set (with 10 s windows). Removing it also, at first,
+made every dragonboat write fail for want of a deadline, and the run printed zeros. A run that acknowledges
+nothing is now an error.
+
+## Faults at 150,000 writes/s
+
+Commit `044a27e`, with the event at 3 s of 5. No gateway reconnected in any run.
+
+| event | longest gap ms | p99 before, ms | p99 after, ms | other |
+|---|---|---|---|---|
+| primary killed | 26, 27, 23 | | | |
+| primary frozen | 168, 156, 151 | | | |
+| handover | 5, 6, 4 | 13.2, 11.0, 10.7 | 11.6, 11.5, 10.3 | |
+| primary killed, 1,030,000 idle sessions | 293, 79, 74 | | | the first run passed six views, the others two |
+| backup killed | 4, 3, 9 | 10.8, 9.6, 21.4 | 10.8, 9.4, 14.5 | |
+| backup frozen | 4, 2, 3 | 12.4, 9.4, 12.8 | 11.5, 8.9, 12.8 | |
+| backup rebuilt, 55,000 idle sessions | 10, 13, 22 | 15.4, 11.2, 11.1 | 23.9, 27.5, 33.3 | table back in 951, 829, 887 ms |
+| backup rebuilt, 1,030,000 | 21, 26, 14 | 123, 130, 124 | 133, 140, 129 | table back in 1739, 1689, 1673 ms |
+| consumer catching up (8 s run) | 7, 5, 5 | 12.3, 11.5, 10.7 | 13.5, 10.9, 11.1 | 971k, 1101k, 1125k records/s |
+
+The rebuilds came before the first checkpoint, so they replayed the log and do not time a checkpoint's transfer.
+They doubled p99, probably because all five replicas share one disk.
+
+The rows with a million sessions are not like the others. A table that full is under pressure, so the 10,000
+gateways take turns and register again some 70,000 times a second, and p50 is 50-100 ms before any fault. Why
+turns cost that much here, and how much of the longer gap is the table's size, is not yet known.
