@@ -52,3 +52,19 @@ waited 57 s, probably for that reason.
 
 Compiling from an empty build cache takes 37 s on two cores, more than half of it the standard library. With a twelve-second scenario,
 `go run ./cmd/harrowgate drill` took 60.2 s beside other work, so the scenario is eight seconds.
+
+## Huge pages
+
+After all that, the profile of scale 1 was flat: one-line accessors took half a percent each, and zeroing new pages 7%. That is cold
+memory under nested paging, not work. The Go heap was on small pages because the machine gave huge ones only on request. Nodes and shards now ask for them
+(`5f7c27c`). Single runs of `steady` at scale 1 cut to 60 s, with other light work on the machine:
+
+| | writes/s arriving at 40-50 s | idle then | p99 after the warm-up |
+|---|---|---|---|
+| small pages | 117,000-151,000, with a backlog | 1% | 23.6 s |
+| huge pages | 150,000, caught up | 16-20% | 2.75 s, nearly all from the ramp |
+| and `GOGC=400` | still catching up | | 10.9 s |
+| and the shards' heaps touched beforehand (beside a build and a benchmark) | 125,000 | | 16.4 s |
+
+We expected less collecting to help. It made the heaps larger, and first touching memory costs more here than collecting it. Touching
+it beforehand was not shown to help, and was not kept.
