@@ -55,6 +55,11 @@ trip either way. Only `Register` holds a session with keep-alives.
 
 - **A lost greeting waited out the whole 10 s dial timeout.** Over TCP a greeting cannot be lost alone, but
   the drill drops any frame, and 1% of a storm is its p99. The wait is now as long as the dial took.
+- **One counter doubled three waits.** Lost greetings doubled a wait that was already as long as the dial, and the next
+  dial's timeout and the patience with it; a gateway on a link with 10% loss waited 57 s. Each timeout now lengthens only its own
+  wait, and only the 600 ms floor of the greeting's doubles.
+- **A handshake that queued at a busy edge was taken for a slow link.** After one of 15 s, a lost write waited 15 s for its
+  repeat. The first guess is now bounded by the wait for the greeting alone.
 - **A suspended device poisoned its own estimate.** The simulator put a gateway to sleep for an hour with
   a request out; it took that for a round trip and waited hours to retry. Samples over 15 s are ignored.
 - **Silence is not death.** A failover must not make 300,000 gateways shake hands again, so a connection is

@@ -9,12 +9,17 @@ import (
 const (
 	minRedial = 50 * time.Millisecond
 	maxRedial = 5 * time.Second
-	// dialTimeout bounds a dial up to its greeting. It doubles, up to
-	// maxDoublings times, while dials time out, to suit a very slow link.
-	dialTimeout  = 10 * time.Second
-	maxDoublings = 3
+	// dialTimeout bounds a dial. It doubles while dials time out, to suit a very
+	// slow link.
+	dialTimeout    = 10 * time.Second
+	maxDialTimeout = handshakeTrips * maxTrip
+	maxDoublings   = 3
 	// minGreetingWait is the least wait for a greeting on an open connection.
+	// It doubles while greetings fail to come, to suit a busy edge.
 	minGreetingWait = 600 * time.Millisecond
+	// A handshake that took over maxHandshakeShare times as long as its last
+	// step was waiting at the edge, and not for the link.
+	maxHandshakeShare = 4 * handshakeTrips
 	// minPatience is the least silence after which a connection counts as dead.
 	// The last two thirds of it are filled with pings.
 	minPatience = 5 * time.Second
@@ -45,9 +50,13 @@ type link struct {
 	phase    phase
 	until    time.Duration // the end of the down or dialing phase
 	began    time.Duration // the start of the dialing or up phase
+	opened   time.Duration // when the dial succeeded, or Never
 	failures int           // connections in a row that were of no use
-	silences int           // of those, the ones that timed out
 	lease    time.Duration
+
+	// Each sort of timeout lengthens only its own next wait.
+	slowDials, lostGreetings int // since the last greeting
+	silences                 int // of greeted connections, since the last answer
 
 	heard     time.Duration // the last frame
 	waiting   bool          // something sent since then expects an answer
@@ -81,21 +90,30 @@ func (c *Core) Link(now time.Duration) LinkAction {
 	l := &c.link
 	switch {
 	case l.phase == down && now >= l.until:
-		l.phase, l.began, l.until = dialing, now, now+dialTimeout<<min(l.silences, maxDoublings)
+		l.phase, l.began, l.opened = dialing, now, Never
+		l.until = now + min(doubled(dialTimeout, l.slowDials), maxDialTimeout)
 		return Dial
-	case l.phase == dialing && now >= l.until, l.phase == up && now >= c.hangUpAt():
+	case l.phase == dialing && now >= l.until && l.opened == Never:
+		l.slowDials++
+	case l.phase == dialing && now >= l.until:
+		l.lostGreetings++
+	case l.phase == up && now >= c.hangUpAt():
 		l.silences++
-		c.Disconnected(now)
-		return HangUp
+	default:
+		return Stay
 	}
-	return Stay
+	c.Disconnected(now)
+	return HangUp
 }
+
+func doubled(d time.Duration, times int) time.Duration { return d << min(times, maxDoublings) }
 
 // Opened reports that the dial has succeeded. The greeting is then one round
 // trip away, and the dial took at least two. A host need not call it.
 func (c *Core) Opened(now time.Duration) {
 	if l := &c.link; l.phase == dialing {
-		l.until = now + min(max(minGreetingWait, now-l.began)<<min(l.silences, maxDoublings), 2*maxTrip)
+		beyondLeast := max(0, now-l.began-minGreetingWait)
+		l.opened, l.until = now, now+min(doubled(minGreetingWait, l.lostGreetings)+beyondLeast, maxTrip)
 	}
 }
 
@@ -118,7 +136,9 @@ func (c *Core) Disconnected(now time.Duration) {
 
 // LinkUp reports that the network is back, so that any connection is dead.
 func (c *Core) LinkUp(now time.Duration) {
-	c.link.phase, c.link.until, c.link.failures, c.link.silences = down, now, 0, 0
+	l := &c.link
+	l.phase, l.until = down, now
+	l.failures, l.slowDials, l.lostGreetings, l.silences = 0, 0, 0, 0
 }
 
 func (c *Core) greeted(now time.Duration, g *wire.Greeting) {
@@ -127,8 +147,12 @@ func (c *Core) greeted(now time.Duration, g *wire.Greeting) {
 		return
 	}
 	c.stats.Connects++
-	c.pace.guess(now - l.began)
-	l.phase, l.began, l.stalled = up, now, false
+	handshake := now - l.began
+	if l.opened != Never {
+		handshake = min(handshake, maxHandshakeShare*(now-l.opened))
+	}
+	c.pace.guess(handshake)
+	l.phase, l.began, l.stalled, l.slowDials, l.lostGreetings = up, now, false, 0, 0
 	if g.Lease > 0 {
 		l.lease = time.Duration(g.Lease) * time.Millisecond
 	}
@@ -156,7 +180,7 @@ func (c *Core) sawCommit(now time.Duration, commit uint64) {
 }
 
 func (c *Core) patience() time.Duration {
-	return min(max(minPatience, pingSteps*c.pace.base())<<min(c.link.silences, maxDoublings), maxPatience) +
+	return min(doubled(max(minPatience, pingSteps*c.pace.base()), c.link.silences), maxPatience) +
 		time.Duration(c.visit.bytes)*slowestByte
 }
 

@@ -115,6 +115,59 @@ func TestLostGreetingCostsLessThanASecond(t *testing.T) {
 	d.wantOutcomes(Acknowledged)
 }
 
+// loseGreetings lets the next count dials open, and drops their greetings.
+func (d *device) loseGreetings(count int) {
+	d.in.loss = 1
+	for last := d.dials + count; d.dials <= last; {
+		d.run(10 * time.Millisecond)
+	}
+	d.in.loss = 0
+}
+
+func TestLostGreetingsDoNotMultiplyTheWait(t *testing.T) {
+	for _, rtt := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second} {
+		w := newWorld(t, 1, nil)
+		d := w.device("gw", rtt)
+		d.loseGreetings(3)
+		// Each costs the dial, as long again, and a little more.
+		if limit := 4*5*rtt + 8*time.Second; w.now > limit {
+			t.Errorf("at %v four lost greetings took %v, want at most %v", rtt, w.now, limit)
+		}
+		d.write("1")
+		w.run(5 * rtt)
+		d.wantOutcomes(Acknowledged)
+	}
+}
+
+func TestLostGreetingsDoNotLengthenOtherWaits(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.device("gw", 20*time.Millisecond)
+	d.loseGreetings(3)
+	w.run(time.Second)
+	d.deadConn, d.edgeDelay = d.conn, time.Hour
+	d.write("1")
+	w.run(minPatience + 3*time.Second)
+	d.edgeDelay = 0
+	w.run(dialTimeout + 2*time.Second)
+	d.wantOutcomes(Acknowledged)
+}
+
+func TestOverloadedEdgeIsNotTakenForASlowLink(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.reboot()
+	d.edgeDelay = 15 * time.Second
+	d.linkUp()
+	for !d.core.Connected() {
+		w.run(10 * time.Millisecond)
+	}
+	d.out.loss = 1
+	d.write("lost once")
+	d.out.loss = 0
+	w.run(time.Second)
+	d.wantOutcomes(Acknowledged)
+}
+
 func TestSuspensionIsNotTakenForARoundTrip(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	d := w.connected("gw")

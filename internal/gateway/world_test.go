@@ -89,6 +89,7 @@ type device struct {
 	core           *Core
 	rttMin, rttMax time.Duration
 	out, in        path
+	edgeDelay      time.Duration // added to each dial
 	dropSubmits    bool
 	tamper         func(*wire.Answer)
 	onFinish       func(Finished)
@@ -191,7 +192,7 @@ func (d *device) dial() {
 	d.dials++
 	d.conn = d.dials
 	conn := d.conn
-	d.after(d.between(d.rttMin, d.rttMax)*5/2, func() {
+	d.after(d.edgeDelay+d.between(d.rttMin, d.rttMax)*5/2, func() {
 		if conn == d.conn {
 			d.core.Opened(d.now)
 			d.step()
