@@ -51,4 +51,9 @@ consumers at the tail cost.
 If any full replica stopped them, one backup's disk would be a single point of failure. If only the primary's
 did, backups could fill until no majority could write. So writes stop when the primary is full, or when the
 backups with room make no majority. Positions are logged whatever the budget says, because refusing one could
-refuse the very thing that frees space. A consumer that keeps committing on a pinned log therefore grows it slowly.
+refuse the very thing that frees space.
+
+That let consumers grow a pinned log as fast as it could sync. A hard ceiling does not work. Refusing the commits that
+free nothing stops a consumer that waits for each commit before the one that would, and an HTTPS consumer needs a logged
+entry even to read. So past the budget they are paced instead, to 16 KiB a second, which is at most 1.3 GiB a day. The price
+is that a consumer which waits for each commit makes four a second until the log is back within its budget.

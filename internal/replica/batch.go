@@ -66,7 +66,7 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		n.counts.Shed++
 		return n.peek(from, b, (*broker.Broker).Peek)
 	}
-	n.enqueue(sender{edge: from, id: b.ID, numbers: r.numbers}, b.Commands)
+	n.enqueue(sender{edge: from, id: b.ID, numbers: r.numbers, control: b.Control}, b.Commands)
 	n.propose()
 	return nil
 }

@@ -13,6 +13,8 @@ const (
 	maxReserve = 256 << 20
 	// reclaimEvery bounds how often a full disk asks for a checkpoint.
 	reclaimEvery = 500 * time.Millisecond
+	// overdraftBytes is what a log that is over its budget takes in each idleEvery.
+	overdraftBytes = 4 << 10
 )
 
 // budget watches the disk. Its last tenth is kept for what frees space or
@@ -77,4 +79,13 @@ func (n *Node) fullBackupsDenyQuorum() bool {
 func (n *Node) hasDiskRoom(control bool) bool {
 	b, limit := &n.budget, n.config.DiskBudget
 	return control || !n.term.full && (b.unwritten <= 0 || b.used+b.unwritten < limit-limit/20)
+}
+
+// overdrawn reports that the next entry must wait, because the log is over its
+// budget. Control batches are slowed and never refused: any of them may be what
+// a consumer needs before it frees space. An operator's change does not wait.
+func (n *Node) overdrawn(now time.Duration) bool {
+	t := n.term
+	return n.budget.used >= n.config.DiskBudget && t.controlBytes == t.queuedBytes &&
+		now < t.proposed+idleEvery*time.Duration(max(t.lastBytes, overdraftBytes))/overdraftBytes
 }

@@ -128,6 +128,54 @@ func TestFullDiskRefusesWritesUntilTheyAreRead(t *testing.T) {
 	expect(t, "the write, once all is read, in its old session", l.write("a", request, 20_000), wire.Applied)
 }
 
+func TestPositionsOverTheBudgetAreSlowedAndStillFreeSpace(t *testing.T) {
+	c := newCluster(t, nil)
+	l := c.connect(c.primary())
+	disk, budget := c.disks[l.node.config.Index], l.node.config.DiskBudget
+	request := uint64(1)
+	for ; l.write("a", request, 20_000) == wire.Applied; request++ {
+		c.pass(TickInterval)
+	}
+	position := func(name, prefix string) uint64 {
+		p := wire.Position{Op: wire.PositionOpen, Commit: l.state.Commit, Name: []byte(name), Prefix: []byte(prefix)}
+		return l.send(wire.Batch{Control: true}, wire.KindPosition, name, p.Append(nil))
+	}
+	// Each of these consumers waits for its answer, and none frees anything.
+	var awaited [200]uint64
+	babble := func(d time.Duration) {
+		for end := c.now + d; c.now < end; c.pass(TickInterval) {
+			for i, id := range awaited {
+				if id == 0 || l.answers[id] != nil {
+					awaited[i] = position("busy", "other/")
+				}
+			}
+		}
+	}
+	babble(time.Second)
+	before := disk.Used()
+	if before < budget {
+		t.Fatalf("the log has only %d bytes of %d", before, budget)
+	}
+	const period = 10 * time.Second
+	babble(period)
+	// The stated rate, with one entry's worth for where the period begins and ends.
+	if grown, limit := disk.Used()-before, int64(period/idleEvery)*overdraftBytes+32<<10; grown > limit {
+		t.Fatalf("the log grew by %d bytes in %v, want at most %d", grown, period, limit)
+	}
+
+	outcome := errors.New("no answer")
+	l.node.Commit(broker.AppendRevoke(nil, "b", 5), 1, func(_ uint64, err error) { outcome = err })
+	c.drain()
+	expect(t, "an operator's change", outcome, nil)
+
+	c.pass(2 * time.Second)
+	gone := wire.Position{Op: wire.PositionDelete, Name: []byte("busy")}
+	l.send(wire.Batch{Control: true}, wire.KindPosition, "busy", gone.Append(nil))
+	position("all", "")
+	c.pass(5 * time.Second)
+	expect(t, "the write, once all is read", l.write("a", request, 20_000), wire.Applied)
+}
+
 func TestFullBackupsStopWritesOnlyWithoutAQuorum(t *testing.T) {
 	c := newCluster(t, nil)
 	l := c.connect(c.primary())

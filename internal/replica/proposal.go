@@ -20,6 +20,7 @@ type sender struct {
 	change *change
 
 	size, numbers int
+	control       bool
 }
 
 // answerBytes is about what one commit number adds to a batch's answers.

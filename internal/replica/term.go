@@ -28,16 +28,18 @@ const (
 // A term is what a primary holds for the length of its view. What is queued
 // when the view ends is dropped, and the edges send it to the next primary.
 type term struct {
-	view        vsr.View
-	queue       []*proposal // only the last still takes commands
-	queuedBytes int
-	spare       []byte
-	changes     []*change // unfinished
+	view         vsr.View
+	queue        []*proposal // only the last still takes commands
+	queuedBytes  int
+	controlBytes int // of those, in control batches
+	spare        []byte
+	changes      []*change // unfinished
 
 	verdicts vsr.Op // the log carries those of entries through here
 	full     bool   // as last put in the queue
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
+	lastBytes           int           // of the entry last proposed, if it held only control batches
 	fit                 time.Duration // when it last had no reason to give way
 }
 
@@ -80,6 +82,9 @@ func (n *Node) enqueue(s sender, commands []byte) {
 	s.size = len(commands)
 	p.buf, p.numbers, p.senders = append(p.buf, commands...), p.numbers+s.numbers, append(p.senders, s)
 	t.queuedBytes += s.size
+	if s.control {
+		t.controlBytes += s.size
+	}
 	n.budget.unwritten += int64(s.size)
 	if s.edge != nil {
 		s.edge.queuedBytes += s.size
@@ -95,6 +100,9 @@ func (t *term) newProposal() *proposal {
 func (t *term) dequeued(p *proposal) {
 	for _, s := range p.senders {
 		t.queuedBytes -= s.size
+		if s.control {
+			t.controlBytes -= s.size
+		}
 		if s.edge != nil {
 			s.edge.queuedBytes -= s.size
 		}
@@ -108,13 +116,13 @@ func (n *Node) propose() {
 		return
 	}
 	now := n.host.Now()
-	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) {
+	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) && !n.overdrawn(now) {
 		p := t.queue[0]
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
 		t.dequeued(p)
 		n.seal(p, now)
 	}
-	if now-t.proposed >= idleEvery && n.vsr.InFlight() == 0 && n.vsr.CanPropose() && n.timeMatters(now) {
+	if now-t.proposed >= idleEvery && n.vsr.InFlight() == 0 && n.vsr.CanPropose() && n.timeMatters(now) && !n.overdrawn(now) {
 		n.seal(t.newProposal(), now)
 	}
 }
@@ -139,6 +147,10 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		p.numbers++
 	}
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
+	t.lastBytes = 0
+	if !slices.ContainsFunc(p.senders, func(s sender) bool { return !s.control }) {
+		t.lastBytes = len(buf)
+	}
 	n.counts.Entries++
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }
