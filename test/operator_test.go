@@ -109,6 +109,27 @@ func TestStatusWithReplicasDownFrozenAndWaitedFor(t *testing.T) {
 	c.must(primary.Resume(), c.Edges[1].Resume())
 }
 
+func TestStatusSaysWhetherADiskIsWhole(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	c.gateway("meter").register(1).write(1, "x", wire.Applied)
+	c.agree()
+	emptied := c.Replicas[1]
+	c.must(c.EachReplica((*local.Replica).Kill), emptied.EmptyDisk(), emptied.Start())
+	if c.status(emptied).Whole {
+		t.Error("an empty disk is reported as whole")
+	}
+	if out, _ := c.tryCommand("status"); !strings.Contains(out, "the disk of replica-1 is not whole") {
+		t.Errorf("status does not name the empty disk: %s", out)
+	}
+	c.must(c.Replicas[0].Start(), c.Replicas[2].Start())
+	c.eventually("the disk is whole again", func() error {
+		if out, err := c.tryCommand("status", "--wait"); err != nil || strings.Contains(out, "not whole") {
+			return errors.Join(errors.New(out), err)
+		}
+		return nil
+	})
+}
+
 func TestInspectAndEndASession(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	g := c.gateway("meter", "meter").register(2)

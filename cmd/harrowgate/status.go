@@ -121,6 +121,9 @@ func (op *operator) warnings(o admin.Overview) (warnings []string) {
 		if r.Status.Status == admin.Normal {
 			normal++
 		}
+		if r.Error == "" && !r.Whole {
+			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", pki.ReplicaName(r.Index)))
+		}
 	}
 	if o.Primary != nil && normal == len(o.Replicas)/2+1 {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")

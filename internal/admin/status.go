@@ -17,6 +17,9 @@ type Status struct {
 	Status    string `json:"status"`
 	View      uint64 `json:"view"`
 	IsPrimary bool   `json:"is_primary"` // of View, and taking writes
+	// Whole says that its disk lacks nothing that it should hold. It is false from
+	// when the disk is found empty or damaged until its peers have mended it.
+	Whole bool `json:"whole"`
 	// WaitingFor lists the replicas that it has yet to hear from, and Waiting
 	// says in a phrase what it waits for. Both are empty when all is normal.
 	WaitingFor []int  `json:"waiting_for,omitempty"`

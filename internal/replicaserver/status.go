@@ -19,7 +19,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	limits, table := stats.Limits, stats.Table
 	s := admin.Status{
 		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
-		WaitingFor: node.Waiting, Waiting: node.Reason,
+		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
 		Commit: stats.Commit, Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
 		Sessions: table.Sessions, SessionBytes: table.TableBytes, Receipts: table.Receipts, ReceiptBytes: table.ReceiptBytes,
 		Topics: stats.Topics, Consumers: stats.Consumers, Revocations: stats.Revocations, Edges: node.Edges,
