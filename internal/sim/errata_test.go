@@ -312,3 +312,13 @@ func TestReplicaStopsOnlyWhenAQuorumDisagrees(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantReplicasKeepTheirView(t *testing.T) {
+	p := calmPlan()
+	p.Peers, p.WriteEvery = weather{Delay: 20 * ms, Loss: 0.001}, 50*ms
+	script(t, p, func(w *World, cast []*machine) {
+		view := cast[0].node.Status().View
+		w.runFor(time.Minute)
+		w.expect(cast[0].leads() && cast[0].node.Status().View == view, "the view stayed")
+	})
+}
