@@ -36,7 +36,7 @@ func (p *harrowgatePeer) fillTable(ctx context.Context) error {
 			name := "idle-" + strconv.Itoa(i)
 			key := wire.KeyOf(name)
 			registration := wire.Submit{Nonce: key, Since: primary.Commit, Window: wire.MaxWindow}
-			command := wire.Command{Kind: wire.KindSubmit, Priority: true, Key: key, Name: []byte(name), Body: registration.AppendBody(nil)}
+			command := wire.Command{Kind: wire.KindSubmit, Key: key, Name: []byte(name), Body: registration.AppendBody(nil)}
 			batch.Commands = command.Append(batch.Commands)
 		}
 		if _, err := link.Write(batch.Append(nil)); err != nil {
