@@ -25,6 +25,26 @@ The generator first made a time-out for every attempt. Without it dragonboat ran
 made every dragonboat write fail for want of a deadline, and the run printed zeros. A run that acknowledges
 nothing is now an error.
 
+## All in one sitting
+
+Commit `dafb3fe` and `baseline`, alternately with the peers, in 5 s windows. [Performance](../docs/performance.md) has the other columns.
+
+| | W1 k/s | W1 CPU s/M | W2 k/s | W2 p99 ms | W3 p99 ms | W3 p99.9 ms |
+|---|---|---|---|---|---|---|
+| `baseline`, with its own generator | 184, 206, 214 | 48, 46, 46 | 411, 568, 646 | 214, 126, 119 | 36, 115, 101 | 55, 155, 145 |
+| `dafb3fe` | 227, 192, 249 | 45, 47, 44 | 1136, 1030, 1260 | 45, 53, 41 | 11.6, 13.9, 10.1 | 26, 24, 15 |
+| `dragonboat-noop` | 177, 321, 335 | 33, 21, 21 | 288, 368, 368 | 211, 163, 133 | 6.6, 6.1, 6.3 | 9, 8, 8 |
+| `dragonboat-session` | 301, 296, 279 | 29, 30, 32 | 217, 187, 174 | 172, 189, 217 | | |
+| `nats8-always` | 87, 72, 63 | 190, 205, 211 | 160, 132, 131 | 354, 476, 446 | | |
+
+**The first two rows overstate the gain.** Today's generator ran for 45 s against the old servers without finishing, all three
+times; we did not find out why. So `baseline` ran with its own generator and client, which took 28-39 s of CPU a million in W2
+against 9-10. The table under "Speed" is the more modest comparison: about a fifth more in W2.
+
+In the second round the machine waited two to four times as long for its host's processors as in the others, and that round
+alone misses W2's targets. We count it. With the primary killed at 150,000 writes/s the longest gap was 8, 12 and 9 ms,
+and nobody reconnected or registered again.
+
 ## Faults at 150,000 writes/s
 
 Commit `044a27e`, with the event at 3 s of 5. No gateway reconnected in any run.
