@@ -65,5 +65,28 @@ The rebuilds came before the first checkpoint, so they replayed the log and do n
 They doubled p99, probably because all five replicas share one disk.
 
 The rows with a million sessions are not like the others. A table that full is under pressure, so the 10,000
-gateways take turns and register again some 70,000 times a second, and p50 is 50-100 ms before any fault. Why
-turns cost that much here, and how much of the longer gap is the table's size, is not yet known.
+gateways take turns. Those rows also have a fault of the benchmark in them, which the next section describes.
+
+### A nearly full table
+
+With 1,030,000 idle sessions p50 was 50-100 ms before any fault. The suspect was the table's size, but the cause of most
+of it was the benchmark, which filled the table with priority credentials. That reserves a 64th of the slots, so 2,192
+were left for 10,000 gateways and not 18,576, and they queued. It now uses ordinary ones.
+
+These are `leader-killed` runs, six of each row, taken alternately while a low-priority job used half the cores.
+That job alone doubled the first row's p50, so compare the rows only with each other.
+
+| table | p50 ms | p99 ms | longest gap ms | `retry_later` answers |
+|---|---|---|---|---|
+| no idle sessions | 8-14 | 39-87 | 11-36 | 0 |
+| 1,030,000 priority ones | 102-153 | 312-418 | 19-39 | 3,400-11,100 |
+| 1,030,000 ordinary ones | 44-58 | 119-208 | 23-38 | 0 |
+
+No registration queues now. What is left is probably processor time: each write is a visit, with a third packet and three
+commit numbers, and the generator shares the cores. One run in a quieter moment had a p50 of 10 ms, against 19 ms
+with priority sessions.
+
+The gaps of 74-293 ms did not come back in 26 runs with the full table, whose longest was 59 ms, so their cause is not
+known. Two guesses were wrong or too small. The first checkpoint falls due at about the time of the kill, but with one
+after every 32 MiB the gap was 59, 43 and 52 ms, against 52, 37 and 41. And six views need not be slow: each
+view belongs to one replica, so a candidate skips up to four. One run passed six with a gap of 14 ms.

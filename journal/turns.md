@@ -64,7 +64,9 @@ The machine was overloaded during `storm`'s first seed and `steady`'s third.
 ## What turns costs
 
 - **Cloned credentials lose more.** `skewed` clones 0.3% of its gateways, and only turns left a number of writes unknown. With the clone
-  event taken out of `every-fault`, its unknown writes go too. The likely cause, not traced: a clone's short sessions push
+  event taken out of `every-fault`, its unknown writes go too. In one run's records all 77 belonged to the 44 cloned credentials,
+  40 to originals and 37 to copies, and none to the other 14,956: the case that P7 leaves out.
+  The likely cause, not traced: a clone's short sessions push
   out the two receipts that a credential has, while the other copy has a write riding on a registration.
 - **It is no better for the returning gateway,** whose wait is mostly its handshake.
 - **The table settles near half full** even if the load needs a fifth, since nobody is asked to leave before that. It did no harm here.
