@@ -322,3 +322,24 @@ func TestDistantReplicasKeepTheirView(t *testing.T) {
 		w.expect(cast[0].leads() && cast[0].node.Status().View == view, "the view stayed")
 	})
 }
+
+func TestStarvedReplicasWaitLongerForTheirPrimary(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		silence := func(d time.Duration, machines ...*machine) {
+			for _, m := range machines {
+				m.paused = true
+			}
+			w.runFor(d)
+			for _, m := range machines {
+				m.resume()
+			}
+			w.runFor(50 * ms)
+		}
+		silence(120*ms, cast[1:]...)
+		silence(300*ms, cast[0])
+		w.expect(cast[0].leads(), "starved backups forgave a slow primary")
+		w.runFor(30 * time.Second)
+		silence(300*ms, cast[0])
+		w.expect(!cast[0].leads(), "rested backups replaced it")
+	})
+}

@@ -37,7 +37,7 @@ func (r *Replica) follow(v View) {
 func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	r.follow(m.View)
 	b := &r.backup
-	b.patience = r.now + r.cfg.Suspect
+	b.patience = r.now + r.timeout()
 	// A beat may overtake entries, so only a whole beat without progress shows a loss.
 	b.behind = b.behind || b.match < b.beatHead && b.match == b.beatMatch
 	b.head = max(b.head, m.Head.Op)

@@ -15,10 +15,22 @@ type pulse struct {
 	last   Beat
 	due    time.Duration
 	ticked time.Duration
+	slack  time.Duration // added to Suspect while this process is short of processor time
 }
 
+// A late tick adds lateFactor times its lateness to the timeout, which falls
+// back by a second in every slackDecay seconds.
+const (
+	lateFactor = 6
+	slackDecay = 30
+)
+
+// timeout is the silence after which a peer counts as down. Where this process
+// is kept waiting, so are its sockets' readers and probably its peers.
+func (r *Replica) timeout() time.Duration { return r.cfg.Suspect + r.pulse.slack }
+
 // live reports whether another replica has been heard lately.
-func (r *Replica) live(i int) bool { return r.peers[i].up && r.now-r.peers[i].heard <= r.cfg.Suspect }
+func (r *Replica) live(i int) bool { return r.peers[i].up && r.now-r.peers[i].heard <= r.timeout() }
 
 // PeerDown says that the connection carrying a peer's beats has closed.
 func (r *Replica) PeerDown(i int) {
@@ -41,12 +53,16 @@ func (r *Replica) SetLinked(linked bool) { r.linked = linked }
 // peers' beats may be waiting in its sockets.
 func (r *Replica) watchClock() {
 	gap := r.now - r.pulse.ticked - r.cfg.Heartbeat
+	r.pulse.slack = max(0, r.pulse.slack-(r.now-r.pulse.ticked)/slackDecay)
+	if gap < 2*r.cfg.Suspect { // a longer one is a pause, and says nothing about load
+		r.pulse.slack = max(r.pulse.slack, lateFactor*gap)
+	}
 	if gap > 0 {
 		for i := range r.peers {
 			r.peers[i].heard = min(r.now, r.peers[i].heard+gap)
 		}
 		if r.backup.patience > r.pulse.ticked {
-			r.backup.patience = min(r.now+r.cfg.Suspect, r.backup.patience+gap)
+			r.backup.patience = min(r.now+r.timeout(), r.backup.patience+gap)
 		}
 		r.primary.quorate = min(r.now, r.primary.quorate+gap)
 		r.primary.flowed = min(r.now, r.primary.flowed+gap)
@@ -101,7 +117,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 		r.onPrimaryBeat(from, m)
 	case m.View > r.meta.View:
 	case m.Standing:
-		r.backup.patience = r.now + r.cfg.Suspect
+		r.backup.patience = r.now + r.timeout()
 	default:
 		r.backup.patience = r.now // it gave up, or restarted
 	}

@@ -63,7 +63,7 @@ func (r *Replica) considerStanding() {
 	}
 	members, everyone, damaged := r.electorate()
 	warm := r.member() && members >= r.cfg.quorum()
-	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.cfg.Suspect
+	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.timeout()
 	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog()
 	if !warm && !cold {
 		e.agreed = false
@@ -72,7 +72,7 @@ func (r *Replica) considerStanding() {
 	if !e.agreed {
 		e.agreed, e.agreedAt = true, r.now
 	}
-	if r.now >= e.agreedAt+time.Duration(r.rank(cold))*r.cfg.Suspect/3 {
+	if r.now >= e.agreedAt+time.Duration(r.rank(cold))*r.timeout()/3 {
 		r.stand(cold)
 	}
 }
@@ -135,7 +135,7 @@ func (r *Replica) stand(cold bool) {
 	}
 	e.invite.Boots[r.cfg.Index] = r.boot
 	e.owed, e.invited, e.votes = true, false, [MaxReplicas]*Vote{}
-	e.deadline = r.now + 2*r.cfg.Suspect<<min(e.failures, 5)
+	e.deadline = r.now + 2*r.timeout()<<min(e.failures, 5)
 }
 
 // onInvite votes at most once in a view: only the invitation that moved this
@@ -241,7 +241,7 @@ func (r *Replica) watchCandidacy() {
 
 func (r *Replica) withdraw() {
 	r.election.failures++
-	r.election.shyUntil = r.now + 2*r.cfg.Suspect
+	r.election.shyUntil = r.now + 2*r.timeout()
 	r.counts.CandidaciesLost++
 	r.resign()
 }

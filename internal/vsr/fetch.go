@@ -25,7 +25,7 @@ func (r *Replica) ask(q *request, m Message, suits func(int, *peer) bool) {
 	}
 	for step := range r.cfg.Replicas {
 		if i := (q.to + step) % r.cfg.Replicas; r.live(i) && suits(i, &r.peers[i]) {
-			*q = request{to: i, waiting: true, until: r.now + 3*r.cfg.Suspect}
+			*q = request{to: i, waiting: true, until: r.now + 3*r.timeout()}
 			r.host.Send(i, m)
 			return
 		}

@@ -145,19 +145,19 @@ func (r *Replica) watchQuorum() {
 	}
 	switch {
 	case backers < r.cfg.quorum():
-		if r.now-p.quorate > 2*r.cfg.Suspect {
+		if r.now-p.quorate > 2*r.timeout() {
 			r.counts.Resignations++
 			r.resign()
 		}
 	case r.diskStalled() && r.commit > r.writer.synced:
 		r.counts.Resignations++
 		r.resign()
-	case r.now-p.flowed > 16*r.cfg.Suspect<<min(r.choked, 4):
+	case r.now-p.flowed > 16*r.timeout()<<min(r.choked, 4):
 		// Its beats get through and its entries do not. The limit grows in case
 		// the network is only slow. It has the newest log, so it must hold back.
 		r.choked++
 		r.counts.Resignations++
-		r.election.shyUntil = r.now + 4*r.cfg.Suspect
+		r.election.shyUntil = r.now + 4*r.timeout()
 		r.resign()
 	case passed && r.commit >= p.opening:
 		r.stand(false)
@@ -203,7 +203,7 @@ func (r *Replica) Handover(to int) error {
 	}
 	switch {
 	case heir >= 0:
-		p.heir, p.heirUntil, p.heirTold = heir, r.now+r.cfg.Suspect, false
+		p.heir, p.heirUntil, p.heirTold = heir, r.now+r.timeout(), false
 		r.settle()
 		return nil
 	case to < 0:

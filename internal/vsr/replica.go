@@ -188,7 +188,7 @@ func (r *Replica) run(lane Lane, what string, work func() error, done, missing f
 // enterView moves to a later view, in which nothing is known yet.
 func (r *Replica) enterView(v View) {
 	r.meta.View, r.mode = v, waiting
-	r.backup = backup{match: r.commit, patience: r.now + r.cfg.Suspect}
+	r.backup = backup{match: r.commit, patience: r.now + r.timeout()}
 	r.election.invite, r.election.agreed = nil, false
 }
 

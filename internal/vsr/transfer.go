@@ -48,7 +48,7 @@ func (r *Replica) advanceTransfer() {
 		t.abandon() // the entries came after all
 	default:
 		if t.op != 0 {
-			if t.request.to = t.source; r.now-r.peers[t.source].heard > 10*r.cfg.Suspect {
+			if t.request.to = t.source; r.now-r.peers[t.source].heard > 10*r.timeout() {
 				r.restartTransfer()
 			}
 		}

@@ -73,5 +73,5 @@ func (r *Replica) applicable() Op {
 
 // diskStalled reports whether a write has run for several timeouts.
 func (r *Replica) diskStalled() bool {
-	return r.writer.busy && r.now-r.writer.started > 4*r.cfg.Suspect
+	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()
 }

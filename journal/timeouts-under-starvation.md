@@ -1,0 +1,21 @@
+# Short timers on a starved machine
+
+## The problem
+
+A 150 ms timeout gives a short failover, and must not cause needless ones. With five replicas, two edges and a drill offering
+240,000 writes/s all pinned to two cores (about three times what they could do), the primary changed 15 times in five minutes.
+Nothing was lost and the longest gap was 236 ms, but each change resends every batch in flight, when there is least room for it.
+
+A replica already forgave silence during which it had not run itself. That misses the case in which it runs, late, while the
+primary or its own socket readers do not.
+
+## Options
+
+| option | why or why not |
+|---|---|
+| A longer fixed timeout | Every frozen primary then costs that long, on healthy machines too. |
+| Learn from gaps between a peer's beats | A real pause or partition teaches the same lesson as load, so one fault would slow the next failover. |
+| Learn from this replica's own late ticks | Chosen. It is local evidence of starvation, and zero on a healthy machine. Six times the lateness is added; a gap over 300 ms is a pause and adds nothing. |
+
+Only the last was built. In two runs each of 45 s plus 25 s of drain, side by side on separate pairs of cores, backups' states
+changed 2 and 9 times before, with one new primary, and not at all after. The factor of six was a first guess, and was not tuned.
