@@ -18,4 +18,6 @@ primary or its own socket readers do not.
 | Learn from this replica's own late ticks | Chosen. It is local evidence of starvation, and zero on a healthy machine. Six times the lateness is added; a gap over 300 ms is a pause and adds nothing. |
 
 Only the last was built. In two runs each of 45 s plus 25 s of drain, side by side on separate pairs of cores, backups' states
-changed 2 and 9 times before, with one new primary, and not at all after. The factor of six was a first guess, and was not tuned.
+changed 2 and 9 times before, with one new primary, and not at all after. The five-minute run, repeated, had no change of state at all and
+acknowledged 20.8 million writes against 17.7. Its audit was incomplete: the consumer and two replicas had not been read to the end when
+the drain ran out. The factor of six was a first guess, and was not tuned.
