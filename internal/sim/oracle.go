@@ -138,7 +138,10 @@ func (o *oracle) extend(e vsr.Entry) {
 	}
 	o.reference.Apply(e, parts)
 	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.Last})
+	var gaveUp map[*credential]bool
 	if parts != nil {
-		o.checkEvictions(e, o.learn(e, parts[0].Answers), &before)
+		gaveUp = o.learn(e, parts[0].Answers)
 	}
+	// Any entry moves the clock, and so may evict from a table that is over a lowered limit.
+	o.checkEvictions(e, gaveUp, &before)
 }
