@@ -81,3 +81,10 @@ The first workloads almost never evicted anyone: 22 evictions in 128 seeds, and 
 receipt. Clients that take turns politely leave nothing to evict. Gateways now fall silent just after
 writing, and leases go down to 150 ms: 1,238 evictions and 463 receipts in 1,000 seeds. Without the
 counters we would have called the receipts tested.
+
+## A fault in the oracle
+
+Deep in the long sweep two seeds, 376663 and 425243, reported a live session as ended. The product was right: an operator had lowered the
+limit, and the next entry, a roster, evicted a session whose lease had run out. The oracle looked for evictions only after batches.
+It now looks after every entry, which also judges such an eviction at its own time. It still measures idleness in log time, so it
+would not notice an eviction that ignored a freeze of the leases; the table's own tests cover that.

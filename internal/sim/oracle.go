@@ -142,6 +142,6 @@ func (o *oracle) extend(e vsr.Entry) {
 	if parts != nil {
 		gaveUp = o.learn(e, parts[0].Answers)
 	}
-	// Any entry moves the clock, and so may evict from a table that is over a lowered limit.
+	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
 	o.checkEvictions(e, gaveUp, &before)
 }
