@@ -224,7 +224,9 @@ func (w *World) operate() {
 	command := broker.AppendEndSession(nil, pick(w.rand, w.oracle.credentials...).name, 0)
 	if w.chance(0.5) {
 		limits := broker.Limits{Sessions: 1 + w.rand.IntN(5), Lease: pick(w.rand, 200*ms, time.Second)}
-		command = broker.AppendConfigure(nil, limits, pick(w.rand, broker.FieldSessions, broker.FieldLease))
+		field := pick(w.rand, broker.FieldSessions, broker.FieldLease)
+		command = broker.AppendConfigure(nil, limits, field)
+		w.oracle.changes = append(w.oracle.changes, limitChange{command, limits, field})
 	}
 	if m := w.primary(); m != nil {
 		m.run(func() { m.node.Commit(command, 1, func(uint64, error) {}) })

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"corvale.example/harrowgate/internal/broker"
@@ -110,7 +111,13 @@ func (o *oracle) addRecord(wr *write, s *sessionHistory, request uint64, reply w
 func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool, before *broker.Stats) {
 	after := o.reference.Stats()
 	ended := after.Table.Counts.EndedByOperator - before.Table.Counts.EndedByOperator
-	lease, live := min(before.Limits.Lease, after.Limits.Lease), 0
+	limit, lease, live := max(before.Limits.Sessions, after.Limits.Sessions), min(before.Limits.Lease, after.Limits.Lease), 0
+	for _, c := range o.changes { // one entry may change a limit more than once
+		if bytes.Contains(e.Body(), c.command) {
+			between := before.Limits.With(c.limits, c.field)
+			limit, lease = max(limit, between.Sessions), min(lease, between.Lease)
+		}
+	}
 	for _, cred := range o.credentials {
 		s := cred.live
 		switch {
@@ -130,7 +137,7 @@ func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool, before
 		}
 	}
 	// A lowered limit evicts nobody, but the table must not grow while above it.
-	if limit := max(before.Limits.Sessions, after.Limits.Sessions); live > max(limit, before.Table.Sessions) {
+	if live > max(limit, before.Table.Sessions) {
 		o.w.failf("the table holds %d sessions, and its limit is %d", live, limit)
 	}
 }

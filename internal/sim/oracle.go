@@ -24,8 +24,15 @@ type oracle struct {
 	credentials []*credential
 	writes      []*write
 	sessions    map[uint64]*sessionHistory
-	lastWrite   map[int]int // by device
+	changes     []limitChange // that an operator has asked for
+	lastWrite   map[int]int   // by device
 	views       map[vsr.View]viewHistory
+}
+
+type limitChange struct {
+	command []byte
+	limits  broker.Limits
+	field   broker.Fields
 }
 
 type committed struct{ sum, digest, last uint64 }

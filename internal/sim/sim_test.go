@@ -33,6 +33,15 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// These seeds each failed once, far beyond the range of TestSeeds.
+func TestRareSeeds(t *testing.T) {
+	for _, seed := range []uint64{376663, 425243, 685494, 745549, 797847, 870551, 882046} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestASeedAlwaysRunsTheSame(t *testing.T) {
 	for seed := range uint64(40) {
 		var first, second strings.Builder

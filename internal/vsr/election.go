@@ -167,7 +167,9 @@ func (r *Replica) campaign() {
 	if !e.owed {
 		return
 	}
-	e.owed = false
+	if e.owed = false; !e.invite.Cold && !r.member() {
+		return // a checkpoint installed since the invitation has made it rejoin
+	}
 	candidate := r.cfg.primaryOf(r.meta.View)
 	vote := &Vote{
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
