@@ -88,3 +88,8 @@ Deep in the long sweep two seeds, 376663 and 425243, reported a live session as 
 limit, and the next entry, a roster, evicted a session whose lease had run out. The oracle looked for evictions only after batches.
 It now looks after every entry, which also judges such an eviction at its own time. It still measures idleness in log time, so it
 would not notice an eviction that ignored a freeze of the leases; the table's own tests cover that.
+
+The rest of that million gave five more. One was the same fault. Three were the oracle again: it knew the limits before and after
+an entry, but not one that an operator set and replaced within it. The last, 745549, was real. A member accepted an invitation, then
+installed a checkpoint from a source that had just started cold, which ends its membership, and still sent the vote that it owed. No write
+was lost in that seed; the rule against it caught it first.
