@@ -96,7 +96,7 @@ func TestEachReadingIsStoredAndCountedOnceThroughKills(t *testing.T) {
 		return b.command("gateway", "-credential", gatewayFile, "-interval", "100us", "-count", fmt.Sprint(count))
 	}
 
-	var printed string
+	var printed, seen string
 	var readings uint64
 	inherited := 0
 	for kill := range 30 {
@@ -110,7 +110,15 @@ func TestEachReadingIsStoredAndCountedOnceThroughKills(t *testing.T) {
 		check(t, errors.Join(err, outbox.Close()))
 		readings, inherited = saved.LastTag, inherited+len(saved.Writes)
 		if kill%3 == 2 {
+			if b.stored() == seen {
+				// Those runs died while settling old writes. The consumer needs work to be killed at.
+				readings++
+				out, err := gateway(readings).Output()
+				check(t, err)
+				printed += string(out)
+			}
 			b.killAtWork(b.command("consumer", "-credential", readerFile, "-follow"))
+			seen = b.stored()
 		}
 	}
 	readings += 10
@@ -133,9 +141,8 @@ func TestEachReadingIsStoredAndCountedOnceThroughKills(t *testing.T) {
 	for n := range readings {
 		fmt.Fprintf(&want, "reading %d\n", n+1)
 	}
-	stored, err := b.harrowgate("consume").Output()
-	if check(t, err); string(stored) != want.String() {
-		t.Errorf("the cluster holds %d records, which are not readings 1 to %d in order", strings.Count(string(stored), "\n"), readings)
+	if stored := b.stored(); stored != want.String() {
+		t.Errorf("the cluster holds %d records, which are not readings 1 to %d in order", strings.Count(stored, "\n"), readings)
 	}
 
 	check(t, b.command("consumer", "-credential", readerFile).Run())
@@ -151,6 +158,13 @@ func TestEachReadingIsStoredAndCountedOnceThroughKills(t *testing.T) {
 
 func (b *bench) harrowgate(args ...string) *exec.Cmd {
 	return exec.CommandContext(localtest.Context(b.t), localtest.Binary(b.t), append(args, "--dir", b.Dir)...)
+}
+
+// stored returns every record's payload, one to a line.
+func (b *bench) stored() string {
+	out, err := b.harrowgate("consume").Output()
+	check(b.t, err)
+	return string(out)
 }
 
 // endSession stands in for an eviction. A kill may have left no session.
