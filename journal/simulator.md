@@ -93,3 +93,6 @@ The rest of that million gave five more. One was the same fault. Three were the 
 an entry, but not one that an operator set and replaced within it. The last, 745549, was real. A member accepted an invitation, then
 installed a checkpoint from a source that had just started cold, which ends its membership, and still sent the vote that it owed. No write
 was lost in that seed; the rule against it caught it first.
+
+After that fix (`7fc7be0`), seeds 1 to 1,000,000 all passed, at 16,099 events a seed. They made 2,466,865 cold starts, 507,673 checkpoint
+transfers, 997,364 evictions and 394,241 writes known by receipt.
