@@ -46,6 +46,7 @@ type Status struct {
 
 	// Serve fills these in.
 	Version            string    `json:"version"`
+	PeakMemory         uint64    `json:"peak_memory_bytes,omitempty"` // the most resident since it started; Linux only
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 }
 

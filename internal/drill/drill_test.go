@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/admin"
 	"corvale.example/harrowgate/internal/config"
 	"corvale.example/harrowgate/internal/drill/audit"
 	"corvale.example/harrowgate/internal/drill/record"
@@ -160,6 +162,43 @@ func TestWriteDoubledInARealClusterIsCaught(t *testing.T) {
 	}
 }
 
+// The lease is cut to a millisecond behind the gateways' backs, so a real table evicts its oldest session for every newcomer.
+func TestEvictingActiveSessionsInARealClusterIsCaught(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Replicas: 3, Sessions: 4})
+	p, err := NewPlan(scenarioFile(t, 5, "0 surge g; length = 5; factor = 4"), scenario.Overrides{TableCap: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		ctx := localtest.Context(t)
+		for greeted := false; !greeted && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			primary, _ := cluster.Admin.Primary(ctx)
+			greeted = primary.Receipts >= 12
+		}
+		if _, err := cluster.Admin.Commit(ctx, admin.Change{Configure: &admin.Configure{LeaseMS: new(int64(1))}}); err != nil {
+			t.Error(err)
+		}
+	})
+	if r := run(t, p, Options{Dir: cluster.Dir}); len(r.Violations) != 1 || r.Violations[0].Kind != audit.ActiveEvicted {
+		t.Errorf("violations: %+v", r.Violations)
+	}
+}
+
+func TestEvictingSilentSessionsIsNoViolation(t *testing.T) {
+	t.Parallel()
+	p, err := NewPlan(scenarioFile(t, 7, "0 surge g; length = 4; factor = 20", "[1,3] outage g; length = 4; fraction = 0.6"), scenario.Overrides{TableCap: 12})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := run(t, p, Options{Replicas: 3, Lease: time.Second})
+	if expectAllAcknowledged(t, r); r.Table.EndsChecked == 0 {
+		t.Errorf("%+v", r.Table)
+	}
+}
+
 func TestDrillsOfOtherGroupsShareASmallDisk(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Replicas: 3, Sessions: 65536, DiskBudget: 32 * config.MiB})
@@ -217,6 +256,9 @@ func TestPartsRunApartAndMerge(t *testing.T) {
 	expectAllAcknowledged(t, &r)
 	if len(r.Faults) != 2 || !r.Faults[0].Outside || !r.Faults[1].Outside {
 		t.Errorf("faults: %+v", r.Faults)
+	}
+	if len(r.Processes) != 5 || runtime.GOOS == "linux" && r.Processes[0].PeakBytes < 1<<20 {
+		t.Errorf("processes: %+v", r.Processes)
 	}
 	succeeds("", os.Remove(filepath.Join(out, "2"+record.Extension)))
 	if output, err := drill("merge", out); err == nil || !strings.Contains(output, "no record of shard 2") {

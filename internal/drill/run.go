@@ -215,7 +215,9 @@ func (r *runner) describeProcesses(o *record.Observer) {
 	for _, crash := range r.own.Crashes() {
 		o.Findings.Add(audit.Crashed, "%v", crash)
 	}
-	for _, u := range r.own.Usage() {
-		o.Usage = append(o.Usage, record.Process{Name: u.Name, CPU: u.CPU.Seconds(), PeakBytes: u.PeakMemory})
+	for i, u := range r.own.Usage() {
+		// The observer has seen the peaks of a replica's earlier runs.
+		p := record.Grow(&o.Usage, i)
+		*p = record.Process{Name: u.Name, CPU: u.CPU.Seconds(), PeakBytes: max(p.PeakBytes, u.PeakMemory)}
 	}
 }

@@ -28,6 +28,7 @@ const (
 	TwoSessions      = "credential used two sessions at once"
 	ReplicasDisagree = "replicas disagree"
 	OverCap          = "session table over its cap"
+	ActiveEvicted    = "active session evicted"
 	ConsumerWrong    = "consumer saw the wrong records"
 	Unfinished       = "run could not be checked in full"
 	Crashed          = "process ended by itself"
@@ -44,11 +45,14 @@ func Check(set *record.Set) record.Findings {
 	for _, i := range set.Missing {
 		found.Add(Unfinished, "there is no record of shard %d", i)
 	}
+	if o := set.Observer; o.Unread > 0 {
+		found.Add(Unfinished, "the records of commits %d to %d were not read", o.End-o.Unread+1, o.End)
+	}
 	for _, shard := range set.Shards {
 		found.Merge(shard.Findings)
 		checkSchedule(&found, set.Scenario, shard)
 		for _, d := range shard.Devices {
-			checkDevice(&found, set.Scenario, d, stored[d.ID])
+			checkDevice(&found, set, d, stored[d.ID])
 			delete(stored, d.ID)
 		}
 	}
@@ -78,7 +82,16 @@ func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.S
 	}
 }
 
-func checkDevice(found *record.Findings, s *scenario.Scenario, d record.Device, stored record.Stored) {
+// outOfReach reports whether a write that has no record may have one beyond those that were read.
+// It cannot if a later write of its device was read, or if the device's replies name only commits that were.
+func outOfReach(set *record.Set, d *record.Device, stored *record.Stored, n uint64, replied bool) bool {
+	o := set.Observer
+	cutShort := o.Unread > 0 || o.NoPrimary || set.ShardsEnded > set.ObserverEnded
+	return cutShort && n >= uint64(len(stored.Marks)) && (!replied || d.LastCommit > o.End-o.Unread)
+}
+
+func checkDevice(found *record.Findings, set *record.Set, d record.Device, stored record.Stored) {
+	s := set.Scenario
 	var marks uint64
 	complete, onlyReplied := true, true
 	exceptions := d.Exceptions
@@ -97,7 +110,11 @@ func checkDevice(found *record.Findings, s *scenario.Scenario, d record.Device, 
 		replied := outcome == "" && n < d.Writes
 		switch {
 		case mark == 0 && (replied || outcome == record.ReplyLost):
-			found.Add(Lost, "write %d of %s", n, s.Name(d.ID))
+			if outOfReach(set, &d, &stored, n, replied) {
+				found.Add(Unfinished, "write %d of %s was acknowledged, and the observer stopped short of it", n, s.Name(d.ID))
+			} else {
+				found.Add(Lost, "write %d of %s", n, s.Name(d.ID))
+			}
 			complete = false
 		case mark != 0 && n >= d.Writes:
 			found.Add(Phantom, "write %d of %s, which made only %d", n, s.Name(d.ID), d.Writes)
@@ -121,6 +138,8 @@ func checkConsumers(found *record.Findings, s *scenario.Scenario, o *record.Obse
 	for i, c := range s.Consumers {
 		for j, g := range c.Sources {
 			switch saw, want := o.Consumers[i].Sources[j], o.Groups[g]; {
+			case saw.Count < want.Count && o.Consumers[i].Unfinished, saw.Count > want.Count && o.Unread > 0:
+				found.Add(Unfinished, "%s had read %d records of %s by the end, and the observer %d", c.Name, saw.Count, s.Groups[g].Name, want.Count)
 			case saw.Count != want.Count:
 				found.Add(ConsumerWrong, "%s saw %d records of %s, which has %d", c.Name, saw.Count, s.Groups[g].Name, want.Count)
 			case saw != want:

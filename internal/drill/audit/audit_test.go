@@ -66,6 +66,10 @@ func (w *world) run(id scenario.ID, n uint64) {
 
 func (w *world) dropLast() { w.log = w.log[:len(w.log)-1] }
 
+func (w *world) readThrough(commit uint64) {
+	w.edit = func(s *record.Set) { s.Observer.Unread = s.Observer.End - commit }
+}
+
 func (w *world) audit() (record.Findings, *record.Observer) {
 	orLog := func(records []Record) []Record {
 		if records == nil {
@@ -114,7 +118,7 @@ func TestPlantedViolations(t *testing.T) {
 		return records
 	}
 	for _, c := range []struct {
-		name, want string // want is the one kind of violation, or empty
+		name, want string // want is the kinds of violation
 		plant      func(*world)
 	}{
 		{"nothing wrong", "", func(*world) {}},
@@ -128,6 +132,26 @@ func TestPlantedViolations(t *testing.T) {
 		{"an acknowledged write is missing", Lost, (*world).dropLast},
 		{"a receipt lied", Lost, func(w *world) { w.outcomes[last] = record.ReplyLost; w.dropLast() }},
 		{"a gateway has no records at all", Lost, func(w *world) { w.edit = func(s *record.Set) { s.Observer.Stored = s.Observer.Stored[1:] } }},
+		{"the observer did not reach a write", Unfinished, func(w *world) { w.dropLast(); w.readThrough(39_999) }},
+		{"the observer did not reach a write known by receipt", Unfinished, func(w *world) {
+			w.outcomes[last] = record.ReplyLost
+			w.dropLast()
+			w.readThrough(39_999)
+		}},
+		{"the observer passed the place of a missing write", Unfinished + "; " + Lost, func(w *world) { w.dropLast(); w.readThrough(40_000) }},
+		{"the observer read a later write than a missing one", Unfinished + "; " + Lost, func(w *world) {
+			w.dropLast()
+			w.edit = func(s *record.Set) { s.Observer.Unread, s.Observer.Stored[3].Marks[4] = s.Observer.End-39_999, 0 }
+		}},
+		{"the observer stopped before a shard", Unfinished, func(w *world) {
+			w.dropLast()
+			w.edit = func(s *record.Set) { s.Observer.End, s.ShardsEnded = 39_999, 1 }
+		}},
+		{"no primary said where the log ends", Unfinished, func(w *world) {
+			w.dropLast()
+			w.edit = func(s *record.Set) { s.Observer.End, s.Observer.NoPrimary = 39_999, true }
+		}},
+		{"the cluster lost the end of its log", Lost, func(w *world) { w.dropLast(); w.edit = func(s *record.Set) { s.Observer.End = 39_999 } }},
 		{"a retry ran again", Doubled, func(w *world) { first := w.replies[last]; w.run(3, 9); w.replies[last] = first }},
 		{"an unknown write ran twice", Doubled, func(w *world) { w.outcomes[last] = record.Unknown; w.run(3, 9) }},
 		{"a rejected write ran", RejectedRan, func(w *world) { w.outcomes[write{2, 5}] = record.Rejected }},
@@ -167,6 +191,9 @@ func TestPlantedViolations(t *testing.T) {
 		}},
 		{"the table overflowed", OverCap, func(w *world) { w.edit = func(s *record.Set) { s.Observer.Table.Peak++ } }},
 		{"the consumer missed a record", ConsumerWrong, func(w *world) { w.consumed = w.log[1:] }},
+		{"the consumer ran out of time", Unfinished, func(w *world) {
+			w.consumed, w.edit = w.log[:39], func(s *record.Set) { s.Observer.Consumers[0].Unfinished = true }
+		}},
 		{"the consumer saw one twice and missed one", ConsumerWrong, func(w *world) { w.consumed = slices.Concat(w.log[:1], w.log[:39]) }},
 		{"the consumer got other bytes", ConsumerWrong, func(w *world) { w.consumed = spoil(w.log) }},
 		{"a shard's record is missing", Unfinished, func(w *world) { w.edit = func(s *record.Set) { s.Shards, s.Missing = s.Shards[:1], []int{1} } }},

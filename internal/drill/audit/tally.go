@@ -37,6 +37,7 @@ func (t *Tally) Replied(n uint64, r Reply) {
 	hash, mark := r.hash(n)
 	t.Replies += hash
 	t.Marks += uint64(mark)
+	t.LastCommit = max(t.LastCommit, r.Commit)
 }
 
 // Ended notes that write n ended in another way.

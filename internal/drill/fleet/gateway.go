@@ -11,7 +11,6 @@ import (
 	"corvale.example/harrowgate/internal/drill/link"
 	"corvale.example/harrowgate/internal/drill/record"
 	"corvale.example/harrowgate/internal/scenario"
-	"corvale.example/harrowgate/internal/wire"
 )
 
 // gateway is one device. It has no goroutine: the clock plays its schedule, and the client's
@@ -22,7 +21,6 @@ type gateway struct {
 	group  *scenario.Group
 	tls    *tls.Config
 	link   *link.Link
-	recent audit.RecentReplies // guarded by the link
 
 	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
 	stepping   sync.Mutex
@@ -54,7 +52,7 @@ type due struct {
 
 func newGateway(shard *Shard, d *scenario.Device) *gateway {
 	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
-	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, g.watch), d.ID
+	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, newWitness(shard, d).see), d.ID
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g
@@ -210,22 +208,6 @@ func (g *gateway) settleReturn(took time.Duration) {
 	}
 	if r.unanswered = false; last {
 		r.backlog = 0
-	}
-}
-
-// watch compares every successful reply that the cluster sends with the earlier ones.
-func (g *gateway) watch(frame []byte) {
-	var replies [wire.MaxWindow]wire.Reply
-	a := wire.Answer{Replies: replies[:0]}
-	if f := wire.Frame(frame); f.Type() != wire.TypeAnswer || a.Decode(f.Body()) != nil {
-		return
-	}
-	for i, r := range a.Replies {
-		succeeded := r.Result == wire.Applied || r.Result == wire.Replayed || r.Result == wire.AlreadyApplied
-		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: a.First + uint64(i)}
-		if succeeded && !g.recent.Agrees(reply) {
-			g.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, g.shard.s.Name(g.device.ID))
-		}
 	}
 }
 

@@ -40,7 +40,7 @@ func TestRecordOf300GatewaysIsSmall(t *testing.T) {
 			took := s.RoundTrip(d.ID, n) * (1 + 100/float64(1+scenario.Mix(n^uint64(d.ID))%1000))
 			m.write(d.ID.Group(), scenario.Seconds(at), scenario.Seconds(ready+took), scenario.Seconds(ready), scenario.Seconds(ready))
 			m.behind(scenario.Seconds(took / 50))
-			tally.Replied(n, audit.Reply{Commit: uint64(d.ID)})
+			tally.Replied(n, audit.Reply{Commit: uint64(450_000 * (ready + took))})
 		}
 		m.result.Devices = append(m.result.Devices, tally.Device)
 	}

@@ -52,6 +52,7 @@ func (c *conn) open(ctx context.Context, inner client.Transport, addr string) (c
 // Send implements client.Conn. A failed write is not reported here: the socket's reader sees it too.
 func (c *conn) Send(frame []byte) error {
 	c.link.mu.Lock()
+	c.link.watch(frame)
 	delays, copies := c.link.fate(scenario.Request, frame)
 	if c.receiver == nil {
 		copies = 0

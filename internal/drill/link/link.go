@@ -36,7 +36,7 @@ type Link struct {
 }
 
 // New returns a link that is up, and needs Attach before it is dialled. It shows watch each
-// frame that the cluster sends, even one that it then drops; the calls do not overlap.
+// frame that either end sends, even one that it then drops; the calls do not overlap.
 func New(s *scenario.Scenario, clock *Clock, id scenario.ID, watch func(frame []byte)) *Link {
 	return &Link{s: s, clock: clock, id: id, watch: watch}
 }

@@ -128,6 +128,7 @@ func (c *consumer) process(i int, records []client.Record) {
 
 func (c *consumer) close(found *record.Findings) record.Consumer {
 	for i := range c.sources {
+		c.result.Unfinished = c.result.Unfinished || c.sources[i].through.Load() < c.o.end
 		if err := c.sources[i].err; err != nil {
 			found.Add(audit.ConsumerWrong, "%s could not read: %v", c.spec.Name, err)
 		}

@@ -131,7 +131,7 @@ func (o *Observer) Close() {
 func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 	ctx, cancel := context.WithTimeout(ctx, max(leastGrace, scenario.Seconds(o.s.Duration+o.s.Drain)-o.now()))
 	defer cancel()
-	o.setEnd(ctx)
+	noPrimary := o.setEnd(ctx) != nil
 	var present []*follower
 	for _, f := range o.replicas {
 		if !slices.Contains(gone, f.result.Index) {
@@ -144,7 +144,7 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 			await(ctx, func() bool { return c.sources[i].through.Load() >= o.end })
 		}
 	}
-	result := &record.Observer{After: o.after, End: o.end, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
+	result := &record.Observer{After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
 	agreeing, cancelAgreeing := context.WithTimeout(ctx, agreeTimeout)
 	defer cancelAgreeing()
 	await(agreeing, func() bool { return o.status.atOneCommit(gone) })
@@ -152,6 +152,7 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 	o.stop()
 	o.running.Wait()
 	o.releasePositions(ctx)
+	result.Unread = o.end - o.log.through
 	o.log.ledger.Close(result)
 	o.status.close(result)
 	for _, f := range o.replicas {
@@ -163,9 +164,9 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 	return result
 }
 
-func (o *Observer) setEnd(ctx context.Context) {
-	// Without a primary, the run ends at the highest commit number that anyone has seen.
-	primary, _ := o.admin.Primary(ctx)
+// setEnd asks the primary where the run ends. If that fails, it ends at the highest commit number that anyone has seen.
+func (o *Observer) setEnd(ctx context.Context) error {
+	primary, err := o.admin.Primary(ctx)
 	o.gate.Lock()
 	defer o.gate.Unlock()
 	o.end = max(primary.Commit, o.status.highestCommit(), o.log.through)
@@ -174,6 +175,7 @@ func (o *Observer) setEnd(ctx context.Context) {
 			o.end = max(o.end, c.sources[i].through.Load())
 		}
 	}
+	return err
 }
 
 // take runs use on the records that belong to the run, and then moves a reader's position.

@@ -24,6 +24,7 @@ type monitor struct {
 	before  admin.Counters
 	latest  []admin.Status
 	away    []bool // ever seen not serving
+	usage   []record.Process
 	primary admin.Status
 	commit  uint64
 	states  audit.States
@@ -35,6 +36,9 @@ type monitor struct {
 func (m *monitor) begin(primary admin.Status, replicas int) {
 	m.before, m.primary = primary.Counters, primary
 	m.latest, m.away = slices.Repeat([]admin.Status{{Status: admin.Normal}}, replicas), make([]bool, replicas)
+	for i := range replicas {
+		m.usage = append(m.usage, record.Process{Name: fmt.Sprintf("replica-%d", i)})
+	}
 }
 
 func (o *Observer) sample(ctx context.Context, replica int) {
@@ -63,6 +67,7 @@ func (m *monitor) add(replica int, s admin.Status, now time.Duration) {
 		note("replica %d is %s", replica, s.Status)
 	}
 	m.latest[replica] = s
+	m.usage[replica].PeakBytes = max(m.usage[replica].PeakBytes, s.PeakMemory)
 	if s.Status != admin.Normal {
 		m.away[replica] = m.away[replica] || s.Status != admin.ViewChange
 		return
@@ -146,6 +151,6 @@ func (o *Observer) Unreachable() []int {
 }
 
 func (m *monitor) close(o *record.Observer) {
-	o.Table, o.Samples, o.Changes = m.table, m.samples, m.changes
+	o.Table, o.Samples, o.Changes, o.Usage = m.table, m.samples, m.changes, m.usage
 	m.states.Close(o)
 }

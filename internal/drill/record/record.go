@@ -77,6 +77,7 @@ type Traffic struct {
 	Refusals        uint64
 	SessionsLost    uint64
 	Retransmits     uint64
+	EndsChecked     uint64 // sessions taken from a gateway, whose idle time was compared with the lease
 }
 
 // Add adds o to t.
@@ -89,6 +90,7 @@ func (t *Traffic) Add(o Traffic) {
 	t.Refusals += o.Refusals
 	t.SessionsLost += o.SessionsLost
 	t.Retransmits += o.Retransmits
+	t.EndsChecked += o.EndsChecked
 }
 
 // Outcome is how a write ended, if not with a reply.
@@ -109,6 +111,7 @@ type Device struct {
 	Writes     uint64
 	Replies    uint64      // the sum of the replies' hashes
 	Marks      uint64      // the sum of their marks
+	LastCommit uint64      // of the replies
 	Exceptions []Exception `json:",omitempty"` // ascending
 }
 
@@ -121,6 +124,8 @@ type Exception struct {
 // Observer is what the replicas and consumers held.
 type Observer struct {
 	After, End uint64 // the commit numbers that the run lies between
+	Unread     uint64 // how many of the last of them no replica was read for
+	NoPrimary  bool   // none answered at the end, so the run may have gone on past End
 	Stored     []Stored
 	Groups     []Sequence // every group's records
 	Replicas   []Replica
@@ -158,6 +163,7 @@ type Replica struct {
 // Consumer is what one of the scenario's consumers saw.
 type Consumer struct {
 	Sources    []Sequence // in the order of the scenario's sources
+	Unfinished bool       // it had not reached the end of the run
 	MostBehind uint64     // in records
 	Lag        Histogram  // from a record first being readable to its processing
 }
@@ -194,6 +200,6 @@ type Change struct {
 // Process is what one of the cluster's processes used.
 type Process struct {
 	Name      string  `json:"name"`
-	CPU       float64 `json:"cpu_s"`
+	CPU       float64 `json:"cpu_s,omitempty"` // known only in a drill's own cluster
 	PeakBytes uint64  `json:"peak_memory_bytes"`
 }

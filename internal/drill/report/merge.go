@@ -124,7 +124,7 @@ func (r *Report) mergeTraffic(set *record.Set) {
 		r.Runner.ShardCPU += shard.CPU.Seconds()
 	}
 	r.Runner.Shards, r.Runner.Behind, r.Runner.ObserverCPU = set.Shards[0].Of, quantiles(&behind), set.Observer.CPU.Seconds()
-	r.Table.Refusals = traffic.Refusals
+	r.Table.Refusals, r.Table.EndsChecked = traffic.Refusals, traffic.EndsChecked
 	r.Clients = Clients{traffic.Connections, traffic.FailedDials, traffic.Registrations, traffic.SessionsLost, traffic.Retransmits}
 	if n := float64(r.Writes.Acknowledged); n > 0 {
 		r.MessagesPerWrite, r.BytesPerWrite = float64(traffic.Messages)/n, float64(traffic.Bytes)/n

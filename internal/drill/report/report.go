@@ -64,6 +64,7 @@ type Table struct {
 	Registrations uint64 `json:"registrations"`
 	Refusals      uint64 `json:"refusals"`
 	Evictions     uint64 `json:"evictions"`
+	EndsChecked   uint64 `json:"ends_checked"`
 	Compared      int    `json:"digests_compared"`
 }
 

@@ -67,8 +67,18 @@ func (r *Report) Facts(faults int) []Fact {
 			number(w.Acknowledged), number(w.Rejected), number(w.Unknown), number(w.Abandoned), number(w.Pending))},
 		{"Rate", fmt.Sprintf("%s writes/s, %.2f messages each; longest gap %v, at %.1f s",
 			number(r.AckedPerSecond), r.MessagesPerWrite, r.LongestGap, r.LongestGapAt)},
-		{"Table", fmt.Sprintf("peak %s of %s; %s registrations, %s refusals, %s evictions",
-			number(r.Table.Peak), number(r.Table.Cap), number(r.Table.Registrations), number(r.Table.Refusals), number(r.Table.Evictions))},
+		{"Table", fmt.Sprintf("peak %s of %s; %s registrations, %s refusals, %s evictions, %s ends checked against the lease",
+			number(r.Table.Peak), number(r.Table.Cap), number(r.Table.Registrations), number(r.Table.Refusals), number(r.Table.Evictions),
+			number(r.Table.EndsChecked))},
+	}
+	var peaks []string
+	for _, p := range r.Processes[:min(r.Replicas, len(r.Processes))] {
+		if p.PeakBytes > 0 {
+			peaks = append(peaks, number(p.PeakBytes>>20))
+		}
+	}
+	if len(peaks) > 0 {
+		facts = append(facts, Fact{"Memory", fmt.Sprintf("the replicas peaked at %s MiB", strings.Join(peaks, " / "))})
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		if g := r.Groups[name]; g.ReturnFirstAck != nil {
