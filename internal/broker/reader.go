@@ -1,7 +1,7 @@
 package broker
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
 
 	"corvale.example/harrowgate/internal/vsr"
@@ -28,7 +28,6 @@ const (
 type Reader struct {
 	broker *Broker
 	window window
-	walk   walker
 
 	request *wire.Read
 	head    wire.Records
@@ -57,7 +56,7 @@ func (r *Reader) Read(dst []byte, request *wire.Read) ([]byte, wire.Records, err
 	if request.MaxBytes != 0 {
 		size = int(min(request.MaxBytes, maxReadBytes))
 	}
-	r.request, r.limit = request, start+size
+	r.request, r.limit, r.window.prefix = request, start+size, request.Prefix
 	r.frame = slices.Grow(dst, wire.RecordsHeadSize)[:start+wire.RecordsHeadSize]
 	r.head = wire.Records{ID: request.ID, Result: wire.OK, Through: request.After, Floor: state.floor.commit, Head: state.commit}
 
@@ -76,7 +75,7 @@ func (r *Reader) Read(dst []byte, request *wire.Read) ([]byte, wire.Records, err
 	dst = r.frame
 	r.head.Seal(dst[start:])
 	r.window.reset()
-	r.request, r.frame, r.walk = nil, nil, walker{}
+	r.request, r.frame = nil, nil
 	return dst, r.head, err
 }
 
@@ -125,26 +124,17 @@ func (r *Reader) examine(e *vsr.Entry) error {
 	if e.Last <= r.head.Through {
 		return nil
 	}
-	w, verdicts, paired := &r.walk, verdictReader{verdict: verdict{commit: e.First() - 1}}, false
-	for w.start(e); w.next(); {
-		if !w.wellFormed || w.end() <= r.head.Through {
-			continue
+	if len(r.window.writesIn(r.head.Through, e.Last)) > 0 {
+		items, err := r.window.verdicts(e.Op)
+		if err != nil {
+			return err
 		}
-		for i := range w.submit.Writes {
-			write, at := &w.submit.Writes[i], w.firstWrite()+uint64(i)
-			if at <= r.head.Through || !bytes.HasPrefix(write.Topic, r.request.Prefix) {
-				continue
-			}
-			if !paired {
-				var err error
-				if verdicts.rest, err = r.window.verdicts(e.Op); err != nil {
-					return err
-				}
-				paired = true
-			}
+		verdicts := verdictReader{verdict: verdict{commit: e.First() - 1}, rest: items}
+		writes := r.window.writesIn(r.head.Through, e.Last) // the search for verdicts may have moved them
+		for i := range writes {
+			at := writes[i].Commit
 			if verdicts.seek(at) {
-				r.emit(i, &verdicts.verdict)
-				if r.full() {
+				if r.emit(&writes[i], &verdicts.verdict); r.full() {
 					return nil
 				}
 			}
@@ -154,15 +144,11 @@ func (r *Reader) examine(e *vsr.Entry) error {
 	return nil
 }
 
-// emit appends write i of the current submit as a record.
-func (r *Reader) emit(i int, v *verdict) {
-	s := &r.walk.submit
-	record := wire.Record{
-		Commit: v.commit, Offset: v.offset, Session: s.Session, Request: s.First + uint64(i),
-		Topic: s.Writes[i].Topic, Credential: r.walk.command.Name, Payload: s.Writes[i].Payload,
-	}
-	if s.Session == 0 {
-		record.Session = v.session
+// emit appends a write as a record.
+func (r *Reader) emit(record *wire.Record, v *verdict) {
+	record.Offset, record.Session = v.offset, cmp.Or(record.Session, v.session)
+	if cap(r.frame) < r.limit && len(r.frame) > r.limit/16 {
+		r.frame = slices.Grow(r.frame, r.limit+r.limit/16-len(r.frame)) // append would copy it five times over
 	}
 	r.frame = record.Append(r.frame)
 	r.head.Through = v.commit

@@ -1,10 +1,14 @@
 package broker
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
+	"corvale.example/harrowgate/internal/flat"
 	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/wire"
 )
 
 // Reads from the log start small, for a reader at the tail or one that skips,
@@ -15,17 +19,31 @@ const (
 )
 
 // A window is a Reader's view of the log: the entry that it is at, and those
-// read ahead in search of that entry's verdicts.
+// read ahead in search of that entry's verdicts. It walks each of them once.
 type window struct {
 	broker  *Broker
 	log     Log
+	prefix  []byte
 	entries []vsr.Entry // consecutive and applied
 	chunk   int
 
-	walk     walker
+	walk   walker
+	warmer flat.Prefetcher
+	walked vsr.Op // entries up to this one have given what they hold to writes and seen
+	// writes[taken:] match the prefix, and are in commit order. They lack offsets,
+	// and only their verdicts say which of them are records.
+	writes []wire.Record
+	taken  int
+	seen   []verdictsCommand
+
 	searched vsr.Op   // entries up to this one have given their verdicts to found
 	found    [][]byte // the unused items of accepted verdicts commands, in log order
 	copied   []byte   // one entry's pending verdicts
+}
+
+type verdictsCommand struct {
+	at    uint64
+	items []byte
 }
 
 func (w *window) reset() { *w = window{broker: w.broker, log: w.log, copied: w.copied} }
@@ -56,7 +74,44 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 		// What the disk holds beyond applied may yet be replaced.
 		w.entries = append(w.entries, entries[:min(vsr.Op(len(entries)), applied-op+1)]...)
 	}
-	return w.entries[op-w.entries[0].Op], nil
+	e := w.entries[op-w.entries[0].Op]
+	if op > w.walked {
+		w.collect(&e)
+	}
+	return e, nil
+}
+
+func (w *window) collect(e *vsr.Entry) {
+	if w.walked = e.Op; w.taken >= len(w.writes)/2 {
+		w.writes, w.taken = append(w.writes[:0], w.writes[w.taken:]...), 0
+	}
+	w.warmer.Bytes(e.Bytes) // another core read them, and the walk would wait for one cache line after another
+	walk, submit := &w.walk, &w.walk.submit
+	for walk.start(e); walk.next(); {
+		if walk.command.Kind == kindVerdicts {
+			w.seen = append(w.seen, verdictsCommand{walk.at, walk.command.Body})
+		}
+		for i := 0; walk.wellFormed && i < len(submit.Writes); i++ {
+			if write := &submit.Writes[i]; bytes.HasPrefix(write.Topic, w.prefix) {
+				w.writes = append(w.writes, wire.Record{})
+				r := &w.writes[len(w.writes)-1]
+				r.Commit, r.Session, r.Request = walk.firstWrite()+uint64(i), submit.Session, submit.First+uint64(i)
+				r.Topic, r.Credential, r.Payload = write.Topic, walk.command.Name, write.Payload
+			}
+		}
+	}
+}
+
+// writesIn returns the matching writes with commit numbers in (after, last], and
+// forgets those before. They are valid until an entry is next asked for.
+func (w *window) writesIn(after, last uint64) []wire.Record {
+	w.taken += w.countThrough(after)
+	return w.writes[w.taken:][:w.countThrough(last)]
+}
+
+func (w *window) countThrough(commit uint64) int {
+	rest := w.writes[w.taken:]
+	return sort.Search(len(rest), func(i int) bool { return rest[i].Commit > commit })
 }
 
 // verdicts returns the verdicts of op, the window's first entry, which holds a
@@ -93,10 +148,10 @@ func (w *window) verdicts(op vsr.Op) ([]byte, error) {
 
 func (w *window) search(e *vsr.Entry, voided []span) {
 	w.searched = e.Op
-	for w.walk.start(e); w.walk.next(); {
-		at := w.walk.at
-		if w.walk.command.Kind == kindVerdicts && !slices.ContainsFunc(voided, func(s span) bool { return s.first <= at && at <= s.last }) {
-			w.found = append(w.found, w.walk.command.Body)
+	for ; len(w.seen) > 0 && w.seen[0].at <= e.Last; w.seen = w.seen[1:] {
+		at := w.seen[0].at
+		if at >= e.First() && !slices.ContainsFunc(voided, func(s span) bool { return s.first <= at && at <= s.last }) {
+			w.found = append(w.found, w.seen[0].items)
 		}
 	}
 }

@@ -14,6 +14,15 @@ type Prefetcher struct {
 // Keep takes a value that was loaded, so that the compiler keeps the load.
 func (p *Prefetcher) Keep(v uint64) { p.sum += v }
 
+// Bytes loads every cache line of b.
+func (p *Prefetcher) Bytes(b []byte) {
+	var sum byte
+	for i := 0; i < len(b); i += 64 {
+		sum += b[i]
+	}
+	p.Keep(uint64(sum))
+}
+
 // Prefetch loads the cells for hashes, and returns the Refs that finding them
 // will probably give. The result is valid until p is next used.
 func (x *Index) Prefetch(p *Prefetcher, hashes []uint64) []Ref {

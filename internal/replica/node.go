@@ -29,6 +29,9 @@ type Disk interface {
 	vsr.Disk
 	// Used returns, without waiting, the bytes that count against the budget.
 	Used() int64
+	// Reach returns, without waiting, about the op after the last that Read
+	// would return; 0 if from is not held.
+	Reach(from vsr.Op, maxBytes int) vsr.Op
 	// Free returns how many more bytes the file system has room for.
 	Free() (int64, error)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/wire"
@@ -16,7 +17,22 @@ const (
 	readPatience = time.Second
 	// maxIdleScanners bounds the scanners kept for their buffers.
 	maxIdleScanners = 4
+	// largeFrame is the size from which records leave in the buffer that they
+	// were gathered in, rather than in a copy.
+	largeFrame = 512 << 10
 )
+
+// frames holds buffers in which to gather records.
+var frames = sync.Pool{New: func() any { return new([]byte) }}
+
+// Sent takes back a frame that a node handed to a link, once nothing refers to
+// it any more. A host need not call it.
+func Sent(frame []byte) {
+	if len(frame) >= largeFrame && wire.Frame(frame).Type() == wire.TypeRecords {
+		buf := frame // only this copy escapes
+		frames.Put(&buf)
+	}
+}
 
 // reads holds the long polls. They are looked at on each Tick rather than on
 // each entry, so that a thousand consumers at the tail cost writers nothing.
@@ -78,8 +94,11 @@ func (n *Node) scan(r *read) {
 	var head wire.Records
 	n.host.Spawn(func() {
 		// An error comes with a frame that says retry_later, and replication mends the hole.
-		s.buf, head, _ = s.reader.Read(s.buf[:0], &r.Read)
-		frame = bytes.Clone(s.buf)
+		buf := frames.Get().(*[]byte)
+		if frame, head, _ = s.reader.Read((*buf)[:0], &r.Read); len(frame) < largeFrame {
+			*buf, frame = frame, bytes.Clone(frame)
+			frames.Put(buf)
+		}
 	}, func() {
 		if head.Through < head.Head && s.run >= n.config.EntryBytes/2 {
 			n.prefetch(s.next, aheadChunks)

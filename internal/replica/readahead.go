@@ -12,8 +12,8 @@ import (
 const (
 	// aheadChunks are kept read beyond where a consumer has got to, and
 	// maxChunks for all consumers together. The oldest gives way.
-	aheadChunks = 3
-	maxChunks   = 16
+	aheadChunks = 4
+	maxChunks   = 24
 	// maxLoading chunks are read at once. Further consumers go without.
 	maxLoading = 2
 	// chunkLife is how long chunks outlast the last consumer that was behind.
@@ -33,33 +33,37 @@ type readAhead struct {
 	chunks []*chunk // oldest first
 }
 
-// A chunk is a run of applied entries. Whoever needs it first reads it.
+// A chunk is a run of applied entries. Whoever needs it first reads it. Its end
+// is known beforehand, so the next one can be read at the same time.
 type chunk struct {
-	from    vsr.Op
-	load    func()
-	entries []vsr.Entry // guarded by readAhead.mu; empty until loaded, or if that failed
+	from, until vsr.Op
+	// load may return fewer entries, or none: a consumer that needs the others
+	// reads them itself, and meets any error.
+	load func() []vsr.Entry
 }
 
-// find returns the chunk that holds op or will, and its entries from op on.
-func (a *readAhead) find(op vsr.Op) (*chunk, []vsr.Entry) {
+// find returns the chunk that is to hold op, or nil.
+func (a *readAhead) find(op vsr.Op) *chunk {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, c := range a.chunks {
-		if i := op - c.from; i == 0 || i < vsr.Op(len(c.entries)) {
-			return c, c.entries[i:]
+		if c.from <= op && op < c.until {
+			return c
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // add keeps only entries through applied, since later ones may yet be replaced.
+// It returns nil if the disk lacks from.
 func (a *readAhead) add(from, applied vsr.Op, size int) *chunk {
-	c := &chunk{from: from}
-	c.load = sync.OnceFunc(func() {
-		entries, _ := a.disk.Read(from, size) // a consumer that needs them meets the error itself
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		c.entries = entries[:min(vsr.Op(len(entries)), applied-from+1)]
+	c := &chunk{from: from, until: min(a.disk.Reach(from, size), applied+1)}
+	if c.until <= from {
+		return nil
+	}
+	c.load = sync.OnceValue(func() []vsr.Entry {
+		entries, _ := a.disk.Read(from, size)
+		return entries[:min(vsr.Op(len(entries)), c.until-from)]
 	})
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -77,24 +81,27 @@ func (a *readAhead) expire(now time.Duration) {
 	}
 }
 
-// prefetch reads on from op, one chunk after another.
+// prefetch reads so many chunks on from op.
 func (n *Node) prefetch(op vsr.Op, chunks int) {
 	a := &n.reads.ahead
 	a.used = n.host.Now()
 	for ; chunks > 0 && op <= n.applied.op; chunks-- {
-		c, entries := a.find(op)
-		if c == nil && a.loading < maxLoading {
-			c = a.add(op, n.applied.op, 2*n.config.EntryBytes)
+		c := a.find(op)
+		if c == nil {
+			if a.loading == maxLoading {
+				return
+			}
+			if c = a.add(op, n.applied.op, 2*n.config.EntryBytes); c == nil {
+				return
+			}
 			a.loading++
-			n.host.Spawn(c.load, func() {
+			left := chunks - 1
+			n.host.Spawn(func() { c.load() }, func() {
 				a.loading--
-				n.prefetch(op+vsr.Op(len(c.entries)), chunks-1)
+				n.prefetch(c.until, left)
 			})
 		}
-		if len(entries) == 0 {
-			return
-		}
-		op += vsr.Op(len(entries))
+		op = c.until
 	}
 }
 
@@ -102,7 +109,6 @@ func (n *Node) prefetch(op vsr.Op, chunks int) {
 // that reader moves through it.
 type scanner struct {
 	reader *broker.Reader
-	buf    []byte
 
 	ahead *readAhead
 	next  vsr.Op // after the last entry read
@@ -112,9 +118,9 @@ type scanner struct {
 func (s *scanner) Locate(number uint64) vsr.Op { return s.ahead.disk.Locate(number) }
 
 func (s *scanner) Read(from vsr.Op, maxBytes int) (entries []vsr.Entry, err error) {
-	if c, _ := s.ahead.find(from); c != nil {
-		c.load()
-		_, entries = s.ahead.find(from)
+	if c := s.ahead.find(from); c != nil {
+		entries = c.load()
+		entries = entries[min(from-c.from, vsr.Op(len(entries))):]
 	}
 	if len(entries) == 0 {
 		entries, err = s.ahead.disk.Read(from, maxBytes)

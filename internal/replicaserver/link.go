@@ -30,6 +30,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 		return fmt.Errorf("edges already hold %d connections, which is the limit", maxLinks)
 	}
 	out := newOutbox(linkQueue)
+	out.sent = replica.Sent
 	var edge *replica.Edge
 	s.enter(func() {
 		edge = s.node.Connect(func(frame []byte) {

@@ -7,6 +7,7 @@ import "sync"
 type outbox struct {
 	limit int
 	wake  chan struct{}
+	sent  func(part []byte) // if set, it is given each part that has been written
 
 	mu    sync.Mutex
 	parts [][]byte
@@ -41,6 +42,9 @@ func (o *outbox) drain(c *conn, done <-chan struct{}) error {
 		if written = totalSize(parts); written > 0 {
 			if err := c.send(parts...); err != nil {
 				return err
+			}
+			for i := 0; o.sent != nil && i < len(parts); i++ {
+				o.sent(parts[i])
 			}
 			clear(parts)
 			continue

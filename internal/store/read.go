@@ -37,10 +37,8 @@ func (s *Store) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 			s.mu.Unlock()
 			return entries, nil
 		}
-		// Whole spans are read, so that the next Read starts at a mark.
-		i := r.span(from)
-		start, limit := r.offset(i), r.offset(i)+int64(min(maxBytes, maxRead))
-		end := r.offset(i + 1 + sort.Search(len(r.marks)-i-1, func(n int) bool { return r.offset(i+2+n) > limit }))
+		first, after := r.spans(from, maxBytes)
+		start, end := r.offset(first), r.offset(after)
 		s.mu.Unlock()
 
 		frames, err := s.readFrames(r.seg, start, end)
@@ -55,6 +53,29 @@ func (s *Store) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 			return nil, err
 		}
 	}
+}
+
+// spans returns the range of spans that a Read covers. They are whole, so that
+// the next Read starts at a mark.
+func (r *run) spans(from vsr.Op, maxBytes int) (first, after int) {
+	i := r.span(from)
+	limit := r.offset(i) + int64(min(maxBytes, maxRead))
+	return i, i + 1 + sort.Search(len(r.marks)-i-1, func(n int) bool { return r.offset(i+2+n) > limit })
+}
+
+// Reach returns about the op after the last that Read would return, or 0 if
+// from is not held. It never waits for the device.
+func (s *Store) Reach(from vsr.Op, maxBytes int) vsr.Op {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.index.find(from)
+	if r == nil {
+		return 0
+	}
+	if _, after := r.spans(from, maxBytes); after < len(r.marks) {
+		return r.marks[after].op
+	}
+	return r.last + 1
 }
 
 // collect returns the consecutive entries that start with from.
