@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"net"
@@ -13,6 +14,9 @@ import (
 // readBuffer is a connection's first read buffer. It holds the largest Answer,
 // and grows only for a consumer's records.
 const readBuffer = 512
+
+// readAhead is how much one system call reads, once frames are this large.
+const readAhead = 128 << 10
 
 // A TLSTransport gives each connection a TLS stream and one goroutine, which
 // reads it. It resumes TLS sessions, across edges too. It serves one
@@ -44,7 +48,8 @@ func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn,
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = &t.ticket
 	}
-	conn := tlsConn{tls.Client(raw, config)}
+	socket := &socket{Conn: raw}
+	conn := tlsConn{tls.Client(socket, config), socket}
 	if err := conn.stream.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err
@@ -53,7 +58,23 @@ func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn,
 	return conn, nil
 }
 
-type tlsConn struct{ stream *tls.Conn }
+type tlsConn struct {
+	stream *tls.Conn
+	socket *socket
+}
+
+// A socket lies under TLS, which would make a system call for every record.
+type socket struct {
+	net.Conn
+	ahead *bufio.Reader // nil until the connection has brought a large frame
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.ahead != nil {
+		return s.ahead.Read(b)
+	}
+	return s.Conn.Read(b)
+}
 
 func (c tlsConn) Send(frame []byte) error {
 	_, err := c.stream.Write(frame)
@@ -88,6 +109,9 @@ func (c tlsConn) read(r Receiver) error {
 		}
 		if buf = rest; len(buf) == cap(buf) {
 			buf = slices.Grow(buf, len(buf))
+			if len(buf) >= readAhead && c.socket.ahead == nil {
+				c.socket.ahead = bufio.NewReaderSize(c.socket.Conn, readAhead)
+			}
 		}
 	}
 }

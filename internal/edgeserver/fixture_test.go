@@ -48,7 +48,8 @@ type cluster struct {
 	mu      sync.Mutex
 	primary *edgetest.Primary
 	view    uint64
-	mute    bool // commit batches, but answer none
+	mute    bool   // commit batches, but answer none
+	cutRead uint64 // the link of a read with this id ends in the middle of its answer
 }
 
 func newCluster(t testing.TB, slots int) *cluster {
@@ -115,6 +116,11 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 		case frame.Type() == wire.TypeRead && read.Decode(frame.Body()) == nil:
 			stopStates()
 			reply = c.read(&read)
+			var cut bool
+			if c.locked(func() { cut = c.cutRead != 0 && c.cutRead == read.ID }); cut {
+				_, _ = conn.Write(reply[:len(reply)-1])
+				return
+			}
 		default:
 			c.t.Errorf("the edge sent a bad frame of type %d", frame.Type())
 		}

@@ -3,11 +3,7 @@ package edgeserver
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
-	"fmt"
-	"io"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -18,166 +14,85 @@ import (
 type reading struct {
 	*relay
 	conn    *edge.Conn
-	read    wire.Read // the next to be answered
-	follow  bool
-	frame   *wire.Frame
-	records wire.Records
-
-	overlaps bool // it has a token in following
-	// link leads to replica, and has been sent read. It is nil between reads
-	// that do not overlap.
-	link    *tls.Conn
-	replica int
+	deliver func(wire.Frame, *wire.Records)
+	next    wire.Read    // to be sent to a replica
+	last    wire.Records // the head of the last answer delivered
 }
 
 // read completes a read that the core has permitted. deliver gets each answer,
 // both whole and decoded, and must not keep it.
 func (r *relay) read(ctx context.Context, conn *edge.Conn, read *wire.Read, deliver func(wire.Frame, *wire.Records)) {
-	x := reading{relay: r, conn: conn, read: *read, follow: read.Follow, frame: r.buffers.Get().(*wire.Frame)}
-	x.read.Follow = false
-	x.read.MaxBytes = min(cmp.Or(read.MaxBytes, maxReadBytes), maxReadBytes)
-	x.read.Wait = min(read.Wait, uint32(maxReadWait/time.Millisecond))
+	x := reading{relay: r, conn: conn, deliver: deliver, next: *read}
+	x.next.Follow = false
+	x.next.MaxBytes = min(cmp.Or(read.MaxBytes, maxReadBytes), maxReadBytes)
+	x.next.Wait = min(read.Wait, uint32(maxReadWait/time.Millisecond))
 
-	for more := true; more && ctx.Err() == nil; more = x.follow && x.records.More() {
-		asked := x.read
-		if err := x.fetch(ctx); err != nil {
-			if ctx.Err() == nil {
-				r.server.sparse.warn("a read must be tried again", "error", err)
-			}
-			x.records = wire.Records{ID: asked.ID, Result: wire.RetryLater, Through: asked.After}
-			*x.frame = x.records.Append((*x.frame)[:0])
+	for ctx.Err() == nil {
+		f := r.newFetch(conn, &x.next)
+		f.run(ctx)
+		if x.pass(f); !read.Follow || !x.advance(&x.last) {
+			break
 		}
-		began := time.Now()
-		deliver(*x.frame, &x.records)
-		if read.MaxBytes == 0 && x.overlaps {
-			if x.read.MaxBytes = maxReadBytes; time.Since(began) < quickDelivery {
-				x.read.MaxBytes = maxFollowBytes
-			}
+		if take(r.following) {
+			x.overlap(ctx, read.MaxBytes == 0)
+			<-r.following
+			break
 		}
 	}
 
-	x.hangUp()
-	if x.overlaps {
-		<-r.following
-	}
-	r.buffers.Put(x.frame)
 	s := r.server
 	s.lock()
-	s.core.ReadDone(conn, x.records.Through > read.After && (x.records.Count > 0 || x.records.More()))
+	s.core.ReadDone(conn, x.last.Through > read.After && (x.last.Count > 0 || x.last.More()))
 	s.unlock()
 }
 
-// fetch gets the answer to x.read.
-func (x *reading) fetch(ctx context.Context) error {
-	if x.link != nil {
-		return x.receive(ctx)
-	}
-	if !take(x.fetching) {
-		return fmt.Errorf("the edge is at its limit of %d reads at once", cap(x.fetching))
-	}
-	defer func() { <-x.fetching }()
-	s := x.server
-	var ok bool
-	x.replica, ok = s.core.ReadFrom(s.lock(), x.conn, &x.read)
-	s.unlock()
-	if !ok {
-		return errNoReplica
-	}
-
-	asked := x.read
-	if x.link = x.takeIdle(x.replica); x.link != nil {
-		// An idle link dies unnoticed when its replica restarts.
-		if err := x.exchange(ctx); err == nil || errors.Is(err, errAbandoned) {
-			return err
-		}
-	}
-	var err error
-	if x.link, err = s.dialReplica(ctx, x.replica); err != nil {
-		return err
-	}
-	x.read = asked
-	return x.exchange(ctx)
+// pass delivers the answer of a fetch that has ended.
+func (x *reading) pass(f *fetch) {
+	x.deliver(*f.frame, &f.records)
+	x.last, x.last.Data = f.records, nil
+	x.buffers.Put(f.frame)
 }
 
-func (x *reading) exchange(ctx context.Context) error {
-	x.send()
-	return x.receive(ctx)
+// advance makes x.next the read after an answer, and reports whether there is one.
+func (x *reading) advance(head *wire.Records) bool {
+	x.next.ID, x.next.After, x.next.Wait = x.next.ID+1, head.Through, 0
+	return head.More()
 }
 
-// send leaves a failure for receive to meet.
-func (x *reading) send() {
-	if _, err := x.link.Write(x.read.Append(nil)); err != nil {
-		_ = x.link.NetConn().Close()
-	}
-}
-
-// receive takes the answer from the link, and gives the link up unless the next
-// read is already on it.
-func (x *reading) receive(ctx context.Context) error {
-	ctx, cancel := x.watch(ctx, x.replica, time.Duration(x.read.Wait)*time.Millisecond+readTimeout)
+// overlap serves a follower until it has caught up. The head of an answer says
+// where the next read starts, so that read leaves at once, on another link. The
+// replica then finds one answer while a second travels here and a third travels
+// on to the client. With grow, a client that takes answers quickly gets larger ones.
+func (x *reading) overlap(ctx context.Context, grow bool) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	link := x.link
-	stop := context.AfterFunc(ctx, func() { _ = link.NetConn().Close() })
-	err := x.receiveRecords()
-	if !stop() {
-		err = errAbandoned
-	}
-	switch {
-	case err != nil:
-		x.hangUp()
-	case !x.overlaps || !x.records.More():
-		x.putIdle(x.replica, link)
-		x.link = nil
-	}
-	return err
-}
+	var maxBytes atomic.Uint32
+	maxBytes.Store(x.next.MaxBytes)
 
-func (x *reading) receiveRecords() error {
-	for {
-		frame := slices.Grow((*x.frame)[:0], wire.RecordsHeadSize)[:wire.HeaderSize]
-		if _, err := io.ReadFull(x.link, frame); err != nil {
-			return err
+	fetches := make(chan *fetch, 1)
+	x.server.clients.Go(func() {
+		defer close(fetches)
+		for more := true; more && ctx.Err() == nil; {
+			x.next.MaxBytes = maxBytes.Load()
+			f := x.newFetch(x.conn, &x.next)
+			x.server.clients.Go(func() { f.run(ctx) })
+			fetches <- f
+			head := <-f.head
+			more = x.advance(&head)
 		}
-		size, err := wire.FrameSize(frame, wire.MaxFrame)
-		if err != nil {
-			return err
+	})
+	for f := range fetches {
+		if <-f.ended; ctx.Err() != nil {
+			continue
 		}
-		frame = slices.Grow(frame, size-len(frame))[:size]
-		*x.frame = frame
-		head := min(size, wire.RecordsHeadSize)
-		if _, err := io.ReadFull(x.link, frame[wire.HeaderSize:head]); err != nil {
-			return err
+		began := time.Now()
+		switch x.pass(f); {
+		case !x.last.More():
+			cancel() // if it failed after its head, the reads behind it would leave a gap
+		case grow && time.Since(began) < quickDelivery:
+			maxBytes.Store(maxFollowBytes)
+		case grow:
+			maxBytes.Store(maxReadBytes)
 		}
-		// A new link first brings the replica's state.
-		isRecords := frame.Type() == wire.TypeRecords
-		if isRecords {
-			if err := x.records.Decode(frame.Body()); err != nil {
-				return err
-			}
-			x.askForMore()
-		}
-		if _, err := io.ReadFull(x.link, frame[head:]); err != nil || isRecords {
-			return err
-		}
-	}
-}
-
-// askForMore begins a follower's next read as soon as the head of an answer
-// says where that starts. So the replica reads its disk while this answer is
-// still on its way here, and then on to the client.
-func (x *reading) askForMore() {
-	if !x.follow || !x.records.More() {
-		return
-	}
-	x.read.ID, x.read.After, x.read.Wait = x.read.ID+1, x.records.Through, 0
-	if x.overlaps = x.overlaps || take(x.following); x.overlaps {
-		x.send()
-	}
-}
-
-func (x *reading) hangUp() {
-	if x.link != nil {
-		_ = x.link.NetConn().Close()
-		x.link = nil
 	}
 }

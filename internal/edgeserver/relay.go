@@ -18,9 +18,9 @@ const (
 	// much must outlast one.
 	maxFollowBytes = 3 << 20
 	quickDelivery  = 250 * time.Millisecond
-	// maxFollowers bounds the followers whose reads overlap. Others take one read
-	// after another.
-	maxFollowers = 32
+	// maxFollowers bounds the followers whose reads overlap, each of which holds
+	// up to three answers. Others take one read after another.
+	maxFollowers = 16
 	maxReadWait  = 30 * time.Second
 	// readTimeout is how long a replica may take beyond a read's wait.
 	readTimeout = 10 * time.Second
@@ -41,8 +41,7 @@ type relay struct {
 	server *server
 	// fetching has a token for each read that is at a replica.
 	fetching chan struct{}
-	// following has one for each follower whose reads overlap. It keeps its link,
-	// and no other token, while its client is slow.
+	// following has one for each follower whose reads overlap.
 	following chan struct{}
 	buffers   sync.Pool // of *wire.Frame
 
@@ -55,7 +54,7 @@ func newRelay(s *server, files int) *relay {
 	return &relay{
 		server:    s,
 		fetching:  make(chan struct{}, max(files-replicas*maxIdleReadLinks, files/2)),
-		following: make(chan struct{}, min(maxFollowers, files/16)),
+		following: make(chan struct{}, min(maxFollowers, files/32)),
 		buffers:   sync.Pool{New: func() any { return new(wire.Frame) }},
 		idle:      make([][]*tls.Conn, replicas),
 	}

@@ -3,6 +3,7 @@ package edgeserver
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +15,12 @@ const (
 	maxAnswerBacklog = 16 << 10
 	// writeTimeout is how long a peer may take over a backlog.
 	writeTimeout = 60 * time.Second
+	// largeWrite is the least of a large write that goes to the kernel at once.
+	largeWrite = 128 << 10
 )
+
+// backlogs holds the buffers of large writes.
+var backlogs = sync.Pool{New: func() any { return new([]byte) }}
 
 var errSlowReader = errors.New("the peer does not read its answers")
 
@@ -36,6 +42,7 @@ type socket struct {
 	backlog   []byte
 	allowance int           // backlog permitted beyond maxAnswerBacklog, for records
 	drained   chan struct{} // non-nil while a backlog drains; closed when it is gone
+	filled    chan struct{} // non-nil while a large write fills the backlog; signalled as it does
 }
 
 func newSocket(tcp *net.TCPConn, open *atomic.Int64) *socket {
@@ -80,21 +87,30 @@ func (s *socket) Write(p []byte) (int, error) {
 			return n, err
 		}
 		rest, s.drained = p[n:], make(chan struct{})
-		go s.drain()
+		go s.drain(nil)
 	}
 	if len(s.backlog)+len(rest) > maxAnswerBacklog+s.allowance {
 		return 0, errSlowReader
 	}
 	s.backlog = append(s.backlog, rest...)
+	if len(s.backlog) >= largeWrite {
+		signal(s.filled)
+	}
 	return len(p), nil
 }
 
-// drain ends when the backlog is empty or the socket is closed.
-func (s *socket) drain() {
+// drain ends when the backlog is empty or the socket is closed. If filled is not
+// nil, it waits for more until that is closed.
+func (s *socket) drain(filled <-chan struct{}) {
 	for {
+		if filled != nil {
+			if _, open := <-filled; !open {
+				filled = nil
+			}
+		}
 		s.mu.Lock()
 		chunk := s.backlog
-		if len(chunk) == 0 || s.closed.Load() {
+		if filled == nil && (len(chunk) == 0 || s.closed.Load()) {
 			close(s.drained)
 			s.backlog, s.drained = nil, nil
 			s.mu.Unlock()
@@ -102,7 +118,7 @@ func (s *socket) drain() {
 		}
 		s.mu.Unlock()
 
-		if s.descriptor.writeAll(chunk, writeTimeout) != nil {
+		if len(chunk) > 0 && s.descriptor.writeAll(chunk, writeTimeout) != nil {
 			s.failed()
 			_ = s.Close()
 		}
@@ -113,19 +129,32 @@ func (s *socket) drain() {
 }
 
 // writeLarge lets write add about size bytes to the backlog, and then waits
-// until the kernel has taken them.
+// until the kernel has taken them. Handing bytes to the kernel takes as long as
+// encrypting them, so for many bytes the backlog's goroutine does it meanwhile.
 func (s *socket) writeLarge(size int, write func() error) error {
 	size += size/32 + 1024 // TLS record headers and tags
 	s.mu.Lock()
 	s.allowance += size
+	ahead := size >= 2*largeWrite && s.drained == nil
+	if ahead {
+		buffer := backlogs.Get().(*[]byte)
+		defer backlogs.Put(buffer)
+		*buffer = slices.Grow(*buffer, size)
+		s.backlog, s.drained, s.filled = *buffer, make(chan struct{}), make(chan struct{}, 1)
+		go s.drain(s.filled)
+	}
 	s.mu.Unlock()
 
 	err := write()
 
 	s.mu.Lock()
+	if ahead {
+		close(s.filled)
+		s.filled = nil
+	}
 	drained := s.drained
 	s.mu.Unlock()
-	if drained != nil && err == nil {
+	if drained != nil && (err == nil || ahead) {
 		<-drained
 	}
 	s.mu.Lock()

@@ -325,6 +325,31 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 	}
 }
 
+func TestAnAnswerCutShortEndsAFollowWithoutAGap(t *testing.T) {
+	e := startEdge(t)
+	g := e.gateway("g")
+	for n := range uint64(10) {
+		g.publish(n+1, []byte("reading"))
+	}
+	const cut = 4
+	e.locked(func() { e.cutRead = cut })
+	p := e.connect(e.credential("c", pki.RoleConsumer))
+	p.send((&wire.Read{ID: 1, Follow: true, Limit: 1}).Append(nil))
+	var records wire.Records
+	var through uint64
+	for id := uint64(1); id < cut; id++ {
+		if p.receive(wire.TypeRecords, &records); records.ID != id || records.Count != 1 {
+			t.Fatalf("answer %d is %+v", id, records)
+		}
+		through = records.Through
+	}
+	if p.receive(wire.TypeRecords, &records); records.ID != cut || records.Result != wire.RetryLater || records.Through != through {
+		t.Fatalf("after commit number %d came %+v", through, records)
+	}
+	p.send((&wire.Ping{}).Append(nil))
+	p.receive(wire.TypePong, new(wire.Pong)) // and none of the reads that were under way
+}
+
 func TestABusyPortIsNamed(t *testing.T) {
 	e := startEdge(t)
 	cfg := e.edgeConfig()
