@@ -162,3 +162,15 @@ func FuzzDecodeRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestConsumerThatNoEdgeUnderstandsFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		f.set(faults{refusal: &wire.Error{Code: wire.CodeMalformed, Text: "a client cannot send frame type 12"}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := f.consumer(ConsumerConfig{}).Next(ctx); !errors.Is(err, ErrRejected) || !strings.Contains(err.Error(), "frame type 12") {
+			t.Errorf("got %v", err)
+		}
+	})
+}

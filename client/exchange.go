@@ -88,7 +88,7 @@ func (s *stream) receive(ctx context.Context, wanted func(wire.Frame) bool) (*[]
 // ask sends the frame that request builds until an answer of the given type
 // carries its id, and returns that answer. The edge may take wait over it.
 func (x *exchange) ask(ctx context.Context, wait time.Duration, answer wire.Type, request func(id uint64) []byte) (*[]byte, error) {
-	for failures := 0; ; failures++ {
+	for failures, puzzled := 0, 0; ; failures++ {
 		frame, err := x.try(ctx, wait, answer, request)
 		if err == nil {
 			x.timeouts = 0
@@ -108,7 +108,14 @@ func (x *exchange) ask(ctx context.Context, wait time.Duration, answer wire.Type
 			x.timeouts++
 		}
 		x.mu.Lock()
-		err = x.edges.failed(err)
+		if refusal, _ := errors.AsType[*wire.Error](err); refusal != nil && refusal.Code == wire.CodeMalformed {
+			puzzled++
+		} else {
+			puzzled = 0
+		}
+		if err = x.edges.failed(err); puzzled >= len(x.edges.addrs) {
+			err = fmt.Errorf("%w: no edge understands this client, which may be newer than they are: %w", ErrRejected, x.edges.trouble)
+		}
 		x.mu.Unlock()
 		if err != nil {
 			return nil, err
