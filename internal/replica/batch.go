@@ -10,9 +10,15 @@ import (
 	"corvale.example/harrowgate/internal/wire"
 )
 
-// maxPeekBytes bounds an edge's batches that wait to be answered without the
-// log. It is more than an edge ever has unanswered.
-const maxPeekBytes = 128 << 20
+const (
+	// peekBacklog is how much of an edge's batches may wait to be answered without
+	// the log before its link should be left unread. The rest then wait at the
+	// edge, which holds them anyway, and may find room in the log when they come.
+	peekBacklog = 256 << 10
+	// maxPeekBytes is the bound for a host that reads on. It is more than an edge
+	// ever has unanswered.
+	maxPeekBytes = 128 << 20
+)
 
 // ErrFlooded means that an edge has sent more than it may have unanswered.
 var ErrFlooded = errors.New("the edge has too many unanswered requests")
@@ -77,6 +83,10 @@ func (n *Node) hasQueueRoom(e *Edge) bool {
 	limit := n.config.EdgeQueueBytes
 	return e.queuedBytes == 0 || e.queuedBytes < limit && n.term.queuedBytes < 4*limit
 }
+
+// Backlogged reports that the host should read no more from the link for now.
+// It ends with a frame being sent.
+func (e *Edge) Backlogged() bool { return e.peekBytes >= peekBacklog }
 
 // peek answers a batch from applied state.
 func (n *Node) peek(from *Edge, b *wire.Batch, answer func(b *broker.Broker, dst, commands []byte) []byte) error {

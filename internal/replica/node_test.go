@@ -61,6 +61,19 @@ func TestFullQueueShedsOnlyTheBusyEdge(t *testing.T) {
 	expect(t, "the last write, again", busy.write("49", 1, 1000), wire.Applied)
 }
 
+func TestEdgeIsBackloggedWhileItsRefusalsWait(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.EdgeQueueBytes = 4000 })
+	busy, quiet := c.connect(c.primary()), c.connect(c.primary())
+	for i := 0; !busy.edge.Backlogged(); i++ {
+		if busy.submit(strconv.Itoa(i), 1, 10_000); i > 100 {
+			t.Fatal("a megabyte waits to be refused, and the link is still to be read")
+		}
+	}
+	expect(t, "the quiet edge is backlogged", quiet.edge.Backlogged(), false)
+	c.drain()
+	expect(t, "the busy edge is backlogged once answered", busy.edge.Backlogged(), false)
+}
+
 func TestCreditsAddUpAndTakeTurns(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.Limits.Sessions = 3 })
 	links := []*link{c.connect(c.primary()), c.connect(c.primary()), c.connect(c.primary())}

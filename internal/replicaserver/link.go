@@ -31,17 +31,19 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	}
 	out := newOutbox(linkQueue)
 	out.sent = replica.Sent
+	relieved := make(chan struct{}, 1)
 	var edge *replica.Edge
 	s.enter(func() {
 		edge = s.node.Connect(func(frame []byte) {
 			if !out.put(frame) {
 				c.close()
 			}
+			signal(relieved)
 		})
 	})
 	defer s.enter(func() { s.node.Disconnect(edge) })
 
-	err := duplex(c, out, func() error { return s.readLink(c, edge) })
+	err := duplex(c, out, func() error { return s.readLink(c, edge, relieved) })
 	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded} {
 		if errors.Is(err, fault) {
 			return fmt.Errorf("%s: %w", c.peer.Name, err)
@@ -50,10 +52,15 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	return nil
 }
 
-func (s *server) readLink(c *conn, edge *replica.Edge) (err error) {
+func (s *server) readLink(c *conn, edge *replica.Edge, relieved <-chan struct{}) (err error) {
 	var frame wire.Frame
 	var request replica.Request
-	receive := func() { err = s.node.Receive(edge, &request) }
+	var backlogged bool
+	look := func() { backlogged = edge.Backlogged() }
+	receive := func() {
+		err = s.node.Receive(edge, &request)
+		look()
+	}
 	for pinged := false; err == nil; {
 		if pinged {
 			_ = c.socket.SetReadDeadline(time.Now().Add(linkSilence)) // if it fails, so does the read
@@ -70,6 +77,14 @@ func (s *server) readLink(c *conn, edge *replica.Edge) (err error) {
 		}
 		if err = request.Parse(frame); err == nil {
 			s.enter(receive)
+		}
+		for backlogged && err == nil {
+			select {
+			case <-relieved:
+				s.enter(look)
+			case <-s.halted:
+				return nil
+			}
 		}
 	}
 	return err

@@ -105,6 +105,21 @@ func TestBadConnectionsAreClosedByName(t *testing.T) {
 	}
 }
 
+func TestBackloggedLinkIsReadAgain(t *testing.T) {
+	f := start(t)
+	primary := must(f.admin.Primary(localtest.Context(t)))
+	probe := wire.Batch{View: primary.View, Probe: true}
+	command := wire.Command{Kind: wire.KindSubmit, Body: (&wire.Submit{Nonce: wire.Nonce{1}, Window: 1}).AppendBody(nil)}
+	for len(probe.Commands)+command.Size() <= wire.MaxBatch {
+		probe.Commands = command.Append(probe.Commands)
+	}
+	const batches = 8 // each is a backlog by itself
+	link, _ := f.dial(f.Config.Replicas[primary.Index].Link, "edge-9", pki.RoleEdge, bytes.Repeat(probe.Append(nil), batches))
+	for range batches {
+		await(link, nil, wire.TypeAnswers)
+	}
+}
+
 func TestRevokingAnEdgeCutsItsLink(t *testing.T) {
 	f := start(t)
 	link, credential := f.dial(f.Config.Replicas[0].Link, "edge-9", pki.RoleEdge, nil)
