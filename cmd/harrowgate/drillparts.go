@@ -13,7 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/drill"
 	"corvale.example/harrowgate/internal/drill/record"
 	"corvale.example/harrowgate/internal/drill/report"
-	"corvale.example/harrowgate/internal/vfs"
+	"corvale.example/harrowgate/internal/heap"
 )
 
 // drillPart runs a shard or the observer, given the text of the start time.
@@ -64,7 +64,7 @@ func newDrillShardCommand() *cobra.Command {
 		if indexErr != nil || ofErr != nil || index < 0 || index >= of {
 			return nil, fmt.Errorf("--shard %q is not I/M with I from 0 to M-1", *which)
 		}
-		vfs.PreferHugeHeap()
+		heap.PreferHugePages()
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
 		return drill.Shard(ctx, p, cluster, index, of, func() (time.Time, error) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/heap"
 	"corvale.example/harrowgate/internal/telemetry"
-	"corvale.example/harrowgate/internal/vfs"
 )
 
 // asNode completes a command that runs a node from its folder until it is signalled.
@@ -24,7 +24,8 @@ func asNode(cmd *cobra.Command, run func(dir string, log *slog.Logger) error) *c
 		if err != nil {
 			return err
 		}
-		vfs.PreferHugeHeap()
+		heap.PreferHugePages()
+		heap.LimitGarbage()
 		return run(*dir, log)
 	}
 	return cmd

@@ -1,9 +1,6 @@
 package vfs
 
-import (
-	"runtime"
-	"unsafe"
-)
+import "unsafe"
 
 const hugePageSize = 2 << 20
 
@@ -21,18 +18,6 @@ func Aligned(n, block int) []byte {
 		adviseHugePages(b)
 	}
 	return b
-}
-
-// hugeHeap is how much of the heap PreferHugeHeap covers.
-const hugeHeap = 1 << 30
-
-// PreferHugeHeap asks for huge pages under the heap's next gibibyte, without
-// using any of it. A process that serves thousands of connections in turn
-// touches cold memory for each, and in a virtual machine the page walks and
-// first faults of small pages cost more than its own work. Call it at start-up.
-func PreferHugeHeap() {
-	Aligned(hugeHeap, hugePageSize)
-	runtime.GC() // the heap grows into what this frees, and the advice stays
 }
 
 func isAligned(b []byte, off int64, block int) bool {
