@@ -27,6 +27,9 @@ type harrowgatePeer struct {
 	edges        int
 	topics       int
 	idleSessions int
+	slots        int
+	lease        time.Duration
+	maxLogBytes  int64
 
 	cluster *local.Cluster
 	admin   *admin.Client
@@ -44,6 +47,9 @@ func (p *harrowgatePeer) flags(fs *flag.FlagSet) {
 	fs.IntVar(&p.edges, "edges", 2, "harrowgate's edge processes")
 	fs.IntVar(&p.topics, "topics", 1, "harrowgate's topics; each write takes the next")
 	fs.IntVar(&p.idleSessions, "idle-sessions", 0, "sessions to put in harrowgate's table before the load")
+	fs.IntVar(&p.slots, "slots", 0, "harrowgate's session slots (default 65,536, or the most with -idle-sessions)")
+	fs.DurationVar(&p.lease, "lease", 0, "harrowgate's lease (default 30s)")
+	fs.Int64Var(&p.maxLogBytes, "max-log-bytes", 0, "let harrowgate drop records beyond this, for long runs; the count then fails")
 }
 
 func (p *harrowgatePeer) start(c *cluster) error {
@@ -55,8 +61,9 @@ func (p *harrowgatePeer) start(c *cluster) error {
 	defer cancel()
 	options := local.Options{
 		Binary: binary, Dir: filepath.Join(c.dir, "cluster"), Edges: p.edges, DiskBudget: 12 * config.GiB, Env: c.env,
+		Sessions: p.slots, Lease: p.lease,
 	}
-	if p.idleSessions > 0 {
+	if p.slots == 0 && p.idleSessions > 0 {
 		options.Sessions = config.MaxSessions
 	}
 	if p.cluster, err = local.Start(ctx, options); err != nil {
@@ -76,6 +83,11 @@ func (p *harrowgatePeer) start(c *cluster) error {
 	}
 	if p.admin, err = admin.Open(p.cluster.Config); err != nil {
 		return err
+	}
+	if p.maxLogBytes > 0 {
+		if _, err := p.admin.Commit(ctx, admin.Change{Configure: &admin.Configure{MaxBytes: &p.maxLogBytes}}); err != nil {
+			return err
+		}
 	}
 	return p.fillTable(ctx)
 }

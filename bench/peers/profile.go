@@ -16,27 +16,19 @@ import (
 )
 
 // profile saves in dir, unless that is empty, CPU profiles of the measured
-// window and the servers' metrics at its end. The result waits for them.
+// window and the servers' heaps and metrics at its end. The result waits for them.
 func profile(dir string, leader int, window time.Duration) (wait func()) {
 	if dir == "" {
 		return func() {}
 	}
 	var running sync.WaitGroup
-	save := func(name string, data []byte, err error) {
-		if err == nil {
-			err = os.WriteFile(filepath.Join(dir, name), data, 0o600)
-		}
-		if err != nil {
-			log.Printf("save %s: %v", name, err)
-		}
-	}
 	running.Go(func() {
 		var data bytes.Buffer
 		time.Sleep(startUp + warmUp)
 		err := pprof.StartCPUProfile(&data)
 		time.Sleep(window)
 		pprof.StopCPUProfile()
-		save("generator.pprof", data.Bytes(), err)
+		save(dir, "generator.pprof", data.Bytes(), err)
 	})
 	if c := harrowgate.cluster; c != nil {
 		for name, address := range map[string]string{
@@ -47,13 +39,24 @@ func profile(dir string, leader int, window time.Duration) (wait func()) {
 			running.Go(func() {
 				time.Sleep(startUp + warmUp)
 				data, err := get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, window.Seconds()))
-				save(name+".pprof", data, err)
+				save(dir, name+".pprof", data, err)
+				data, err = get("http://" + address + "/debug/pprof/heap")
+				save(dir, name+".heap.pprof", data, err)
 				data, err = get("http://" + address + "/metrics")
-				save(name+".metrics", data, err)
+				save(dir, name+".metrics", data, err)
 			})
 		}
 	}
 	return running.Wait
+}
+
+func save(dir, name string, data []byte, err error) {
+	if err == nil {
+		err = os.WriteFile(filepath.Join(dir, name), data, 0o600)
+	}
+	if err != nil {
+		log.Printf("save %s: %v", name, err)
+	}
 }
 
 // meanMs returns the mean of one of a server's histograms, or 0.
