@@ -30,6 +30,8 @@ type harrowgatePeer struct {
 	slots        int
 	lease        time.Duration
 	maxLogBytes  int64
+	settle       time.Duration
+	readBack     bool
 
 	cluster *local.Cluster
 	admin   *admin.Client
@@ -49,7 +51,9 @@ func (p *harrowgatePeer) flags(fs *flag.FlagSet) {
 	fs.IntVar(&p.idleSessions, "idle-sessions", 0, "sessions to put in harrowgate's table before the load")
 	fs.IntVar(&p.slots, "slots", 0, "harrowgate's session slots (default 65,536, or the most with -idle-sessions)")
 	fs.DurationVar(&p.lease, "lease", 0, "harrowgate's lease (default 30s)")
-	fs.Int64Var(&p.maxLogBytes, "max-log-bytes", 0, "let harrowgate drop records beyond this, for long runs; the count then fails")
+	fs.Int64Var(&p.maxLogBytes, "max-log-bytes", 0, "let harrowgate drop records beyond this, for long runs")
+	fs.DurationVar(&p.settle, "settle", 0, "a pause before the load; one as long as the lease lets the idle sessions lapse")
+	fs.BoolVar(&p.readBack, "read-back", true, "count harrowgate's records by reading them all; if false, by its status")
 }
 
 func (p *harrowgatePeer) start(c *cluster) error {
@@ -89,6 +93,7 @@ func (p *harrowgatePeer) start(c *cluster) error {
 			return err
 		}
 	}
+	defer time.Sleep(p.settle)
 	return p.fillTable(ctx)
 }
 
@@ -149,6 +154,10 @@ func (p *harrowgatePeer) prepare(w workload, _ []int) (func() (result, error), e
 
 // stored reads every record from one replica, so it shows a write stored twice.
 func (p *harrowgatePeer) stored(server int) (int64, error) {
+	if !p.readBack {
+		status, err := p.primary()
+		return int64(status.Counters.Writes), err
+	}
 	return p.readAll(&server, "records/s read afterwards")
 }
 
@@ -225,6 +234,7 @@ func (p *harrowgatePeer) addNotes(notes map[string]float64) {
 		notes["retry-later answers"] += float64(stats.Refusals)
 	}
 	if status, err := p.primary(); err == nil {
+		notes["sessions at the end"] = float64(status.Sessions)
 		notes["views passed"] = float64(status.View - p.view)
 		notes["mean ms of a synced append"] = meanMs(p.cluster.Config.Replicas[status.Index].Metrics, "lane_job_seconds", `{lane="log"}`)
 		notes["mean ms from an edge to the primary and back"] = meanMs(p.cluster.Config.Edges[0].Metrics, "edge_answer_seconds", "")

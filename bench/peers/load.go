@@ -29,6 +29,7 @@ type result struct {
 	PerSec         float64 // acknowledgements in the window
 	P50, P99, P999 float64 // ms, of acknowledged writes due after the warm-up
 	MaxGapMs       int     // longest time without an acknowledgement, after the warm-up
+	EventGapMs     int     // the same in the half second after the workload's event
 	P99Before      float64 // ms, of writes due after the warm-up and before the workload's event
 	P99After       float64 // and of those due from the event on
 	Acked          int64   // warm-up and drain included
@@ -119,6 +120,7 @@ func generate(w workload, conns [][]writer) result {
 	r := g.res
 	r.PerSec = float64(g.inWindow) / w.Window.Seconds()
 	r.MaxGapMs = g.longestGap(warmUp, end)
+	r.EventGapMs = g.longestGap(eventAt, min(end, eventAt+time.Second/2))
 	if w.Rate > 0 {
 		r.Unsent = g.planned() - r.Acked - r.InDoubt
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -19,6 +20,7 @@ func run(args []string) error {
 	peerName := fs.String("peer", "", fmt.Sprint(slices.Sorted(maps.Keys(peers))))
 	loadName := fs.String("workload", "", fmt.Sprint(slices.Sorted(maps.Keys(workloads))))
 	window := fs.Duration("window", 10*time.Second, "measured time, after the warm-up")
+	conns := fs.Int("connections", 0, "connections, in place of the workload's")
 	env := fs.String("server-env", "", "the servers' environment, such as 'GOMAXPROCS=8 GOGC=400'")
 	logs := fs.Bool("logs", false, "copy the servers' logs to standard error")
 	profiles := fs.String("profiles", "", "a folder for CPU profiles of the generator and of harrowgate's servers")
@@ -31,7 +33,7 @@ func run(args []string) error {
 	if p == nil || !ok {
 		return errors.New("unknown -peer or -workload; see peers run -h")
 	}
-	w.Window = *window
+	w.Window, w.Conns = *window, cmp.Or(*conns, w.Conns)
 	c, err := newCluster(strings.Fields(*env), *logs)
 	if err != nil {
 		return err
@@ -100,6 +102,9 @@ func measure(p peer, c *cluster, w workload, profiles string) (rec record, err e
 	rec.Notes = map[string]float64{}
 	if n, ok := p.(interface{ addNotes(map[string]float64) }); ok {
 		n.addNotes(rec.Notes)
+	}
+	if w.Event != noEvent {
+		rec.Notes["longest gap ms at the event"] = float64(rec.EventGapMs)
 	}
 	if w.Event != noEvent && !w.failover() {
 		rec.Notes["p99 ms before the event"], rec.Notes["p99 ms after the event"] = rec.P99Before, rec.P99After

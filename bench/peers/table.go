@@ -36,7 +36,5 @@ func (p *harrowgatePeer) fillTable(ctx context.Context) error {
 			return err
 		}
 	}
-	primary, err := p.primary()
-	p.notes["sessions before the load"] = float64(primary.Sessions)
-	return err
+	return nil
 }
