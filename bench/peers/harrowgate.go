@@ -48,6 +48,7 @@ func (p *harrowgatePeer) flags(fs *flag.FlagSet) {
 	fs.StringVar(&p.binary, "harrowgate", "harrowgate", "the harrowgate executable")
 	fs.IntVar(&p.edges, "edges", 2, "harrowgate's edge processes")
 	fs.IntVar(&p.topics, "topics", 1, "harrowgate's topics; each write takes the next")
+	fs.DurationVar(&eventAt, "event-at", eventAt, "when harrowgate's event happens, from the start of the load")
 	fs.IntVar(&p.idleSessions, "idle-sessions", 0, "sessions to put in harrowgate's table before the load")
 	fs.IntVar(&p.slots, "slots", 0, "harrowgate's session slots (default 65,536, or the most with -idle-sessions)")
 	fs.DurationVar(&p.lease, "lease", 0, "harrowgate's lease (default 30s)")
@@ -187,6 +188,7 @@ func (p *harrowgatePeer) readAll(replica *int, note string) (count int64, err er
 func (p *harrowgatePeer) operate(e event, follower int) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()
+	defer eventRunning.Store(false)
 	switch e {
 	case handOver:
 		_, _, err = p.admin.Handover(ctx, admin.AnyReplica)
@@ -195,6 +197,7 @@ func (p *harrowgatePeer) operate(e event, follower int) (err error) {
 	default:
 		// The wait lets a backlog build up that takes a while to read.
 		time.Sleep(eventAt)
+		eventRunning.Store(true)
 		_, err = p.readAll(nil, "records/s catching up")
 	}
 	return err
@@ -208,6 +211,7 @@ func (p *harrowgatePeer) rebuild(ctx context.Context, r *local.Replica) error {
 		return err
 	}
 	began := time.Now()
+	eventRunning.Store(true)
 	if err := r.Start(); err != nil {
 		return err
 	}
@@ -218,6 +222,7 @@ func (p *harrowgatePeer) rebuild(ctx context.Context, r *local.Replica) error {
 			p.notes[table] = float64(time.Since(began).Milliseconds())
 		}
 		if status.Status == admin.Normal {
+			p.notes["checkpoints transferred"] = float64(status.Counters.Transfers)
 			p.notes["ms to rebuild the records too"] = float64(time.Since(began).Milliseconds())
 			return nil
 		}

@@ -17,8 +17,13 @@ const (
 	startUp     = 200 * time.Millisecond // time to start the goroutines
 	warmUp      = time.Second
 	drain       = 3 * time.Second // wait for writes still in flight at the end
-	eventAt     = 3 * time.Second
 	maxFailover = 40 * time.Second
+)
+
+var (
+	eventAt = 3 * time.Second
+	// eventRunning is set during an event that takes time.
+	eventRunning atomic.Bool
 )
 
 // A writer is one in-flight slot of a connection. A call is one attempt; the
@@ -32,6 +37,7 @@ type result struct {
 	EventGapMs     int     // the same in the half second after the workload's event
 	P99Before      float64 // ms, of writes due after the warm-up and before the workload's event
 	P99After       float64 // and of those due from the event on
+	P99During      float64 `json:",omitempty"` // of those of them sent while a rebuild or a catch-up ran
 	Acked          int64   // warm-up and drain included
 	InDoubt        int64   // sent, and unanswered when the drain ended
 	Unsent         int64   // open loop: due, but the connection never had a free slot
@@ -81,7 +87,7 @@ type generator struct {
 	mu        sync.Mutex
 	res       result
 	inWindow  int64
-	latencies [2][]time.Duration // of writes due before eventAt, and from then on
+	latencies [3][]time.Duration // of writes due before eventAt; from then on; and, again, those sent during the event
 }
 
 func generate(w workload, conns [][]writer) result {
@@ -124,12 +130,12 @@ func generate(w workload, conns [][]writer) result {
 	if w.Rate > 0 {
 		r.Unsent = g.planned() - r.Acked - r.InDoubt
 	}
-	before, after, all := g.latencies[0], g.latencies[1], slices.Concat(g.latencies[:]...)
-	for _, l := range [][]time.Duration{before, after, all} {
+	before, after, during, all := g.latencies[0], g.latencies[1], g.latencies[2], slices.Concat(g.latencies[:2]...)
+	for _, l := range [][]time.Duration{before, after, during, all} {
 		slices.Sort(l)
 	}
 	r.P50, r.P99, r.P999 = quantileMs(all, .5), quantileMs(all, .99), quantileMs(all, .999)
-	r.P99Before, r.P99After = quantileMs(before, .99), quantileMs(after, .99)
+	r.P99Before, r.P99After, r.P99During = quantileMs(before, .99), quantileMs(after, .99), quantileMs(during, .99)
 	return r
 }
 
@@ -142,7 +148,7 @@ func (g *generator) planned() int64 {
 // id/Rate and its latency counts from then, however late it is sent.
 func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, write writer) {
 	var acked, inWindow, inDoubt int64
-	var latencies [2][]time.Duration
+	var latencies [3][]time.Duration
 	payload := make([]byte, payloadSize)
 	crand.Read(payload)
 	time.Sleep(time.Until(g.start))
@@ -158,6 +164,7 @@ func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, writ
 		} else if g.stopped.Load() {
 			break
 		}
+		during := eventRunning.Load()
 		if !g.deliver(ctx, write, uint64(id), payload) {
 			inDoubt++
 			break
@@ -169,6 +176,9 @@ func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, writ
 		}
 		if now >= warmUp && now < warmUp+g.Window {
 			inWindow++
+		}
+		if during {
+			latencies[2] = append(latencies[2], now-due)
 		}
 		if due >= eventAt {
 			latencies[1] = append(latencies[1], now-due)

@@ -109,5 +109,8 @@ func measure(p peer, c *cluster, w workload, profiles string) (rec record, err e
 	if w.Event != noEvent && !w.failover() {
 		rec.Notes["p99 ms before the event"], rec.Notes["p99 ms after the event"] = rec.P99Before, rec.P99After
 	}
+	if rec.P99During > 0 {
+		rec.Notes["p99 ms during the event"] = rec.P99During
+	}
 	return rec, nil
 }
