@@ -152,6 +152,41 @@ func TestCheckpointThatChangesDuringItsTransferIsFetchedAgain(t *testing.T) {
 	})
 }
 
+// The primary and the two backups that it sends to are what a commit waits for.
+func TestRebuildComesFromOutsideTheQuorumAndFromANewCheckpoint(t *testing.T) {
+	for wiped, spare := range map[int]int{1: 4, 4: 3} {
+		p := calmPlan()
+		p.VSR.CheckpointBytes = 1 << 16
+		script(t, p, func(w *World, cast []*machine) {
+			source := cast[spare]
+			for source.node.Status().Checkpoint == 0 {
+				w.put()
+			}
+			for old := source.node.Status().Head; source.node.Status().Head < 3*old; {
+				w.put()
+			}
+			w.runFor(2 * time.Second)
+			w.expect(source.node.Status().Checkpoints == 1, "the checkpoint had become stale")
+			reached := source.node.Status().Applied
+			w.network.intercept = func(from, _ int, m vsr.Message) bool {
+				switch m := m.(type) {
+				case *vsr.FetchedChunk:
+					w.expect(from == source.index, "the checkpoint came from the spare backup")
+					w.expect(m.Op >= reached, "the checkpoint was new")
+				case *vsr.Fetched:
+					w.expect(!m.Repair || from == source.index, "the history came from the spare backup")
+				}
+				return false
+			}
+			cast[wiped].restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+			w.settle()
+			status := cast[wiped].node.Status()
+			w.expect(status.Transfers == 1 && status.Repairs > 0, "it fetched a checkpoint and the history")
+			w.network.intercept = nil
+		})
+	}
+}
+
 // A replaced machine that still runs must not acknowledge for its successor.
 func TestSupersededRunHasNoAcknowledgement(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {

@@ -5,11 +5,16 @@ import (
 	"time"
 )
 
+// A checkpoint is stale once CheckpointBytes/staleShare of log follow it.
+const staleShare = 8
+
 // A saver takes checkpoints and trims the log behind them.
 type saver struct {
 	current, previous Op
 	owed              int64 // bytes applied since the last snapshot
 	urgent            bool
+	wanted            bool          // a peer waits for a new one
+	freshUntil        time.Duration // a peer gets the current one, whatever has been applied since
 
 	busy  bool // from the snapshot until it is on disk
 	at    Header
@@ -24,17 +29,30 @@ type saver struct {
 // Checkpoint asks for a checkpoint soon, and for the log to be trimmed right up to it.
 func (r *Replica) Checkpoint() { r.saver.urgent = true }
 
+// refreshing reports whether a peer should wait for a new checkpoint, and asks
+// for that. The peer would have to fetch and apply all the log after an old one
+// before its state was current.
+func (r *Replica) refreshing() bool {
+	s := &r.saver
+	s.wanted = s.wanted || r.now >= s.freshUntil && (s.busy || s.owed >= r.cfg.CheckpointBytes/staleShare)
+	return s.wanted
+}
+
 // saveCheckpoint staggers the replicas' checkpoints, so that a quorum is never
 // writing one at the same time by design.
 func (r *Replica) saveCheckpoint() {
 	s, a := &r.saver, &r.applier
 	limit := r.cfg.CheckpointBytes + r.cfg.CheckpointBytes*int64(r.cfg.Index)/16
+	if s.current == 0 {
+		limit /= staleShare // an empty peer asks for a checkpoint only if there is one
+	}
 	switch {
 	case s.state != nil && s.at.Op <= r.writer.synced:
 		at, state := s.at, s.state
 		s.state = nil
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.busy = s.current, at.Op, false
+			s.wanted, s.freshUntil = false, r.now+10*r.timeout()
 			if s.urgent {
 				s.previous, s.urgent = at.Op, false
 			}
@@ -42,10 +60,10 @@ func (r *Replica) saveCheckpoint() {
 		}, nil)
 	case s.busy || a.loading || r.transfer.active || r.transfer.busy:
 	case a.started == s.current:
-		if s.urgent {
+		if s.wanted = false; s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.owed >= limit:
+	case s.urgent || s.wanted || s.owed >= limit:
 		s.busy, s.at, s.owed = true, a.last, 0
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {

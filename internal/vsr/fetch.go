@@ -11,8 +11,16 @@ const maxServing = 3
 type request struct {
 	to      int
 	waiting bool
+	sent    time.Duration
 	until   time.Duration // of the wait for an answer, or of the pause before the next try
 }
+
+// spare returns the backup that commits wait for least: the last that spread
+// lists, which relays to nobody. Requests start there and go backwards, so they
+// come to the primary's quorum late and to the primary last.
+func (r *Replica) spare() int { return r.before(r.cfg.primaryOf(r.meta.View), 1) }
+
+func (r *Replica) before(i, steps int) int { return (i + r.cfg.Replicas - steps) % r.cfg.Replicas }
 
 // ask sends m, unless an answer is still due, to the last peer asked or the
 // next live one that suits.
@@ -24,8 +32,8 @@ func (r *Replica) ask(q *request, m Message, suits func(int, *peer) bool) {
 		return
 	}
 	for step := range r.cfg.Replicas {
-		if i := (q.to + step) % r.cfg.Replicas; r.live(i) && suits(i, &r.peers[i]) {
-			*q = request{to: i, waiting: true, until: r.now + 3*r.timeout()}
+		if i := r.before(q.to, step); r.live(i) && suits(i, &r.peers[i]) {
+			*q = request{to: i, waiting: true, sent: r.now, until: r.now + 3*r.timeout()}
 			r.host.Send(i, m)
 			return
 		}
@@ -33,7 +41,7 @@ func (r *Replica) ask(q *request, m Message, suits func(int, *peer) bool) {
 }
 
 func (r *Replica) askElsewhere(q *request, pause time.Duration) {
-	*q = request{to: (q.to + 1) % r.cfg.Replicas, until: r.now + pause}
+	*q = request{to: r.before(q.to, 1), until: r.now + pause}
 }
 
 func (q *request) answered() { q.waiting, q.until = false, 0 }
@@ -53,14 +61,14 @@ func (r *Replica) catchUp() {
 	}
 	primary := r.cfg.primaryOf(r.meta.View)
 	if b.match >= b.head {
-		b.behind, b.probe, b.fetch = false, 0, request{to: (primary + 1) % r.cfg.Replicas}
+		b.behind, b.probe, b.fetch = false, 0, request{to: r.spare()}
 		return
 	}
 	if r.transfer.active || r.backlogged() {
 		return
 	}
 	if r.log.head().Op == 0 && r.peers[primary].Checkpoint > 0 {
-		r.startTransfer(primary + 1)
+		r.startTransfer(r.spare(), 2*r.cfg.Heartbeat) // it has just started, and has yet to hear from every peer
 		return
 	}
 	from := max(b.match+1, b.probe)
@@ -95,7 +103,7 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 	case len(m.Entries) == 0 && m.From < p.Keep && m.From <= p.Checkpoint:
 		b.probe = 0
 		b.fetch.answered()
-		r.startTransfer(from)
+		r.startTransfer(from, 0)
 	default:
 		// This replica may hold the only good copy of what the source lacks.
 		// The entry after it would prove that copy.

@@ -35,6 +35,9 @@ func (r *Replica) mendHistory() {
 	}
 	first, last, found := r.hole()
 	if first != m.from {
+		if m.from == 0 {
+			m.request.to = r.spare()
+		}
 		m.from, m.misses = first, 0
 		m.request.answered()
 	}
@@ -76,11 +79,27 @@ func (r *Replica) onRepair(f *Fetched) {
 		return
 	}
 	m.busy = true
-	r.run(LaneBulk, "repair the log", func() error { return r.disk.Fill(entries) }, func() {
+	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries) }, func() {
 		m.busy = false
 		r.counts.Repairs++
 		r.mendHistory()
 	}, nil)
+}
+
+// fill stores entries an eighth of a chunk at a time, on a lane. A sync of the
+// log flushes the device's whole cache, so it pays for at most one such piece.
+func (r *Replica) fill(entries []Entry) error {
+	for len(entries) > 0 {
+		n := 0
+		for size := 0; n < len(entries) && size <= r.cfg.ChunkBytes/8; n++ {
+			size += entries[n].Size()
+		}
+		if err := r.disk.Fill(entries[:n]); err != nil {
+			return err
+		}
+		entries = entries[n:]
+	}
+	return nil
 }
 
 // scrub reads the retained log round and round, slowly, so that damage is found

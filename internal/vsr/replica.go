@@ -189,6 +189,7 @@ func (r *Replica) run(lane Lane, what string, work func() error, done, missing f
 func (r *Replica) enterView(v View) {
 	r.meta.View, r.mode = v, waiting
 	r.backup = backup{match: r.commit, patience: r.now + r.timeout()}
+	r.backup.fetch.to = r.spare()
 	r.election.invite, r.election.agreed = nil, false
 }
 

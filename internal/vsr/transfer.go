@@ -1,6 +1,9 @@
 package vsr
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // A transfer fetches a peer's checkpoint, for a replica that is empty or needs
 // entries that retention has released. It goes on through lost messages,
@@ -10,20 +13,21 @@ type transfer struct {
 	installing bool // the log has moved to the checkpoint, and the disk is following
 	busy       bool // a lane is working for it
 
-	request request
-	source  int
-	op      Op
-	offset  int64
-	size    int64
-	roster  Roster
+	request  request
+	patience time.Duration // until when the peer first asked may be writing a checkpoint
+	source   int
+	op       Op
+	offset   int64
+	size     int64
+	roster   Roster
 
 	at      Header
 	install func()
 }
 
-func (r *Replica) startTransfer(source int) {
+func (r *Replica) startTransfer(source int, pause time.Duration) {
 	if t := &r.transfer; !t.active && !t.busy {
-		*t = transfer{active: true, request: request{to: source % r.cfg.Replicas}}
+		*t = transfer{active: true, request: request{to: source, until: r.now + pause}, patience: r.now + 20*r.timeout()}
 	}
 }
 
@@ -52,6 +56,9 @@ func (r *Replica) advanceTransfer() {
 				r.restartTransfer()
 			}
 		}
+		if t.op == 0 && t.request.waiting && r.now < t.patience && r.now >= t.request.sent+r.timeout()/2 {
+			t.request.answered() // ask the same peer again: going round would have them all write one
+		}
 		r.ask(&t.request, &FetchChunk{Op: t.op, Offset: t.offset}, func(i int, p *peer) bool {
 			return t.op != 0 && i == t.source || t.op == 0 && p.Member && p.Checkpoint > r.commit
 		})
@@ -64,6 +71,9 @@ func (r *Replica) advanceTransfer() {
 // onFetchChunk answers only as a member. Its own admission is then in the roster
 // that it sends, or in an entry after the checkpoint.
 func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
+	if m.Op == 0 && r.member() && r.refreshing() {
+		return // the peer asks again
+	}
 	var chunk Chunk
 	r.serve(from, func() (err error) {
 		chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.cfg.ChunkBytes)
