@@ -72,6 +72,9 @@ func (conn *Conn) Parse(frame wire.Frame, r *Request) error {
 	}
 }
 
+// Quiet reports that the request will get no answer.
+func (r *Request) Quiet() bool { return r.quiet }
+
 func (r *Request) parseSubmit(id *Identity) error {
 	m := &r.submit
 	if err := m.Decode(r.body); err != nil {

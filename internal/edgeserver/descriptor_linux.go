@@ -80,6 +80,18 @@ func (d *descriptor) tryWrite(p []byte) (int, error) {
 	return n, err
 }
 
+// acknowledge has TCP acknowledge what has arrived, when no answer will do so.
+// Left to its timer, Linux would conclude that this peer gets no answers, and
+// spend a packet of its own on acknowledging the next request too.
+func (d *descriptor) acknowledge() {
+	const nowAndThenDelay = 2
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if !d.closed {
+		_ = unix.SetsockoptInt(d.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, nowAndThenDelay)
+	}
+}
+
 func receive(fd int, p []byte) (int, error) {
 	n, err := unix.Read(fd, p)
 	return max(n, 0), err

@@ -39,4 +39,6 @@ func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {
 	return err
 }
 
+func (d *descriptor) acknowledge() {}
+
 func (d *descriptor) close() error { return d.tcp.Close() }

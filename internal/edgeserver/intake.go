@@ -42,6 +42,9 @@ func (in *intake) feed(st *stream, data []byte) {
 			}
 			return
 		}
+		if len(rest) == 0 && in.requests[in.count].Quiet() {
+			st.socket.descriptor.acknowledge()
+		}
 		data, continued = rest, false
 		in.streams[in.count] = st
 		if in.count++; in.count == requestsPerLock {
