@@ -35,6 +35,24 @@ Reading live has a hole: a replica that is wiped *after* its records were read w
 a replica that was away is read again at the end, and the drill's positions stay put until the log has taken a quarter of its
 budget. In a short run that rereads everything. In a long one the report notes what was retired unread.
 
+## Witnesses
+
+Across machines, five replicas and a consumer at 45 MB/s each are 270 MB/s into an observer whose network carries about 250, and one
+of those streams leaves the primary, whose network limits the cluster. The observer fell behind, its position pinned the log, the disks
+filled, and the drill measured itself. Comparing replicas needs only their block digests, so a witness beside each replica makes those,
+and the observer reads one copy for its ledger.
+
+Digests compare only if all readers cut the log at the same commit numbers, and a witness that lost power remembers nothing.
+
+| option | why not, or why |
+|---|---|
+| Read fewer replicas, or sample | Weakens the audit. |
+| Blocks at fixed commit numbers, and a witness ends after a quiet time | The first and last blocks take in records of other runs, and a long outage looks like the end. |
+| **The observer puts the run's bounds in a position's name** | Exact bounds that survive any power cut, and the position keeps the records for a late witness. It pins the log afterwards. |
+
+Only the last was built. Witnesses hold no positions, since a dead one's would fill the disks. The observer's trail by 5 s instead, and a
+witness that still misses records of a replica that never left makes that replica count as unread.
+
 ## What went wrong
 
 - **The first violation ever reported was the drill's own.** An overloaded full-scale run ended with 31 gateways whose

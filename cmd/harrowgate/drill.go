@@ -69,7 +69,7 @@ SCENARIO is a TOML file, or one that is built in: ` + strings.Join(scenarios.Nam
 		}
 		return outputs.write(cmd, result)
 	}
-	cmd.AddCommand(newDrillShardCommand(), newDrillObserveCommand(), newDrillMergeCommand())
+	cmd.AddCommand(newDrillShardCommand(), newDrillObserveCommand(), newDrillWitnessCommand(), newDrillMergeCommand())
 	return cmd
 }
 

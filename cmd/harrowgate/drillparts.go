@@ -16,10 +16,10 @@ import (
 	"corvale.example/harrowgate/internal/heap"
 )
 
-// drillPart runs a shard or the observer, given the text of the start time.
+// drillPart runs a shard, a witness or the observer, given the text of the start time.
 type drillPart func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error)
 
-// asDrillPart gives cmd the flags that shards and the observer share, and has it save the part's record.
+// asDrillPart gives cmd the flags that all parts share, and has it save the part's record.
 func asDrillPart(cmd *cobra.Command, part drillPart) *cobra.Command {
 	plan := addPlanFlags(cmd)
 	dir := cmd.Flags().String("dir", "", "the running cluster's `folder`, with its authority")
@@ -82,6 +82,7 @@ func newDrillObserveCommand() *cobra.Command {
 		Short:   "Read every replica and run the consumers, while shards run the gateways",
 		Example: "  harrowgate drill observe steady --dir prod --start 1900000000 --out observer" + record.Extension,
 	}
+	witnesses := cmd.Flags().Bool("witnesses", false, `read the log once, and leave each replica to a "drill witness"`)
 	var outsideFaults bool
 	addOutsideFaultsFlag(cmd, &outsideFaults)
 	return asDrillPart(cmd, func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error) {
@@ -89,14 +90,31 @@ func newDrillObserveCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return drill.Observe(cmd.Context(), p, cluster, at, outsideFaults, cmd.ErrOrStderr())
+		return drill.Observe(cmd.Context(), p, cluster, at, outsideFaults, *witnesses, cmd.ErrOrStderr())
+	})
+}
+
+func newDrillWitnessCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "witness SCENARIO",
+		Short:   `Read one replica, for an observer that was given --witnesses`,
+		Example: "  harrowgate drill witness steady --dir prod --replica 2 --start 1900000000 --out witness-2" + record.Extension,
+	}
+	replica := cmd.Flags().Int("replica", 0, "the `index` of the replica to read")
+	cobra.CheckErr(cmd.MarkFlagRequired("replica"))
+	return asDrillPart(cmd, func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error) {
+		at, err := drill.ParseStart(start)
+		if err != nil {
+			return nil, err
+		}
+		return drill.Witness(cmd.Context(), p, cluster, *replica, at)
 	})
 }
 
 func newDrillMergeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "merge FILE|FOLDER...",
-		Short:   "Audit a drill from the records of its shards and its observer",
+		Short:   "Audit a drill from the records of its shards, its observer and any witnesses",
 		Long:    "Audits a drill from its records alone. Folders are searched for *" + record.Extension + ".",
 		Example: `  harrowgate drill merge records --fault "70-100:power cut to the primary" --html run.html`,
 		Args:    cobra.MinimumNArgs(1),

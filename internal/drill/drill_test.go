@@ -220,6 +220,13 @@ func TestDrillsOfOtherGroupsShareASmallDisk(t *testing.T) {
 
 func TestPartsRunApartAndMerge(t *testing.T) {
 	t.Parallel()
+	for _, witnesses := range []bool{false, true} {
+		t.Run(fmt.Sprint("witnesses=", witnesses), func(t *testing.T) { runApartAndMerge(t, witnesses) })
+	}
+}
+
+func runApartAndMerge(t *testing.T, witnesses bool) {
+	t.Parallel()
 	const shards = 5
 	cluster, file := localtest.Start(t, local.Options{Sessions: 100}), scenarioFile(t, 3, "1 kill backup1; length = inf")
 	binary, out, start := localtest.Binary(t), t.TempDir(), time.Now().Add(5*time.Second)
@@ -239,16 +246,27 @@ func TestPartsRunApartAndMerge(t *testing.T) {
 		t.Errorf("an observer took a scenario with a kill in it: %s", output)
 	}
 	var wg sync.WaitGroup
-	wg.Go(func() { succeeds(part("observer", "observe", "--outside-faults")) })
+	wg.Go(func() {
+		succeeds(part("observer", "observe", "--outside-faults", fmt.Sprint("--witnesses=", witnesses)))
+	})
+	witness := func(i int) { succeeds(part(fmt.Sprint("w", i), "witness", "--replica", strconv.Itoa(i))) }
+	if witnesses { // replica 1, which the observer reads first, dies with its witness
+		wg.Go(func() { witness(0) })
+		wg.Go(func() { witness(2) })
+		wg.Go(func() { time.Sleep(time.Until(start) + 2*time.Second); witness(3) })
+	}
 	for i := range shards {
 		wg.Go(func() { succeeds(part(strconv.Itoa(i), "shard", "--shard", fmt.Sprintf("%d/%d", i, shards))) })
 	}
 	time.Sleep(time.Until(start) + time.Second)
-	succeeds("", cluster.Replicas[4].Kill())
+	succeeds("", cluster.Replicas[1].Kill())
 	wg.Wait()
+	if witnesses {
+		witness(4)
+	}
 	succeeds("", cluster.Close())
 
-	succeeds(drill("merge", out, "--fault", "1:replica 4 killed", "--report", filepath.Join(out, "report.json")))
+	succeeds(drill("merge", out, "--fault", "1:replica 1 killed", "--report", filepath.Join(out, "report.json")))
 	var r report.Report
 	if text, err := os.ReadFile(filepath.Join(out, "report.json")); err != nil || json.Unmarshal(text, &r) != nil {
 		t.Fatalf("%v: %s", err, text)
@@ -259,6 +277,17 @@ func TestPartsRunApartAndMerge(t *testing.T) {
 	}
 	if len(r.Processes) != 5 || runtime.GOOS == "linux" && r.Processes[0].PeakBytes < 1<<20 {
 		t.Errorf("processes: %+v", r.Processes)
+	}
+	if witnesses {
+		spoiled, err := record.Load(filepath.Join(out, "w4"+record.Extension))
+		if err != nil {
+			t.Fatal(err)
+		}
+		spoiled.Witness.Replica.Blocks[0].Digest++
+		succeeds("", spoiled.Save(filepath.Join(out, "w4"+record.Extension)))
+		if output, err := drill("merge", out); err == nil || !strings.Contains(output, audit.ReplicasDisagree) || strings.Contains(output, audit.Unfinished) {
+			t.Errorf("a merge with a witness that differs: %v: %s", err, output)
+		}
 	}
 	succeeds("", os.Remove(filepath.Join(out, "2"+record.Extension)))
 	if output, err := drill("merge", out); err == nil || !strings.Contains(output, "no record of shard 2") {

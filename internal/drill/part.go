@@ -1,6 +1,6 @@
 // Package drill runs a scenario against a cluster. A run has one observer and any number of
 // shards, which share nothing but the scenario and a start time, and each leave a record.
-// Run plays all the parts on one machine; Shard and Observe play one each.
+// Run plays all the parts on one machine; Shard, Observe and Witness play one each.
 package drill
 
 import (
@@ -141,7 +141,7 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 
 // Observe watches a run whose shards are elsewhere. It ends soon after every write of the
 // scenario has a record, or else after the drain.
-func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Time, outsideFaults bool, progress io.Writer) (*record.Record, error) {
+func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Time, outsideFaults, witnesses bool, progress io.Writer) (*record.Record, error) {
 	faults, err := p.outsideFaults(outsideFaults)
 	if err != nil {
 		return nil, err
@@ -152,6 +152,11 @@ func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Ti
 		return nil, err
 	}
 	defer observer.Close()
+	if witnesses {
+		if err := observer.LeaveToWitnesses(ctx, start); err != nil {
+			return nil, err
+		}
+	}
 	if late := time.Since(start); late > 0 {
 		return nil, fmt.Errorf("the start time passed %v ago, and the observer has to be ready before it", late.Round(time.Millisecond))
 	}
@@ -172,6 +177,17 @@ func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Ti
 	r.Observer = observer.Finish(ctx, observer.Unreachable())
 	r.Observer.Faults, r.Observer.CPU = faults, cpuTime()
 	return r, ctx.Err()
+}
+
+// Witness reads one replica for an observer that leaves that to witnesses. It ends soon after the observer.
+func Witness(ctx context.Context, p *Plan, cluster config.Cluster, replica int, start time.Time) (*record.Record, error) {
+	result, err := observe.Witness(ctx, p.Scenario, cluster, replica, steady(start))
+	if err != nil {
+		return nil, err
+	}
+	r := p.record(cluster, start)
+	r.Witness = result
+	return r, nil
 }
 
 func cpuTime() time.Duration {

@@ -70,6 +70,26 @@ func (w *world) readThrough(commit uint64) {
 	w.edit = func(s *record.Set) { s.Observer.Unread = s.Observer.End - commit }
 }
 
+// witnessed has the replicas read by witnesses, of which those in missing left no record.
+func (w *world) witnessed(t *testing.T, faults []record.Fault, missing ...int) {
+	before := w.edit
+	w.edit = func(s *record.Set) {
+		before(s)
+		o := s.Observer
+		o.Log, o.Away, o.Faults = new(o.Replicas[0]), make([]bool, len(o.Replicas)), faults
+		o.Log.Index = record.AnyReplica
+		var witnesses []*record.Witness
+		for i, r := range o.Replicas {
+			if o.Replicas[i] = (record.Replica{Index: i}); !slices.Contains(missing, i) {
+				witnesses = append(witnesses, &record.Witness{End: o.End, Replica: r})
+			}
+		}
+		if err := o.AddWitnesses(witnesses); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func (w *world) audit() (record.Findings, *record.Observer) {
 	orLog := func(records []Record) []Record {
 		if records == nil {
@@ -188,6 +208,19 @@ func TestPlantedViolations(t *testing.T) {
 			w.edit = func(s *record.Set) {
 				s.Observer.Replicas[2].Through, s.Observer.Faults = 0, []record.Fault{{Forever: true}}
 			}
+		}},
+		{"the witnesses agree", "", func(w *world) { w.witnessed(t, nil) }},
+		{"a witness's replica differs", ReplicasDisagree, func(w *world) { w.replica4 = spoil(w.log); w.witnessed(t, nil) }},
+		{"the only witness differs from the observer", ReplicasDisagree + "; " + Unfinished, func(w *world) {
+			w.replica4 = spoil(w.log)
+			w.witnessed(t, nil, 0, 1, 2, 3)
+		}},
+		{"a witness's record is missing", Unfinished, func(w *world) { w.witnessed(t, nil, 3) }},
+		{"a fault excuses two witnesses", "", func(w *world) { w.witnessed(t, []record.Fault{{Outside: true}}, 1, 3) }},
+		{"no fault excuses three witnesses", Unfinished, func(w *world) { w.witnessed(t, []record.Fault{{Outside: true}}, 1, 2, 3) }},
+		{"a witness fell behind retention", Unfinished, func(w *world) {
+			w.edit = func(s *record.Set) { s.Observer.Replicas[4].Skipped = [][2]uint64{{0, 20_000}} }
+			w.witnessed(t, nil)
 		}},
 		{"the table overflowed", OverCap, func(w *world) { w.edit = func(s *record.Set) { s.Observer.Table.Peak++ } }},
 		{"the consumer missed a record", ConsumerWrong, func(w *world) { w.consumed = w.log[1:] }},

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 
 	"corvale.example/harrowgate/internal/drill/record"
@@ -15,6 +16,20 @@ func ExtendReplica(replica *record.Replica, after uint64, r *Record) {
 	Extend(record.Grow(&replica.Blocks, int((max(r.Commit, after+1)-after-1)/blockSize)), r)
 }
 
+// Rewind forgets the blocks that reach past a commit number, and returns where to read on from.
+func Rewind(replica *record.Replica, after, end uint64) uint64 {
+	whole := (end - after) / blockSize
+	replica.Blocks = replica.Blocks[:min(whole, uint64(len(replica.Blocks)))]
+	return after + whole*blockSize
+}
+
+func readingName(r *record.Replica) string {
+	if r.Index == record.AnyReplica {
+		return "the observer"
+	}
+	return fmt.Sprintf("replica %d", r.Index)
+}
+
 // block returns the digest of the commit numbers (from, to], if all of them were read.
 func block(replica *record.Replica, index int, from, to uint64) (_ record.Sequence, whole bool) {
 	skipped := slices.ContainsFunc(replica.Skipped, func(s [2]uint64) bool { return s[0] < to && s[1] > from })
@@ -27,20 +42,23 @@ func block(replica *record.Replica, index int, from, to uint64) (_ record.Sequen
 
 func checkReplicas(found *record.Findings, o *record.Observer) {
 	blocks, reads := 0, slices.Concat(o.Replicas, o.Rereads)
+	if o.Log != nil {
+		reads = slices.Insert(reads, 0, *o.Log)
+	}
 	for _, r := range reads {
 		blocks = max(blocks, len(r.Blocks))
 	}
 	for b := range blocks {
 		from := o.After + uint64(b)*blockSize
 		to := min(from+blockSize, o.End)
-		first, want := -1, record.Sequence{}
+		first, want := "", record.Sequence{}
 		for _, r := range reads {
 			switch got, whole := block(&r, b, from, to); {
-			case whole && first < 0:
-				first, want = r.Index, got
+			case whole && first == "":
+				first, want = readingName(&r), got
 			case whole && got != want:
-				found.Add(ReplicasDisagree, "between commits %d and %d, replica %d has %d records and replica %d has %d, with other digests",
-					from+1, to, first, want.Count, r.Index, got.Count)
+				found.Add(ReplicasDisagree, "between commits %d and %d, %s has %d records and %s has %d, with other digests",
+					from+1, to, first, want.Count, readingName(&r), got.Count)
 			}
 		}
 	}
@@ -52,12 +70,18 @@ func checkReplicas(found *record.Findings, o *record.Observer) {
 	}
 }
 
-// Unread lists the replicas that were not read to the end.
+// Unread lists the replicas that were not read to the end. So is one that served throughout,
+// if its witness missed records.
 func Unread(o *record.Observer) []int {
 	var unread []int
 	for _, r := range slices.Concat(o.Replicas, o.Rereads) {
 		if r.Through < o.End && !slices.Contains(unread, r.Index) {
 			unread = append(unread, r.Index)
+		}
+	}
+	for i, r := range o.Replicas {
+		if i < len(o.Away) && !o.Away[i] && len(r.Skipped) > 0 && !slices.Contains(unread, i) {
+			unread = append(unread, i)
 		}
 	}
 	return unread

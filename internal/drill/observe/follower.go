@@ -17,6 +17,7 @@ import (
 type follower struct {
 	o       *Observer
 	through atomic.Uint64
+	last    uint64 // the commit number of the last record
 	result  record.Replica
 }
 
@@ -28,7 +29,7 @@ func (o *Observer) newFollower(replica int) *follower {
 
 // run reads until the end of the run, skipping what retention has already removed.
 func (f *follower) run(ctx context.Context) {
-	for f.read(ctx) != nil && link.Sleep(ctx, sampleInterval) == nil {
+	for f.read(ctx, f.result.Index) != nil && link.Sleep(ctx, sampleInterval) == nil {
 		if through, floor := f.through.Load(), f.o.status.floor(f.result.Index); floor > through {
 			f.result.Skipped = append(f.result.Skipped, [2]uint64{through, floor})
 			f.through.Store(floor)
@@ -36,8 +37,8 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-func (f *follower) read(ctx context.Context) error {
-	reader, err := f.o.reader(client.ConsumerConfig{After: f.through.Load(), Replica: &f.result.Index})
+func (f *follower) read(ctx context.Context, replica int) error {
+	reader, err := f.o.reader(client.ConsumerConfig{After: f.through.Load(), Replica: &replica})
 	if err != nil {
 		return err
 	}
@@ -50,8 +51,11 @@ func (f *follower) read(ctx context.Context) error {
 		f.o.take(batch.Records, batch.Through, &f.through, func(records []client.Record, through uint64) {
 			for i := range records {
 				audit.ExtendReplica(&f.result, f.o.after, (*audit.Record)(&records[i]))
+				f.last = records[i].Commit
 			}
-			f.o.log.extend(f.through.Load(), records, through, f.o.now())
+			if f.o.log.ledger != nil { // a witness has none
+				f.o.log.extend(f.through.Load(), records, through, f.o.now())
+			}
 			ended = through == f.o.end
 		})
 		if batch.CaughtUp && !ended {

@@ -1,13 +1,13 @@
 // Package observe watches a cluster during a drill. It reads every record from every replica
 // while the run goes on, since a long run's log does not fit on their disks. It also plays the
-// scenario's consumers, and samples the replicas' status.
+// scenario's consumers, and samples the replicas' status. It can leave the reading of each
+// replica to a witness.
 package observe
 
 import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +50,12 @@ type Observer struct {
 	replicas  []*follower
 	consumers []*consumer
 	positions []position
+	ofGroups  int    // how many of the positions are groups'; the rest are notices
+	freed     uint64 // where the positions are
+
+	// With witnesses, the rover reads in place of the replicas' followers.
+	rover  *follower
+	notice notice
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -57,6 +63,18 @@ type Observer struct {
 
 // New makes ready to watch a running cluster. It must return before the first write.
 func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster) (*Observer, error) {
+	o, err := connect(s, cluster)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.setUp(ctx, len(cluster.Replicas)); err != nil {
+		o.Close()
+		return nil, err
+	}
+	return o, nil
+}
+
+func connect(s *scenario.Scenario, cluster config.Cluster) (*Observer, error) {
 	authority, err := cluster.Authority()
 	if err != nil {
 		return nil, err
@@ -65,15 +83,9 @@ func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster) (*Ob
 	if err != nil {
 		return nil, err
 	}
-	o := &Observer{s: s, edges: cluster.BinaryAddresses(), tls: credential.ClientTLS(pki.RoleEdge), end: math.MaxUint64, stop: func() {}}
-	if o.admin, err = admin.Open(cluster); err != nil {
-		return nil, err
-	}
-	if err := o.setUp(ctx, len(cluster.Replicas)); err != nil {
-		o.Close()
-		return nil, err
-	}
-	return o, nil
+	o := &Observer{s: s, edges: cluster.BinaryAddresses(), tls: credential.ClientTLS(pki.RoleEdge), end: open, stop: func() {}}
+	o.admin, err = admin.Open(cluster)
+	return o, err
 }
 
 func (o *Observer) setUp(ctx context.Context, replicas int) error {
@@ -86,7 +98,7 @@ func (o *Observer) setUp(ctx context.Context, replicas int) error {
 	if have, want := primary.Limits.Sessions, o.s.TableCap; have != want {
 		return fmt.Errorf("the cluster has %d slots and the scenario %d: pass --table-cap %[1]d, or change the cluster's limits", have, want)
 	}
-	o.after = primary.Commit
+	o.after, o.freed = primary.Commit, primary.Commit
 	o.log = merged{ledger: audit.NewLedger(o.s), through: o.after}
 	o.status.begin(primary, replicas)
 	for i := range replicas {
@@ -104,9 +116,14 @@ func (o *Observer) now() time.Duration { return time.Since(o.start) }
 func (o *Observer) Start(ctx context.Context, start time.Time) {
 	o.start = start
 	ctx, o.stop = context.WithCancel(ctx)
-	for _, f := range o.replicas {
+	for i := range o.replicas {
+		o.running.Go(func() { o.sample(ctx, i) })
+	}
+	for _, f := range o.followers() {
 		o.running.Go(func() { f.run(ctx) })
-		o.running.Go(func() { o.sample(ctx, f.result.Index) })
+	}
+	if o.rover != nil {
+		o.running.Go(func() { o.rove(ctx) })
 	}
 	for _, c := range o.consumers {
 		for i := range c.sources {
@@ -114,6 +131,14 @@ func (o *Observer) Start(ctx context.Context, start time.Time) {
 		}
 	}
 	o.running.Go(func() { o.advancePositions(ctx) })
+}
+
+// followers are the replicas' followers that the observer runs itself.
+func (o *Observer) followers() []*follower {
+	if o.rover != nil {
+		return nil
+	}
+	return o.replicas
 }
 
 // Close stops the observer and releases its connections.
@@ -132,8 +157,9 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 	ctx, cancel := context.WithTimeout(ctx, max(leastGrace, scenario.Seconds(o.s.Duration+o.s.Drain)-o.now()))
 	defer cancel()
 	noPrimary := o.setEnd(ctx) != nil
+	await(ctx, func() bool { return o.rover == nil || o.rover.through.Load() >= o.end })
 	var present []*follower
-	for _, f := range o.replicas {
+	for _, f := range o.followers() {
 		if !slices.Contains(gone, f.result.Index) {
 			present = append(present, f)
 			await(ctx, func() bool { return f.through.Load() >= o.end })
@@ -151,6 +177,12 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 
 	o.stop()
 	o.running.Wait()
+	if o.rover != nil {
+		result.Log, result.Away = new(o.rover.close()), o.status.away
+		if err := o.postEnd(ctx); err != nil {
+			result.Findings.Add(audit.Unfinished, "the witnesses could not be told where the run ends: %v", err)
+		}
+	}
 	o.releasePositions(ctx)
 	result.Unread = o.end - o.log.through
 	o.log.ledger.Close(result)

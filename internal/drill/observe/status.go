@@ -103,6 +103,20 @@ func (m *monitor) floor(replica int) uint64 { return m.status(replica).Log.Floor
 
 func (m *monitor) serving(replica int) bool { return m.status(replica).Status == admin.Normal }
 
+func isBackup(s admin.Status) bool { return s.Status == admin.Normal && !s.IsPrimary }
+
+// nextBackup is the first serving backup after a replica, or the next replica if there is none.
+func (m *monitor) nextBackup(after int) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for step := range m.latest {
+		if i := (after + 1 + step) % len(m.latest); isBackup(m.latest[i]) && i != m.primary.Index {
+			return i
+		}
+	}
+	return (after + 1) % len(m.latest)
+}
+
 func (m *monitor) wasAway(replica int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -115,10 +129,11 @@ func (m *monitor) highestCommit() uint64 {
 	return m.commit
 }
 
-func (m *monitor) logIsLarge() bool {
+// logExceeds reports whether the log has taken more than so many quarters of its budget.
+func (m *monitor) logExceeds(quarters int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.primary.Log.Bytes > m.primary.Log.Budget/4
+	return m.primary.Log.Bytes > m.primary.Log.Budget/4*quarters
 }
 
 func (m *monitor) progress() Progress {

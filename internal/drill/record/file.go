@@ -66,10 +66,19 @@ func Decode(data []byte) (*Record, error) {
 		return nil, fmt.Errorf("drill record of format %d: this build reads format %d", r.Format, Format)
 	case err != nil:
 		return nil, fmt.Errorf("not a drill record: %w", err)
-	case r.Format == 0 || (r.Shard == nil) == (r.Observer == nil):
-		return nil, errors.New("not a drill record: it is neither a shard's nor an observer's")
+	case r.Format == 0 || r.parts() != 1:
+		return nil, errors.New("not a drill record: it is neither a shard's nor an observer's nor a witness's")
 	}
 	return &r, nil
+}
+
+func (r *Record) parts() (n int) {
+	for _, has := range []bool{r.Shard != nil, r.Observer != nil, r.Witness != nil} {
+		if has {
+			n++
+		}
+	}
+	return n
 }
 
 // Load reads a record's file.

@@ -1,5 +1,5 @@
 // Package record defines what each part of a drill writes down. A run leaves one record
-// for each shard and one for its observer, and the audit and the report need nothing else.
+// for each shard and witness and one for its observer, and the audit and the report need nothing else.
 package record
 
 import (
@@ -11,13 +11,14 @@ import (
 // Window is the span of due times over which latencies are reported.
 const Window = 10 * time.Second
 
-// Record is one file. It holds either a Shard or an Observer.
+// Record is one file. It holds a Shard, an Observer or a Witness.
 type Record struct {
 	Format   int
 	Run      Run
 	Ended    time.Duration // all times count from Run.Start
 	Shard    *Shard        `json:",omitempty"`
 	Observer *Observer     `json:",omitempty"`
+	Witness  *Witness      `json:",omitempty"`
 }
 
 // Run is what all the records of a run have in common.
@@ -130,6 +131,8 @@ type Observer struct {
 	Groups     []Sequence // every group's records
 	Replicas   []Replica
 	Rereads    []Replica `json:",omitempty"` // of those that were away, after the run
+	Log        *Replica  `json:",omitempty"` // the observer's one reading, if it left Replicas and Rereads to witnesses
+	Away       []bool    `json:",omitempty"` // with Log: by replica, whether it was ever seen not serving
 	Consumers  []Consumer
 	OutOfOrder uint64 // pairs of one device's consecutive writes to one topic
 	Table      Table
@@ -141,6 +144,16 @@ type Observer struct {
 	CPU        time.Duration
 	Findings   Findings `json:",omitempty"`
 }
+
+// Witness is what one replica held, when the observer did not read it.
+type Witness struct {
+	After, End uint64 // as the observer's
+	Replica    Replica
+	Rereads    []Replica `json:",omitempty"`
+}
+
+// AnyReplica is the Index of a reading that moved between replicas.
+const AnyReplica = -1
 
 // Stored is the records of one device.
 type Stored struct {

@@ -26,6 +26,7 @@ const maxShards = 1 << 16
 // Gather checks that the records are of one run, with one observer and no shard twice.
 func Gather(records []*Record) (*Set, error) {
 	var set Set
+	var witnesses []*Witness
 	present := map[int]bool{}
 	for _, r := range records {
 		first, run := records[0].Run, r.Run
@@ -34,6 +35,10 @@ func Gather(records []*Record) (*Set, error) {
 		}
 		if run.Cluster != first.Cluster || !run.Start.Equal(first.Start) {
 			return nil, fmt.Errorf("the records are of two runs: cluster %s at %v, and cluster %s at %v", first.Cluster, first.Start, run.Cluster, run.Start)
+		}
+		if r.Witness != nil {
+			witnesses = append(witnesses, r.Witness)
+			continue
 		}
 		if r.Observer != nil {
 			if set.Observer != nil {
@@ -61,11 +66,30 @@ func Gather(records []*Record) (*Set, error) {
 			set.Missing = append(set.Missing, i)
 		}
 	}
-	var err error
+	err := set.Observer.AddWitnesses(witnesses)
+	if err != nil {
+		return nil, err
+	}
 	if set.Scenario, err = set.Run.Scenario(); err != nil {
 		return nil, fmt.Errorf("the records' scenario: %w", err)
 	}
 	return &set, set.checkShape()
+}
+
+// AddWitnesses puts the witnesses' readings in place. A replica that has none stays unread.
+func (o *Observer) AddWitnesses(witnesses []*Witness) error {
+	present := map[int]bool{}
+	for _, w := range witnesses {
+		i := w.Replica.Index
+		switch {
+		case o.Log == nil || len(o.Away) != len(o.Replicas) || w.After != o.After || w.End != o.End || i < 0 || i >= len(o.Replicas):
+			return fmt.Errorf("the record of replica %d's witness does not fit the observer's", i)
+		case present[i]:
+			return fmt.Errorf("there are two records of replica %d's witness", i)
+		}
+		present[i], o.Replicas[i], o.Rereads = true, w.Replica, append(o.Rereads, w.Rereads...)
+	}
+	return nil
 }
 
 // checkShape makes sure that what is indexed by the scenario fits it.

@@ -167,7 +167,7 @@ func (r *Report) addNotes(set *record.Set) {
 	}
 	for i, replica := range set.Observer.Replicas {
 		for _, s := range replica.Skipped {
-			note("Replica %d was away while commits %d to %d were retired, so its copy of them was not read.", i, s[0]+1, s[1])
+			note("Replica %d or its reader was away while commits %d to %d were retired, so its copy of them was not read.", i, s[0]+1, s[1])
 		}
 	}
 	if late := set.ShardsEnded - set.ObserverEnded; late > 0 {
