@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/base64"
-	"encoding/json"
 	"io"
 	"os"
 	"strconv"
@@ -10,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/recordline"
 )
 
 // A recordFormat appends one record as one line.
@@ -38,24 +37,6 @@ func appendPayloadForTerminal(b []byte, r *client.Record) []byte {
 	return append(strconv.AppendQuote(b, text), '\n')
 }
 
-// appendRecordJSON writes the fields of GET /v1/records, without reflection.
 func appendRecordJSON(b []byte, r *client.Record) []byte {
-	b = strconv.AppendUint(append(b, `{"commit":`...), r.Commit, 10)
-	b = appendJSONString(append(b, `,"topic":`...), r.Topic)
-	b = strconv.AppendUint(append(b, `,"offset":`...), r.Offset, 10)
-	b = appendJSONString(append(b, `,"credential":`...), r.Credential)
-	b = strconv.AppendUint(append(b, `,"session":`...), r.Session, 10)
-	b = strconv.AppendUint(append(b, `,"request":`...), r.Request, 10)
-	b = base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload)
-	return append(b, "\"}\n"...)
-}
-
-func appendJSONString(b []byte, s string) []byte {
-	for i := range len(s) {
-		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
-			quoted, _ := json.Marshal(s) // a string always encodes
-			return append(b, quoted...)
-		}
-	}
-	return append(append(append(b, '"'), s...), '"')
+	return (*recordline.Record[string])(r).Append(b)
 }

@@ -1,28 +1,17 @@
 package edgeserver
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/json"
+	"context"
 	"fmt"
 	"math"
 	"net/http"
 	"strconv"
 	"time"
 
+	"corvale.example/harrowgate/internal/recordline"
 	"corvale.example/harrowgate/internal/wire"
 )
-
-// A recordLine is one line of a read's answer.
-type recordLine struct {
-	Commit     uint64 `json:"commit"`
-	Topic      string `json:"topic"`
-	Offset     uint64 `json:"offset"`
-	Credential string `json:"credential"`
-	Session    uint64 `json:"session"`
-	Request    uint64 `json:"request"`
-	Payload    []byte `json:"payload"`
-}
 
 // A listing answers GET /v1/records, with as many reads as that takes.
 type listing struct {
@@ -30,7 +19,7 @@ type listing struct {
 	read  wire.Read
 	left  uint64 // records still wanted
 	head  uint64 // where the log ended when the first read was answered
-	lines *bufio.Writer
+	lines []byte // a buffer; nil until the response has begun
 }
 
 func (c *call) records() error {
@@ -77,7 +66,7 @@ func (l *listing) checkPosition() (err error) {
 	return err
 }
 
-// next relays one read.
+// next relays one read. Without a limit it follows, so that reads overlap.
 func (l *listing) next() (done bool, err error) {
 	l.read.Limit = uint32(min(l.left, math.MaxUint32)) //nolint:gosec // Bounded.
 	o, err := l.ask(l.read.Append(nil))
@@ -85,8 +74,13 @@ func (l *listing) next() (done bool, err error) {
 		return false, err
 	}
 	if o.read != nil {
-		l.server.relay.read(l.r.Context(), l.conn, o.read, func(_ wire.Frame, records *wire.Records) {
-			done, err = l.take(records)
+		ctx, stop := context.WithCancel(l.r.Context())
+		defer stop()
+		o.read.Follow = !l.query.Has("limit")
+		l.server.relay.read(ctx, l.conn, o.read, func(_ wire.Frame, records *wire.Records) {
+			if done, err = l.take(records); done || err != nil {
+				stop()
+			}
 		})
 		return done, cmp.Or(err, l.r.Context().Err())
 	}
@@ -116,10 +110,10 @@ func (l *listing) take(m *wire.Records) (done bool, err error) {
 		header.Set("Content-Type", "application/x-ndjson")
 		header["X-Content-Type-Options"] = noSniff
 		header.Set("Harrowgate-Through", strconv.FormatUint(m.Through, 10))
-		l.lines = bufio.NewWriterSize(l.w, min(max(2*len(m.Data), 1<<10), 64<<10))
+		l.lines = make([]byte, 0, min(2*len(m.Data), 2*linesPiece))
 	}
 	l.extendWriteDeadline()
-	return done, writeLines(l.lines, m.Data)
+	return done, l.writeLines(m.Data)
 }
 
 func (l *listing) refuse(m *wire.Records) error {
@@ -138,24 +132,25 @@ func (l *listing) refuse(m *wire.Records) error {
 	return nil
 }
 
-func writeLines(w *bufio.Writer, data []byte) (err error) {
-	encoder := json.NewEncoder(w)
+// linesPiece is about how many bytes of lines are written at once.
+const linesPiece = 64 << 10
+
+func (l *listing) writeLines(data []byte) (err error) {
 	var r wire.Record
-	var line recordLine
 	for len(data) > 0 && err == nil {
 		if data, err = r.Next(data); err != nil {
 			return err
 		}
-		line = recordLine{
-			Commit: r.Commit, Topic: string(r.Topic), Offset: r.Offset, Credential: string(r.Credential),
+		line := recordline.Record[[]byte]{
+			Commit: r.Commit, Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
 			Session: r.Session, Request: r.Request, Payload: r.Payload,
 		}
-		err = encoder.Encode(&line)
+		if l.lines = line.Append(l.lines); len(l.lines) >= linesPiece || len(data) == 0 {
+			_, err = l.w.Write(l.lines)
+			l.lines = l.lines[:0]
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return w.Flush()
+	return err
 }
 
 func (c *call) openPosition() error { return c.position(wire.PositionOpen) }

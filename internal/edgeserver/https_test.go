@@ -61,6 +61,12 @@ func (w *web) register(nonce int, more string) string {
 	return fmt.Sprint("/v1/sessions/", w.expect("POST", "/v1/sessions", nonceBody(nonce, more), 200, "registered")["session"])
 }
 
+type recordLine struct {
+	Commit, Offset, Session, Request uint64
+	Topic, Credential                string
+	Payload                          []byte
+}
+
 func (w *web) records(query string) (lines []recordLine, through string) {
 	w.t.Helper()
 	response, text := w.do("GET", "/v1/records?"+query, "") //nolint:bodyclose // do closes it.
