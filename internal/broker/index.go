@@ -10,8 +10,8 @@ import (
 
 // index lists the topics written in each stretch of the log, so that a reader
 // of a narrow prefix skips the others without touching the disk. It is a cache
-// in memory: it starts at the last checkpoint loaded and forgets its oldest
-// blocks when full, and readers scan what it lacks.
+// in memory: its blocks start at the last checkpoint loaded, it forgets the
+// oldest when full, and readers scan what it lacks.
 type index struct {
 	indexView
 	openBytes int
@@ -20,9 +20,15 @@ type index struct {
 
 // indexView is never changed within the lengths of its slices.
 type indexView struct {
+	// The checkpoint loaded tells only where each topic begins and ends in the log that it covers.
+	loaded  uint64
+	extents []extent // for topic i+1
+
 	blocks []block // consecutive, oldest first
 	open   block   // follows them, and ends at the last entry
 }
+
+type extent struct{ first, last uint64 }
 
 type block struct {
 	op          vsr.Op // its first entry
@@ -36,6 +42,15 @@ const (
 	maxIndexRefs   = 1 << 24  // 64 MiB
 	indexChunk     = 1 << 16  // refs allocated at a time, once the index is large
 )
+
+// load starts the index at a checkpoint.
+func (x *index) load(commit uint64, t *topics) {
+	x.loaded, x.extents = commit, make([]extent, t.len())
+	for i := range x.extents {
+		topic := t.pool.At(flat.Ref(i + 1))
+		x.extents[i] = extent{topic.first, topic.last}
+	}
+}
 
 // begin starts an entry whose commit numbers follow after.
 func (x *index) begin(op vsr.Op, after uint64) {
@@ -62,12 +77,29 @@ func (x *index) note(topic flat.Ref, previous uint64) {
 func (x *index) end(last uint64, size int, floor uint64) {
 	x.open.last = last
 	x.openBytes += size
+	if floor >= x.loaded {
+		x.loaded, x.extents = 0, nil
+	}
 	for len(x.blocks) > 0 && (x.blocks[0].last <= floor || len(x.blocks) > maxIndexBlocks || x.refs > maxIndexRefs) {
 		x.blocks, x.refs = x.blocks[1:], x.refs-len(x.blocks[0].topics)
 	}
 }
 
-func (x *index) bytes() int64 { return int64(x.refs)*4 + int64(len(x.blocks))*48 }
+func (x *index) bytes() int64 {
+	return int64(x.refs)*4 + int64(len(x.blocks))*48 + int64(len(x.extents))*16
+}
+
+// skip raises a position, which is not below the floor, over log before the
+// checkpoint that holds no topic beginning with prefix.
+func (v *indexView) skip(names *names, prefix []byte, after uint64) uint64 {
+	through := v.loaded
+	for i := 0; i < len(v.extents) && through > after; i++ {
+		if e := v.extents[i]; e.last > after && e.first <= through && bytes.HasPrefix(names.of(flat.Ref(i+1)), prefix) {
+			through = max(e.first, 1) - 1
+		}
+	}
+	return max(through, after)
+}
 
 // at returns the block that holds a commit number, or nil.
 func (v *indexView) at(commit uint64) *block {

@@ -64,7 +64,7 @@ func (r *Reader) Read(dst []byte, request *wire.Read) ([]byte, wire.Records, err
 	if state.floor.truncates(request.After) {
 		r.head.Result = wire.Truncated
 	} else {
-		from := max(request.After, state.floor.commit)
+		from := state.index.skip(&state.names, request.Prefix, max(request.After, state.floor.commit))
 		r.head.Through = from
 		if err = r.scan(&state); err != nil && r.head.Through == from {
 			r.head.Result, r.head.Through = wire.RetryLater, request.After

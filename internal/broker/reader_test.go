@@ -27,6 +27,37 @@ func TestNarrowPrefixSkipsMostOfTheLog(t *testing.T) {
 	}
 }
 
+func TestAfterARestartATopicIsSoughtOnlyWhereItHasRecords(t *testing.T) {
+	f := newFleet(3000, 10_000)
+	p := f.start(DefaultLimits())
+	f.fill(p, 200, 50)
+	offered := make([][]wire.Record, 100)
+	for i := range offered {
+		offered[i], _ = readAll(t, p.NewReader(&p.log), wire.Read{Prefix: f.topics[i]})
+	}
+	restart(t, p.Broker)
+	p.log.read = 0
+	readAll(t, p.NewReader(&p.log), wire.Read{})
+	whole, written := p.log.read, 0
+
+	for i, want := range offered {
+		p.log.read = 0
+		got, _ := readAll(t, p.NewReader(&p.log), wire.Read{Prefix: f.topics[i], Limit: 1})
+		if len(want) > 0 {
+			written++
+			if len(got) == 0 || describeRecord(got[0]) != describeRecord(want[0]) {
+				t.Fatalf("topic %s begins with %v, not %v", f.topics[i], got, want[0])
+			}
+		}
+		if len(got) != len(want) || len(want) <= 1 && p.log.read > whole/4 {
+			t.Fatalf("topic %s: %d of %d records, from %d of %d bytes", f.topics[i], len(got), len(want), p.log.read, whole)
+		}
+	}
+	if written == 0 || written == len(offered) {
+		t.Fatalf("%d topics have records", written)
+	}
+}
+
 func TestMissingEntriesAreNeverSkipped(t *testing.T) {
 	f := newFleet(100, 5)
 	p := f.start(DefaultLimits())
