@@ -1,0 +1,125 @@
+#!/usr/bin/env bash
+# Times the ways into a cluster other than the main one, once each, on real
+# processes. It prints a line for each, and stops at the first wrong answer.
+#
+#   bench/ways/run.sh [writes] [files] [restart]    # all three by default
+#
+# HARROWGATE names the executable to time, which is otherwise built from this tree.
+# restart needs six times BUDGET (default 4GiB, a replica's) free in TMPDIR.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+work=$(mktemp -d)
+up_pid=
+trap 'stop; rm -r "$work"' EXIT
+hg=${HARROWGATE:-$work/harrowgate}
+[[ -v HARROWGATE ]] || go build -o "$hg" ./cmd/harrowgate
+export HARROWGATE_DIR=$work/cluster
+
+start() {
+	rm -f "$work/ready"
+	"$hg" up --dir "$HARROWGATE_DIR" --json "$@" >"$work/ready" 2>"$work/log" &
+	up_pid=$!
+	until [[ -s $work/ready ]]; do
+		kill -0 "$up_pid" || { cat "$work/log" >&2 && return 1; }
+		sleep 0.01
+	done
+}
+
+stop() {
+	[[ -z $up_pid ]] || { kill "$up_pid" && wait "$up_pid"; }
+	up_pid=
+}
+
+timed() { # what, command; its output goes to $work/out
+	local began=${EPOCHREALTIME/./}
+	"${@:2}" >"$work/out"
+	echo "$1: $(((${EPOCHREALTIME/./} - began) / 1000)) ms"
+}
+
+lines() { head -c $(($1 * $2 * 3 / 4)) /dev/urandom | base64 -w "$2"; } # count, bytes in each
+printed() { cmp "$work/out" "$work/$1"; }
+counted() { [[ $(wc -l <"$work/out") == "$1" ]] || { echo "expected $1 lines" >&2 && return 1; }; }
+
+writes() {
+	go build -o "$work/edgeload" ./bench/edgeload
+	go build -C bench/peers -o "$work/peers" .
+	bare() { echo "$1: $("$work/edgeload" -binary "$hg" -edges 2 -duration 2s "${@:2}" | tail -1 | cut -d';' -f1)"; }
+	library() {
+		"$work/peers" run -peer harrowgate -harrowgate "$hg" -window 2s "${@:2}" >"$work/out"
+		grep -qE '"Acked":([0-9]+),.*"Stored":\1,' "$work/out"
+		echo "$1: $(grep -oE '"(PerSec|P50|P99)":[0-9.]+' "$work/out" | xargs)"
+	}
+	bare "HTTPS, 16 B" -https -connections 500 -payload 16
+	bare "HTTPS, 256 KiB" -https -connections 16 -payload 262144
+	bare "HTTPS, alone" -https -connections 1
+	bare "16 B" -depth 16 -payload 16
+	bare "256 KiB" -connections 16 -depth 2 -payload 262144
+	library "one topic" -workload W2
+	library "100,000 topics" -workload W2 -topics 100000
+	library "alone" -workload lone
+}
+
+files() {
+	lines 1 256 >"$work/one"
+	lines 50000 256 >"$work/ordered"
+	lines 2000000 256 >"$work/many"
+	lines 1000 262144 >"$work/large"
+	start
+	timed "publish 1 line" "$hg" publish one "$work/one"
+	timed "publish 50,000 in order" "$hg" publish ordered "$work/ordered"
+	timed "publish 2,000,000, parallel 256" "$hg" publish many "$work/many" --parallel 256
+	timed "publish 1,000 of 256 KiB" "$hg" publish large "$work/large"
+	timed "consume 1 among them" "$hg" consume one
+	printed one
+	timed "consume 50,000" "$hg" consume ordered
+	printed ordered
+	timed "consume 1,000 of 256 KiB" "$hg" consume large
+	printed large
+	timed "consume 2,000,000" "$hg" consume many
+	cmp <(LC_ALL=C sort "$work/out") <(LC_ALL=C sort "$work/many")
+	timed "consume --json 2,000,000" "$hg" consume many --json
+	counted 2000000
+	"$hg" credential issue reader --role consumer --out "$work/reader.pem" >/dev/null
+	get() { curl -fsS --cert "$work/reader.pem" --cacert "$work/reader.pem" "$(grep -oE 'https://[^"]+' "$work/ready" | head -1)/v1/records?prefix=$1"; }
+	timed "GET 1" get one
+	counted 1
+	timed "GET 2,000,000" get many
+	counted 2000000
+	stop
+	rm -r "$HARROWGATE_DIR"
+}
+
+restart() {
+	lines 1 256 >"$work/one"
+	lines 4000 16384 >"$work/filler"
+	start --disk-budget "${BUDGET:-4GiB}"
+	"$hg" publish one "$work/one" >/dev/null
+	stop
+	timed "restart, nearly empty" start
+	while cat "$work/filler"; do :; done | "$hg" publish filler --parallel 16 >/dev/null 2>&1 &
+	local filling=$!
+	until "$hg" status --json | grep '"full":true' >/dev/null; do
+		kill -0 "$filling"
+		sleep 0.2
+	done
+	kill "$filling"
+	wait "$filling" || true # it reports the lines that found no room
+	timed "consume 1 in a full log" "$hg" consume one
+	printed one
+	stop
+	timed "restart, $(du -sm "$HARROWGATE_DIR/replica-0" | cut -f1) MiB a replica" start
+	timed "consume 1 after that" "$hg" consume one
+	printed one
+	timed "and again" "$hg" consume one
+	printed one
+	stop
+	rm -r "$HARROWGATE_DIR"
+}
+
+(($#)) || set -- writes files restart
+for part; do
+	case $part in
+	writes | files | restart) "$part" ;;
+	*) echo "no part is named $part" >&2 && exit 2 ;;
+	esac
+done
