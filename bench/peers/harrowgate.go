@@ -207,11 +207,12 @@ func (p *harrowgatePeer) operate(e event, follower int) (err error) {
 // the kill, and to serve.
 func (p *harrowgatePeer) rebuild(ctx context.Context, r *local.Replica) error {
 	primary, err := p.primary()
-	if err := errors.Join(err, r.Kill(), r.EmptyDisk()); err != nil {
+	eventRunning.Store(true)
+	// Deleting the files would stall the disk of the other four, which a replaced machine does not.
+	if err := errors.Join(err, r.Kill(), os.Rename(r.Data, r.Data+".old")); err != nil {
 		return err
 	}
 	began := time.Now()
-	eventRunning.Store(true)
 	if err := r.Start(); err != nil {
 		return err
 	}
