@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	payloadSize = 256
 	startUp     = 200 * time.Millisecond // time to start the goroutines
 	warmUp      = time.Second
 	drain       = 3 * time.Second // wait for writes still in flight at the end
@@ -149,7 +148,7 @@ func (g *generator) planned() int64 {
 func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, write writer) {
 	var acked, inWindow, inDoubt int64
 	var latencies [3][]time.Duration
-	payload := make([]byte, payloadSize)
+	payload := make([]byte, g.Payload)
 	crand.Read(payload)
 	time.Sleep(time.Until(g.start))
 	for ctx.Err() == nil {

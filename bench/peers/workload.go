@@ -7,11 +7,12 @@ import (
 )
 
 type workload struct {
-	Conns  int
-	Depth  int // most writes in flight on one connection
-	Rate   int // writes a second in an open loop; 0 for a closed loop
-	Event  event
-	Window time.Duration
+	Conns   int
+	Depth   int // most writes in flight on one connection
+	Rate    int // writes a second in an open loop; 0 for a closed loop
+	Event   event
+	Window  time.Duration
+	Payload int // bytes
 
 	ClientRetries bool // by itself, so an attempt needs no time-out
 }
