@@ -250,7 +250,7 @@ func runApartAndMerge(t *testing.T, witnesses bool) {
 		succeeds(part("observer", "observe", "--outside-faults", fmt.Sprint("--witnesses=", witnesses)))
 	})
 	witness := func(i int) { succeeds(part(fmt.Sprint("w", i), "witness", "--replica", strconv.Itoa(i))) }
-	if witnesses { // replica 1, which the observer reads first, dies with its witness
+	if witnesses { // replica 4, which the observer reads first, dies with its witness
 		wg.Go(func() { witness(0) })
 		wg.Go(func() { witness(2) })
 		wg.Go(func() { time.Sleep(time.Until(start) + 2*time.Second); witness(3) })
@@ -259,14 +259,14 @@ func runApartAndMerge(t *testing.T, witnesses bool) {
 		wg.Go(func() { succeeds(part(strconv.Itoa(i), "shard", "--shard", fmt.Sprintf("%d/%d", i, shards))) })
 	}
 	time.Sleep(time.Until(start) + time.Second)
-	succeeds("", cluster.Replicas[1].Kill())
+	succeeds("", cluster.Replicas[4].Kill())
 	wg.Wait()
 	if witnesses {
-		witness(4)
+		witness(1)
 	}
 	succeeds("", cluster.Close())
 
-	succeeds(drill("merge", out, "--fault", "1:replica 1 killed", "--report", filepath.Join(out, "report.json")))
+	succeeds(drill("merge", out, "--fault", "1:replica 4 killed", "--report", filepath.Join(out, "report.json")))
 	var r report.Report
 	if text, err := os.ReadFile(filepath.Join(out, "report.json")); err != nil || json.Unmarshal(text, &r) != nil {
 		t.Fatalf("%v: %s", err, text)

@@ -63,9 +63,12 @@ func (c *Core) ReadFrom(now time.Duration, conn *Conn, read *wire.Read) (index i
 		return index, cl.replicas[index].serves(now)
 	}
 	if conn.style == Stream {
-		count := uint64(len(cl.replicas))
+		// The backups just before the primary relay no entries, so they come first.
+		count := len(cl.replicas)
+		half := max(1, count/2)
+		turn := int((conn.id + c.config.Seed) % uint64(half)) //nolint:gosec // Below a length.
 		for i := range count {
-			index = int((conn.id + c.config.Seed%count + i) % count) //nolint:gosec // Below a length.
+			index = (cl.primary + 2*count - 1 - i/half*half - (i+turn)%half) % count
 			if r := &cl.replicas[index]; r.serves(now) && !r.Primary && r.Commit >= cl.olderCommit {
 				return index, true
 			}

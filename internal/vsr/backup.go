@@ -15,7 +15,8 @@ type backup struct {
 	commit   Op            // and is committed at least through here
 	acked    Op
 
-	beatMatch, beatHead Op // match and head at the primary's last beat
+	beatMatch, beatHead Op   // match and head at the primary's last beat
+	streaming           bool // since that beat, a Prepare has left no hole before it
 
 	behind     bool // entries were missed, and must be fetched
 	early      []Entry
@@ -39,9 +40,9 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	b := &r.backup
 	b.patience = r.now + r.timeout()
 	// A beat may overtake entries, so only a whole beat without progress shows a loss.
-	b.behind = b.behind || b.match < b.beatHead && b.match == b.beatMatch
+	b.behind = b.behind || b.match < b.beatHead && b.match == b.beatMatch && !b.streaming
 	b.head = max(b.head, m.Head.Op)
-	b.beatMatch, b.beatHead = b.match, b.head
+	b.beatMatch, b.beatHead, b.streaming = b.match, b.head, false
 	r.learnCommit(m.Commit)
 	if me := m.Roster[r.cfg.Index]; !r.member() && me.Boot != r.boot {
 		r.host.Send(from, &Rejoin{Boot: r.boot, Previous: me.Since})
@@ -61,6 +62,10 @@ func (r *Replica) onPrepare(m *Prepare) {
 			// Entries take different ways, so one may only be early. A roster goes straight.
 			b.behind = b.behind || e.Kind == KindRoster
 			r.holdEarly(e)
+		} else if !r.transfer.active {
+			// The rest is on its way, however late. Fetching it too would double
+			// the load on a network that is already slow.
+			b.behind, b.streaming = false, true
 		}
 	}
 	r.learnCommit(m.Commit)

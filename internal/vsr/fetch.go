@@ -99,7 +99,9 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 	case b.match >= m.From:
 		r.counts.CatchUps++
 		b.probe = 0
-		b.fetch.answered()
+		if b.fetch.answered(); from == r.cfg.primaryOf(r.meta.View) {
+			b.fetch.to = r.spare() // a backup may have the next ones by now
+		}
 	case len(m.Entries) == 0 && m.From < p.Keep && m.From <= p.Checkpoint:
 		b.probe = 0
 		b.fetch.answered()

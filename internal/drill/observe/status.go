@@ -105,16 +105,17 @@ func (m *monitor) serving(replica int) bool { return m.status(replica).Status ==
 
 func isBackup(s admin.Status) bool { return s.Status == admin.Normal && !s.IsPrimary }
 
-// nextBackup is the first serving backup after a replica, or the next replica if there is none.
-func (m *monitor) nextBackup(after int) int {
+// nextBackup goes backwards from a replica to a serving backup, or by one if there is none.
+// That way round it comes first to the backups that relay no entries.
+func (m *monitor) nextBackup(from int) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for step := range m.latest {
-		if i := (after + 1 + step) % len(m.latest); isBackup(m.latest[i]) && i != m.primary.Index {
+		if i := (from + 2*len(m.latest) - 1 - step) % len(m.latest); isBackup(m.latest[i]) && i != m.primary.Index {
 			return i
 		}
 	}
-	return (after + 1) % len(m.latest)
+	return (from + len(m.latest) - 1) % len(m.latest)
 }
 
 func (m *monitor) wasAway(replica int) bool {
