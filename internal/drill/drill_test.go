@@ -279,12 +279,12 @@ func runApartAndMerge(t *testing.T, witnesses bool) {
 		t.Errorf("processes: %+v", r.Processes)
 	}
 	if witnesses {
-		spoiled, err := record.Load(filepath.Join(out, "w4"+record.Extension))
+		spoiled, err := record.Load(filepath.Join(out, "w1"+record.Extension))
 		if err != nil {
 			t.Fatal(err)
 		}
 		spoiled.Witness.Replica.Blocks[0].Digest++
-		succeeds("", spoiled.Save(filepath.Join(out, "w4"+record.Extension)))
+		succeeds("", spoiled.Save(filepath.Join(out, "w1"+record.Extension)))
 		if output, err := drill("merge", out); err == nil || !strings.Contains(output, audit.ReplicasDisagree) || strings.Contains(output, audit.Unfinished) {
 			t.Errorf("a merge with a witness that differs: %v: %s", err, output)
 		}
