@@ -18,8 +18,13 @@ import (
 
 func init() { register(newPublishCommand) }
 
-// maxParallel bounds --parallel.
-const maxParallel = 1024
+const (
+	// maxParallel bounds --parallel.
+	maxParallel = 1024
+	// A client's turn ends at about turnLines or turnBytes.
+	turnLines = 512
+	turnBytes = 128 << 10
+)
 
 type publisher struct {
 	access
@@ -164,7 +169,9 @@ func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*
 	return clients, nil
 }
 
-// feed queues the input's lines on the clients in turn.
+// feed queues the input's lines on the clients in turn: one each, and after that
+// many at a time. A line that finds room in its client's window is sent alone,
+// whereas those that queue behind it leave a window at a time.
 func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic string, input io.Reader, tally *tally) error {
 	lines := newLineReader(input)
 	if p.resume {
@@ -172,10 +179,13 @@ func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic st
 			return err
 		}
 	}
-	for i := 0; lines.next(); i++ {
+	for turn, taken := 0, 0; lines.next(); taken += turnBytes/turnLines + len(lines.text) {
+		if taken >= turnBytes || turn < len(clients) && taken > 0 {
+			turn, taken = turn+1, 0
+		}
 		line := lines.number
 		tally.queued.Add(1)
-		err := clients[i%len(clients)].PublishAsync(ctx, client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()},
+		err := clients[turn%len(clients)].PublishAsync(ctx, client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()},
 			func(r client.Result, err error) { tally.add(line, false, r, err) })
 		if err != nil {
 			return fmt.Errorf("stopped at line %d: %w", line, err)
