@@ -113,6 +113,14 @@ func (c *Core) Outbound() (replica, unanswered int, ok bool) {
 	return c.cluster.primary, c.outbox.flying, c.cluster.primary != noReplica && c.outbox.due()
 }
 
+// OldestWait returns how long the oldest unanswered batch has waited.
+func (c *Core) OldestWait(now time.Duration) time.Duration {
+	if len(c.outbox.batches) == 0 {
+		return 0
+	}
+	return now - c.outbox.batches[0].began
+}
+
 func (o *outbox) due() bool { return o.sent < len(o.batches) && o.flyingBytes < maxFlyingBytes }
 
 // AppendOutbound appends the Batch frames that are due on a replica's link. The

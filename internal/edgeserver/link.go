@@ -145,19 +145,23 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	s := l.server
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
+	var rest time.Duration
 	for frames := new(wire.Ping).Append(nil); ; {
 		if len(frames) > 0 {
 			if _, err := conn.Write(frames); err != nil {
 				return err
+			}
+			if len(frames) < 16<<10 && rest > 500*time.Microsecond {
+				time.Sleep(min(rest, 10*time.Millisecond))
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames = new(wire.Ping).Append(frames[:0])
+			frames, rest = new(wire.Ping).Append(frames[:0]), 0
 		case <-l.due:
-			s.lock()
+			rest = s.core.OldestWait(s.lock()) * [...]time.Duration{0, 3, 5, 8}[time.Now().Unix()/10%4] / 12 // trial: a share for each ten seconds
 			frames = s.core.AppendOutbound(frames[:0], l.index)
 			s.unlock()
 		}
