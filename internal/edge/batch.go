@@ -15,6 +15,11 @@ const (
 	// maxFlyingBytes is about the most that the primary is sent before it
 	// answers: less than it will keep for one link.
 	maxFlyingBytes = 12 << 20
+	// After sending less than ampleBytes, a link rests for half the time that its
+	// oldest batch has waited, if that comes to minRest, and at most for maxRest.
+	ampleBytes = 16 << 10
+	minRest    = 2500 * time.Microsecond
+	maxRest    = 8 * time.Millisecond
 )
 
 // A lane is a sort of batch.
@@ -113,12 +118,17 @@ func (c *Core) Outbound() (replica, unanswered int, ok bool) {
 	return c.cluster.primary, c.outbox.flying, c.cluster.primary != noReplica && c.outbox.due()
 }
 
-// OldestWait returns how long the oldest unanswered batch has waited.
-func (c *Core) OldestWait(now time.Duration) time.Duration {
-	if len(c.outbox.batches) == 0 {
+// Rest returns how long a host should leave the primary's link alone after
+// sending so many bytes. Dozens of edges that each sent all they had, as soon as
+// they had it, would slow the primary with packets more than with requests.
+func (c *Core) Rest(now time.Duration, sent int) time.Duration {
+	if sent == 0 || sent >= ampleBytes || len(c.outbox.batches) == 0 {
 		return 0
 	}
-	return now - c.outbox.batches[0].began
+	if rest := (now - c.outbox.batches[0].began) / 2; rest >= minRest {
+		return min(rest, maxRest)
+	}
+	return 0
 }
 
 func (o *outbox) due() bool { return o.sent < len(o.batches) && o.flyingBytes < maxFlyingBytes }

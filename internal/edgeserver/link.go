@@ -151,9 +151,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 			if _, err := conn.Write(frames); err != nil {
 				return err
 			}
-			if len(frames) < 16<<10 && rest > 500*time.Microsecond {
-				time.Sleep(min(rest, 10*time.Millisecond))
-			}
+			time.Sleep(rest)
 		}
 		select {
 		case <-ctx.Done():
@@ -161,8 +159,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-pings.C:
 			frames, rest = new(wire.Ping).Append(frames[:0]), 0
 		case <-l.due:
-			rest = s.core.OldestWait(s.lock()) * [...]time.Duration{0, 3, 5, 8}[time.Now().Unix()/10%4] / 12 // trial: a share for each ten seconds
+			now := s.lock()
 			frames = s.core.AppendOutbound(frames[:0], l.index)
+			rest = s.core.Rest(now, len(frames))
 			s.unlock()
 		}
 	}
