@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/spare"
 	"corvale.example/harrowgate/internal/wire"
 )
 
@@ -42,7 +43,7 @@ type stream struct {
 	end    context.CancelCauseFunc
 }
 
-var frameCopies = sync.Pool{New: func() any { return new([]byte) }}
+var frameCopies spare.Buffers
 
 // Frame implements [Receiver].
 func (s *stream) Frame(frame []byte) {
@@ -50,8 +51,8 @@ func (s *stream) Frame(frame []byte) {
 		s.end(errors.Join(wire.ErrMalformed, err))
 		return
 	}
-	buf := frameCopies.Get().(*[]byte)
-	*buf = append((*buf)[:0], frame...)
+	buf := frameCopies.Get()
+	*buf = append(spare.Grow(*buf, len(frame)), frame...)
 	select {
 	case s.frames <- buf:
 	case <-s.ended.Done():

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/spare"
 	"corvale.example/harrowgate/internal/wire"
 )
 
@@ -26,13 +26,13 @@ type fetch struct {
 
 	// Once ended is closed, these hold the answer, which is retry_later after a failure.
 	ended   chan struct{}
-	frame   *wire.Frame // from relay.buffers
+	frame   *[]byte // from relay.buffers
 	records wire.Records
 }
 
 func (r *relay) newFetch(conn *edge.Conn, read *wire.Read) *fetch {
 	return &fetch{
-		relay: r, conn: conn, read: *read, frame: r.buffers.Get().(*wire.Frame),
+		relay: r, conn: conn, read: *read, frame: r.buffers.Get(),
 		head: make(chan wire.Records, 1), ended: make(chan struct{}),
 	}
 }
@@ -97,7 +97,7 @@ func (f *fetch) exchange(ctx context.Context, replica int, link *tls.Conn) error
 
 // receive reads one frame.
 func (f *fetch) receive(link io.Reader) error {
-	frame := slices.Grow((*f.frame)[:0], wire.RecordsHeadSize)[:wire.HeaderSize]
+	frame := wire.Frame(spare.Grow((*f.frame)[:0], wire.RecordsHeadSize)[:wire.HeaderSize])
 	if _, err := io.ReadFull(link, frame); err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (f *fetch) receive(link io.Reader) error {
 	if err != nil {
 		return err
 	}
-	frame = slices.Grow(frame, size-len(frame))[:size]
+	frame = spare.Grow(frame, size-len(frame))[:size]
 	*f.frame = frame
 	head := min(size, wire.RecordsHeadSize)
 	if _, err := io.ReadFull(link, frame[wire.HeaderSize:head]); err != nil {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/spare"
 )
 
 const (
@@ -43,7 +43,7 @@ type relay struct {
 	fetching chan struct{}
 	// following has one for each follower whose reads overlap.
 	following chan struct{}
-	buffers   sync.Pool // of *wire.Frame
+	buffers   spare.Buffers // for answers
 
 	mu   sync.Mutex
 	idle [][]*tls.Conn // by replica
@@ -55,7 +55,6 @@ func newRelay(s *server, files int) *relay {
 		server:    s,
 		fetching:  make(chan struct{}, max(files-replicas*maxIdleReadLinks, files/2)),
 		following: make(chan struct{}, min(maxFollowers, files/32)),
-		buffers:   sync.Pool{New: func() any { return new(wire.Frame) }},
 		idle:      make([][]*tls.Conn, replicas),
 	}
 }

@@ -3,10 +3,11 @@ package edgeserver
 import (
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"corvale.example/harrowgate/internal/spare"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 )
 
 // backlogs holds the buffers of large writes.
-var backlogs = sync.Pool{New: func() any { return new([]byte) }}
+var backlogs spare.Buffers
 
 var errSlowReader = errors.New("the peer does not read its answers")
 
@@ -137,9 +138,9 @@ func (s *socket) writeLarge(size int, write func() error) error {
 	s.allowance += size
 	ahead := size >= 2*largeWrite && s.drained == nil
 	if ahead {
-		buffer := backlogs.Get().(*[]byte)
+		buffer := backlogs.Get()
 		defer backlogs.Put(buffer)
-		*buffer = slices.Grow(*buffer, size)
+		*buffer = spare.Grow(*buffer, size)
 		s.backlog, s.drained, s.filled = *buffer, make(chan struct{}), make(chan struct{}, 1)
 		go s.drain(s.filled)
 	}

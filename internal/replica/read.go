@@ -3,9 +3,9 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/spare"
 	"corvale.example/harrowgate/internal/wire"
 )
 
@@ -23,7 +23,7 @@ const (
 )
 
 // frames holds buffers in which to gather records.
-var frames = sync.Pool{New: func() any { return new([]byte) }}
+var frames spare.Buffers
 
 // Sent takes back a frame that a node handed to a link, once nothing refers to
 // it any more. A host need not call it.
@@ -94,8 +94,8 @@ func (n *Node) scan(r *read) {
 	var head wire.Records
 	n.host.Spawn(func() {
 		// An error comes with a frame that says retry_later, and replication mends the hole.
-		buf := frames.Get().(*[]byte)
-		if frame, head, _ = s.reader.Read((*buf)[:0], &r.Read); len(frame) < largeFrame {
+		buf := frames.Get()
+		if frame, head, _ = s.reader.Read(*buf, &r.Read); len(frame) < largeFrame {
 			*buf, frame = frame, bytes.Clone(frame)
 			frames.Put(buf)
 		}
