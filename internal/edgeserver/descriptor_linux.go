@@ -7,7 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"corvale.example/harrowgate/internal/trial"
 	"golang.org/x/sys/unix"
 )
 
@@ -92,14 +94,31 @@ func (d *descriptor) acknowledge() {
 	}
 }
 
+var rawCalls = trial.Int("RAW", 1) == 1
+
 func receive(fd int, p []byte) (int, error) {
+	if rawCalls {
+		return move(unix.SYS_RECVFROM, fd, p, 0)
+	}
 	n, err := unix.Read(fd, p)
 	return max(n, 0), err
 }
 
 func transmit(fd int, p []byte) (int, error) {
+	if rawCalls {
+		return move(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+	}
 	n, err := unix.Write(fd, p)
 	return max(n, 0), err
+}
+
+// move makes a call that cannot block, so Go's scheduler need not hear of it.
+func move(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {

@@ -1,6 +1,7 @@
 package edgeserver
 
 import (
+	"corvale.example/harrowgate/internal/trial"
 	"slices"
 	"sync"
 )
@@ -8,10 +9,11 @@ import (
 const (
 	outletCount = 16
 	// writesPerWriter is how many writes are worth another goroutine.
-	writesPerWriter = 24
 	// inlineWrites is how many are not worth even one.
 	inlineWrites = 4
 )
+
+var writesPerWriter = trial.Int("WRITER", 24)
 
 // An outlet keeps the frames of its share of the streams in order. It has no
 // goroutine: whoever made the core produce frames writes them, after letting go

@@ -199,7 +199,7 @@ func (s *server) unlock() {
 	s.mu.Unlock()
 
 	if due {
-		signal(s.links[primary].due)
+		s.links[primary].send()
 	}
 	frames.run(&s.clients)
 }

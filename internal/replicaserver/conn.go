@@ -5,9 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"sync"
+	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/gather"
 	"corvale.example/harrowgate/internal/pki"
 )
 
@@ -33,7 +34,7 @@ type conn struct {
 func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c := &conn{socket: &socket{Conn: raw}}
+	c := &conn{socket: &socket{Conn: gather.New(raw)}}
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
@@ -43,27 +44,49 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 		c.close()
 		return nil, err
 	}
+	c.socket.Hold()
 	c.plain = bufio.NewWriterSize(c.tls, recordSize)
 	return c, nil
 }
 
 func (c *conn) Read(b []byte) (int, error) { return c.tls.Read(b) }
 
-// send writes the parts with as few system calls as their size allows.
+// send writes the parts, after any that trySend left, with as few system calls
+// as their size allows.
 func (c *conn) send(parts ...[]byte) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	c.socket.cork()
-	for _, p := range parts {
-		if _, err := c.plain.Write(p); err != nil {
-			return err
+	gathered := 0
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, socketSize) {
+			if _, err := c.plain.Write(piece); err != nil {
+				return err
+			}
+			if gathered += len(piece); gathered < socketSize {
+				continue
+			}
+			if err := c.socket.Flush(); err != nil {
+				return err
+			}
+			gathered = 0
 		}
 	}
 	if err := c.plain.Flush(); err != nil {
 		return err
 	}
-	return c.socket.uncork()
+	if err := c.socket.Flush(); err != nil {
+		return err
+	}
+	return c.socket.SetWriteDeadline(time.Time{})
+}
+
+// trySend never waits. If it returns false, send will finish its work or say why it cannot.
+func (c *conn) trySend(parts [][]byte) bool {
+	for _, part := range parts {
+		_, _ = c.plain.Write(part) // Flush repeats the error
+	}
+	return c.plain.Flush() == nil && c.socket.TryFlush()
 }
 
 // close closes the socket itself, since TLS's goodbye could wait for a stalled peer.
@@ -71,12 +94,8 @@ func (c *conn) close() { _ = c.socket.Close() }
 
 // A socket lies under TLS, which would make a system call for every record.
 type socket struct {
-	net.Conn
+	*gather.Conn
 	in *bufio.Reader // nil until readAhead
-
-	mu     sync.Mutex // TLS also writes from its reader, to send an alert
-	corked bool
-	out    []byte
 }
 
 // readAhead spends memory on a connection that brings many bytes.
@@ -93,43 +112,12 @@ func (s *socket) Read(b []byte) (int, error) {
 	return s.Conn.Read(b)
 }
 
-func (s *socket) Write(b []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.out = append(s.out, b...)
-	if s.corked && len(s.out) < socketSize {
-		return len(b), nil
-	}
-	return len(b), s.flush()
-}
-
-func (s *socket) cork() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = true
-}
-
-func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = false
-	return s.flush()
-}
-
-func (s *socket) flush() error {
-	if len(s.out) == 0 {
-		return nil
-	}
-	_, err := s.Conn.Write(s.out)
-	s.out = s.out[:0]
-	return err
-}
-
 // duplex writes out to c while read runs, and returns the first failure of either.
-func duplex(c *conn, out *outbox, read func() error) error {
+func duplex(out *outbox, read func() error) error {
+	c := out.conn
 	done, written := make(chan struct{}), make(chan error, 1)
 	go func() {
-		written <- out.drain(c, done)
+		written <- out.drain(done)
 		c.close()
 	}()
 	err := read()

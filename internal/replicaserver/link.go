@@ -29,13 +29,13 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	if s.links.Add(1) > maxLinks {
 		return fmt.Errorf("edges already hold %d connections, which is the limit", maxLinks)
 	}
-	out := newOutbox(linkQueue)
+	out := newOutbox(c, linkQueue)
 	out.sent = replica.Sent
 	relieved := make(chan struct{}, 1)
 	var edge *replica.Edge
 	s.enter(func() {
 		edge = s.node.Connect(func(frame []byte) {
-			if !out.put(frame) {
+			if !s.post(out, frame) {
 				c.close()
 			}
 			signal(relieved)
@@ -43,7 +43,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	})
 	defer s.enter(func() { s.node.Disconnect(edge) })
 
-	err := duplex(c, out, func() error { return s.readLink(c, edge, relieved) })
+	err := duplex(out, func() error { return s.readLink(c, edge, relieved) })
 	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded} {
 		if errors.Is(err, fault) {
 			return fmt.Errorf("%s: %w", c.peer.Name, err)

@@ -1,58 +1,123 @@
 package replicaserver
 
-import "sync"
+import (
+	"sync"
 
-// An outbox holds the bytes that wait for one connection's writer, so that no
-// sender ever waits for the network.
+	"corvale.example/harrowgate/internal/trial"
+)
+
+// The goroutine that ran an event sends that event's messages itself, up to
+// these limits, because waking a connection's writer takes longer than a send.
+var inlineSends = trial.Int("INLINE", 4)
+
+const inlineBytes = 256 << 10
+
+// An outbox holds the bytes that wait for one connection, so that no event ever
+// waits for the network.
 type outbox struct {
-	limit int
-	wake  chan struct{}
-	sent  func(part []byte) // if set, it is given each part that has been written
+	conn    *conn
+	limit   int
+	wake    chan struct{}     // hands the sending to the writer
+	sent    func(part []byte) // if set, it is given each part that has been written
+	stirred bool              // it is in server.stirred; guarded by the node's lock
 
-	mu    sync.Mutex
-	parts [][]byte
-	bytes int // queued or being written
+	mu      sync.Mutex
+	parts   [][]byte
+	bytes   int  // queued or being written
+	sending bool // some goroutine has the duty to empty it
+
+	taken      [][]byte // that goroutine's own
+	takenBytes int
 }
 
-func newOutbox(limit int) *outbox { return &outbox{limit: limit, wake: make(chan struct{}, 1)} }
+func newOutbox(c *conn, limit int) *outbox {
+	return &outbox{conn: c, limit: limit, wake: make(chan struct{}, 1)}
+}
 
 // put queues all the parts, which must not change afterwards, or none of them
-// if the outbox has reached its limit.
+// if the outbox has reached its limit. They stay there until dispatch.
 func (o *outbox) put(parts ...[]byte) bool {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	room := o.bytes < o.limit
 	if room {
 		o.parts = append(o.parts, parts...)
 		o.bytes += totalSize(parts)
 	}
-	o.mu.Unlock()
-	signal(o.wake)
 	return room
 }
 
-// drain writes what is queued, as it comes, until a write fails or done closes.
-func (o *outbox) drain(c *conn, done <-chan struct{}) error {
-	var parts [][]byte
-	written := 0
-	for {
-		o.mu.Lock()
-		parts, o.parts = o.parts, parts[:0]
-		o.bytes -= written
-		o.mu.Unlock()
-		if written = totalSize(parts); written > 0 {
-			if err := c.send(parts...); err != nil {
-				return err
-			}
-			for i := 0; o.sent != nil && i < len(parts); i++ {
-				o.sent(parts[i])
-			}
-			clear(parts)
-			continue
+// post is put during an event, which dispatches when it ends.
+func (s *server) post(o *outbox, parts ...[]byte) bool {
+	if !o.stirred {
+		o.stirred, s.stirred = true, append(s.stirred, o)
+	}
+	return o.put(parts...)
+}
+
+// dispatch sends what the outboxes hold, without waiting. It reorders its argument.
+func dispatch(outboxes ...*outbox) {
+	inline, room := outboxes[:0], inlineBytes
+	for _, o := range outboxes {
+		switch {
+		case !o.claim():
+		case len(inline) < inlineSends && o.takenBytes <= room:
+			inline, room = append(inline, o), room-o.takenBytes
+		default:
+			signal(o.wake)
 		}
+	}
+	for _, o := range inline {
+		sent := o.conn.trySend(o.taken)
+		if o.forget(); !sent || o.next() {
+			signal(o.wake)
+		}
+	}
+}
+
+// claim takes what is queued and the duty to send it, unless somebody has that duty.
+func (o *outbox) claim() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.sending && o.take()
+}
+
+// next follows a send. It takes what has been queued since, or else ends the duty.
+func (o *outbox) next() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.bytes -= o.takenBytes
+	return o.take()
+}
+
+func (o *outbox) take() bool {
+	o.taken, o.parts, o.takenBytes = o.parts, o.taken, o.bytes
+	o.sending = o.bytes > 0
+	return o.sending
+}
+
+// forget lets go of parts that the connection has been given.
+func (o *outbox) forget() {
+	for i := 0; o.sent != nil && i < len(o.taken); i++ {
+		o.sent(o.taken[i])
+	}
+	clear(o.taken)
+	o.taken = o.taken[:0]
+}
+
+// drain is the writer. It sends what dispatch could not, until a write fails or done closes.
+func (o *outbox) drain(done <-chan struct{}) error {
+	for {
 		select {
 		case <-done:
 			return nil
 		case <-o.wake:
+		}
+		for more := true; more; more = o.next() {
+			if err := o.conn.send(o.taken...); err != nil {
+				return err
+			}
+			o.forget()
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (s *server) Send(to int, m vsr.Message) {
 	}
 	parts := vsr.Encode(m)
 	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts)))
-	if !out.put(slices.Insert(parts, 0, length)...) {
+	if !s.post(out, slices.Insert(parts, 0, length)...) {
 		s.dropped.Add(1)
 	}
 }
@@ -99,11 +99,12 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
 			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
 		}
-		out := newOutbox(peerQueue[r.channel])
+		out := newOutbox(c, peerQueue[r.channel])
 		out.put([]byte{peerVersion, byte(r.channel)})
+		dispatch(out)
 		r.out.Store(out)
 		defer r.out.Store(nil)
-		return duplex(c, out, func() error { return awaitPulses(c) })
+		return duplex(out, func() error { return awaitPulses(c) })
 	})
 }
 

@@ -54,8 +54,9 @@ type server struct {
 	log     *slog.Logger
 	began   time.Time
 
-	mu   sync.Mutex // the node's lock
-	node *replica.Node
+	mu      sync.Mutex // the node's lock
+	node    *replica.Node
+	stirred []*outbox // have been posted to since mu was locked
 
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
@@ -171,15 +172,22 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.halt(admin.ServeMetrics(ctx, s.config, backend{s}, s.log, timings)) })
 }
 
-// enter runs an event on the node.
+// enter runs an event on the node, and then sends what that produced.
 func (s *server) enter(event func()) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	event()
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}
 	s.revocations.publish(s.node.Revocations())
+	stirred := append(make([]*outbox, 0, 16), s.stirred...)
+	for _, o := range stirred {
+		o.stirred = false
+	}
+	clear(s.stirred)
+	s.stirred = s.stirred[:0]
+	s.mu.Unlock()
+	dispatch(stirred...)
 }
 
 func (s *server) status() (status replica.Status) {

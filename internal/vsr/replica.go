@@ -52,6 +52,7 @@ type Replica struct {
 	election election
 	primary  primary
 	backup   backup
+	parcel   parcel
 	writer   writer
 	applier  applier
 	saver    saver
@@ -99,6 +100,8 @@ func (r *Replica) Tick() {
 		r.mendHistory()
 		r.scrub()
 		r.release()
+		r.sendParcel()
+		r.applier.due = r.commit
 		r.settle()
 	}
 }
