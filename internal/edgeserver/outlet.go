@@ -86,6 +86,9 @@ func (o *outlet) write() {
 		p := o.ready
 		o.ready = o.spare
 		o.mu.Unlock()
+		for i := 0; prefetching && i < len(p.items); i++ {
+			p.items[i].stream.writing.load()
+		}
 		frames := p.frames
 		for _, it := range p.items {
 			it.stream.write(frames[:it.size], it.last)

@@ -186,6 +186,9 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (p *poller) read(streams []*stream) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	for i := 0; prefetching && i < len(streams); i++ {
+		streams[i].reading.load()
+	}
 	for _, st := range streams {
 		if !w.read(st) {
 			w.flush()
