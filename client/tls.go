@@ -54,7 +54,9 @@ func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn,
 		_ = raw.Close()
 		return nil, err
 	}
-	go func() { r.Closed(conn.read(r)) }()
+	if !share(conn, r) {
+		go func() { r.Closed(conn.read(r)) }()
+	}
 	return conn, nil
 }
 
