@@ -54,9 +54,7 @@ func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn,
 		_ = raw.Close()
 		return nil, err
 	}
-	if !share(conn, r) {
-		go func() { r.Closed(conn.read(r)) }()
-	}
+	go func() { r.Closed(conn.read(r)) }()
 	return conn, nil
 }
 

@@ -6,12 +6,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/gather"
 	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/trial"
 	"corvale.example/harrowgate/internal/wire"
 )
 
@@ -32,11 +29,7 @@ const (
 type link struct {
 	server *server
 	index  int
-	due    chan struct{} // there is something for the writer to send
-
-	sending sync.Mutex
-	conn    *tls.Conn // nil unless it is up and has sent all that it was given
-	frames  []byte
+	due    chan struct{} // the core has batches for this replica
 }
 
 func newLink(s *server, index int) *link {
@@ -52,7 +45,7 @@ func (s *server) dialReplica(ctx context.Context, index int) (*tls.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(gather.New(tcp), s.linkTLS)
+	conn := tls.Client(tcp, s.linkTLS)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = s.checkReplica(conn, index)
 	}
@@ -148,65 +141,25 @@ func (l *link) read(conn *tls.Conn) error {
 	return err
 }
 
-var inlineLink = trial.Int("LINK", 1) == 1
-
-// send sends the batches that are due, and never waits. It leaves to the
-// writer what it cannot do at once.
-func (l *link) send() {
-	if !inlineLink || !l.sending.TryLock() {
-		signal(l.due)
-		return
-	}
-	defer l.sending.Unlock()
-	if l.conn == nil || l.fill(l.conn) != nil || !l.conn.NetConn().(*gather.Conn).TryFlush() {
-		l.conn = nil
-		signal(l.due)
-	}
-}
-
-// fill encrypts the batches that are due.
-func (l *link) fill(conn *tls.Conn) error {
+func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	s := l.server
-	s.mu.Lock()
-	l.frames = s.core.AppendOutbound(l.frames[:0], l.index)
-	_, _, more := s.core.Outbound()
-	s.mu.Unlock()
-	if more && len(l.frames) > 0 {
-		signal(l.due)
-	}
-	_, err := conn.Write(l.frames)
-	return err
-}
-
-func (l *link) write(ctx context.Context, conn *tls.Conn) (err error) {
-	socket := conn.NetConn().(*gather.Conn)
-	socket.Hold()
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
-	for ping := true; err == nil; {
-		l.sending.Lock()
-		if ping {
-			_, _ = conn.Write(new(wire.Ping).Append(nil)) // fill repeats the error
-		}
-		if err = l.fill(conn); err == nil {
-			err = socket.Flush()
-		}
-		l.conn = conn
-		l.sending.Unlock()
-		if err != nil {
-			break
+	for frames := new(wire.Ping).Append(nil); ; {
+		if len(frames) > 0 {
+			if _, err := conn.Write(frames); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():
-			err = ctx.Err()
+			return nil
 		case <-pings.C:
-			ping = true
+			frames = new(wire.Ping).Append(frames[:0])
 		case <-l.due:
-			ping = false
+			s.lock()
+			frames = s.core.AppendOutbound(frames[:0], l.index)
+			s.unlock()
 		}
 	}
-	l.sending.Lock()
-	defer l.sending.Unlock()
-	l.conn = nil
-	return err
 }

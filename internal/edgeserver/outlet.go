@@ -1,7 +1,6 @@
 package edgeserver
 
 import (
-	"corvale.example/harrowgate/internal/trial"
 	"slices"
 	"sync"
 )
@@ -9,11 +8,10 @@ import (
 const (
 	outletCount = 16
 	// writesPerWriter is how many writes are worth another goroutine.
+	writesPerWriter = 24
 	// inlineWrites is how many are not worth even one.
 	inlineWrites = 4
 )
-
-var writesPerWriter = trial.Int("WRITER", 24)
 
 // An outlet keeps the frames of its share of the streams in order. It has no
 // goroutine: whoever made the core produce frames writes them, after letting go
@@ -86,9 +84,6 @@ func (o *outlet) write() {
 		p := o.ready
 		o.ready = o.spare
 		o.mu.Unlock()
-		for i := 0; prefetching && i < len(p.items); i++ {
-			p.items[i].stream.writing.load()
-		}
 		frames := p.frames
 		for _, it := range p.items {
 			it.stream.write(frames[:it.size], it.last)

@@ -9,16 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"corvale.example/harrowgate/internal/trial"
 	"golang.org/x/sys/unix"
 )
 
 const (
 	// streamsPerReader is how many ready streams are worth another goroutine.
+	streamsPerReader = 32
 	// A busy poller rests until about gatherStreams should have input, because
 	// waking a thread costs more than several requests do, and so does each batch,
 	// here and at the primary. It rests for at most gatherPerStream for each open
 	// stream, since a few clients would only be waiting for it, and maxGather.
+	gatherStreams   = 32
 	gatherPerStream = 500 * time.Nanosecond
 	minGather       = 50 * time.Microsecond
 	maxGather       = 2 * time.Millisecond
@@ -29,8 +30,6 @@ const (
 	// readSize is the most that one stream is read in one turn.
 	readSize = 32 << 10
 )
-
-var streamsPerReader, gatherStreams = trial.Int("READER", 32), time.Duration(trial.Int("GATHER", 32))
 
 // A poller reads every stream. One goroutine waits for input and, under light
 // load, does all the reading too. When many streams are ready it shares them
@@ -186,9 +185,6 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (p *poller) read(streams []*stream) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	for i := 0; prefetching && i < len(streams); i++ {
-		streams[i].reading.load()
-	}
 	for _, st := range streams {
 		if !w.read(st) {
 			w.flush()

@@ -199,7 +199,7 @@ func (s *server) unlock() {
 	s.mu.Unlock()
 
 	if due {
-		s.links[primary].send()
+		signal(s.links[primary].due)
 	}
 	frames.run(&s.clients)
 }

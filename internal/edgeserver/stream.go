@@ -35,10 +35,9 @@ type stream struct {
 	partial []byte // the start of a frame
 	pause   time.Duration
 
-	reading, writing footprint
-	polling          polling
-	refused          atomic.Bool
-	ended            atomic.Bool
+	polling polling
+	refused atomic.Bool
+	ended   atomic.Bool
 
 	// Guarded by server.mu, and made at the first read.
 	reads       context.Context //nolint:containedctx // The stream's lifetime.
@@ -79,7 +78,6 @@ func (s *server) openStream(conn *tls.Conn, socket *socket) {
 	if st.conn, refusal = s.core.Open(now, identity, edge.Stream, st); refusal != nil {
 		st.Close(refusal)
 	}
-	st.survey()
 	s.unlock()
 	s.poller.add(st)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/trial"
 	"corvale.example/harrowgate/internal/vsr"
 )
 
@@ -14,19 +13,16 @@ const (
 	// An entry that is not full is proposed while fewer than eagerEntries are
 	// uncommitted, or fewer than largeEntries if it has largeBytes, or else once
 	// gatherTime has passed since the last one.
-	largeBytes = 16 << 10
+	eagerEntries = 2
+	largeEntries = 8
+	largeBytes   = 16 << 10
+	gatherTime   = time.Millisecond
 
 	// idleEvery is the distance between entries that only move log time.
 	idleEvery = 250 * time.Millisecond
 	// linger is how long they go on after any command, for retention to see
 	// every topic.
 	linger = time.Minute
-)
-
-var (
-	eagerEntries = trial.Int("EAGER", 2)
-	largeEntries = trial.Int("LARGE", 8)
-	gatherTime   = time.Duration(trial.Int("EVERY", 1000)) * time.Microsecond
 )
 
 // A term is what a primary holds for the length of its view. What is queued

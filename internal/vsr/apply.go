@@ -4,14 +4,10 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"corvale.example/harrowgate/internal/trial"
 )
 
 // maxApplyJobs bounds the chunks of entries that wait for the state machine.
 const maxApplyJobs = 8
-
-var lazyApply = trial.Int("LAZY", 1) == 1
 
 // An applier feeds committed entries to the state machine.
 type applier struct {
@@ -21,7 +17,6 @@ type applier struct {
 	finished Op
 	floor    uint64 // from Machine.Summary
 	jobs     int
-	due      Op // a backup applies no further until its next tick
 
 	reading bool
 	retry   time.Duration // after a read met a hole
@@ -53,9 +48,6 @@ func (r *Replica) replaceState(at Header, install func()) {
 // apply takes entries from memory, or from the disk when it is far behind.
 func (r *Replica) apply() {
 	a := &r.applier
-	if lazyApply && r.mode == following && a.started >= a.due {
-		return
-	}
 	for !a.loading && a.started < r.applicable() && a.jobs < maxApplyJobs && r.err == nil {
 		next := a.started + 1
 		if !r.log.holds(next) {

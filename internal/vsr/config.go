@@ -41,7 +41,7 @@ func (c Config) withDefaults() Config {
 	c.Suspect = cmp.Or(c.Suspect, 150*time.Millisecond)
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
-	c.RelayBytes = cmp.Or(c.RelayBytes, relayBytes)
+	c.RelayBytes = cmp.Or(c.RelayBytes, 16<<10)
 	c.StripeBytes = cmp.Or(c.StripeBytes, 1<<20)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
 	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, maxChunkBytes), maxChunkBytes)

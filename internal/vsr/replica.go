@@ -52,7 +52,6 @@ type Replica struct {
 	election election
 	primary  primary
 	backup   backup
-	parcel   parcel
 	writer   writer
 	applier  applier
 	saver    saver
@@ -100,8 +99,6 @@ func (r *Replica) Tick() {
 		r.mendHistory()
 		r.scrub()
 		r.release()
-		r.sendParcel()
-		r.applier.due = r.commit
 		r.settle()
 	}
 }

@@ -1,15 +1,8 @@
 package vsr
 
-import (
-	"math/bits"
-
-	"corvale.example/harrowgate/internal/trial"
-)
-
 // maxLag is how many committed entries a backup may lack and still be relied
 // on to pass entries to another.
-var maxLag = Op(trial.Int("LAG", 24))
-var relayBytes = trial.Int("RELAY", 16) << 10
+const maxLag = 8
 
 // spread sends a new entry on its way to every backup. The primary's network
 // would be full long before its disk or its processor if it sent every copy.
@@ -53,46 +46,11 @@ func (r *Replica) backupsByPromptness() (order [MaxReplicas - 1]int, prompt int)
 	return order, prompt
 }
 
-var holdBytes = trial.Int("HOLD", 256) << 10
-
-// A parcel is entries on their way to a backup that no commit should be waiting for.
-type parcel struct {
-	to    int
-	bytes int
-	*Prepare
-}
-
 // relay passes on what the primary has asked this backup to.
 func (r *Replica) relay(m *Prepare) {
-	if m.Relay == 0 || len(m.Entries) == 0 {
-		return
-	}
-	if p, to := &r.parcel, bits.TrailingZeros64(m.Relay); m.Relay == 1<<to && to < r.cfg.Replicas && to != r.cfg.Index {
-		if p.Prepare != nil && (p.to != to || p.View != m.View || p.Entries[len(p.Entries)-1].Sum != m.Entries[0].Parent) {
-			r.sendParcel()
-		}
-		if p.Prepare == nil {
-			*p = parcel{to: to, Prepare: &Prepare{View: m.View}}
-		}
-		p.Commit, p.Entries = m.Commit, append(p.Entries, m.Entries...)
-		for i := range m.Entries {
-			p.bytes += m.Entries[i].Size()
-		}
-		if p.bytes >= holdBytes {
-			r.sendParcel()
-		}
-		return
-	}
 	for i := range r.cfg.Replicas {
 		if m.Relay&(1<<i) != 0 && i != r.cfg.Index {
 			r.host.Send(i, &Prepare{View: m.View, Commit: m.Commit, Entries: m.Entries})
 		}
-	}
-}
-
-func (r *Replica) sendParcel() {
-	if p := r.parcel; p.Prepare != nil {
-		r.parcel = parcel{}
-		r.host.Send(p.to, p.Prepare)
 	}
 }
