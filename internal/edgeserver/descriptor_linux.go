@@ -9,7 +9,6 @@ import (
 	"time"
 	"unsafe"
 
-	"corvale.example/harrowgate/internal/trial"
 	"golang.org/x/sys/unix"
 )
 
@@ -63,7 +62,7 @@ func (d *descriptor) fill(buffer []byte) (int, error) {
 	if d.closed {
 		return 0, net.ErrClosed
 	}
-	n, err := receive(d.fd, buffer)
+	n, err := d.move(unix.SYS_RECVFROM, buffer, 0)
 	d.inbox = buffer[:n]
 	return n, err
 }
@@ -75,7 +74,7 @@ func (d *descriptor) tryWrite(p []byte) (int, error) {
 	if d.closed {
 		return 0, net.ErrClosed
 	}
-	n, err := transmit(d.fd, p)
+	n, err := d.move(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	}
@@ -94,27 +93,10 @@ func (d *descriptor) acknowledge() {
 	}
 }
 
-var rawCalls = trial.Int("RAW", 1) == 1
-
-func receive(fd int, p []byte) (int, error) {
-	if rawCalls {
-		return move(unix.SYS_RECVFROM, fd, p, 0)
-	}
-	n, err := unix.Read(fd, p)
-	return max(n, 0), err
-}
-
-func transmit(fd int, p []byte) (int, error) {
-	if rawCalls {
-		return move(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
-	}
-	n, err := unix.Write(fd, p)
-	return max(n, 0), err
-}
-
-// move makes a call that cannot block, so Go's scheduler need not hear of it.
-func move(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+// move receives or sends. That cannot block, so it is kept from Go's scheduler,
+// which would take a slow call for a blocked one and wake another thread.
+func (d *descriptor) move(call uintptr, p []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(d.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -145,20 +145,23 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	s := l.server
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
+	var rest time.Duration
 	for frames := new(wire.Ping).Append(nil); ; {
 		if len(frames) > 0 {
 			if _, err := conn.Write(frames); err != nil {
 				return err
 			}
+			time.Sleep(rest)
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames = new(wire.Ping).Append(frames[:0])
+			frames, rest = new(wire.Ping).Append(frames[:0]), 0
 		case <-l.due:
-			s.lock()
+			now := s.lock()
 			frames = s.core.AppendOutbound(frames[:0], l.index)
+			rest = s.core.Rest(now, len(frames))
 			s.unlock()
 		}
 	}

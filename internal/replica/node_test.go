@@ -310,6 +310,7 @@ func TestCatchingUpReadsAheadAndMissesNothing(t *testing.T) {
 		w.write("a", request+1, 1000)
 		w.write("a", request+1, 1000) // a duplicate, which is logged too
 	}
+	c.pass(TickInterval) // for the backup to apply them
 	r := c.connect(c.nodes[c.backup(1)])
 	for read, next := (wire.Read{MaxBytes: 5000}), uint64(1); next <= writes; {
 		r.frame(read.Append(nil))

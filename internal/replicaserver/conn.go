@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/gather"
 	"corvale.example/harrowgate/internal/pki"
 )
 
@@ -17,8 +16,7 @@ const (
 	// writeTimeout is how long the other end may leave a write unread.
 	writeTimeout = 10 * time.Second
 
-	recordSize = 16 << 10  // the most that one TLS record holds
-	socketSize = 256 << 10 // the most that one system call moves
+	recordSize = 16 << 10 // the most that one TLS record holds
 )
 
 // A conn is an authenticated connection. It has one reader and one sender.
@@ -34,17 +32,19 @@ type conn struct {
 func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c := &conn{socket: &socket{Conn: gather.New(raw)}}
+	c := &conn{socket: &socket{Conn: raw}}
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
 		c.peer, err = pki.PeerIdentity(c.tls.ConnectionState())
 	}
+	if err == nil {
+		err = c.socket.gather()
+	}
 	if err != nil {
 		c.close()
 		return nil, err
 	}
-	c.socket.Hold()
 	c.plain = bufio.NewWriterSize(c.tls, recordSize)
 	return c, nil
 }
@@ -57,60 +57,36 @@ func (c *conn) send(parts ...[]byte) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	gathered := 0
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, socketSize) {
+		for piece := range slices.Chunk(part, socketSize/4) {
+			if err := c.socket.flush(socketSize); err != nil {
+				return err
+			}
 			if _, err := c.plain.Write(piece); err != nil {
 				return err
 			}
-			if gathered += len(piece); gathered < socketSize {
-				continue
-			}
-			if err := c.socket.Flush(); err != nil {
-				return err
-			}
-			gathered = 0
 		}
 	}
 	if err := c.plain.Flush(); err != nil {
 		return err
 	}
-	if err := c.socket.Flush(); err != nil {
+	if err := c.socket.flush(1); err != nil {
 		return err
 	}
-	return c.socket.SetWriteDeadline(time.Time{})
+	return c.socket.SetWriteDeadline(time.Time{}) // or it would fail a later trySend
 }
 
-// trySend never waits. If it returns false, send will finish its work or say why it cannot.
+// trySend takes up to socketSize bytes, and never waits. If it returns false,
+// send must follow, to finish its work or say why it cannot.
 func (c *conn) trySend(parts [][]byte) bool {
 	for _, part := range parts {
 		_, _ = c.plain.Write(part) // Flush repeats the error
 	}
-	return c.plain.Flush() == nil && c.socket.TryFlush()
+	return c.plain.Flush() == nil && c.socket.tryFlush()
 }
 
 // close closes the socket itself, since TLS's goodbye could wait for a stalled peer.
 func (c *conn) close() { _ = c.socket.Close() }
-
-// A socket lies under TLS, which would make a system call for every record.
-type socket struct {
-	*gather.Conn
-	in *bufio.Reader // nil until readAhead
-}
-
-// readAhead spends memory on a connection that brings many bytes.
-func (s *socket) readAhead() {
-	if s.in == nil {
-		s.in = bufio.NewReaderSize(s.Conn, socketSize)
-	}
-}
-
-func (s *socket) Read(b []byte) (int, error) {
-	if s.in != nil {
-		return s.in.Read(b)
-	}
-	return s.Conn.Read(b)
-}
 
 // duplex writes out to c while read runs, and returns the first failure of either.
 func duplex(out *outbox, read func() error) error {

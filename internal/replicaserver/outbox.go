@@ -1,16 +1,13 @@
 package replicaserver
 
-import (
-	"sync"
+import "sync"
 
-	"corvale.example/harrowgate/internal/trial"
+// The goroutine that ran an event sends that event's messages itself, up to these
+// limits, because waking a connection's writer costs more than a small send.
+const (
+	inlineSends = 4
+	inlineBytes = socketSize
 )
-
-// The goroutine that ran an event sends that event's messages itself, up to
-// these limits, because waking a connection's writer takes longer than a send.
-var inlineSends = trial.Int("INLINE", 4)
-
-const inlineBytes = 256 << 10
 
 // An outbox holds the bytes that wait for one connection, so that no event ever
 // waits for the network.
@@ -26,7 +23,8 @@ type outbox struct {
 	bytes   int  // queued or being written
 	sending bool // some goroutine has the duty to empty it
 
-	taken      [][]byte // that goroutine's own
+	// That goroutine's own.
+	taken      [][]byte
 	takenBytes int
 }
 
@@ -55,7 +53,7 @@ func (s *server) post(o *outbox, parts ...[]byte) bool {
 	return o.put(parts...)
 }
 
-// dispatch sends what the outboxes hold, without waiting. It reorders its argument.
+// dispatch sees that what the outboxes hold is sent, and never waits. It overwrites its argument.
 func dispatch(outboxes ...*outbox) {
 	inline, room := outboxes[:0], inlineBytes
 	for _, o := range outboxes {
@@ -90,6 +88,7 @@ func (o *outbox) next() bool {
 	return o.take()
 }
 
+// take needs o.mu.
 func (o *outbox) take() bool {
 	o.taken, o.parts, o.takenBytes = o.parts, o.taken, o.bytes
 	o.sending = o.bytes > 0

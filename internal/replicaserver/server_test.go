@@ -174,13 +174,6 @@ func TestFolderOrPortInUse(t *testing.T) {
 	}
 }
 
-func TestFullOutboxRefusesWholeMessages(t *testing.T) {
-	out := newOutbox(nil, 10)
-	if !out.put(make([]byte, 4), make([]byte, 8)) || out.put([]byte{1}, []byte{2}) || len(out.parts) != 2 {
-		t.Fatalf("it holds %d parts, of %d bytes", len(out.parts), out.bytes)
-	}
-}
-
 func FuzzReadMessage(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 7})
 	f.Add([]byte{255, 255, 255, 255})

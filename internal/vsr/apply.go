@@ -9,6 +9,9 @@ import (
 // maxApplyJobs bounds the chunks of entries that wait for the state machine.
 const maxApplyJobs = 8
 
+// savedUpShare is the part of a chunk that is always worth a job.
+const savedUpShare = 4
+
 // An applier feeds committed entries to the state machine.
 type applier struct {
 	loading  bool // the state is being replaced by a checkpoint's
@@ -17,6 +20,7 @@ type applier struct {
 	finished Op
 	floor    uint64 // from Machine.Summary
 	jobs     int
+	rested   bool // it has started no job since the last tick
 
 	reading bool
 	retry   time.Duration // after a read met a hole
@@ -52,6 +56,10 @@ func (r *Replica) apply() {
 		next := a.started + 1
 		if !r.log.holds(next) {
 			r.replay(next)
+			return
+		}
+		// No write waits for a backup's applying, so a busy one saves up for a tick.
+		if r.mode == following && !a.rested && r.log.bytesAfter(a.started) < int64(r.cfg.ChunkBytes)/savedUpShare {
 			return
 		}
 		entries := r.log.entries(next, r.applicable(), int64(r.cfg.ChunkBytes))
@@ -93,7 +101,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		a.started, a.last = e.Op, e.Header
 		r.saver.owed += int64(e.Size())
 	}
-	a.jobs++
+	a.jobs, a.rested = a.jobs+1, false
 	var marks []mark
 	var floor uint64
 	r.run(LaneApply, "apply", func() error {

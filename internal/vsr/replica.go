@@ -99,6 +99,7 @@ func (r *Replica) Tick() {
 		r.mendHistory()
 		r.scrub()
 		r.release()
+		r.applier.rested = true
 		r.settle()
 	}
 }
