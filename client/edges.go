@@ -11,11 +11,13 @@ import (
 	"corvale.example/harrowgate/internal/wire"
 )
 
-// edges takes a list of edges in turn, and judges when to stop trying them.
+// edges takes a list of edges in turn, and judges when to stop trying them. Each
+// client has its own order, so a lost edge's clients spread over all the others.
 type edges struct {
 	transport  Transport
 	addrs      []string
 	current    int
+	stride     int   // shares no factor with len(addrs), so every edge has its turn
 	greeted    bool  // by any edge, ever
 	mismatches int   // handshakes in a row that failed on a certificate or version
 	trouble    error // why the last connection failed, if none has been greeted since
@@ -39,11 +41,24 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &TLSTransport{Config: cred.TLSConfig()}
 	}
-	return edges{transport: transport, addrs: addrs, current: rand.IntN(len(addrs))}, nil
+	return edges{transport: transport, addrs: addrs, current: rand.IntN(len(addrs)), stride: randomStride(len(addrs))}, nil
+}
+
+func randomStride(count int) int {
+	for {
+		stride := 1 + rand.IntN(count)
+		a, b := stride, count
+		for b != 0 {
+			a, b = b, a%b
+		}
+		if a == 1 {
+			return stride
+		}
+	}
 }
 
 func (e *edges) next() string {
-	e.current = (e.current + 1) % len(e.addrs)
+	e.current = (e.current + e.stride) % len(e.addrs)
 	return e.addrs[e.current]
 }
 

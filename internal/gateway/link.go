@@ -14,6 +14,10 @@ const (
 	dialTimeout    = 10 * time.Second
 	maxDialTimeout = handshakeTrips * maxTrip
 	maxDoublings   = 3
+	// After a connection has gone silent, the next edge may have been lost with
+	// it. So quickDials get only quickDial, or as long as the link needs.
+	quickDials = 2
+	quickDial  = 2 * time.Second
 	// minGreetingWait is the least wait for a greeting on an open connection.
 	// It doubles while greetings fail to come, to suit a busy edge.
 	minGreetingWait = 600 * time.Millisecond
@@ -91,7 +95,7 @@ func (c *Core) Link(now time.Duration) LinkAction {
 	switch {
 	case l.phase == down && now >= l.until:
 		l.phase, l.began, l.opened = dialing, now, Never
-		l.until = now + min(doubled(dialTimeout, l.slowDials), maxDialTimeout)
+		l.until = now + c.dialWait()
 		return Dial
 	case l.phase == dialing && now >= l.until && l.opened == Never:
 		l.slowDials++
@@ -104,6 +108,17 @@ func (c *Core) Link(now time.Duration) LinkAction {
 	}
 	c.Disconnected(now)
 	return HangUp
+}
+
+func (c *Core) dialWait() time.Duration {
+	slow := c.link.slowDials
+	if c.link.silences > 0 {
+		if slow < quickDials {
+			return min(max(quickDial, 2*handshakeTrips*c.pace.base()), maxDialTimeout)
+		}
+		slow -= quickDials
+	}
+	return min(doubled(dialTimeout, slow), maxDialTimeout)
 }
 
 func doubled(d time.Duration, times int) time.Duration { return d << min(times, maxDoublings) }

@@ -184,3 +184,18 @@ func TestSuspensionIsNotTakenForARoundTrip(t *testing.T) {
 	w.run(time.Second)
 	d.wantOutcomes(Acknowledged, Acknowledged)
 }
+
+func TestEdgesLostTogetherAreGivenUpQuickly(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	c := w.connected("gw").core
+	var waits []time.Duration
+	for now := w.now; len(waits) < quickDials+1; now = c.Deadline() {
+		if c.Link(now) == Dial {
+			waits = append(waits, c.Deadline()-now)
+		}
+		c.Poll(now, nil)
+	}
+	if waits[0] != quickDial || waits[quickDials-1] != quickDial || waits[quickDials] != dialTimeout {
+		t.Errorf("dials after a silence were given %v", waits)
+	}
+}

@@ -166,8 +166,9 @@ func (r *Report) addNotes(set *record.Set) {
 		note("Replicas %v were not read to the end.", unread)
 	}
 	for i, replica := range set.Observer.Replicas {
-		for _, s := range replica.Skipped {
-			note("Replica %d or its reader was away while commits %d to %d were retired, so its copy of them was not read.", i, s[0]+1, s[1])
+		if s := replica.Skipped; len(s) > 0 {
+			note("Replica %d or its reader was away while commits from %d to %d were retired, so its copy of some or all of them was not read.",
+				i, s[0][0]+1, s[len(s)-1][1])
 		}
 	}
 	if late := set.ShardsEnded - set.ObserverEnded; late > 0 {

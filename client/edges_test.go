@@ -1,0 +1,34 @@
+package client
+
+import (
+	"strconv"
+	"testing"
+
+	"corvale.example/harrowgate/internal/pki"
+)
+
+func TestClientsOfALostEdgeSpreadAndTryEveryOther(t *testing.T) {
+	addrs := make([]string, 12)
+	for i := range addrs {
+		addrs[i] = strconv.Itoa(i)
+	}
+	heirs := map[string]bool{}
+	for range 400 {
+		e, err := newEdges(addrs, nil, pki.RoleGateway, new(TLSTransport))
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.current = 0
+		tried := map[string]bool{e.next(): true}
+		heirs[addrs[e.current]] = true
+		for range addrs[1:] {
+			tried[e.next()] = true
+		}
+		if len(tried) != len(addrs) {
+			t.Fatalf("one round tried only %v", tried)
+		}
+	}
+	if len(heirs) < 4 {
+		t.Errorf("the first edge's clients all went to %v", heirs)
+	}
+}
