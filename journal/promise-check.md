@@ -44,9 +44,32 @@ here had a real power cut or partition. The longest that a gateway was passed ov
 To see that real loss is noticed, all five folders were rolled back: 11 rules broke, with 239 of 489
 acknowledgements false. That run is now a test.
 
+## Faults applied by someone else
+
+A second reading of the documents found that `record` could pass a cluster that had broken a promise. A following
+consumer that hung after a fault was only required to be right as far as it got. Rejoining was judged only for faults
+that the checker applied itself, and nothing looked at revocations, at state digests, or at a position that rose too far.
+Each is now checked, and fails on a doctored record.
+
+In one of three runs of `record`, with a primary and an edge paused for 7 s, 24 writes of two rebooted gateways without
+an outbox were reported as unknown just as the edge woke. None had run. `publish` through an edge that is waking did the
+same once in 12 tries. The likely cause is an old commit number in the edge's greeting, on which the writes were staked.
+
+## Released data
+
+Each package has golden files, but none showed that a whole cluster stored by a release opens. `test/testdata` now
+holds five killed replicas' folders and an outbox from `6189be7`, with what that build said of them (64 kB).
+Packing the keys as well would test credentials too, but they would expire, so the test makes new ones.
+
+Credentials and `node.toml` were tried by hand instead, in a rolling upgrade from `6189be7` to `c0c18d3` on one shared
+machine. Under that release's `record` and Python client, 56,012 and 19,860 records were each there once.
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
   show once. One clean run says little, so the report prints how often each rule applied.
 - The first reader made one call at a time, so a pause stopped it too. The deposed primary showed only after
   reads overlapped and an edge was paused along with the primary.
+- Letting the following consumer run on past the final readings made a sound run fail: it ended at a commit number
+  that they had not reached. The rule stayed, and the replicas are now read last. That was half of it: a long
+  HTTPS answer tells of nothing beyond its last record, so each final reading now takes a second call.

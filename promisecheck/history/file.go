@@ -26,6 +26,7 @@ type Event struct {
 	Inspection *Inspection `json:",omitzero"`
 	Position   *Position   `json:",omitzero"`
 	Table      *Table      `json:",omitzero"`
+	Access     *Access     `json:",omitzero"`
 	Fault      *Fault      `json:",omitzero"`
 	End        *End        `json:",omitzero"`
 }
@@ -51,7 +52,7 @@ func Create(path string, h Header) (*Writer, error) {
 	}
 	zip := gzip.NewWriter(file)
 	w := &Writer{start: time.Now(), file: file, zip: zip, encoder: json.NewEncoder(zip), records: map[Record]int{}}
-	h.Version = Version
+	h.Version, h.Start = Version, w.start
 	w.Add(Event{Header: &h})
 	return w, nil
 }
@@ -155,6 +156,7 @@ func (h *History) add(e Event) error {
 	keep(&h.Inspections, e.Inspection)
 	keep(&h.Positions, e.Position)
 	keep(&h.Tables, e.Table)
+	keep(&h.Accesses, e.Access)
 	keep(&h.Faults, e.Fault)
 	if e.End != nil {
 		h.End = e.End

@@ -21,6 +21,7 @@ type History struct {
 	Inspections []Inspection
 	Positions   []Position
 	Tables      []Table
+	Accesses    []Access
 	Faults      []Fault
 	End         *End
 }
@@ -28,6 +29,7 @@ type History struct {
 // A Header describes the cluster and the run.
 type Header struct {
 	Version  int
+	Start    time.Time // by the recorder's wall clock
 	Seed     uint64
 	Prefix   string // of every topic of the run
 	Replicas int
@@ -154,6 +156,7 @@ type Reading struct {
 	Records []int // indexes into History.Records
 	Fresh   bool  `json:",omitzero"` // it must hold every write acknowledged before Asked
 	Final   bool  `json:",omitzero"` // one replica's whole log, after the load
+	Follows bool  `json:",omitzero"` // a consumer that read from the start until it had all, or the settling time was up
 }
 
 // An Inspection is one replica's view of a credential.
@@ -169,14 +172,32 @@ type Inspection struct {
 // A Position is an acknowledged opening or raising of the run's named position.
 // They are made one at a time.
 type Position struct {
-	Raised uint64 // what it was raised to; 0 for an opening
-	Commit uint64
+	Raised  uint64 // what it was raised to; 0 for an opening
+	Commit  uint64
+	Highest uint64 `json:",omitzero"` // that any call has asked for, answered or not
 }
 
-// A Table is one replica's count of sessions.
+// A Table is one replica's status.
 type Table struct {
 	Replica  int
 	Sessions int
+	Status   string
+	View     uint64
+	Whole    bool
+	Commit   uint64
+	Digest   string
+	Final    bool `json:",omitzero"` // after the load, and time to heal
+}
+
+// Healed reports whether the replica serves, with a whole disk.
+func (t Table) Healed() bool { return t.Status == "normal" && t.Whole }
+
+// An Access is whether one node shut a credential out, after the load.
+type Access struct {
+	Credential string
+	Node       string
+	Revoked    bool // a revocation was acknowledged; otherwise none was tried
+	Refused    bool
 }
 
 // A Fault is one that the recorder applied and healed.

@@ -27,7 +27,7 @@ func (r *run) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reading := history.Reading{Reader: "the following consumer"}
+	reading := history.Reading{Reader: "the following consumer", Follows: true}
 	for {
 		batch, err := consumer.Next(ctx)
 		if err != nil {
@@ -42,6 +42,7 @@ func (r *run) follow(ctx context.Context) error {
 			reading.Records = append(reading.Records, r.log.Intern(raw.Sighting(record, got.Payload)))
 		}
 		reading.Through = batch.Through
+		r.followed.Store(int64(len(reading.Records)))
 	}
 }
 
@@ -67,13 +68,15 @@ func (r *run) poll(ctx context.Context, reader *raw.HTTPS) {
 // so that it lets retention drop none.
 func (r *run) movePosition(ctx, load context.Context, reader *raw.HTTPS) error {
 	target := fmt.Sprintf("%s?prefix=%snone/", r.name, r.header.Prefix)
+	var highest uint64
 	for rig.Sleep(load, 100*time.Millisecond) {
 		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPost, target); err == nil {
-			r.log.Add(history.Event{Position: &history.Position{Commit: commit}})
+			r.log.Add(history.Event{Position: &history.Position{Commit: commit, Highest: highest}})
 		}
 		to := r.newest.Load()
+		highest = max(highest, to)
 		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPut, fmt.Sprint(target, "&commit=", to)); err == nil {
-			r.log.Add(history.Event{Position: &history.Position{Raised: to, Commit: commit}})
+			r.log.Add(history.Event{Position: &history.Position{Raised: to, Commit: commit, Highest: highest}})
 		}
 	}
 	return r.insist(ctx, func(ctx context.Context) error {
@@ -82,14 +85,17 @@ func (r *run) movePosition(ctx, load context.Context, reader *raw.HTTPS) error {
 	})
 }
 
-func (r *run) countSessions(ctx context.Context) {
-	for rig.Sleep(ctx, time.Second) {
-		var status rig.Status
-		if r.cluster.Command(ctx, &status, "status") == nil {
-			for _, replica := range status.Replicas {
-				r.log.Add(history.Event{Table: &history.Table{Replica: replica.Index, Sessions: replica.Sessions}})
-			}
-		}
+// awaitFollower waits until the following consumer has as many records as the primary, or the settling time is up.
+func (r *run) awaitFollower(ctx context.Context, reader *raw.HTTPS) {
+	var all history.Reading
+	r.problem("counting the records", r.insist(ctx, func(ctx context.Context) (err error) {
+		all, err = reader.Read(ctx, r.anHTTPS(), r.header.Prefix, 0, -1)
+		return err
+	}))
+	ctx, cancel := context.WithTimeout(ctx, r.Settle)
+	defer cancel()
+	for r.followed.Load() < int64(len(all.Records)) && ctx.Err() == nil {
+		rig.Sleep(ctx, 20*time.Millisecond)
 	}
 }
 
@@ -97,8 +103,13 @@ func (r *run) readReplicas(ctx context.Context, reader *raw.HTTPS) {
 	for replica := range r.cluster.Replicas {
 		r.problem(fmt.Sprint("reading replica ", replica), r.insist(ctx, func(ctx context.Context) error {
 			reading, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, 0, replica)
+			if err != nil {
+				return err
+			}
+			// A long answer ends at its last record. Only a short one tells where the log ends.
+			rest, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, reading.Through, replica)
 			if err == nil {
-				reading.Final = true
+				reading.Records, reading.Through, reading.Final = append(reading.Records, rest.Records...), rest.Through, true
 				r.log.Add(history.Event{Reading: &reading})
 			}
 			return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,9 +46,10 @@ type run struct {
 	name    string  // sets the run's credentials and topics apart from any other's
 	slow    float64 // stretches every pause
 
-	acked   atomic.Uint64
-	newest  atomic.Uint64 // some recently acknowledged commit number
-	foreign atomic.Uint64 // some raw gateway's session
+	acked    atomic.Uint64
+	newest   atomic.Uint64 // some recently acknowledged commit number
+	foreign  atomic.Uint64 // some raw gateway's session
+	followed atomic.Int64  // how many records the following consumer has
 
 	mu       sync.Mutex
 	problems []string
@@ -69,8 +71,12 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	for i := range o.Gateways {
 		names = append(names, fmt.Sprint(r.name, "-", i))
 	}
+	issued := slices.Clone(names)
+	for i := range spares {
+		issued = append(issued, r.spare(i))
+	}
 	err := errors.Join(
-		cluster.Issue(ctx, filepath.Join(o.Scratch, "gateway"), "gateway", r.header.Prefix+"ok/", names...),
+		cluster.Issue(ctx, filepath.Join(o.Scratch, "gateway"), "gateway", r.header.Prefix+"ok/", issued...),
 		cluster.Issue(ctx, filepath.Join(o.Scratch, "consumer"), "consumer", r.header.Prefix, r.name))
 	if err != nil {
 		return err
@@ -85,13 +91,25 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	reader := raw.NewHTTPS(config, r.log)
 	defer reader.Close()
 
-	r.drive(ctx, names, reader)
-	r.readReplicas(ctx, reader)
+	following, stopFollowing := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	follower.Go(func() { r.problem("the following consumer", r.follow(following)) })
+	revoked := r.drive(ctx, names, reader)
+	r.awaitReplicas(ctx)
+	r.awaitFollower(ctx, reader)
+	stopFollowing()
+	follower.Wait()
+	r.readReplicas(ctx, reader) // last, so that no other reading ends beyond these
+	r.problem(r.spare(0), r.tryCredential(ctx, r.spare(0), false))
+	for _, name := range revoked {
+		r.problem(name, r.tryCredential(ctx, name, true))
+	}
 	r.log.Add(history.Event{End: &history.End{At: r.log.Now(), Problems: r.problems}})
 	return errors.Join(r.log.Close(), ctx.Err())
 }
 
-func (r *run) drive(ctx context.Context, names []string, reader *raw.HTTPS) {
+// drive runs the load, and returns the credentials that it revoked.
+func (r *run) drive(ctx context.Context, names []string, reader *raw.HTTPS) (revoked []string) {
 	load, stop := context.WithCancel(ctx)
 	defer stop()
 	var clients sync.WaitGroup
@@ -104,10 +122,10 @@ func (r *run) drive(ctx context.Context, names []string, reader *raw.HTTPS) {
 			launch(name, func() error { return runLibrary(ctx, load, a, i) })
 		}
 	}
-	launch("the following consumer", func() error { return r.follow(load) })
 	launch("the named position", func() error { return r.movePosition(ctx, load, reader) })
 	clients.Go(func() { r.poll(load, reader) })
-	clients.Go(func() { r.countSessions(load) })
+	clients.Go(func() { r.watchReplicas(load) })
+	clients.Go(func() { revoked = r.revoke(load) })
 	launch("the record", func() error {
 		for rig.Sleep(load, 200*time.Millisecond) {
 			if size, err := r.log.Size(); err != nil || size > maxFile {
@@ -124,6 +142,7 @@ func (r *run) drive(ctx context.Context, names []string, reader *raw.HTTPS) {
 	}
 	stop()
 	clients.Wait()
+	return revoked
 }
 
 func (r *run) problem(who string, err error) {

@@ -150,6 +150,12 @@ func (h *HTTPS) Position(ctx context.Context, addr, method, nameAndQuery string)
 	return got.Commit, err
 }
 
+// Admitted reports whether an edge answers the credential as it does a gateway's, about a session that nobody has.
+func (h *HTTPS) Admitted(ctx context.Context, addr string) bool {
+	got, err := h.call(ctx, http.MethodPost, fmt.Sprintf("%s/v1/sessions/%d/keep-alive", addr, uint64(1)<<50), nil)
+	return err == nil && (got.Result == "session_ended" || got.Result == "retry_later")
+}
+
 // Sighting returns a record as the history keeps it.
 func Sighting(r history.Record, payload []byte) history.Record {
 	id, _, _ := bytes.Cut(payload, []byte("\n"))

@@ -59,18 +59,20 @@ func Open(binary, dir string) (*Cluster, error) {
 }
 
 // Command runs an operator's command, and decodes what it prints into result, unless that is nil.
+// A command that fails may have printed a result too.
 func (c *Cluster) Command(ctx context.Context, result any, args ...string) error {
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.Binary, append(args, "--dir", c.Dir, "--json")...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
+	var decoding error
+	if result != nil {
+		decoding = json.Unmarshal(out, result)
+	}
 	if err != nil {
 		return fmt.Errorf("harrowgate %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	if result == nil {
-		return nil
-	}
-	return json.Unmarshal(out, result)
+	return decoding
 }
 
 // Issue writes NAME.pem for each name into the new folder out.
@@ -85,7 +87,12 @@ func (c *Cluster) Issue(ctx context.Context, out, role, topics string, names ...
 // Status is the part of "harrowgate status" that is used here.
 type Status struct {
 	Primary  int
-	Replicas []struct{ Index, Sessions int }
+	Replicas []struct {
+		Index, Sessions int
+		Status, Digest  string
+		View, Commit    uint64
+		Whole           bool
+	}
 }
 
 // Settle waits until every replica is normal.

@@ -86,6 +86,9 @@ func (c *checker) checkReadings() {
 		c.require(SameRecords, same == len(got) && same == len(want) && r.Through <= c.through,
 			"%s, asked at %v for (%d, %d], has %+v where the log, through %d, has %+v",
 			r.Reader, r.Asked, r.After, r.Through, got[same:min(same+1, len(got))], c.through, want[same:min(same+1, len(want))])
+		if r.Follows {
+			c.require(CatchesUp, len(got) >= len(c.log), "%s stopped at %d, with %d of %d records", r.Reader, r.Through, len(got), len(c.log))
+		}
 		if n := sort.Search(len(c.acks), func(i int) bool { return c.acks[i].at >= r.Asked }); r.Fresh && n > 0 {
 			c.require(Fresh, r.Through >= c.acks[n-1].commit, "%s, asked at %v, ends at %d, but %d had been acknowledged", r.Reader, r.Asked, r.Through, c.acks[n-1].commit)
 		}

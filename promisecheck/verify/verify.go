@@ -33,11 +33,14 @@ const (
 	Turns        Rule = "P8: no gateway waits on while others are served"
 	Recovers     Rule = "P1, P9: writes go on, and replicas rejoin, within the fault limits"
 	SameRecords  Rule = "reading: every replica and consumer shows the same records"
+	SameState    Rule = "replication: replicas at one commit number have one digest"
+	CatchesUp    Rule = "reading: a consumer that follows through the faults gets every record"
 	Fresh        Rule = "reading: HTTPS shows every write acknowledged before the call"
 	Numbering    Rule = "reading: commit numbers rise, and offsets count from 0"
 	Genuine      Rule = "reading: a record is what its credential sent"
-	PositionKept Rule = "reading: a named position never falls"
+	PositionKept Rule = "reading: a named position never falls, nor rises unasked"
 	Rights       Rule = "security: a write is refused exactly if its topic is not allowed"
+	StaysRevoked Rule = "security: an acknowledged revocation holds on every node, and for no other name"
 	Documented   Rule = "protocol: an answer has a documented result and status"
 	Complete     Rule = "record: every client finished, and every replica was read"
 )
@@ -45,7 +48,8 @@ const (
 // Rules lists every rule.
 var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan, Active, Capped, RequestOrder,
-	HandedOrder, TrueReceipt, Known, Settled, Turns, SameRecords, Fresh, Numbering, Genuine, PositionKept, Rights, Documented, Complete,
+	HandedOrder, TrueReceipt, Known, Settled, Turns, SameRecords, SameState, CatchesUp, Fresh, Numbering, Genuine, PositionKept,
+	Rights, StaysRevoked, Documented, Complete,
 }
 
 // A Report is the verdict on a record.
@@ -53,12 +57,14 @@ type Report struct {
 	Checked    map[Rule]int      // how often each rule applied; 0 means that the run says nothing about it
 	Violations map[Rule][]string // the evidence
 	Seen       map[string]int    // what happened in the run
+	Stalls     []string          // each second or more with no acknowledgement
 }
 
 // Check checks a record.
 func Check(h *history.History) *Report {
 	c := &checker{History: h, Report: &Report{Checked: map[Rule]int{}, Violations: map[Rule][]string{}, Seen: map[string]int{}}}
 	c.checkRun()
+	c.checkReplicas()
 	if !c.indexLog() {
 		return c.Report
 	}
@@ -69,6 +75,7 @@ func Check(h *history.History) *Report {
 	c.checkInspections()
 	c.checkLibrary()
 	c.checkReadings()
+	c.findStalls()
 	return c.Report
 }
 
@@ -85,6 +92,9 @@ func (r *Report) Print(w io.Writer) {
 	const examples = 5
 	for _, what := range sortedKeys(r.Seen) {
 		fmt.Fprintf(w, "%9d  %s\n", r.Seen[what], what)
+	}
+	for _, stall := range r.Stalls {
+		fmt.Fprintf(w, "%11s%s\n", "", stall)
 	}
 	fmt.Fprintln(w)
 	for _, rule := range Rules {
@@ -114,14 +124,11 @@ func (c *checker) checkRun() {
 		c.Seen["fault "+f.Name]++
 		c.require(Recovers, f.Stuck == "", "%s at %v (%s): %s", f.Name, f.From, f.Detail, f.Stuck)
 	}
-	for _, t := range c.Tables {
-		c.Seen["sessions at most"] = max(c.Seen["sessions at most"], t.Sessions)
-		c.require(Capped, t.Sessions <= c.Header.Slots, "replica %d has %d sessions in %d slots", t.Replica, t.Sessions, c.Header.Slots)
-	}
 	var floor uint64
 	for _, p := range c.Positions {
 		floor = max(floor, p.Raised)
 		c.require(PositionKept, p.Commit >= floor, "it is at %d after %d", p.Commit, floor)
+		c.require(PositionKept, p.Highest == 0 || p.Commit <= p.Highest, "it is at %d, and at most %d was asked for", p.Commit, p.Highest)
 		floor = max(floor, p.Commit)
 	}
 }

@@ -102,9 +102,14 @@ func newStory() *story {
 	s.setLog(record(11, 10, 1, "raw", "a"), record(14, 10, 3, "raw", "b"), record(16, 10, 4, "raw", "c"),
 		record(21, 20, 1, "library", "x"), record(22, 20, 2, "library", "y"), record(41, 40, 1, "raw", "e"))
 	s.Readings = append(s.Readings, history.Reading{Reader: "the primary", Asked: 55 * ms, After: 11, Through: 14, Records: []int{1}, Fresh: true})
+	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 41, Records: []int{0, 1, 2, 3, 4, 5}, Follows: true})
 	s.Inspections = []history.Inspection{{At: 120 * ms, Credential: "raw", Commit: 16, Session: 10, Nonce: "n1"}}
-	s.Positions = []history.Position{{Raised: 14, Commit: 14}, {Commit: 14}}
-	s.Tables = []history.Table{{Sessions: 2}}
+	s.Positions = []history.Position{{Raised: 14, Commit: 14}, {Commit: 14, Highest: 16}}
+	s.Tables = []history.Table{
+		{Sessions: 2, Status: "normal", Commit: 41, Digest: "aa"},
+		{Replica: 1, Status: "normal", Whole: true, Commit: 41, Digest: "aa", Final: true},
+	}
+	s.Accesses = []history.Access{{Credential: "thief", Revoked: true, Refused: true}, {Credential: "control"}}
 	s.Faults = []history.Fault{{Name: "cut"}}
 	s.End = &history.End{At: time.Minute}
 	return s
@@ -176,6 +181,13 @@ var doctorings = []struct {
 	{"a payload changes", Genuine, func(s *story) { s.Records[4].Sum++ }},
 	{"a record comes from nowhere", Genuine, func(s *story) { s.append(record(61, 60, 1, "raw", "ghost")) }},
 	{"a position falls", PositionKept, func(s *story) { s.Positions[1].Commit-- }},
+	{"a position runs ahead", PositionKept, func(s *story) { s.Positions[1].Commit = 17 }},
+	{"a consumer hangs", CatchesUp, func(s *story) { s.Readings[4].Through, s.Readings[4].Records = 14, []int{0, 1} }},
+	{"replicas diverge", SameState, func(s *story) { s.Tables[1].Digest = "bb" }},
+	{"a replica never rejoins", Recovers, func(s *story) { s.Tables[1].Status = "recovering" }},
+	{"a disk is never mended", Recovers, func(s *story) { s.Tables[1].Whole = false }},
+	{"a revocation is lost", StaysRevoked, func(s *story) { s.Accesses[0].Refused = false }},
+	{"everyone is shut out", StaysRevoked, func(s *story) { s.Accesses[1].Refused = true }},
 	{"a forbidden write runs", Rights, func(s *story) { s.append(record(61, 10, 2, "raw", "no")) }},
 	{"an allowed write is refused", Rights, func(s *story) { s.reply("write").Result = "refused" }},
 	{"a rejection has a 2xx status", Documented, func(s *story) { s.answer("retry earlier").Status = 200 }},
@@ -191,6 +203,15 @@ func TestATrueRecordPassesEveryRule(t *testing.T) {
 		if report.Checked[rule] == 0 || len(report.Violations[rule]) > 0 {
 			t.Errorf("%s: applied %d times, with violations %q", rule, report.Checked[rule], report.Violations[rule])
 		}
+	}
+}
+
+func TestStallsAreListed(t *testing.T) {
+	s := newStory()
+	s.Outcomes[1].At = 2031 * ms
+	want := []string{"no write was acknowledged for 1.831s, from 200ms (00:00:00 UTC)"}
+	if got := Check(&s.History).Stalls; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
