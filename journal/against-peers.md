@@ -37,13 +37,19 @@ Commit `dafb3fe` and `baseline`, alternately with the peers, in 5 s windows. [Pe
 | `dragonboat-session` | 301, 296, 279 | 29, 30, 32 | 217, 187, 174 | 172, 189, 217 | | |
 | `nats8-always` | 87, 72, 63 | 190, 205, 211 | 160, 132, 131 | 354, 476, 446 | | |
 
-**The first two rows overstate the gain.** Today's generator ran for 45 s against the old servers without finishing, all three
-times; we did not find out why. So `baseline` ran with its own generator and client, which took 28-39 s of CPU a million in W2
+**The first two rows overstate the gain.** Today's generator did not finish against the old servers ([why](#the-generator-and-the-old-servers)). So `baseline` ran with its own generator and client, which took 28-39 s of CPU a million in W2
 against 9-10. The table under "Speed" is the more modest comparison: about a fifth more in W2.
 
 In the second round the machine waited two to four times as long for its host's processors as in the others, and that round
 alone misses W2's targets. We count it. With the primary killed at 150,000 writes/s the longest gap was 8, 12 and 9 ms,
 and nobody reconnected or registered again.
+
+### The generator and the old servers
+
+The load had finished; it was counting the records that hung. Since `94984f7`, before the release, a consumer sends a new frame type,
+Follow. The old edge calls it malformed and hangs up, and the consumer dialled again for ever. That would have met any user whose client
+was newer than their edges, so a consumer now fails once every edge has said so (`a222877`). With `-read-back=false` the generator
+takes the count from status, and one generator serves both builds.
 
 ## Faults at 150,000 writes/s
 
@@ -90,3 +96,37 @@ The gaps of 74-293 ms did not come back in 26 runs with the full table, whose lo
 known. Two guesses were wrong or too small. The first checkpoint falls due at about the time of the kill, but with one
 after every 32 MiB the gap was 59, 43 and 52 ms, against 52, 37 and 41. And six views need not be slow: each
 view belongs to one replica, so a candidate skips up to four. One run passed six with a gap of 14 ms.
+
+### Like for like
+
+Those rows compared gateways that take turns with gateways that do not. Lapsed sessions fill the table without causing pressure, and
+idle ones in a small table cause it, so both can be held equal. All four have 1,000 gateways at 150,000 writes/s, and
+`-connections 1000 -window 2600ms`:
+
+| table | flags |
+|---|---|
+| 1,000 | `-lease 2s` |
+| 1,048,576 | `-lease 2s -settle 2s -idle-sessions 1048576` |
+| 2,000, taking turns | `-slots 2000 -idle-sessions 1000` |
+| 1,048,576, taking turns | `-idle-sessions 1047576` |
+
+The longest gap in the half second after the event, in ms, with the median in bold. The first two columns are `0a8a2a8` on a machine that
+ran nothing else, but whose host was busy. The others are `71c0364` on a shared one. Nobody reconnected.
+
+| table | handover | killed | killed again | frozen |
+|---|---|---|---|---|
+| 1,000 | 13, 11, 4, 9, 4, 8: **8.5** | 19, 15, 13, 13, 13, 15: **14** | | 152, 155, 141: **152** |
+| 1,048,576 | 3, 5, 4, 5, 11, 8: **5** | 10, 20, 7, 14, 10, 16: **12** | | 149, 152, 165: **152** |
+| 2,000, turns | 9, 13, 10, 7, 7, 6: **8** | 11, 11, 12, 12, 8, 14: **11.5** | 8, 13, 27, 10, 9, 12: **11** | 150, 137, 137: **137** |
+| 1,048,576, turns | 7, 4, 7, 4, 6, 4: **5** | 14, 17, 10, 24, 10, 24: **15.5** | 19, 18, 13, 18, 13, 18: **18** | 145, 143, 152: **145** |
+
+Only a kill is slower with the large table, by 4-7 ms, which is over 20%. We suspected the checkpoint that falls due then, but a handover
+meets the same one. The time passes before any replica can know: Linux frees a dead process's memory before it closes its sockets.
+In six more pairs, a spare connection to the primary closed this long after the signal:
+
+| table | resident, MiB | socket closed, ms | gap, ms |
+|---|---|---|---|
+| 2,000, turns | 132-141 | 6.5, 5.3, 7.9, 9.0, 6.4, 6.8: **6.7** | 12, 14, 16, 14, 13, 11: **13.5** |
+| 1,048,576, turns | 478-487 | 15.2, 10.5, 15.2, 8.1, 10.7, 8.7: **10.6** | 22, 16, 13, 15, 18, 16: **16** |
+
+That is the whole difference. The heap is already on huge pages, and noticing sooner would take a timeout of under 10 ms, so it stays.

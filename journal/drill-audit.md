@@ -53,8 +53,25 @@ Digests compare only if all readers cut the log at the same commit numbers, and 
 Only the last was built. Witnesses hold no positions, since a dead one's would fill the disks. The observer's trail by 5 s instead, and a
 witness that still misses records of a replica that never left makes that replica count as unread.
 
+## Was an evicted session active?
+
+The report counted evictions, and took the table's word that their leases had run out.
+
+| evidence | why not, or why |
+|---|---|
+| The table reports each victim's idle time | It is the same clock and the same rule that is to be checked. |
+| Evictions must not outnumber the gateways' silent leases | It sees victims that never return, but says little where many are silent, and fails a cluster that has other users. Not built. |
+| **The gateway's link** | A request cannot run before it is first sent, and log time never outruns real time. So a gateway that is told of its session's end less than a lease after that was wronged, by its own clock alone. |
+
+It adds one counter to a shard's record. Its limit is that it sees only a victim that uses the session again, and only when it is told:
+530 of 541 evictions in `evicted` at scale 0.02. With the lease cut to a millisecond behind the gateways' backs, a real cluster was caught for
+210 of 228, 192 of 212 and 187 of 212 evictions.
+
 ## What went wrong
 
+- **"Lost" meant "not read".** When the observer ran out of time, every write beyond it was reported lost. A shard now keeps each gateway's
+  last commit number (the record grew to 43.5 KiB). A write is lost only if the observer passed that, or read a later write of the gateway.
+  Otherwise the run fails as not checked in full.
 - **The first violation ever reported was the drill's own.** An overloaded full-scale run ended with 31 gateways whose
   replies differed from their records. The drill matched callbacks to writes by counting, and skipped the failures that a
   killed client reports. Where an acknowledged write stood behind a failed one, its reply went to the wrong write. Each

@@ -60,6 +60,20 @@ credential. Three runs, on one core of an AMD EPYC machine that was heavily shar
 A table a thousand times larger costs about a quarter more, from cache misses. Checkpoints grow slightly as
 commit numbers need longer varints.
 
+### In real replicas
+
+`peers churn` in `bench/peers` makes the same registrations through five replica processes, speaking to the primary
+as an edge does, and checks each answer. The machine was shared. This is the primary at `2b5f196`, in one run each:
+
+| slots | resident MiB after 1, 2, 4, 6 and 10 million | checkpoint file MiB after 4, 6 and 10 million | thousand a second in the last million |
+|---|---|---|---|
+| 1,000 | 412, 483, 489, 489, 489 | 55.2, 55.2, 55.2 | 372, and as many refused: an entry's registrations outnumber the slots |
+| 65,536 | 389, 486, 487, 489, 489 | 58.3, 59.7, 59.7 | 841 |
+| 1,048,576 | 379, 652, 751, 753, 755 | 120.9, 127.3, 127.3 | 711 |
+
+Three more runs at the default cap ended at 501, 503 and 505 MiB, with checkpoints of 59.6-59.7 MiB. Before
+[garbage was capped](memory-in-overload.md), memory levelled off at 728 MiB.
+
 ## Details that took thought
 
 - **Counting lapsed sessions.** Admission needs free plus lapsed slots after every entry. A cursor over the
