@@ -125,10 +125,12 @@ func (c *Core) Rest(now time.Duration, sent int) time.Duration {
 	if sent == 0 || sent >= ampleBytes || len(c.outbox.batches) == 0 {
 		return 0
 	}
-	if rest := (now - c.outbox.batches[0].began) / 2; rest >= minRest {
-		return min(rest, maxRest)
+	waited := now - c.outbox.batches[0].began
+	// An edge that fills ample batches within minRest would only hold its clients up.
+	if waited/2 < minRest || c.outbox.flyingBytes >= ampleBytes*int(waited/minRest) {
+		return 0
 	}
-	return 0
+	return min(waited/2, maxRest)
 }
 
 func (o *outbox) due() bool { return o.sent < len(o.batches) && o.flyingBytes < maxFlyingBytes }

@@ -23,6 +23,21 @@ func TestManyGatewaysShareOneBatch(t *testing.T) {
 	w.requireIdle()
 }
 
+func TestOnlyAThinLinkRests(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	a, b := w.registered("a"), w.registered("b")
+	a.submit(1)
+	w.take()
+	if rest := w.core.Rest(w.now+4*minRest, 100); rest != 2*minRest {
+		t.Fatalf("a thin link rests for %v, want %v", rest, 2*minRest)
+	}
+	b.submitWrites(1, writeOf("t", strings.Repeat("x", 4*ampleBytes)))
+	w.take()
+	if rest := w.core.Rest(w.now+4*minRest, 100); rest != 0 {
+		t.Fatalf("a busy link rests for %v", rest)
+	}
+}
+
 func TestFailoverIsOneSlowReply(t *testing.T) {
 	w := newWorld(t, 100, Config{MaxBatchBytes: 1})
 	g := w.registered("g")
