@@ -39,11 +39,7 @@ func (t *Table) Prefetch() {
 	}
 	t.slots.Prefetch(p, registering, false)
 	t.history.Prefetch(p, registering, false)
-	for _, r := range t.slots.Prefetch(p, u.hashes[WillRequest], true) {
-		if s := t.slots.At(r); s.ring != 0 {
-			p.Keep(t.rings.At(s.ring)[s.watermark%MaxWindow].value)
-		}
-	}
+	t.slots.Prefetch(p, u.hashes[WillRequest], true)
 	t.slots.Prefetch(p, closing, true)
 	t.history.Prefetch(p, closing, true)
 	u.hashes = [intents][]uint64{WillRegister: registering[:0], WillRequest: u.hashes[WillRequest][:0], WillClose: closing[:0]}

@@ -45,8 +45,8 @@ func (x *Index) Prefetch(p *Prefetcher, hashes []uint64) []Ref {
 }
 
 // Prefetch loads the elements whose keys have these Hashes. If they are going
-// to be used or removed, it loads their neighbours too. Its result is as for an Index.
-func (l *LRU[T]) Prefetch(p *Prefetcher, hashes []uint64, moving bool) []Ref {
+// to be used or removed, it loads their neighbours too.
+func (l *LRU[T]) Prefetch(p *Prefetcher, hashes []uint64, moving bool) {
 	refs := l.index.Prefetch(p, hashes)
 	var sum Ref
 	for _, r := range refs {
@@ -60,7 +60,6 @@ func (l *LRU[T]) Prefetch(p *Prefetcher, hashes []uint64, moving bool) []Ref {
 		}
 	}
 	p.Keep(uint64(sum))
-	return refs
 }
 
 // AppendOldest appends the Hashes of the keys of the n oldest elements.
