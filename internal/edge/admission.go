@@ -119,6 +119,10 @@ func (c *Core) apply(now time.Duration, t ticket, s *summary, body []byte) (bega
 	if began || a.waitsWith(s.nonce) && len(a.waiters) < maxApplication {
 		w, kept = c.keep(now, t, s, body)
 	}
+	if !kept && began && t.conn.style == Stream {
+		// Turned away, it would lose the race for room to those just served.
+		w, kept = c.keepBare(now, t, body)
+	}
 	if !kept {
 		c.finish(t)
 		c.retryLater(t.conn, s, c.hint(now, a))

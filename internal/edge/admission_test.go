@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,6 +143,27 @@ func TestAFullQueueAnswersAtOnce(t *testing.T) {
 	w.settle()
 	queued.expect("")
 	refused.expect("retry_later")
+}
+
+func TestBacklogsTooLargeToHoldStillWaitInLine(t *testing.T) {
+	w := newWorld(t, 1, Config{MaxWaitingBytes: 1200})
+	holder := w.registered("holder")
+	held, bare := w.gateway("held"), w.gateway("bare")
+	for _, g := range []*client{held, bare} {
+		g.submitWrites(1, writeOf("t", strings.Repeat("x", 600)))
+		w.pass(20 * time.Millisecond)
+		g.expect("")
+	}
+	holder.close()
+	w.settle()
+	held.expect("1:applied")
+	held.close()
+	w.settle()
+	bare.expect("registered")
+	bare.submit(1)
+	w.settle()
+	bare.expect("1:applied")
+	w.requireIdle()
 }
 
 func TestAFleetLargerThanTheTableTakesEvenTurns(t *testing.T) {

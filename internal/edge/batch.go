@@ -69,14 +69,8 @@ func (c *Core) forward(now time.Duration, t ticket, s *summary, body []byte) {
 
 // probe asks the primary whether a registration needs a slot.
 func (c *Core) probe(now time.Duration, conn *Conn, body []byte) {
-	m := &c.submit
-	if err := m.Decode(body); err != nil {
-		panic("edge: a checked registration does not decode: " + err.Error())
-	}
-	m.First, m.Writes = 0, m.Writes[:0]
-	c.frame = m.AppendBody(c.frame[:0])
 	c.stats.Probes++
-	c.add(now, probeLane, ticket{conn: conn}, wire.Command{Kind: wire.KindSubmit, Body: c.frame})
+	c.add(now, probeLane, ticket{conn: conn}, wire.Command{Kind: wire.KindSubmit, Body: c.withoutWrites(body)})
 }
 
 func (c *Core) add(now time.Duration, l lane, t ticket, cmd wire.Command) {

@@ -66,12 +66,42 @@ func (c *Core) finish(t ticket) {
 }
 
 // keep copies a command that has to wait. It reports false if there is no room.
+// The last quarter is for registrations without writes, which are small enough
+// for every connection to have one waiting.
 func (c *Core) keep(now time.Duration, t ticket, s *summary, body []byte) (waiter, bool) {
-	if c.waitingBytes+t.size > c.config.MaxWaitingBytes {
+	limit := c.config.MaxWaitingBytes
+	if s.writes > 0 {
+		limit -= limit / 4
+	}
+	if c.waitingBytes+t.size > limit {
 		return waiter{}, false
 	}
 	c.waitingBytes += t.size
 	return waiter{ticket: t, summary: *s, body: slices.Clone(body), arrived: now}, true
+}
+
+// keepBare keeps a registration less its writes, which its client sends again
+// once it is granted.
+func (c *Core) keepBare(now time.Duration, t ticket, body []byte) (waiter, bool) {
+	bare, full := c.withoutWrites(body), t.size
+	s := summarize(&c.submit, 0)
+	t.size = len(bare) + commandOverhead
+	w, kept := c.keep(now, t, &s, bare)
+	if kept {
+		t.conn.credential.pendingBytes -= full - t.size
+	}
+	return w, kept
+}
+
+// withoutWrites leaves a registration, less its writes, in the scratch space.
+func (c *Core) withoutWrites(body []byte) []byte {
+	m := &c.submit
+	if err := m.Decode(body); err != nil {
+		panic("edge: a checked registration does not decode: " + err.Error())
+	}
+	m.First, m.Writes = 0, m.Writes[:0]
+	c.frame = m.AppendBody(c.frame[:0])
+	return c.frame
 }
 
 // discardFrom drops the waiters that came on conn.
