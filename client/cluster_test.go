@@ -90,8 +90,14 @@ func TestOnRealProcesses(t *testing.T) {
 		ctx := localtest.Context(t)
 		transport := &deafTransport{applied: make(chan struct{}, 4)}
 		transport.Config = issue(t, cluster.Authority, "gw", pki.RoleGateway).TLSConfig()
+		// An earlier run leaves a commit number, so the writes ride on the registration.
+		cfg := Config{Edges: edges, Transport: transport, Outbox: new(MemoryOutbox)}
+		earlier, err := Dial(ctx, cfg)
+		check(t, err)
+		_, err = earlier.Register(ctx)
+		check(t, errors.Join(err, earlier.Close(ctx)))
 		transport.deaf.Store(true)
-		c, err := Dial(ctx, Config{Edges: edges, Transport: transport})
+		c, err := Dial(ctx, cfg)
 		check(t, err)
 		defer c.Kill()
 		j := new(journal)

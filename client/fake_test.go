@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
 	"corvale.example/harrowgate/internal/wire"
 )
@@ -51,8 +53,15 @@ func (f *fake) set(to faults) { f.with(func() { f.faults = to }) }
 
 func (f *fake) endSession() { f.with(func() { f.cluster.EndSession(time.Since(f.born), "gw") }) }
 
+// client returns a client that has seen a commit number, so its first writes
+// ride. If it is to have no outbox, it is lent one only to learn the number.
 func (f *fake) client(cfg Config) *Client {
 	f.t.Helper()
+	outbox := cfg.Outbox
+	if outbox == nil {
+		state := encodeState(gateway.State{Cluster: f.cluster.ID, Commit: 1}, "")
+		cfg.Outbox, cfg.MaxQueued = &MemoryOutbox{content: Snapshot{State: state}}, cmp.Or(cfg.MaxQueued, defaultMaxQueued)
+	}
 	if cfg.Transport = f; cfg.Edges == nil {
 		cfg.Edges = []string{"edge"}
 	}
@@ -62,6 +71,9 @@ func (f *fake) client(cfg Config) *Client {
 	}
 	f.t.Cleanup(c.Kill)
 	time.Sleep(2 * fakeTrip)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outbox = outbox
 	return c
 }
 

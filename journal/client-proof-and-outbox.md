@@ -24,6 +24,23 @@ Always registering without writes would avoid the last two, and doubles the wait
 client cannot see the cluster's horizon, so with a receipt store that is far too small its first such write
 is still unknown. `TestWritesStopRidingOnceTheClusterForgetsTooFast` shows it.
 
+## A greeting is not recent knowledge
+
+The promise check found writes that ended unknown and had never run. A gateway with no saved state took its
+`since` from the greeting of an edge that had been paused or cut off. If its credential had ended three
+sessions since that commit, the cluster held too few receipts to say that the nonce had never had one.
+Our wrong guess was that a number just received is a recent number. Each run of `publish` is such a gateway.
+
+| option | for | against |
+|---|---|---|
+| **a first registration without writes** | Exact: nothing is staked on the greeting, and the answer brings a number past the credential's sessions. | One more round trip and two more messages, once for each start without saved state and each change of cluster. |
+| an edge that refuses to greet while it lags | No round trip. | Only a heuristic, since an edge that has just woken does not know that it lags. It would turn gateways away in an outage. |
+
+Only the first was built, in both clients. If that bare registration is `stale` without *known*, the client
+cannot tell lag from a small receipt store, and stays wary as above. A wary client saves no commit number,
+or a reboot would turn the greeting's into a trusted one. `TestFirstWritesDoNotRideOnALaggingGreeting` covers
+each way to start.
+
 ## An outbox belongs to a name
 
 Writing the `publish` command exposed a double that the protocol cannot see. Open an outbox with another

@@ -88,6 +88,9 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 		return nil, fmt.Errorf("the saved state has %d writes in flight, but only %d were saved", saved.Numbered, len(writes))
 	}
 	c := &Core{cfg: cfg, state: saved, link: link{lease: defaultLease}}
+	if saved.Commit == 0 {
+		c.wary = 1 // a greeting may come from an edge that lags
+	}
 	for _, w := range writes {
 		c.Add(w)
 	}
@@ -171,8 +174,15 @@ func (c *Core) Leave() { c.leaving, c.hold = true, false }
 // Left reports that nothing is pending and the cluster has confirmed the close.
 func (c *Core) Left() bool { return c.Pending() == 0 && !c.state.active() && c.open == 0 }
 
-// State returns what Effects.Save asks the host to store.
-func (c *Core) State() State { return c.state }
+// State returns what Effects.Save asks the host to store. It has no commit
+// number while the core is wary, so that a reboot does not end the wariness.
+func (c *Core) State() State {
+	s := c.state
+	if c.wary > 0 {
+		s.Commit = 0
+	}
+	return s
+}
 
 // Stats returns the core's counters.
 func (c *Core) Stats() Stats { return c.stats }

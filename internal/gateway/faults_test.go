@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -217,6 +218,55 @@ func TestWritesStopRidingOnceTheClusterForgetsTooFast(t *testing.T) {
 		w.run(time.Second)
 	}
 	a.wantOutcomes(Unknown, Acknowledged, Acknowledged, Acknowledged)
+}
+
+func TestFirstWritesDoNotRideOnALaggingGreeting(t *testing.T) {
+	for name, start := range map[string]func(*device){
+		"no saved state":  func(d *device) { d.saved = nil },
+		"no saved commit": func(d *device) { d.saved = (&State{Cluster: d.cluster.ID}).Append(nil) },
+		"another cluster": func(d *device) { d.saved = (&State{Cluster: [16]byte{9}, Commit: 500}).Append(nil) },
+		"saved after only a greeting": func(d *device) {
+			d.saved = nil
+			d.reboot()
+			d.run(time.Second)
+			state := d.core.State()
+			d.saved = state.Append(nil)
+		},
+	} {
+		// Up to two sessions later, a stale answer is known. After more it is not.
+		for sessions := range 6 {
+			t.Run(fmt.Sprint(name, "/", sessions), func(t *testing.T) {
+				w := newWorld(t, 1, nil)
+				d := w.connected("gw")
+				d.greeting = w.cluster.Greeting()
+				earlier := numbered("w", sessions)
+				for _, payload := range earlier {
+					d.write(payload)
+					w.run(time.Minute) // its idle session is closed
+				}
+				start(d)
+				d.reboot()
+				d.write("new")
+				w.run(time.Second)
+				d.wantOutcomes(times(sessions+1, Acknowledged)...)
+				w.wantStored(append(earlier, "new")...)
+			})
+		}
+	}
+}
+
+func TestOnlyTheFirstVisitOfANewClientTakesTwoRoundTrips(t *testing.T) {
+	w := newWorld(t, 1, slots(1))
+	d := w.connected("gw")
+	d.saved = nil
+	d.reboot()
+	w.run(time.Second)
+	for i, trips := range []time.Duration{2, 1} {
+		d.write(fmt.Sprint(i))
+		w.run(trips * d.rttMax)
+		d.wantOutcomes(times(i+1, Acknowledged)...)
+		w.run(time.Second)
+	}
 }
 
 func TestAnotherClusterMakesWritesInFlightUnknown(t *testing.T) {

@@ -77,7 +77,7 @@ func (c *Core) changeCluster(id [16]byte) {
 	if c.state.active() {
 		c.giveUp()
 	}
-	c.state, c.open = State{Cluster: id}, 0
+	c.state, c.open, c.wary = State{Cluster: id}, 0, max(c.wary, 1)
 }
 
 func extendDigest(digest, checksum uint64) uint64 {

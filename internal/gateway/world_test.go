@@ -90,6 +90,7 @@ type device struct {
 	rttMin, rttMax time.Duration
 	out, in        path
 	edgeDelay      time.Duration // added to each dial
+	greeting       []byte        // if set, sent in place of a current one
 	dropSubmits    bool
 	tamper         func(*wire.Answer)
 	onFinish       func(Finished)
@@ -105,8 +106,10 @@ type device struct {
 	outcomes []Finished
 }
 
+// device returns a device that has seen a commit number, so its first writes ride.
 func (w *world) device(name string, rtt time.Duration) *device {
 	d := &device{world: w, name: name, window: wire.MaxWindow, rttMin: rtt, rttMax: rtt}
+	d.saved = (&State{Cluster: w.cluster.ID, Commit: 1}).Append(nil)
 	d.reboot()
 	return d
 }
@@ -196,7 +199,11 @@ func (d *device) dial() {
 		if conn == d.conn {
 			d.core.Opened(d.now)
 			d.step()
-			d.answer(conn, d.in, d.cluster.Greeting())
+			greeting := d.greeting
+			if greeting == nil {
+				greeting = d.cluster.Greeting()
+			}
+			d.answer(conn, d.in, greeting)
 		}
 	})
 }

@@ -62,6 +62,7 @@ class Publisher:
         self._seen = 0
         self._seen_at = -math.inf
         self._unknown_at = -math.inf
+        self._first = True  # No registration has been made with this cluster, and a greeting may lag.
         self._finished = wire.NO_NONCE
         self._unconfirmed_close = 0
         self._session: _Session | None = None
@@ -90,7 +91,7 @@ class Publisher:
     def connected(self, greeting: wire.Greeting, round_trip: float, now: float) -> None:
         if greeting.cluster != self._cluster:
             self._abandon("the edge now serves another cluster")
-            self._cluster, self._seen = greeting.cluster, 0
+            self._cluster, self._seen, self._first = greeting.cluster, 0, True
             self._finished, self._unconfirmed_close = wire.NO_NONCE, 0
         self._lease = greeting.lease / 1000
         self.round_trip = RoundTrip(round_trip)
@@ -140,7 +141,8 @@ class Publisher:
                 secrets.token_bytes(16), self._seen, self._window, self._finished
             )
             fresh = now - self._seen_at < FRESH_SECONDS < now - self._unknown_at
-            self._session = _Session(registration, writes_may_ride=fresh, answered_at=now)
+            self._session = _Session(registration, writes_may_ride=fresh and not self._first, answered_at=now)
+            self._first = False
         request = self._submit(self._session, now) if self._session else self._goodbye()
         if request and not self.awaits_answer():
             self._repeat_at = now + self.round_trip.timeout()

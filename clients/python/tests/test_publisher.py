@@ -18,12 +18,14 @@ def applied(request: int) -> Reply:
 
 class PublisherTest(unittest.TestCase):
     def setUp(self) -> None:
-        """Three writes and a window of two; the registration has gone out with the first two."""
+        """Three writes and a window of two; the second registration has gone out with the first two."""
         self.publisher = Publisher(window=2)
         self.entries = [Entry(wire.write("t", bytes([i]))) for i in range(3)]
         self.writes = [entry.write for entry in self.entries]
         self.publisher.waiting.extend(self.entries)
         self.publisher.connected(GREETING, 0.01, now=0)
+        self.nonce = self.publisher.poll(0)[0][NONCE]
+        self.answer(Result.STALE, session=0, commit=GREETING.commit, receipt=wire.Receipt(0, 0, 0, 0))
         self.sent = self.publisher.poll(0)
         self.nonce = self.sent[0][NONCE]
 
@@ -80,6 +82,15 @@ class PublisherTest(unittest.TestCase):
         self.assertNotEqual(sent[0][NONCE], self.nonce)
         self.assertEqual(sent, list(wire.submit(wire.Registration(sent[0][NONCE], 110, 2, bytes(16)), 0, [])))
 
+    def test_no_write_rides_on_a_first_greeting(self) -> None:
+        self.publisher = Publisher(window=2)
+        entry = Entry(self.writes[0])
+        self.publisher.waiting.append(entry)
+        self.publisher.connected(GREETING, 0.01, now=0)
+        self.nonce = self.publisher.poll(0)[0][NONCE]
+        self.answer(Result.STALE, session=0)
+        self.assertIsNone(entry.outcome)
+
     def test_a_conflict_leaves_the_session(self) -> None:
         self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))
         self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
@@ -88,7 +99,9 @@ class PublisherTest(unittest.TestCase):
         self.publisher.connected(wire.Greeting(b"b" * 16, 5, 30_000), 0.01, now=0)
         sent = self.publisher.poll(0)
         registration = wire.Registration(sent[0][NONCE], 5, 2, bytes(16))
-        self.assertEqual(sent, list(wire.submit(registration, 1, self.writes[2:])))
+        self.assertEqual(sent, list(wire.submit(registration, 0, [])))
+        self.answer(Result.REGISTERED, 0, nonce=registration.nonce)
+        self.assertEqual(self.publisher.poll(0), list(wire.submit(SESSION, 1, self.writes[2:])))
         self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
 
     def test_a_turn_ends_with_a_quiet_close_and_a_new_registration(self) -> None:
