@@ -53,14 +53,18 @@ func (f *fake) set(to faults) { f.with(func() { f.faults = to }) }
 
 func (f *fake) endSession() { f.with(func() { f.cluster.EndSession(time.Since(f.born), "gw") }) }
 
-// client returns a client that has seen a commit number, so its first writes
-// ride. If it is to have no outbox, it is lent one only to learn the number.
+// seen is an outbox's content once its client has seen a commit number, so
+// that its first writes ride on the registration.
+func (f *fake) seen() Snapshot {
+	return Snapshot{State: encodeState(gateway.State{Cluster: f.cluster.ID, Commit: 1}, "")}
+}
+
+// client lends an outbox to a client that has none, only to start it from seen.
 func (f *fake) client(cfg Config) *Client {
 	f.t.Helper()
 	outbox := cfg.Outbox
 	if outbox == nil {
-		state := encodeState(gateway.State{Cluster: f.cluster.ID, Commit: 1}, "")
-		cfg.Outbox, cfg.MaxQueued = &MemoryOutbox{content: Snapshot{State: state}}, cmp.Or(cfg.MaxQueued, defaultMaxQueued)
+		cfg.Outbox, cfg.MaxQueued = &MemoryOutbox{content: f.seen()}, cmp.Or(cfg.MaxQueued, defaultMaxQueued)
 	}
 	if cfg.Transport = f; cfg.Edges == nil {
 		cfg.Edges = []string{"edge"}

@@ -65,6 +65,7 @@ func (o *slowOutbox) Commit(c Change) error {
 func TestNothingIsSentBeforeItIsSavedAndWritesShareCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, outbox := newFake(t, nil), new(slowOutbox)
+		outbox.content = f.seen()
 		c := f.client(Config{Outbox: outbox})
 		new(journal).publish(t, c, names(100)...)
 		time.Sleep(time.Second - time.Millisecond)
@@ -84,7 +85,7 @@ func TestNothingIsSentBeforeItIsSavedAndWritesShareCommits(t *testing.T) {
 func TestFailedCommitStopsTheClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, full := newFake(t, nil), errors.New("no space left")
-		c := f.client(Config{Outbox: &slowOutbox{err: full}})
+		c := f.client(Config{Outbox: &slowOutbox{MemoryOutbox: MemoryOutbox{content: f.seen()}, err: full}})
 		_, err := c.Publish(t.Context(), "t", []byte("1"))
 		wantError(t, err, MayHaveRun, full)
 		if err := c.Close(t.Context()); !errors.Is(err, full) {

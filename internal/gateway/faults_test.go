@@ -261,9 +261,9 @@ func TestOnlyTheFirstVisitOfANewClientTakesTwoRoundTrips(t *testing.T) {
 	d.saved = nil
 	d.reboot()
 	w.run(time.Second)
-	for i, trips := range []time.Duration{2, 1} {
+	for i, wait := range []time.Duration{2 * d.rttMax, d.rttMax} {
 		d.write(fmt.Sprint(i))
-		w.run(trips * d.rttMax)
+		w.run(wait)
 		d.wantOutcomes(times(i+1, Acknowledged)...)
 		w.run(time.Second)
 	}
