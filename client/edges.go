@@ -16,8 +16,8 @@ import (
 type edges struct {
 	transport  Transport
 	addrs      []string
-	current    int
-	stride     int   // shares no factor with len(addrs), so every edge has its turn
+	order      []int // of addrs
+	current    int   // in order
 	greeted    bool  // by any edge, ever
 	mismatches int   // handshakes in a row that failed on a certificate or version
 	trouble    error // why the last connection failed, if none has been greeted since
@@ -41,26 +41,15 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &TLSTransport{Config: cred.TLSConfig()}
 	}
-	return edges{transport: transport, addrs: addrs, current: rand.IntN(len(addrs)), stride: randomStride(len(addrs))}, nil
-}
-
-func randomStride(count int) int {
-	for {
-		stride := 1 + rand.IntN(count)
-		a, b := stride, count
-		for b != 0 {
-			a, b = b, a%b
-		}
-		if a == 1 {
-			return stride
-		}
-	}
+	return edges{transport: transport, addrs: addrs, order: rand.Perm(len(addrs))}, nil
 }
 
 func (e *edges) next() string {
-	e.current = (e.current + e.stride) % len(e.addrs)
-	return e.addrs[e.current]
+	e.current = (e.current + 1) % len(e.order)
+	return e.addr()
 }
+
+func (e *edges) addr() string { return e.addrs[e.order[e.current]] }
 
 func (e *edges) succeeded() { e.greeted, e.trouble = true, nil }
 
@@ -69,7 +58,7 @@ func (e *edges) succeeded() { e.greeted, e.trouble = true, nil }
 // edge has failed its handshake and none was ever reached. Once one has been,
 // a failed handshake is more likely the operator's passing mistake.
 func (e *edges) failed(err error) error {
-	e.trouble = fmt.Errorf("edge %s: %w", e.addrs[e.current], err)
+	e.trouble = fmt.Errorf("edge %s: %w", e.addr(), err)
 	if e.mismatches++; !mismatched(err) {
 		e.mismatches = 0
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -18,9 +19,9 @@ func TestClientsOfALostEdgeSpreadAndTryEveryOther(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		e.current = 0
+		e.current = slices.Index(e.order, 0)
 		tried := map[string]bool{e.next(): true}
-		heirs[addrs[e.current]] = true
+		heirs[e.addr()] = true
 		for range addrs[1:] {
 			tried[e.next()] = true
 		}
@@ -28,7 +29,7 @@ func TestClientsOfALostEdgeSpreadAndTryEveryOther(t *testing.T) {
 			t.Fatalf("one round tried only %v", tried)
 		}
 	}
-	if len(heirs) < 4 {
+	if len(heirs) < len(addrs)-1 {
 		t.Errorf("the first edge's clients all went to %v", heirs)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	maxDoublings   = 3
 	// After a connection has gone silent, the next edge may have been lost with
 	// it. So quickDials get only quickDial, or as long as the link needs.
-	quickDials = 2
+	quickDials = 8
 	quickDial  = 2 * time.Second
 	// minGreetingWait is the least wait for a greeting on an open connection.
 	// It doubles while greetings fail to come, to suit a busy edge.
