@@ -51,8 +51,8 @@ at a median of 1.1 ms.
 
 28 µs is not 15. In `perf`, 59% of it is in the kernel, and 42% in `write` alone, which on loopback also runs the
 receiver's side of TCP and wakes it. The kernel's share alone is over the aim. The rest is flat: the first
-touch of each of a connection's objects, in turn. Fewer system calls (`io_uring`) would not shorten TCP's path, and were
-not tried. What does help is several writes in a frame or a packet: 4 µs each.
+touch of each of a connection's objects, in turn. Fewer system calls (`io_uring`) do not shorten TCP's path, and
+[gained nothing](write-path.md#the-floor). What does help is several writes in a frame or a packet: 4 µs each.
 
 HTTPS takes 114-125 µs a write, mostly in `net/http` and the scheduler: 89,000-96,000 writes/s on two edges with
 `-https -connections 500`, at a p99 of 14-15 ms. A full handshake takes about 1 ms of CPU on a busy machine.
