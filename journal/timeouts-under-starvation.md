@@ -21,3 +21,19 @@ Only the last was built. In two runs each of 45 s plus 25 s of drain, side by si
 changed 2 and 9 times before, with one new primary, and not at all after. The five-minute run, repeated, had no change of state at all and
 acknowledged 20.8 million writes against 17.7. Its audit was incomplete: the consumer and two replicas had not been read to the end when
 the drain ran out. The factor of six was a first guess, and was not tuned.
+
+## Later runs
+
+None of these changed its view. The processes were pinned to the cores named, on a machine with other work (load average 30 to 50).
+The closed loops are `peers run -peer harrowgate -workload overload -window 300s -max-log-bytes 1000000000 -read-back=false`, and
+in each the cluster's count of writes equalled the acknowledgements.
+
+| cores | load | commit | writes/s | longest gap, s | largest process, MiB | other |
+|---|---|---|---|---|---|---|
+| 2 | the drill above, with time to drain | `afdc145` | 66,000 for 18 minutes | 0.13 | 314 (replicas) | audit passed, 71,415,843 records |
+| 2 | `-connections 4000` | `534909e` | 62,000 | 1.6 | 172 | 2,082 reconnections |
+| 2 | the same | `05e3571` | 86,000 | 0.6 | 174 | 142 reconnections |
+| 8 | `-payload 1024` | `534909e` | 229,000 | 0.9 | 678 | 125,021 told to retry |
+| 8 | the same | `05e3571` | 300,000 | 1.2 | 678 | 495 told to retry |
+
+The closed loops' gaps and reconnections were not traced. Their generator has 64,000 or 256,000 goroutines on the same cores.
