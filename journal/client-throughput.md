@@ -49,6 +49,5 @@ These guessed reads lost to `Follow` and were removed: see [consumer-catch-up.md
 
 ## One credential is slow, by design
 
-A credential has 16 writes in flight, so `publish` sent 100,000 lines in 12.9 s: 16 for each commit of
-2 ms. A larger window would grow every session's state. `--parallel 64` spreads the lines over credentials
-and took 0.8 s, at the price of their order.
+A credential has 16 writes in flight, so `publish` sends 16 lines for each commit. A larger window would grow every
+session's state. [other-ways-in.md](other-ways-in.md#publish) has the figures and the options.
