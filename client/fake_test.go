@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"corvale.example/harrowgate/internal/broker"
@@ -62,8 +63,8 @@ func (f *fake) seen() Snapshot {
 // client lends an outbox to a client that has none, only to start it from seen.
 func (f *fake) client(cfg Config) *Client {
 	f.t.Helper()
-	outbox := cfg.Outbox
-	if outbox == nil {
+	lent := cfg.Outbox == nil
+	if lent {
 		cfg.Outbox, cfg.MaxQueued = &MemoryOutbox{content: f.seen()}, cmp.Or(cfg.MaxQueued, defaultMaxQueued)
 	}
 	if cfg.Transport = f; cfg.Edges == nil {
@@ -75,9 +76,12 @@ func (f *fake) client(cfg Config) *Client {
 	}
 	f.t.Cleanup(c.Kill)
 	time.Sleep(2 * fakeTrip)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.outbox = outbox
+	if lent {
+		synctest.Wait()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.outbox = nil
+	}
 	return c
 }
 
