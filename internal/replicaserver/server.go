@@ -174,20 +174,26 @@ func (s *server) start(ctx context.Context, l listeners) {
 
 // enter runs an event on the node, and then sends what that produced.
 func (s *server) enter(event func()) {
+	var room [16]*outbox
+	dispatch(s.locked(event, room[:0])...)
+}
+
+// locked runs an event, and appends the outboxes that it posted to.
+func (s *server) locked(event func(), stirred []*outbox) []*outbox {
 	s.mu.Lock()
+	defer s.mu.Unlock() // a panic's deferred calls enter too
 	event()
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}
 	s.revocations.publish(s.node.Revocations())
-	stirred := append(make([]*outbox, 0, 16), s.stirred...)
+	stirred = append(stirred, s.stirred...)
 	for _, o := range stirred {
 		o.stirred = false
 	}
 	clear(s.stirred)
 	s.stirred = s.stirred[:0]
-	s.mu.Unlock()
-	dispatch(stirred...)
+	return stirred
 }
 
 func (s *server) status() (status replica.Status) {

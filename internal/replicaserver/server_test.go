@@ -174,6 +174,18 @@ func TestFolderOrPortInUse(t *testing.T) {
 	}
 }
 
+// A link's goroutine enters once more as it unwinds. If that waited, a failed
+// assertion would leave a frozen process, and no word of the cause.
+func TestPanicInAnEventFreesTheNode(t *testing.T) {
+	var s server
+	defer func() {
+		if recover() == nil || !s.mu.TryLock() {
+			t.Error("the panic was swallowed, or the node stayed locked")
+		}
+	}()
+	s.enter(func() { panic("an assertion failed") })
+}
+
 func FuzzReadMessage(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 7})
 	f.Add([]byte{255, 255, 255, 255})
