@@ -53,3 +53,14 @@ the records have changed, so an increment saves 6 MiB, or 2% of what the disk wr
 most remembered credentials are silent, and then saves a fifth of the disk's writes. Against that, restart and
 state transfer would need a chain of files, and replicas that checkpoint at different times would no longer
 hold comparable bytes.
+
+## A new checkpoint for a rebuild, but only one
+
+A peer that is asked for a stale checkpoint writes a new one, and answers only when asked again. At first the new one
+counted as fresh for 10 timeouts. But a replica that has given up on its first source goes round its four peers, with
+3 timeouts for each, so it came back after 12. Under steady writes every peer then wrote a checkpoint in every round and
+sent none, for as long as the writes lasted. Reading the code found this; the simulator's sweeps had not.
+`TestRebuildThatGoesRoundItsPeersEndsUnderLoad` shows it.
+
+A longer freshness would hold only while the replicas' timeouts, which stretch under load, stay alike. So a checkpoint
+that was written for a peer is now sent to the next that asks, however old it has become.

@@ -187,6 +187,31 @@ func TestRebuildComesFromOutsideTheQuorumAndFromANewCheckpoint(t *testing.T) {
 	}
 }
 
+// Under steady writes a checkpoint is soon stale. A replica that has given up on
+// one peer and goes round them all must not find each wanting to write another.
+func TestRebuildThatGoesRoundItsPeersEndsUnderLoad(t *testing.T) {
+	p := calmPlan()
+	p.VSR.CheckpointBytes = 1 << 16
+	script(t, p, func(w *World, cast []*machine) {
+		writeFor := func(d time.Duration) {
+			for end := w.now + d; w.now < end; w.runFor(20 * ms) {
+				w.put()
+			}
+		}
+		writeFor(2 * time.Second)
+		w.network.intercept = func(_, _ int, m vsr.Message) bool {
+			_, lost := m.(*vsr.FetchedChunk)
+			return lost
+		}
+		cast[1].restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+		writeFor(6 * time.Second)
+		w.expect(cast[1].node.Status().Applied == 0, "it was still waiting for a checkpoint")
+		w.network.intercept = nil
+		writeFor(10 * time.Second)
+		w.expect(cast[1].node.Status().Transfers == 1, "it got a checkpoint while writes went on")
+	})
+}
+
 // A replaced machine that still runs must not acknowledge for its successor.
 func TestSupersededRunHasNoAcknowledgement(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// A checkpoint is stale once CheckpointBytes/staleShare of log follow it.
-const staleShare = 8
+// A checkpoint is stale once CheckpointBytes/staleShare of log follow it, but
+// not within freshTimeouts of its writing.
+const (
+	staleShare    = 8
+	freshTimeouts = 10
+)
 
 // A saver takes checkpoints and trims the log behind them.
 type saver struct {
@@ -14,6 +18,7 @@ type saver struct {
 	owed              int64 // bytes applied since the last snapshot
 	urgent            bool
 	wanted            bool          // a peer waits for a new one
+	promised          bool          // one was written for a peer, which has yet to ask again
 	freshUntil        time.Duration // a peer gets the current one, whatever has been applied since
 
 	busy  bool // from the snapshot until it is on disk
@@ -31,9 +36,12 @@ func (r *Replica) Checkpoint() { r.saver.urgent = true }
 
 // refreshing reports whether a peer should wait for a new checkpoint, and asks
 // for that. The peer would have to fetch and apply all the log after an old one
-// before its state was current.
+// before its state was current. It waits only once, however late it comes back.
 func (r *Replica) refreshing() bool {
 	s := &r.saver
+	if s.promised {
+		s.promised, s.freshUntil = false, r.now+freshTimeouts*r.timeout()
+	}
 	s.wanted = s.wanted || r.now >= s.freshUntil && (s.busy || s.owed >= r.cfg.CheckpointBytes/staleShare)
 	return s.wanted
 }
@@ -52,7 +60,7 @@ func (r *Replica) saveCheckpoint() {
 		s.state = nil
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.busy = s.current, at.Op, false
-			s.wanted, s.freshUntil = false, r.now+10*r.timeout()
+			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {
 				s.previous, s.urgent = at.Op, false
 			}

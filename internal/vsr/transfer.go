@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// patientTimeouts is how long a peer gets to write a new checkpoint before others are asked.
+const patientTimeouts = 20
+
 // A transfer fetches a peer's checkpoint, for a replica that is empty or needs
 // entries that retention has released. It goes on through lost messages,
 // reconnections and view changes, for as long as the source keeps that checkpoint.
@@ -27,7 +30,7 @@ type transfer struct {
 
 func (r *Replica) startTransfer(source int, pause time.Duration) {
 	if t := &r.transfer; !t.active && !t.busy {
-		*t = transfer{active: true, request: request{to: source, until: r.now + pause}, patience: r.now + 20*r.timeout()}
+		*t = transfer{active: true, request: request{to: source, until: r.now + pause}, patience: r.now + patientTimeouts*r.timeout()}
 	}
 }
 
@@ -36,7 +39,7 @@ func (t *transfer) abandon() { t.active = t.installing }
 // restartTransfer begins again, with the next peer.
 func (r *Replica) restartTransfer() {
 	t := &r.transfer
-	t.op, t.offset, t.size = 0, 0, 0
+	t.op, t.offset, t.size, t.patience = 0, 0, 0, r.now+patientTimeouts*r.timeout()
 	r.askElsewhere(&t.request, r.cfg.Heartbeat)
 }
 
