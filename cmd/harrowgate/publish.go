@@ -169,9 +169,26 @@ func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*
 	return clients, nil
 }
 
-// feed queues the input's lines on the clients in turn: one each, and after that
-// many at a time. A line that finds room in its client's window is sent alone,
-// whereas those that queue behind it leave a window at a time.
+// A dealer shares lines out among clients in turn, many at a time: a line that
+// finds room in its client's window is sent alone, whereas those that queue behind
+// it leave a window at a time. Turns grow with the input, so that a short one is
+// shared evenly too.
+type dealer struct {
+	clients, turn int
+	taken, total  int // in this turn, and in all
+}
+
+// next returns the client for a line of this size.
+func (d *dealer) next(size int) int {
+	if d.taken > 0 && d.taken >= min(turnBytes, d.total/d.clients/2) {
+		d.turn, d.taken = (d.turn+1)%d.clients, 0
+	}
+	size += turnBytes / turnLines
+	d.taken, d.total = d.taken+size, min(d.total+size, 2*turnBytes*d.clients)
+	return d.turn
+}
+
+// feed queues the input's lines on the clients.
 func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic string, input io.Reader, tally *tally) error {
 	lines := newLineReader(input)
 	if p.resume {
@@ -179,13 +196,10 @@ func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic st
 			return err
 		}
 	}
-	for turn, taken := 0, 0; lines.next(); taken += turnBytes/turnLines + len(lines.text) {
-		if taken >= turnBytes || turn < len(clients) && taken > 0 {
-			turn, taken = turn+1, 0
-		}
+	for deal := (dealer{clients: len(clients)}); lines.next(); {
 		line := lines.number
 		tally.queued.Add(1)
-		err := clients[turn%len(clients)].PublishAsync(ctx, client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()},
+		err := clients[deal.next(len(lines.text))].PublishAsync(ctx, client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()},
 			func(r client.Result, err error) { tally.add(line, false, r, err) })
 		if err != nil {
 			return fmt.Errorf("stopped at line %d: %w", line, err)

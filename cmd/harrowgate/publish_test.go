@@ -14,6 +14,19 @@ import (
 	"corvale.example/harrowgate/internal/local/localtest"
 )
 
+func TestNoCredentialGetsMuchMoreThanItsShare(t *testing.T) {
+	for _, clients := range []int{1, 2, 64, maxParallel} {
+		deal, shares, most := dealer{clients: clients}, make([]int, clients), 0
+		for n := 1; n <= 1_000_000; n++ {
+			i := deal.next(20)
+			shares[i]++
+			if most = max(most, shares[i]); most > 3*n/2/clients+2 {
+				t.Fatalf("one of %d credentials has %d of the first %d lines", clients, most, n)
+			}
+		}
+	}
+}
+
 func TestLinesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":       "a\n b\n",
