@@ -52,7 +52,7 @@ type due struct {
 
 func newGateway(shard *Shard, d *scenario.Device) *gateway {
 	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
-	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, newWitness(shard, d).see), d.ID
+	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, newTap(shard, d).see), d.ID
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g

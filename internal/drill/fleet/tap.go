@@ -10,9 +10,9 @@ import (
 	"corvale.example/harrowgate/internal/wire"
 )
 
-// witness checks what can be seen only on a device's link, since the client keeps it to itself:
+// tap checks what can be seen only on a device's link, since the client keeps it to itself:
 // that repeated replies agree, and that no session is taken from the device while it is active.
-type witness struct {
+type tap struct {
 	shard   *Shard
 	id      scenario.ID
 	rivalAt time.Duration // from then on another client has its credential, and may take its slot
@@ -21,62 +21,62 @@ type witness struct {
 	tenancy audit.Tenancy
 }
 
-func newWitness(shard *Shard, d *scenario.Device) *witness {
-	w := &witness{shard: shard, id: d.ID, rivalAt: record.Forever}
+func newTap(shard *Shard, d *scenario.Device) *tap {
+	t := &tap{shard: shard, id: d.ID, rivalAt: record.Forever}
 	rival := slices.IndexFunc(d.Occurrences, func(o scenario.Occurrence) bool {
 		return o.Action == scenario.Clone || o.Action == scenario.Reregister
 	})
 	if d.ID.Copy() > 0 {
-		w.rivalAt = 0
+		t.rivalAt = 0
 	} else if rival >= 0 {
-		w.rivalAt = scenario.Seconds(d.Occurrences[rival].Begin)
+		t.rivalAt = scenario.Seconds(d.Occurrences[rival].Begin)
 	}
-	return w
+	return t
 }
 
 // see takes a frame from either end. The client reports one that is malformed.
-func (w *witness) see(frame []byte) {
+func (t *tap) see(frame []byte) {
 	switch f := wire.Frame(frame); f.Type() {
 	case wire.TypeGreeting:
 		var m wire.Greeting
 		if m.Decode(f.Body()) == nil {
-			w.lease = time.Duration(m.Lease) * time.Millisecond
+			t.lease = time.Duration(m.Lease) * time.Millisecond
 		}
 	case wire.TypeSubmit:
 		var writes [wire.MaxWindow]wire.Write
 		if m := (wire.Submit{Writes: writes[:0]}); m.Decode(f.Body()) == nil {
-			w.submitted(&m)
+			t.submitted(&m)
 		}
 	case wire.TypeClose:
 		var m wire.Close
 		if m.Decode(f.Body()) == nil {
-			w.tenancy.Closing(m.Session)
+			t.tenancy.Closing(m.Session)
 		}
 	case wire.TypeAnswer:
 		var replies [wire.MaxWindow]wire.Reply
 		if m := (wire.Answer{Replies: replies[:0]}); m.Decode(f.Body()) == nil {
-			w.answered(&m)
+			t.answered(&m)
 		}
 	default:
 	}
 }
 
-func (w *witness) submitted(m *wire.Submit) {
-	now := w.shard.now()
+func (t *tap) submitted(m *wire.Submit) {
+	now := t.shard.now()
 	if m.Session == 0 {
-		w.tenancy.Registering(now, m.Nonce)
+		t.tenancy.Registering(now, m.Nonce)
 	}
 	if len(m.Writes) > 0 {
-		w.tenancy.Sending(now, m.First+uint64(len(m.Writes))-1)
+		t.tenancy.Sending(now, m.First+uint64(len(m.Writes))-1)
 	}
 }
 
-func (w *witness) answered(a *wire.Answer) {
+func (t *tap) answered(a *wire.Answer) {
 	switch a.Result {
 	case wire.Registered:
-		w.tenancy.Granted(a.Nonce, a.Session)
+		t.tenancy.Granted(a.Nonce, a.Session)
 	case wire.SessionEnded, wire.Stale:
-		w.ended(a)
+		t.ended(a)
 	default:
 	}
 	for i, r := range a.Replies {
@@ -84,21 +84,21 @@ func (w *witness) answered(a *wire.Answer) {
 			continue
 		}
 		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: a.First + uint64(i)}
-		if w.tenancy.Ran(reply.Session, reply.Request); !w.recent.Agrees(reply) {
-			w.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, w.shard.s.Name(w.id))
+		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
+			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
 		}
 	}
 }
 
-func (w *witness) ended(a *wire.Answer) {
-	now := w.shard.now()
-	idle, lost := w.tenancy.Ended(now, a.Session, a.Nonce)
-	if !lost || now >= w.rivalAt {
+func (t *tap) ended(a *wire.Answer) {
+	now := t.shard.now()
+	idle, lost := t.tenancy.Ended(now, a.Session, a.Nonce)
+	if !lost || now >= t.rivalAt {
 		return
 	}
-	w.shard.meter.addTraffic(record.Traffic{EndsChecked: 1})
-	if audit.WasActive(idle, w.lease) {
-		w.shard.meter.violation(audit.ActiveEvicted, "%s at %.1f s, idle for at most %v of a %v lease",
-			w.shard.s.Name(w.id), now.Seconds(), idle.Round(time.Millisecond), w.lease)
+	t.shard.meter.addTraffic(record.Traffic{EndsChecked: 1})
+	if audit.WasActive(idle, t.lease) {
+		t.shard.meter.violation(audit.ActiveEvicted, "%s at %.1f s, idle for at most %v of a %v lease",
+			t.shard.s.Name(t.id), now.Seconds(), idle.Round(time.Millisecond), t.lease)
 	}
 }

@@ -42,11 +42,11 @@ func TestSessionEndedTooSoon(t *testing.T) {
 		"its clone is yet to come":  {steps: []step{{3, ended}}, occurrences: rival(scenario.Clone, 9), checked: 1, evicted: 1},
 	} {
 		shard := &Shard{s: s, meter: newMeter(s, 0, 1)}
-		w := newWitness(shard, &scenario.Device{Occurrences: c.occurrences})
+		tap := newTap(shard, &scenario.Device{Occurrences: c.occurrences})
 		opening := []step{{0, &wire.Greeting{Lease: 30_000}}, {0, register}, {1, &wire.Answer{Result: wire.Registered, Session: 7, Nonce: nonce}}}
 		for _, step := range append(opening, c.steps...) {
 			shard.clock.Start = time.Now().Add(-time.Duration(step.second) * time.Second)
-			w.see(step.message.Append(nil))
+			tap.see(step.message.Append(nil))
 		}
 		var evicted uint64
 		if found := shard.meter.result.Findings; len(found) == 1 && found[0].Kind == audit.ActiveEvicted {
