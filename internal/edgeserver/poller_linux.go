@@ -210,21 +210,14 @@ func (w *workspace) read(st *stream) bool {
 	if n == len(w.ciphertext) || n > 0 && st.polling.hungUp.Load() {
 		st.polling.claim.Store(claimedAndReady)
 	}
-	// Records are fed together, so that a frame that spans them is not copied.
-	if len(w.plaintext)-w.used < n+readSize/2 {
-		w.flush()
-		w.used = 0
-	}
-	start := w.used
 	for err = nil; err == nil; {
 		if len(w.plaintext)-w.used < readSize/2 {
-			w.feed(st, w.plaintext[start:w.used])
 			w.flush()
-			start, w.used = 0, 0
+			w.used = 0
 		}
 		n, err = st.tls.Read(w.plaintext[w.used:])
+		w.feed(st, w.plaintext[w.used:w.used+n])
 		w.used += n
 	}
-	w.feed(st, w.plaintext[start:w.used])
 	return open && errors.Is(err, errDrained)
 }
