@@ -71,7 +71,55 @@ under about 10,000 connections does not reach the allowance.
 
 We had taken `overload` to show refusals. At 256 bytes it has none, because everything in flight fits the queues of two edges.
 
-Throughput does not collapse, but it falls to 67-81% of W2's. The servers' CPU for each write rises by a quarter or more. The generator's
-256,000 goroutines share their cores, and acknowledgements paused for 0.2-0.5 s in each run (0.9 s in the slowest); how much of that is the generator's was not
-separated. Records equalled acknowledgements in every run but the first `a222877` one with 1,024 bytes, whose drain ended with
+In these 5 s windows throughput falls to 67-81% of W2's, and acknowledgements paused for 0.2-0.5 s in each run (0.9 s in the slowest).
+Records equalled acknowledgements in every run but the first `a222877` one with 1,024 bytes, whose drain ended with
 19,840 writes stored and unanswered.
+
+## Where that throughput goes
+
+We suspected checkpoints, huge entries and the generator's collector. To find out, the generator was patched to print its
+acknowledgements by the second, each gap, and the longest time that a goroutine waited to run, and to write with `PublishAsync`
+callbacks in place of a goroutine for each write. That patch was not kept. The servers are `9e76a98`, on the shared machine (load
+average 20 to 50, these runs included). The cluster's count of writes equalled the acknowledgements in every run.
+
+**The window mostly measured the start.** The generator's 256,000 goroutines bring it to 2.7 GiB, and as they start nothing is
+acknowledged for 0.7-0.9 s. One run's six seconds had 128, 572, 1,427, 1,570, 1,652 and 1,641 thousand writes, and only the first is
+warm-up. With 1,024 bytes the climb takes about four seconds, and includes a collection of 0.55 s in the generator. Callbacks remove
+the opening gap but not that climb, whose remainder was not traced.
+
+| 32 cores | W2, thousand writes/s | `overload` | its longest gap after the warm-up, ms | its duplicates in the log |
+|---|---|---|---|---|
+| 256 bytes, `-window 5s` | 1,293, 1,420, 1,389 | 1,373, 1,288, 1,438 | 24, 26, 21 | 9-10% |
+| 1,024 bytes, `-window 5s` | 502, 513, 509 | 352, 359, 423 | 39, 34, 30 | 21-24% |
+| 1,024 bytes, `-window 20s` | 530, 515, 527 | 450, 355, 489 | 40, 54, 33 | 5% |
+
+The duplicates are about as many in 20 s as in 5, so they too belong to the start. At 256 bytes nothing is lost here. The earlier
+pauses did not recur; they fit an opening gap that outlasts the warm-up, but that machine was not traced.
+
+**With few cores, the long gaps and the reconnections are the generator's.** One run each:
+
+| cores, connections, window | generator | thousand writes/s | longest gap, ms | reconnections | a goroutine's longest wait to run, s |
+|---|---|---|---|---|---|
+| 2, 4,000, 120 s | goroutines | 94 | 1,000 | 0 | 3.8 |
+| | callbacks | 120 | 60 | 0 | 1.6 |
+| | goroutines, on 4 other cores | 253 | 161 | 0 | 0.5 |
+| 4, 16,000, 60 s | goroutines | 190 | 1,174 | 15 | 5.4 |
+| | callbacks | 375 | 76 | 0 | 0.8 |
+
+Every gap over 150 ms came in the first three seconds. A client hangs up after 5 s of silence, and a reader that waits 5.4 s to run
+hears nothing: in that run the edges had the answer to every request within 512 ms of reading it. The hundreds of reconnections in
+the [five-minute runs](timeouts-under-starvation.md#later-runs) did not recur in these shorter ones.
+
+**With 1,024 bytes, the edge has a cost of its own.** In one pair of 15 s profiles at the same rate, replicas took the same CPU in
+both workloads, and an edge twice as much in `overload` (49 s against 25). Of that, 17 s was its collector, and 82% of what it
+allocated came from `intake.feed`. Sixteen such writes make a frame just longer than a TLS record, and a frame that spans records is
+copied twice. W2 does that too, but has an eighth of the connections to mark. Refused frames are also decrypted and verified first.
+
+| `overload -payload 1024 -window 10s` | thousand writes/s | servers' CPU s a million | p99, ms | largest process, MiB |
+|---|---|---|---|---|
+| **records are fed one at a time** | 310, 539, 533 | 37, 29, 29 | 5,923, 1,316, 1,314 | 616, 623, 674 |
+| a read's records are fed together (`218d650`) | 515, 561, 609 | 25, 23, 22 | 1,742, 1,616, 1,457 | 551, 564, 569 |
+
+Other work had eight of the cores for part of the first run. The second variant saves a fifth of the CPU, but the rates overlap, and
+p99 was worse in two pairs. It was removed because it changes how every request is read, and has been measured neither below
+saturation nor on separate machines. It is the first thing to try for large requests.
