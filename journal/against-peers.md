@@ -1,8 +1,8 @@
 # One machine: the peers, the baseline and faults
 
 From `bench/peers` (`go run . run -peer P -workload W -window T`), on an otherwise idle 32-core virtual machine
-whose speed varies by a third between sittings. Cells list three runs. In every run the records stored equalled
-the writes acknowledged.
+whose speed varies by a third between sittings. Cells list three runs. In every Harrowgate run the records stored
+equalled the writes acknowledged. [Performance](../docs/performance.md) has the current figures.
 
 ## Speed
 
@@ -27,7 +27,7 @@ nothing is now an error.
 
 ## All in one sitting
 
-Commit `dafb3fe` and `baseline`, alternately with the peers, in 5 s windows. [Performance](../docs/performance.md) has the other columns.
+Commit `dafb3fe` and `baseline`, alternately with the peers, in 5 s windows.
 
 | | W1 k/s | W1 CPU s/M | W2 k/s | W2 p99 ms | W3 p99 ms | W3 p99.9 ms |
 |---|---|---|---|---|---|---|
@@ -130,3 +130,53 @@ In six more pairs, a spare connection to the primary closed this long after the 
 | 1,048,576, turns | 478-487 | 15.2, 10.5, 15.2, 8.1, 10.7, 8.7: **10.6** | 22, 16, 13, 15, 18, 16: **16** |
 
 That is the whole difference. The heap is already on huge pages, and noticing sooner would take a timeout of under 10 ms, so it stays.
+
+## Ten-second windows
+
+[Performance](../docs/performance.md#against-peers) has `f11af73`, `baseline` and the peers in one sitting, with one generator for both builds.
+By medians, W1 is 17% faster than `baseline` for 11% less CPU, W3's p99 went from 25 to 9.3 ms, and W2 did not move.
+
+Each round ran etcd, NATS and `baseline` in 200 s, and then `f11af73` and dragonboat in 145. The machine's processors waited
+7, 72 and 195 s for the host's in the first halves, and 2, 25 and 3 in the second. So the first round is the fairest: it has W1
+11% faster, and W3's p99 at 8.1 ms against 24. Two of synced NATS's W3 runs and all of etcd's ended with writes unanswered, and
+stored no more than those beyond what they acknowledged.
+
+### W2 and the disk
+
+W2's p99 was 41-53 ms in 5 s windows, and about 118 in three of the six 10 s runs of the two builds. On another machine of the same
+kind, `f11af73` ran W2 with its data alternately on the disk and on `tmpfs` (`TMPDIR=/dev/shm`), while `/proc/diskstats` was read each second:
+
+| data on | thousand writes/s | p99, ms | longest gap, ms |
+|---|---|---|---|
+| the disk | 779, 993, 966, 1,102 | 126, 138, 132, 156 | 78, 116, 79, 142 |
+| `tmpfs` | 695, 1,076, 1,271, 1,397 | 76, 65, 63, 54 | 41, 36, 30, 18 |
+
+In every run the disk took 1.3-1.9 GiB/s for four to seven seconds, and then about 0.4 for one to three. That looks like a burst allowance of the
+host's, which a 5 s window ends too soon to meet, but it was not confirmed. The machine that ran the faults wrote half as much again without such a tail.
+`tmpfs` is no ideal disk either: it misses 50 ms too.
+
+### "Before" is not normal
+
+The faults' first sitting at `f11af73`, with the flags in [Performance](../docs/performance.md#faults-at-150000-writess):
+
+| event | p99 before, ms | while it lasts | from the event on | other |
+|---|---|---|---|---|
+| backup killed | 8.7, 13.0, 21.7 | | 5.6, 5.2, 5.6 | |
+| backup frozen | 17.8, 10.1, 11.6 | | 6.5, 4.9, 5.8 | |
+| backup rebuilt | 8.6, 8.2, 9.1 | 7.4, 6.7, 7.0 | 7.1, 6.5, 6.8 | table back in 304, 347, 298 ms |
+| consumer catching up | 14.4, 13.7, 19.4 | 11.2, 8.0, 7.5 | 8.0, 6.0, 6.0 | 1.37, 1.66, 1.47 million records/s |
+
+Every fault seems to help, because a run's first seconds are its slowest: with no event at all, p99 fell from 18-20 ms to 9-14 at the
+same moment. Judged against "before", a fault that doubled p99 could pass. So the second sitting alternated the faults with such a run.
+
+## The whole fleet
+
+One machine has to run 300,000 TLS clients and their emulated links, as well as 19 to 26 edges and five replicas. At `3dac03f`, three
+runs each of `steady` and `storm` at scale 1 fell behind while the gateways connected, and none recovered for good. The meters' p99 reached 14-88 s, and the
+drill itself ran 2.5-8 s late, so such runs time the machine rather than the cluster. Four audits passed. The other two runs outlasted their drain: one was
+stopped, and one failed with 33 writes pending and a replica and the consumer not read to the end. Replicas reached 1,287 MiB, which led to
+[the limits on memory](memory-in-overload.md).
+
+At `f11af73`, three runs of `steady` held a replica to 641 MiB, but none finished: 3.3, 4.6 and 4.0 million of 25.5 million writes were pending
+when the drain ended. The consumer was 87-107 s behind at p99, and from about 110-130 s the replicas warned that their 4 GiB were nearly full.
+In each run the audit could not read one backup to the end, and found nothing else wrong but the consumer's shortfall.
