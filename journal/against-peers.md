@@ -180,3 +180,13 @@ stopped, and one failed with 33 writes pending and a replica and the consumer no
 At `f11af73`, three runs of `steady` held a replica to 641 MiB, but none finished: 3.3, 4.6 and 4.0 million of 25.5 million writes were pending
 when the drain ended. The consumer was 87-107 s behind at p99, and from about 110-130 s the replicas warned that their 4 GiB were nearly full.
 In each run the audit could not read one backup to the end, and found nothing else wrong but the consumer's shortfall.
+
+That is worse than `3dac03f`, and not through the machine. On the same one, minutes later, one run of `3dac03f` acknowledged every write by 207 s and
+passed its audit. On another, the two alternated, each with its own drill (`timeout -s INT 76 harrowgate drill steady`):
+
+| commit | million records after 72 s | thousand a second from 45 to 72 s |
+|---|---|---|
+| `3dac03f` | 7.2, 9.0, 7.3 | 133, 168, 112 |
+| `f11af73` | 5.6, 6.1, 6.6 | 83, 89, 88 |
+
+Both kept the machine equally busy. Which commit made the difference, and whether it is in the servers, the client or the drill, **was not traced**.
