@@ -80,6 +80,7 @@ func (c *Core) commandAnswered(now time.Duration, t ticket, cmd *wire.Command, f
 			return
 		}
 		c.settle(cred, answer)
+		c.noteRefusal(now, t.conn, answer)
 		if t.conn.identity.Role != Gateway {
 			cred.account.requests.refund(commandCost) // a barrier, which its read pays for
 		}

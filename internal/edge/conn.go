@@ -57,6 +57,7 @@ type Conn struct {
 	credential *credential
 	id         uint64
 	heard      time.Duration
+	refused    setback
 	reads      int
 	style      Style
 	closed     bool

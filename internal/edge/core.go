@@ -140,7 +140,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request) (pause time.Du
 		c.stats.RetriesDropped++
 		c.heardFromApplicant(now, cred, r)
 		return c.chargeChatter(now, cred)
-	case !c.hasRoom(conn, r):
+	case !c.hasRoom(conn, r) || c.stillRefused(now, conn, &r.summary):
 		c.stats.Overloaded++
 		c.retryLater(conn, &r.summary, c.jitter(overloadHint))
 		return c.chargeChatter(now, cred)

@@ -111,7 +111,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_early_arrivals_total", "Requests held for an earlier one.", s.Held),
 		telemetry.Counter("edge_registrations_queued_total", "Registrations that had to wait for a slot.", s.Queued),
 		telemetry.Counter("edge_registrations_contested_total", "Registrations refused because the credential's own session was in use.", s.Contested),
-		telemetry.Counter("edge_overloaded_total", "Requests told to retry later for lack of memory.", s.Overloaded),
+		telemetry.Counter("edge_overloaded_total", "Requests told to retry later for lack of memory, or again for a full disk.", s.Overloaded),
 		telemetry.Counter("edge_throttled_total", "Requests told to retry later because their credential is throttled.", s.Throttled),
 		telemetry.Counter("edge_bad_frames_total", "Connections closed for a malformed or forbidden frame.", s.BadFrames),
 		telemetry.Counter("edge_connections_reaped_total", "Silent or surplus connections closed.", s.Reaped),

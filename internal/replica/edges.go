@@ -111,7 +111,9 @@ func (n *Node) tell(e *Edge) {
 		View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
 	}
-	if r.primary {
+	// A free slot is of no use while the disk is full. An edge would take each
+	// refusal for a lost race, and send the registration again at once.
+	if r.primary && !r.full {
 		reserved := min(a.Room.Reserved, a.Room.Available)
 		m.Credits, m.PriorityCredits = n.edges.share(e, a.Room.Available-reserved), n.edges.share(e, reserved)
 	}

@@ -132,6 +132,7 @@ func TestFullDiskRefusesWritesUntilTheyAreRead(t *testing.T) {
 	}
 	c.pass(time.Minute)
 	expect(t, "edges are told", l.state.Full, true)
+	expect(t, "credits while full", l.state.Credits+l.state.PriorityCredits, 0)
 	expect(t, "a new write", l.write("a", request, 20_000), wire.RetryLater)
 	expect(t, "a retry", l.write("a", request-1, 20_000), wire.Replayed)
 
@@ -139,6 +140,7 @@ func TestFullDiskRefusesWritesUntilTheyAreRead(t *testing.T) {
 	l.send(wire.Batch{Control: true}, wire.KindPosition, "reader", p.Append(nil))
 	c.pass(5 * time.Second)
 	expect(t, "the write, once all is read, in its old session", l.write("a", request, 20_000), wire.Applied)
+	expect(t, "credits again", l.state.Credits > 0, true)
 }
 
 func TestPositionsOverTheBudgetAreSlowedAndStillFreeSpace(t *testing.T) {
