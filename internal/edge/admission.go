@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/wire"
@@ -128,11 +129,27 @@ func (c *Core) apply(now time.Duration, t ticket, s *summary, body []byte) (bega
 		c.retryLater(t.conn, s, c.hint(now, a))
 		return false
 	}
-	a.waiters = append(a.waiters, w)
+	a.waiters = append(c.supersede(a.waiters, &w), w)
 	if began || a.told {
 		c.bePatient(now, cred)
 	}
 	return began
+}
+
+// supersede drops the waiters whose writes are all in w, which answers for them.
+// A gateway that waits repeats its window as it grows, and the log would get
+// every version of it.
+func (c *Core) supersede(waiters []waiter, w *waiter) []waiter {
+	return slices.DeleteFunc(waiters, func(old waiter) bool {
+		if old.conn != w.conn || w.conn.style != Stream || !w.includes(&old.summary) {
+			return false
+		}
+		w.lostRaces = max(w.lostRaces, old.lostRaces)
+		old.slots &^= w.slots // these marks are w's now
+		c.waitingBytes -= old.size
+		c.finish(old.ticket)
+		return true
+	})
 }
 
 func (c *Core) bePatient(now time.Duration, cred *credential) {

@@ -166,6 +166,23 @@ func TestBacklogsTooLargeToHoldStillWaitInLine(t *testing.T) {
 	w.requireIdle()
 }
 
+func TestAWindowThatGrowsInTheQueueIsLoggedOnce(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder, g := w.registered("holder"), w.gateway("g")
+	for _, window := range [][]uint64{{1}, {2}, {1, 2, 3}, {1, 2, 3, 4}, {5}} {
+		g.submit(window...)
+		w.settle()
+	}
+	g.submit(1, 2, 3, 4, 5)
+	if dropped := w.core.stats.RetriesDropped; dropped != 1 {
+		t.Fatalf("%d retries were dropped, want the last one", dropped)
+	}
+	holder.close()
+	w.settle()
+	g.expect("1:applied 2:applied 3:applied 4:applied 5:applied")
+	w.requireIdle()
+}
+
 func TestAFleetLargerThanTheTableTakesEvenTurns(t *testing.T) {
 	const fleet, rounds = 50, 500
 	w := newWorld(t, 5, Config{})

@@ -22,6 +22,11 @@ type summary struct {
 
 func (s *summary) registers() bool { return s.kind == wire.KindSubmit && s.session == 0 }
 
+// includes reports whether s has every request number that other has.
+func (s *summary) includes(other *summary) bool {
+	return other.writes == 0 || s.first <= other.first && s.first+uint64(s.writes) >= other.first+uint64(other.writes)
+}
+
 func summarize(m *wire.Submit, denied uint16) summary {
 	return summary{
 		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since,
