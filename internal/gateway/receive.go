@@ -95,7 +95,8 @@ func (c *Core) live(now time.Duration, m *wire.Answer) {
 		if v.bare.sends == 1 && len(m.Replies) == 0 {
 			c.pace.sample(now - v.bare.sentAt)
 		}
-		if v.paused {
+		// An edge that had no room for the writes has submitted none of them.
+		if v.paused || v.bare.sends == 0 && len(m.Replies) == 0 {
 			v.retry(now)
 		}
 	}

@@ -107,3 +107,13 @@ func TestOnlyAnUnsentWriteCanBeWithdrawn(t *testing.T) {
 	w.run(time.Second)
 	w.wantStored(append(numbered("w", 16), "w18")...)
 }
+
+// An edge that has no room to hold a registration's writes submits it without them.
+func TestAGrantWithoutRepliesIsFollowedByTheWritesAtOnce(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.tamper = func(a *wire.Answer) { a.Replies, d.tamper = nil, nil }
+	d.write("1", "2")
+	w.run(2*d.rttMax + time.Millisecond)
+	d.wantOutcomes(Acknowledged, Acknowledged)
+}
