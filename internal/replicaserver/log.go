@@ -22,7 +22,7 @@ func (s *server) narrate(ctx context.Context) {
 		if now.Transfers != last.Transfers {
 			s.log.Info("installed a peer's checkpoint", "op", now.Checkpoint)
 		}
-		if now.Repairs != last.Repairs && now.Serving && last.Serving {
+		if now.DamageRepairs != last.DamageRepairs && now.Serving && last.Serving {
 			s.warn("repaired damage to the log from a peer")
 		}
 		if now.DiskFull && !last.DiskFull {

@@ -236,6 +236,7 @@ func (m *machine) tally() {
 	w.count("entries fetched", s.CatchUps)
 	w.count("checkpoint transferred", s.Transfers)
 	w.count("hole repaired", s.Repairs)
+	w.count("damage repaired", s.DamageRepairs)
 	w.count("checkpoint written", s.Checkpoints)
 	w.count("batch answered without the log", s.Work.Shed)
 }

@@ -18,7 +18,7 @@ func TestSeeds(t *testing.T) {
 	}
 	rare := []string{
 		"cold start", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated",
-		"checkpoint transferred", "hole repaired", "two bad disks at once", "retention moved the floor",
+		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
 		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",

@@ -182,6 +182,7 @@ func TestRebuildComesFromOutsideTheQuorumAndFromANewCheckpoint(t *testing.T) {
 			w.settle()
 			status := cast[wiped].node.Status()
 			w.expect(status.Transfers == 1 && status.Repairs > 0, "it fetched a checkpoint and the history")
+			w.expect(status.DamageRepairs == 0, "the history was not taken for damage")
 			w.network.intercept = nil
 		})
 	}

@@ -12,6 +12,7 @@ type repair struct {
 	from    Op
 	misses  int // answers in a row without the entry
 	busy    bool
+	history bool // a checkpoint was received, and holes have remained ever since
 
 	scrubAt   Op
 	scrubDue  time.Duration
@@ -42,6 +43,7 @@ func (r *Replica) mendHistory() {
 		m.request.answered()
 	}
 	if !found {
+		m.history = false
 		return
 	}
 	if first < r.saver.released && m.misses >= 2*r.cfg.Replicas && !r.transfer.active {
@@ -82,6 +84,9 @@ func (r *Replica) onRepair(f *Fetched) {
 	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries) }, func() {
 		m.busy = false
 		r.counts.Repairs++
+		if !m.history {
+			r.counts.DamageRepairs++
+		}
 		r.mendHistory()
 	}, nil)
 }

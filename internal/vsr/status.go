@@ -15,6 +15,8 @@ type Counts struct {
 	ViewsOpened, ColdStarts, CandidaciesLost, Resignations, Handovers uint64
 	VotesDiscarded, Rejoins, Truncations                              uint64
 	CatchUps, Transfers, Repairs, Checkpoints                         uint64
+	// DamageRepairs are the Repairs that did not follow a received checkpoint.
+	DamageRepairs uint64
 }
 
 // Status describes a replica for operators and for its host.

@@ -162,5 +162,6 @@ func (r *Replica) installed() {
 	r.transfer = transfer{}
 	r.saver.current, r.saver.previous, r.saver.owed = at.Op, at.Op, 0
 	r.counts.Transfers++
+	r.repair.history = true
 	r.replaceState(at, install)
 }
