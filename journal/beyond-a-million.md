@@ -7,8 +7,9 @@ their registrations and closes.
 
 | part | measured at 300,000 | at 1,000,000 | what gives |
 |---|---|---|---|
-| edges | 1.1-1.5 cores and 1.1-1.4 GiB for 37,500 connections | 27 such machines, or 56 processes | Nothing: they share no state. On tunnelled networks packets run out first. |
-| slots | about 12,000 busy at 80 ms round trips | 40,000 busy | Fits 65,536; use 262,144 for storms. Links of 400 ms need 200,000. |
+| edges | 0.4-0.8 cores, 450 MiB and 42,000 packets/s for 17,000 connections | 60 such machines, and 2.5 million packets/s | Packets, on a tunnelled network. And [one slow edge machine can fill the table](separate-machines.md#947-machines), which is likelier with 60. |
+| the primary's links | 36 edges, and 30,000 packets/s | 120 edges | Batches shrink as edges multiply, so [they must rest](separate-machines.md#small-batches), or be fewer and larger. |
+| slots | about 12,000 busy at 80 ms round trips | 40,000 busy | Fits 65,536 only while every edge is healthy; use 262,144 or more. Links of 400 ms need 200,000. |
 | receipts | 300,000 of 1,048,576 | at the limit | Raise it to twice the fleet, or some outcomes become unknown. |
 | apply | 2.1-2.6 million commit numbers/s on one core | 55-65% of that core | The first hard limit, at about 1,500,000 gateways. |
 | log | 62 MB/s | 207 MB/s to each replica | Beyond one stream on the machines tried, so every entry is striped and p99 suffers. It needs 10 Gbit/s links. |

@@ -49,6 +49,19 @@ The mix, on the fleet load, with faults in the backups that relay (p99 of the se
 of the following seconds): frozen for 6 s, 20 and 20 ms; killed, 61 and 20-25 ms; held to 200 Mbit/s, 74 and
 18-27 ms. The audit passed. While a wiped backup was rebuilt, one second reached 161 ms.
 
+## Striping sooner
+
+At the peak of `storm`, 260,000 writes/s, a relay's stream is full at 80-89 MB/s, and the live group's p99 misses its target. We tried striping from 256 KiB
+uncommitted instead of 1 MiB: one run each, back to back on 37 machines (`f11af73`). The p99 is in ms, for the storm's four windows.
+
+| stripe from | the whole live group | on its least loaded machine | worst window outside the storm |
+|---|---|---|---|
+| 1 MiB | 211, 250, 324, 295 | 184, 205, 229, 186 | 254 |
+| 256 KiB | 219, 190, 238, 260 | 199, 145, 145, 154 | 565 |
+
+It helps at the peak, but the target is still missed: the slower load machines reached 430-930 ms in both runs, and edges retransmitted up to 800 segments a second in the first. And
+it stripes much of the everyday load, where any backup's pause holds up everyone. That may be the 565 ms, though the primary's host was also busy in that run. We kept 1 MiB.
+
 ## Wrong guesses
 
 - We first took the collapse for a full disk, because the run ended that way. The disk filled a minute

@@ -36,4 +36,4 @@ in each the cluster's count of writes equalled the acknowledgements.
 | 8 | `-payload 1024` | `534909e` | 229,000 | 0.9 | 678 | 125,021 told to retry |
 | 8 | the same | `05e3571` | 300,000 | 1.2 | 678 | 495 told to retry |
 
-The closed loops' gaps and reconnections were not traced. Their generator has 64,000 or 256,000 goroutines on the same cores.
+The closed loops' gaps and reconnections [are probably the generator's](memory-in-overload.md#where-that-throughput-goes): it has 64,000 or 256,000 goroutines on the same cores.
