@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/admin"
 	"corvale.example/harrowgate/internal/config"
 	"corvale.example/harrowgate/internal/local"
+	"corvale.example/harrowgate/internal/store"
 	"corvale.example/harrowgate/internal/wire"
 )
 
@@ -69,34 +70,60 @@ func flip(r *local.Replica, seed uint64, bits int) error {
 	return err
 }
 
-// corrupt flips a bit in every copy of text on a replica's disk.
-func corrupt(r *local.Replica, text string) error {
+// copiesOf returns where each file on a replica's disk first has text. It is an error if none has.
+func copiesOf(r *local.Replica, text string) (copies []local.Flip, err error) {
 	files, err := filepath.Glob(filepath.Join(r.Data, "*"))
-	found := false
 	for _, file := range files {
 		data, failed := os.ReadFile(file)
 		if at := bytes.Index(data, []byte(text)); at >= 0 {
-			found, failed = true, local.FlipBit(local.Flip{File: file, Offset: int64(at)}, 0)
+			copies = append(copies, local.Flip{File: file, Offset: int64(at)})
 		}
-		err = errors.Join(err, failed)
+		// A running replica may have renamed or removed a checkpoint.
+		if !errors.Is(failed, os.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
 	}
-	if !found {
-		return errors.Join(err, fmt.Errorf("%s does not hold %q", r.Name, text))
+	if len(copies) == 0 {
+		err = errors.Join(err, fmt.Errorf("%s does not hold %q", r.Name, text))
+	}
+	return copies, err
+}
+
+// corrupt flips a bit in every copy of text on a replica's disk.
+func corrupt(r *local.Replica, text string) error {
+	copies, err := copiesOf(r, text)
+	for _, at := range copies {
+		err = errors.Join(err, local.FlipBit(at, 0))
 	}
 	return err
 }
 
 func TestDamageUnderARunningReplicaIsNeverServed(t *testing.T) {
-	c := start(t, local.Options{})
+	const budget = 32 * config.MiB
+	c := start(t, local.Options{DiskBudget: budget})
 	g := c.gateway("meter").register(1)
 	payloads := []string{"first reading", "second reading", strings.Repeat("later ", 20_000)}
 	for i, payload := range payloads {
 		g.write(uint64(i+1), payload, wire.Applied)
 	}
+	// A replica serves up to two segments of recent entries from memory, and would never read the damage.
+	filler, padding := c.gateway("filler").register(1), strings.Repeat(".", 128<<10)
+	for n := range 3 * store.SegmentSizeFor(int64(budget)) / int64(len(padding)) {
+		filler.write(uint64(n+1), padding, wire.Applied)
+	}
 	c.agree()
 	primary, backups := c.roles()
 	c.must(corrupt(primary, payloads[0]), corrupt(backups[0], payloads[1]))
 	c.expectRecords("meter", payloads...)
+	for i, r := range []*local.Replica{primary, backups[0]} {
+		c.eventually(r.Name+" has mended its log", func() error {
+			if !strings.Contains(r.LogTail(), "repaired damage") {
+				return errors.New("it has logged no repair")
+			}
+			_, err := copiesOf(r, payloads[i])
+			return err
+		})
+	}
 }
 
 // A write is on three replicas only. One of them forgets it while the other two
