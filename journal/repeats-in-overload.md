@@ -81,6 +81,13 @@ Whether that closes the gap is **not shown**. On an otherwise idle 32-core machi
 
 The totals overlap, and the later rates do not. On a faster machine both commits carried the full 150,000 a second.
 
+Outside overload the changes should do nothing. In turn on one machine, whose host was busy in the first round:
+
+| | W1, thousand writes/s | W3 p99, ms | `failover --scale 0.3`, worst window's p99, ms |
+|---|---|---|---|
+| `f11af73` | 235, 252, 274 | 12.8, 9.3, 9.2 | 129, 126, 127 |
+| `c116a7f` | 161, 230, 276 | 22.8, 10.2, 8.7 | 125, 126, 125 |
+
 ## Wrong guesses
 
 The rest are runs on 20 cores, in millions of records after 63 s. One commit varies by more than any of these changes.
