@@ -57,7 +57,9 @@ var bugs = []bug{
 	},
 	{
 		"a replica votes before it rejoins", "internal/vsr/election.go",
-		" || !m.Cold && !r.member() {", " {",
+		// Both the invitation and the vote check membership, unless the start is cold.
+		" || !m.Cold && !r.member() {\n		return\n	}\n",
+		" {\n		return\n	}\n	m = &Invite{View: m.View, Cold: true, Boots: m.Boots}\n",
 	},
 	{
 		"a cold start goes ahead on a quorum", "internal/vsr/election.go",
