@@ -27,6 +27,7 @@ All runs were on a 32-core machine that other work shared, with 30 to 150 gatewa
 |---|---|---|---|---|---|
 | before `1b7852d` | 12 | 625 | 936,423 | 0 | 62 of 15,676, some in every run |
 | after | 5 | 477 | 643,950 | 0 | 0 of 14,962 |
+| `c116a7f` | 2 | 75 | 106,505 | 0 | 0 of 2,563 |
 
 `docs/http.md` said that a read includes every write acknowledged before the call. That was untrue in two ways:
 
@@ -63,6 +64,17 @@ Packing the keys as well would test credentials too, but they would expire, so t
 
 Credentials and `node.toml` were tried by hand instead, in a rolling upgrade from `6189be7` to `c0c18d3` on one shared
 machine. Under that release's `record` and Python client, 56,012 and 19,860 records were each there once.
+
+## Two checks that had stopped checking
+
+Comparing the documents with the rules again at `c116a7f` showed eight groups of promises that were listed neither as checked
+nor as unchecked. Other tests cover each, and [the list](../docs/promises.md#not-checked-here) now names them. Two of the
+project's other checks turned out to prove nothing:
+
+| check | why | now |
+|---|---|---|
+| `TestDamageUnderARunningReplicaIsNeverServed` | Its few entries were served from memory, so it passed 3 of 3 runs with the entries' body checksum disabled. | It writes past that cache, and requires the repair. Without the checksum it fails 3 of 3. |
+| The planted bug "a replica votes before it rejoins" | `7fc7be0` added a second check of membership, so removing the first planted nothing, and it was reported as missed. | It defeats both, and a story catches it. |
 
 ## Wrong guesses
 
