@@ -146,8 +146,7 @@ func (c *Core) supersede(waiters []waiter, w *waiter) []waiter {
 		}
 		w.lostRaces = max(w.lostRaces, old.lostRaces)
 		old.slots &^= w.slots // these marks are w's now
-		c.waitingBytes -= old.size
-		c.finish(old.ticket)
+		c.discard(old.ticket)
 		return true
 	})
 }

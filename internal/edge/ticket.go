@@ -104,12 +104,17 @@ func (c *Core) withoutWrites(body []byte) []byte {
 	return c.frame
 }
 
+// discard ends a command that was kept, and will not be passed on.
+func (c *Core) discard(t ticket) {
+	c.waitingBytes -= t.size
+	c.finish(t)
+}
+
 // discardFrom drops the waiters that came on conn.
 func (c *Core) discardFrom(conn *Conn, waiters []waiter) []waiter {
 	return slices.DeleteFunc(waiters, func(w waiter) bool {
 		if w.conn == conn {
-			c.waitingBytes -= w.size
-			c.finish(w.ticket)
+			c.discard(w.ticket)
 		}
 		return w.conn == conn
 	})
