@@ -10,6 +10,7 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - dupl
     - durationcheck
     - errname
@@ -30,6 +31,57 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      rules:
+        # The simulator drives these, and replicas must not differ by what lies outside the log.
+        cores:
+          files:
+            - "**/internal/proto/wire/*.go"
+            - "**/internal/replica/*.go"
+            - "**/internal/replica/vsr/*.go"
+            - "**/internal/replica/broker/*.go"
+            - "**/internal/edge/*.go"
+            - "**/internal/gateway/*.go"
+            - "!$test"
+          deny:
+            - { pkg: net, desc: a core does no I/O }
+            - { pkg: os, desc: a core does no I/O }
+            - { pkg: syscall, desc: a core does no I/O }
+            - { pkg: crypto/rand, desc: a core is given its randomness }
+        state-machine:
+          files: ["**/internal/replica/broker/*.go", "**/internal/gateway/*.go", "!$test"]
+          deny:
+            - { pkg: math/rand, desc: its state depends only on its inputs }
+            - { pkg: runtime, desc: its state depends only on its inputs }
+        one-goroutine:
+          files: ["**/internal/edge/*.go", "**/internal/gateway/*.go", "!$test"]
+          deny:
+            - { pkg: sync, desc: its host does the locking }
+        # The client table must be able to sit under any log.
+        client-table:
+          files: ["**/session/*.go", "**/internal/base/flat/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            [bufio, encoding/binary, errors, fmt, io, iter, math$, math/bits, slices, sync/atomic, time, unsafe,
+             corvale.example/harrowgate/internal/base/flat]
+        # An audit that shared the product's code would share its mistakes.
+        audit:
+          files: ["**/lab/drill/audit/*.go", "**/lab/drill/record/*.go", "**/lab/scenario/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com
+            - golang.org
+            - corvale.example/harrowgate/internal/lab/drill/record
+            - corvale.example/harrowgate/internal/lab/scenario
+        product:
+          files:
+            - "**/client/**"
+            - "**/session/**"
+            - "**/internal/{base,proto,replica,edge,gateway,ops}/**"
+            - "!$test"
+          deny:
+            - { pkg: corvale.example/harrowgate/internal/lab, desc: the product does not depend on its test tooling }
     errcheck:
       # Closing a file stays checked: that is where a write can fail.
       exclude-functions:

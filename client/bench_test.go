@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func cpuTime(b *testing.B) time.Duration {

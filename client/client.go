@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func TestConcurrentPublishesEachGetTheirOwnReply(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func issue(t testing.TB, authority *pki.Authority, name string, role pki.Role) *Credential {

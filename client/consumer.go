@@ -10,8 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // prefetch is how many batches may wait for Next.

@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func (f *fake) consumer(cfg ConsumerConfig) *Consumer {

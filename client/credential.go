@@ -3,7 +3,7 @@ package client
 import (
 	"crypto/tls"
 
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A Credential is a certificate, its key and the cluster's authority, as

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // edges takes a list of edges in turn, and judges when to stop trying them. Each

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func TestClientsOfALostEdgeSpreadAndTryEveryOther(t *testing.T) {

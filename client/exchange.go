@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/spare"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 const fakeTrip = 10 * time.Millisecond

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func TestKilledClientsReportEachWriteOnce(t *testing.T) {

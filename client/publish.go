@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"corvale.example/harrowgate/internal/gateway"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // The limits of a write, in bytes.

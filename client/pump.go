@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // maxInlineBytes is the most queued data with which a caller or the reader

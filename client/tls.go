@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // readBuffer is a connection's first read buffer. It holds the largest Answer,

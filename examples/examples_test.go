@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func check(t *testing.T, err error) {

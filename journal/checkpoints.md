@@ -14,7 +14,7 @@ Records lie in pages of 32. A snapshot copies the page pointers, and apply copie
 changes it. Another goroutine encodes the records in order of use, with no indexes or links, so the bytes do
 not depend on memory layout and loading needs few checks.
 
-`go test ./internal/broker -run '^$' -bench Checkpoint` applies 150,000 visits a second meanwhile. Three runs
+`go test ./internal/replica/broker -run '^$' -bench Checkpoint` applies 150,000 visits a second meanwhile. Three runs
 of three checkpoints each:
 
 | sessions, credentials | MiB | capture, ms | longest wait of an entry, ms | write, ms | load, ms |

@@ -72,7 +72,7 @@ Gathering gained nothing and was not committed: on loopback the kernel's cost go
 
 A trace of each read then showed stalls of 10-20 ms wherever `sync.Pool` gave out a new buffer, which it did for about one
 read in five. It keeps a buffer for each processor, and here one goroutine takes them and another returns them. The
-first touch of 3 MiB is that slow in this virtual machine. They now come from one list (`internal/spare`).
+first touch of 3 MiB is that slow in this virtual machine. They now come from one list (`internal/base/spare`).
 
 That made no difference to the rate that the next table can show. It stays because `consume` of a million records peaks
 at 47, 46 and 51 MiB instead of 64, 54 and 61.

@@ -46,7 +46,7 @@ The first two figures are arithmetic.
 
 ## Cost
 
-`go test ./internal/broker -run '^$' -bench Churn -benchtime 1x -v` makes 10,000,000 registrations, each with
+`go test ./internal/replica/broker -run '^$' -bench Churn -benchtime 1x -v` makes 10,000,000 registrations, each with
 a write, over 3,000,000 credentials. Nobody closes, so each one evicts a session, leaves a receipt and drops a
 credential. Three runs, on one core of an AMD EPYC machine that was heavily shared (load average near 90 on
 32 cores). Times are for the last 2,000,000.
@@ -96,7 +96,7 @@ profile put four fifths of the time on single loads: about ten dependent cache m
 index, the record, its list neighbours and the topic. Go has no prefetch instruction, but plain loads in a
 loop without branches overlap just as well. Apply now makes them for 192 commit numbers at a time (3b2454e).
 
-`go test ./internal/broker -run '^$' -bench Apply`, 300,000 gateways, answers encoded, the two builds
+`go test ./internal/replica/broker -run '^$' -bench Apply`, 300,000 gateways, answers encoded, the two builds
 alternately on the same shared machine, in millions of commit numbers a second:
 
 | topics, writes a visit | before | after |

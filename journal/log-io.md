@@ -14,7 +14,7 @@ Sizes are log-normal with sigma 0.8. The variants ran alternately, three times, 
 order. MB/s is for each store. **The machine was shared** with builds and tests, with a load average of 2 to 7
 for the first table and about 60 for the others, so compare runs that have the same place in their cells.
 
-    go test ./internal/store -run '^$' -bench 'Append$' -benchtime 3000x   # 1500x, 700x, 250x for the larger sizes
+    go test ./internal/replica/store -run '^$' -bench 'Append$' -benchtime 3000x   # 1500x, 700x, 250x for the larger sizes
 
 The buffered variant is `STORE_BUFFERED=1` at commit e6d29af. The others change one constant of that commit.
 

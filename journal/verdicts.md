@@ -41,7 +41,7 @@ stretch's topic numbers serves any prefix for at most 4 bytes a record, and appl
 new to the stretch from its last commit number, which it has just loaded. The list is a cache in memory, so
 a restarted replica scans the log from before its checkpoint.
 
-`go test ./internal/broker -run '^$' -bench Read`: 300,000 records of 256 bytes on 100,000 topics, from a log
+`go test ./internal/replica/broker -run '^$' -bench Read`: 300,000 records of 256 bytes on 100,000 topics, from a log
 in memory, so without the disk and its checksums. Three runs on one core of a heavily shared AMD EPYC machine.
 
 | prefix covers | log read | millions of records passed a second |

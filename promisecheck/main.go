@@ -18,10 +18,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/promisecheck/history"
-	"corvale.example/harrowgate/promisecheck/load"
-	"corvale.example/harrowgate/promisecheck/rig"
-	"corvale.example/harrowgate/promisecheck/verify"
+	"corvale.example/harrowgate/internal/lab/promisecheck/history"
+	"corvale.example/harrowgate/internal/lab/promisecheck/load"
+	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
+	"corvale.example/harrowgate/internal/lab/promisecheck/verify"
 )
 
 func main() {

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"corvale.example/harrowgate/promisecheck/rig"
-	"corvale.example/harrowgate/promisecheck/verify"
+	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
+	"corvale.example/harrowgate/internal/lab/promisecheck/verify"
 )
 
 func TestRealClusters(t *testing.T) {

@@ -3,7 +3,7 @@ package session
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/flat"
+	"corvale.example/harrowgate/internal/base/flat"
 )
 
 // Sessions that lapse together, or a lowered limit, must not make one entry

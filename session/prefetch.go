@@ -1,6 +1,6 @@
 package session
 
-import "corvale.example/harrowgate/internal/flat"
+import "corvale.example/harrowgate/internal/base/flat"
 
 // Intent says what an upcoming operation is, for Expect.
 type Intent uint8

@@ -3,7 +3,7 @@ package session
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/flat"
+	"corvale.example/harrowgate/internal/base/flat"
 )
 
 // Registration asks for a session. Nonce and Since stay fixed across retries.

@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"corvale.example/harrowgate/internal/flat"
+	"corvale.example/harrowgate/internal/base/flat"
 )
 
 // A snapshot holds only what the log determines, in order of use, so tables

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/flat"
+	"corvale.example/harrowgate/internal/base/flat"
 )
 
 type (

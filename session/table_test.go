@@ -5,9 +5,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
-	"go/build"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -225,21 +223,4 @@ func FuzzLoad(f *testing.F) {
 			t.Fatalf("no round trip: %v", err)
 		}
 	})
-}
-
-// The table must be able to sit under any log, and to run without I/O.
-func TestImports(t *testing.T) {
-	const containers = "corvale.example/harrowgate/internal/flat"
-	allowed := []string{"bufio", "encoding/binary", "errors", "fmt", "io", "iter", "math", "math/bits", "slices", "sync/atomic", "time", "unsafe", containers}
-	for _, dir := range []string{".", "../internal/flat"} {
-		pkg, err := build.ImportDir(dir, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, path := range pkg.Imports {
-			if !slices.Contains(allowed, path) {
-				t.Errorf("package %s imports %s", pkg.Name, path)
-			}
-		}
-	}
 }

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // cluster is a local cluster whose helpers fail the test.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 )
 
 // costHold is the time between the steps of a measured fault.

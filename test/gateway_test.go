@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // gateway speaks the binary protocol frame by frame, so that a test decides

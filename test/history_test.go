@@ -15,7 +15,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 const (

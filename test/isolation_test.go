@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // TigerBeetle shipped this fault: clients took every connection slot of a

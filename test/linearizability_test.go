@@ -11,7 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"corvale.example/harrowgate/internal/local/localtest"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 const loadPrefix = "load/"

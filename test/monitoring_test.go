@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func (c *cluster) scrape(address, path string) (code int, body string) {

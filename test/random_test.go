@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 var (

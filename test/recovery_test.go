@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/store"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/store"
 )
 
 // waitingTime is how long a test watches a cluster that must not decide. It is

@@ -9,13 +9,13 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/salvage"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // salvaged makes a successor from replica index, and ends the old cluster.

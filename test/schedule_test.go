@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestCommittedButUnansweredWriteGetsItsOriginalReply(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A gateway with a backlog sends its next registration right behind its close.

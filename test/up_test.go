@@ -12,11 +12,11 @@ import (
 	"syscall"
 	"testing"
 
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // upProcess is a running "harrowgate up --json" and the line that it printed.

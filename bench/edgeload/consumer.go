@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // catchUp reads from the oldest record until it has caught up or ctx ends.

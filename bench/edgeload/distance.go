@@ -5,8 +5,8 @@ import (
 	"net"
 	"time"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 // moveEdgesAway restarts the edges with -rtt and -bandwidth between them and the

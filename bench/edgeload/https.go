@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A caller is a gateway that makes HTTPS calls on one connection.

@@ -9,8 +9,8 @@ import (
 	"net"
 	"time"
 
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A stream is a gateway that speaks the binary protocol, one write a frame.

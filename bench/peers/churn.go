@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A churner registers credentials in turn, each with some writes, and closes nothing. The lease

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // harrowgatePeer is five replicas and their edges, with default settings but

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"net"
 
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // An edgeLink speaks to the primary as an edge does, for loads whose millions

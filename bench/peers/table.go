@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // fillTable registers the idle sessions.

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/sim"
+	"corvale.example/harrowgate/internal/lab/sim"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // access holds the flags with which publish and consume reach a cluster.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func init() { register(newConsumeCommand) }

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/recordline"
+	"corvale.example/harrowgate/internal/proto/recordline"
 )
 
 // A recordFormat appends one record as one line.

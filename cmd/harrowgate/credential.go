@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/namelist"
+	"corvale.example/harrowgate/internal/ops/namelist"
 )
 
 func init() {

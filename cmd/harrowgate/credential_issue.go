@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/namelist"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // issuer makes credentials that differ only in name.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func newRevokeCommand() *cobra.Command {

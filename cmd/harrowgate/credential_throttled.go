@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/admin"
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/ops/admin"
 )
 
 const edgeThrottledPath = "/v1/admin/throttled"

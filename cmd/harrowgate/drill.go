@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/drill"
-	"corvale.example/harrowgate/internal/drill/report"
-	"corvale.example/harrowgate/internal/scenario"
+	"corvale.example/harrowgate/internal/lab/drill"
+	"corvale.example/harrowgate/internal/lab/drill/report"
+	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/scenarios"
 )
 

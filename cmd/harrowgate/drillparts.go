@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/drill"
-	"corvale.example/harrowgate/internal/drill/record"
-	"corvale.example/harrowgate/internal/drill/report"
-	"corvale.example/harrowgate/internal/heap"
+	"corvale.example/harrowgate/internal/base/heap"
+	"corvale.example/harrowgate/internal/lab/drill"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/drill/report"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 // drillPart runs a shard, a witness or the observer, given the text of the start time.

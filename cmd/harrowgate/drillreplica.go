@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/fault"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/replicaserver"
+	"corvale.example/harrowgate/internal/lab/fault"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/replicaserver"
 )
 
 func init() { register(newDrillReplicaCommand) }

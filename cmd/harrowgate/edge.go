@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/edgeserver"
+	"corvale.example/harrowgate/internal/edge/edgeserver"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 func init() { register(newEdgeCommand) }

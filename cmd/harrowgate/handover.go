@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/admin"
+	"corvale.example/harrowgate/internal/ops/admin"
 )
 
 func init() { register(newHandoverCommand) }

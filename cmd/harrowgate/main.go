@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/telemetry"
-	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // exitDiverged tells a supervisor not to start the replica again on the same data.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/heap"
-	"corvale.example/harrowgate/internal/telemetry"
+	"corvale.example/harrowgate/internal/base/heap"
+	"corvale.example/harrowgate/internal/ops/telemetry"
 )
 
 // asNode completes a command that runs a node from its folder until it is signalled.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 const dirVariable = "HARROWGATE_DIR"

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // offline runs a command that needs no running cluster.

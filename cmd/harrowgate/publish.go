@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/pki"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newPublishCommand) }

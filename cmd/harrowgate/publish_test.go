@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/local"
-	"corvale.example/harrowgate/internal/local/localtest"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 )
 
 func TestNoCredentialGetsMuchMoreThanItsShare(t *testing.T) {

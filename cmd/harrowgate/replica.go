@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/replicaserver"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/replicaserver"
 )
 
 func init() {

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
 	"corvale.example/harrowgate/internal/edge"
-	"corvale.example/harrowgate/internal/edgeserver"
-	"corvale.example/harrowgate/internal/pki"
+	"corvale.example/harrowgate/internal/edge/edgeserver"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func init() { register(newStatusCommand) }

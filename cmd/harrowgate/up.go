@@ -16,9 +16,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/admin"
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/local"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 const (

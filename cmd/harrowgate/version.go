@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/config"
-	"corvale.example/harrowgate/internal/telemetry"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newVersionCommand) }

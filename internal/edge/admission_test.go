@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {

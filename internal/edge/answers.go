@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // answers hands a batch's answers to their clients. They may come from a

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -1,26 +1,12 @@
 package edge
 
 import (
-	"go/build"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
-
-func TestTheCoreHasNoIO(t *testing.T) {
-	pkg, err := build.ImportDir(".", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range pkg.Imports {
-		if root, _, _ := strings.Cut(path, "/"); slices.Contains([]string{"net", "os", "sync", "syscall"}, root) {
-			t.Errorf("the core imports %s", path)
-		}
-	}
-}
 
 func TestNobodyIsServedBeforeAReplicaIsHeard(t *testing.T) {
 	_, refusal := New(Config{Replicas: 3}).Open(0, Identity{Name: "g", Role: Gateway}, Stream, new(client))

@@ -18,7 +18,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // TickInterval is how often a host calls Tick.

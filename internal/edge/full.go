@@ -3,7 +3,7 @@ package edge
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // recheckFull is how long the edge repeats a refusal by a full cluster before it

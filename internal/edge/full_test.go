@@ -3,7 +3,7 @@ package edge
 import (
 	"testing"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // settleFull is settle with a primary whose disk is full. It returns the number

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Whatever a client sends, the edge passes on only what the primary accepts.

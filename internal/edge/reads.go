@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A read counts until its client has taken the answer. Beyond these limits it

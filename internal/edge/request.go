@@ -3,7 +3,7 @@ package edge
 import (
 	"fmt"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A summary is what the edge's stages need to know of a command.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // flying remembers which of a credential's requests await an answer, so that a

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A credential pays for what it asks of the cluster in time, and gets the price

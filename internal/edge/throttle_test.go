@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func (w *world) requireListed(want ...string) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/edgetest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const testReplicas = 5

@@ -17,7 +17,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Never is the deadline of a core that waits for nothing.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 const instant = 15 * time.Millisecond // enough for a request to arrive, but not its answer

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // TestRandomFaults checks every outcome against what the cluster stored, under

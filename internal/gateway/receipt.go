@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/session"
 )
 

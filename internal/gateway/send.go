@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const stateVersion = 1

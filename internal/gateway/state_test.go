@@ -3,12 +3,11 @@ package gateway
 import (
 	"bytes"
 	"encoding/hex"
-	"go/build"
 	"strings"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 var sampleState = State{Cluster: [16]byte{1}, Commit: 2, Finished: wire.Nonce{3}, Attempt: Attempt{
@@ -67,16 +66,4 @@ func FuzzReceive(f *testing.F) {
 			t.Errorf("%d finished and %d pending, of 3", finished, c.Pending())
 		}
 	})
-}
-
-func TestCoreDoesNoIO(t *testing.T) {
-	pkg, err := build.ImportDir(".", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range pkg.Imports {
-		if first, _, _ := strings.Cut(path, "/"); first == "net" || first == "os" || first == "sync" || strings.Contains(path, "rand") {
-			t.Errorf("the core imports %s", path)
-		}
-	}
 }

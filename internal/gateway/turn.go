@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func (w *world) sessions() int { return w.cluster.Broker.Admission().Sessions }

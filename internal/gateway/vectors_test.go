@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"testing"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 type hexNumber uint64

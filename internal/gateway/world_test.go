@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // A world is gateways, their links and a cluster, on a fake clock.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Write is a record to append. Its topic and size must be valid, and its

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/vsr"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const (

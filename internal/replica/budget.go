@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 const (

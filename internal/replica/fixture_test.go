@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/store"
-	"corvale.example/harrowgate/internal/vfs"
-	"corvale.example/harrowgate/internal/vsr"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A cluster is three nodes whose messages and jobs all run in one queue.

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"io"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // machine is the broker as replication sees it. It belongs to vsr.LaneApply.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"corvale.example/harrowgate/internal/broker"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func TestCheckpointKeepsTheReportedDigest(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"cmp"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // TickInterval is how often a host calls Tick.

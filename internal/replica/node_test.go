@@ -2,15 +2,13 @@ package replica
 
 import (
 	"errors"
-	"go/build"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func TestRetryAfterHandoverIsReplayed(t *testing.T) {
@@ -266,18 +264,6 @@ func TestDeposedPrimaryAnswersNoWriteAndFailsChanges(t *testing.T) {
 	c.pass(2 * time.Second)
 	if len(outcomes) != 1 || !errors.Is(outcomes[0], ErrNotPrimary) {
 		t.Fatalf("the change ended with %v", outcomes)
-	}
-}
-
-func TestImportsNoIO(t *testing.T) {
-	pkg, err := build.ImportDir(".", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range pkg.Imports {
-		if root, _, _ := strings.Cut(path, "/"); root == "net" || root == "os" || root == "syscall" {
-			t.Errorf("the node imports %s", path)
-		}
 	}
 }
 

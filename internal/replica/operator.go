@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/vsr"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // maxChanges bounds the operators' changes that wait to be committed.

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // A proposal is the commands of one entry, and who waits for their answers.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/spare"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (

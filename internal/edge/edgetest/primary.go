@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/vsr"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A Primary is the real state machine over a log in memory, which commits each

@@ -8,9 +8,9 @@ import (
 	"sort"
 	"time"
 
-	"corvale.example/harrowgate/internal/broker"
-	"corvale.example/harrowgate/internal/vsr"
-	"corvale.example/harrowgate/internal/wire"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // DeniedPrefix begins the topics to which no credential has a right.

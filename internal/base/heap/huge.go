@@ -1,0 +1,20 @@
+// Package heap sets how a long-running process uses Go's heap.
+package heap
+
+import (
+	"runtime"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+)
+
+// hugeBytes is how much of the heap PreferHugePages covers.
+const hugeBytes = 1 << 30
+
+// PreferHugePages asks for huge pages under the heap's next gibibyte, without
+// using any of it. A process that serves thousands of connections in turn
+// touches cold memory for each, and in a virtual machine the page walks and
+// first faults of small pages cost more than its own work. Call it at start-up.
+func PreferHugePages() {
+	vfs.Aligned(hugeBytes, 1) // a buffer this large comes with the advice
+	runtime.GC()              // the heap grows into what this frees, and the advice stays
+}

@@ -1,0 +1,123 @@
+package edgeserver
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/ops/telemetry"
+)
+
+// Status is the answer to GET /v1/admin/status.
+type Status struct {
+	Name     string `json:"name"`
+	Ready    bool   `json:"ready"`
+	NotReady string `json:"not_ready,omitempty"` // why
+	edge.Stats
+
+	Sockets           int64  `json:"sockets"` // connections and unfinished handshakes
+	MaxSockets        int64  `json:"max_sockets"`
+	Handshakes        int64  `json:"handshakes"` // unfinished
+	FullHandshakes    uint64 `json:"full_handshakes"`
+	ResumedHandshakes uint64 `json:"resumed_handshakes"`
+	FailedHandshakes  uint64 `json:"failed_handshakes"`
+	EvictedHandshakes uint64 `json:"evicted_handshakes"`
+	RefusedSockets    uint64 `json:"refused_sockets"`
+}
+
+func (s *server) status() Status {
+	d := s.door
+	status := Status{
+		Name: s.config.Credential.Name, Sockets: d.sockets.Load(), MaxSockets: d.maxSockets, Handshakes: d.handshakes.Load(),
+		FullHandshakes: d.full.Load(), ResumedHandshakes: d.resumed.Load(), FailedHandshakes: d.failed.Load(),
+		EvictedHandshakes: d.evicted.Load(), RefusedSockets: d.refused.Load(),
+	}
+	now := s.lock()
+	status.Stats = s.core.Stats(now)
+	err := s.core.Ready(now)
+	s.unlock()
+	if status.Ready = err == nil; err != nil {
+		status.NotReady = err.Error()
+	}
+	return status
+}
+
+func (c *call) status() error {
+	if err := c.requireAdmin(); err != nil {
+		return err
+	}
+	respond(c.w, http.StatusOK, c.server.status())
+	return nil
+}
+
+func (c *call) throttled() error {
+	if err := c.requireAdmin(); err != nil {
+		return err
+	}
+	s := c.server
+	list := s.core.Throttled(s.lock())
+	s.unlock()
+	respond(c.w, http.StatusOK, list)
+	return nil
+}
+
+func (s *server) serveMetrics(ctx context.Context) error {
+	return telemetry.Serve(ctx, s.config.Listen.Metrics, s.config.Credential, s.log, telemetry.Source[Status]{
+		Read:    func(context.Context) (Status, error) { return s.status(), nil },
+		Metrics: metrics,
+		Ready: func(status Status) error {
+			if !status.Ready {
+				return errors.New(status.NotReady)
+			}
+			return nil
+		},
+	}, prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { out <- answerTimes(s.status().AnswerTimes) }))
+}
+
+var answerTimesDesc = prometheus.NewDesc(telemetry.Prefix+"edge_answer_seconds",
+	"Time from a request's batch being begun to the primary's answer.", nil, nil)
+
+func answerTimes(h edge.Histogram) prometheus.Metric {
+	buckets, total := make(map[float64]uint64), uint64(0)
+	for i, count := range h.Counts {
+		total += count
+		buckets[h.Bound(i).Seconds()] = total
+	}
+	return prometheus.MustNewConstHistogram(answerTimesDesc, h.Count, h.Seconds, buckets)
+}
+
+func metrics(s Status) []telemetry.Metric {
+	return []telemetry.Metric{
+		telemetry.Flag("edge_ready", "Whether the edge hears from a primary.", s.Ready),
+		telemetry.Gauge("edge_view", "The view of the primary that the edge follows.", s.View),
+		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),
+		telemetry.Gauge("edge_connections", "Open client sockets, unfinished handshakes included.", s.Sockets),
+		telemetry.Gauge("edge_connections_limit", "Most client sockets that the edge accepts.", s.MaxSockets),
+		telemetry.Gauge("edge_handshakes", "Unfinished TLS handshakes.", s.Handshakes),
+		telemetry.Gauge("edge_pending_bytes", "Requests that await the primary's answer.", s.PendingBytes),
+		telemetry.Gauge("edge_waiting_bytes", "Early arrivals and queued registrations.", s.WaitingBytes),
+		telemetry.Gauge("edge_waiting_registrations", "Registrations that wait for a slot.", s.Waiting),
+		telemetry.Gauge("edge_longest_wait_seconds", "How long the front of the queue has waited.", float64(s.LongestWaitMillis)/1000),
+		telemetry.Gauge("edge_credits", "New registrations that the edge may have in flight.", s.Credits),
+		telemetry.Counter("edge_requests_total", "Submits, closes and positions received.", s.Requests),
+		telemetry.Counter("edge_writes_applied_total", "Writes acknowledged as applied.", s.Applied),
+		telemetry.Counter("edge_reads_total", "Reads relayed.", s.Reads),
+		telemetry.Counter("edge_batches_total", "Batches sent to a primary.", s.Batches),
+		telemetry.Counter("edge_batches_resubmitted_total", "Batches left unanswered by a lost primary or link.", s.Resubmitted),
+		telemetry.Counter("edge_retries_dropped_total", "Retries of requests that were still in flight.", s.RetriesDropped),
+		telemetry.Counter("edge_early_arrivals_total", "Requests held for an earlier one.", s.Held),
+		telemetry.Counter("edge_registrations_queued_total", "Registrations that had to wait for a slot.", s.Queued),
+		telemetry.Counter("edge_registrations_contested_total", "Registrations refused because the credential's own session was in use.", s.Contested),
+		telemetry.Counter("edge_overloaded_total", "Requests told to retry later for lack of memory, or again for a full disk.", s.Overloaded),
+		telemetry.Counter("edge_throttled_total", "Requests told to retry later because their credential is throttled.", s.Throttled),
+		telemetry.Counter("edge_bad_frames_total", "Connections closed for a malformed or forbidden frame.", s.BadFrames),
+		telemetry.Counter("edge_connections_reaped_total", "Silent or surplus connections closed.", s.Reaped),
+		telemetry.Counter("edge_connections_refused_total", "Sockets refused at the limit.", s.RefusedSockets),
+		telemetry.Counter("edge_handshakes_full_total", "Full TLS handshakes.", s.FullHandshakes),
+		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),
+		telemetry.Counter("edge_handshakes_failed_total", "TLS handshakes that failed, stalled ones included.", s.FailedHandshakes),
+	}
+}

@@ -1,0 +1,150 @@
+// Package audit checks a drill against the four checks of scenarios/FORMAT.md, and that each
+// gateway's writes kept their order. It knows a write only by the identity in its payload,
+// and imports nothing of the product.
+//
+// No list of writes leaves any machine. A shard keeps a Tally for each device: how many writes
+// it made, a digest of the replies, and the exceptions. The observer keeps a Ledger: for each
+// device the same digest, made from the records, and one byte for each write. Check compares them.
+package audit
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// The kinds of violation.
+const (
+	Lost             = "acknowledged write lost"
+	Doubled          = "write took effect twice"
+	RejectedRan      = "rejected write took effect"
+	WrongReply       = "reply differs from the record"
+	RepliesDiffer    = "replies to one write differ"
+	Reordered        = "writes out of order"
+	Phantom          = "record that nobody wrote"
+	Damaged          = "record damaged"
+	BadNumbering     = "records misnumbered"
+	TwoSessions      = "credential used two sessions at once"
+	ReplicasDisagree = "replicas disagree"
+	OverCap          = "session table over its cap"
+	ActiveEvicted    = "active session evicted"
+	ConsumerWrong    = "consumer saw the wrong records"
+	Unfinished       = "run could not be checked in full"
+	Crashed          = "process ended by itself"
+)
+
+// Check returns every violation in a run.
+func Check(set *record.Set) record.Findings {
+	found := record.Findings{}
+	found.Merge(set.Observer.Findings)
+	stored := make(map[scenario.ID]record.Stored, len(set.Observer.Stored))
+	for _, s := range set.Observer.Stored {
+		stored[s.ID] = s
+	}
+	for _, i := range set.Missing {
+		found.Add(Unfinished, "there is no record of shard %d", i)
+	}
+	if o := set.Observer; o.Unread > 0 {
+		found.Add(Unfinished, "the records of commits %d to %d were not read", o.End-o.Unread+1, o.End)
+	}
+	for _, shard := range set.Shards {
+		found.Merge(shard.Findings)
+		checkSchedule(&found, set.Scenario, shard)
+		for _, d := range shard.Devices {
+			checkDevice(&found, set, d, stored[d.ID])
+			delete(stored, d.ID)
+		}
+	}
+	for _, s := range set.Observer.Stored {
+		if _, left := stored[s.ID]; left && !slices.Contains(set.Missing, s.ID.Index()%set.Shards[0].Of) {
+			found.Add(Phantom, "%s has records, but never ran", set.Scenario.Name(s.ID))
+		}
+	}
+	checkReplicas(&found, set.Observer)
+	checkConsumers(&found, set.Scenario, set.Observer)
+	if peak := set.Observer.Table.Peak; peak > set.Scenario.TableCap {
+		found.Add(OverCap, "%d sessions, with a cap of %d", peak, set.Scenario.TableCap)
+	}
+	return found
+}
+
+// checkSchedule checks the drill itself: a shard that skipped writes would pass too easily.
+func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.Shard) {
+	made := make(map[scenario.ID]uint64, len(shard.Devices))
+	for _, d := range shard.Devices {
+		made[d.ID] = d.Writes
+	}
+	for d := range s.Devices(shard.Index, shard.Of) {
+		if due := d.Writes(); made[d.ID] != due {
+			found.Add(Unfinished, "%s made %d writes, and the scenario has %d", s.Name(d.ID), made[d.ID], due)
+		}
+	}
+}
+
+// outOfReach reports whether a write that has no record may have one beyond those that were read.
+// It cannot if a later write of its device was read, or if the device's replies name only commits that were.
+func outOfReach(set *record.Set, d *record.Device, stored *record.Stored, n uint64, replied bool) bool {
+	o := set.Observer
+	cutShort := o.Unread > 0 || o.NoPrimary || set.ShardsEnded > set.ObserverEnded
+	return cutShort && n >= uint64(len(stored.Marks)) && (!replied || d.LastCommit > o.End-o.Unread)
+}
+
+func checkDevice(found *record.Findings, set *record.Set, d record.Device, stored record.Stored) {
+	s := set.Scenario
+	var marks uint64
+	complete, onlyReplied := true, true
+	exceptions := d.Exceptions
+	for n := range max(d.Writes, uint64(len(stored.Marks))) {
+		var mark byte
+		if n < uint64(len(stored.Marks)) {
+			mark = stored.Marks[n]
+		}
+		if len(exceptions) > 0 && n >= exceptions[0].From+exceptions[0].Count {
+			exceptions = exceptions[1:]
+		}
+		var outcome record.Outcome
+		if len(exceptions) > 0 && n >= exceptions[0].From {
+			outcome = exceptions[0].Outcome
+		}
+		replied := outcome == "" && n < d.Writes
+		switch {
+		case mark == 0 && (replied || outcome == record.ReplyLost):
+			if outOfReach(set, &d, &stored, n, replied) {
+				found.Add(Unfinished, "write %d of %s was acknowledged, and the observer stopped short of it", n, s.Name(d.ID))
+			} else {
+				found.Add(Lost, "write %d of %s", n, s.Name(d.ID))
+			}
+			complete = false
+		case mark != 0 && n >= d.Writes:
+			found.Add(Phantom, "write %d of %s, which made only %d", n, s.Name(d.ID), d.Writes)
+		case mark != 0 && outcome == record.Rejected:
+			found.Add(RejectedRan, "write %d of %s", n, s.Name(d.ID))
+		}
+		if replied {
+			marks += uint64(mark)
+		} else if mark != 0 {
+			onlyReplied = false
+		}
+	}
+	// A record whose writer got no reply is in the observer's digest and not in the shard's.
+	// The marks are weaker, but can be summed over exactly the writes that had replies.
+	if complete && (marks != d.Marks || onlyReplied && stored.Replies != d.Replies) {
+		found.Add(WrongReply, "a write of %s", s.Name(d.ID))
+	}
+}
+
+func checkConsumers(found *record.Findings, s *scenario.Scenario, o *record.Observer) {
+	for i, c := range s.Consumers {
+		for j, g := range c.Sources {
+			switch saw, want := o.Consumers[i].Sources[j], o.Groups[g]; {
+			case saw.Count < want.Count && o.Consumers[i].Unfinished, saw.Count > want.Count && o.Unread > 0:
+				found.Add(Unfinished, "%s had read %d records of %s by the end, and the observer %d", c.Name, saw.Count, s.Groups[g].Name, want.Count)
+			case saw.Count != want.Count:
+				found.Add(ConsumerWrong, "%s saw %d records of %s, which has %d", c.Name, saw.Count, s.Groups[g].Name, want.Count)
+			case saw != want:
+				found.Add(ConsumerWrong, "%s saw records of %s that differ in content or order", c.Name, s.Groups[g].Name)
+			}
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// primaryTimeout is how long a selector waits to hear who leads, before it takes the most recent primary.
+const primaryTimeout = 100 * time.Millisecond
+
+// fault describes an event as it is scheduled.
+func (p *Plan) fault(e *scenario.Event, target string) record.Fault {
+	return record.Fault{
+		At: e.At.Lo, Until: min(e.At.Lo+e.Age+e.Length.Lo, p.Duration),
+		What: fmt.Sprintf("%s %s", e.Action, target), Forever: math.IsInf(e.Length.Lo, 1),
+	}
+}
+
+// needsInjection reports whether any event takes more than signals and file copies.
+func (p *Plan) needsInjection() bool {
+	return slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool {
+		return e.Action == scenario.PowerLoss || e.Action == scenario.Partition || e.Action == scenario.Deafen
+	})
+}
+
+// saboteur performs a plan's events on a local cluster.
+type saboteur struct {
+	plan    *Plan
+	cluster *local.Cluster
+	start   time.Time
+	victims map[scenario.TargetKind][]*victim
+
+	faults []record.Fault
+	gone   []int // replicas under an action that is never undone
+}
+
+func newSaboteur(p *Plan, cluster *local.Cluster, start time.Time) *saboteur {
+	s := &saboteur{plan: p, cluster: cluster, start: start, victims: map[scenario.TargetKind][]*victim{}}
+	for _, r := range cluster.Replicas {
+		s.victims[scenario.OnReplicas] = append(s.victims[scenario.OnReplicas], &victim{node: r.Node, replica: r})
+	}
+	for _, n := range cluster.Edges {
+		s.victims[scenario.OnEdges] = append(s.victims[scenario.OnEdges], &victim{node: n})
+	}
+	return s
+}
+
+// until waits for a time of the run, or for the end of its duration if that is sooner.
+func (s *saboteur) until(ctx context.Context, t float64) error {
+	return link.Sleep(ctx, scenario.Seconds(min(t, s.plan.Duration))-time.Since(s.start))
+}
+
+// run returns when every event has been performed and undone.
+func (s *saboteur) run(ctx context.Context, recentPrimary func() int) error {
+	events := s.plan.clusterEvents()
+	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		primary := 0
+		for i := range events {
+			e := &events[i]
+			if i == 0 || e.At != events[i-1].At {
+				if err := s.until(ctx, e.At.Lo); err != nil {
+					return err
+				}
+				primary = s.primary(ctx, recentPrimary)
+			}
+			if err := s.begin(ctx, group, e, primary); err != nil {
+				return fmt.Errorf("%s at %g s: %w", e.Action, e.At.Lo, err)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s *saboteur) primary(ctx context.Context, recent func() int) int {
+	ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
+	defer cancel()
+	if primary, err := s.cluster.Primary(ctx); err == nil {
+		return primary
+	}
+	return recent()
+}
+
+func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario.Event, primary int) error {
+	victims := s.victims[e.On]
+	busy := make([]bool, len(victims))
+	for i, v := range victims {
+		busy[i] = v.actions.Load() > 0
+	}
+	targets, err := e.Resolve(primary, busy)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, i := range targets {
+		victims[i].actions.Add(1)
+		name := fmt.Sprintf("%s %d", e.On, i)
+		if e.On == scenario.OnReplicas && i == primary {
+			name += " (the primary)"
+		}
+		names = append(names, name)
+	}
+	fault := s.plan.fault(e, strings.Join(names, ", "))
+	fault.At = time.Since(s.start).Round(time.Millisecond).Seconds()
+	s.faults = append(s.faults, fault)
+	if fault.Forever && e.On == scenario.OnReplicas {
+		s.gone = append(s.gone, targets...)
+	}
+	group.Go(func() error {
+		if err := s.perform(ctx, e, targets); err != nil {
+			return fmt.Errorf("%s: %w", fault.What, err)
+		}
+		return nil
+	})
+	return nil
+}
+
+func (s *saboteur) perform(ctx context.Context, e *scenario.Event, targets []int) error {
+	if e.Action == scenario.Partition || e.Action == scenario.Deafen {
+		cut := s.cluster.Partition
+		if e.Action == scenario.Deafen {
+			cut = s.cluster.Deafen
+		}
+		heal, err := cut(targets...)
+		if err != nil {
+			return err
+		}
+		return s.undo(ctx, e, e.At.Lo, targets, heal)
+	}
+	errs := make([]error, len(targets))
+	var wg sync.WaitGroup
+	for n, i := range targets {
+		wg.Go(func() { errs[n] = s.strike(ctx, e, i) })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// strike performs an action on one process.
+func (s *saboteur) strike(ctx context.Context, e *scenario.Event, i int) error {
+	v, from := s.victims[e.On][i], e.At.Lo
+	undo := func() error { return v.bringBack(ctx) }
+	var err error
+	switch e.Action {
+	case scenario.Pause:
+		err, undo = v.pause(1), func() error { return v.pause(-1) }
+	case scenario.PowerLoss:
+		err = v.takeDown(v.replica.PowerLoss, nil)
+	case scenario.Restart:
+		err = v.takeDown(v.node.Stop, nil)
+		from = time.Since(s.start).Seconds()
+	case scenario.Wipe:
+		err = v.takeDown(v.node.Kill, v.replica.Replace)
+	case scenario.OldDisk:
+		from += e.Age
+		err = s.rollBack(ctx, v, from)
+	default:
+		err = v.takeDown(v.node.Kill, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return s.undo(ctx, e, from, []int{i}, undo)
+}
+
+func (s *saboteur) rollBack(ctx context.Context, v *victim, killAt float64) error {
+	old, err := v.replica.CopyDisk()
+	if err != nil {
+		return err
+	}
+	if err := s.until(ctx, killAt); err != nil {
+		return err
+	}
+	return v.takeDown(v.node.Kill, func(context.Context) error {
+		if err := v.replica.RestoreDisk(old); err != nil {
+			return err
+		}
+		return v.node.Start()
+	})
+}
+
+// undo ends an action once its length has passed, unless that is infinite.
+func (s *saboteur) undo(ctx context.Context, e *scenario.Event, from float64, targets []int, undo func() error) error {
+	if math.IsInf(e.Length.Lo, 1) {
+		return nil
+	}
+	if err := s.until(ctx, from+e.Length.Lo); err != nil {
+		return err
+	}
+	for _, i := range targets {
+		s.victims[e.On][i].actions.Add(-1)
+	}
+	return undo()
+}

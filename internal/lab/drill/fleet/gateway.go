@@ -1,0 +1,220 @@
+package fleet
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// gateway is one device. It has no goroutine: the clock plays its schedule, and the client's
+// callbacks finish its writes.
+type gateway struct {
+	shard  *Shard
+	device *scenario.Device
+	group  *scenario.Group
+	tls    *tls.Config
+	link   *link.Link
+
+	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
+	stepping   sync.Mutex
+	tick       due
+	changes    []change
+	off, down  int           // how many occurrences keep it so
+	outbox     client.Outbox // changed only while there is no client
+	spareLinks []*link.Link  // of throwaway clients
+
+	mu       sync.Mutex
+	client   *client.Client // nil while it is off
+	waiting  []due          // the unfinished writes, oldest first
+	made     uint64
+	handed   uint64      // to the client
+	tally    audit.Tally // whose Writes counts the finished ones
+	lastAck  time.Duration
+	cameBack time.Duration
+	returned struct {
+		unanswered bool   // it has had no acknowledgement since it came back
+		backlog    uint64 // made at the time, or 0 once those have finished
+	}
+}
+
+// due is some writes that fall due together.
+type due struct {
+	at    time.Duration
+	count int
+}
+
+func newGateway(shard *Shard, d *scenario.Device) *gateway {
+	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
+	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, newTap(shard, d).see), d.ID
+	g.changes = changesOf(d, shard.s.Duration)
+	g.nextTick()
+	return g
+}
+
+func (g *gateway) nextTick() {
+	at, count := g.device.NextTick()
+	g.tick = due{scenario.Seconds(at), count}
+}
+
+// next is the time of the next tick or change.
+func (g *gateway) next() time.Duration {
+	if len(g.changes) > 0 {
+		return min(g.tick.at, g.changes[0].at)
+	}
+	return g.tick.at
+}
+
+func (g *gateway) rearm() {
+	if next := g.next(); next == record.Forever {
+		g.shard.scheduled.Add(-1)
+	} else {
+		g.shard.clock.At(next, g.step)
+	}
+}
+
+func (g *gateway) step() {
+	g.stepping.Lock()
+	defer g.stepping.Unlock()
+	if g.shard.ctx.Err() != nil {
+		return
+	}
+	now := g.shard.now()
+	g.shard.meter.behind(now - g.next())
+	for g.next() <= now {
+		if len(g.changes) > 0 && g.changes[0].at <= g.tick.at {
+			g.apply(g.changes[0])
+			g.changes = g.changes[1:]
+		} else {
+			g.add(g.tick)
+			g.nextTick()
+		}
+	}
+	g.rearm()
+}
+
+func (g *gateway) add(d due) {
+	if d.count == 0 {
+		return
+	}
+	g.shard.unfinished.Add(int64(d.count))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.waiting, g.made = append(g.waiting, d), g.made+uint64(d.count)
+	g.handOver()
+}
+
+// maxHanded keeps the client's queue from filling, which would block the gateway. It is far
+// above the client's window, so a greater depth would send nothing sooner.
+const maxHanded = 128
+
+var payloads = sync.Pool{New: func() any { return new([]byte) }}
+
+// handOver gives the client the oldest waiting writes, up to the group's depth.
+func (g *gateway) handOver() {
+	s, id, payload := g.shard.s, g.device.ID, payloads.Get().(*[]byte)
+	defer payloads.Put(payload)
+	for g.client != nil && g.handed < g.made && g.handed-g.tally.Writes < uint64(min(g.group.Depth, maxHanded)) {
+		n := g.handed
+		*payload = s.Payload(*payload, id, n)
+		w := client.Write{Topic: g.group.Topics[s.Topic(id, n)], Payload: *payload, Tag: n}
+		if err := g.client.PublishAsync(g.shard.ctx, w, func(r client.Result, err error) { g.finish(n, r, err) }); err != nil {
+			g.shard.fail(fmt.Errorf("write %d of %s: %w", n, s.Name(id), err))
+			return
+		}
+		g.handed++
+	}
+}
+
+// oldest takes the oldest unfinished write out of the queue, and returns its due time.
+func (g *gateway) oldest() time.Duration {
+	g.shard.unfinished.Add(-1)
+	head := &g.waiting[0]
+	at := head.at
+	if head.count--; head.count == 0 && len(g.waiting) == 1 {
+		g.waiting = g.waiting[:0]
+	} else if head.count == 0 {
+		g.waiting = g.waiting[1:]
+	}
+	return at
+}
+
+// finish is the client's callback, which comes in the order of the writes.
+func (g *gateway) finish(n uint64, r client.Result, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.client == nil && g.outbox == nil {
+		return // the last words of a killed client, which a device without power does not hear
+	}
+	if n != g.tally.Writes || n >= g.handed {
+		g.shard.fail(fmt.Errorf("the client of %s finished write %d when write %d was next", g.shard.s.Name(g.device.ID), n, g.tally.Writes))
+		return
+	}
+	switch outcome := client.OutcomeOf(err); {
+	case outcome == client.DidNotRun:
+		g.giveUp(record.Rejected)
+	case outcome != client.Ran:
+		g.giveUp(record.Unknown)
+	case r.ReplyLost:
+		g.tally.Ended(n, record.ReplyLost)
+		g.acknowledged()
+	default:
+		g.tally.Replied(n, audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: r.Session, Request: r.Request})
+		g.acknowledged()
+	}
+	g.handOver()
+}
+
+func (g *gateway) acknowledged() {
+	now, at := g.shard.now(), g.oldest()
+	ready := max(at, g.cameBack)
+	g.shard.meter.write(g.device.ID.Group(), at, now, ready, max(ready, g.lastAck))
+	g.lastAck = now
+	g.settleReturn(now - g.cameBack)
+}
+
+// giveUp ends the oldest unfinished write without an acknowledgement.
+func (g *gateway) giveUp(outcome record.Outcome) {
+	g.tally.Ended(g.tally.Writes, outcome)
+	if at := g.oldest(); outcome == record.Abandoned {
+		g.returned.unanswered, g.returned.backlog = false, 0
+	} else {
+		g.shard.meter.failed(g.device.ID.Group(), at, outcome == record.Pending)
+		g.settleReturn(record.Forever)
+	}
+}
+
+func (g *gateway) giveUpAll(outcome record.Outcome) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for len(g.waiting) > 0 {
+		g.giveUp(outcome)
+	}
+	g.handed = g.made
+}
+
+// settleReturn measures a gateway's return, given how long after it a write has just ended.
+func (g *gateway) settleReturn(took time.Duration) {
+	r := &g.returned
+	first, last := r.unanswered, r.backlog > 0 && (g.tally.Writes >= r.backlog || took == record.Forever)
+	if first || last {
+		g.shard.meter.returned(g.device.ID.Group(), took, first, last)
+	}
+	if r.unanswered = false; last {
+		r.backlog = 0
+	}
+}
+
+// stop ends the gateway's part in the run.
+func (g *gateway) stop() {
+	g.stepping.Lock()
+	defer g.stepping.Unlock()
+	g.powerOff()
+	g.giveUpAll(record.Pending)
+}

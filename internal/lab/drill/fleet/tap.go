@@ -1,0 +1,104 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// tap checks what can be seen only on a device's link, since the client keeps it to itself:
+// that repeated replies agree, and that no session is taken from the device while it is active.
+type tap struct {
+	shard   *Shard
+	id      scenario.ID
+	rivalAt time.Duration // from then on another client has its credential, and may take its slot
+	lease   time.Duration // as in the latest greeting
+	recent  audit.RecentReplies
+	tenancy audit.Tenancy
+}
+
+func newTap(shard *Shard, d *scenario.Device) *tap {
+	t := &tap{shard: shard, id: d.ID, rivalAt: record.Forever}
+	rival := slices.IndexFunc(d.Occurrences, func(o scenario.Occurrence) bool {
+		return o.Action == scenario.Clone || o.Action == scenario.Reregister
+	})
+	if d.ID.Copy() > 0 {
+		t.rivalAt = 0
+	} else if rival >= 0 {
+		t.rivalAt = scenario.Seconds(d.Occurrences[rival].Begin)
+	}
+	return t
+}
+
+// see takes a frame from either end. The client reports one that is malformed.
+func (t *tap) see(frame []byte) {
+	switch f := wire.Frame(frame); f.Type() {
+	case wire.TypeGreeting:
+		var m wire.Greeting
+		if m.Decode(f.Body()) == nil {
+			t.lease = time.Duration(m.Lease) * time.Millisecond
+		}
+	case wire.TypeSubmit:
+		var writes [wire.MaxWindow]wire.Write
+		if m := (wire.Submit{Writes: writes[:0]}); m.Decode(f.Body()) == nil {
+			t.submitted(&m)
+		}
+	case wire.TypeClose:
+		var m wire.Close
+		if m.Decode(f.Body()) == nil {
+			t.tenancy.Closing(m.Session)
+		}
+	case wire.TypeAnswer:
+		var replies [wire.MaxWindow]wire.Reply
+		if m := (wire.Answer{Replies: replies[:0]}); m.Decode(f.Body()) == nil {
+			t.answered(&m)
+		}
+	default:
+	}
+}
+
+func (t *tap) submitted(m *wire.Submit) {
+	now := t.shard.now()
+	if m.Session == 0 {
+		t.tenancy.Registering(now, m.Nonce)
+	}
+	if len(m.Writes) > 0 {
+		t.tenancy.Sending(now, m.First+uint64(len(m.Writes))-1)
+	}
+}
+
+func (t *tap) answered(a *wire.Answer) {
+	switch a.Result {
+	case wire.Registered:
+		t.tenancy.Granted(a.Nonce, a.Session)
+	case wire.SessionEnded, wire.Stale:
+		t.ended(a)
+	default:
+	}
+	for i, r := range a.Replies {
+		if r.Result != wire.Applied && r.Result != wire.Replayed && r.Result != wire.AlreadyApplied {
+			continue
+		}
+		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: a.First + uint64(i)}
+		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
+			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
+		}
+	}
+}
+
+func (t *tap) ended(a *wire.Answer) {
+	now := t.shard.now()
+	idle, lost := t.tenancy.Ended(now, a.Session, a.Nonce)
+	if !lost || now >= t.rivalAt {
+		return
+	}
+	t.shard.meter.addTraffic(record.Traffic{EndsChecked: 1})
+	if audit.WasActive(idle, t.lease) {
+		t.shard.meter.violation(audit.ActiveEvicted, "%s at %.1f s, idle for at most %v of a %v lease",
+			t.shard.s.Name(t.id), now.Seconds(), idle.Round(time.Millisecond), t.lease)
+	}
+}

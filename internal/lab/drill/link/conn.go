@@ -1,0 +1,167 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// maxInline is the largest request that is sure to fit in a socket's buffer, and so not to hold up the clock.
+const maxInline = 8 << 10
+
+// conn is one connection: a client.Conn to the client, and a client.Receiver to the socket.
+type conn struct {
+	link    *Link
+	writing sync.Mutex // orders writes to the socket
+
+	// The rest is guarded by link.mu.
+	socket    client.Conn     // nil until the dial has returned
+	receiver  client.Receiver // nil once the client is cut off or has hung up
+	underWay  int             // requests
+	hungUp    bool            // close the socket once none is under way
+	closed    bool
+	lastReply time.Time // when the latest reply under way arrives
+}
+
+func (c *conn) open(ctx context.Context, inner client.Transport, addr string) (client.Conn, error) {
+	socket, err := inner.Dial(ctx, addr, c)
+	l := c.link
+	l.mu.Lock()
+	if err == nil {
+		c.socket = socket
+		l.traffic.Connections++
+	} else {
+		l.traffic.FailedDials++
+	}
+	closed := c.closed
+	l.mu.Unlock()
+	if err != nil || closed {
+		c.closeSocket()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Send implements client.Conn. A failed write is not reported here: the socket's reader sees it too.
+func (c *conn) Send(frame []byte) error {
+	c.link.mu.Lock()
+	c.link.watch(frame)
+	delays, copies := c.link.fate(scenario.Request, frame)
+	if c.receiver == nil {
+		copies = 0
+	}
+	c.underWay += copies
+	c.link.mu.Unlock()
+	deliver(delays[:copies], frame, c, (*conn).write)
+	return nil
+}
+
+func (c *conn) write(frame []byte) {
+	if len(frame) <= maxInline && c.writing.TryLock() {
+		c.writeLocked(frame)
+		return
+	}
+	held := bytes.Clone(frame)
+	go func() {
+		c.writing.Lock()
+		c.writeLocked(held)
+	}()
+}
+
+func (c *conn) writeLocked(frame []byte) {
+	_ = c.socket.Send(frame)
+	c.writing.Unlock()
+	c.link.mu.Lock()
+	c.underWay--
+	last := c.hungUp && c.underWay == 0
+	c.link.mu.Unlock()
+	if last {
+		c.closeSocket()
+	}
+}
+
+// Frame implements client.Receiver.
+func (c *conn) Frame(frame []byte) {
+	c.link.mu.Lock()
+	c.link.watch(frame)
+	delays, copies := c.link.fate(scenario.Reply, frame)
+	if at := time.Now().Add(scenario.Seconds(max(delays[0], delays[1]))); at.After(c.lastReply) {
+		c.lastReply = at
+	}
+	c.link.mu.Unlock()
+	deliver(delays[:copies], frame, c, (*conn).read)
+}
+
+func (c *conn) read(frame []byte) {
+	if r := c.client(); r != nil {
+		r.Frame(frame)
+	}
+}
+
+func (c *conn) client() client.Receiver {
+	c.link.mu.Lock()
+	defer c.link.mu.Unlock()
+	return c.receiver
+}
+
+func deliver(delays []float64, frame []byte, c *conn, arrive func(*conn, []byte)) {
+	for _, delay := range delays {
+		if delay == 0 {
+			arrive(c, frame)
+			continue
+		}
+		held := bytes.Clone(frame)
+		c.link.clock.After(scenario.Seconds(delay), func() { arrive(c, held) })
+	}
+}
+
+// Closed implements client.Receiver. The news takes a message's time, and follows the replies under way.
+func (c *conn) Closed(err error) {
+	l := c.link
+	l.mu.Lock()
+	delay := max(time.Until(c.lastReply), scenario.Seconds(l.s.RoundTrip(l.id, l.messages[scenario.Request])/2))
+	l.mu.Unlock()
+	l.clock.After(delay+Grain, func() {
+		if r := c.client(); r != nil {
+			r.Closed(err)
+		}
+		c.closeSocket()
+	})
+}
+
+// Close implements client.Conn.
+func (c *conn) Close() error {
+	c.hangUp()
+	return nil
+}
+
+// hangUp ends the connection from the client's side, unless it is silenced: then the edge
+// cannot hear of it. It returns the client's receiver, if that was still connected.
+func (c *conn) hangUp() client.Receiver {
+	c.link.mu.Lock()
+	r, idle := c.receiver, c.underWay == 0
+	c.receiver, c.hungUp = nil, c.hungUp || r != nil
+	c.link.mu.Unlock()
+	if r != nil && idle {
+		c.closeSocket()
+	}
+	return r
+}
+
+func (c *conn) closeSocket() {
+	l := c.link
+	l.mu.Lock()
+	socket := c.socket
+	c.closed, l.conns = true, slices.DeleteFunc(l.conns, func(o *conn) bool { return o == c })
+	l.mu.Unlock()
+	if socket != nil {
+		_ = socket.Close() // nothing more can be done with it
+	}
+}

@@ -1,0 +1,91 @@
+package observe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+const (
+	noticeInterval = 500 * time.Millisecond
+	// overtime is how long after the drain an observer may still post the run's end.
+	overtime = time.Minute
+)
+
+// Witness reads every record of a run from one replica. It keeps nothing on disk: started late,
+// or again, it reads what the replica retains.
+func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, replica int, start time.Time) (*record.Witness, error) {
+	if replica < 0 || replica >= len(cluster.Replicas) {
+		return nil, fmt.Errorf("there is no replica %d; they are 0 to %d", replica, len(cluster.Replicas)-1)
+	}
+	o, err := connect(s, cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer o.Close()
+	o.start = start
+	o.status.begin(admin.Status{}, len(cluster.Replicas))
+	ctx, o.stop = context.WithCancel(ctx)
+	waiting, cancel := context.WithTimeout(ctx, max(0, scenario.Seconds(s.Duration+s.Drain)-o.now())+overtime)
+	defer cancel()
+	n, err := o.awaitNotice(waiting, false)
+	if err != nil {
+		return nil, err
+	}
+	o.after = n.after
+	o.running.Go(func() { o.sample(ctx, replica) })
+	f := o.newFollower(replica)
+	if n.end == open {
+		during(waiting, f.run, func(ctx context.Context) {
+			_ = link.Sleep(ctx, scenario.Seconds(s.Duration)-o.now()) // if it is cut short, so is the next call
+			n, err = o.awaitNotice(ctx, true)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	o.end = n.end
+	if f.last > o.end { // somebody wrote after the run
+		f.through.Store(audit.Rewind(&f.result, o.after, o.end))
+	}
+	result := &record.Witness{After: o.after, End: o.end, Replica: f.finish(ctx)}
+	if result.Replica.Through >= o.end && o.status.wasAway(replica) {
+		result.Rereads = []record.Replica{o.newFollower(replica).finish(ctx)}
+	}
+	return result, ctx.Err()
+}
+
+// awaitNotice waits for the observer's notice of this run, or for the one that has its end.
+func (o *Observer) awaitNotice(ctx context.Context, ended bool) (notice, error) {
+	for {
+		begun := o.now() > agreeTimeout
+		switch n, found, err := o.findNotice(ctx, o.start.UnixMilli()); {
+		case found && (!ended || n.end != open):
+			return n, nil
+		case !found && err == nil && begun:
+			return n, errors.New(`the cluster knows of no run with this start time: it needs a "drill observe --witnesses", and no later drill`)
+		case link.Sleep(ctx, noticeInterval) != nil:
+			return n, fmt.Errorf("the observer's word on where the run lies did not come: %w", errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+// finish reads to the end of the run, unless the replica gives nothing for leastGrace.
+func (f *follower) finish(ctx context.Context) record.Replica {
+	if f.through.Load() < f.o.end {
+		during(ctx, f.run, func(ctx context.Context) {
+			for before := f.through.Load(); link.Sleep(ctx, leastGrace) == nil && f.through.Load() > before; {
+				before = f.through.Load()
+			}
+		})
+	}
+	return f.close()
+}

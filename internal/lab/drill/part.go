@@ -1,0 +1,204 @@
+// Package drill runs a scenario against a cluster. A run has one observer and any number of
+// shards, which share nothing but the scenario and a start time, and each leave a record.
+// Run plays all the parts on one machine; Shard, Observe and Witness play one each.
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/drill/fleet"
+	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/drill/observe"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/scenarios"
+)
+
+const (
+	// latestStart is how late a shard may be ready. It catches up, and the report shows the delay.
+	latestStart = 30 * time.Second
+	// settle is how long an observer goes on after the last write, in case one is run again.
+	settle = 10 * time.Second
+)
+
+// Plan is a scenario with its overrides.
+type Plan struct {
+	*scenario.Scenario
+	run record.Run
+}
+
+// NewPlan reads a scenario: a file, or the name of a built-in one.
+func NewPlan(name string, overrides scenario.Overrides) (*Plan, error) {
+	text, err := fs.ReadFile(scenarios.Files, name+".toml")
+	if !slices.Contains(scenarios.Names(), name) {
+		text, err = os.ReadFile(name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\nThe built-in scenarios are: %s", err, strings.Join(scenarios.Names(), ", "))
+	}
+	p := &Plan{run: record.Run{Name: filepath.Base(name), Text: string(text), Overrides: overrides}}
+	if p.Scenario, err = p.run.Scenario(); err == nil {
+		err = p.check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", name, err)
+	}
+	return p, nil
+}
+
+// check refuses what the format allows and the cluster does not.
+func (p *Plan) check() error {
+	if p.TableCap > config.MaxSessions {
+		return fmt.Errorf("table_cap is %d, and a cluster has at most %d slots", p.TableCap, config.MaxSessions)
+	}
+	for _, g := range p.Groups {
+		if err := pki.CheckName(fmt.Sprintf("drill-%s-%d", g.Name, g.Count)); err != nil {
+			return fmt.Errorf("group %q cannot give its name to credentials: %w", g.Name, err)
+		}
+		for _, size := range g.Payload {
+			if size.Hi > wire.MaxPayload {
+				return fmt.Errorf("group %q has payloads of up to %.0f bytes, and the limit is %d", g.Name, size.Hi, wire.MaxPayload)
+			}
+		}
+	}
+	return nil
+}
+
+// clusterEvents are the events on replicas and edges that begin in time.
+func (p *Plan) clusterEvents() []scenario.Event {
+	return slices.DeleteFunc(slices.Clone(p.Events), func(e scenario.Event) bool { return !e.OnCluster() || e.At.Lo >= p.Duration })
+}
+
+// outsideFaults lists the events that a drill leaves to others when the cluster is not its own.
+func (p *Plan) outsideFaults(promised bool) ([]record.Fault, error) {
+	var faults []record.Fault
+	for _, e := range p.clusterEvents() {
+		if !promised {
+			return nil, fmt.Errorf("the scenario has a %s at %g s, which the drill can do only to a cluster of its own; "+
+				"to do it yourself, pass --outside-faults", e.Action, e.At.Lo)
+		}
+		f := p.fault(&e, strings.Join(e.Selectors, ", "))
+		f.Outside = true
+		faults = append(faults, f)
+	}
+	return faults, nil
+}
+
+func (p *Plan) record(cluster config.Cluster, start time.Time) *record.Record {
+	r := &record.Record{Run: p.run, Ended: time.Since(start)}
+	r.Run.Cluster, r.Run.Start = cluster.ID.String(), start.UTC().Round(0)
+	return r
+}
+
+// steady gives start a reading of the monotonic clock, so that a jump of the wall clock does not move the run.
+func steady(start time.Time) time.Time {
+	now := time.Now()
+	return now.Add(start.Round(0).Sub(now))
+}
+
+// Shard runs one shard against a running cluster. It asks for the start time once its credentials are issued.
+func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, ready func() (time.Time, error)) (*record.Record, error) {
+	if need, room := fleet.Sockets(p.Scenario, index, of), socketsPerProcess(); need > room {
+		return nil, fmt.Errorf("shard %d of %d needs about %d sockets, and the open-file limit leaves it %d: use more shards", index, of, need, room)
+	}
+	authority, err := cluster.Authority()
+	if err != nil {
+		return nil, err
+	}
+	shard, err := fleet.New(p.Scenario, index, of, authority, cluster.BinaryAddresses())
+	if err != nil {
+		return nil, err
+	}
+	start, err := ready()
+	if err != nil {
+		return nil, err
+	}
+	start = steady(start)
+	if late := time.Since(start); late > latestStart {
+		return nil, fmt.Errorf("the start time passed %v ago", late.Round(time.Second))
+	}
+	before := cpuTime()
+	result, err := shard.Run(ctx, start)
+	if err != nil {
+		return nil, err
+	}
+	r := p.record(cluster, start)
+	r.Shard, result.CPU = result, cpuTime()-before
+	return r, nil
+}
+
+// Observe watches a run whose shards are elsewhere. It ends soon after every write of the
+// scenario has a record, or else after the drain.
+func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Time, outsideFaults, witnesses bool, progress io.Writer) (*record.Record, error) {
+	faults, err := p.outsideFaults(outsideFaults)
+	if err != nil {
+		return nil, err
+	}
+	start = steady(start)
+	observer, err := observe.New(ctx, p.Scenario, cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer observer.Close()
+	if witnesses {
+		if err := observer.LeaveToWitnesses(ctx, start); err != nil {
+			return nil, err
+		}
+	}
+	if late := time.Since(start); late > 0 {
+		return nil, fmt.Errorf("the start time passed %v ago, and the observer has to be ready before it", late.Round(time.Millisecond))
+	}
+	observer.Start(ctx, start)
+	defer showProgress(progress, p, observer, start)()
+	var writes uint64
+	for d := range p.Devices(0, 1) {
+		writes += d.Writes()
+	}
+	err = link.Sleep(ctx, scenario.Seconds(p.Duration)-time.Since(start))
+	for err == nil && observer.Progress().Records < writes && time.Since(start) < scenario.Seconds(p.Duration+p.Drain) {
+		err = link.Sleep(ctx, 100*time.Millisecond)
+	}
+	if err := link.Sleep(ctx, settle); err != nil {
+		return nil, err
+	}
+	r := p.record(cluster, start)
+	r.Observer = observer.Finish(ctx, observer.Unreachable())
+	r.Observer.Faults, r.Observer.CPU = faults, cpuTime()
+	return r, ctx.Err()
+}
+
+// Witness reads one replica for an observer that leaves that to witnesses. It ends soon after the observer.
+func Witness(ctx context.Context, p *Plan, cluster config.Cluster, replica int, start time.Time) (*record.Record, error) {
+	result, err := observe.Witness(ctx, p.Scenario, cluster, replica, steady(start))
+	if err != nil {
+		return nil, err
+	}
+	r := p.record(cluster, start)
+	r.Witness = result
+	return r, nil
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// socketsPerProcess is the open-file limit, less room for other files and for connections being replaced.
+func socketsPerProcess() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only on bad arguments
+	return int(min(limit.Cur, 1<<20) * 9 / 10)
+}

@@ -1,0 +1,218 @@
+// Package record defines what each part of a drill writes down. A run leaves one record
+// for each shard and witness and one for its observer, and the audit and the report need nothing else.
+package record
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// Window is the span of due times over which latencies are reported.
+const Window = 10 * time.Second
+
+// Record is one file. It holds a Shard, an Observer or a Witness.
+type Record struct {
+	Format   int
+	Run      Run
+	Ended    time.Duration // all times count from Run.Start
+	Shard    *Shard        `json:",omitempty"`
+	Observer *Observer     `json:",omitempty"`
+	Witness  *Witness      `json:",omitempty"`
+}
+
+// Run is what all the records of a run have in common.
+type Run struct {
+	Name      string // of the scenario
+	Text      string // the scenario file
+	Overrides scenario.Overrides
+	Cluster   string
+	Start     time.Time
+}
+
+// Scenario parses the run's scenario and applies its overrides.
+func (r *Run) Scenario() (*scenario.Scenario, error) {
+	s, err := scenario.Parse([]byte(r.Text))
+	if err != nil {
+		return nil, err
+	}
+	return s.With(r.Overrides)
+}
+
+// Shard is what one share of the fleet sent and was told.
+type Shard struct {
+	Index, Of int
+	Groups    []Group
+	Devices   []Device
+	Acked     Instants
+	Seconds   []Second
+	Traffic   Traffic
+	Behind    Histogram // how late the shard's own timers ran
+	CPU       time.Duration
+	Findings  Findings `json:",omitempty"`
+}
+
+// Group holds one group's waits. Writes due in the warm-up are left out.
+type Group struct {
+	Windows     []Latencies   // by due time
+	LongestWait time.Duration // Forever if some wait never ended
+	// Counted from a gateway's return from an outage, disconnect or reboot with writes waiting.
+	FirstAck, Backlog Histogram
+}
+
+// Latencies are the two latencies of the scenario format.
+type Latencies struct{ Due, Ready Histogram }
+
+// Second is one second of the run, for all groups.
+type Second struct {
+	Acked uint64    // acknowledgements that arrived in it
+	Ready Histogram // of the writes due in it, coarsely
+}
+
+// Traffic counts what the gateways' clients did.
+type Traffic struct {
+	Messages, Bytes uint64 // sent by either end, lost ones included
+	Connections     uint64
+	FailedDials     uint64
+	Registrations   uint64
+	Refusals        uint64
+	SessionsLost    uint64
+	Retransmits     uint64
+	EndsChecked     uint64 // sessions taken from a gateway, whose idle time was compared with the lease
+}
+
+// Add adds o to t.
+func (t *Traffic) Add(o Traffic) {
+	t.Messages += o.Messages
+	t.Bytes += o.Bytes
+	t.Connections += o.Connections
+	t.FailedDials += o.FailedDials
+	t.Registrations += o.Registrations
+	t.Refusals += o.Refusals
+	t.SessionsLost += o.SessionsLost
+	t.Retransmits += o.Retransmits
+	t.EndsChecked += o.EndsChecked
+}
+
+// Outcome is how a write ended, if not with a reply.
+type Outcome string
+
+// The outcomes. ReplyLost is an acknowledgement, given on the strength of a receipt.
+const (
+	ReplyLost Outcome = "reply_lost"
+	Rejected  Outcome = "rejected"
+	Unknown   Outcome = "unknown"
+	Abandoned Outcome = "abandoned"
+	Pending   Outcome = "pending"
+)
+
+// Device is what one gateway or clone was told. Each write outside the exceptions had a reply.
+type Device struct {
+	ID         scenario.ID
+	Writes     uint64
+	Replies    uint64      // the sum of the replies' hashes
+	Marks      uint64      // the sum of their marks
+	LastCommit uint64      // of the replies
+	Exceptions []Exception `json:",omitempty"` // ascending
+}
+
+// Exception is a run of writes that ended alike.
+type Exception struct {
+	From, Count uint64
+	Outcome     Outcome
+}
+
+// Observer is what the replicas and consumers held.
+type Observer struct {
+	After, End uint64 // the commit numbers that the run lies between
+	Unread     uint64 // how many of the last of them no replica was read for
+	NoPrimary  bool   // none answered at the end, so the run may have gone on past End
+	Stored     []Stored
+	Groups     []Sequence // every group's records
+	Replicas   []Replica
+	Rereads    []Replica `json:",omitempty"` // of those that were away, after the run
+	Log        *Replica  `json:",omitempty"` // the observer's one reading, if it left Replicas and Rereads to witnesses
+	Away       []bool    `json:",omitempty"` // with Log: by replica, whether it was ever seen not serving
+	Consumers  []Consumer
+	OutOfOrder uint64 // pairs of one device's consecutive writes to one topic
+	Table      Table
+	Samples    []Sample
+	Faults     []Fault   `json:",omitempty"`
+	Changes    []Change  `json:",omitempty"`
+	Usage      []Process `json:",omitempty"`
+	Edges      int
+	CPU        time.Duration
+	Findings   Findings `json:",omitempty"`
+}
+
+// Witness is what one replica held, when the observer did not read it.
+type Witness struct {
+	After, End uint64 // as the observer's
+	Replica    Replica
+	Rereads    []Replica `json:",omitempty"`
+}
+
+// AnyReplica is the Index of a reading that moved between replicas.
+const AnyReplica = -1
+
+// Stored is the records of one device.
+type Stored struct {
+	ID      scenario.ID
+	Replies uint64 // the sum of the hashes of the replies that the records call for
+	Marks   []byte // by write number: the reply's mark, or 0 if there is no record
+}
+
+// Sequence sums up some records and their order.
+type Sequence struct{ Count, Digest uint64 }
+
+// Replica is what was read from one replica.
+type Replica struct {
+	Index   int
+	Through uint64
+	Blocks  []Sequence  // of consecutive commit numbers
+	Skipped [][2]uint64 `json:",omitempty"` // commit numbers (after, through] retired while it was away
+}
+
+// Consumer is what one of the scenario's consumers saw.
+type Consumer struct {
+	Sources    []Sequence // in the order of the scenario's sources
+	Unfinished bool       // it had not reached the end of the run
+	MostBehind uint64     // in records
+	Lag        Histogram  // from a record first being readable to its processing
+}
+
+// Table is what the replicas said of the session table.
+type Table struct {
+	Peak          int
+	Registrations uint64
+	Evictions     uint64
+	Compared      int // times that two replicas' state digests were seen at one commit number
+}
+
+// Sample is the cluster at one moment.
+type Sample struct {
+	At       time.Duration
+	Sessions int
+}
+
+// Fault is an action on replicas or edges.
+type Fault struct {
+	At      float64 `json:"at"`
+	Until   float64 `json:"until"`
+	What    string  `json:"what"`
+	Forever bool    `json:"forever,omitempty"`
+	Outside bool    `json:"outside"` // not applied by the drill
+}
+
+// Change is a change of view or of a replica's status, as the observer saw it.
+type Change struct {
+	At   float64 `json:"at"`
+	What string  `json:"what"`
+}
+
+// Process is what one of the cluster's processes used.
+type Process struct {
+	Name      string  `json:"name"`
+	CPU       float64 `json:"cpu_s,omitempty"` // known only in a drill's own cluster
+	PeakBytes uint64  `json:"peak_memory_bytes"`
+}

@@ -1,0 +1,190 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// laggingRunner is the p99 lateness of the drill's own timers above which the report warns of it.
+const laggingRunner = 20 * time.Millisecond
+
+// New audits a run and merges its figures.
+func New(set *record.Set) *Report {
+	s, o := set.Scenario, set.Observer
+	r := &Report{
+		Scenario: set.Run.Name, Overrides: set.Run.Overrides, Seed: s.Seed, Start: set.Run.Start,
+		Duration: s.Duration, Warmup: s.Warmup, Gateways: s.Gateways(), Replicas: len(o.Replicas), Edges: o.Edges,
+		Violations: audit.Check(set), OutOfOrder: o.OutOfOrder,
+		Table:  Table{Cap: s.TableCap, Peak: o.Table.Peak, Registrations: o.Table.Registrations, Evictions: o.Table.Evictions, Compared: o.Table.Compared},
+		Groups: map[string]*Group{}, Consumers: map[string]Consumer{},
+		Faults: append([]record.Fault{}, o.Faults...), Observed: append([]record.Change{}, o.Changes...), Processes: o.Usage,
+	}
+	for i := range s.Groups {
+		r.mergeGroup(set, i)
+		r.Records += o.Groups[i].Count
+	}
+	for i, c := range o.Consumers {
+		figures := Consumer{MostBehind: c.MostBehind, Lag: quantiles(&c.Lag)}
+		for _, source := range c.Sources {
+			figures.Records += source.Count
+		}
+		r.Consumers[s.Consumers[i].Name] = figures
+	}
+	r.listEvents(s)
+	r.mergeTraffic(set)
+	r.mergeTimeline(set)
+	r.addNotes(set)
+	return r
+}
+
+// listEvents gives each event on gateways or consumers the span in which it can act.
+func (r *Report) listEvents(s *scenario.Scenario) {
+	for _, e := range s.Events {
+		if e.OnCluster() || e.At.Lo >= s.Duration {
+			continue
+		}
+		until := min(e.At.Hi+e.Length.Hi, s.Duration)
+		if e.Every > 0 {
+			until = s.Duration
+		}
+		r.Events = append(r.Events, record.Fault{At: e.At.Lo, Until: until, What: fmt.Sprintf("%s %s", e.Action, e.Selectors[0])})
+	}
+}
+
+func quantiles(h *record.Histogram) Quantiles {
+	return Quantiles{h.Total(), millis(h.Quantile(0.5)), millis(h.Quantile(0.99)), millis(h.Quantile(0.999)), millis(h.Quantile(1))}
+}
+
+func latencies(l *record.Latencies) Latencies {
+	return Latencies{quantiles(&l.Due), quantiles(&l.Ready)}
+}
+
+func (w *Writes) add(d *record.Device) {
+	w.Acknowledged += d.Writes
+	for _, e := range d.Exceptions {
+		w.Acknowledged -= e.Count
+		switch e.Outcome {
+		case record.ReplyLost:
+			w.Acknowledged += e.Count
+			w.ByReceipt += e.Count
+		case record.Rejected:
+			w.Rejected += e.Count
+		case record.Abandoned:
+			w.Abandoned += e.Count
+		case record.Pending:
+			w.Pending += e.Count
+		default:
+			w.Unknown += e.Count
+		}
+	}
+}
+
+func (r *Report) mergeGroup(set *record.Set, index int) {
+	g := &Group{Gateways: set.Scenario.Groups[index].Count, Windows: []Window{}}
+	r.Groups[set.Scenario.Groups[index].Name] = g
+	var sum record.Group
+	for _, shard := range set.Shards {
+		for i := range shard.Devices {
+			if d := &shard.Devices[i]; d.ID.Group() == index {
+				g.Writes.add(d)
+				r.Writes.add(d)
+			}
+		}
+		sum.Merge(&shard.Groups[index])
+	}
+	var all record.Latencies
+	for i := range sum.Windows {
+		all.Merge(&sum.Windows[i])
+		if w := (Window{float64(i) * record.Window.Seconds(), latencies(&sum.Windows[i])}); w.Latency.Count > 0 {
+			g.Windows = append(g.Windows, w)
+			g.WorstWindowP99 = max(g.WorstWindowP99, w.ReadyLatency.P99)
+		}
+	}
+	g.Latencies, g.LongestWait = latencies(&all), millis(sum.LongestWait)
+	if sum.FirstAck.Total() > 0 {
+		g.ReturnFirstAck, g.ReturnBacklog = new(quantiles(&sum.FirstAck)), new(quantiles(&sum.Backlog))
+	}
+	r.AckedPerSecond += float64(all.Due.Total()-all.Due.Infinite) / (r.Duration - r.Warmup)
+}
+
+func (r *Report) mergeTraffic(set *record.Set) {
+	var traffic record.Traffic
+	var behind record.Histogram
+	var acked record.Instants
+	for _, shard := range set.Shards {
+		traffic.Add(shard.Traffic)
+		behind.Merge(&shard.Behind)
+		acked.Merge(shard.Acked)
+		r.Runner.ShardCPU += shard.CPU.Seconds()
+	}
+	r.Runner.Shards, r.Runner.Behind, r.Runner.ObserverCPU = set.Shards[0].Of, quantiles(&behind), set.Observer.CPU.Seconds()
+	r.Table.Refusals, r.Table.EndsChecked = traffic.Refusals, traffic.EndsChecked
+	r.Clients = Clients{traffic.Connections, traffic.FailedDials, traffic.Registrations, traffic.SessionsLost, traffic.Retransmits}
+	if n := float64(r.Writes.Acknowledged); n > 0 {
+		r.MessagesPerWrite, r.BytesPerWrite = float64(traffic.Messages)/n, float64(traffic.Bytes)/n
+	}
+	duration := scenario.Seconds(r.Duration)
+	end := duration
+	if r.Writes.Pending > 0 {
+		end = set.ShardsEnded
+	}
+	at, gap := acked.LongestGap(scenario.Seconds(r.Warmup), duration, end)
+	r.LongestGap, r.LongestGapAt = millis(gap), at.Seconds()
+}
+
+func (r *Report) mergeTimeline(set *record.Set) {
+	var sum []record.Second
+	for _, shard := range set.Shards {
+		record.MergeSeconds(&sum, shard.Seconds)
+	}
+	r.Timeline = make([]Second, len(sum))
+	from, to := math.Ceil(r.Warmup), math.Floor(r.Duration)
+	for i := range sum {
+		r.Timeline[i] = Second{Acked: sum[i].Acked, ReadyP99: millis(sum[i].Ready.Quantile(0.99))}
+		if float64(i) >= from && float64(i) < to {
+			r.ArrivedPerSecond += float64(sum[i].Acked) / (to - from)
+		}
+	}
+	for _, sample := range set.Observer.Samples {
+		// A sample stands until the next, since sessions outlast an outage in which nobody answers.
+		for i := max(0, int(sample.At/time.Second)); i < len(r.Timeline); i++ {
+			r.Timeline[i].Sessions = sample.Sessions
+		}
+	}
+}
+
+// addNotes says what limits the worth of the figures or of the audit.
+func (r *Report) addNotes(set *record.Set) {
+	note := func(format string, args ...any) { r.Notes = append(r.Notes, fmt.Sprintf(format, args...)) }
+	if unread := audit.Unread(set.Observer); len(unread) > 0 {
+		note("Replicas %v were not read to the end.", unread)
+	}
+	for i, replica := range set.Observer.Replicas {
+		if s := replica.Skipped; len(s) > 0 {
+			note("Replica %d or its reader was away while commits from %d to %d were retired, so its copy of some or all of them was not read.",
+				i, s[0][0]+1, s[len(s)-1][1])
+		}
+	}
+	if late := set.ShardsEnded - set.ObserverEnded; late > 0 {
+		note("A shard ran for %.1f s after the observer had stopped.", late.Seconds())
+	}
+	if r.Writes.Unknown > 0 {
+		why := ""
+		if slices.ContainsFunc(set.Scenario.Events, func(e scenario.Event) bool { return e.Action == scenario.Clone }) {
+			why = " Cloned credentials can cause that."
+		}
+		note(`Unknown writes ran at most once, but their gateways could not learn which; they count as "never".%s`, why)
+	}
+	if r.Runner.Behind.P99 > millis(laggingRunner) {
+		note("The drill itself ran late (p99 %v), and the latencies include that.", r.Runner.Behind.P99)
+	}
+	if r.ArrivedPerSecond > 0 && r.ArrivedPerSecond < 0.9*r.AckedPerSecond {
+		note("Only %s acknowledgements a second arrived during the run; the rest came in the drain.", number(r.ArrivedPerSecond))
+	}
+}

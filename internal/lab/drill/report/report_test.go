@@ -1,0 +1,117 @@
+package report
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/drill/record"
+)
+
+// The records in testdata are of format 1, and must stay readable. They hold their scenario, and come from
+//
+//	harrowgate drill quick --scale 0.1 --shards 2 --records testdata
+func golden(t *testing.T) *record.Set {
+	t.Helper()
+	records, err := record.LoadAll([]string{"testdata"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	set, err := record.Gather(records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return set
+}
+
+// field follows a dotted path through the report's JSON.
+func field(t *testing.T, r *Report, path string) any {
+	t.Helper()
+	text, err := r.JSON()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var value any
+	if err := json.Unmarshal(text, &value); err != nil {
+		t.Fatal(err)
+	}
+	for name := range strings.SplitSeq(path, ".") {
+		object, _ := value.(map[string]any)
+		var ok bool
+		if value, ok = object[name]; !ok {
+			t.Fatalf("the report has no %s", path)
+		}
+	}
+	return value
+}
+
+func TestGoldenRecords(t *testing.T) {
+	set := golden(t)
+	r := New(set)
+	var writes uint64
+	for d := range set.Scenario.Devices(0, 1) {
+		writes += d.Writes()
+	}
+	if list, ok := field(t, r, "violations").([]any); !ok || len(list) > 0 {
+		t.Errorf("violations: %v", r.Violations)
+	}
+	for path, want := range map[string]float64{
+		"writes.acknowledged": float64(writes), "writes.rejected": 0, "writes.unknown": 0, "writes.abandoned": 0, "writes.pending": 0,
+		"overrides.scale": 0.1, "table.cap": 20, "consumers.billing.records": float64(writes),
+	} {
+		if got := field(t, r, path); got != want {
+			t.Errorf("%s is %v, want %v", path, got, want)
+		}
+	}
+	for _, path := range []string{
+		"acked_per_s", "longest_gap_ms", "table.peak", "groups.meters.longest_wait_ms", "groups.meters.ready_latency_ms.p50",
+		"groups.meters.ready_latency_ms.p99", "groups.meters.ready_latency_ms.p999", "groups.meters.ready_latency_ms.max",
+	} {
+		if got, _ := field(t, r, path).(float64); got <= 0 {
+			t.Errorf("%s is %v", path, got)
+		}
+	}
+}
+
+func TestInfiniteIsNull(t *testing.T) {
+	set := golden(t)
+	group := &set.Shards[0].Groups[0]
+	group.Windows[0].Ready.Add(record.Forever)
+	group.LongestWait = record.Forever
+	set.Shards[0].Seconds[3].Ready.AddMany(record.Forever, 100)
+	r := New(set)
+	if field(t, r, "groups.meters.ready_latency_ms.max") != nil || field(t, r, "groups.meters.longest_wait_ms") != nil ||
+		field(t, r, "groups.meters.ready_latency_ms.p50") == nil {
+		t.Errorf("got %+v", r.Groups["meters"])
+	}
+	page, err := r.HTML()
+	if err != nil || !strings.Contains(string(page), "never acknowledged") || strings.Contains(string(page), "NaN") {
+		t.Errorf("%v\n%s", err, page)
+	}
+}
+
+func TestFailureIsShownAndTextStaysText(t *testing.T) {
+	const markup = "<script>alert(1)</script>"
+	set := golden(t)
+	set.Run.Name, set.Observer.Faults[0].What = markup, markup
+	set.Observer.Findings.Add("planted", "%s", markup)
+	set.Shards[1].Behind.AddMany(time.Second, 1000)
+	r := New(set)
+	page, err := r.HTML()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{string(page), r.Summary()} {
+		for _, want := range []string{"AUDIT FAILED", "planted: 1", "The drill itself ran late"} {
+			if !strings.Contains(text, want) {
+				t.Errorf("%q is missing from:\n%s", want, text)
+			}
+		}
+	}
+	for _, unwanted := range []string{"<script", "src=", "href=", "ZgotmplZ"} {
+		if strings.Contains(string(page), unwanted) {
+			t.Errorf("the page holds %q", unwanted)
+		}
+	}
+}

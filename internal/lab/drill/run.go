@@ -1,0 +1,223 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/fleet"
+	"corvale.example/harrowgate/internal/lab/drill/observe"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/drill/report"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+const (
+	startTimeout = time.Minute
+	// startLead lets the start time reach every shard before it comes.
+	startLead = 300 * time.Millisecond
+	// Good loads for a process, where there are cores to spare.
+	gatewaysPerEdge  = 4000
+	gatewaysPerShard = 2000
+)
+
+// Options says where and how Run plays a plan. All but Binary and Progress may be left zero.
+type Options struct {
+	Binary        string // the harrowgate executable
+	Dir           string // of a running cluster, to use instead of a new one
+	OutsideFaults bool   // with Dir: someone else performs the events on replicas and edges
+	Records       string // a folder to keep the records in
+	Shards        int
+	Progress      io.Writer
+
+	// These shape a new cluster.
+	Replicas, Edges int
+	Lease           time.Duration
+}
+
+// Run plays a whole drill on this machine. If it goes wrong, it keeps the cluster's logs and says where.
+func Run(ctx context.Context, p *Plan, o Options) (result *report.Report, err error) {
+	work, err := os.MkdirTemp("", "harrowgate-drill-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		logs := filepath.Join(work, "cluster", "logs")
+		if failed := err != nil || len(result.Violations) > 0; failed && ctx.Err() == nil && os.Rename(logs, work+"-logs") == nil {
+			_, _ = fmt.Fprintf(o.Progress, "The cluster's logs are kept in %s-logs\n", work)
+		}
+		err = errors.Join(err, os.RemoveAll(work))
+	}()
+	o.Records = cmp.Or(o.Records, work)
+	if err := os.MkdirAll(o.Records, 0o750); err != nil {
+		return nil, err
+	}
+	r := &runner{Plan: p, Options: o, work: work}
+	records, err := r.play(ctx)
+	if err != nil {
+		return nil, err
+	}
+	set, err := record.Gather(records)
+	if err != nil {
+		return nil, err
+	}
+	return report.New(set), nil
+}
+
+type runner struct {
+	*Plan
+	Options
+	work    string
+	cluster config.Cluster
+	own     *local.Cluster // nil if the cluster was already running
+	outside []record.Fault
+}
+
+// processes is how many shards, or edges, the fleet needs.
+func (p *Plan) processes() int {
+	// Gateways pick edges at random, and those of a dead edge move to the others.
+	room := socketsPerProcess() * 9 / 10
+	forSockets := (fleet.Sockets(p.Scenario, 0, 1) + room - 1) / room
+	return max(1, forSockets, min(p.Gateways()/gatewaysPerEdge, runtime.GOMAXPROCS(0)/4))
+}
+
+func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
+	processes := r.processes()
+	r.Shards = cmp.Or(r.Shards, max(processes, min(r.Gateways()/gatewaysPerShard, runtime.GOMAXPROCS(0))))
+	if r.Dir != "" {
+		if r.outside, err = r.outsideFaults(r.OutsideFaults); err != nil {
+			return nil, err
+		}
+		if r.cluster, err = config.LoadCluster(r.Dir); err != nil {
+			return nil, err
+		}
+		return r.playParts(ctx)
+	}
+	edges := cmp.Or(r.Edges, max(2, processes, r.EdgesNeeded()))
+	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", cmp.Or(r.Replicas, 5), edges, r.Gateways())
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	r.own, err = local.Start(starting, local.Options{
+		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Replicas: r.Replicas, Edges: edges,
+		Sessions: r.TableCap, Lease: r.Lease, Faults: r.needsInjection(), Seed: r.Seed,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		// The cluster is about to be deleted, so it need not stop in order.
+		killed := r.own.EachReplica(func(replica *local.Replica) error { return replica.Kill() })
+		for _, edge := range r.own.Edges {
+			killed = errors.Join(killed, edge.Kill())
+		}
+		err = errors.Join(err, killed, r.own.Close())
+	}()
+	r.cluster = r.own.Config
+	return r.playParts(ctx)
+}
+
+func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
+	observer, err := observe.New(ctx, r.Scenario, r.cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer observer.Close()
+	parts, running := errgroup.WithContext(ctx)
+	records := make([]*record.Record, r.Shards)
+	start, err := r.startShards(running, parts, records)
+	if err != nil {
+		cause := parts.Wait()
+		return nil, cmp.Or(ctx.Err(), cause, err)
+	}
+	observer.Start(ctx, start)
+	defer showProgress(r.Progress, r.Plan, observer, start)()
+	var saboteur *saboteur
+	if r.own != nil {
+		saboteur = newSaboteur(r.Plan, r.own, start)
+		parts.Go(func() error { return saboteur.run(running, func() int { return observer.Progress().Primary }) })
+	}
+	if err := parts.Wait(); err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+
+	last := r.record(r.cluster, start)
+	if r.own == nil {
+		last.Observer = observer.Finish(ctx, observer.Unreachable())
+		last.Observer.Faults = r.outside
+	} else {
+		last.Observer = observer.Finish(ctx, append(saboteur.gone, r.crashedReplicas()...))
+		last.Observer.Faults = saboteur.faults
+		r.describeProcesses(last.Observer)
+	}
+	last.Observer.CPU = cpuTime()
+	if r.Records != r.work {
+		err = last.Save(filepath.Join(r.Records, "observer"+record.Extension))
+	}
+	return slices.Concat(records, []*record.Record{last}), cmp.Or(ctx.Err(), err)
+}
+
+// startShards returns the start time once every shard is ready for it.
+func (r *runner) startShards(ctx context.Context, parts *errgroup.Group, records []*record.Record) (start time.Time, err error) {
+	file := filepath.Join(r.work, "scenario.toml")
+	if err := os.WriteFile(file, []byte(r.run.Text), 0o600); err != nil {
+		return start, err
+	}
+	args := append(r.flags(), "--dir", r.cluster.Dir, file)
+	ready, decided := make(chan struct{}, r.Shards), make(chan struct{})
+	var common time.Time
+	defer close(decided)
+	for i := range r.Shards {
+		parts.Go(func() error {
+			w, err := startWorker(ctx, r.Binary, args, i, r.Shards, filepath.Join(r.Records, fmt.Sprintf("shard-%d%s", i, record.Extension)))
+			if err == nil {
+				records[i], err = w.run(func() time.Time {
+					ready <- struct{}{}
+					<-decided
+					return common
+				})
+			}
+			return err
+		})
+	}
+	for range r.Shards {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return start, ctx.Err()
+		}
+	}
+	common = time.Now().Add(startLead)
+	return common, nil
+}
+
+func (r *runner) crashedReplicas() []int {
+	var down []int
+	for _, replica := range r.own.Replicas {
+		if !replica.Running() {
+			down = append(down, replica.Index)
+		}
+	}
+	return down
+}
+
+func (r *runner) describeProcesses(o *record.Observer) {
+	for _, crash := range r.own.Crashes() {
+		o.Findings.Add(audit.Crashed, "%v", crash)
+	}
+	for i, u := range r.own.Usage() {
+		// The observer has seen the peaks of a replica's earlier runs.
+		p := record.Grow(&o.Usage, i)
+		*p = record.Process{Name: u.Name, CPU: u.CPU.Seconds(), PeakBytes: max(p.PeakBytes, u.PeakMemory)}
+	}
+}

@@ -1,0 +1,66 @@
+package drill
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
+)
+
+// reviveTimeout bounds the one way of coming back that waits for the cluster: a replacement.
+const reviveTimeout = time.Minute
+
+// victim is a process that actions may overlap on. It is down, or paused, until the last of them ends.
+type victim struct {
+	node    *local.Node
+	replica *local.Replica // nil for an edge
+	actions atomic.Int32
+
+	mu           sync.Mutex
+	down, paused int
+	revive       func(context.Context) error // nil for a plain start
+}
+
+func (v *victim) takeDown(stop func() error, revive func(context.Context) error) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if revive != nil {
+		v.revive = revive
+	}
+	if v.down++; v.down > 1 {
+		return nil
+	}
+	return stop()
+}
+
+func (v *victim) bringBack(ctx context.Context) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.down--; v.down > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reviveTimeout)
+	defer cancel()
+	var err error
+	if v.revive != nil {
+		err, v.revive = v.revive(ctx), nil
+	} else {
+		err = v.node.Start()
+	}
+	if err == nil && v.paused > 0 {
+		return v.node.Pause()
+	}
+	return err
+}
+
+// pause adds or removes a reason to be paused.
+func (v *victim) pause(reasons int) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.paused += reasons; v.paused > 0 {
+		return v.node.Pause()
+	}
+	return v.node.Resume()
+}

@@ -1,0 +1,300 @@
+// Package local runs a whole cluster on this machine, each replica and edge as
+// a process of its own on loopback ports, and does to them what drills and tests
+// ask for.
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// InjectedCommand is the hidden subcommand that runs a replica under fault injection.
+const InjectedCommand = "drill-replica"
+
+// Options describes a cluster. All but Binary may be left zero.
+type Options struct {
+	Binary string // the harrowgate executable
+	// Dir is the cluster's folder, which is made if it holds no cluster. If Dir
+	// is empty the cluster gets a temporary folder, which Close removes.
+	Dir string
+
+	// These shape a new cluster only.
+	Replicas   int // 5, the default, or 3
+	Edges      int // 2 by default
+	Sessions   int
+	Lease      time.Duration
+	DiskBudget config.Size
+	Limits     func(*config.Limits) // changes the other limits
+
+	// Faults makes a drill-only cluster whose replicas can lose power, be cut
+	// off and meet disk errors. It slows their writes a little. Signals, and
+	// changes to their files, do not need it.
+	Faults bool
+	Seed   uint64 // decides what each power loss tears
+
+	Env     []string    // added to every process's environment
+	OnCrash func(Crash) // must not call the cluster's methods
+}
+
+// Cluster is a running local cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	Dir       string
+	Config    config.Cluster
+	Authority *pki.Authority
+	Admin     *admin.Client
+	Replicas  []*Replica
+	Edges     []*Node
+
+	options Options
+	lock    io.Closer
+	ports   ports
+	probe   *pki.Credential // asks edges for a greeting
+
+	powerLosses atomic.Uint64
+	copied      atomic.Bool // scratch has been used
+	closed      atomic.Bool
+
+	cutsMu sync.Mutex
+	cuts   map[route]int // how many faults cut each
+
+	crashesMu sync.Mutex
+	crashes   []Crash
+}
+
+// Replica is a node that holds data.
+type Replica struct {
+	*Node
+	Index int
+	Data  string // its data folder
+	Peer  string // where other replicas dial it
+}
+
+// Start is Launch followed by WaitReady. ctx bounds only the wait.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	c, err := Launch(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Launch makes or opens the cluster's folder and starts every process.
+func Launch(options Options) (*Cluster, error) {
+	c := &Cluster{options: options, cuts: map[route]int{}}
+	err := c.open()
+	if err == nil {
+		err = each(c.nodes(), (*Node).Start)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) open() (err error) {
+	if c.options.Binary, err = filepath.Abs(c.options.Binary); err != nil {
+		return err
+	}
+	if c.options.Dir == "" {
+		c.Dir, err = os.MkdirTemp("", "harrowgate-")
+	} else {
+		c.Dir, err = filepath.Abs(c.options.Dir)
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := vfs.OS(c.Dir).Lock()
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Dir, err)
+	}
+	c.lock = lock
+	if c.Config, err = config.LoadCluster(c.Dir); errors.Is(err, config.ErrNoCluster) {
+		c.Config, err = c.create()
+	} else if err == nil {
+		err = c.reclaimPorts()
+	}
+	if err != nil {
+		return err
+	}
+	if c.Authority, err = c.Config.Authority(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o700); err != nil {
+		return err
+	}
+	c.addNodes()
+	if c.probe, err = c.Authority.Issue(pki.Identity{Name: "readiness-probe", Role: pki.RoleGateway}); err != nil {
+		return err
+	}
+	c.Admin, err = admin.Open(c.Config)
+	return err
+}
+
+func (c *Cluster) create() (config.Cluster, error) {
+	o := c.options
+	spec := config.Spec{
+		Replicas:   make([]config.ReplicaAddresses, cmp.Or(o.Replicas, 5)),
+		Edges:      make([]config.EdgeAddresses, cmp.Or(o.Edges, 2)),
+		Limits:     config.DefaultLimits(),
+		DiskBudget: o.DiskBudget,
+		DrillOnly:  o.Faults,
+	}
+	spec.Limits.Sessions = cmp.Or(o.Sessions, spec.Limits.Sessions)
+	spec.Limits.Lease.Duration = cmp.Or(o.Lease, spec.Limits.Lease.Duration)
+	if o.Limits != nil {
+		o.Limits(&spec.Limits)
+	}
+	for _, addr := range addresses(spec.Replicas, spec.Edges) {
+		var err error
+		if *addr, err = c.ports.next(); err != nil {
+			return config.Cluster{}, err
+		}
+	}
+	return config.Create(c.Dir, spec)
+}
+
+func (c *Cluster) reclaimPorts() error {
+	for _, addr := range addresses(c.Config.Replicas, c.Config.Edges) {
+		if *addr == "" {
+			continue
+		}
+		if !config.IsLoopback(config.Host(*addr)) {
+			return fmt.Errorf("the cluster in %s has a node at %s; only a cluster on loopback can be run as a whole", c.Dir, *addr)
+		}
+		if err := c.ports.reclaim(*addr); err != nil {
+			return fmt.Errorf("the cluster in %s needs a port that is taken, perhaps by one of its own nodes that still runs: %w", c.Dir, err)
+		}
+	}
+	return nil
+}
+
+func addresses(replicas []config.ReplicaAddresses, edges []config.EdgeAddresses) (all []*string) {
+	for i := range replicas {
+		r := &replicas[i]
+		all = append(all, &r.Peer, &r.Link, &r.Admin, &r.Metrics)
+	}
+	for i := range edges {
+		e := &edges[i]
+		all = append(all, &e.Binary, &e.HTTPS, &e.Metrics)
+	}
+	return all
+}
+
+func (c *Cluster) addNodes() {
+	node := func(name, subcommand, dir string) *Node {
+		return &Node{
+			Name: name, Dir: dir, Log: filepath.Join(c.Dir, "logs", name+".log"),
+			Command: []string{c.options.Binary, subcommand, "--dir", dir},
+			cluster: c, injected: subcommand == InjectedCommand,
+		}
+	}
+	subcommand := "replica"
+	if c.options.Faults {
+		subcommand = InjectedCommand
+	}
+	for i, a := range c.Config.Replicas {
+		n := node(pki.ReplicaName(i), subcommand, c.Config.ReplicaDir(i))
+		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
+	}
+	for i := range c.Config.Edges {
+		n := node(pki.EdgeName(i), "edge", c.Config.EdgeDir(i))
+		// Edges that each take every core for their own spend their time waking threads.
+		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/len(c.Config.Edges)))}
+		c.Edges = append(c.Edges, n)
+	}
+}
+
+func (c *Cluster) nodes() (all []*Node) {
+	for _, r := range c.Replicas {
+		all = append(all, r.Node)
+	}
+	return append(all, c.Edges...)
+}
+
+// scratch holds copies of disks.
+func (c *Cluster) scratch() string { return filepath.Join(c.Dir, "disk-copies") }
+
+// Gateways lists the edges' addresses for the binary protocol.
+func (c *Cluster) Gateways() []string { return c.Config.BinaryAddresses() }
+
+// HTTP lists the edges' HTTPS URLs.
+func (c *Cluster) HTTP() []string { return c.Config.HTTPSURLs() }
+
+func (c *Cluster) crashed(crash Crash) {
+	c.crashesMu.Lock()
+	defer c.crashesMu.Unlock()
+	c.crashes = append(c.crashes, crash)
+	if c.options.OnCrash != nil {
+		c.options.OnCrash(crash)
+	}
+}
+
+// Crashes lists the processes that have ended without being asked to.
+func (c *Cluster) Crashes() []Crash {
+	c.crashesMu.Lock()
+	defer c.crashesMu.Unlock()
+	return slices.Clone(c.crashes)
+}
+
+// EachReplica runs do on all replicas at once.
+func (c *Cluster) EachReplica(do func(*Replica) error) error { return each(c.Replicas, do) }
+
+// Close stops the edges and then the replicas, and removes a temporary folder.
+func (c *Cluster) Close() error {
+	if c.closed.Swap(true) {
+		return nil
+	}
+	temporary := c.options.Dir == ""
+	stop := (*Node).Stop
+	if temporary {
+		stop = (*Node).Kill
+	}
+	if c.Admin != nil {
+		c.Admin.Close()
+	}
+	err := errors.Join(each(c.Edges, stop), each(c.nodes(), stop))
+	for _, n := range c.nodes() {
+		n.mu.Lock()
+		n.control.close()
+		n.mu.Unlock()
+	}
+	c.ports.release()
+	if c.lock == nil {
+		return err
+	}
+	if temporary {
+		err = errors.Join(err, os.RemoveAll(c.Dir))
+	} else if c.copied.Load() {
+		err = errors.Join(err, os.RemoveAll(c.scratch()))
+	}
+	return errors.Join(err, c.lock.Close())
+}
+
+// each runs do on all items at once, and joins the errors.
+func each[T any](items []T, do func(T) error) error {
+	errs := make([]error, len(items))
+	var wg sync.WaitGroup
+	for i, item := range items {
+		wg.Go(func() { errs[i] = do(item) })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// topics are what gateways write to. They have no right to the last.
+var topics = []string{"a/0", "a/1", "b/0", "b/1", "x/0"}
+
+// A device is a gateway with a durable outbox.
+type device struct {
+	w      *World
+	id     int
+	cred   *credential
+	window int
+	gone   bool
+
+	saved  gateway.State
+	outbox []gateway.Write // saved, oldest first
+	added  []gateway.Write // not saved yet
+
+	proc *process
+	core *gateway.Core
+	conn *connection
+	wake time.Duration // when the next timer fires
+	old  []wire.Frame  // some frames that it has sent
+}
+
+func (w *World) addDevice(cred *credential) *device {
+	d := &device{w: w, id: len(w.devices), cred: cred, window: pick(w.rand, 1, 2, 4, 16)}
+	w.devices = append(w.devices, d)
+	d.boot()
+	return d
+}
+
+func (d *device) boot() {
+	w := d.w
+	d.proc, d.conn, d.added, d.wake = w.spawn(), nil, nil, gateway.Never
+	var err error
+	d.core, err = gateway.New(gateway.Config{Window: d.window, Random: w.rand.Uint64}, d.saved, slices.Clone(d.outbox))
+	if err != nil {
+		w.failf("device %d cannot start from its outbox: %v", d.id, err)
+	}
+	if w.plan.WriteEvery > 0 {
+		d.proc.after(w.upTo(w.plan.WriteEvery), d.tick)
+	}
+	d.proc.after(0, d.drive)
+}
+
+func (d *device) tick() {
+	if d.w.healed {
+		return
+	}
+	if d.core.Pending() < 24 {
+		for range pick(d.w.rand, 1, 1, 1, 2, 5, 18) {
+			d.write(pick(d.w.rand, topics[d.w.rand.IntN(4)], topics[d.w.rand.IntN(5)]))
+		}
+	}
+	if d.w.chance(d.w.plan.Silence) {
+		d.w.self.after(d.w.upTo(d.w.plan.Clients.Delay), func() { d.w.pause(d.proc) })
+	}
+	d.proc.after(d.w.upTo(2*d.w.plan.WriteEvery), d.tick)
+}
+
+func (d *device) write(topic string) *write {
+	wr := d.w.oracle.newWrite(d, topic)
+	queued := gateway.Write{Write: wr.Write, Ref: wr}
+	d.added = append(d.added, queued)
+	d.core.Add(queued)
+	d.proc.after(0, d.drive)
+	return wr
+}
+
+// powerOff cuts the power with no goodbye.
+func (d *device) powerOff() {
+	d.proc.dead = true
+	d.hangUp()
+	s := d.core.Stats()
+	d.w.count("client: session lost", s.SessionsLost)
+	d.w.count("client: retransmit", s.Retransmits)
+}
+
+func (d *device) hangUp() {
+	if d.conn != nil {
+		d.conn.hangUp()
+		d.conn = nil
+	}
+}
+
+// drive is the host's duty after every event, as package gateway describes it.
+func (d *device) drive() {
+	now := d.proc.Now()
+	for again := true; again; again = d.core.HasFinished() {
+		for _, f := range d.core.Finished(nil) {
+			d.w.oracle.finished(f.Ref.(*write), f.Outcome) //nolint:forcetypeassert // Set by write.
+		}
+		switch d.core.Link(now) {
+		case gateway.HangUp:
+			d.hangUp()
+		case gateway.Dial:
+			d.hangUp()
+			d.dial()
+		case gateway.Stay:
+		}
+		d.perform(d.core.Poll(now, nil))
+	}
+	if at := d.core.Deadline(); at < d.wake {
+		d.wake = at
+		d.proc.after(max(at-now, ms), func() {
+			if d.wake == at {
+				d.wake = gateway.Never
+				d.drive()
+			}
+		})
+	}
+}
+
+func (d *device) perform(effects gateway.Effects) {
+	if effects.Save {
+		for _, queued := range d.added {
+			queued.Ref.(*write).saved = true //nolint:forcetypeassert // Set by write.
+		}
+		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
+		d.saved = d.core.State()
+	}
+	d.w.eachFrame(effects.Frames, func(f wire.Frame) {
+		if d.conn != nil {
+			d.conn.send(f)
+		}
+		if len(d.old) < 16 {
+			d.old = append(d.old, f)
+		} else {
+			d.old[d.w.rand.IntN(len(d.old))] = f
+		}
+	})
+}
+
+func (d *device) dial() {
+	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority}
+	d.conn = d.w.connect(d.proc, id, func(f wire.Frame) {
+		if err := d.core.Receive(d.proc.Now(), f); err != nil {
+			d.w.failf("device %d refused a frame: %v", d.id, err)
+		}
+		d.drive()
+	}, func() {
+		d.conn = nil
+		d.core.Disconnected(d.proc.Now())
+		d.drive()
+	})
+}
+
+func (d *device) lacking() string {
+	if d.gone || !d.proc.dead && d.core.Pending() == 0 {
+		return ""
+	}
+	a := d.core.State().Attempt
+	return fmt.Sprintf("device %d (%s) has %d writes pending after request %d of session %d; %+v",
+		d.id, d.cred.name, d.core.Pending(), a.Done, a.Session, d.core.Stats())
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+var clusterID = [16]byte{'s', 'i', 'm'}
+
+// An edgeHost runs an edge's logic.
+type edgeHost struct {
+	w     *World
+	proc  *process
+	core  *edge.Core
+	links []*link
+	conns []*connection
+}
+
+func newEdge(w *World) *edgeHost {
+	e := &edgeHost{w: w}
+	e.start()
+	return e
+}
+
+func (e *edgeHost) start() {
+	w := e.w
+	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
+	e.core = edge.New(edge.Config{
+		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(),
+		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
+	})
+	e.proc.every(25*ms, func() {
+		for i, l := range e.links {
+			if l == nil {
+				e.dial(i)
+			}
+		}
+		e.core.Tick(e.proc.Now())
+		e.flush()
+	})
+}
+
+func (e *edgeHost) dial(i int) {
+	e.links[i] = e.w.machines[i].accept(e.proc, func(f wire.Frame) {
+		if err := e.core.LinkFrame(e.proc.Now(), i, f); err != nil {
+			e.w.failf("an edge refused a frame from replica %d: %v", i, err)
+		}
+		e.flush()
+	}, func() {
+		e.links[i] = nil
+		e.core.LinkDown(i)
+		e.flush()
+	})
+}
+
+func (e *edgeHost) flush() {
+	for i, _, ok := e.core.Outbound(); ok; i, _, ok = e.core.Outbound() {
+		e.w.eachFrame(e.core.AppendOutbound(nil, i), e.links[i].send)
+	}
+}
+
+func (e *edgeHost) crash() {
+	e.tally()
+	e.proc.dead = true
+	for _, l := range e.links {
+		if l != nil {
+			l.sever()
+		}
+	}
+	for _, c := range e.conns {
+		c.reset()
+	}
+}
+
+func (e *edgeHost) tally() {
+	s := e.core.Stats(e.proc.Now())
+	e.w.count("edge: batch resubmitted", s.Resubmitted)
+	e.w.count("edge: early arrival held", s.Held)
+	e.w.count("edge: registration queued", s.Queued)
+	e.w.count("edge: overloaded", s.Overloaded)
+}
+
+func (w *World) eachFrame(frames []byte, f func(wire.Frame)) {
+	for len(frames) > 0 {
+		frame, rest, err := wire.Split(frames, wire.MaxFrame)
+		if frame == nil {
+			w.failf("broken frames: %v", err)
+		}
+		f(frame)
+		frames = rest
+	}
+}
+
+// A connection joins a client to an edge. Its messages are lost, repeated and
+// reordered, and those under way still arrive after the client has gone.
+type connection struct {
+	w       *World
+	edge    *edgeHost
+	server  *process
+	conn    *edge.Conn
+	client  *process
+	receive func(wire.Frame)
+	closed  func()
+	name    string
+	hungUp  bool // by the client
+	ended   bool // by the edge
+}
+
+// connect dials any edge.
+func (w *World) connect(client *process, id edge.Identity, receive func(wire.Frame), closed func()) *connection {
+	e := pick(w.rand, w.edges...)
+	c := &connection{w: w, edge: e, server: e.proc, client: client, receive: receive, closed: closed, name: id.Name}
+	if e.proc.dead {
+		c.reset()
+		return c
+	}
+	e.conns = append(slices.DeleteFunc(e.conns, func(c *connection) bool { return c.ended }), c)
+	c.server.after(w.upTo(w.plan.Clients.Delay), func() {
+		var refusal *wire.Error
+		if c.conn, refusal = e.core.Open(c.server.Now(), id, edge.Stream, c); refusal != nil {
+			c.reset()
+		}
+	})
+	return c
+}
+
+// send passes a frame to the edge.
+func (c *connection) send(f wire.Frame) {
+	c.w.transmit(&c.w.plan.Clients, c.server, func() {
+		if c.conn != nil && !c.ended {
+			c.edge.core.Frame(c.server.Now(), c.conn, f)
+			c.edge.flush()
+		}
+	})
+}
+
+// hangUp ends the connection at the client. The edge learns of it late, or not at all.
+func (c *connection) hangUp() {
+	c.hungUp = true
+	if c.w.chance(0.7) {
+		c.server.after(c.w.upTo(c.w.plan.Clients.Lateness), func() {
+			if c.conn != nil && !c.ended {
+				c.ended = true
+				c.edge.core.Closed(c.server.Now(), c.conn)
+				c.edge.flush()
+			}
+		})
+	}
+}
+
+// reset ends the connection at the edge, and tells the client.
+func (c *connection) reset() {
+	c.ended = true
+	c.client.after(c.w.upTo(c.w.plan.Clients.Delay), func() {
+		if !c.hungUp {
+			c.hungUp = true
+			c.closed()
+		}
+	})
+}
+
+// Send implements edge.Peer.
+func (c *connection) Send(frame []byte) {
+	f := wire.Frame(slices.Clone(frame))
+	deliver := func() {
+		if !c.hungUp {
+			c.receive(f)
+		}
+	}
+	if f.Type() == wire.TypeGreeting {
+		c.client.after(0, deliver)
+		return
+	}
+	c.w.oracle.answered(c.name, f)
+	c.w.transmit(&c.w.plan.Clients, c.client, deliver)
+}
+
+// Read implements edge.Peer. Simulated consumers read from the replicas.
+func (c *connection) Read(wire.Read) { c.w.failf("an edge relayed a read that nobody sent") }
+
+// Close implements edge.Peer.
+func (c *connection) Close(reason *wire.Error) {
+	if reason != nil && reason.Code != wire.CodeBusy {
+		c.w.failf("an edge closed the connection of %s: %v", c.name, reason)
+	}
+	c.reset()
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+)
+
+// A link is a stream between a replica and an edge or a reader. It keeps order
+// and loses nothing until it breaks.
+type link struct {
+	w              *World
+	server, client *process
+	node           *replica.Node
+	edge           *replica.Edge
+	up, down       pipe
+	closed         func()
+	broken         bool
+}
+
+// accept returns a new link to the machine, or nil if it is down.
+func (m *machine) accept(client *process, receive func(wire.Frame), closed func()) *link {
+	if m.dead {
+		return nil
+	}
+	w := m.w
+	l := &link{w: w, server: m.process, client: client, node: m.node, closed: closed}
+	m.links = append(slices.DeleteFunc(m.links, func(l *link) bool { return l.broken }), l)
+	l.up.put(l.server, 0, func() {
+		l.edge = l.node.Connect(func(frame []byte) {
+			if !l.broken {
+				l.down.put(client, w.upTo(w.plan.Peers.Delay), func() {
+					if !l.broken {
+						receive(frame)
+					}
+				})
+			}
+		})
+	})
+	return l
+}
+
+// send passes a frame to the replica. One under way still arrives if the link breaks.
+func (l *link) send(f wire.Frame) {
+	if l.broken {
+		return
+	}
+	l.up.put(l.server, l.w.upTo(l.w.plan.Peers.Delay), func() {
+		if err := l.node.Frame(l.edge, f); err != nil {
+			l.w.failf("a replica refused a frame: %v", err)
+		}
+	})
+}
+
+func (l *link) sever() {
+	if !l.broken {
+		l.broken = true
+		l.up.put(l.server, 0, func() { l.node.Disconnect(l.edge) })
+		l.down.put(l.client, l.w.upTo(50*ms), l.closed)
+	}
+}

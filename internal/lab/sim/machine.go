@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const roomyDisk = 1 << 40
+
+// A machine runs one replica, again and again, on a disk that can go bad. It
+// is that replica's host.
+type machine struct {
+	w     *World
+	index int
+	fs    *vfs.Mem
+
+	*process
+	node       *replica.Node
+	lanes      [vsr.Lanes]struct{ work, done pipe }
+	stalledTil time.Duration // the log lane does nothing before then
+	slowTil    time.Duration // nor do the read and bulk lanes before then
+	savedView  vsr.View
+	links      []*link
+
+	synced map[uint64]bool // the sums of all entries that it has ever synced
+	copies []*vfs.Mem      // of its disk, from earlier
+	// bad is set from when the disk loses synced data until a later run has
+	// rejoined. P9 allows a minority of such disks.
+	bad       bool
+	rotten    bool // it went bad during this run
+	sabotaged bool // a disk error is planted
+	borrowed  bool // it is one of a quorum that runs on empty disks
+	owed      int  // ops that were committed when this run began
+}
+
+func newMachine(w *World, index int) *machine {
+	m := &machine{w: w, index: index, fs: vfs.NewMem(w.rand.Uint64()), synced: map[uint64]bool{}}
+	if err := store.Format(m.fs, m.identity()); err != nil {
+		w.failf("format: %v", err)
+	}
+	m.process = &process{w: w, dead: true}
+	return m
+}
+
+func (m *machine) identity() store.Identity {
+	return store.Identity{Cluster: clusterID, Replica: m.index}
+}
+
+func (m *machine) start() {
+	if !m.dead {
+		return
+	}
+	w, p := m.w, &m.w.plan
+	m.process, m.lanes, m.links, m.rotten = w.spawn(), [vsr.Lanes]struct{ work, done pipe }{}, nil, false
+	m.owed = len(w.oracle.log)
+	m.fs.SetCapacity(roomyDisk)
+	disk, found, err := store.Open(m.fs, m.identity(),
+		store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: w.rand.Uint64})
+	if m.node = nil; err != nil {
+		m.stopped(err)
+		return
+	}
+	w.logf("replica %d starts: %+v, checkpoint %d, head %v, damaged %v",
+		m.index, found.Meta, found.Checkpoint.Op, found.Head.Stamp(), found.Damaged)
+	if found.Damaged && !m.bad {
+		w.failf("replica %d took a crash for damage", m.index)
+	}
+	m.savedView = found.Meta.View
+	config := replica.Config{
+		Config: p.VSR, Limits: p.Limits, DiskBudget: p.DiskBudget, EntryBytes: p.EntryBytes,
+		Witness: func(e vsr.Entry, digest uint64) { w.oracle.applied(m.index, e, digest) },
+	}
+	config.Index, config.Replicas = m.index, p.Replicas
+	m.node = replica.New(config, m, &watchedDisk{Store: disk, m: m}, found)
+	last := ""
+	m.every(20*ms, func() {
+		m.node.Tick()
+		if err := m.node.Err(); err != nil {
+			m.stopped(err)
+		} else if m.bad {
+			m.watchRecovery()
+		}
+		if w.trace != nil {
+			s := m.node.Status()
+			if now := fmt.Sprintf("%s in view %d under %d: %s", s.State, s.View, s.Primary, s.Reason); now != last {
+				w.logf("replica %d is %s (head %d, commit %d, applied %d, keep %d)", m.index, now, s.Head, s.Commit, s.Applied, s.Keep)
+				last = now
+			}
+		}
+	})
+}
+
+// watchRecovery counts a disk as good again once its replica says so, and
+// checks that claim against what a power cut would leave.
+func (m *machine) watchRecovery() {
+	w, s := m.w, m.node.Status()
+	if s.Member && m.borrowed {
+		w.failf("P9: replica %d was admitted while a quorum of disks was empty", m.index)
+	}
+	if m.rotten || !s.Member || !s.Whole {
+		return
+	}
+	fs := m.fs.Clone(1)
+	fs.SetCapacity(roomyDisk)
+	disk, found, err := store.Open(fs, m.identity(), store.Options{SegmentSize: w.plan.SegmentSize, Random: w.rand.Uint64})
+	if err != nil || !found.Meta.Whole || int(found.Head.Op) < m.owed {
+		w.failf("P9: replica %d says that its disk is whole through op %d, and it holds %+v: %v", m.index, m.owed, found, err)
+	}
+	if first, _, hole := disk.Hole(w.oracle.firstRetained(), vsr.Op(m.owed)); hole {
+		w.failf("P9: replica %d says that its disk is whole, and it lacks op %d", m.index, first)
+	}
+	w.logf("replica %d has a good disk again", m.index)
+	m.bad = false
+}
+
+// stopped restarts a replica that has stopped itself for a cause that a fault gave it.
+func (m *machine) stopped(err error) {
+	injected := errors.Is(err, vfs.ErrHalted) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
+	if expected := m.sabotaged && injected || m.bad && errors.Is(err, vsr.ErrMissing); !expected {
+		m.w.failf("replica %d stopped: %v", m.index, err)
+	}
+	m.w.logf("replica %d stopped: %v", m.index, err)
+	m.w.count("replica stopped on a disk error", 1)
+	m.crash(m.w.chance(0.5))
+	m.w.self.after(m.w.upTo(300*ms), m.start)
+}
+
+// crash kills the process. With the power goes what was not synced, and the
+// peers hear only silence.
+func (m *machine) crash(power bool) {
+	if m.dead {
+		return
+	}
+	m.w.logf("replica %d crashes, power lost: %v", m.index, power)
+	m.tally()
+	m.dead, m.sabotaged, m.stalledTil = true, false, 0
+	for _, l := range m.links {
+		l.sever()
+	}
+	if power {
+		m.fs.PowerCut()
+		return
+	}
+	m.fs.Kill()
+	for _, peer := range m.w.machines {
+		if !m.w.network.cut[m.index][peer.index] {
+			peer.after(m.w.upTo(m.w.plan.Peers.Delay), func() { peer.node.PeerDown(m.index) })
+		}
+	}
+}
+
+// Random implements vsr.Host.
+func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
+
+// Send implements vsr.Host. A message may reach a later run of its recipient.
+func (m *machine) Send(to int, message vsr.Message) {
+	w := m.w
+	m.checkMessage(message)
+	if w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
+		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
+		return
+	}
+	if w.chance(0.05) {
+		var err error
+		if message, err = vsr.Decode(bytes.Join(vsr.Encode(message), nil)); err != nil {
+			w.failf("a message does not survive encoding: %v", err)
+		}
+	}
+	w.transmit(&w.plan.Peers, w.self, func() { w.machines[to].deliver(m.index, message) })
+}
+
+func (m *machine) deliver(from int, message vsr.Message) {
+	if m.paused {
+		m.run(func() { m.node.Step(from, message) })
+	} else if !m.dead {
+		m.node.Step(from, message)
+	}
+}
+
+// Run implements vsr.Host.
+func (m *machine) Run(lane vsr.Lane, work, done func()) {
+	w, l := m.w, &m.lanes[lane]
+	delay := w.upTo(w.plan.Disk)
+	if lane == vsr.LaneBulk || w.plan.Faults != nil && w.chance(0.01) {
+		delay *= 10
+	}
+	if lane == vsr.LaneLog {
+		delay += max(0, m.stalledTil-w.now)
+	} else if lane != vsr.LaneApply {
+		delay += max(0, m.slowTil-w.now)
+	}
+	l.done.put(m.process, l.work.put(m.process, delay, work)+w.upTo(w.plan.Disk/2), done)
+}
+
+// Spawn implements replica.Host.
+func (m *machine) Spawn(work, done func()) {
+	m.after(m.w.upTo(m.w.plan.Disk), func() {
+		work()
+		m.after(m.w.upTo(m.w.plan.Disk), done)
+	})
+}
+
+func (m *machine) lacking() string {
+	if m.dead {
+		return fmt.Sprintf("replica %d is down", m.index)
+	}
+	if s := m.node.Status(); s.State != vsr.StateNormal || !s.Whole || s.Number < m.w.oracle.lastRecord() {
+		return fmt.Sprintf("replica %d is %s in view %d, with %d applied of %d: %s",
+			m.index, s.State, s.View, s.Applied, len(m.w.oracle.log), s.Reason)
+	}
+	return ""
+}
+
+// tally adds up the rare paths of a run that is ending.
+func (m *machine) tally() {
+	if m.node == nil {
+		return
+	}
+	w, s := m.w, m.node.Status()
+	w.count("view opened", s.ViewsOpened)
+	w.count("cold start", s.ColdStarts)
+	w.count("candidacy lost", s.CandidaciesLost)
+	w.count("primary resigned", s.Resignations)
+	w.count("handover", s.Handovers)
+	w.count("vote of an old run discarded", s.VotesDiscarded)
+	w.count("rejoin", s.Rejoins)
+	w.count("log truncated", s.Truncations)
+	w.count("entries fetched", s.CatchUps)
+	w.count("checkpoint transferred", s.Transfers)
+	w.count("hole repaired", s.Repairs)
+	w.count("damage repaired", s.DamageRepairs)
+	w.count("checkpoint written", s.Checkpoints)
+	w.count("batch answered without the log", s.Work.Shed)
+}

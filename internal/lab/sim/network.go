@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A network knows which replicas cannot hear which.
+type network struct {
+	cut [vsr.MaxReplicas][vsr.MaxReplicas]bool // from, to
+	// A choked replica's small messages get out, but not its entries or checkpoints.
+	choked [vsr.MaxReplicas]bool
+	// intercept, if set, sees each message between replicas, and may keep it back.
+	intercept func(from, to int, m vsr.Message) (keep bool)
+}
+
+// transmit delivers a message to a process zero, one or two times.
+func (w *World) transmit(wx *weather, to *process, deliver func()) {
+	if w.healed {
+		to.after(w.upTo(wx.Delay), deliver)
+		return
+	}
+	if w.chance(wx.Loss) {
+		return
+	}
+	for again := true; again; again = w.chance(wx.Duplicate) {
+		delay := w.upTo(wx.Delay)
+		if w.chance(wx.Late) {
+			delay += w.upTo(wx.Lateness)
+		}
+		to.after(delay, deliver)
+	}
+}
+
+// A pipe runs things in a process in the order in which they were put in, as a
+// stream or a lane does.
+type pipe struct{ free time.Duration }
+
+// put schedules f no sooner than delay from now, and returns how long from now that is.
+func (p *pipe) put(to *process, delay time.Duration, f func()) time.Duration {
+	p.free = max(p.free, to.w.now+delay)
+	to.after(p.free-to.w.now, f)
+	return p.free - to.w.now
+}
+
+// partition cuts the replicas apart in one of several shapes.
+func (w *World) partition() {
+	n := w.plan.Replicas
+	order, size := w.rand.Perm(n), 1+w.rand.IntN(n/2)
+	shape := pick(w.rand, "sides", "deaf", "mute", "bridge", "random")
+	w.logf("partition %s: %v and %v", shape, order[:size], order[size:])
+	w.count("partition: "+shape, 1)
+	w.network.cut = [vsr.MaxReplicas][vsr.MaxReplicas]bool{}
+	others := order[size:]
+	if shape == "bridge" {
+		others = others[1:]
+	}
+	for _, a := range order[:size] {
+		for _, b := range others {
+			w.network.cut[a][b] = shape != "deaf" && (shape != "random" || w.chance(0.5))
+			w.network.cut[b][a] = shape != "mute" && (shape != "random" || w.chance(0.5))
+		}
+	}
+}
+
+// isolate cuts some replicas off from the rest, both ways.
+func (w *World) isolate(side ...int) {
+	var inside [vsr.MaxReplicas]bool
+	for _, i := range side {
+		inside[i] = true
+	}
+	for a := range inside {
+		for b := range inside {
+			w.network.cut[a][b] = inside[a] != inside[b]
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// An oracle knows the one committed log. It applies each entry once to a broker
+// that never restarts, learns from that broker's answers which writes took
+// effect, and holds everything that anyone is told against that history.
+type oracle struct {
+	w         *World
+	reference *broker.Broker
+	log       []committed // by op, from 1
+	records   []*write    // in commit order
+	offsets   map[string]uint64
+
+	credentials []*credential
+	writes      []*write
+	sessions    map[uint64]*sessionHistory
+	changes     []limitChange // that an operator has asked for
+	lastWrite   map[int]int   // by device
+	views       map[vsr.View]viewHistory
+}
+
+type limitChange struct {
+	command []byte
+	limits  broker.Limits
+	field   broker.Fields
+}
+
+type committed struct{ sum, digest, last uint64 }
+
+// A write is one of a device's writes. Its payload starts with its index.
+type write struct {
+	wire.Write
+	index  int
+	device *device
+	saved  bool // in the outbox, so that it outlives a reboot
+
+	// Where it took effect; commit is 0 if it has not.
+	commit, offset, session, request uint64
+
+	told bool // the client has reported its outcome
+	not  bool // and said that it did not run
+}
+
+type credential struct {
+	name     string
+	priority bool
+	shared   bool // it has been cloned or reset
+	live     *sessionHistory
+	byNonce  map[wire.Nonce]*sessionHistory
+}
+
+// A sessionHistory is what the log says of one session.
+type sessionHistory struct {
+	number  uint64
+	cred    *credential
+	window  uint64
+	replies []wire.Reply // by request, from 1
+	active  time.Duration
+}
+
+func newOracle(w *World) *oracle {
+	return &oracle{
+		w: w, reference: broker.New(), offsets: map[string]uint64{},
+		sessions: map[uint64]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
+	}
+}
+
+func (o *oracle) addCredential(i int) *credential {
+	c := &credential{name: fmt.Sprint("gw", i), priority: i == 0, byNonce: map[wire.Nonce]*sessionHistory{}}
+	o.credentials = append(o.credentials, c)
+	return c
+}
+
+func (o *oracle) credential(name string) *credential {
+	for _, c := range o.credentials {
+		if c.name == name {
+			return c
+		}
+	}
+	return nil
+}
+
+func (o *oracle) newWrite(d *device, topic string) *write {
+	payload := make([]byte, 4+o.w.rand.IntN(24))
+	binary.LittleEndian.PutUint32(payload, uint32(len(o.writes)))
+	wr := &write{index: len(o.writes), device: d}
+	wr.Write = wire.Write{Checksum: wire.Checksum([]byte(topic), payload), Topic: []byte(topic), Payload: payload}
+	o.writes = append(o.writes, wr)
+	return wr
+}
+
+func (o *oracle) lastRecord() uint64 {
+	if len(o.records) == 0 {
+		return 0
+	}
+	return o.records[len(o.records)-1].commit
+}
+
+// firstRetained returns the first op that has a commit number above the floor.
+func (o *oracle) firstRetained() vsr.Op {
+	floor := o.reference.Floor()
+	return vsr.Op(1 + sort.Search(len(o.log), func(i int) bool { return o.log[i].last > floor }))
+}
+
+// applied checks an entry that a replica has applied (P1, P3, P9).
+func (o *oracle) applied(replica int, e vsr.Entry, digest uint64) {
+	if int(e.Op) == len(o.log)+1 {
+		o.extend(e)
+	}
+	if int(e.Op) > len(o.log) || o.log[e.Op-1].sum != e.Sum {
+		o.w.failf("P1: replica %d applied an entry of view %d at op %d, and another is committed there", replica, e.View, e.Op)
+	}
+	if o.log[e.Op-1].digest != digest {
+		o.w.failf("replica %d has another state after op %d than the log gives", replica, e.Op)
+	}
+}
+
+func (o *oracle) extend(e vsr.Entry) {
+	holders := 0
+	for _, m := range o.w.machines {
+		if m.synced[e.Sum] {
+			holders++
+		}
+	}
+	if holders <= o.w.plan.Replicas/2 {
+		o.w.failf("P1: op %d was applied when only %d replicas had synced it", e.Op, holders)
+	}
+	parts := []broker.Part{{Size: len(e.Body())}}
+	if e.Kind != vsr.KindBatch {
+		parts = nil
+	}
+	before := o.reference.Stats()
+	if step := e.Time - before.Time; step < 0 || step > time.Second {
+		o.w.failf("P5: op %d moves log time by %v", e.Op, step)
+	}
+	o.reference.Apply(e, parts)
+	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.Last})
+	var gaveUp map[*credential]bool
+	if parts != nil {
+		gaveUp = o.learn(e, parts[0].Answers)
+	}
+	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
+	o.checkEvictions(e, gaveUp, &before)
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const ms = time.Millisecond
+
+// A plan is everything that a seed decides before the run. Each seed leaves
+// some kinds of fault out, since one kind can hide another.
+type plan struct {
+	Replicas, Edges, Gateways, Consumers int
+
+	Limits      broker.Limits
+	VSR         vsr.Config
+	SegmentSize int64
+	CacheSize   int
+	DiskBudget  int64
+	EntryBytes  int
+
+	Peers, Clients weather
+	Disk           time.Duration // typical time of a lane's job
+
+	WriteEvery time.Duration
+	Silence    float64 // chance that a gateway falls silent just after writing
+	FaultEvery time.Duration
+	Length     time.Duration // of the time with faults
+	Faults     []string
+}
+
+// weather is how a network treats each message.
+type weather struct {
+	Delay                 time.Duration // at most, unless it is late
+	Loss, Duplicate, Late float64
+	Lateness              time.Duration
+}
+
+func pick[T any](r *rand.Rand, options ...T) T { return options[r.IntN(len(options))] }
+
+func drawWeather(r *rand.Rand, delay time.Duration) weather {
+	return weather{
+		Delay: delay, Loss: pick(r, 0, 0, 0.01, 0.05, 0.15), Duplicate: pick(r, 0, 0.02, 0.1),
+		Late: pick(r, 0, 0.005, 0.05), Lateness: pick(r, 100*ms, 600*ms, 3*time.Second),
+	}
+}
+
+func drawPlan(r *rand.Rand) plan {
+	p := plan{
+		Replicas: pick(r, 5, 5, 5, 3), Edges: pick(r, 1, 2), Gateways: 2 + r.IntN(7), Consumers: r.IntN(3),
+		Limits: broker.Limits{
+			Sessions: pick(r, 1, 2, 3, 4, 16), Lease: pick(r, 150*ms, 400*ms, time.Second, 2*time.Second),
+			Receipts: pick(r, 0, 1, 3, 64, 64), Topics: pick(r, 3, 64), KeepBytes: pick[int64](r, 0, 0, 4096),
+		},
+		VSR: vsr.Config{
+			Heartbeat: 40 * ms, Suspect: 150 * ms, Scrub: pick(r, 50*ms, time.Second), DigestEvery: 1,
+			PipelineBytes: pick[int64](r, 1024, 1<<20), PipelineEntries: pick(r, 2, 8, 64),
+			RelayBytes: pick(r, 0, 1, 200), StripeBytes: pick[int64](r, 0, 1, 600),
+			TailBytes: pick[int64](r, 1, 2048, 1<<20), ChunkBytes: pick(r, 512, 2048, 16384),
+			CheckpointBytes: pick[int64](r, 1024, 4096, 16384, 1<<20),
+		},
+		SegmentSize: pick[int64](r, 1024, 4096, 32768), CacheSize: pick(r, -1, 2048),
+		DiskBudget: 1 << 30, EntryBytes: pick(r, 0, 256),
+		Peers: drawWeather(r, pick(r, 1*ms, 5*ms, 20*ms)), Clients: drawWeather(r, pick(r, 1*ms, 20*ms, 80*ms)),
+		Disk:       pick(r, 200*time.Microsecond, 2*ms, 10*ms),
+		Silence:    pick(r, 0, 0.05, 0.3),
+		WriteEvery: pick(r, 60*ms, 200*ms, 700*ms), FaultEvery: pick(r, 60*ms, 200*ms, 500*ms),
+		Length: pick(r, 2*time.Second, 4*time.Second, 6*time.Second),
+	}
+	if p.Consumers > 0 && p.SegmentSize <= 4096 && r.IntN(3) == 0 {
+		p.DiskBudget = 96 << 10 // the first consumer reads every topic, so room can be made
+	}
+	share := pick(r, 0.2, 0.5, 0.9)
+	for _, f := range faults {
+		if r.Float64() < share {
+			p.Faults = append(p.Faults, f.name)
+		}
+	}
+	return p
+}

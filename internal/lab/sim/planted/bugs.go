@@ -1,0 +1,134 @@
+package main
+
+// A bug is one replacement in one source file.
+type bug struct{ name, file, right, wrong string }
+
+var bugs = []bug{
+	{
+		"a backup acknowledges before it syncs", "internal/replica/vsr/backup.go",
+		"return min(r.backup.match, r.writer.synced)", "return r.backup.match",
+	},
+	{
+		"the primary counts itself before it syncs", "internal/replica/vsr/primary.go",
+		"acked[r.cfg.Index] = r.writer.synced", "acked[r.cfg.Index] = r.log.head().Op",
+	},
+	{
+		"a replica votes from an old disk", "internal/replica/vsr/replica.go",
+		"	r.loadCheckpoint(found.Checkpoint)\n",
+		"	r.loadCheckpoint(found.Checkpoint)\n" +
+			"	if found.Head.Op > 0 {\n		r.boot, r.since = uint64(cfg.Index+1), found.Head.Stamp()\n" +
+			"	} else {\n		r.boot = uint64(cfg.Index + 1)\n	}\n",
+	},
+	{
+		"three empty disks start a cluster", "internal/replica/vsr/replica.go",
+		"r.meta.Whole = r.meta.Whole && !found.Damaged", "r.meta.Whole = true",
+	},
+	{
+		"a candidate ignores a newer log", "internal/replica/vsr/election.go",
+		"case r.log.head().Stamp().Before(v.Head):", "case false:",
+	},
+	{
+		"a superseded run's vote counts", "internal/replica/vsr/election.go",
+		"case !e.invite.Cold && newest[i].Boot != v.Boot:", "case false:",
+	},
+	{
+		"a replica follows a deposed primary", "internal/replica/vsr/backup.go",
+		"if m.View < r.meta.View || r.cfg.Index ==", "if r.cfg.Index ==",
+	},
+	{
+		"a backup takes an entry that does not link", "internal/replica/vsr/backup.go",
+		"if e.Op > head+1 || r.log.header(e.Op-1).Sum != e.Parent {", "if e.Op > head+1 {",
+	},
+	{
+		"the records before a fetched checkpoint are never fetched", "internal/replica/vsr/repair.go",
+		"return r.disk.Hole(from, through)", "return r.disk.Hole(max(from, r.saver.current+1), max(through, r.saver.current+1)-1)",
+	},
+	{
+		"an entry is applied while the disk holds another at its op", "internal/replica/vsr/writer.go",
+		"return min(r.commit, w.synced)", "return r.commit",
+	},
+	{
+		"a view commits before its opening entry", "internal/replica/vsr/primary.go",
+		"op <= r.commit || op < r.primary.opening", "op <= r.commit",
+	},
+	{
+		"a replica votes before it saves the view", "internal/replica/vsr/election.go",
+		"e.invite == nil || !r.viewSaved()", "e.invite == nil",
+	},
+	{
+		"a replica votes before it rejoins", "internal/replica/vsr/election.go",
+		// Both the invitation and the vote check membership, unless the start is cold.
+		" || !m.Cold && !r.member() {\n		return\n	}\n",
+		" {\n		return\n	}\n	m = &Invite{View: m.View, Cold: true, Boots: m.Boots}\n",
+	},
+	{
+		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
+		"need = r.cfg.Replicas", "need = r.cfg.quorum()",
+	},
+	{
+		"a superseded run's acknowledgement counts", "internal/replica/vsr/primary.go",
+		" && boot == p.roster[from].Boot {", " {",
+	},
+	{
+		"a deposed primary serves its own entries", "internal/replica/vsr/fetch.go",
+		"min(through, r.commit, r.writer.synced)", "min(through, r.writer.synced)",
+	},
+	{
+		"a later view's checkpoint is installed", "internal/replica/vsr/transfer.go",
+		" || m.View > r.meta.View:", ":",
+	},
+	{
+		"an outage counts as log time", "internal/replica/vsr/primary.go",
+		"const maxTimeLead = time.Second", "const maxTimeLead = 24 * time.Hour",
+	},
+	{
+		"an unknown session is treated as new", "session/request.go",
+		"		t.counts.Rejected++\n		t.fold(uint64(Ended), uint64(at))\n",
+		"		if t.slots.Find(&r.Credential) == 0 && t.slots.Len() < t.limits.Slots {\n" +
+			"			t.open(&Registration{Credential: r.Credential, Window: 1})\n" +
+			"			s := t.slots.At(t.slots.Find(&r.Credential))\n" +
+			"			s.id, s.watermark = r.Session, r.Number-1\n" +
+			"		}\n",
+	},
+	{
+		"the watermark moves over a gap", "session/request.go",
+		"	if r.Number == s.watermark+1 {\n", "	if r.Number > s.watermark {\n		s.watermark = r.Number - 1\n",
+	},
+	{
+		"an active session is evicted", "session/register.go",
+		"if t.slots.Len() == t.limits.Slots && t.lapsed(oldest) {", "if t.slots.Len() == t.limits.Slots {",
+	},
+	{
+		"eviction goes by the local clock", "session/lease.go",
+		"return t.idle(t.slots.At(r)) >= t.limits.Lease }",
+		"return t.idle(t.slots.At(r)) >= t.limits.Lease+time.Duration(time.Now().UnixNano()%1000)*time.Millisecond }",
+	},
+	{
+		"eviction goes by map order", "session/register.go",
+		"	oldest := t.slots.Oldest()\n",
+		"	oldest, lapsed := t.slots.Oldest(), map[flat.Ref]bool{}\n" +
+			"	for s := oldest; s != 0 && t.lapsed(s); s = t.slots.Newer(s) {\n		lapsed[s] = true\n	}\n" +
+			"	for oldest = range lapsed {\n		break\n	}\n",
+	},
+	{
+		"a late registration revives a closed session", "session/register.go",
+		"since < max(m.latest, m.horizon) ||", "",
+	},
+	{
+		"a dropped receipt reads as proof that nothing ran", "session/receipt.go",
+		"return Receipt{Known: id > m.horizon}", "return Receipt{Known: true}",
+	},
+	{
+		"replies are left out of the checkpoint", "session/snapshot.go",
+		"e.Uint(uint64(h.commit))\n		e.Uint(h.value)", "e.Uint(0)\n		e.Uint(0)",
+	},
+	{
+		"a duplicate is shown to a consumer after state transfer", "internal/replica/broker/reader.go",
+		"if verdicts.seek(at) {",
+		"if verdicts.seek(at) || r.broker.visible.index.at(at) == nil {\n				verdicts.commit = at",
+	},
+	{
+		"the client resends under a new session without proof", "internal/gateway/receipt.go",
+		"e.outcome.Status = Unknown", "e.request = request{}",
+	},
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"io"
+
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A broken rule of replication loses a write only if several more faults follow
+// in the right order. So the rules themselves are checked, on what each replica
+// sends and stores.
+
+// viewHistory is what the messages of one view have shown.
+type viewHistory struct {
+	cold    bool
+	opening vsr.Header
+}
+
+// checkMessage sees each message that the machine sends, lost or not.
+func (m *machine) checkMessage(message vsr.Message) {
+	w, views := m.w, m.w.oracle.views
+	switch message := message.(type) {
+	case *vsr.Invite:
+		m.requireSaved(message.View, "invited votes")
+		views[message.View] = viewHistory{cold: message.Cold, opening: views[message.View].opening}
+	case *vsr.Vote:
+		m.requireSaved(message.View, "voted")
+		if !views[message.View].cold && !m.node.Status().Member {
+			w.failf("P9: replica %d voted in view %d before it had rejoined", m.index, message.View)
+		}
+	case *vsr.Ack:
+		m.requireSaved(message.View, "acknowledged")
+	case *vsr.Prepare:
+		v := views[message.View]
+		if v.opening.Op == 0 && len(message.Entries) > 0 {
+			v.opening = message.Entries[0].Header
+			views[message.View] = v
+		}
+		if message.Commit > v.opening.Commit && message.Commit < v.opening.Op {
+			w.failf("P1: view %d committed op %d before its opening, op %d", message.View, message.Commit, v.opening.Op)
+		}
+	case *vsr.Fetched:
+		for _, e := range message.Entries {
+			if e.Op > message.Commit && int(message.View)%w.plan.Replicas != m.index ||
+				e.Op <= message.Commit && int(e.Op) <= len(w.oracle.log) && w.oracle.log[e.Op-1].sum != e.Sum {
+				w.failf("P1: replica %d served an uncommitted op %d as part of view %d", m.index, e.Op, message.View)
+			}
+		}
+	}
+}
+
+func (m *machine) requireSaved(v vsr.View, deed string) {
+	if m.savedView < v {
+		m.w.failf("P1: replica %d %s in view %d, and has saved only view %d", m.index, deed, v, m.savedView)
+	}
+}
+
+// watchedDisk notes what reaches the disk.
+type watchedDisk struct {
+	*store.Store
+	m        *machine
+	received vsr.Header
+}
+
+func (d *watchedDisk) SaveMeta(meta vsr.Meta) error {
+	err := d.Store.SaveMeta(meta)
+	if err == nil {
+		d.m.savedView = meta.View
+	}
+	return err
+}
+
+func (d *watchedDisk) Append(entries []vsr.Entry) error {
+	err := d.Store.Append(entries)
+	for _, e := range entries {
+		d.m.requireSaved(e.View, "stored an entry")
+		// After an error the next run may still find the entry, and sync it.
+		d.m.synced[e.Sum] = true
+	}
+	return err
+}
+
+func (d *watchedDisk) ReadReceived(load func(io.Reader) error) (_ vsr.Header, err error) {
+	d.received, err = d.Store.ReadReceived(load)
+	return d.received, err
+}
+
+func (d *watchedDisk) InstallCheckpoint() error {
+	d.m.requireSaved(d.received.View, "installed a checkpoint")
+	return d.Store.InstallCheckpoint()
+}

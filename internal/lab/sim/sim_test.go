@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"strings"
+	"testing"
+)
+
+var seeds = flag.Int("seeds", 1500, "how many seeds TestSeeds runs")
+
+func TestSeeds(t *testing.T) {
+	sum := Sweep(1, *seeds, 1)
+	for _, f := range sum.Failures {
+		t.Fatalf("seed %d: %v\nreplay it with: go run ./cmd/harrowgate-sim -replay %[1]d", f.Seed, f.Err)
+	}
+	rare := []string{
+		"cold start", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated",
+		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "retention moved the floor",
+		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
+		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
+		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",
+	}
+	for _, f := range faults {
+		rare = append(rare, "fault: "+f.name)
+	}
+	for _, path := range rare {
+		if sum.Paths[path] == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
+// These seeds each failed once, far beyond the range of TestSeeds.
+func TestRareSeeds(t *testing.T) {
+	for _, seed := range []uint64{376663, 425243, 685494, 745549, 797847, 870551, 882046} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestASeedAlwaysRunsTheSame(t *testing.T) {
+	for seed := range uint64(40) {
+		var first, second strings.Builder
+		a, b := Run(seed, &first), Run(seed, &second)
+		quiet := Run(seed, nil)
+		if first.String() != second.String() || a.Steps != b.Steps || a.Steps != quiet.Steps || !maps.Equal(a.Paths, quiet.Paths) {
+			t.Fatalf("seed %d ran in %d, %d and %d steps", seed, a.Steps, b.Steps, quiet.Steps)
+		}
+	}
+}

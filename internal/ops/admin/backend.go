@@ -1,0 +1,46 @@
+// Package admin is the operator's interface to a cluster: JSON over HTTPS, for
+// admin credentials only. A replica serves a [Backend] with [Serve], and a
+// [Client] talks to all the replicas at once.
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// A Backend is one replica. Its methods are called concurrently, and return
+// when their context ends.
+type Backend interface {
+	// Status answers in every state, even while the replica's disk is stuck.
+	Status(ctx context.Context) (Status, error)
+
+	// These read applied state on any replica, or return ErrNotServing.
+	Inspect(ctx context.Context, name string) (Credential, error)
+	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
+	Consumers(ctx context.Context) ([]Consumer, error)
+
+	// Commit logs a valid change and returns once it is applied. It returns
+	// ErrNotPrimary on a backup, or if the view changes first.
+	Commit(ctx context.Context, change Change) (Changed, error)
+	// Handover makes the primary give way to a replica, or to any that is
+	// ready if to is AnyReplica. It may return before the new view starts. On
+	// a backup it returns ErrNotPrimary.
+	Handover(ctx context.Context, to int) error
+
+	// Revoked reports whether applied state revokes a certificate.
+	Revoked(id pki.Identity) bool
+}
+
+// AnyReplica leaves the choice of a successor to the primary.
+const AnyReplica = -1
+
+// The errors that keep their identity across the network. Wrap them to add detail.
+var (
+	ErrNotPrimary = errors.New("not the primary")
+	ErrNotServing = errors.New("not serving")
+	ErrNotFound   = errors.New("not found")
+	ErrInvalid    = errors.New("invalid request")
+	ErrForbidden  = errors.New("forbidden")
+)

@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// MaxRevoke bounds the revocations in one [Change].
+const MaxRevoke = 1000
+
+// A Change is an operator's command. Exactly one field is set. Applying one
+// twice does no harm, so a client repeats it across a view change.
+type Change struct {
+	Configure      *Configure   `json:"configure,omitempty"`
+	Revoke         []Revocation `json:"revoke,omitempty"`
+	EndSession     *EndSession  `json:"end_session,omitempty"`
+	DeleteConsumer string       `json:"delete_consumer,omitempty"`
+}
+
+// Configure sets the fields of [Limits] and [Retention] that are not nil.
+type Configure struct {
+	Sessions *int   `json:"sessions,omitempty"`
+	LeaseMS  *int64 `json:"lease_ms,omitempty"`
+	Receipts *int   `json:"receipts,omitempty"`
+	Topics   *int   `json:"topics,omitempty"`
+	MaxAgeMS *int64 `json:"max_age_ms,omitempty"`
+	MaxBytes *int64 `json:"max_bytes,omitempty"`
+}
+
+// A Revocation refuses a name's certificates that were issued before a time.
+type Revocation struct {
+	Name         string `json:"name"`
+	IssuedBefore uint64 `json:"issued_before"` // Unix nanoseconds
+}
+
+// EndSession ends a credential's session, if it still has this number.
+type EndSession struct {
+	Name    string `json:"name"`
+	Session uint64 `json:"session"`
+}
+
+// Changed answers a [Change].
+type Changed struct {
+	Commit uint64 `json:"commit"` // the change is applied at or before this commit number
+}
+
+// Apply returns limits and retention as c changes them.
+func (c Configure) Apply(limits Limits, retention Retention) (Limits, Retention) {
+	set(&limits.Sessions, c.Sessions)
+	set(&limits.LeaseMS, c.LeaseMS)
+	set(&limits.Receipts, c.Receipts)
+	set(&limits.Topics, c.Topics)
+	set(&retention.MaxAgeMS, c.MaxAgeMS)
+	set(&retention.MaxBytes, c.MaxBytes)
+	return limits, retention
+}
+
+func set[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+const maxAge = 100 * 365 * 24 * time.Hour
+
+func (c Configure) validate() error {
+	valid := config.DefaultLimits()
+	l, r := c.Apply(Limits{valid.Sessions, valid.Lease.Milliseconds(), valid.Receipts, valid.Topics}, Retention{})
+	if min(l.LeaseMS, r.MaxAgeMS, r.MaxBytes) < 0 || max(l.LeaseMS, r.MaxAgeMS) > maxAge.Milliseconds() {
+		return errors.New("a time or size is negative, or a time is over 100 years")
+	}
+	lease := config.Duration{Duration: time.Duration(l.LeaseMS) * time.Millisecond}
+	return config.Limits{Sessions: l.Sessions, Lease: lease, Receipts: l.Receipts, Topics: l.Topics}.Validate()
+}
+
+// Validate returns an error that wraps [ErrInvalid] if c must not be logged.
+func (c Change) Validate() error {
+	var checks []error
+	if c.Configure != nil {
+		checks = append(checks, c.Configure.validate())
+	}
+	if len(c.Revoke) > 0 {
+		checks = append(checks, validateRevocations(c.Revoke))
+	}
+	if c.EndSession != nil {
+		checks = append(checks, pki.CheckName(c.EndSession.Name))
+	}
+	if c.DeleteConsumer != "" {
+		checks = append(checks, validateConsumer(c.DeleteConsumer))
+	}
+	if len(checks) != 1 {
+		return fmt.Errorf("%w: a change does one thing, not %d", ErrInvalid, len(checks))
+	}
+	if checks[0] != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, checks[0])
+	}
+	return nil
+}
+
+func validateRevocations(list []Revocation) error {
+	if len(list) > MaxRevoke {
+		return fmt.Errorf("%d revocations at once; the most is %d", len(list), MaxRevoke)
+	}
+	for _, r := range list {
+		if err := pki.CheckName(r.Name); err != nil {
+			return err
+		}
+		if r.IssuedBefore == 0 {
+			return fmt.Errorf("the revocation of %q has no time", r.Name)
+		}
+	}
+	return nil
+}
+
+func validateConsumer(name string) error {
+	if len(name) > pki.MaxNameLen {
+		return fmt.Errorf("a consumer's name has at most %d bytes", pki.MaxNameLen)
+	}
+	return nil
+}

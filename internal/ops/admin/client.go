@@ -1,0 +1,234 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	// DefaultTimeout is how long a node has to describe itself.
+	DefaultTimeout = 2 * time.Second
+
+	// workTimeout is how long the primary has to list or commit something
+	// before the client looks for the primary again.
+	workTimeout = 5 * time.Second
+	retryEvery  = 25 * time.Millisecond
+	// A handover is asked for again after handoverTry, until heirWait has passed.
+	handoverTry = time.Second
+	heirWait    = 10 * time.Second
+)
+
+// A Client operates one cluster. It is safe for concurrent use. Calls that
+// need the primary wait for one until their context ends.
+type Client struct {
+	// Timeout bounds each question to a node. Set it before the first call.
+	Timeout time.Duration
+
+	replicas, edges nodes
+}
+
+// Open returns a client for the cluster, with its folder's admin credential.
+func Open(cluster config.Cluster) (*Client, error) {
+	credential, err := cluster.Admin()
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(cluster, credential), nil
+}
+
+// NewClient returns a client for the cluster that presents the given credential.
+func NewClient(cluster config.Cluster, credential *pki.Credential) *Client {
+	return &Client{
+		Timeout:  DefaultTimeout,
+		replicas: newNodes(credential, pki.RoleReplica, cluster.AdminAddresses()),
+		edges:    newNodes(credential, pki.RoleEdge, cluster.HTTPSAddresses()),
+	}
+}
+
+// Close releases the client's connections.
+func (c *Client) Close() {
+	c.replicas.http.CloseIdleConnections()
+	c.edges.http.CloseIdleConnections()
+}
+
+// ReplicaStatus asks one replica for its status.
+func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
+	status, err := ask[Status](ctx, c.replicas, index, c.Timeout, pathStatus, nil)
+	if err == nil && status.Index != index {
+		return Status{}, fmt.Errorf("%s is replica %d, not replica %d", c.replicas.addresses[index], status.Index, index)
+	}
+	return status, err
+}
+
+// Status asks every replica at once, and waits for each to answer or time out.
+func (c *Client) Status(ctx context.Context) Overview {
+	return c.survey(ctx, func(Overview) bool { return false })
+}
+
+// survey collects the replicas' statuses until enough is satisfied.
+func (c *Client) survey(ctx context.Context, enough func(Overview) bool) Overview {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := make([]Replica, len(c.replicas.addresses))
+	arrivals := make(chan Replica, len(replicas))
+	for i := range replicas {
+		replicas[i] = unreachable(i, errors.New("not waited for"))
+		go func() {
+			if status, err := c.ReplicaStatus(ctx, i); err != nil {
+				arrivals <- unreachable(i, err)
+			} else {
+				arrivals <- Replica{Status: status}
+			}
+		}()
+	}
+	var overview Overview
+	for range replicas {
+		replica := <-arrivals
+		replicas[replica.Index] = replica
+		if overview = summarize(replicas); enough(overview) {
+			break
+		}
+	}
+	return overview
+}
+
+// Primary waits until a majority follows one primary, and returns its status.
+// Replicas that are down or frozen do not delay it.
+func (c *Client) Primary(ctx context.Context) (Status, error) {
+	return c.awaitPrimary(ctx, 0)
+}
+
+func (c *Client) awaitPrimary(ctx context.Context, fromView uint64) (Status, error) {
+	found := func(o Overview) bool { return o.Primary != nil && o.View >= fromView }
+	why := "no replica answered in time"
+	for {
+		overview := c.survey(ctx, found)
+		if found(overview) {
+			return overview.Replicas[*overview.Primary].Status, nil
+		}
+		if err := overview.refusal(); err != nil {
+			return Status{}, err
+		}
+		if ctx.Err() == nil {
+			why = overview.Problem()
+		}
+		if !pause(ctx) {
+			return Status{}, fmt.Errorf("found no primary: %s", why)
+		}
+	}
+}
+
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryEvery):
+		return true
+	}
+}
+
+// askPrimary repeats a request until a primary gives a final answer.
+func askPrimary[T any](ctx context.Context, c *Client, path string, body any) (T, error) {
+	for {
+		var value T
+		primary, err := c.Primary(ctx)
+		if err != nil {
+			return value, err
+		}
+		value, err = ask[T](ctx, c.replicas, primary.Index, workTimeout, path, body)
+		if final(err) || !pause(ctx) {
+			return value, err
+		}
+	}
+}
+
+func final(err error) bool {
+	_, answered := errors.AsType[*remoteError](err)
+	return err == nil || answered && !errors.Is(err, ErrNotPrimary) && !errors.Is(err, ErrNotServing)
+}
+
+// Commit has the primary commit a change.
+func (c *Client) Commit(ctx context.Context, change Change) (Changed, error) {
+	if err := change.Validate(); err != nil {
+		return Changed{}, err
+	}
+	return askPrimary[Changed](ctx, c, pathCommit, change)
+}
+
+// Supersede revokes every earlier certificate with this one's name.
+func (c *Client) Supersede(ctx context.Context, current *pki.Credential) error {
+	_, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}})
+	return err
+}
+
+// Inspect asks every replica what it remembers of a credential.
+func (c *Client) Inspect(ctx context.Context, name string) []Answer[Credential] {
+	return askAll[Credential](ctx, c.replicas, c.Timeout, pathInspect, inspectRequest{name})
+}
+
+// InspectPrimary asks the primary what it remembers of a credential.
+func (c *Client) InspectPrimary(ctx context.Context, name string) (Credential, error) {
+	return askPrimary[Credential](ctx, c, pathInspect, inspectRequest{name})
+}
+
+// Topics asks the primary for one page of topics.
+func (c *Client) Topics(ctx context.Context, query TopicQuery) ([]Topic, error) {
+	return askPrimary[[]Topic](ctx, c, pathTopics, query)
+}
+
+// Consumers asks the primary for the named consumers.
+func (c *Client) Consumers(ctx context.Context) ([]Consumer, error) {
+	return askPrimary[[]Consumer](ctx, c, pathConsumers, nil)
+}
+
+// Handover moves the primary's role to a replica, or to AnyReplica, and
+// returns the old primary's status and the new one's.
+func (c *Client) Handover(ctx context.Context, to int) (before, after Status, err error) {
+	if count := len(c.replicas.addresses); to < AnyReplica || to >= count {
+		return before, after, fmt.Errorf("there is no replica %d; they are 0 to %d", to, count-1)
+	}
+	if before, err = c.Primary(ctx); err != nil || before.Index == to {
+		return before, before, err
+	}
+	if to != AnyReplica {
+		if status, err := c.ReplicaStatus(ctx, to); err != nil {
+			return before, after, fmt.Errorf("replica %d cannot take over: %w", to, err)
+		} else if status.Status != Normal {
+			return before, after, fmt.Errorf("replica %d cannot take over: its status is %s", to, status.Status)
+		}
+	}
+	// A backup that serves can be unready for a moment, as after losing an
+	// election, and the primary carries on if its heir is slow to catch up.
+	for end := time.Now().Add(heirWait); ; {
+		if after, err = c.tryHandover(ctx, before, to); err == nil {
+			break
+		}
+		if time.Now().After(end) || errors.Is(err, ErrForbidden) || !pause(ctx) {
+			return before, after, fmt.Errorf("replica %d did not hand over: %w", before.Index, err)
+		}
+	}
+	if after.Index == before.Index || to != AnyReplica && after.Index != to {
+		err = fmt.Errorf("the view changed, but replica %d became the primary", after.Index)
+	}
+	return before, after, err
+}
+
+func (c *Client) tryHandover(ctx context.Context, from Status, to int) (Status, error) {
+	_, err := ask[struct{}](ctx, c.replicas, from.Index, workTimeout, pathHandover, handoverRequest{to})
+	if err != nil && !errors.Is(err, ErrNotPrimary) { // it has already gone
+		return Status{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoverTry)
+	defer cancel()
+	return c.awaitPrimary(ctx, from.View+1)
+}
+
+// AskEdges gets path from every edge at once.
+func AskEdges[T any](ctx context.Context, c *Client, path string) []Answer[T] {
+	return askAll[T](ctx, c.edges, c.Timeout, path, nil)
+}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/telemetry"
+)
+
+// ServeMetrics serves a replica's metrics, health and profiles until ctx ends.
+// The replica is ready while it is normal.
+func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, log *slog.Logger, extra ...prometheus.Collector) error {
+	return telemetry.Serve(ctx, replica.Listen.Metrics, replica.Credential, log, telemetry.Source[Status]{
+		Read:    backend.Status,
+		Ready:   ready,
+		Metrics: Metrics,
+	}, extra...)
+}
+
+func ready(s Status) error {
+	if s.Status != Normal {
+		return fmt.Errorf("status is %s", s.Status)
+	}
+	return nil
+}
+
+// Metrics lists a replica's metrics.
+func Metrics(s Status) []telemetry.Metric {
+	gauge, counter, flag := telemetry.Gauge[int64], telemetry.Counter, telemetry.Flag
+	return []telemetry.Metric{
+		flag("replica_normal", "Whether the replica is serving.", s.Status == Normal),
+		flag("replica_primary", "Whether the replica is the primary.", s.IsPrimary),
+		telemetry.Gauge("replica_view", "The replica's view.", s.View),
+		telemetry.Gauge("replica_commit", "Highest commit number applied.", s.Commit),
+		telemetry.Gauge("replica_edges", "Edges connected.", s.Edges),
+		telemetry.Gauge("sessions", "Live sessions.", s.Sessions),
+		telemetry.Gauge("sessions_limit", "Slots in the session table.", s.Limits.Sessions),
+		gauge("sessions_bytes", "Memory of the session table.", s.SessionBytes),
+		telemetry.Gauge("receipts", "Credentials whose ended sessions are remembered.", s.Receipts),
+		telemetry.Gauge("receipts_limit", "Most credentials remembered.", s.Limits.Receipts),
+		gauge("receipts_bytes", "Memory of the receipts.", s.ReceiptBytes),
+		telemetry.Gauge("topics", "Topics.", s.Topics),
+		telemetry.Gauge("topics_limit", "Most topics.", s.Limits.Topics),
+		telemetry.Gauge("consumers", "Named consumers.", s.Consumers),
+		telemetry.Gauge("revocations", "Names with a revocation.", s.Revocations),
+		telemetry.Gauge("log_floor", "Commit number at or below which records may be gone.", s.Log.Floor),
+		gauge("log_bytes", "Disk space counted against the budget.", s.Log.Bytes),
+		gauge("log_budget_bytes", "The disk budget.", s.Log.Budget),
+		flag("log_full", "Whether new writes are refused for lack of disk.", s.Log.Full),
+		counter("writes_total", "Writes that took effect.", s.Counters.Writes),
+		counter("duplicates_total", "Retries answered without running again.", s.Counters.Duplicates),
+		counter("registrations_total", "Sessions begun.", s.Counters.Registrations),
+		counter("refusals_total", "Registrations told to retry later.", s.Counters.Refusals),
+		counter("evictions_total", "Sessions evicted after their lease ran out.", s.Counters.Evictions),
+		counter("view_changes_total", "View changes that the replica took part in.", s.Counters.ViewChanges),
+		counter("entries_total", "Log entries proposed as the primary.", s.Counters.Entries),
+		counter("batches_shed_total", "Edges' batches told to retry later for want of queue or disk.", s.Counters.BatchesShed),
+		counter("peer_messages_dropped_total", "Messages that found a peer's queue full.", s.Counters.MessagesDropped),
+		counter("repairs_total", "Stretches of log fetched from peers to fill holes.", s.Counters.Repairs),
+		counter("transfers_total", "Checkpoints fetched from peers.", s.Counters.Transfers),
+	}
+}

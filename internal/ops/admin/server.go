@@ -1,0 +1,170 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	pathStatus    = "/v1/status"
+	pathInspect   = "/v1/inspect"
+	pathTopics    = "/v1/topics"
+	pathConsumers = "/v1/consumers"
+	pathCommit    = "/v1/commit"
+	pathHandover  = "/v1/handover"
+
+	maxRequestBytes = 1 << 20
+	handlerTimeout  = 30 * time.Second
+)
+
+type inspectRequest struct {
+	Name string `json:"name"`
+}
+
+type handoverRequest struct {
+	To int `json:"to"`
+}
+
+type errorBody struct {
+	Error string `json:"error"`
+}
+
+var errorCodes = []struct {
+	err  error
+	code int
+}{
+	{ErrNotPrimary, http.StatusMisdirectedRequest},
+	{ErrNotServing, http.StatusServiceUnavailable},
+	{ErrNotFound, http.StatusNotFound},
+	{ErrInvalid, http.StatusBadRequest},
+	{ErrForbidden, http.StatusForbidden},
+}
+
+// Serve answers operators on a plain TCP listener until ctx ends, and closes it.
+func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, backend Backend, log *slog.Logger) error {
+	s := &server{own: own, backend: backend, log: log}
+	mux := http.NewServeMux()
+	mux.Handle("GET "+pathStatus, handle(s, s.status))
+	mux.Handle("GET "+pathConsumers, handle(s, s.consumers))
+	mux.Handle("POST "+pathInspect, handle(s, s.inspect))
+	mux.Handle("POST "+pathTopics, handle(s, s.topics))
+	mux.Handle("POST "+pathCommit, handle(s, s.commit))
+	mux.Handle("POST "+pathHandover, handle(s, s.handover))
+	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, log)
+}
+
+type server struct {
+	own     *pki.Credential
+	backend Backend
+	log     *slog.Logger
+}
+
+// A call is a decoded request and the name of the operator who made it.
+type call[T any] struct {
+	by   string
+	body T
+}
+
+func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, error)) http.HandlerFunc {
+	answer := func(w http.ResponseWriter, r *http.Request) (any, error) {
+		operator, err := pki.PeerIdentity(*r.TLS)
+		if err != nil || s.backend.Revoked(operator) {
+			return nil, fmt.Errorf("%w: this admin certificate is revoked", ErrForbidden)
+		}
+		c := call[In]{by: operator.Name}
+		if r.Method == http.MethodPost {
+			if err := decodeRequest(http.MaxBytesReader(w, r.Body, maxRequestBytes), &c.body); err != nil {
+				return nil, err
+			}
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), handlerTimeout)
+		defer cancel()
+		return do(ctx, c)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		body, err := answer(w, r)
+		if err != nil {
+			w.WriteHeader(codeOf(err))
+			body = errorBody{err.Error()}
+		}
+		if err := json.NewEncoder(w).Encode(body); err != nil {
+			s.log.Debug("admin answer not delivered", "error", err)
+		}
+	}
+}
+
+// decodeRequest refuses unknown fields: a change must not be half understood.
+func decodeRequest(r io.Reader, into any) error {
+	decoder := json.NewDecoder(r)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+func codeOf(err error) int {
+	for _, known := range errorCodes {
+		if errors.Is(err, known.err) {
+			return known.code
+		}
+	}
+	return http.StatusInternalServerError
+}
+
+func (s *server) status(ctx context.Context, _ call[struct{}]) (Status, error) {
+	status, err := s.backend.Status(ctx)
+	status.Version, status.CertificateExpires = telemetry.Version(), s.own.Expires
+	status.PeakMemory = telemetry.PeakMemory()
+	return status, err
+}
+
+func (s *server) consumers(ctx context.Context, _ call[struct{}]) ([]Consumer, error) {
+	return s.backend.Consumers(ctx)
+}
+
+func (s *server) inspect(ctx context.Context, c call[inspectRequest]) (Credential, error) {
+	if err := pki.CheckName(c.body.Name); err != nil {
+		return Credential{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return s.backend.Inspect(ctx, c.body.Name)
+}
+
+func (s *server) topics(ctx context.Context, c call[TopicQuery]) ([]Topic, error) {
+	if c.body.Limit < 1 || c.body.Limit > MaxTopicPage {
+		return nil, fmt.Errorf("%w: limit must be from 1 to %d", ErrInvalid, MaxTopicPage)
+	}
+	return s.backend.Topics(ctx, c.body)
+}
+
+func (s *server) commit(ctx context.Context, c call[Change]) (Changed, error) {
+	if err := c.body.Validate(); err != nil {
+		return Changed{}, err
+	}
+	changed, err := s.backend.Commit(ctx, c.body)
+	if err == nil {
+		text, _ := json.Marshal(c.body)
+		s.log.Info("operator's change committed", "operator", c.by, "commit", changed.Commit, "change", json.RawMessage(text))
+	}
+	return changed, err
+}
+
+func (s *server) handover(ctx context.Context, c call[handoverRequest]) (struct{}, error) {
+	err := s.backend.Handover(ctx, c.body.To)
+	if err == nil {
+		s.log.Info("operator asked for a handover", "operator", c.by, "to", c.body.To)
+	}
+	return struct{}{}, err
+}

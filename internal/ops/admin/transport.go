@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const maxAnswerBytes = 256 << 20
+
+// An Answer is one node's answer, or why there is none.
+type Answer[T any] struct {
+	Value T
+	Err   error
+}
+
+// remoteError carries a node's own words and the identity of its error.
+type remoteError struct {
+	text string
+	is   error
+}
+
+func (e *remoteError) Error() string { return e.text }
+func (e *remoteError) Unwrap() error { return e.is }
+
+// nodes are the servers of one role.
+type nodes struct {
+	addresses []string
+	http      *http.Client
+}
+
+func newNodes(credential *pki.Credential, role pki.Role, addresses []string) nodes {
+	transport := &http.Transport{TLSClientConfig: credential.ClientTLS(role), TLSHandshakeTimeout: handlerTimeout}
+	return nodes{addresses: addresses, http: &http.Client{Transport: transport}}
+}
+
+// ask sends one request to one node: a POST if it has a body, and a GET otherwise.
+func ask[T any](ctx context.Context, n nodes, index int, timeout time.Duration, path string, body any) (T, error) {
+	var value T
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s in %v", n.addresses[index], timeout))
+	defer cancel()
+	method, encoded := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(encoded).Encode(body); err != nil {
+			return value, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+n.addresses[index]+path, encoded)
+	if err != nil {
+		return value, err
+	}
+	response, err := n.http.Do(request)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return value, failed.Err
+	}
+	defer response.Body.Close()
+	decoder := json.NewDecoder(io.LimitReader(response.Body, maxAnswerBytes))
+	if response.StatusCode != http.StatusOK {
+		return value, decodeError(response, decoder)
+	}
+	err = decoder.Decode(&value)
+	return value, err
+}
+
+func decodeError(response *http.Response, decoder *json.Decoder) error {
+	var body errorBody
+	if err := decoder.Decode(&body); err != nil || body.Error == "" {
+		return fmt.Errorf("%s answered %s", response.Request.URL, response.Status)
+	}
+	remote := &remoteError{text: body.Error}
+	for _, known := range errorCodes {
+		if known.code == response.StatusCode {
+			remote.is = known.err
+		}
+	}
+	return remote
+}
+
+// askAll asks every node at once, so that a frozen one costs one timeout.
+func askAll[T any](ctx context.Context, n nodes, timeout time.Duration, path string, body any) []Answer[T] {
+	answers := make([]Answer[T], len(n.addresses))
+	var wg sync.WaitGroup
+	for i := range answers {
+		wg.Go(func() { answers[i].Value, answers[i].Err = ask[T](ctx, n, i, timeout, path, body) })
+	}
+	wg.Wait()
+	return answers
+}

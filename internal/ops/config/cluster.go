@@ -1,0 +1,141 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// Cluster is the operator's folder, from which every node's folder is made.
+// Its addresses are the ones that others dial.
+type Cluster struct {
+	Format     int                `toml:"format"`
+	ID         ID                 `toml:"id"`
+	Origin     *ID                `toml:"origin,omitempty" comment:"This cluster was salvaged. Its authority was made for this one."`
+	ListenHost string             `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
+	DiskBudget Size               `toml:"disk_budget"`
+	Limits     Limits             `toml:"initial_limits"`
+	Replicas   []ReplicaAddresses `toml:"replica"`
+	Edges      []EdgeAddresses    `toml:"edge"`
+
+	Dir string `toml:"-"`
+}
+
+// ErrNoCluster is wrapped by [LoadCluster]'s error if the folder holds no cluster.
+var ErrNoCluster = errors.New("no cluster")
+
+// LoadCluster reads and checks the cluster.toml in dir.
+func LoadCluster(dir string) (Cluster, error) {
+	c := Cluster{Dir: dir}
+	err := load(filepath.Join(dir, ClusterFile), &c)
+	if errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("%w in %s: it has no %s; give the folder that \"harrowgate init\" or \"harrowgate up\" made", ErrNoCluster, dir, ClusterFile)
+	}
+	return c, err
+}
+
+// Save rewrites cluster.toml, and no node's folder.
+func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c) }
+
+// Validate reports everything that is wrong with c.
+func (c Cluster) Validate() error {
+	errs := []error{checkReplicaCount(len(c.Replicas)), checkDiskBudget(c.DiskBudget), c.Limits.Validate()}
+	if len(c.Edges) == 0 {
+		errs = append(errs, errors.New("a cluster needs at least one edge"))
+	}
+	if c.ListenHost != "" && net.ParseIP(c.ListenHost) == nil {
+		errs = append(errs, fmt.Errorf("listen_host is %q; want an IP address", c.ListenHost))
+	}
+	var dialled []string
+	for i, r := range c.Replicas {
+		dialled = append(dialled, r.Peer, r.Link, r.Admin)
+		errs = append(errs, checkMetrics(pki.ReplicaName(i)+" metrics", r.Metrics))
+	}
+	for i, e := range c.Edges {
+		dialled = append(dialled, e.Binary, e.HTTPS)
+		errs = append(errs, checkMetrics(pki.EdgeName(i)+" metrics", e.Metrics))
+	}
+	return errors.Join(append(errs, checkDial("address", dialled))...)
+}
+
+// ReplicaDir is the folder of replica index.
+func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, pki.ReplicaName(index)) }
+
+// DataDir is the data folder of replica index.
+func (c Cluster) DataDir(index int) string { return filepath.Join(c.ReplicaDir(index), dataFolder) }
+
+// EdgeDir is the folder of edge index.
+func (c Cluster) EdgeDir(index int) string { return filepath.Join(c.Dir, pki.EdgeName(index)) }
+
+// BinaryAddresses lists where gateways and consumers reach the edges.
+func (c Cluster) BinaryAddresses() []string {
+	return collect(c.Edges, func(e EdgeAddresses) string { return e.Binary })
+}
+
+// HTTPSAddresses lists where the edges serve HTTPS.
+func (c Cluster) HTTPSAddresses() []string {
+	return collect(c.Edges, func(e EdgeAddresses) string { return e.HTTPS })
+}
+
+// HTTPSURLs lists the edges' base URLs.
+func (c Cluster) HTTPSURLs() []string {
+	return collect(c.Edges, func(e EdgeAddresses) string { return "https://" + e.HTTPS })
+}
+
+// AdminAddresses lists the replicas' admin addresses, by index.
+func (c Cluster) AdminAddresses() []string {
+	return collect(c.Replicas, func(r ReplicaAddresses) string { return r.Admin })
+}
+
+func collect[T any](nodes []T, field func(T) string) []string {
+	values := make([]string, len(nodes))
+	for i, node := range nodes {
+		values[i] = field(node)
+	}
+	return values
+}
+
+func (c Cluster) authorityFile(name string) string {
+	return filepath.Join(c.Dir, authorityFolder, name)
+}
+
+const (
+	authorityKeyFile  = "private.pem"
+	authorityCertFile = "certificate.pem"
+	ticketKeyFile     = "ticket.key"
+)
+
+// Authority loads the cluster's authority.
+func (c Cluster) Authority() (*pki.Authority, error) {
+	file := c.authorityFile(authorityKeyFile)
+	authority, err := pki.LoadAuthority(file)
+	if err != nil {
+		return nil, err
+	}
+	return authority.For(c.ID), owns(file, authority.Cluster(), c.AuthorityID())
+}
+
+// Admin loads the operator's credential.
+func (c Cluster) Admin() (*pki.Credential, error) {
+	file := filepath.Join(c.Dir, AdminFile)
+	credential, err := pki.Load(file)
+	if err != nil {
+		return nil, err
+	}
+	return credential, owns(file, credential.Cluster, c.ID)
+}
+
+// AuthorityID is what [pki.Credential.Authority] returns for the cluster's credentials.
+func (c Cluster) AuthorityID() ID { return *cmp.Or(c.Origin, &c.ID) }
+
+func owns(file string, got, want ID) error {
+	if got != want {
+		return fmt.Errorf("%s belongs to cluster %v, but %s names cluster %v", file, got, ClusterFile, want)
+	}
+	return nil
+}

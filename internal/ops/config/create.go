@@ -1,0 +1,205 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/store"
+)
+
+// A Spec describes a cluster to be made. Zero values mean the defaults.
+type Spec struct {
+	Replicas   []ReplicaAddresses // 5 or 3, as others dial them
+	Edges      []EdgeAddresses
+	ListenHost string // see [Cluster]
+	Limits     Limits // start from [DefaultLimits] to change some
+	DiskBudget Size
+	DrillOnly  bool // allow fault injection, for the cluster's whole life
+}
+
+// Create makes a new cluster in dir: its authority, the operator's credential
+// and every node's folder. It overwrites nothing, and undoes its work if it fails.
+func Create(dir string, spec Spec) (Cluster, error) {
+	authority, err := pki.NewAuthority(spec.DrillOnly)
+	if err != nil {
+		return Cluster{}, err
+	}
+	c := Cluster{
+		Format:     Format,
+		ID:         authority.Cluster(),
+		ListenHost: spec.ListenHost,
+		DiskBudget: cmp.Or(spec.DiskBudget, DefaultDiskBudget),
+		Limits:     cmp.Or(spec.Limits, DefaultLimits()),
+		Replicas:   spec.Replicas,
+		Edges:      spec.Edges,
+		Dir:        dir,
+	}
+	return c.create(authority, Cluster.formatAll)
+}
+
+// CreateSuccessor makes, in dir, a cluster with a new id and c's authority,
+// addresses and settings. fill makes its data folders.
+func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error) (Cluster, error) {
+	authority, err := c.Authority()
+	if err != nil {
+		return Cluster{}, err
+	}
+	c.Dir, c.Origin = dir, new(c.AuthorityID())
+	rand.Read(c.ID[:])
+	return c.create(authority.For(c.ID), fill)
+}
+
+func (c Cluster) create(authority *pki.Authority, fill func(Cluster) error) (Cluster, error) {
+	if err := c.Validate(); err != nil {
+		return Cluster{}, err
+	}
+	made, err := c.claimFolders()
+	if err == nil {
+		err = fill(c)
+	}
+	if err == nil {
+		err = c.populate(authority)
+	}
+	if err != nil {
+		for _, path := range made {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		return Cluster{}, err
+	}
+	return c, nil
+}
+
+// claimFolders makes the cluster's folders, and returns the paths that are now
+// this call's to fill or remove. It fails if one exists.
+func (c Cluster) claimFolders() (made []string, err error) {
+	inUse := func(path string) error {
+		return fmt.Errorf("%s already exists; a new cluster needs a folder of its own", path)
+	}
+	for _, name := range []string{ClusterFile, AdminFile} {
+		if _, err := os.Lstat(filepath.Join(c.Dir, name)); err == nil {
+			return nil, inUse(filepath.Join(c.Dir, name))
+		}
+	}
+	if err := os.MkdirAll(c.Dir, folderMode); err != nil {
+		return nil, err
+	}
+	folders := []string{c.authorityFile("")}
+	for i := range c.Replicas {
+		folders = append(folders, c.ReplicaDir(i))
+	}
+	for i := range c.Edges {
+		folders = append(folders, c.EdgeDir(i))
+	}
+	for _, folder := range folders {
+		if err := os.Mkdir(folder, folderMode); errors.Is(err, os.ErrExist) {
+			return made, inUse(folder)
+		} else if err != nil {
+			return made, err
+		}
+		made = append(made, folder)
+	}
+	return append(made, filepath.Join(c.Dir, AdminFile)), nil
+}
+
+func (c Cluster) populate(authority *pki.Authority) error {
+	var key TicketKey
+	rand.Read(key[:])
+	keyText, _ := key.MarshalText()
+	err := errors.Join(
+		WritePrivate(c.authorityFile(authorityKeyFile), authority.PEM()),
+		WritePrivate(c.authorityFile(authorityCertFile), authority.CertificatePEM()),
+		WritePrivate(c.authorityFile(ticketKeyFile), append(keyText, '\n')),
+	)
+	for i := range c.Replicas {
+		err = errors.Join(err, c.replica(i).Save())
+	}
+	for i := range c.Edges {
+		err = errors.Join(err, c.edge(i, key).Save())
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range c.Members() {
+		if _, err := c.Renew(authority, name); err != nil {
+			return err
+		}
+	}
+	return c.Save() // last, so that a folder with a cluster.toml is complete
+}
+
+func (c Cluster) formatAll() (err error) {
+	for i := range c.Replicas {
+		err = errors.Join(err, c.FormatData(i))
+	}
+	return err
+}
+
+// FormatData gives a replica of a new cluster the data folder that lets it
+// start the cluster. An empty folder never does.
+func (c Cluster) FormatData(index int) error {
+	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index})
+}
+
+func (c Cluster) replica(index int) Replica {
+	own := c.Replicas[index]
+	return Replica{
+		Format:     Format,
+		Cluster:    c.ID,
+		Index:      index,
+		Peers:      c.peerAddresses(),
+		DiskBudget: c.DiskBudget,
+		Listen: ReplicaAddresses{
+			Peer:    listenAddress(own.Peer, c.ListenHost),
+			Link:    listenAddress(own.Link, c.ListenHost),
+			Admin:   listenAddress(own.Admin, c.ListenHost),
+			Metrics: own.Metrics,
+		},
+		Limits: c.Limits,
+		Dir:    c.ReplicaDir(index),
+	}
+}
+
+func (c Cluster) edge(index int, key TicketKey) Edge {
+	own := c.Edges[index]
+	return Edge{
+		Format:    Format,
+		Cluster:   c.ID,
+		Index:     index,
+		Replicas:  c.linkAddresses(),
+		TicketKey: key,
+		Listen: EdgeAddresses{
+			Binary:  listenAddress(own.Binary, c.ListenHost),
+			HTTPS:   listenAddress(own.HTTPS, c.ListenHost),
+			Metrics: own.Metrics,
+		},
+		Dir: c.EdgeDir(index),
+	}
+}
+
+func (c Cluster) peerAddresses() []string {
+	return collect(c.Replicas, func(r ReplicaAddresses) string { return r.Peer })
+}
+
+func (c Cluster) linkAddresses() []string {
+	return collect(c.Replicas, func(r ReplicaAddresses) string { return r.Link })
+}
+
+func (c Cluster) ticketKey() (TicketKey, error) {
+	var key TicketKey
+	file := c.authorityFile(ticketKeyFile)
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return key, err
+	}
+	if err := key.UnmarshalText(bytes.TrimSpace(text)); err != nil {
+		return key, fmt.Errorf("%s: %w", file, err)
+	}
+	return key, nil
+}

@@ -1,0 +1,111 @@
+// Package config reads, checks and writes a cluster's folders:
+//
+//	cluster.toml    every node's addresses     \
+//	authority/      the key that issues         > stay with the operator
+//	admin.pem       the operator's credential  /
+//	replica-N/      node.toml, node.pem, data/    copied to the replica's host
+//	edge-N/         node.toml, node.pem           copied to the edge's host
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/pelletier/go-toml/v2"
+
+	"corvale.example/harrowgate/internal/base/textfile"
+)
+
+// Format is the version of the configuration files that this build reads and writes.
+const Format = 1
+
+// Names in a cluster's folder and in a node's.
+const (
+	ClusterFile    = "cluster.toml"
+	AdminFile      = "admin.pem"
+	NodeFile       = "node.toml"
+	CredentialFile = "node.pem"
+
+	authorityFolder = "authority"
+	dataFolder      = "data"
+)
+
+// Only their owner reads a cluster's files: most hold a key.
+const (
+	fileMode   = 0o600
+	folderMode = 0o700
+)
+
+type validator interface{ Validate() error }
+
+func load(file string, into validator) error {
+	text, err := textfile.Read(file)
+	if err != nil {
+		return err
+	}
+	if err := decode(text, into); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
+}
+
+func decode(text []byte, into validator) error {
+	// The version comes first, since another version's keys would mislead.
+	var header struct {
+		Format int `toml:"format"`
+	}
+	if err := toml.Unmarshal(text, &header); err != nil {
+		return describe(err)
+	}
+	if header.Format == 0 {
+		return fmt.Errorf("the line \"format = %d\" is missing", Format)
+	}
+	if header.Format != Format {
+		return fmt.Errorf("configuration format %d is unknown; this build reads format %d", header.Format, Format)
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into); err != nil {
+		return describe(err)
+	}
+	return into.Validate()
+}
+
+// describe adds the line and the key to a TOML error.
+func describe(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+func save(file string, value validator) error {
+	if err := value.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return WritePrivate(file, text)
+}
+
+// WritePrivate replaces file, whole or not at all, with one that only its owner
+// can read, whatever the mode of the old one.
+func WritePrivate(file string, data []byte) error {
+	pending, err := renameio.NewPendingFile(file, renameio.WithStaticPermissions(fileMode), renameio.WithTempDir(filepath.Dir(file)))
+	if err != nil {
+		return err
+	}
+	if _, err = pending.Write(data); err == nil {
+		err = pending.CloseAtomicallyReplace()
+	}
+	return errors.Join(err, pending.Cleanup())
+}

@@ -1,0 +1,90 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// A member is a holder of one of the credentials kept in the cluster's folder.
+type member struct {
+	name string
+	role pki.Role
+	host string
+}
+
+func (c Cluster) members() []member {
+	members := []member{{pki.AdminName, pki.RoleAdmin, ""}}
+	for i, r := range c.Replicas {
+		members = append(members, member{pki.ReplicaName(i), pki.RoleReplica, Host(r.Admin)})
+	}
+	for i, e := range c.Edges {
+		members = append(members, member{pki.EdgeName(i), pki.RoleEdge, Host(e.HTTPS)})
+	}
+	return members
+}
+
+// Members names the operator and every node.
+func (c Cluster) Members() []string {
+	return collect(c.members(), func(m member) string { return m.name })
+}
+
+// CredentialPath is where the cluster's folder keeps a member's credential.
+func (c Cluster) CredentialPath(name string) string {
+	if name == pki.AdminName {
+		return filepath.Join(c.Dir, AdminFile)
+	}
+	return filepath.Join(c.Dir, name, CredentialFile)
+}
+
+// Renew gives one of [Cluster.Members] a new key and certificate. The old
+// certificate stays valid until it expires or is revoked.
+func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, error) {
+	members := c.members()
+	at := slices.IndexFunc(members, func(m member) bool { return m.name == name })
+	if at < 0 {
+		return nil, fmt.Errorf("the cluster has no node %q; it has %v", name, c.Members())
+	}
+	m := members[at]
+	hosts := []string{m.host}
+	if IsLoopback(m.host) {
+		hosts = slices.Compact([]string{"localhost", m.host, loopback})
+	}
+	credential, err := authority.Issue(pki.Identity{Name: m.name, Role: m.role}, hosts...)
+	if err != nil {
+		return nil, err
+	}
+	file := c.CredentialPath(name)
+	if err := os.MkdirAll(filepath.Dir(file), folderMode); err != nil {
+		return nil, err
+	}
+	return credential, WritePrivate(file, credential.PEM())
+}
+
+// AddEdge makes the folder of one more edge, records it in cluster.toml and
+// returns its index. No other node needs to know of it.
+func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (int, error) {
+	key, err := c.ticketKey()
+	if err != nil {
+		return 0, err
+	}
+	index, next := len(c.Edges), *c
+	next.Edges = append(slices.Clip(c.Edges), addresses)
+	if err := next.Validate(); err != nil {
+		return 0, err
+	}
+	if _, err := next.Renew(authority, pki.EdgeName(index)); err != nil {
+		return 0, err
+	}
+	if err := next.edge(index, key).Save(); err != nil {
+		return 0, err
+	}
+	if err := next.Save(); err != nil {
+		return 0, err
+	}
+	*c = next
+	return index, nil
+}

@@ -1,0 +1,116 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// Replica is one replica's folder.
+type Replica struct {
+	Format     int              `toml:"format"`
+	Cluster    ID               `toml:"cluster"`
+	Index      int              `toml:"index"`
+	Peers      []string         `toml:"peers,multiline" comment:"Every replica's peer address, by index."`
+	DiskBudget Size             `toml:"disk_budget" comment:"Most that data/ may hold. Near it, new writes are told to retry later."`
+	Listen     ReplicaAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
+	Limits     Limits           `toml:"initial_limits" comment:"Read only when the cluster first starts. Afterwards use: harrowgate limits"`
+
+	Dir        string          `toml:"-"`
+	Credential *pki.Credential `toml:"-"`
+}
+
+// LoadReplica reads and checks the replica's folder dir.
+func LoadReplica(dir string) (Replica, error) {
+	r := Replica{Dir: dir}
+	credential, err := loadNode(dir, pki.RoleReplica, &r)
+	if err != nil {
+		return Replica{}, err
+	}
+	r.Credential = credential
+	return r, checkCredential(dir, credential, r.Cluster, pki.ReplicaName(r.Index))
+}
+
+// DataDir is the folder that holds the replica's log and checkpoint.
+func (r Replica) DataDir() string { return filepath.Join(r.Dir, dataFolder) }
+
+// Save rewrites the replica's node.toml.
+func (r Replica) Save() error { return save(filepath.Join(r.Dir, NodeFile), r) }
+
+// Validate reports everything that is wrong with r.
+func (r Replica) Validate() error {
+	return errors.Join(
+		checkReplicaCount(len(r.Peers)),
+		checkDial("peers", r.Peers),
+		within("index", r.Index, 0, len(r.Peers)-1),
+		checkDiskBudget(r.DiskBudget),
+		r.Listen.validate("listen"),
+		r.Limits.Validate(),
+	)
+}
+
+// Edge is one edge's folder.
+type Edge struct {
+	Format    int           `toml:"format"`
+	Cluster   ID            `toml:"cluster"`
+	Index     int           `toml:"index"`
+	Replicas  []string      `toml:"replicas,multiline" comment:"Every replica's link address, by index."`
+	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that TLS sessions resume at any of them."`
+	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
+
+	Dir        string          `toml:"-"`
+	Credential *pki.Credential `toml:"-"`
+}
+
+// LoadEdge reads and checks the edge's folder dir.
+func LoadEdge(dir string) (Edge, error) {
+	e := Edge{Dir: dir}
+	credential, err := loadNode(dir, pki.RoleEdge, &e)
+	if err != nil {
+		return Edge{}, err
+	}
+	e.Credential = credential
+	return e, checkCredential(dir, credential, e.Cluster, pki.EdgeName(e.Index))
+}
+
+// Save rewrites the edge's node.toml.
+func (e Edge) Save() error { return save(filepath.Join(e.Dir, NodeFile), e) }
+
+// Validate reports everything that is wrong with e.
+func (e Edge) Validate() error {
+	var noKey error
+	if e.TicketKey == (TicketKey{}) {
+		noKey = errors.New("ticket_key is missing")
+	}
+	return errors.Join(checkReplicaCount(len(e.Replicas)), checkDial("replicas", e.Replicas), e.Listen.validate("listen"), noKey)
+}
+
+func loadNode(dir string, role pki.Role, into validator) (*pki.Credential, error) {
+	credential, err := pki.Load(filepath.Join(dir, CredentialFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: give one of the %s-N folders that \"harrowgate init\" made", dir, CredentialFile, role)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if credential.Role != role {
+		return nil, fmt.Errorf("%s is the folder of %s, whose role is %s, not %s", dir, credential.Name, credential.Role, role)
+	}
+	return credential, load(filepath.Join(dir, NodeFile), into)
+}
+
+func checkCredential(dir string, c *pki.Credential, cluster ID, name string) error {
+	if c.Cluster != cluster || c.Name != name {
+		return fmt.Errorf("%s: %s is for %s of cluster %v, but %s is for %s of cluster %v",
+			dir, NodeFile, name, cluster, CredentialFile, c.Name, ID(c.Cluster))
+	}
+	if time.Now().After(c.Expires) {
+		return fmt.Errorf("%s: the certificate expired on %s; run \"harrowgate renew\" and copy the new %s here",
+			dir, c.Expires.Format(time.DateOnly), CredentialFile)
+	}
+	return nil
+}

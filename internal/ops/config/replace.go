@@ -1,0 +1,127 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// ReplacedFolder keeps what the data folders of replaced replicas held.
+const ReplacedFolder = "replaced"
+
+// ReplaceReplica remakes a replica's folder for a new machine: a new
+// certificate, which it returns, and an empty data folder, which the replica
+// fills from its peers. With a host, the replica moves there, and every node's
+// folder is updated. The caller revokes the predecessor's certificate.
+func (c *Cluster) ReplaceReplica(index int, host string) (*pki.Credential, error) {
+	if err := c.CheckReplica(index); err != nil {
+		return nil, err
+	}
+	authority, err := c.Authority()
+	if err != nil {
+		return nil, err
+	}
+	next := *c
+	if host != "" {
+		next.Replicas = slices.Clone(c.Replicas)
+		next.Replicas[index] = c.Replicas[index].movedTo(host)
+		if err := errors.Join(CheckHost(host), next.Validate()); err != nil {
+			return nil, err
+		}
+	}
+	if err := next.emptyData(index); err != nil {
+		return nil, err
+	}
+	credential, err := next.Renew(authority, pki.ReplicaName(index))
+	if err != nil {
+		return nil, err
+	}
+	_, err = os.Stat(filepath.Join(c.ReplicaDir(index), NodeFile))
+	if host == "" && err == nil {
+		return credential, nil
+	}
+	if err := errors.Join(next.replica(index).Save(), next.spreadAddresses(), next.Save()); err != nil {
+		return nil, err
+	}
+	*c = next
+	return credential, nil
+}
+
+// CheckReplica reports an index that is not a replica's.
+func (c Cluster) CheckReplica(index int) error {
+	if index < 0 || index >= len(c.Replicas) {
+		return fmt.Errorf("there is no replica %d; they are 0 to %d", index, len(c.Replicas)-1)
+	}
+	return nil
+}
+
+func (a ReplicaAddresses) movedTo(host string) ReplicaAddresses {
+	for _, address := range []*string{&a.Peer, &a.Link, &a.Admin} {
+		_, port, _ := net.SplitHostPort(*address)
+		*address = net.JoinHostPort(host, port)
+	}
+	return a
+}
+
+// emptyData moves a replica's data aside, since it may be the last copy of something.
+func (c Cluster) emptyData(index int) error {
+	data := c.DataDir(index)
+	folder := vfs.OS(data)
+	lock, err := folder.Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("%s is %w; stop that replica first", data, err)
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	files, err := folder.List()
+	if err != nil {
+		return err
+	}
+	if len(files) > 0 {
+		replaced := filepath.Join(c.Dir, ReplacedFolder)
+		if err := os.MkdirAll(replaced, folderMode); err != nil {
+			return err
+		}
+		aside, err := os.MkdirTemp(replaced, pki.ReplicaName(index)+"-")
+		if err != nil {
+			return err
+		}
+		if err := os.Rename(data, filepath.Join(aside, dataFolder)); err != nil {
+			return err
+		}
+	}
+	return os.MkdirAll(data, folderMode)
+}
+
+// spreadAddresses puts the replicas' addresses in each node folder that is
+// here, and keeps its other settings.
+func (c Cluster) spreadAddresses() error {
+	var errs []error
+	for i := range c.Replicas {
+		r := Replica{Dir: c.ReplicaDir(i)}
+		errs = append(errs, rewrite(r.Dir, &r, func() { r.Peers = c.peerAddresses() }))
+	}
+	for i := range c.Edges {
+		e := Edge{Dir: c.EdgeDir(i)}
+		errs = append(errs, rewrite(e.Dir, &e, func() { e.Replicas = c.linkAddresses() }))
+	}
+	return errors.Join(errs...)
+}
+
+func rewrite(dir string, node validator, change func()) error {
+	file := filepath.Join(dir, NodeFile)
+	if err := load(file, node); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	change()
+	return save(file, node)
+}

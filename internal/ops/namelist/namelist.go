@@ -1,0 +1,194 @@
+// Package namelist reads a list of credential names: one on each line, or one
+// column of a sheet saved as CSV.
+package namelist
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"corvale.example/harrowgate/internal/base/textfile"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	separators = ",;\t|"
+	codeFence  = "```" // around a list that was pasted from a ticket or a chat
+
+	// headingRows is how far down a heading may be, under a sheet's titles.
+	headingRows = 20
+)
+
+// headings name the column of names unless the caller names another.
+var headings = []string{"name", "names", "credential", "credentials", "gateway", "gateways"}
+
+// A spreadsheet shows, and saves, a long serial number like 1.23457E+14.
+var rounded = regexp.MustCompile(`^[0-9][.,][0-9]+[Ee]\+[0-9]+$`)
+
+// A sheet's last row may add up the others.
+var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|count):?$`)
+
+// A List is the names in a file, in order, each once.
+type List struct {
+	Names   []string
+	Ignored []string // the headings of the other columns
+}
+
+type row struct {
+	line  int
+	cells []string
+}
+
+// Read reads the list in a file. See [Parse].
+func Read(file, column string) (List, error) {
+	text, err := textfile.Read(file)
+	if err != nil {
+		return List{}, err
+	}
+	list, err := Parse(string(text), column)
+	if err != nil {
+		return List{}, fmt.Errorf("%s: %w", file, err)
+	}
+	return list, nil
+}
+
+// Parse reads the names under the heading column or, if that is empty, under a
+// heading such as "name". A list with no heading must have a single column.
+func Parse(text, column string) (List, error) {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\x1a", "").Replace(text)
+	wanted := headings
+	if column != "" {
+		wanted = []string{strings.TrimSpace(column)}
+	}
+	separator, heading, at := findHeading(text, wanted)
+	if at < 0 && column != "" {
+		return List{}, fmt.Errorf("no column is headed %q in the first %d rows", column, headingRows)
+	}
+	rows, err := split(text, separator, -1)
+	if err != nil {
+		return List{}, err
+	}
+	if at < 0 {
+		return bare(rows)
+	}
+	rows = slices.DeleteFunc(rows, func(r row) bool { return r.line <= heading.line || slices.Equal(r.cells, heading.cells) })
+	names, err := collect(rows, at, len(heading.cells))
+	ignored := slices.DeleteFunc(slices.Delete(heading.cells, at, at+1), func(cell string) bool { return cell == "" })
+	return List{Names: names, Ignored: ignored}, err
+}
+
+// findHeading returns the separator under which one of the first rows has a
+// wanted cell, that row, and the cell's column. Failing that the column is -1.
+func findHeading(text string, wanted []string) (separator rune, heading row, column int) {
+	separator = ','
+	if at := strings.IndexAny(text, separators); at >= 0 {
+		separator = rune(text[at])
+	}
+	for _, name := range wanted {
+		for _, candidate := range string(separator) + separators {
+			rows, _ := split(text, candidate, headingRows)
+			for _, r := range rows {
+				if at := slices.IndexFunc(r.cells, func(cell string) bool { return strings.EqualFold(cell, name) }); at >= 0 {
+					return candidate, r, at
+				}
+			}
+		}
+	}
+	return separator, row{}, -1
+}
+
+// split returns the rows that are not blank, up to limit, with their cells
+// trimmed and no empty cells at the end.
+func split(text string, separator rune, limit int) ([]row, error) {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord = separator, -1
+	reader.TrimLeadingSpace = separator != '\t'
+	var rows []row
+	for len(rows) != limit {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return rows, fmt.Errorf("not a list of names or a CSV file: %w", err)
+		}
+		line, _ := reader.FieldPos(0)
+		filled := 0
+		for i := range cells {
+			if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
+				filled = i + 1
+			}
+		}
+		if filled > 0 && !strings.HasPrefix(cells[0], codeFence) {
+			rows = append(rows, row{line, cells[:filled]})
+		}
+	}
+	return rows, nil
+}
+
+// bare reads a list that has no heading that we know.
+func bare(rows []row) (List, error) {
+	const fix = `head the column of names "name", or give its heading with --column`
+	column := 0
+	for i, r := range rows {
+		if i == 0 {
+			column = len(r.cells) - 1
+		}
+		if len(r.cells) != column+1 || strings.Join(r.cells[:column], "") != "" {
+			return List{}, fmt.Errorf("line %d has several columns; %s", r.line, fix)
+		}
+	}
+	if len(rows) > 1 && oddOneOut(rows[0], rows[1:], column) {
+		return List{}, fmt.Errorf("line %d, %q, looks like a heading and not a name; %s", rows[0].line, rows[0].cells[column], fix)
+	}
+	names, err := collect(rows, column, column+1)
+	return List{Names: names}, err
+}
+
+// oddOneOut reports whether first alone has no digit, or alone has a space.
+func oddOneOut(first row, rest []row, column int) bool {
+	alone := func(has func(string) bool) bool {
+		return has(first.cells[column]) && !slices.ContainsFunc(rest, func(r row) bool { return has(r.cells[column]) })
+	}
+	return alone(func(s string) bool { return !strings.ContainsFunc(s, unicode.IsDigit) }) ||
+		alone(func(s string) bool { return strings.Contains(s, " ") })
+}
+
+func collect(rows []row, column, width int) ([]string, error) {
+	if len(rows) == 0 {
+		return nil, errors.New("it has no names")
+	}
+	names := make([]string, len(rows))
+	lineOf := make(map[string]int, len(rows))
+	for i, r := range rows {
+		if len(r.cells) > width {
+			return nil, fmt.Errorf("line %d has more columns than the heading", r.line)
+		}
+		if column >= len(r.cells) || r.cells[column] == "" {
+			return nil, fmt.Errorf("line %d has no name", r.line)
+		}
+		name := r.cells[column]
+		if err := pki.CheckName(name); err != nil {
+			return nil, fmt.Errorf("line %d: %w", r.line, err)
+		}
+		if rounded.MatchString(name) {
+			return nil, fmt.Errorf("line %d: %q is a number that a spreadsheet has rounded; format the column as text and save it again", r.line, name)
+		}
+		if strings.HasPrefix(name, "# ") {
+			return nil, fmt.Errorf("line %d, %q, looks like a comment and not a name; remove it", r.line, name)
+		}
+		if totals.MatchString(name) {
+			return nil, fmt.Errorf("line %d, %q, looks like a row of totals and not a name; remove it", r.line, name)
+		}
+		if first, seen := lineOf[name]; seen {
+			return nil, fmt.Errorf("line %d repeats %q from line %d; two devices cannot share a name", r.line, name, first)
+		}
+		names[i], lineOf[name] = name, r.line
+	}
+	return names, nil
+}

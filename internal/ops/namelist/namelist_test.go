@@ -1,0 +1,95 @@
+package namelist
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+func read(t *testing.T, text, column string) (List, error) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "list")
+	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Read(file, column)
+}
+
+func TestListsAsPeopleSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Site\tName\r\nA\tgw-1\r\nB\t007\r\nC\tZürich-3\r\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for form, text := range map[string]string{
+		"plain":             "gw-1\n007\nZürich-3",
+		"mark and CRLF":     "\ufeffgw-1\r\n007\r\nZürich-3\r\n",
+		"CR":                "name\rgw-1\r007\rZürich-3\r",
+		"blank rows":        "\n gw-1 \n,,\n\n007\u00a0\nZürich-3\n,,\n",
+		"quoted":            "\"Name\"\n\"gw-1\"\n\"007\"\n\"Zürich-3\"\n",
+		"empty columns":     ";gw-1;;\n;007;;\n;Zürich-3;;\n",
+		"titles":            "Fleet, spring;;\n;;\nSite;NAME ;kW\n\"A; north\";gw-1;1,5\nB;007;2\nC;Zürich-3;\n",
+		"separator line":    "sep=;\nsite;gateway\nA;gw-1\nB;007\nC;Zürich-3\n",
+		"two sheets joined": "name,site\ngw-1,A\nname,site\n007,B\nZürich-3,\"two\nlines\"\n",
+		"pasted":            "```csv\ngw-1\n007\nZürich-3\n```\n",
+		"numbered":          "#,name\n#1,gw-1\n#2,007\n#3,Zürich-3\n",
+		"UTF-16":            utf16,
+	} {
+		if list, err := read(t, text, ""); err != nil || !slices.Equal(list.Names, []string{"gw-1", "007", "Zürich-3"}) {
+			t.Errorf("%s: got %q, %v", form, list.Names, err)
+		}
+	}
+}
+
+func TestChosenColumn(t *testing.T) {
+	list, err := read(t, "Name,Serial no,Topics\nNorth,A1,x\nSouth,A2,y\n", "serial no")
+	if err != nil || !slices.Equal(list.Names, []string{"A1", "A2"}) || !slices.Equal(list.Ignored, []string{"Name", "Topics"}) {
+		t.Fatalf("got %+v, %v", list, err)
+	}
+	if _, err := read(t, "name\ngw-1\n", "serial"); err == nil || !strings.Contains(err.Error(), `no column is headed "serial"`) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                           "no names",
+		"name,kW\ngw-1,2\nTotal,2\n": "line 3, \"Total\", looks like a row of totals",
+		"gw-1\n# south 2\ngw-2\n":    "line 2, \"# south 2\", looks like a comment",
+		"name\n\n":                   "no names",
+		"gw-1\n\ngw-2\ngw-1\n":       `line 4 repeats "gw-1" from line 1`,
+		"gw-1,north\ngw-2,south\n":   "line 1 has several columns",
+		"Serial\nA100\nA101\n":       `line 1, "Serial", looks like a heading`,
+		"Fleet 2031\nA100\nA101\n":   `line 1, "Fleet 2031", looks like a heading`,
+		"name,site\ngw-1,A\n,B\n":    "line 3 has no name",
+		"name\ngw-1\ngw,2\n":         "line 3 has more columns",
+		"name\n1.23457E+14\n":        "line 2: \"1.23457E+14\" is a number that a spreadsheet has rounded",
+		"name\nZ\xfcrich\n":          "line 2: name \"Z\\xfcrich\" is not UTF-8",
+		"name\ngw-1\n\"gw-2\ngw-3\n": "line 3",
+	} {
+		if list, err := read(t, text, ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %q, %v; want an error with %q", text, list.Names, err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("Fleet\nsite;name\nA;gw-1\n", "")
+	f.Add("gw-1\ngw-2\n", "")
+	f.Fuzz(func(t *testing.T, text, column string) {
+		list, err := Parse(text, column)
+		if err != nil {
+			return
+		}
+		for i, name := range list.Names {
+			if pki.CheckName(name) != nil || slices.Index(list.Names, name) != i {
+				t.Fatalf("let %q through", name)
+			}
+		}
+	})
+}

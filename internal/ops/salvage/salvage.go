@@ -1,0 +1,110 @@
+// Package salvage makes a new cluster from one replica's data folder, when too
+// many disks are lost for the old cluster to start again.
+//
+// The survivor may lack acknowledged writes, and the numbers that they used are
+// not known. So the new cluster continues the survivor's log after a gap in
+// commit numbers, and disowns every session: no old number ever means anything
+// new, and a gateway that asks after an old request is told "unknown".
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// gapEntries skip 2^44 commit numbers, which is over a year of use at 450,000 a
+// second. Hundreds of such gaps fit in the 53 bits that JSON keeps exact.
+const gapEntries = 1 << 12
+
+// A Report says what was saved.
+type Report struct {
+	Floor     uint64 `json:"floor"`   // records at or below this commit number were already released
+	Through   uint64 `json:"through"` // the survivor's last commit number
+	Resumes   uint64 `json:"resumes"` // new commit numbers are above this one
+	Damaged   bool   `json:"damaged"` // the survivor had lost part of what it once held
+	Topics    int    `json:"topics"`
+	Consumers int    `json:"consumers"`
+	Sessions  int    `json:"sessions_ended"`
+}
+
+// Run makes a successor of old in dir, from the data folder of old's replica
+// index, which it only reads. The same replica of the successor gets the log.
+func Run(old config.Cluster, index int, data, dir string) (successor config.Cluster, report Report, err error) {
+	if _, err := os.Stat(data); err != nil {
+		return successor, report, err
+	}
+	lock, err := vfs.OS(data).Lock()
+	if err != nil {
+		return successor, report, fmt.Errorf("%s: %w", data, err)
+	}
+	defer lock.Close()
+	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
+		// Opening a folder changes it, so a copy is opened.
+		scratch := filepath.Join(c.ReplicaDir(index), "survivor")
+		if err := os.CopyFS(scratch, os.DirFS(data)); err != nil {
+			return err
+		}
+		if report, err = carryOver(scratch, store.Identity{Cluster: old.ID, Replica: index}, c); err != nil {
+			return fmt.Errorf("salvage from %s: %w", data, err)
+		}
+		return errors.Join(os.RemoveAll(scratch), formatJustEnough(c, index))
+	})
+	return successor, report, err
+}
+
+// formatJustEnough formats the fewest other folders with which the cluster
+// starts. So it does not start, blank, if the salvaged folder goes astray.
+func formatJustEnough(c config.Cluster, index int) (err error) {
+	for i := 1; i <= len(c.Replicas)/2; i++ {
+		err = errors.Join(err, c.FormatData((index+i)%len(c.Replicas)))
+	}
+	return err
+}
+
+func carryOver(from string, id store.Identity, c config.Cluster) (report Report, err error) {
+	options := store.Options{SegmentSize: store.SegmentSizeFor(int64(c.DiskBudget))}
+	source, found, err := store.Open(vfs.OS(from), id, options)
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, source.Close()) }()
+	if found.Head.Op == 0 {
+		return report, errors.New("it holds no usable checkpoint or log")
+	}
+	if err := c.FormatData(id.Replica); err != nil {
+		return report, err
+	}
+	target, _, err := store.Open(vfs.OS(c.DataDir(id.Replica)), store.Identity{Cluster: c.ID, Replica: id.Replica}, options)
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	return transplant(source, found, target)
+}
+
+// seam returns the entries that follow the survivor's last: the gap, and then
+// the command that disowns its sessions.
+func seam(head vsr.Header) []vsr.Entry {
+	entries := make([]vsr.Entry, 0, gapEntries+1)
+	add := func(numbers uint32, buf []byte) {
+		e := vsr.Seal(vsr.Header{
+			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
+			Last: head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch,
+		}, buf)
+		entries, head = append(entries, e), e.Header
+	}
+	for range gapEntries {
+		add(math.MaxUint32, make([]byte, vsr.HeaderSize))
+	}
+	add(1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
+	return entries
+}

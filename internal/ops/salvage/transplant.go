@@ -1,0 +1,80 @@
+package salvage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const chunkBytes = 4 << 20
+
+// transplant copies the checkpoint and the retained log, entry for entry, and
+// adds the seam. It applies the log on the way, to learn what is retained.
+func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (Report, error) {
+	state, base := broker.New(), found.Checkpoint.Op
+	if base > 0 {
+		var saved bytes.Buffer
+		err := source.ReadCheckpoint(func(r io.Reader) (err error) {
+			if _, err = saved.ReadFrom(r); err == nil {
+				state, _, err = replica.LoadSnapshot(bytes.NewReader(saved.Bytes()))
+			}
+			return err
+		})
+		if err != nil {
+			return Report{}, err
+		}
+		if err := target.StartAt(found.Checkpoint, &saved); err != nil {
+			return Report{}, err
+		}
+	}
+	err := scan(source, base+1, found.Head.Op, func(entries []vsr.Entry) error {
+		for _, e := range entries {
+			state.Apply(e, nil)
+		}
+		return target.Append(entries)
+	})
+	if err != nil {
+		return Report{}, err
+	}
+
+	stats, keep := state.Stats(), base+1
+	if stats.Floor < found.Checkpoint.Last {
+		// With no entry held that early, the scan from op 1 reports the hole.
+		keep = max(1, source.Locate(stats.Floor+1))
+		if err := scan(source, keep, base, target.Fill); err != nil {
+			return Report{}, err
+		}
+	}
+	added := seam(found.Head)
+	if err := target.Append(added); err != nil {
+		return Report{}, err
+	}
+	return Report{
+		Floor: stats.Floor, Through: found.Head.Last, Resumes: added[len(added)-1].Last, Damaged: found.Damaged || !found.Meta.Whole,
+		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
+	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true})
+}
+
+// scan passes the entries from first through last to use, a chunk at a time.
+func scan(source *store.Store, first, last vsr.Op, use func([]vsr.Entry) error) error {
+	for first <= last {
+		entries, err := source.Read(first, chunkBytes)
+		if errors.Is(err, vsr.ErrMissing) {
+			return fmt.Errorf("its retained log is damaged or incomplete at entry %d; use another replica's folder, or an older copy", first)
+		} else if err != nil {
+			return err
+		}
+		entries = entries[:min(len(entries), int(last-first+1))]
+		if err := use(entries); err != nil {
+			return err
+		}
+		first += vsr.Op(len(entries))
+	}
+	return nil
+}

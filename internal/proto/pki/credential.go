@@ -1,0 +1,151 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/textfile"
+)
+
+// A Credential is a certificate, its key and the cluster's authority. It is
+// immutable, and safe for concurrent use.
+type Credential struct {
+	Identity
+	Expires time.Time
+
+	cert tls.Certificate
+	root *root
+}
+
+// Load reads a credential from a PEM file.
+func Load(file string) (*Credential, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("read credential: %w", err)
+	}
+	c, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("credential %s: %w", file, err)
+	}
+	return c, nil
+}
+
+// Parse decodes a credential: certificate, key and authority, in PEM.
+func Parse(data []byte) (*Credential, error) {
+	pair, err := parseKeyPair(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(pair.Certificate) != 2 {
+		return nil, fmt.Errorf("holds %d certificates; want its own and the authority's", len(pair.Certificate))
+	}
+	id, err := IdentityOf(pair.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	root, err := parseRoot(pair.Certificate[1])
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(pair.Leaf.AuthorityKeyId, root.cert.SubjectKeyId) {
+		return nil, fmt.Errorf("its certificate was not issued by its authority, that of cluster %x", root.cluster)
+	}
+	return &Credential{
+		Identity: id,
+		Expires:  pair.Leaf.NotAfter,
+		cert:     tls.Certificate{Certificate: pair.Certificate[:1:1], PrivateKey: pair.PrivateKey},
+		root:     root,
+	}, nil
+}
+
+func parseKeyPair(data []byte) (tls.Certificate, error) {
+	data, err := textfile.Decode(data)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	pair, err := tls.X509KeyPair(data, data)
+	if err != nil {
+		return pair, fmt.Errorf("not a PEM certificate with its key: %w", err)
+	}
+	return pair, nil
+}
+
+// PEM encodes c as [Parse] reads it. The result holds the private key.
+func (c *Credential) PEM() []byte {
+	return append(keyPairPEM(c.cert.Certificate[0], c.cert.PrivateKey), certificatePEM(c.root.cert.Raw)...)
+}
+
+func certificatePEM(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+func keyPairPEM(cert []byte, key any) []byte {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		panic(err) // the key was generated or parsed by crypto/x509's rules
+	}
+	return append(certificatePEM(cert), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...)
+}
+
+// Authority returns the id of c's authority: that of the cluster that it was
+// made for. A salvaged cluster has a new id under the same authority.
+func (c *Credential) Authority() [16]byte { return c.root.cluster }
+
+// DrillOnly reports whether c's cluster was made for drills. Fault injection
+// refuses to run in any other.
+func (c *Credential) DrillOnly() bool { return c.root.drillOnly }
+
+// ErrWrongRole is wrapped by the handshake error for a valid certificate of
+// the cluster whose role is not accepted on that link.
+var ErrWrongRole = errors.New("wrong role")
+
+// ServerTLS returns a new configuration that accepts only this cluster's
+// certificates with one of the given roles. It does not check revocation.
+func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
+	config := c.baseTLS(accept)
+	config.Certificates = []tls.Certificate{c.cert}
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = c.root.pool
+	return config
+}
+
+// ClientTLS returns a new configuration that accepts only this cluster's
+// servers of the given role, whatever address they were dialled at.
+func (c *Credential) ClientTLS(server Role) *tls.Config {
+	config := c.baseTLS([]Role{server})
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil }
+	config.RootCAs = c.root.pool
+	config.ServerName = server.ServerName()
+	return config
+}
+
+var curves = []tls.CurveID{tls.X25519, tls.CurveP256}
+
+func (c *Credential) baseTLS(accept []Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		CurvePreferences: curves,
+		// Unlike VerifyPeerCertificate, this runs on resumed connections too.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := PeerIdentity(state)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(accept, peer.Role) {
+				return fmt.Errorf("%w: %q is a %s, and this link takes %v", ErrWrongRole, peer.Name, peer.Role, accept)
+			}
+			// The fleet outlives a salvage. The old cluster's own members must not.
+			if peer.Cluster != c.Cluster && !peer.Role.inFleet() && !c.Role.inFleet() {
+				return fmt.Errorf("%q belongs to cluster %x, and this is cluster %x", peer.Name, peer.Cluster, c.Cluster)
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,190 @@
+// Package broker is the replicated state machine: the client table, topics,
+// named positions, retention and revocations, as a function of the log alone.
+//
+// The log is also the message store. It holds duplicates and refused writes
+// beside the records, so the broker's verdicts on each entry are put into a
+// later entry, and a Reader pairs the two.
+//
+// A Broker belongs to the goroutine that applies, except where a method says
+// otherwise. No bytes in an entry's body can make it panic.
+package broker
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/session"
+)
+
+// Broker is the state machine. Make one with New or Load.
+type Broker struct {
+	state
+
+	// Scratch for Apply and Peek.
+	walk    walker
+	replies [wire.MaxWindow]wire.Reply
+	verdict verdictWriter
+	ahead   lookahead
+
+	mu      sync.Mutex // guards what follows, which other goroutines read
+	visible visible
+	pending pending
+}
+
+// state is all that a checkpoint restores, but for the pending verdicts.
+type state struct {
+	header
+	table       *session.Table
+	topics      topics
+	consumers   consumers
+	retention   retention
+	revocations revocations
+	index       index
+}
+
+// header is the replicated state of fixed size.
+type header struct {
+	op         vsr.Op
+	commit     uint64
+	time       time.Duration
+	digest     uint64
+	limits     Limits
+	configured bool
+	bytes      uint64 // of every entry so far
+	lastRecord uint64 // the commit number of the latest record
+	malformed  uint64 // commands skipped
+	mismatches uint64 // verdict commands voided
+}
+
+// visible is the state after the last whole entry, as other goroutines see it.
+// Its slices are never changed within their length.
+type visible struct {
+	op     vsr.Op
+	commit uint64
+	floor  mark
+	names  names
+	index  indexView
+}
+
+// New returns the state before the first entry.
+func New() *Broker {
+	b := new(Broker)
+	b.limits = DefaultLimits()
+	table, err := session.New(b.limits.table())
+	if err != nil {
+		panic(err)
+	}
+	b.table = table
+	return b
+}
+
+// A Part is a run of an entry's commands whose sender wants answers.
+type Part struct {
+	// Size is its length in bytes. Parts cover the body from its start.
+	Size int
+	// Answers is appended to: for each command, a whole frame or the mark of
+	// wire.AppendNoAnswer. The primary's own commands add nothing.
+	Answers []byte
+	// Err is set if one of the primary's own commands changed nothing, to why.
+	Err error
+}
+
+// Apply runs the next committed entry, of any kind. Parts receive the answers
+// and have no effect on the state; a backup passes none.
+func (b *Broker) Apply(e vsr.Entry, parts []Part) {
+	if e.Op != b.op+1 || e.First() != b.commit+1 {
+		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.op, b.commit))
+	}
+	elapsed := max(0, e.Time-b.time)
+	b.op, b.time = e.Op, b.time+elapsed
+	b.table.Advance(b.time)
+	b.verdict.reset(b.commit)
+	b.index.begin(e.Op, b.commit)
+
+	partStart := 0
+	b.ahead.start(&e)
+	for b.walk.start(&e); b.walk.next(); {
+		if b.walk.at > b.ahead.through {
+			b.prefetch()
+		}
+		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
+			partStart, parts = partStart+parts[0].Size, parts[1:]
+		}
+		var part *Part
+		if len(parts) > 0 {
+			part = &parts[0]
+		}
+		b.command(part)
+	}
+
+	b.commit = e.Last
+	b.bytes += uint64(e.Size())
+	b.retain(elapsed)
+	b.index.end(e.Last, e.Size(), b.retention.floor.commit)
+	b.fold(b.commit+uint64(b.time), b.retention.floor.commit)
+
+	b.mu.Lock()
+	if b.verdict.needed {
+		b.pending.add(e.Op, b.verdict.bytes)
+	}
+	b.publish()
+	b.mu.Unlock()
+}
+
+// command runs the command that b.walk is at.
+func (b *Broker) command(part *Part) {
+	w := &b.walk
+	var out *[]byte
+	if part != nil {
+		out = &part.Answers
+	}
+	switch kind := w.command.Kind; {
+	case kind == wire.KindSubmit && w.wellFormed:
+		b.submit(out)
+	case kind == wire.KindClose:
+		b.close(out)
+	case kind == wire.KindPosition:
+		b.position(out)
+	case kind >= wire.KindBroker:
+		if err := b.control(); err != nil && part != nil {
+			part.Err = err
+		}
+	default:
+		b.skip(out)
+	}
+}
+
+// skip passes over a command that the primary should never have logged.
+func (b *Broker) skip(out *[]byte) {
+	b.malformed++
+	noAnswer(out)
+}
+
+func noAnswer(out *[]byte) {
+	if out != nil {
+		*out = wire.AppendNoAnswer(*out)
+	}
+}
+
+func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
+
+// publish shows the present state to other goroutines. The caller holds b.mu.
+func (b *Broker) publish() {
+	b.visible = visible{op: b.op, commit: b.commit, floor: b.retention.floor, names: b.topics.names, index: b.index.indexView}
+}
+
+// Applied returns the last entry applied and the highest commit number used.
+// Any goroutine may call it.
+func (b *Broker) Applied() (op vsr.Op, commit uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.visible.op, b.visible.commit
+}
+
+// Digest returns, in constant time, a running hash of every decision so far.
+// Replicas that agree have the same digest after the same entry.
+func (b *Broker) Digest() uint64 { return flat.Mix(b.digest, b.table.Digest()) }

@@ -1,0 +1,266 @@
+package broker
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/session"
+)
+
+// A checkpoint holds only what the log determines, so equal logs give equal
+// bytes. Fields are LEB128 varints unless a size is given, texts follow their
+// length, and lists their count. The store adds the checksum.
+//
+//	| "HGBROKER" | version | op | commit | time | digest 8 | 7 limits | configured |
+//	| bytes | last record | malformed | mismatches |
+//	| topics | consumers | revocations | floor | marks | sweep | pending | client table |
+//
+//	topic:      | name | records | first | last |
+//	consumer:   | name | prefix | owner | position | updated |
+//	revocation: | key 16 | issued before | name |
+//	mark:       | commit | last record | bytes | time |
+//	sweep:      | through | topic | through | topic | visited |
+//	pending:    | settled | items (op, verdicts) | voided (first, last, settled) |
+const (
+	checkpointMagic   = "HGBROKER"
+	checkpointVersion = 1
+)
+
+// A Snapshot is an unchanging image of the state. Any one goroutine may use it.
+type Snapshot struct {
+	header
+	table       *session.Snapshot
+	names       names
+	topics      flat.View[topic]
+	consumers   []consumer
+	revocations []Revocation
+	retention   retention
+	pending     pending
+}
+
+// Snapshot captures the state without copying the client table or the topics.
+func (b *Broker) Snapshot() *Snapshot {
+	return &Snapshot{
+		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(),
+		consumers: slices.Clone(b.consumers.list), revocations: b.revocations.list, retention: b.retention,
+		pending: pending{items: slices.Clone(b.pending.items), settled: b.pending.settled, voided: b.pending.voided},
+	}
+}
+
+// Release ends a snapshot that will not be written. Repeats do nothing.
+func (s *Snapshot) Release() {
+	if s.table != nil {
+		s.table.Release()
+	}
+	s.topics.Release()
+	s.table = nil
+}
+
+// WriteTo writes the checkpoint and releases the snapshot.
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	if s.table == nil {
+		return 0, errors.New("the snapshot has been released")
+	}
+	defer s.Release()
+	e := flat.NewEncoder(w)
+	e.Raw([]byte(checkpointMagic))
+	e.Uint(checkpointVersion)
+	s.encode(e)
+
+	e.Uint(uint64(len(s.names.spans)))
+	for i := range s.names.spans {
+		t := s.topics.At(flat.Ref(i + 1))
+		e.Bytes(s.names.of(flat.Ref(i + 1)))
+		e.Uints(t.records, t.first, t.last)
+	}
+	e.Uint(uint64(len(s.consumers)))
+	for _, c := range s.consumers {
+		e.Bytes([]byte(c.name))
+		e.Bytes([]byte(c.prefix))
+		e.Bytes([]byte(c.owner))
+		e.Uints(c.position, uint64(c.updated))
+	}
+	e.Uint(uint64(len(s.revocations)))
+	for _, r := range s.revocations {
+		e.Raw(r.Key[:])
+		e.Uint(r.IssuedBefore)
+		e.Bytes([]byte(r.Name))
+	}
+	s.retention.encode(e)
+	s.pending.encode(e)
+
+	n, err := e.Flush()
+	if err != nil {
+		return n, err
+	}
+	more, err := s.table.WriteTo(w)
+	return n + more, err
+}
+
+// Load reads a checkpoint, which must be all that r holds, into a new Broker.
+func Load(r io.Reader) (*Broker, error) {
+	b := new(Broker)
+	if err := b.load(bufio.NewReaderSize(r, 16<<10)); err != nil {
+		return nil, fmt.Errorf("load checkpoint: %w", err)
+	}
+	b.index.load(b.commit, &b.topics)
+	b.publish()
+	return b, nil
+}
+
+// Replace gives b the state of loaded, which must not be used again. Readers of
+// b stay valid.
+func (b *Broker) Replace(loaded *Broker) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.state, b.pending = loaded.state, loaded.pending
+	b.publish()
+}
+
+func (b *Broker) load(r *bufio.Reader) (err error) {
+	d := flat.NewDecoder(r)
+	var magic [len(checkpointMagic)]byte
+	if d.Raw(magic[:]); string(magic[:]) != checkpointMagic {
+		d.Fail("it does not start with %q", checkpointMagic)
+	}
+	if v := d.Uint(); v != checkpointVersion {
+		d.Fail("format version %d is not supported; this build reads version %d", v, checkpointVersion)
+	}
+	b.decode(d)
+	b.topics.decode(d)
+	b.consumers.decode(d)
+	for range d.List("revocations", MaxRevocations) {
+		b.revocations.add(Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, string(text(d))})
+	}
+	b.retention.decode(d, uint64(b.topics.len()))
+	b.pending.decode(d, b.op)
+	if d.Err() != nil {
+		return d.Err()
+	}
+	if b.table, err = session.Load(r); err != nil {
+		return err
+	}
+	if b.table.Limits() != b.limits.table() || uint64(b.table.Commit()) > b.commit {
+		return errors.New("the client table belongs to another state")
+	}
+	switch _, err := r.ReadByte(); {
+	case err == nil:
+		return errors.New("there are bytes after its end")
+	case !errors.Is(err, io.EOF):
+		return err
+	}
+	return nil
+}
+
+func text(d *flat.Decoder) []byte { return d.Bytes("a name's length", math.MaxUint8) }
+
+func bounded(d *flat.Decoder) uint64 { return d.AtMost("a number", math.MaxInt64) }
+
+func (h *header) encode(e *flat.Encoder) {
+	e.Uints(uint64(h.op), h.commit, uint64(h.time))
+	e.Word(h.digest)
+	for _, v := range h.limits.values() {
+		e.Uint(uint64(v))
+	}
+	e.Bool(h.configured)
+	e.Uints(h.bytes, h.lastRecord, h.malformed, h.mismatches)
+}
+
+func (h *header) decode(d *flat.Decoder) {
+	h.op, h.commit, h.time, h.digest = vsr.Op(bounded(d)), bounded(d), time.Duration(bounded(d)), d.Word()
+	var v limitValues
+	for i := range v {
+		v[i] = int64(d.Uint())
+	}
+	h.limits, h.configured = v.limits(), d.Bool()
+	if err := h.limits.Validate(); err != nil {
+		d.Fail("%w", err)
+	}
+	h.bytes, h.lastRecord, h.malformed, h.mismatches = d.Uint(), d.Uint(), d.Uint(), d.Uint()
+}
+
+func (t *topics) decode(d *flat.Decoder) {
+	for range d.List("topics", MaxTopics) {
+		name := text(d)
+		ref, hash := t.find(name)
+		if ref != 0 {
+			d.Fail("topic %q appears twice", name)
+		}
+		*t.pool.Edit(t.add(name, hash)) = topic{records: d.Uint(), first: d.Uint(), last: d.Uint()}
+	}
+}
+
+func (c *consumers) decode(d *flat.Decoder) {
+	for i := range d.List("consumers", MaxConsumers) {
+		c.list = append(c.list, consumer{
+			name: string(text(d)), prefix: string(text(d)), owner: string(text(d)), position: d.Uint(), updated: time.Duration(bounded(d)),
+		})
+		if i > 0 && c.list[i].name <= c.list[i-1].name {
+			d.Fail("consumer %q is out of order", c.list[i].name)
+		}
+	}
+	c.reindex()
+}
+
+func (r *retention) encode(e *flat.Encoder) {
+	put := func(m mark) { e.Uints(m.commit, m.lastRecord, m.bytes, uint64(m.time)) }
+	put(r.floor)
+	e.Uint(uint64(len(r.marks)))
+	for _, m := range r.marks {
+		put(m)
+	}
+	s := &r.sweep
+	e.Uints(s.done.through, uint64(s.done.topic), s.current.through, uint64(s.current.topic), uint64(s.visited))
+}
+
+func (r *retention) decode(d *flat.Decoder, topics uint64) {
+	get := func() mark { return mark{d.Uint(), d.Uint(), d.Uint(), time.Duration(bounded(d))} }
+	r.floor = get()
+	for range d.List("marks", math.MaxInt32) {
+		r.marks = append(r.marks, get())
+	}
+	topic := func() flat.Ref { return flat.Ref(d.AtMost("a topic number", topics)) }
+	r.sweep = sweep{done: finding{d.Uint(), topic()}, current: finding{d.Uint(), topic()}, visited: int(topic())}
+}
+
+func (p *pending) encode(e *flat.Encoder) {
+	count := uint64(0)
+	for items := p.items; len(items) > 0; count++ {
+		_, _, items = nextItem(items)
+	}
+	e.Uints(uint64(p.settled), count)
+	for items := p.items; len(items) > 0; {
+		op, verdicts, rest := nextItem(items)
+		e.Uint(uint64(op))
+		e.Bytes(verdicts)
+		items = rest
+	}
+	e.Uint(uint64(len(p.voided)))
+	for _, s := range p.voided {
+		e.Uints(s.first, s.last, uint64(s.settled))
+	}
+}
+
+func (p *pending) decode(d *flat.Decoder, applied vsr.Op) {
+	p.settled = vsr.Op(d.AtMost("the settled op", uint64(applied)))
+	previous := p.settled
+	for range d.List("pending entries", uint64(applied)) {
+		op := vsr.Op(d.AtMost("a pending op", uint64(applied)))
+		if op <= previous {
+			d.Fail("the verdicts of op %d are out of order", op)
+		}
+		p.add(op, d.Bytes("the length of an entry's verdicts", vsr.MaxBody))
+		previous = op
+	}
+	for range d.List("voided commands", math.MaxInt32) {
+		p.voided = append(p.voided, span{d.Uint(), d.Uint(), vsr.Op(d.Uint())})
+	}
+}

@@ -1,0 +1,131 @@
+package broker
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/session"
+)
+
+// The primary's own commands. Each uses one commit number, and may be repeated.
+const (
+	kindVerdicts     = wire.KindBroker + iota // see pending.go
+	kindConfigure                             // | fields 1 | initial 1 | 7 limits of 8 |
+	kindFull                                  // | full 1 |
+	kindRevoke                                // key and name; | issued before 8 |
+	kindEndSession                            // key; | session 8 |
+	kindDropConsumer                          // name
+	kindDisown                                // empty
+)
+
+// The reasons, beside an invalid limit, for which Part.Err is set.
+var (
+	ErrNoSession          = errors.New("the credential has no such live session")
+	ErrNoConsumer         = errors.New("no consumer has this name")
+	ErrTooManyRevocations = fmt.Errorf("the cluster already holds %d revocations, which is the limit", MaxRevocations)
+	ErrVerdictsDiffer     = errors.New("the verdicts in the log differ from this replica's")
+)
+
+var le = binary.LittleEndian
+
+// AppendInitialLimits appends the command that gives a new cluster its limits.
+// It changes nothing once any limits have been committed.
+func AppendInitialLimits(dst []byte, limits Limits) []byte {
+	return appendLimits(dst, limits, AllFields, true)
+}
+
+// AppendConfigure appends the command that sets the given fields of the limits.
+func AppendConfigure(dst []byte, limits Limits, fields Fields) []byte {
+	return appendLimits(dst, limits, fields, false)
+}
+
+func appendLimits(dst []byte, limits Limits, fields Fields, initial bool) []byte {
+	body := []byte{byte(fields), wire.Flag(initial, 1)}
+	for _, v := range limits.values() {
+		body = le.AppendUint64(body, uint64(v))
+	}
+	return (&wire.Command{Kind: kindConfigure, Body: body}).Append(dst)
+}
+
+// AppendFull appends the command that says whether the disk budget is used up.
+// While it is, leases are frozen and Limits.KeepBytes keeps nothing.
+func AppendFull(dst []byte, full bool) []byte {
+	return (&wire.Command{Kind: kindFull, Body: []byte{wire.Flag(full, 1)}}).Append(dst)
+}
+
+// AppendRevoke appends the command that revokes the certificates of name that
+// were issued before a time in Unix nanoseconds. The session is left alone,
+// since a newer certificate may carry on with it.
+func AppendRevoke(dst []byte, name string, issuedBefore uint64) []byte {
+	return named(kindRevoke, name, le.AppendUint64(nil, issuedBefore)).Append(dst)
+}
+
+// AppendEndSession appends the command that ends session id of the credential
+// called name. With id 0 it ends whichever session is live.
+func AppendEndSession(dst []byte, name string, id uint64) []byte {
+	return named(kindEndSession, name, le.AppendUint64(nil, id)).Append(dst)
+}
+
+// AppendDropConsumer appends the command that deletes a named position,
+// whoever owns it.
+func AppendDropConsumer(dst []byte, name string) []byte {
+	return named(kindDropConsumer, name, nil).Append(dst)
+}
+
+// AppendDisown appends the command that forgets every session and receipt, for
+// a cluster salvaged from an incomplete log. All else is kept.
+func AppendDisown(dst []byte) []byte { return (&wire.Command{Kind: kindDisown}).Append(dst) }
+
+// named cuts a name that is too long to one byte over the limit, which keeps
+// the envelope whole and matches nothing.
+func named(kind wire.Kind, name string, body []byte) *wire.Command {
+	return &wire.Command{Kind: kind, Key: wire.KeyOf(name), Name: []byte(name[:min(len(name), wire.MaxName+1)]), Body: body}
+}
+
+// control runs one of the primary's own commands.
+func (b *Broker) control() error {
+	cmd, at := &b.walk.command, b.walk.at
+	c := wire.NewCursor(cmd.Body)
+	switch {
+	case cmd.Kind == kindVerdicts:
+		return b.settle(at, cmd.Body)
+	case cmd.Kind == kindConfigure && c.Len() == 2+8*len(limitValues{}):
+		fields, initial := Fields(c.U8()), c.U8() != 0
+		var v limitValues
+		for i := range v {
+			v[i] = int64(c.U64())
+		}
+		if initial && b.configured {
+			return nil
+		}
+		return b.configure(b.limits.With(v.limits(), fields))
+	case cmd.Kind == kindFull && c.Len() == 1:
+		b.table.SetFrozen(c.U8() != 0)
+		return nil
+	case cmd.Kind == kindRevoke && c.Len() == 8:
+		return b.revoke(Revocation{wire.Revocation{Key: cmd.Key, IssuedBefore: c.U64()}, string(cmd.Name)})
+	case cmd.Kind == kindEndSession && c.Len() == 8:
+		id := session.ID(c.U64())
+		if id == 0 {
+			id = b.table.Live(cmd.Key)
+		}
+		if !b.table.End(session.Commit(at), cmd.Key, id) {
+			return ErrNoSession
+		}
+		return nil
+	case cmd.Kind == kindDisown && c.Len() == 0:
+		b.table.Disown(session.Commit(at))
+		return nil
+	case cmd.Kind == kindDropConsumer:
+		i, found := b.consumers.find(cmd.Name)
+		if !found {
+			return ErrNoConsumer
+		}
+		b.dropConsumer(i)
+		return nil
+	}
+	b.malformed++
+	return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
+}

@@ -1,0 +1,177 @@
+package broker
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+func TestNarrowPrefixSkipsMostOfTheLog(t *testing.T) {
+	f := newFleet(3000, 10_000)
+	p := f.start(DefaultLimits())
+	f.fill(p, 1000, 50)
+	request := wire.Read{Prefix: f.topics[77]}
+	indexed, _ := readAll(t, p.NewReader(&p.log), request)
+	withIndex := p.log.read
+
+	restart(t, p.Broker)
+	p.log.read = 0
+	scanned, _ := readAll(t, p.NewReader(&p.log), request)
+	if len(indexed) == 0 || len(indexed) != len(scanned) || withIndex*10 > p.log.read {
+		t.Errorf("with the index, %d records from %d bytes; without, %d from %d", len(indexed), withIndex, len(scanned), p.log.read)
+	}
+}
+
+func TestAfterARestartATopicIsSoughtOnlyWhereItHasRecords(t *testing.T) {
+	f := newFleet(3000, 10_000)
+	p := f.start(DefaultLimits())
+	f.fill(p, 200, 50)
+	offered := make([][]wire.Record, 100)
+	for i := range offered {
+		offered[i], _ = readAll(t, p.NewReader(&p.log), wire.Read{Prefix: f.topics[i]})
+	}
+	restart(t, p.Broker)
+	p.log.read = 0
+	readAll(t, p.NewReader(&p.log), wire.Read{})
+	whole, written := p.log.read, 0
+
+	for i, want := range offered {
+		p.log.read = 0
+		got, _ := readAll(t, p.NewReader(&p.log), wire.Read{Prefix: f.topics[i], Limit: 1})
+		if len(want) > 0 {
+			written++
+			if len(got) == 0 || describeRecord(got[0]) != describeRecord(want[0]) {
+				t.Fatalf("topic %s begins with %v, not %v", f.topics[i], got, want[0])
+			}
+		}
+		if len(got) != len(want) || len(want) <= 1 && p.log.read > whole/4 {
+			t.Fatalf("topic %s: %d of %d records, from %d of %d bytes", f.topics[i], len(got), len(want), p.log.read, whole)
+		}
+	}
+	if written == 0 || written == len(offered) {
+		t.Fatalf("%d topics have records", written)
+	}
+}
+
+func TestMissingEntriesAreNeverSkipped(t *testing.T) {
+	f := newFleet(100, 5)
+	p := f.start(DefaultLimits())
+	f.fill(p, 6, 10)
+	// The fourth entry of writes is held, but not the one after it, with its verdicts.
+	short := memoryLog{entries: p.log.entries[:5]}
+	r := p.NewReader(&short)
+	_, head, err := r.Read(nil, &wire.Read{})
+	if err != nil || head.Result != wire.OK || head.Count != 30 || head.Through != short.entries[3].Last {
+		t.Fatalf("%+v, %v", head, err)
+	}
+	_, stuck, err := r.Read(nil, &wire.Read{After: head.Through})
+	if !errors.Is(err, vsr.ErrMissing) || stuck.Result != wire.RetryLater || stuck.Count != 0 || stuck.Through != head.Through {
+		t.Fatalf("%+v, %v", stuck, err)
+	}
+
+	// The hole is at the start.
+	_, stuck, err = p.NewReader(&memoryLog{entries: p.log.entries, trimmed: 3}).Read(nil, &wire.Read{})
+	if !errors.Is(err, vsr.ErrMissing) || stuck.Result != wire.RetryLater || stuck.Count != 0 {
+		t.Fatalf("%+v, %v", stuck, err)
+	}
+}
+
+func TestFramesStayWithinTheLimit(t *testing.T) {
+	f := newFleet(100, 5)
+	f.payload = make([]byte, wire.MaxPayload)
+	p := f.start(DefaultLimits())
+	f.fill(p, 10, 4)
+	frame, head, err := p.NewReader(&p.log).Read(nil, &wire.Read{MaxBytes: 1 << 31})
+	if err != nil || head.Count < 10 || head.Through == head.Head || len(frame) > wire.MaxFrame {
+		t.Fatalf("%d bytes: %+v, %v", len(frame), head, err)
+	}
+}
+
+// Readers follow the tail while the broker applies, checkpoints and takes state transfers.
+func TestReadersRunBesideApply(t *testing.T) {
+	const entries, visits = 600, 20
+	f := newFleet(500, 50)
+	source := f.start(DefaultLimits())
+	transfers := map[vsr.Op][]byte{}
+	for range entries / 100 {
+		f.fill(source, 100, visits)
+		transfers[source.op] = checkpoint(t, source.Broker)
+	}
+
+	b := New()
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			r, request := b.NewReader(&memoryLog{entries: source.log.entries}), wire.Read{}
+			offsets := map[string]uint64{}
+			for count := 0; count < entries*visits; {
+				frame, head, err := r.Read(nil, &request)
+				data := frame[wire.RecordsHeadSize:]
+				for i := uint32(0); i < head.Count && err == nil; i++ {
+					var record wire.Record
+					if data, err = record.Next(data); record.Offset != offsets[string(record.Topic)] {
+						err = errors.New("wrong offset: " + describeRecord(record))
+					}
+					offsets[string(record.Topic)]++
+					count++
+				}
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				request.After = head.Through
+			}
+		})
+	}
+	for _, e := range source.log.entries {
+		switch state := transfers[e.Op]; {
+		case state != nil:
+			loaded, err := Load(bytes.NewReader(state))
+			if err != nil {
+				t.Fatal(err)
+			}
+			b.Replace(loaded)
+		case e.Op%100 != 0: // it misses the entry before each transfer
+			b.Apply(e, nil)
+		}
+	}
+	readers.Wait()
+	requireSameState(t, b, source.Broker)
+}
+
+// changingLog calls after once its first read has been answered.
+type changingLog struct {
+	memoryLog
+	after func()
+}
+
+func (l *changingLog) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	entries, err := l.memoryLog.Read(from, maxBytes)
+	if after := l.after; after != nil {
+		l.after = nil
+		after()
+	}
+	return entries, err
+}
+
+// The disk holds an uncommitted entry, which a view change replaces and commits in the middle of a read.
+func TestUncommittedEntriesAreNotBelieved(t *testing.T) {
+	f := newFleet(100, 1)
+	p := f.start(DefaultLimits())
+	f.fill(p, 1, 1)
+	wrong := p.verdicts()
+	wrong[len(wrong)-2] = 77 // the offset
+	log := &changingLog{memoryLog: memoryLog{entries: append(slices.Clone(p.log.entries), seal(p.head, p.now, 1, wrong))}}
+	log.after = func() {
+		p.commitEntry(p.verdicts())
+		log.entries = p.log.entries
+	}
+	if records, _ := readAll(t, p.NewReader(log), wire.Read{}); len(records) != 1 || records[0].Offset != 0 {
+		t.Fatalf("%+v", records)
+	}
+}

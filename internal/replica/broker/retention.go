@@ -1,0 +1,140 @@
+package broker
+
+import (
+	"sort"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
+
+// retention moves the floor from mark to mark. It needs no command: every
+// replica reaches the same floor at the same entry.
+type retention struct {
+	floor mark
+	marks []mark // above the floor, oldest first
+	sweep sweep
+}
+
+// A mark is the end of an entry.
+type mark struct {
+	commit     uint64
+	lastRecord uint64 // the highest record at or below commit
+	bytes      uint64 // of the log up to here
+	time       time.Duration
+}
+
+// truncates reports whether a floor at m has released a record above after.
+// Position 0 stands for the oldest record that is retained.
+func (m *mark) truncates(after uint64) bool { return after != 0 && after < m.lastRecord }
+
+// Marks lie a 256th of the retained log apart, in bytes or in time, so that
+// their number grows only with the logarithm of its size.
+const (
+	marksPerLog  = 256
+	minMarkBytes = 256
+	minMarkTime  = 100 * time.Millisecond
+)
+
+// A sweep looks for the oldest record that no named consumer covers. It visits
+// a few topics with each entry, so neither a write nor a change of consumers
+// has to look at them all.
+type sweep struct {
+	done    finding // of the last whole pass
+	current finding
+	visited int // topics, in the current pass
+}
+
+// A finding says that every retained record up to through is covered.
+type finding struct {
+	through uint64
+	topic   flat.Ref // has the record that ends the run; 0 if the pass's start does
+}
+
+// Each entry's share of the sweep grows with the time since the last one.
+const (
+	sweepLeast = 16
+	sweepMost  = 16384
+	sweepEvery = 5 * time.Microsecond
+)
+
+// retain ends an entry: it leaves a mark if one is due and raises the floor.
+func (b *Broker) retain(elapsed time.Duration) {
+	r := &b.retention
+	last := r.before(b.commit)
+	if b.commit > last.commit &&
+		(b.bytes-last.bytes >= max(minMarkBytes, b.retained()/marksPerLog) ||
+			b.time-last.time >= max(minMarkTime, (b.time-r.floor.time)/marksPerLog)) {
+		r.marks = append(r.marks, mark{b.commit, b.lastRecord, b.bytes, b.time})
+	}
+	b.sweepTopics(int(min(sweepMost, sweepLeast+elapsed/sweepEvery)))
+
+	for len(r.marks) > 0 && (b.overLimit(&r.marks[0]) || b.finishedWith(&r.marks[0])) {
+		r.floor, r.marks = r.marks[0], r.marks[1:]
+	}
+}
+
+func (b *Broker) retained() uint64 { return b.bytes - b.retention.floor.bytes }
+
+// overLimit reports whether the operator's limits release the log up to m.
+func (b *Broker) overLimit(m *mark) bool {
+	return b.limits.MaxAge > 0 && b.time-m.time >= b.limits.MaxAge ||
+		b.limits.MaxBytes > 0 && b.retained() > uint64(b.limits.MaxBytes)
+}
+
+// finishedWith reports whether the log up to m has been read and is not kept.
+func (b *Broker) finishedWith(m *mark) bool {
+	if m.commit > b.retention.sweep.done.through || !b.table.Frozen() && b.bytes-m.bytes < uint64(b.limits.KeepBytes) {
+		return false
+	}
+	slowest, _ := b.consumers.slowest()
+	return m.commit <= slowest
+}
+
+func (b *Broker) sweepTopics(n int) {
+	s, floor := &b.retention.sweep, b.retention.floor.commit
+	if s.visited == 0 {
+		s.current = finding{through: b.commit}
+	}
+	for ; n > 0 && s.visited < b.topics.len(); n-- {
+		s.visited++
+		ref := flat.Ref(s.visited)
+		t := b.topics.pool.At(ref)
+		if t.last > floor && t.first <= s.current.through && !b.consumers.covers(b.topics.names.of(ref)) {
+			s.current = finding{through: t.first - 1, topic: ref}
+		}
+	}
+	if s.visited == b.topics.len() {
+		s.done, s.visited = s.current, 0
+	}
+}
+
+// before returns the last mark at or below commit, or the floor.
+func (r *retention) before(commit uint64) mark {
+	if i := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > commit }); i > 0 {
+		return r.marks[i-1]
+	}
+	return r.floor
+}
+
+// Floor returns the commit number at or below which nothing will be read again.
+func (b *Broker) Floor() uint64 { return b.retention.floor.commit }
+
+// A Pin says what stops the floor from rising beyond Commit. At most one of
+// Consumer and Topic is set; neither is if nothing pins the log.
+type Pin struct {
+	Commit   uint64
+	Consumer string // the named consumer that is furthest behind
+	Topic    string // a topic with a record that no named consumer covers
+}
+
+func (b *Broker) pin() Pin {
+	pin := Pin{Commit: b.commit}
+	if f := b.retention.sweep.done; f.topic != 0 {
+		pin = Pin{Commit: f.through, Topic: string(b.topics.names.of(f.topic))}
+	}
+	if position, name := b.consumers.slowest(); position < pin.Commit {
+		pin = Pin{Commit: position, Consumer: name}
+	}
+	pin.Commit = max(pin.Commit, b.Floor())
+	return pin
+}

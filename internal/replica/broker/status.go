@@ -1,0 +1,80 @@
+package broker
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/session"
+)
+
+// Admission is what the primary needs after every entry to admit work.
+type Admission struct {
+	Configured bool // limits have been committed
+	Limits     Limits
+	Room       session.Room // grant Available - Reserved as credits, and Reserved as priority credits
+	Sessions   int
+	Pressure   bool
+	Full       bool // as last committed by AppendFull
+}
+
+// Admission returns the state that governs admission, in a few nanoseconds.
+func (b *Broker) Admission() Admission {
+	return Admission{
+		Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
+		Pressure: b.table.Pressure(), Full: b.table.Frozen(),
+	}
+}
+
+// Stats describes the state to an operator. All but the memory figures and the
+// table's count of lapsed sessions are the same on every replica.
+type Stats struct {
+	Op     vsr.Op
+	Commit uint64
+	Time   time.Duration
+	Digest uint64
+	Limits Limits
+	Full   bool
+	Table  session.Stats // Table.Counts.Applied is the number of records ever written
+
+	Topics      int
+	Consumers   int
+	Revocations int
+
+	Floor         uint64
+	RetainedBytes int64         // of entries above the floor
+	RetainedAge   time.Duration // of the floor
+	Pin           Pin
+
+	PendingBytes int    // verdicts that the log does not carry yet
+	Mismatches   uint64 // verdicts commands that differed from this replica's verdicts
+	Malformed    uint64 // logged commands that could not be decoded
+
+	TopicBytes int64 // memory
+	IndexBytes int64 // memory
+}
+
+// Stats returns the state's figures, in about a microsecond.
+func (b *Broker) Stats() Stats {
+	return Stats{
+		Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
+		Full: b.table.Frozen(), Table: b.table.Stats(),
+		Topics: b.topics.len(), Consumers: len(b.consumers.list), Revocations: len(b.revocations.list),
+		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
+		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.malformed,
+		TopicBytes: b.topics.bytes(), IndexBytes: b.index.bytes(),
+	}
+}
+
+// A Credential is all that the state holds about one name.
+type Credential struct {
+	session.Record
+	Commit        uint64 // the state's
+	RevokedBefore uint64 // Unix nanoseconds; 0 if never revoked
+}
+
+// Inspect returns what is known of the credential called name.
+func (b *Broker) Inspect(name string) Credential {
+	key := wire.KeyOf(name)
+	return Credential{Record: b.table.Inspect(key), Commit: b.commit, RevokedBefore: b.revocations.latest[key]}
+}

@@ -1,0 +1,177 @@
+package replicaserver
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// backend is the replica as operators see it.
+type backend struct{ *server }
+
+var errStopping = fmt.Errorf("%w: the replica is stopping", admin.ErrNotServing)
+
+// query runs ask between two entries, and returns the node's status at that
+// point. The apply lane never waits for the disk, so this is always quick.
+func (b backend) query(ask func(*broker.Broker)) (replica.Status, error) {
+	answered := make(chan replica.Status, 1)
+	b.enter(func() { b.node.Query(ask, func() { answered <- b.node.Status() }) })
+	select {
+	case status := <-answered:
+		return status, nil
+	case <-b.halted:
+		return replica.Status{}, errStopping
+	}
+}
+
+// served returns what ask finds, unless the replica may not answer yet.
+func served[T any](b backend, ask func(*broker.Broker) T) (none T, _ error) {
+	if status := b.status(); !status.Serving {
+		return none, fmt.Errorf("%w: %s", admin.ErrNotServing, status.Reason)
+	}
+	var value T
+	if _, err := b.query(func(state *broker.Broker) { value = ask(state) }); err != nil {
+		return none, err
+	}
+	return value, nil
+}
+
+func (b backend) Revoked(id pki.Identity) bool { return b.revocations.revoked(id) }
+
+func (b backend) Inspect(_ context.Context, name string) (admin.Credential, error) {
+	return served(b, func(state *broker.Broker) admin.Credential {
+		found, admission := state.Inspect(name), state.Admission()
+		c := admin.Credential{
+			Commit: found.Commit, Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
+			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
+		}
+		if s := found.Live; s != nil {
+			c.Session = &admin.Session{
+				Number: uint64(s.ID), Nonce: hex.EncodeToString(s.Nonce[:]), Window: s.Window,
+				AppliedThrough: uint64(s.Watermark), IdleMS: s.Idle.Milliseconds(), Replies: []admin.Reply{},
+			}
+			for _, held := range s.Replies {
+				reply := admin.Reply{Request: uint64(held.Number), Refused: held.Reply.Refused, Commit: uint64(held.Reply.Commit)}
+				if !reply.Refused {
+					reply.Offset = held.Reply.Value
+				}
+				c.Session.Replies = append(c.Session.Replies, reply)
+			}
+		}
+		for _, r := range found.Receipts {
+			c.Receipts = append(c.Receipts, admin.Receipt{
+				Session: uint64(r.Session), Nonce: hex.EncodeToString(r.Nonce[:]), AppliedThrough: uint64(r.Watermark), Refused: r.Refused,
+			})
+		}
+		return c
+	})
+}
+
+func (b backend) Topics(_ context.Context, query admin.TopicQuery) ([]admin.Topic, error) {
+	all, err := served(b, func(state *broker.Broker) iter.Seq[broker.Topic] { return state.Topics(query.Prefix) })
+	if err != nil {
+		return nil, err
+	}
+	topics := []admin.Topic{}
+	for t := range all {
+		if t.Name > query.After {
+			topics = append(topics, admin.Topic{Name: t.Name, Records: t.Records, LastCommit: t.Last})
+		}
+	}
+	slices.SortFunc(topics, func(a, b admin.Topic) int { return strings.Compare(a.Name, b.Name) })
+	return topics[:min(len(topics), query.Limit)], nil
+}
+
+func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
+	return served(b, func(state *broker.Broker) []admin.Consumer {
+		consumers := []admin.Consumer{}
+		for _, c := range state.Consumers() {
+			consumers = append(consumers, admin.Consumer{
+				Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag,
+				LagBytes: c.LagBytes, Owner: c.Owner, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
+			})
+		}
+		return consumers
+	})
+}
+
+func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed, error) {
+	var commit uint64
+	outcome := make(chan error, 1)
+	commands, count := commandsOf(change)
+	b.enter(func() {
+		b.node.Commit(commands, count, func(at uint64, err error) {
+			commit = at
+			outcome <- err
+		})
+	})
+	select {
+	case err := <-outcome:
+		return admin.Changed{Commit: commit}, operatorError(err)
+	case <-ctx.Done():
+		return admin.Changed{}, fmt.Errorf("%w: the change may yet be committed: %w", admin.ErrNotServing, ctx.Err())
+	}
+}
+
+func commandsOf(change admin.Change) (commands []byte, count int) {
+	switch {
+	case change.Configure != nil:
+		limits, fields := limitsOf(change.Configure)
+		return broker.AppendConfigure(nil, limits, fields), 1
+	case change.EndSession != nil:
+		return broker.AppendEndSession(nil, change.EndSession.Name, change.EndSession.Session), 1
+	case change.DeleteConsumer != "":
+		return broker.AppendDropConsumer(nil, change.DeleteConsumer), 1
+	}
+	for _, r := range change.Revoke {
+		commands = broker.AppendRevoke(commands, r.Name, r.IssuedBefore)
+	}
+	return commands, len(change.Revoke)
+}
+
+func limitsOf(c *admin.Configure) (broker.Limits, broker.Fields) {
+	var fields broker.Fields
+	for field, set := range map[broker.Fields]bool{
+		broker.FieldSessions: c.Sessions != nil, broker.FieldLease: c.LeaseMS != nil, broker.FieldReceipts: c.Receipts != nil,
+		broker.FieldTopics: c.Topics != nil, broker.FieldMaxAge: c.MaxAgeMS != nil, broker.FieldMaxBytes: c.MaxBytes != nil,
+	} {
+		if set {
+			fields |= field
+		}
+	}
+	l, r := c.Apply(admin.Limits{}, admin.Retention{})
+	return broker.Limits{
+		Sessions: l.Sessions, Lease: time.Duration(l.LeaseMS) * time.Millisecond, Receipts: l.Receipts, Topics: l.Topics,
+		MaxAge: time.Duration(r.MaxAgeMS) * time.Millisecond, MaxBytes: r.MaxBytes,
+	}, fields
+}
+
+func (b backend) Handover(_ context.Context, to int) (err error) {
+	b.enter(func() { err = b.node.Handover(to) })
+	return operatorError(err)
+}
+
+func operatorError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrNotPrimary):
+		return admin.ErrNotPrimary
+	case errors.Is(err, replica.ErrBusy):
+		return fmt.Errorf("%w: %w", admin.ErrNotServing, err)
+	case errors.Is(err, broker.ErrNoSession), errors.Is(err, broker.ErrNoConsumer):
+		return fmt.Errorf("%w: %w", admin.ErrNotFound, err)
+	default:
+		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+	}
+}

@@ -1,0 +1,108 @@
+package replicaserver
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	handshakeTimeout = 2 * time.Second
+	// writeTimeout is how long the other end may leave a write unread.
+	writeTimeout = 10 * time.Second
+
+	recordSize = 16 << 10 // the most that one TLS record holds
+)
+
+// A conn is an authenticated connection. It has one reader and one sender.
+type conn struct {
+	tls    *tls.Conn
+	socket *socket
+	peer   pki.Identity
+	plain  *bufio.Writer // gathers small parts into one record
+}
+
+// secure runs the handshake on raw; side is tls.Client or tls.Server. It closes
+// raw if that fails.
+func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	c := &conn{socket: &socket{Conn: raw}}
+	c.tls = side(c.socket, config)
+	err := c.tls.HandshakeContext(ctx)
+	if err == nil {
+		c.peer, err = pki.PeerIdentity(c.tls.ConnectionState())
+	}
+	if err == nil {
+		err = c.socket.gather()
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	c.plain = bufio.NewWriterSize(c.tls, recordSize)
+	return c, nil
+}
+
+func (c *conn) Read(b []byte) (int, error) { return c.tls.Read(b) }
+
+// send writes the parts, after any that trySend left, with as few system calls
+// as their size allows.
+func (c *conn) send(parts ...[]byte) error {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, socketSize/4) {
+			if err := c.socket.flush(socketSize); err != nil {
+				return err
+			}
+			if _, err := c.plain.Write(piece); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.plain.Flush(); err != nil {
+		return err
+	}
+	if err := c.socket.flush(1); err != nil {
+		return err
+	}
+	return c.socket.SetWriteDeadline(time.Time{}) // or it would fail a later trySend
+}
+
+// trySend takes up to socketSize bytes, and never waits. If it returns false,
+// send must follow, to finish its work or say why it cannot.
+func (c *conn) trySend(parts [][]byte) bool {
+	for _, part := range parts {
+		_, _ = c.plain.Write(part) // Flush repeats the error
+	}
+	return c.plain.Flush() == nil && c.socket.tryFlush()
+}
+
+// close closes the socket itself, since TLS's goodbye could wait for a stalled peer.
+func (c *conn) close() { _ = c.socket.Close() }
+
+// duplex writes out to c while read runs, and returns the first failure of either.
+func duplex(out *outbox, read func() error) error {
+	c := out.conn
+	done, written := make(chan struct{}), make(chan error, 1)
+	go func() {
+		written <- out.drain(done)
+		c.close()
+	}()
+	err := read()
+	select {
+	case err = <-written:
+	default:
+		close(done)
+		c.close()
+		<-written
+	}
+	return err
+}

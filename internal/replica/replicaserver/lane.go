@@ -1,0 +1,113 @@
+package replicaserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+var laneNames = [vsr.Lanes]string{vsr.LaneLog: "log", vsr.LaneApply: "apply", vsr.LaneRead: "read", vsr.LaneBulk: "bulk"}
+
+func newLaneTimings() *prometheus.HistogramVec {
+	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    telemetry.Prefix + "lane_job_seconds",
+		Help:    "How long jobs take. A job of the log lane is one synced append.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 15),
+	}, []string{"lane"})
+}
+
+// A job is work to do without the node's lock, and what follows it with the lock.
+type job struct{ work, done func() }
+
+// A lane runs jobs one at a time, in order. Its queue has no limit of its
+// own: the node bounds the work that it has outstanding.
+type lane struct {
+	wake chan struct{}
+
+	mu   sync.Mutex
+	jobs []job
+}
+
+func newLane() *lane { return &lane{wake: make(chan struct{}, 1)} }
+
+func (l *lane) add(j job) {
+	l.mu.Lock()
+	l.jobs = append(l.jobs, j)
+	l.mu.Unlock()
+	signal(l.wake)
+}
+
+// run works until ctx ends. It calls each job's done through enter.
+func (l *lane) run(ctx context.Context, enter func(func()), timing prometheus.Observer) {
+	var jobs []job
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		l.mu.Lock()
+		jobs, l.jobs = l.jobs, jobs[:0]
+		l.mu.Unlock()
+		for _, j := range jobs {
+			if ctx.Err() != nil {
+				return
+			}
+			began := time.Now()
+			j.work()
+			timing.Observe(time.Since(began).Seconds())
+			enter(j.done)
+		}
+		clear(jobs)
+	}
+}
+
+// signal wakes the goroutine that waits on c, whose capacity is one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// poolWorkers is how many consumers' reads run at once.
+const poolWorkers = 4
+
+// A pool runs jobs on several goroutines, oldest first. Its queue holds at most
+// one job for each link.
+type pool struct{ lane }
+
+func newPool() *pool { return &pool{lane{wake: make(chan struct{}, 1)}} }
+
+// run is one of the pool's workers.
+func (p *pool) run(ctx context.Context, enter func(func())) {
+	for ctx.Err() == nil {
+		if j, ok := p.take(); ok {
+			j.work()
+			enter(j.done)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.wake:
+		}
+	}
+}
+
+func (p *pool) take() (j job, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.jobs) == 0 {
+		return j, false
+	}
+	j, p.jobs[0] = p.jobs[0], job{}
+	if p.jobs = p.jobs[1:]; len(p.jobs) > 0 {
+		signal(p.wake)
+	}
+	return j, true
+}

@@ -1,0 +1,91 @@
+package replicaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+)
+
+const (
+	// maxLinks bounds the connections from edges, which leaves files for peers
+	// and the store. One more is refused.
+	maxLinks = 8192
+	// linkQueue bounds the bytes that wait for one link. A link that falls
+	// further behind is closed, and its edge sends again what is unanswered.
+	linkQueue = 64 << 20
+	// linkSilence ends a link that has pinged and then stopped. TCP would keep
+	// it for minutes, with its share of the credits, and a primary that no edge
+	// reaches would not know. Links for reads never ping.
+	linkSilence = 2 * time.Second
+)
+
+// serveLink passes one link's frames to the node, and the node's to it.
+func (s *server) serveLink(_ context.Context, c *conn) error {
+	defer s.links.Add(-1)
+	if s.links.Add(1) > maxLinks {
+		return fmt.Errorf("edges already hold %d connections, which is the limit", maxLinks)
+	}
+	out := newOutbox(c, linkQueue)
+	out.sent = replica.Sent
+	relieved := make(chan struct{}, 1)
+	var edge *replica.Edge
+	s.enter(func() {
+		edge = s.node.Connect(func(frame []byte) {
+			if !s.post(out, frame) {
+				c.close()
+			}
+			signal(relieved)
+		})
+	})
+	defer s.enter(func() { s.node.Disconnect(edge) })
+
+	err := duplex(out, func() error { return s.readLink(c, edge, relieved) })
+	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded} {
+		if errors.Is(err, fault) {
+			return fmt.Errorf("%s: %w", c.peer.Name, err)
+		}
+	}
+	return nil
+}
+
+func (s *server) readLink(c *conn, edge *replica.Edge, relieved <-chan struct{}) (err error) {
+	var frame wire.Frame
+	var request replica.Request
+	var backlogged bool
+	look := func() { backlogged = edge.Backlogged() }
+	receive := func() {
+		err = s.node.Receive(edge, &request)
+		look()
+	}
+	for pinged := false; err == nil; {
+		if pinged {
+			_ = c.socket.SetReadDeadline(time.Now().Add(linkSilence)) // if it fails, so does the read
+		}
+		if frame, err = wire.ReadFrame(c, frame, wire.BatchHeadSize+wire.MaxBatch); err != nil {
+			break
+		}
+		if frame.Type() == wire.TypePing {
+			pinged = true
+			continue
+		}
+		if frame.Type() == wire.TypeBatch {
+			c.socket.readAhead()
+		}
+		if err = request.Parse(frame); err == nil {
+			s.enter(receive)
+		}
+		for backlogged && err == nil {
+			select {
+			case <-relieved:
+				s.enter(look)
+			case <-s.halted:
+				return nil
+			}
+		}
+	}
+	return err
+}

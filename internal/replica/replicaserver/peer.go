@@ -1,0 +1,217 @@
+package replicaserver
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A replica dials each peer once for each channel, and sends only on the
+// connections that it dialled:
+//
+//	dialler:  | version 1 | channel 1 | (length 4 | message)...
+//	listener: | pulse 1 |...
+//
+// The pulse shows the dialler that the route still works. Without it a healed
+// partition would wait for TCP's retransmission timer, which grows to minutes.
+const (
+	peerVersion  = 1
+	pulsePeriod  = 200 * time.Millisecond
+	pulseTimeout = 1500 * time.Millisecond
+
+	firstRedial = 5 * time.Millisecond
+	lastRedial  = 200 * time.Millisecond
+)
+
+// peerQueue bounds the bytes that wait for one peer, by channel. Further
+// messages are dropped, and the peer asks for what it missed.
+var peerQueue = [...]int{vsr.ChannelControl: 4 << 20, vsr.ChannelLog: 32 << 20, vsr.ChannelBulk: 16 << 20}
+
+// A route is one channel to and from one peer.
+type route struct {
+	peer    int
+	channel vsr.Channel
+	redial  chan struct{}          // cuts a pause between dials short
+	out     atomic.Pointer[outbox] // nil while not connected
+	in      *conn                  // the newest connection from the peer; guarded by the node's lock
+}
+
+// Send implements [vsr.Host].
+func (s *server) Send(to int, m vsr.Message) {
+	out := s.routes[to][m.Channel()].out.Load()
+	if out == nil {
+		return
+	}
+	parts := vsr.Encode(m)
+	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts)))
+	if !s.post(out, slices.Insert(parts, 0, length)...) {
+		s.dropped.Add(1)
+	}
+}
+
+// keepDialling keeps a route's outgoing connection up until ctx ends.
+func (s *server) keepDialling(ctx context.Context, r *route) {
+	config := s.config.Credential.ClientTLS(pki.RoleReplica)
+	config.DynamicRecordSizingDisabled = true
+	pause, reported := firstRedial, false
+	for {
+		began := time.Now()
+		err := s.dial(ctx, r, config)
+		if time.Since(began) > handshakeTimeout+pulseTimeout {
+			pause, reported = firstRedial, false
+		}
+		if !reported && r.channel == vsr.ChannelControl && ctx.Err() == nil {
+			s.log.Info("cannot reach a peer", "peer", r.peer, "address", s.config.Peers[r.peer], "error", err)
+			reported = true
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.redial:
+		case <-time.After(pause):
+		}
+		pause = min(2*pause, lastRedial)
+	}
+}
+
+// dial makes one connection and sends on it until it fails.
+func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
+	dialCtx, cancel := context.WithTimeout(ctx, pulseTimeout)
+	defer cancel()
+	raw, err := s.options.Dial(dialCtx, "tcp", s.config.Peers[r.peer])
+	if err != nil {
+		return err
+	}
+	c, err := secure(ctx, raw, tls.Client, config)
+	if err != nil {
+		return err
+	}
+	return s.hold(ctx, c, func(_ context.Context, c *conn) error {
+		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
+			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
+		}
+		out := newOutbox(c, peerQueue[r.channel])
+		out.put([]byte{peerVersion, byte(r.channel)})
+		dispatch(out)
+		r.out.Store(out)
+		defer r.out.Store(nil)
+		return duplex(out, func() error { return awaitPulses(c) })
+	})
+}
+
+func awaitPulses(c *conn) error {
+	var pulses [16]byte
+	for {
+		if err := c.socket.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
+			return err
+		}
+		if _, err := c.Read(pulses[:]); err != nil {
+			return err
+		}
+	}
+}
+
+// servePeer reads the messages of a connection that a peer dialled.
+func (s *server) servePeer(ctx context.Context, c *conn) error {
+	r, err := s.greetPeer(c)
+	if err != nil {
+		return err
+	}
+	s.enter(func() {
+		if r.in != nil {
+			r.in.close()
+		}
+		r.in = c
+	})
+	if r.out.Load() == nil {
+		signal(r.redial)
+	}
+	s.running.Go(func() {
+		for c.send([]byte{0}) == nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(pulsePeriod):
+			}
+		}
+	})
+	err = s.receive(c, r)
+	s.enter(func() {
+		if r.in != c {
+			return
+		}
+		r.in = nil
+		if r.channel == vsr.ChannelControl {
+			s.node.PeerDown(r.peer)
+		}
+	})
+	return err
+}
+
+func (s *server) greetPeer(c *conn) (*route, error) {
+	from, ok := c.peer.ReplicaIndex()
+	if !ok || from >= len(s.routes) || from == s.config.Index {
+		return nil, fmt.Errorf("%q is not one of this replica's peers", c.peer.Name)
+	}
+	var hello [2]byte
+	err := c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	if err == nil {
+		_, err = io.ReadFull(c, hello[:])
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case hello[0] != peerVersion:
+		return nil, fmt.Errorf("%s speaks peer protocol version %d, and this build version %d", c.peer.Name, hello[0], peerVersion)
+	case int(hello[1]) >= len(peerQueue):
+		return nil, fmt.Errorf("%s asks for unknown channel %d", c.peer.Name, hello[1])
+	}
+	return s.routes[from][hello[1]], c.socket.SetReadDeadline(time.Time{})
+}
+
+// receive steps the node with c's messages. The end of the stream is no error.
+func (s *server) receive(c *conn, r *route) error {
+	if r.channel != vsr.ChannelControl {
+		c.socket.readAhead()
+	}
+	var m vsr.Message
+	step := func() { s.node.Step(r.peer, m) }
+	for {
+		b, err := readMessage(c)
+		if errors.Is(err, errOversize) {
+			return err
+		} else if err != nil {
+			return nil //nolint:nilerr // the dialling side reports a lost connection
+		}
+		if m, err = vsr.Decode(b); err != nil {
+			return err
+		}
+		s.enter(step)
+	}
+}
+
+var errOversize = errors.New("message too large")
+
+// readMessage returns a new buffer, since the node keeps what it decodes to.
+func readMessage(r io.Reader) ([]byte, error) {
+	var length [4]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint32(length[:])
+	if size > vsr.MaxMessage {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", errOversize, size, vsr.MaxMessage)
+	}
+	b := make([]byte, size)
+	_, err := io.ReadFull(r, b)
+	return b, err
+}

@@ -1,0 +1,267 @@
+// Package replicaserver runs a replica as a process: its store, its lanes, and
+// its connections to peers, edges and operators.
+//
+// One lock guards the node. Whichever goroutine has an event takes it, so a
+// batch passes through no queue on its way from a socket into the log. Nothing
+// waits for a disk or a socket while it holds the lock.
+package replicaserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// handoverTimeout bounds how long a primary that is stopping waits for its successor.
+	handoverTimeout = 500 * time.Millisecond
+	// stopTimeout bounds the wait for work in progress, which a stalled disk never ends.
+	stopTimeout = 5 * time.Second
+)
+
+// Options are what a replica's folder does not say. All may be left zero.
+type Options struct {
+	Logger *slog.Logger
+
+	// These let a drill come between the replica and the world.
+	FS       vfs.FS
+	Dial     func(ctx context.Context, network, address string) (net.Conn, error) // to peers
+	WrapLink func(net.Listener) net.Listener                                      // from edges
+}
+
+type server struct {
+	config  config.Replica
+	options Options
+	log     *slog.Logger
+	began   time.Time
+
+	mu      sync.Mutex // the node's lock
+	node    *replica.Node
+	stirred []*outbox // have been posted to since mu was locked
+
+	lanes       [vsr.Lanes]*lane
+	pool        *pool
+	routes      [][]*route // by peer and channel
+	revocations revocations
+	links       atomic.Int64
+	dropped     atomic.Uint64 // messages that found a peer's queue full
+	warnings    *rate.Limiter
+
+	running sync.WaitGroup
+	halt    context.CancelCauseFunc
+	halted  <-chan struct{}
+}
+
+// Run serves until ctx ends or the replica has to stop, and says why in that
+// case. A primary hands its part over before it goes.
+func Run(ctx context.Context, cfg config.Replica, options Options) error {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.FS == nil {
+		options.FS = vfs.OS(cfg.DataDir())
+	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
+	}
+	disk, found, err := store.Open(waitForSpace(ctx, options.FS, options.Logger),
+		store.Identity{Cluster: cfg.Cluster, Replica: cfg.Index},
+		store.Options{SegmentSize: store.SegmentSizeFor(int64(cfg.DiskBudget))})
+	if err != nil {
+		return err
+	}
+	l, err := listen(ctx, cfg.Listen, options.WrapLink)
+	if err != nil {
+		return errors.Join(err, disk.Close())
+	}
+	s := newServer(cfg, options)
+	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
+		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
+
+	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
+	s.halt, s.halted = halt, life.Done()
+	s.node = replica.New(nodeConfig(cfg), s, disk, found)
+	s.start(life, l)
+	select {
+	case <-ctx.Done():
+		s.handOver(life)
+	case <-life.Done():
+		err = context.Cause(life)
+	}
+	halt(nil)
+	l.close()
+	if !s.await(stopTimeout) {
+		return errors.Join(err, fmt.Errorf("the disk has not answered for %v, so the log was not closed", stopTimeout))
+	}
+	if closeErr := disk.Close(); err == nil {
+		err = closeErr
+	}
+	s.log.Info("replica stopped")
+	return err
+}
+
+func nodeConfig(cfg config.Replica) replica.Config {
+	l := cfg.Limits
+	return replica.Config{
+		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers)},
+		DiskBudget: int64(cfg.DiskBudget),
+		Limits: broker.Limits{
+			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
+			KeepBytes: int64(cfg.DiskBudget) / 4,
+		},
+	}
+}
+
+func newServer(cfg config.Replica, options Options) *server {
+	s := &server{
+		config: cfg, options: options, log: options.Logger, began: time.Now(), pool: newPool(),
+		routes: make([][]*route, len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
+	}
+	s.revocations.changed = make(chan struct{}, 1)
+	for i := range s.lanes {
+		s.lanes[i] = newLane()
+	}
+	for peer := range s.routes {
+		for channel := range peerQueue {
+			r := &route{peer: peer, channel: vsr.Channel(channel), redial: make(chan struct{}, 1)}
+			s.routes[peer] = append(s.routes[peer], r)
+		}
+	}
+	return s
+}
+
+// start starts every goroutine. They end with ctx, and once l is closed.
+func (s *server) start(ctx context.Context, l listeners) {
+	timings := newLaneTimings()
+	for i, lane := range s.lanes {
+		s.running.Go(func() { lane.run(ctx, s.enter, timings.WithLabelValues(laneNames[i])) })
+	}
+	for range poolWorkers {
+		s.running.Go(func() { s.pool.run(ctx, s.enter) })
+	}
+	for peer, routes := range s.routes {
+		for _, r := range routes {
+			if peer != s.config.Index {
+				s.running.Go(func() { s.keepDialling(ctx, r) })
+			}
+		}
+	}
+	s.running.Go(func() { s.tick(ctx) })
+	s.running.Go(func() { s.narrate(ctx) })
+	s.running.Go(func() { s.revocations.enforce(ctx) })
+	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
+	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
+	s.running.Go(func() { s.halt(admin.Serve(ctx, l.admin, s.config.Credential, backend{s}, s.log)) })
+	s.running.Go(func() { s.halt(admin.ServeMetrics(ctx, s.config, backend{s}, s.log, timings)) })
+}
+
+// enter runs an event on the node, and then sends what that produced.
+func (s *server) enter(event func()) {
+	var room [16]*outbox
+	dispatch(s.locked(event, room[:0])...)
+}
+
+// locked runs an event, and appends the outboxes that it posted to.
+func (s *server) locked(event func(), stirred []*outbox) []*outbox {
+	s.mu.Lock()
+	defer s.mu.Unlock() // a panic's deferred calls enter too
+	event()
+	if err := s.node.Err(); err != nil {
+		s.halt(err)
+	}
+	s.revocations.publish(s.node.Revocations())
+	stirred = append(stirred, s.stirred...)
+	for _, o := range stirred {
+		o.stirred = false
+	}
+	clear(s.stirred)
+	s.stirred = s.stirred[:0]
+	return stirred
+}
+
+func (s *server) status() (status replica.Status) {
+	s.enter(func() { status = s.node.Status() })
+	return status
+}
+
+func (s *server) tick(ctx context.Context) {
+	every(ctx, replica.TickInterval, func() { s.enter(s.node.Tick) })
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+// handOver returns once another replica leads, or none will. This one stays
+// until then, since its vote may be needed.
+func (s *server) handOver(ctx context.Context) {
+	var err error
+	s.enter(func() { err = s.node.Handover(admin.AnyReplica) })
+	if err != nil {
+		return
+	}
+	s.log.Info("handing over before stopping")
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	every(ctx, replica.TickInterval, func() {
+		if primary := s.status().Primary; primary >= 0 && primary != s.config.Index {
+			cancel()
+		}
+	})
+}
+
+func (s *server) await(timeout time.Duration) bool {
+	done := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// Now implements [vsr.Host].
+func (s *server) Now() time.Duration { return time.Since(s.began) }
+
+// Random implements [vsr.Host].
+func (s *server) Random() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+// Run implements [vsr.Host].
+func (s *server) Run(lane vsr.Lane, work, done func()) { s.lanes[lane].add(job{work, done}) }
+
+// Spawn implements [replica.Host].
+func (s *server) Spawn(work, done func()) { s.pool.add(job{work, done}) }

@@ -1,0 +1,56 @@
+package replicaserver
+
+import (
+	"context"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+func (b backend) Status(context.Context) (admin.Status, error) {
+	var stats broker.Stats
+	node, err := b.query(func(state *broker.Broker) { stats = state.Stats() })
+	if err != nil {
+		return admin.Status{}, err
+	}
+	limits, table := stats.Limits, stats.Table
+	s := admin.Status{
+		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
+		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
+		Commit: stats.Commit, Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
+		Sessions: table.Sessions, SessionBytes: table.TableBytes, Receipts: table.Receipts, ReceiptBytes: table.ReceiptBytes,
+		Topics: stats.Topics, Consumers: stats.Consumers, Revocations: stats.Revocations, Edges: node.Edges,
+		Limits:    admin.Limits{Sessions: limits.Sessions, LeaseMS: limits.Lease.Milliseconds(), Receipts: limits.Receipts, Topics: limits.Topics},
+		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
+		Log: admin.Log{
+			Floor: stats.Floor, Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull,
+			PinnedByConsumer: stats.Pin.Consumer, PinnedByTopic: stats.Pin.Topic,
+		},
+		Counters: admin.Counters{
+			Writes: table.Counts.Applied, Duplicates: table.Counts.Repeated, Registrations: table.Counts.Registered,
+			Refusals: table.Counts.Deferred, Evictions: table.Counts.Evicted, ViewChanges: node.Work.Views,
+			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
+			Repairs: node.Repairs, Transfers: node.Transfers,
+		},
+	}
+	if node.Digest != 0 {
+		s.Digest = fmt.Sprintf("%016x", node.Digest)
+	}
+	return s, nil
+}
+
+func stateOf(node *replica.Status) string {
+	switch {
+	case node.State == vsr.StateNormal:
+		return admin.Normal
+	case node.State == vsr.StateViewChange:
+		return admin.ViewChange
+	case len(node.Waiting) > 0:
+		return admin.ColdStart
+	default:
+		return admin.Recovering
+	}
+}

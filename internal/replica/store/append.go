@@ -1,0 +1,139 @@
+package store
+
+import (
+	"fmt"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// maxWrite is the largest single write to a segment.
+	maxWrite = 2 << 20
+	// A sync that grows a file must also write the file's size and extents. So
+	// an append of at most smallAppend bytes that grows the file writes
+	// zeroAhead bytes of zeros after itself, for the next ones to overwrite.
+	smallAppend = 32 << 10
+	zeroAhead   = 256 << 10
+)
+
+// Append implements vsr.Disk, with one sync.
+func (s *Store) Append(entries []vsr.Entry) error {
+	return s.change("appending to the log", func() error {
+		if len(entries) == 0 {
+			return nil
+		}
+		s.mu.Lock()
+		head := s.head
+		s.mu.Unlock()
+		if err := checkChain(head, entries); err != nil {
+			return err
+		}
+		if err := s.applyCuts(); err != nil {
+			return err
+		}
+		if s.log.seg == nil || s.log.end() >= s.opts.SegmentSize {
+			if err := s.startSegment(&s.log, true); err != nil {
+				return err
+			}
+		}
+		start, err := s.write(&s.log, entries, func(*vsr.Entry) vsr.Op { return head.Op })
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.hold(&s.log, entries, start)
+		s.cache.add(entries, s.opts.CacheSize)
+		s.head = entries[len(entries)-1].Header
+		return nil
+	})
+}
+
+func checkChain(parent vsr.Header, entries []vsr.Entry) error {
+	for i := range entries {
+		e := &entries[i]
+		if e.Op != parent.Op+1 || e.Parent != parent.Sum {
+			return fmt.Errorf("op %d with parent %x does not follow op %d with sum %x", e.Op, e.Parent, parent.Op, parent.Sum)
+		}
+		if len(e.Bytes) != e.Size() || e.Length > vsr.MaxBody {
+			return fmt.Errorf("op %d has %d bytes and claims a body of %d", e.Op, len(e.Bytes), e.Length)
+		}
+		parent = e.Header
+	}
+	return nil
+}
+
+// Fill implements vsr.Disk. It writes to a segment of its own, so it neither
+// waits for Append nor overwrites anything.
+func (s *Store) Fill(entries []vsr.Entry) error {
+	return s.change("mending the log", func() error {
+		if len(entries) == 0 {
+			return nil
+		}
+		if err := checkChain(vsr.Header{Op: entries[0].Op - 1, Sum: entries[0].Parent}, entries); err != nil {
+			return err
+		}
+		if last, head := entries[len(entries)-1].Op, s.headOp(); last > head {
+			return fmt.Errorf("op %d is after the head, op %d", last, head)
+		}
+		if entries = s.lacking(entries); len(entries) == 0 {
+			return nil
+		}
+		w := &s.patch
+		if w.seg == nil || w.end() >= s.opts.SegmentSize || entries[0].Op <= w.seg.last {
+			if err := s.startSegment(w, false); err != nil {
+				return err
+			}
+		}
+		// The log once reached each of these entries, which lie at or before the head.
+		start, err := s.write(w, entries, func(e *vsr.Entry) vsr.Op { return e.Op })
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.hold(w, entries, start)
+		return nil
+	})
+}
+
+func (s *Store) lacking(entries []vsr.Entry) (lacking []vsr.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range entries {
+		if s.index.find(e.Op) == nil {
+			lacking = append(lacking, e)
+		}
+	}
+	return lacking
+}
+
+// write frames and syncs entries, and returns the offset of the first.
+func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.Entry) vsr.Op) (int64, error) {
+	start := w.end()
+	for i := range entries {
+		e := &entries[i]
+		header := w.seg.key.header(w.end(), synced(e), e.Sum)
+		if err := w.append(header[:]); err != nil {
+			return 0, err
+		}
+		if err := w.append(e.Bytes); err != nil {
+			return 0, err
+		}
+	}
+	var ahead int64
+	if w.end()-start <= smallAppend {
+		ahead = min(zeroAhead, s.opts.SegmentSize/16)
+	}
+	return start, w.sync(ahead)
+}
+
+// hold makes written entries readable. It needs Store.mu.
+func (s *Store) hold(w *segmentWriter, entries []vsr.Entry, off int64) {
+	for i := range entries {
+		h := &entries[i].Header
+		s.index.add(w.seg, h, off)
+		off += frameSize(h)
+	}
+	w.seg.last, w.seg.end, w.seg.size = entries[len(entries)-1].Op, off, w.size
+}

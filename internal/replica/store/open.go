@@ -1,0 +1,205 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Format makes the folder of a new cluster's replica: whole, with an empty
+// log. It refuses a folder that holds any file.
+func Format(fsys vfs.FS, id Identity) error {
+	lock, names, err := claim(fsys)
+	if err == nil {
+		if len(names) > 0 {
+			err = fmt.Errorf("it is not empty: it holds %s", names[0])
+		} else {
+			err = writeMeta(fsys, &metaRecord{Meta: vsr.Meta{Whole: true}, id: id}, 0)
+		}
+		err = errors.Join(err, lock.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", fsys.Path(), err)
+	}
+	return nil
+}
+
+func claim(fsys vfs.FS) (io.Closer, []string, error) {
+	lock, err := fsys.Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, nil, fmt.Errorf("%w: stop the replica that runs on it first", err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err := fsys.List()
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return lock, names, nil
+}
+
+// Open claims a folder, verifies every byte of its log and checkpoint, and says
+// what it holds. An empty or missing folder opens as empty and not whole.
+//
+// What lies after the head is hidden at once, but stays in the files until the
+// log next changes. So a cluster with too many damaged disks to go on destroys
+// no entry by trying.
+func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error) {
+	var found vsr.Recovered
+	s := &Store{fs: fsys, id: id, opts: opts.withDefaults(), nextSeq: 1, readBuffers: make(chan []byte, maxReaders)}
+	for range maxReaders {
+		s.readBuffers <- nil
+	}
+	lock, names, err := claim(fsys)
+	if err == nil {
+		s.lock = lock
+		if found, err = s.recover(names); err != nil {
+			err = errors.Join(err, lock.Close())
+		}
+	}
+	if err != nil {
+		return nil, vsr.Recovered{}, fmt.Errorf("data folder %s: %w", fsys.Path(), err)
+	}
+	return s, found, nil
+}
+
+// withSyncedFile syncs a file before use reads it: a process that was killed
+// leaves writes that can be read but would not survive a power cut.
+func withSyncedFile(fsys vfs.FS, name string, use func(f vfs.File, size int64) error) error {
+	return withFile(fsys, name, func(f vfs.File) error {
+		if err := f.Sync(); err != nil {
+			return err
+		}
+		size, err := f.Size()
+		if err != nil {
+			return err
+		}
+		return use(f, size)
+	})
+}
+
+func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
+	if err := s.fs.SyncDir(); err != nil {
+		return found, err
+	}
+	meta, expendable, err := readMeta(s.fs, s.id)
+	if err != nil {
+		return found, err
+	}
+	checkpoints, err := s.survey(names)
+	if err != nil {
+		return found, err
+	}
+	badCheckpoints, err := s.chooseCheckpoint(checkpoints)
+	if err != nil {
+		return found, err
+	}
+	synced, err := s.scanLog()
+	if err != nil {
+		return found, err
+	}
+	found.Checkpoint = s.current().at
+	limit := vsr.Op(math.MaxUint64)
+	if meta.capped {
+		limit = meta.sealed
+	}
+	if found.Head, err = s.followChain(found.Checkpoint, limit); err != nil {
+		return found, err
+	}
+	// Cut every segment whose unreadable end may hold ops after the head.
+	err = s.forgetAfter(found.Head, func(seg *segment) bool {
+		return seg.last == 0 || seg.last >= found.Checkpoint.Op || s.index.find(seg.last+1) == nil
+	})
+	if err != nil {
+		return found, err
+	}
+
+	// The first copy of the meta record is complete before any other file is made.
+	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
+	found.Damaged = metaLost || len(badCheckpoints) > 0 || max(synced, meta.sealed) > found.Head.Op
+	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
+	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
+	s.meta, found.Meta = meta, meta.Meta
+	if err := writeMeta(s.fs, &s.meta, expendable); err != nil {
+		return found, err
+	}
+	return found, s.removeLeftovers(names, badCheckpoints)
+}
+
+// survey syncs and lists the segments and spares, and returns the checkpoints,
+// unverified and newest first. It ignores files that are not the store's.
+func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
+	for _, name := range names {
+		seg, err := parseSegment(name, s.id.Cluster)
+		if err != nil {
+			return nil, err
+		}
+		var note func(size int64)
+		switch op := parseCheckpointName(name); {
+		case seg != nil:
+			s.segments, s.nextSeq = append(s.segments, seg), max(s.nextSeq, seg.seq+1)
+			note = func(size int64) { seg.size = size }
+		case op != 0:
+			note = func(size int64) { checkpoints = append(checkpoints, checkpoint{vsr.Header{Op: op}, size}) }
+		case strings.HasPrefix(name, sparePrefix):
+			note = func(size int64) { s.spares = append(s.spares, spare{name, size}) }
+		case name == scratchName:
+			note = func(size int64) { s.scratchSize = size }
+		default:
+			continue
+		}
+		if err := withSyncedFile(s.fs, name, func(_ vfs.File, size int64) error { note(size); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(checkpoints)
+	return checkpoints, nil
+}
+
+// followChain returns the last entry of the hash chain that continues from
+// head, up to op limit. A run is a chain already, so only its ends are read.
+func (s *Store) followChain(head vsr.Header, limit vsr.Op) (vsr.Header, error) {
+	for {
+		r := s.index.find(head.Op + 1)
+		if r == nil || head.Op >= limit {
+			return head, nil
+		}
+		last := min(r.last, limit)
+		entries, err := s.Read(head.Op+1, 1)
+		if err != nil || entries[0].Parent != head.Sum {
+			return head, err
+		}
+		if entries, err = s.Read(last, 1); err != nil {
+			return head, err
+		}
+		head = entries[0].Header
+	}
+}
+
+// removeLeftovers deletes damaged and surplus checkpoints, and any that was
+// being received.
+func (s *Store) removeLeftovers(names []string, bad []checkpoint) error {
+	var doomed []string
+	for _, c := range append(bad, s.dropOldCheckpoints()...) {
+		doomed = append(doomed, checkpointName(c.at.Op))
+	}
+	if slices.Contains(names, incomingName) {
+		doomed = append(doomed, incomingName)
+	}
+	for _, name := range doomed {
+		if err := s.fs.Remove(name); err != nil {
+			return err
+		}
+	}
+	if doomed == nil {
+		return nil
+	}
+	return s.fs.SyncDir()
+}

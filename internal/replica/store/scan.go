@@ -1,0 +1,123 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	scanWorkers = 4
+	// scanWindow is how much of a segment a worker holds at once.
+	scanWindow = 8 << 20
+	// Segments smaller than parallelScanSize are scanned without goroutines.
+	parallelScanSize = 1 << 20
+)
+
+// scanLog verifies every segment and builds the index. It returns the highest
+// op that any frame says was synced.
+func (s *Store) scanLog() (synced vsr.Op, err error) {
+	var total int64
+	for _, seg := range s.segments {
+		total += seg.size
+	}
+	scans := make([]segmentScan, len(s.segments))
+	work := func(worker, workers int) error {
+		var buf []byte
+		for i := worker; i < len(scans); i += workers {
+			seg := s.segments[i]
+			seg.stride = s.stride(total)
+			if want := min(seg.size+1, scanWindow); int64(len(buf)) < want {
+				buf = newBuffer(s.fs, want)
+			}
+			err := withFile(s.fs, seg.name, func(f vfs.File) error { return scans[i].scan(seg, f, buf, s.fs.BlockSize()) })
+			if err != nil {
+				return fmt.Errorf("%s: %w", seg.name, err)
+			}
+		}
+		return nil
+	}
+	if s.opts.SegmentSize < parallelScanSize {
+		err = work(0, 1)
+	} else {
+		var group errgroup.Group
+		for worker := range scanWorkers {
+			group.Go(func() error { return work(worker, scanWorkers) })
+		}
+		err = group.Wait()
+	}
+	if err != nil {
+		return 0, err
+	}
+	var runs []*run
+	for _, scan := range scans {
+		runs, synced = append(runs, scan.runs...), max(synced, scan.synced)
+	}
+	return synced, s.merge(runs)
+}
+
+// A segmentScan is what one segment holds.
+type segmentScan struct {
+	runs   index
+	synced vsr.Op
+}
+
+// scan reads the file through buf, which is longer than it or than any frame.
+func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) error {
+	frames := frameScanner{key: seg.key}
+	var base int64
+	for have := 0; ; {
+		data, err := readAt(f, buf[have:], base+int64(have), len(buf))
+		if err != nil {
+			return err
+		}
+		have += len(data)
+		frames.data = buf[frames.off-base : have]
+		stop := base + int64(have)
+		if have == len(buf) {
+			stop -= maxFrameSize // a frame that starts later may go on past the window
+		}
+		for {
+			e, off, ok := frames.next(stop)
+			if !ok {
+				break
+			}
+			if e.Op > seg.last {
+				sc.runs.add(seg, &e.Header, off)
+				seg.last, seg.end = e.Op, frames.off
+			}
+		}
+		if sc.synced = frames.synced; frames.err != nil || have < len(buf) {
+			return frames.err
+		}
+		next := roundDown(frames.off, block)
+		base, have = next, copy(buf, buf[next-base:])
+	}
+}
+
+// merge makes an index of runs from all segments. They overlap only where a
+// hole was filled with committed entries and the originals read well again.
+func (s *Store) merge(runs []*run) error {
+	byFirst := func(a, b *run) int { return cmp.Compare(a.first(), b.first()) }
+	slices.SortStableFunc(runs, byFirst)
+	for covered := vsr.Op(0); len(runs) > 0; {
+		r := runs[0]
+		switch runs = runs[1:]; {
+		case r.first() > covered:
+			s.index, covered = append(s.index, r), r.last
+		case r.last > covered:
+			pieces, err := s.rescan(r, covered, covered)
+			if err != nil {
+				return err
+			}
+			runs = append(runs, pieces...)
+			slices.SortStableFunc(runs, byFirst)
+		}
+	}
+	return nil
+}

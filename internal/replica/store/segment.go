@@ -1,0 +1,177 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	segmentVersion = 1
+	segmentPrefix  = "log-"
+	sparePrefix    = "spare-"
+	// segmentFormat names a segment by version, sequence number and secret. A
+	// segment has no header that damage could take, and renaming it voids its frames.
+	segmentFormat = segmentPrefix + "v%d-%012d-%016x"
+
+	// maxSpares bounds the trimmed segments that wait to be overwritten. Any
+	// more are deleted.
+	maxSpares = 16
+)
+
+// A segment is one log file. Store.mu guards the fields after key.
+type segment struct {
+	name string
+	seq  uint64
+	key  frameKey
+
+	last   vsr.Op // the highest op written to it, readable or not
+	end    int64  // of its last frame
+	size   int64  // of the file
+	stride int64  // between its index marks
+	busy   bool   // being written or cut, so Trim leaves it alone
+}
+
+// A spare is a trimmed segment whose blocks will be used again.
+type spare struct {
+	name string
+	size int64
+}
+
+// parseSegment returns nil if name is not a segment's.
+func parseSegment(name string, cluster [16]byte) (*segment, error) {
+	var version int
+	var seq, salt uint64
+	n, _ := fmt.Sscanf(name, segmentPrefix+"v%d-%d-%x", &version, &seq, &salt)
+	switch {
+	case n > 0 && version != segmentVersion:
+		return nil, fmt.Errorf("%s: %w", name, &versionError{"log segment", version, segmentVersion})
+	case name != fmt.Sprintf(segmentFormat, segmentVersion, seq, salt):
+		return nil, nil
+	}
+	return &segment{name: name, seq: seq, key: newFrameKey(cluster, salt)}, nil
+}
+
+// A segmentWriter is the segment that one lane is writing, if seg is not nil.
+type segmentWriter struct {
+	seg *segment
+	appender
+}
+
+func (s *Store) segmentBuffer() []byte { return newBuffer(s.fs, min(maxWrite, s.opts.SegmentSize)) }
+
+// startSegment gives w a new segment, in a spare file if recycle allows.
+func (s *Store) startSegment(w *segmentWriter, recycle bool) error {
+	if err := s.closeSegment(w); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	salt := s.opts.Random()
+	seg := &segment{
+		name: fmt.Sprintf(segmentFormat, segmentVersion, s.nextSeq, salt), seq: s.nextSeq,
+		key: newFrameKey(s.id.Cluster, salt), stride: s.stride(s.logBytes()), busy: true,
+	}
+	s.nextSeq++
+	var old spare
+	if recycle && len(s.spares) > 0 {
+		old, s.spares = s.spares[0], s.spares[1:]
+		seg.size = old.size
+	}
+	s.segments = append(s.segments, seg)
+	s.mu.Unlock()
+
+	mode := vfs.Direct | vfs.Create
+	if old.name != "" {
+		switch err := s.fs.Rename(old.name, seg.name); {
+		case err == nil:
+			mode = vfs.Direct
+		case !errors.Is(err, fs.ErrNotExist): // an operator may delete spares
+			return err
+		}
+	}
+	f, err := s.fs.Open(seg.name, mode)
+	if err != nil {
+		return err
+	}
+	if w.buf == nil {
+		w.buf = s.segmentBuffer()
+	}
+	w.seg, w.appender = seg, appender{file: f, block: s.fs.BlockSize(), buf: w.buf, size: old.size}
+	// Until the name is durable, a spare could come back as the segment it was.
+	return s.fs.SyncDir()
+}
+
+func (s *Store) closeSegment(w *segmentWriter) error {
+	if w.seg == nil {
+		return nil
+	}
+	s.mu.Lock()
+	w.seg.busy = false
+	s.mu.Unlock()
+	w.seg = nil
+	return w.file.Close()
+}
+
+// Trim implements vsr.Disk. It drops whole segments, oldest first. They need
+// not stay dropped after a crash, because they hold only committed entries.
+func (s *Store) Trim(before vsr.Op) error {
+	return s.change("trimming the log", func() error {
+		if s.patch.seg != nil && s.patch.seg.last < before {
+			if err := s.closeSegment(&s.patch); err != nil {
+				return err
+			}
+		}
+		for _, seg := range s.release(before) {
+			if err := s.retire(seg); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// release forgets and returns the segments that lie wholly before an op.
+func (s *Store) release(before vsr.Op) (released []*segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before = min(before, s.current().at.Op+1)
+	unwanted := func(seg *segment) bool { return !seg.busy && seg.last < before }
+	for _, seg := range s.segments {
+		if unwanted(seg) {
+			released = append(released, seg)
+		}
+	}
+	if released != nil {
+		s.segments = slices.DeleteFunc(s.segments, unwanted)
+		s.index = slices.DeleteFunc(s.index, func(r *run) bool { return unwanted(r.seg) })
+	}
+	return released
+}
+
+// retire keeps a released segment as a spare, or deletes it. Spares never
+// take more space than they leave free.
+func (s *Store) retire(seg *segment) error {
+	free, err := s.fs.Free()
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	keep := len(s.spares) < maxSpares && seg.size >= s.opts.SegmentSize/2 && s.spareBytes()+seg.size <= free
+	s.mu.Unlock()
+	if !keep {
+		return s.fs.Remove(seg.name)
+	}
+	name := sparePrefix + strings.TrimPrefix(seg.name, segmentPrefix)
+	if err := s.fs.Rename(seg.name, name); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spares = append(s.spares, spare{name, seg.size})
+	return nil
+}

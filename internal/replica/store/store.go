@@ -1,0 +1,142 @@
+// Package store keeps a replica's log, checkpoints and meta record in one
+// folder. It implements vsr.Disk; docs/storage.md describes the files.
+//
+// All I/O is direct, so what is read is what the device holds, and there is no
+// page cache whose write-back could delay a sync.
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Defaults for Options.
+const (
+	DefaultSegmentSize = 64 << 20
+	DefaultCacheSize   = 32 << 20
+)
+
+// ErrClosed is returned by a Store that has been closed.
+var ErrClosed = errors.New("the store is closed")
+
+var le = binary.LittleEndian
+
+// Identity says whose folder it is.
+type Identity struct {
+	Cluster [16]byte
+	Replica int
+}
+
+// Options tune a Store. They may differ each time a folder is opened.
+type Options struct {
+	// SegmentSize is the size after which a log file is closed, and so the
+	// step in which Trim frees space. Buffers shrink with it. Below 1 MiB the
+	// store starts no goroutines.
+	SegmentSize int64
+	// CacheSize bounds the bytes of recent entries that Read serves from
+	// memory. The default is at most two segments; negative means none.
+	CacheSize int
+	// Random draws the secrets that key the segments, and must not repeat
+	// itself over a folder's life. Only a simulation needs to set it.
+	Random func() uint64
+}
+
+func (o Options) withDefaults() Options {
+	o.SegmentSize = cmp.Or(max(o.SegmentSize, 0), DefaultSegmentSize)
+	o.CacheSize = cmp.Or(o.CacheSize, int(min(DefaultCacheSize, 2*o.SegmentSize)))
+	if o.Random == nil {
+		o.Random = rand.Uint64 // ChaCha8, seeded by the operating system
+	}
+	return o
+}
+
+// A Store is an open folder. After a change fails, every later one fails with
+// the same error: nobody can know what reached the disk until it is reopened.
+type Store struct {
+	fs   vfs.FS
+	id   Identity
+	opts Options
+	lock io.Closer
+
+	// Owned by vsr.LaneLog.
+	meta metaRecord
+	log  segmentWriter
+	cuts []cut // due before the log next changes
+
+	// Owned by vsr.LaneBulk.
+	patch    segmentWriter
+	incoming *incoming
+
+	// publishing is held while checkpoint files change names. Take it before mu.
+	publishing sync.Mutex
+	received   *checkpoint // verified and synced, but not yet installed
+
+	// A log read takes one of these while it uses the device. Each is nil until needed.
+	readBuffers chan []byte
+
+	mu          sync.Mutex // never held during I/O
+	err         error
+	head        vsr.Header
+	index       index
+	cache       cache
+	segments    []*segment // oldest first
+	spares      []spare
+	nextSeq     uint64
+	checkpoints []checkpoint // the current one, then the one before it
+	scratchSize int64        // of the file that the next checkpoint will overwrite
+}
+
+var _ vsr.Disk = (*Store)(nil)
+
+// change runs one change to the folder, unless an earlier one failed.
+func (s *Store) change(what string, do func() error) error {
+	if err := s.failure(); err != nil {
+		return err
+	}
+	err := do()
+	if err == nil || errors.Is(err, vsr.ErrMissing) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.err = fmt.Errorf("%s in %s: %w", what, s.fs.Path(), err)
+	}
+	return s.err
+}
+
+func (s *Store) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+func (s *Store) headOp() vsr.Op {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.head.Op
+}
+
+// Close records where the log ends, so that damage to the last append cannot
+// pass for a torn write, and frees the folder. The lanes must have stopped.
+func (s *Store) Close() error {
+	var err error
+	switch failure := s.failure(); {
+	case errors.Is(failure, ErrClosed):
+		return nil
+	case failure == nil:
+		err = s.change("closing the log", func() error { return s.seal(s.headOp()) })
+	}
+	s.mu.Lock()
+	s.err = ErrClosed
+	s.mu.Unlock()
+	return errors.Join(err, s.closeSegment(&s.log), s.closeSegment(&s.patch), s.dropIncoming(), s.lock.Close())
+}

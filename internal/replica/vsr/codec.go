@@ -1,0 +1,212 @@
+package vsr
+
+import (
+	"fmt"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// MessageVersion is the version of the messages between replicas.
+const MessageVersion = 1
+
+// MaxMessage bounds an encoded message: a chunk, the entry that passes it, and fields.
+const MaxMessage = maxChunkBytes + HeaderSize + MaxBody + 4096
+
+// Encode returns a message's bytes in parts, which share its entries' bytes.
+//
+//	| version 1 | kind 1 | fields | entries or chunk data |
+//
+// The fields methods below give the order. Numbers take 8 bytes,
+// little-endian, and neighbouring flags share a byte.
+func Encode(m Message) [][]byte {
+	c := codec{parts: [][]byte{append(make([]byte, 0, 64), MessageVersion, m.kind())}}
+	m.fields(&c)
+	return c.parts
+}
+
+// Decode reads a message, which aliases b, and verifies its entries.
+func Decode(b []byte) (Message, error) {
+	c := newDecoder(b)
+	version, kind := c.in.U8(), int(c.in.U8())
+	if version != MessageVersion {
+		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks version %d", version, MessageVersion)
+	}
+	if kind == 0 || kind >= len(makers) {
+		return nil, fmt.Errorf("replica message kind %d is unknown", kind)
+	}
+	m := makers[kind]()
+	if m.fields(c); c.err != nil {
+		return nil, c.err
+	}
+	if err := c.in.Finish("replica message"); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// A codec encodes if it has parts, and otherwise decodes, so that each layout
+// is written once.
+type codec struct {
+	parts [][]byte
+	in    wire.Cursor
+	err   error
+}
+
+func newDecoder(b []byte) *codec { return &codec{in: wire.NewCursor(b)} }
+
+func number[T ~uint64 | ~int64](c *codec, v *T) {
+	if c.parts != nil {
+		c.parts[0] = le.AppendUint64(c.parts[0], uint64(*v))
+	} else {
+		*v = T(c.in.U64())
+	}
+}
+
+func (c *codec) flags(flags ...*bool) {
+	if c.parts != nil {
+		var bits uint8
+		for i, f := range flags {
+			bits |= wire.Flag(*f, 1<<i)
+		}
+		c.parts[0] = append(c.parts[0], bits)
+		return
+	}
+	bits := c.in.U8()
+	for i, f := range flags {
+		*f = bits&(1<<i) != 0
+	}
+}
+
+// rest is a message's last field.
+func (c *codec) rest(data *[]byte) {
+	if c.parts != nil {
+		c.parts = append(c.parts, *data)
+	} else {
+		*data = c.in.Rest()
+	}
+}
+
+// entries is a message's last field.
+func (c *codec) entries(list *[]Entry) {
+	if c.parts != nil {
+		for i := range *list {
+			c.rest(&(*list)[i].Bytes)
+		}
+		return
+	}
+	for b := c.in.Rest(); len(b) > 0; {
+		var e Entry
+		if e, c.err = DecodeEntry(b); c.err != nil {
+			return
+		}
+		if n := len(*list); n > 0 && (e.Parent != (*list)[n-1].Sum || e.Op != (*list)[n-1].Op+1) {
+			c.err = fmt.Errorf("%w: op %d does not follow the entry before it", ErrDamaged, e.Op)
+			return
+		}
+		*list, b = append(*list, e), b[e.Size():]
+	}
+}
+
+var makers = [...]func() Message{
+	1:  func() Message { return new(Beat) },
+	2:  func() Message { return new(Invite) },
+	3:  func() Message { return new(Vote) },
+	4:  func() Message { return new(TakeOver) },
+	5:  func() Message { return new(Rejoin) },
+	6:  func() Message { return new(Prepare) },
+	7:  func() Message { return new(Ack) },
+	8:  func() Message { return new(Fetch) },
+	9:  func() Message { return new(Fetched) },
+	10: func() Message { return new(FetchChunk) },
+	11: func() Message { return new(FetchedChunk) },
+}
+
+func (*Beat) kind() byte         { return 1 }
+func (*Invite) kind() byte       { return 2 }
+func (*Vote) kind() byte         { return 3 }
+func (*TakeOver) kind() byte     { return 4 }
+func (*Rejoin) kind() byte       { return 5 }
+func (*Prepare) kind() byte      { return 6 }
+func (*Ack) kind() byte          { return 7 }
+func (*Fetch) kind() byte        { return 8 }
+func (*Fetched) kind() byte      { return 9 }
+func (*FetchChunk) kind() byte   { return 10 }
+func (*FetchedChunk) kind() byte { return 11 }
+
+func (m *Beat) fields(c *codec) {
+	number(c, &m.Boot)
+	number(c, &m.Seq)
+	number(c, &m.View)
+	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Full, &m.Linked) // the byte is full
+	m.Head.fields(c)
+	for _, op := range [...]*Op{&m.Acked, &m.Commit, &m.Checkpoint, &m.Keep, &m.DigestOp} {
+		number(c, op)
+	}
+	number(c, &m.Digest)
+	m.Roster.fields(c)
+}
+
+func (m *Invite) fields(c *codec) {
+	number(c, &m.View)
+	c.flags(&m.Cold)
+	for i := range m.Boots {
+		number(c, &m.Boots[i])
+	}
+}
+
+func (m *Vote) fields(c *codec) {
+	number(c, &m.View)
+	number(c, &m.Boot)
+	number(c, &m.Candidate)
+	c.flags(&m.Whole)
+	m.Head.fields(c)
+	m.Roster.fields(c)
+}
+
+func (m *TakeOver) fields(c *codec) { number(c, &m.View) }
+
+func (m *Rejoin) fields(c *codec) {
+	number(c, &m.Boot)
+	m.Previous.fields(c)
+}
+
+func (m *Prepare) fields(c *codec) {
+	number(c, &m.View)
+	number(c, &m.Commit)
+	number(c, &m.Relay)
+	c.entries(&m.Entries)
+}
+
+func (m *Ack) fields(c *codec) {
+	number(c, &m.View)
+	number(c, &m.Boot)
+	number(c, &m.Op)
+}
+
+func (m *Fetch) fields(c *codec) {
+	number(c, &m.From)
+	number(c, &m.Through)
+	c.flags(&m.Repair)
+}
+
+func (m *Fetched) fields(c *codec) {
+	number(c, &m.View)
+	number(c, &m.Commit)
+	number(c, &m.From)
+	c.flags(&m.Repair)
+	c.entries(&m.Entries)
+}
+
+func (m *FetchChunk) fields(c *codec) {
+	number(c, &m.Op)
+	number(c, &m.Offset)
+}
+
+func (m *FetchedChunk) fields(c *codec) {
+	number(c, &m.View)
+	m.Roster.fields(c)
+	number(c, &m.Op)
+	number(c, &m.Offset)
+	number(c, &m.Size)
+	c.rest(&m.Data)
+}
