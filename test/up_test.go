@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -145,7 +146,7 @@ func TestNodesRefuseBadSurroundingsAndHarmNobody(t *testing.T) {
 		c.must(busy.Close())
 	}
 
-	foreign, err := config.Create(t.TempDir(), config.Spec{Replicas: c.Config.Replicas, Edges: c.Config.Edges})
+	foreign, err := config.Create(t.TempDir(), config.Spec{Replicas: c.Config.Replicas, Edges: c.Config.Edges}, datadir.FormatAll)
 	c.must(err)
 	own := c.copyDisk(r)
 	c.must(os.RemoveAll(r.Data), os.Rename(foreign.DataDir(r.Index), r.Data))

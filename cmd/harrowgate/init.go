@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -55,7 +56,7 @@ a replacement machine can take over its predecessor's name.`,
 		if err := spec.Place(replicaHosts, edgeHosts, edgesPerHost, basePort); err != nil {
 			return err
 		}
-		cluster, err := config.Create(dir, spec)
+		cluster, err := config.Create(dir, spec, datadir.FormatAll)
 		if err != nil {
 			return err
 		}
@@ -110,6 +111,6 @@ func printCluster(out *output, c config.Cluster) error {
 			e := c.Edges[i]
 			tableRow(w, node.Dir, node.Host, "harrowgate edge --dir "+node.Name, e.Binary+" (binary), https://"+e.HTTPS)
 		}
-		fmt.Fprintf(w, "\nKeep the rest here, and back up authority/. The cluster starts once all %d replicas are up.\n", len(c.Replicas))
+		fmt.Fprintf(w, "\nKeep the rest here, and back up authority/ and cluster.toml. The cluster starts once all %d replicas are up.\n", len(c.Replicas))
 	})
 }

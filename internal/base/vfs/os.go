@@ -26,7 +26,7 @@ func (d osFS) join(name string) string { return filepath.Join(string(d), name) }
 // Lock claims the folder itself, so there is no lock file to delete by
 // mistake or to carry along in a copy.
 func (d osFS) Lock() (io.Closer, error) {
-	if err := makeDir(string(d)); err != nil {
+	if err := MakeDir(string(d)); err != nil {
 		return nil, err
 	}
 	lock := flock.New(string(d), flock.SetFlag(os.O_RDONLY))
@@ -39,13 +39,13 @@ func (d osFS) Lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// makeDir is os.MkdirAll, but the new folders survive a power cut.
-func makeDir(path string) error {
+// MakeDir is os.MkdirAll, but the new folders survive a power cut.
+func MakeDir(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(path)
-	if err := makeDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

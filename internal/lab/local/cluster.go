@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -168,7 +169,7 @@ func (c *Cluster) create() (config.Cluster, error) {
 			return config.Cluster{}, err
 		}
 	}
-	return config.Create(c.Dir, spec)
+	return config.Create(c.Dir, spec, datadir.FormatAll)
 }
 
 func (c *Cluster) reclaimPorts() error {

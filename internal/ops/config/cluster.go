@@ -120,10 +120,18 @@ func (c Cluster) Authority() (*pki.Authority, error) {
 	return authority.For(c.ID), owns(file, authority.Cluster(), c.AuthorityID())
 }
 
-// Admin loads the operator's credential.
+// Admin loads the operator's credential. A folder that lacks it, as one restored
+// from a backup may, has its authority issue one that is kept only in memory.
 func (c Cluster) Admin() (*pki.Credential, error) {
 	file := filepath.Join(c.Dir, AdminFile)
 	credential, err := pki.Load(file)
+	if errors.Is(err, os.ErrNotExist) {
+		authority, missing := c.Authority()
+		if missing != nil {
+			return nil, errors.Join(err, missing)
+		}
+		return authority.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
+	}
 	if err != nil {
 		return nil, err
 	}

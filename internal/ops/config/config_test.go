@@ -38,7 +38,14 @@ func create(t *testing.T) Cluster {
 	if err := spec.Place([]string{"r0", "r1", "2001:db8::2", "127.0.0.1", "localhost"}, []string{"e0"}, 2, DefaultBasePort); err != nil {
 		t.Fatal(err)
 	}
-	return must(Create(filepath.Join(t.TempDir(), "grid"), spec))
+	return must(Create(filepath.Join(t.TempDir(), "grid"), spec, makeDataFolders))
+}
+
+func makeDataFolders(c Cluster) (err error) {
+	for i := range c.Replicas {
+		err = errors.Join(err, os.Mkdir(c.DataDir(i), folderMode))
+	}
+	return err
 }
 
 func TestCreateMakesFoldersThatLoad(t *testing.T) {
@@ -74,7 +81,7 @@ func TestSecretsStayPrivateAndWithTheOperator(t *testing.T) {
 func TestCreateOverwritesNothing(t *testing.T) {
 	c := create(t)
 	spec := Spec{Replicas: c.Replicas, Edges: c.Edges}
-	_, err := Create(c.Dir, spec)
+	_, err := Create(c.Dir, spec, makeDataFolders)
 	wantError(t, err, "already exists")
 	must(c.Authority())
 
@@ -82,7 +89,7 @@ func TestCreateOverwritesNothing(t *testing.T) {
 	if err := os.Rename(c.ReplicaDir(3), filepath.Join(dir, "replica-3")); err != nil {
 		t.Fatal(err)
 	}
-	_, err = Create(dir, spec)
+	_, err = Create(dir, spec, makeDataFolders)
 	wantError(t, err, "replica-3 already exists")
 	if left := must(os.ReadDir(dir)); len(left) != 1 || must(LoadReplica(filepath.Join(dir, "replica-3"))).Cluster != c.ID {
 		t.Errorf("the failed attempt left %v", left)

@@ -11,7 +11,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/replica/store"
 )
 
 // A Spec describes a cluster to be made. Zero values mean the defaults.
@@ -25,8 +24,9 @@ type Spec struct {
 }
 
 // Create makes a new cluster in dir: its authority, the operator's credential
-// and every node's folder. It overwrites nothing, and undoes its work if it fails.
-func Create(dir string, spec Spec) (Cluster, error) {
+// and every node's folder. fill makes the data folders. Create overwrites nothing,
+// and undoes its work if it fails.
+func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 	authority, err := pki.NewAuthority(spec.DrillOnly)
 	if err != nil {
 		return Cluster{}, err
@@ -41,7 +41,7 @@ func Create(dir string, spec Spec) (Cluster, error) {
 		Edges:      spec.Edges,
 		Dir:        dir,
 	}
-	return c.create(authority, Cluster.formatAll)
+	return c.create(authority, []byte(registerStart), fill)
 }
 
 // CreateSuccessor makes, in dir, a cluster with a new id and c's authority,
@@ -51,12 +51,16 @@ func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error)
 	if err != nil {
 		return Cluster{}, err
 	}
+	register, err := os.ReadFile(c.authorityFile(registerFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return Cluster{}, err
+	}
 	c.Dir, c.Origin = dir, new(c.AuthorityID())
 	rand.Read(c.ID[:])
-	return c.create(authority.For(c.ID), fill)
+	return c.create(authority.For(c.ID), register, fill)
 }
 
-func (c Cluster) create(authority *pki.Authority, fill func(Cluster) error) (Cluster, error) {
+func (c Cluster) create(authority *pki.Authority, register []byte, fill func(Cluster) error) (Cluster, error) {
 	if err := c.Validate(); err != nil {
 		return Cluster{}, err
 	}
@@ -65,7 +69,7 @@ func (c Cluster) create(authority *pki.Authority, fill func(Cluster) error) (Clu
 		err = fill(c)
 	}
 	if err == nil {
-		err = c.populate(authority)
+		err = c.populate(authority, register)
 	}
 	if err != nil {
 		for _, path := range made {
@@ -87,7 +91,7 @@ func (c Cluster) claimFolders() (made []string, err error) {
 			return nil, inUse(filepath.Join(c.Dir, name))
 		}
 	}
-	if err := os.MkdirAll(c.Dir, folderMode); err != nil {
+	if err := vfs.MakeDir(c.Dir); err != nil {
 		return nil, err
 	}
 	folders := []string{c.authorityFile("")}
@@ -108,7 +112,7 @@ func (c Cluster) claimFolders() (made []string, err error) {
 	return append(made, filepath.Join(c.Dir, AdminFile)), nil
 }
 
-func (c Cluster) populate(authority *pki.Authority) error {
+func (c Cluster) populate(authority *pki.Authority, register []byte) error {
 	var key TicketKey
 	rand.Read(key[:])
 	keyText, _ := key.MarshalText()
@@ -116,6 +120,7 @@ func (c Cluster) populate(authority *pki.Authority) error {
 		WritePrivate(c.authorityFile(authorityKeyFile), authority.PEM()),
 		WritePrivate(c.authorityFile(authorityCertFile), authority.CertificatePEM()),
 		WritePrivate(c.authorityFile(ticketKeyFile), append(keyText, '\n')),
+		WritePrivate(c.authorityFile(registerFile), register),
 	)
 	for i := range c.Replicas {
 		err = errors.Join(err, c.replica(i).Save())
@@ -132,19 +137,6 @@ func (c Cluster) populate(authority *pki.Authority) error {
 		}
 	}
 	return c.Save() // last, so that a folder with a cluster.toml is complete
-}
-
-func (c Cluster) formatAll() (err error) {
-	for i := range c.Replicas {
-		err = errors.Join(err, c.FormatData(i))
-	}
-	return err
-}
-
-// FormatData gives a replica of a new cluster the data folder that lets it
-// start the cluster. An empty folder never does.
-func (c Cluster) FormatData(index int) error {
-	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index})
 }
 
 func (c Cluster) replica(index int) Replica {

@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"corvale.example/harrowgate/internal/base/textfile"
+	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // Format is the version of the configuration files that this build reads and writes.
@@ -98,7 +99,7 @@ func save(file string, value validator) error {
 }
 
 // WritePrivate replaces file, whole or not at all, with one that only its owner
-// can read, whatever the mode of the old one.
+// can read, whatever the mode of the old one. The result survives a power cut.
 func WritePrivate(file string, data []byte) error {
 	pending, err := renameio.NewPendingFile(file, renameio.WithStaticPermissions(fileMode), renameio.WithTempDir(filepath.Dir(file)))
 	if err != nil {
@@ -106,6 +107,9 @@ func WritePrivate(file string, data []byte) error {
 	}
 	if _, err = pending.Write(data); err == nil {
 		err = pending.CloseAtomicallyReplace()
+	}
+	if err == nil {
+		err = vfs.OS(filepath.Dir(file)).SyncDir()
 	}
 	return errors.Join(err, pending.Cleanup())
 }

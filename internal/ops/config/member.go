@@ -2,10 +2,10 @@ package config
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -58,7 +58,7 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 		return nil, err
 	}
 	file := c.CredentialPath(name)
-	if err := os.MkdirAll(filepath.Dir(file), folderMode); err != nil {
+	if err := vfs.MakeDir(filepath.Dir(file)); err != nil {
 		return nil, err
 	}
 	return credential, WritePrivate(file, credential.PEM())

@@ -16,6 +16,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -65,7 +66,7 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 // starts. So it does not start, blank, if the salvaged folder goes astray.
 func formatJustEnough(c config.Cluster, index int) (err error) {
 	for i := 1; i <= len(c.Replicas)/2; i++ {
-		err = errors.Join(err, c.FormatData((index+i)%len(c.Replicas)))
+		err = errors.Join(err, datadir.Format(c, (index+i)%len(c.Replicas)))
 	}
 	return err
 }
@@ -80,7 +81,7 @@ func carryOver(from string, id store.Identity, c config.Cluster) (report Report,
 	if found.Head.Op == 0 {
 		return report, errors.New("it holds no usable checkpoint or log")
 	}
-	if err := c.FormatData(id.Replica); err != nil {
+	if err := datadir.Format(c, id.Replica); err != nil {
 		return report, err
 	}
 	target, _, err := store.Open(vfs.OS(c.DataDir(id.Replica)), store.Identity{Cluster: c.ID, Replica: id.Replica}, options)

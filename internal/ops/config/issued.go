@@ -1,0 +1,124 @@
+package config
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// The register lists the certificates that "credential issue" has written, oldest
+// first. It lies beside the authority's key, so that it goes wherever that does.
+// Each line is a name, a tab and a [Grant] as JSON. A name holds no tab.
+const (
+	registerFile = "issued.txt"
+	// registerStart begins a register that is as old as its authority.
+	registerStart = "# Every credential that this authority has issued.\n"
+)
+
+// A Grant is what one certificate allows.
+type Grant struct {
+	Name     string   `json:"-"`
+	Role     pki.Role `json:"role"`
+	Topics   []string `json:"topics"` // none means every topic
+	Priority bool     `json:"priority"`
+	Issued   uint64   `json:"issued"` // Unix nanoseconds
+	Lifetime Duration `json:"lifetime"`
+}
+
+// GrantOf describes a credential.
+func GrantOf(c *pki.Credential) Grant {
+	// A certificate's end is cut to a whole second.
+	lifetime := c.Expires.Sub(time.Unix(0, int64(c.Issued)).Truncate(time.Second))
+	return Grant{c.Name, c.Role, c.Topics, c.Priority, c.Issued, Duration{max(lifetime, time.Second)}}
+}
+
+// Expired reports whether the certificate has ended.
+func (g Grant) Expired() bool { return time.Since(time.Unix(0, int64(g.Issued))) > g.Lifetime.Duration }
+
+// A Register is what the cluster's folder knows of some names.
+type Register struct {
+	Grants map[string][]Grant // by name, oldest first
+	// Complete is false if certificates may have been issued that it lacks: the
+	// authority is older than its register, or is not in this folder.
+	Complete bool
+}
+
+// Register reads the grants of these names.
+func (c Cluster) Register(names []string) (Register, error) {
+	r := Register{Grants: make(map[string][]Grant, len(names))}
+	for _, name := range names {
+		r.Grants[name] = nil
+	}
+	file, err := os.Open(c.authorityFile(registerFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return r, err
+	}
+	defer func() { _ = file.Close() }()
+	lines := bufio.NewReaderSize(file, 1<<20)
+	for number := 1; ; number++ {
+		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) {
+			return r, nil // a line without its end was never reported as written
+		} else if err != nil {
+			return r, fmt.Errorf("%s: line %d: %w", file.Name(), number, err)
+		}
+		r.Complete = r.Complete || number == 1 && string(line) == registerStart
+		name, text, _ := bytes.Cut(line, []byte("\t"))
+		if grants, wanted := r.Grants[string(name)]; wanted {
+			g := Grant{Name: string(name)}
+			if err := json.Unmarshal(text, &g); err != nil {
+				return r, fmt.Errorf("%s: line %d is damaged; mend or remove it: %w", file.Name(), number, err)
+			}
+			r.Grants[g.Name] = append(grants, g)
+		}
+	}
+}
+
+// Record adds grants to the register, durably.
+func (c Cluster) Record(grants []Grant) (err error) {
+	lock := flock.New(c.authorityFile(registerFile), flock.SetPermissions(fileMode))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Unlock()) }()
+	file, err := os.OpenFile(lock.Path(), os.O_RDWR|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := dropUnfinishedLine(file); err != nil {
+		return err
+	}
+	out := bufio.NewWriter(file)
+	for _, g := range grants {
+		text, _ := json.Marshal(g)
+		fmt.Fprintf(out, "%s\t%s\n", g.Name, text)
+	}
+	return errors.Join(out.Flush(), file.Sync(), vfs.OS(c.authorityFile("")).SyncDir())
+}
+
+// dropUnfinishedLine removes what a crash or a full disk left of an append.
+func dropUnfinishedLine(file *os.File) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	tail := make([]byte, min(size, 64<<10)) // longer than any line
+	start := size - int64(len(tail))
+	if _, err := file.ReadAt(tail, start); err != nil {
+		return err
+	}
+	return file.Truncate(start + int64(bytes.LastIndexByte(tail, '\n')+1))
+}
