@@ -34,7 +34,8 @@ func injectFaults(replica config.Replica, options *replicaserver.Options) error 
 	if err != nil {
 		return err
 	}
-	options.FS, options.Dial, options.WrapLink = disk, injector.Network.Dial, injector.Network.WrapLink
+	options.FS, options.Dial = disk, injector.Network.Dial
+	options.WrapLink, options.WrapPeer = injector.Network.WrapLink, injector.Network.WrapPeer
 	go func() { // ends with the process, or with the drill
 		if err := injector.Serve(); err != nil {
 			options.Logger.Error("lost the drill's orders", "error", err)

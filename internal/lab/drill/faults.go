@@ -33,7 +33,7 @@ func (p *Plan) fault(e *scenario.Event, target string) record.Fault {
 // needsInjection reports whether any event takes more than signals and file copies.
 func (p *Plan) needsInjection() bool {
 	return slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool {
-		return e.Action == scenario.PowerLoss || e.Action == scenario.Partition || e.Action == scenario.Deafen
+		return slices.Contains([]scenario.Action{scenario.PowerLoss, scenario.Partition, scenario.Deafen, scenario.Cap, scenario.SlowDisk}, e.Action)
 	})
 }
 
@@ -119,7 +119,7 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 	fault := s.plan.fault(e, strings.Join(names, ", "))
 	fault.At = time.Since(s.start).Round(time.Millisecond).Seconds()
 	s.faults = append(s.faults, fault)
-	if fault.Forever && e.On == scenario.OnReplicas {
+	if slowed := e.Action == scenario.Slow || e.Rate+e.StreamRate > 0; fault.Forever && e.On == scenario.OnReplicas && !slowed {
 		s.gone = append(s.gone, targets...)
 	}
 	group.Go(func() error {
@@ -160,6 +160,13 @@ func (s *saboteur) strike(ctx context.Context, e *scenario.Event, i int) error {
 	switch e.Action {
 	case scenario.Pause:
 		err, undo = v.pause(1), func() error { return v.pause(-1) }
+	case scenario.Slow:
+		stop := v.node.Slow(e.Factor)
+		undo = func() error { stop(); return nil }
+	case scenario.Cap:
+		err, undo = v.node.Cap(e.Rate, e.StreamRate), func() error { return v.node.Cap(0, 0) }
+	case scenario.SlowDisk:
+		err, undo = v.replica.SlowDisk(e.Rate), func() error { return v.replica.SlowDisk(0) }
 	case scenario.PowerLoss:
 		err = v.takeDown(v.replica.PowerLoss, nil)
 	case scenario.Restart:

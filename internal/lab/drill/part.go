@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/drill/audit"
 	"corvale.example/harrowgate/internal/lab/drill/fleet"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/observe"
@@ -176,6 +177,7 @@ func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Ti
 	r := p.record(cluster, start)
 	r.Observer = observer.Finish(ctx, observer.Unreachable())
 	r.Observer.Faults, r.Observer.CPU = faults, cpuTime()
+	audit.Thin(r.Observer, p.Scenario, audit.MarkBudget)
 	return r, ctx.Err()
 }
 

@@ -25,6 +25,11 @@ type Settings struct {
 	DeafToEdges bool     // this replica cannot hear edges
 	StallDisk   bool     // writes and syncs hang
 	FullDisk    bool     // whatever needs new space fails with ENOSPC
+
+	// Limits in bytes a second, or 0 for none. The first two hold each way.
+	Rate       int64 // of all connections with other nodes together
+	StreamRate int64 // of each of them
+	DiskRate   int64 // of writes
 }
 
 // Order is one message from the harness.

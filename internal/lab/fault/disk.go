@@ -16,7 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// Disk is a real folder that can stall, fill up, fail a sync and lose power.
+// Disk is a real folder that can slow down, stall, fill up, fail a sync and lose power.
 // Changes go straight through, so SIGKILL keeps them as it should; the Disk
 // remembers how to undo each one until it has been synced.
 type Disk struct {
@@ -26,6 +26,8 @@ type Disk struct {
 	stall    gate
 	full     atomic.Bool
 	failSync atomic.Bool
+	rate     atomic.Int64 // bytes a second
+	writes   pace
 
 	// power is read-locked for every change. A power loss locks it for good.
 	power sync.RWMutex
@@ -55,6 +57,7 @@ func NewDisk(path string) (*Disk, error) {
 func (d *Disk) apply(o Order) {
 	d.stall.set(o.Settings.StallDisk)
 	d.full.Store(o.Settings.FullDisk)
+	d.rate.Store(o.Settings.DiskRate)
 	if o.FailSync {
 		d.failSync.Store(true)
 	}

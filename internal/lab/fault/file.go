@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
@@ -122,6 +123,7 @@ func (f *file) contents(from, to int64) ([]byte, error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
+	time.Sleep(f.disk.writes.take(len(p), f.disk.rate.Load()))
 	err = f.edit(edit{offset: offset, end: offset + int64(len(p))}, func() error {
 		n, err = f.File.WriteAt(p, offset)
 		return err

@@ -12,6 +12,7 @@ import (
 // directions; a harness tells every replica about every cut.
 type Network struct {
 	edges path
+	caps  bandwidth
 
 	mu       sync.Mutex
 	settings Settings
@@ -22,6 +23,8 @@ func (n *Network) apply(s Settings) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.settings = s
+	n.caps.total.Store(s.Rate)
+	n.caps.stream.Store(s.StreamRate)
 	n.edges.out.set(s.MuteEdges)
 	n.edges.in.set(s.DeafToEdges)
 	for addr, p := range n.peers {
@@ -64,15 +67,20 @@ func (n *Network) Dial(ctx context.Context, network, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return newConn(c, p), nil
+	return newConn(n.caps.wrap(c), p), nil
 }
 
 // WrapLink wraps the listener that edges connect to.
-func (n *Network) WrapLink(l net.Listener) net.Listener { return listener{l, &n.edges} }
+func (n *Network) WrapLink(l net.Listener) net.Listener {
+	return listener{l, func(c net.Conn) net.Conn { return newConn(n.caps.wrap(c), &n.edges) }}
+}
+
+// WrapPeer wraps the listener that other replicas connect to.
+func (n *Network) WrapPeer(l net.Listener) net.Listener { return listener{l, n.caps.wrap} }
 
 type listener struct {
 	net.Listener
-	path *path
+	wrap func(net.Conn) net.Conn
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -80,5 +88,5 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConn(c, l.path), nil
+	return l.wrap(c), nil
 }

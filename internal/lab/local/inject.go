@@ -11,35 +11,35 @@ import (
 
 var errNoInjection = errors.New("this fault needs a cluster started with Options.Faults")
 
-// order changes the faults in force at a replica. They outlast its restarts,
+// order changes the faults in force at a node. They outlast its restarts,
 // and a frozen process obeys when it wakes.
-func (r *Replica) order(change func(*fault.Order)) error {
-	if !r.injected {
+func (n *Node) order(change func(*fault.Order)) error {
+	if !n.injected {
 		return errNoInjection
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	o := fault.Order{Settings: r.faults}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	o := fault.Order{Settings: n.faults}
 	change(&o)
-	r.faults = o.Settings
-	if !r.process.running() || r.state == dark {
+	n.faults = o.Settings
+	if !n.process.running() || n.state == dark {
 		return nil
 	}
 	if o.FailSync {
-		r.process.expected.Store(true)
+		n.process.expected.Store(true)
 	}
-	if err := r.control.send(o); err != nil {
+	if err := n.control.send(o); err != nil {
 		return err
 	}
 	if o.PowerLoss {
-		r.process.signal(syscall.SIGCONT)
-		r.state = dark
-		defer r.process.signal(syscall.SIGSTOP)
+		n.process.signal(syscall.SIGCONT)
+		n.state = dark
+		defer n.process.signal(syscall.SIGSTOP)
 	}
-	if r.state == paused {
+	if n.state == paused {
 		return nil
 	}
-	return r.control.await()
+	return n.control.await()
 }
 
 // PowerLoss takes the replica down. Its unsynced writes are dropped or torn,

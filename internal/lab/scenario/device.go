@@ -136,7 +136,7 @@ func (d *Device) NextTick() (at float64, writes int) {
 		} else {
 			at = d.last + exponential(g.Interval, draw.unit(0))
 		}
-		if at >= d.s.Duration {
+		if at >= d.s.Duration || g.Holder {
 			return math.Inf(1), 0
 		}
 		d.tick, d.last = d.tick+1, at

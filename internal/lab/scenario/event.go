@@ -22,7 +22,7 @@ const (
 	Surge      Action = "surge"
 )
 
-// Actions on replicas. An edge accepts Kill, Restart and Pause.
+// Actions on replicas. An edge accepts Kill, Restart, Pause, Slow and Cap.
 const (
 	Kill      Action = "kill"
 	PowerLoss Action = "power_loss"
@@ -32,6 +32,9 @@ const (
 	Deafen    Action = "deafen"
 	Wipe      Action = "wipe"
 	OldDisk   Action = "old_disk"
+	Slow      Action = "slow"
+	Cap       Action = "cap"
+	SlowDisk  Action = "slow_disk"
 )
 
 // TargetKind is the sort of thing that an event acts on.
@@ -48,8 +51,8 @@ const (
 var actionsOn = map[TargetKind][]Action{
 	OnGroup:    {Outage, Disconnect, Reboot, Reset, Vanish, Reregister, Clone, Surge},
 	OnConsumer: {Outage, Reboot},
-	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk},
-	OnEdges:    {Kill, Restart, Pause},
+	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk},
+	OnEdges:    {Kill, Restart, Pause, Slow, Cap},
 }
 
 // Event is something that happens to a group, a consumer, some replicas or some edges.
@@ -64,6 +67,8 @@ type Event struct {
 	Every     float64 // 0 if it happens once
 	Factor    float64
 	Age       float64
+	// In bytes a second, or 0 for no limit.
+	Rate, StreamRate int64
 }
 
 // OnCluster reports whether the event acts on replicas or edges.

@@ -22,6 +22,8 @@ const (
 	IdentityBytes = 16
 )
 
+var aRate = bounds{lo: 1000, hi: 1e12}
+
 // Parse reads a scenario file's text. An error names the table and the key at fault.
 func Parse(text []byte) (*Scenario, error) {
 	var values map[string]any
@@ -95,6 +97,8 @@ func (s *Scenario) parseName(t *table) string {
 func (s *Scenario) parseGroup(t *table) Group {
 	defer t.done()
 	t.require("count")
+	kind := t.text("kind", "reading", "command", "holder")
+	t.onlyIf(kind != "holder", "backlog", "groups that write")
 	g := Group{
 		Name:     s.parseName(t),
 		Count:    int(t.number("count", 1, integers(1, maxCount))),
@@ -104,7 +108,8 @@ func (s *Scenario) parseGroup(t *table) Group {
 		Interval: t.number("interval", 2, aLength),
 		Burst:    t.number("burst", 1, aMultiplier),
 		Skew:     t.number("skew", 1, bounds{lo: 1, hi: 1e18}),
-		Command:  t.text("kind", "reading", "command") == "command",
+		Command:  kind == "command",
+		Holder:   kind == "holder",
 		Depth:    int(t.number("depth", 1, integers(1, maxCount))),
 		Link: Link{
 			RTT:       t.span("rtt", aTime),
@@ -174,6 +179,9 @@ func (s *Scenario) parseEvent(t *table) Event {
 	if !slices.Contains(actionsOn[e.On], e.Action) {
 		t.fail("action", "%q is not one of the %s actions, %q", e.Action, e.On, actionsOn[e.On])
 	}
+	if e.On == OnGroup && s.Groups[e.Index].Holder && e.Action == Clone {
+		t.fail("action", "a holder cannot be cloned")
+	}
 	if e.On == OnGroup {
 		e.At, e.Length = t.span("at", aTime), t.span("length", aTime)
 	} else {
@@ -186,11 +194,22 @@ func (s *Scenario) parseEvent(t *table) Event {
 	}
 	t.onlyIf(e.On == OnGroup, "fraction", "groups")
 	t.onlyIf(e.On == OnGroup && e.Action != Clone && e.Action != Vanish, "every", "groups, and not for clone or vanish")
-	t.onlyIf(e.Action == Surge, "factor", "surge")
+	t.onlyIf(e.Action == Surge || e.Action == Slow, "factor", "surge and slow")
+	t.onlyIf(e.Action == Cap || e.Action == SlowDisk, "rate", "cap and slow_disk")
+	t.onlyIf(e.Action == Cap, "stream_rate", "cap")
 	t.onlyIf(e.Action == OldDisk, "age", "old_disk")
 	e.Fraction = t.number("fraction", 1, aChance)
 	e.Every = t.number("every", 0, aLength)
-	e.Factor = t.number("factor", 1, aFactor)
+	factors := aFactor
+	if e.Action == Slow {
+		t.require("factor")
+		factors = bounds{hi: 1, above: true}
+	}
+	e.Factor = t.number("factor", 1, factors)
+	e.Rate, e.StreamRate = int64(t.number("rate", 0, aRate)), int64(t.number("stream_rate", 0, aRate))
+	if (e.Action == Cap || e.Action == SlowDisk) && e.Rate+e.StreamRate == 0 {
+		t.fail("rate", "is required")
+	}
 	e.Age = t.number("age", 0, aTime)
 	return e
 }

@@ -37,6 +37,7 @@ type Group struct {
 	Burst    float64
 	Skew     float64
 	Command  bool // kind = "command"
+	Holder   bool // kind = "holder"
 	Topics   []string
 	Payload  []Range
 	Depth    int

@@ -46,6 +46,7 @@ type Options struct {
 	FS       vfs.FS
 	Dial     func(ctx context.Context, network, address string) (net.Conn, error) // to peers
 	WrapLink func(net.Listener) net.Listener                                      // from edges
+	WrapPeer func(net.Listener) net.Listener                                      // from peers
 }
 
 type server struct {
@@ -90,6 +91,9 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	l, err := listen(ctx, cfg.Listen, options.WrapLink)
 	if err != nil {
 		return errors.Join(err, disk.Close())
+	}
+	if options.WrapPeer != nil {
+		l.peer = options.WrapPeer(l.peer)
 	}
 	s := newServer(cfg, options)
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,

@@ -87,7 +87,7 @@ func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.S
 func outOfReach(set *record.Set, d *record.Device, stored *record.Stored, n uint64, replied bool) bool {
 	o := set.Observer
 	cutShort := o.Unread > 0 || o.NoPrimary || set.ShardsEnded > set.ObserverEnded
-	return cutShort && n >= uint64(len(stored.Marks)) && (!replied || d.LastCommit > o.End-o.Unread)
+	return cutShort && n >= extent(stored) && (!replied || d.LastCommit > o.End-o.Unread)
 }
 
 func checkDevice(found *record.Findings, set *record.Set, d record.Device, stored record.Stored) {
@@ -95,11 +95,8 @@ func checkDevice(found *record.Findings, set *record.Set, d record.Device, store
 	var marks uint64
 	complete, onlyReplied := true, true
 	exceptions := d.Exceptions
-	for n := range max(d.Writes, uint64(len(stored.Marks))) {
-		var mark byte
-		if n < uint64(len(stored.Marks)) {
-			mark = stored.Marks[n]
-		}
+	for n := range max(d.Writes, extent(&stored)) {
+		mark := markOf(&stored, n)
 		if len(exceptions) > 0 && n >= exceptions[0].From+exceptions[0].Count {
 			exceptions = exceptions[1:]
 		}
@@ -129,7 +126,8 @@ func checkDevice(found *record.Findings, set *record.Set, d record.Device, store
 	}
 	// A record whose writer got no reply is in the observer's digest and not in the shard's.
 	// The marks are weaker, but can be summed over exactly the writes that had replies.
-	if complete && (marks != d.Marks || onlyReplied && stored.Replies != d.Replies) {
+	thinned := stored.Count > 0
+	if complete && (!thinned && marks != d.Marks || onlyReplied && stored.Replies != d.Replies) {
 		found.Add(WrongReply, "a write of %s", s.Name(d.ID))
 	}
 }

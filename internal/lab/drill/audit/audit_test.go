@@ -69,6 +69,19 @@ func (w *world) readThrough(commit uint64) {
 	w.edit = func(s *record.Set) { s.Observer.Unread = s.Observer.End - commit }
 }
 
+func (w *world) down(replicas ...int) { w.edit = func(s *record.Set) { s.Observer.Down = replicas } }
+
+func (w *world) thin() { w.edit = func(s *record.Set) { Thin(s.Observer, w.s, 0) } }
+
+func outside(t *testing.T, text string) []record.Fault {
+	t.Helper()
+	f, err := record.ParseFault(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return []record.Fault{f}
+}
+
 // witnessed has the replicas read by witnesses, of which those in missing left no record.
 func (w *world) witnessed(t *testing.T, faults []record.Fault, missing ...int) {
 	before := w.edit
@@ -205,7 +218,7 @@ func TestPlantedViolations(t *testing.T) {
 		{"a replica never came back", Unfinished, func(w *world) { w.edit = func(s *record.Set) { s.Observer.Replicas[2].Through-- } }},
 		{"a replica was killed for good", "", func(w *world) {
 			w.edit = func(s *record.Set) {
-				s.Observer.Replicas[2].Through, s.Observer.Faults = 0, []record.Fault{{Forever: true}}
+				s.Observer.Replicas[2].Through, s.Observer.Faults = 0, []record.Fault{{What: "kill replica 2 (the primary)", Forever: true}}
 			}
 		}},
 		{"the witnesses agree", "", func(w *world) { w.witnessed(t, nil) }},
@@ -215,8 +228,19 @@ func TestPlantedViolations(t *testing.T) {
 			w.witnessed(t, nil, 0, 1, 2, 3)
 		}},
 		{"a witness's record is missing", Unfinished, func(w *world) { w.witnessed(t, nil, 3) }},
-		{"a fault excuses two witnesses", "", func(w *world) { w.witnessed(t, []record.Fault{{Outside: true}}, 1, 3) }},
-		{"no fault excuses three witnesses", Unfinished, func(w *world) { w.witnessed(t, []record.Fault{{Outside: true}}, 1, 2, 3) }},
+		{"a fault excuses the two that it names", "", func(w *world) { w.witnessed(t, outside(t, "9:replicas 1 and 3 lost"), 1, 3) }},
+		{"a fault excuses no other", Unfinished, func(w *world) { w.witnessed(t, outside(t, "9:replica 1 lost"), 1, 3) }},
+		{"a fault on an edge excuses none", Unfinished, func(w *world) { w.down(1, 3); w.witnessed(t, outside(t, "9:edge 1 lost"), 1, 3) }},
+		{"a fault that ended excuses none", Unfinished, func(w *world) { w.witnessed(t, outside(t, "5-9:replica 1 cut off"), 1) }},
+		{"a role excuses a replica that is down", "", func(w *world) { w.down(1); w.witnessed(t, outside(t, "9:primary lost"), 1) }},
+		{"a role excuses only one", Unfinished, func(w *world) { w.down(1, 3); w.witnessed(t, outside(t, "9:primary lost"), 1, 3) }},
+		{"a role excuses none that serves", Unfinished, func(w *world) { w.witnessed(t, outside(t, "9:primary lost"), 1) }},
+		{"no fault excuses three witnesses", Unfinished, func(w *world) { w.witnessed(t, outside(t, "9:replicas 1, 2, 3 lost"), 1, 2, 3) }},
+		{"a thinned record is whole", "", (*world).thin},
+		{"a thinned record lacks a write", Lost, func(w *world) { w.dropLast(); w.thin() }},
+		{"a thinned record has a rejected write", RejectedRan, func(w *world) { w.outcomes[write{2, 5}] = record.Rejected; w.thin() }},
+		{"a thinned record has another reply", WrongReply, func(w *world) { w.replies[last] = Reply{}; w.thin() }},
+		{"a thinned record has a write too many", Phantom, func(w *world) { w.run(0, 10); w.thin() }},
 		{"a witness fell behind retention", Unfinished, func(w *world) {
 			w.edit = func(s *record.Set) { s.Observer.Replicas[4].Skipped = [][2]uint64{{0, 20_000}} }
 			w.witnessed(t, nil)

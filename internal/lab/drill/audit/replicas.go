@@ -62,12 +62,29 @@ func checkReplicas(found *record.Findings, o *record.Observer) {
 			}
 		}
 	}
-	// A fault that may never have been undone excuses a minority.
-	unread := Unread(o)
-	excused := slices.ContainsFunc(o.Faults, func(f record.Fault) bool { return f.Forever || f.Outside })
-	if len(unread) > 0 && (!excused || len(unread) > len(o.Replicas)/2) {
+	if unread := Unread(o); len(unread) > len(o.Replicas)/2 {
 		found.Add(Unfinished, "replicas %v could not be read through commit %d", unread, o.End)
+	} else if left := unexcused(o, unread); len(left) > 0 {
+		found.Add(Unfinished, "replicas %v could not be read through commit %d, and no fault that lasted names them", left, o.End)
 	}
+}
+
+// unexcused takes from the unread replicas those that were lost to a fault. A fault that gives
+// only a role, such as "the primary", accounts for one replica that was down at the end.
+func unexcused(o *record.Observer, unread []int) []int {
+	spare := 0
+	for _, f := range o.Faults {
+		numbered, byRole := f.Lost()
+		spare += byRole
+		unread = slices.DeleteFunc(unread, func(i int) bool { return slices.Contains(numbered, i) })
+	}
+	return slices.DeleteFunc(unread, func(i int) bool {
+		if spare == 0 || !slices.Contains(o.Down, i) {
+			return false
+		}
+		spare--
+		return true
+	})
 }
 
 // Unread lists the replicas that were not read to the end. So is one that served throughout,

@@ -115,6 +115,10 @@ func (g *gateway) powerOn() {
 	if g.off--; g.off > 0 {
 		return
 	}
+	if g.group.Holder {
+		g.stopHolder = g.hold()
+		return
+	}
 	config := client.Config{Window: min(g.group.Depth, wire.MaxWindow)}
 	// Only a reboot reads an outbox, so the other gateways are spared its cost.
 	if slices.ContainsFunc(g.device.Occurrences, func(o scenario.Occurrence) bool { return o.Action == scenario.Reboot }) {
@@ -132,6 +136,10 @@ func (g *gateway) powerOn() {
 }
 
 func (g *gateway) powerOff() {
+	if g.stopHolder != nil {
+		g.link.Silence()
+		g.stopHolder()
+	}
 	g.mu.Lock()
 	c := g.client
 	g.client = nil

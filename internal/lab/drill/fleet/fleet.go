@@ -60,9 +60,13 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 	return shard, issuing.Wait()
 }
 
+func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
+	l.Attach(&pacedTransport{shard: shard, TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}})
+}
+
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.
 func (shard *Shard) connect(l *link.Link, credential *tls.Config, config client.Config) *client.Client {
-	l.Attach(&pacedTransport{shard: shard, TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}})
+	shard.attach(l, credential)
 	config.Edges, config.Transport = shard.edges, l
 	c, err := client.New(config)
 	if err != nil {

@@ -29,6 +29,7 @@ type gateway struct {
 	off, down  int           // how many occurrences keep it so
 	outbox     client.Outbox // changed only while there is no client
 	spareLinks []*link.Link  // of throwaway clients
+	stopHolder func()        // set while a holder is on
 
 	mu       sync.Mutex
 	client   *client.Client // nil while it is off
@@ -52,7 +53,11 @@ type due struct {
 
 func newGateway(shard *Shard, d *scenario.Device) *gateway {
 	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
-	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, newTap(shard, d).see), d.ID
+	watch := newTap(shard, d).see
+	if g.group.Holder { // it checks its own lease, which only keep-alives renew
+		watch = func([]byte) {}
+	}
+	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, watch), d.ID
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g

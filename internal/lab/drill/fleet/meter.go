@@ -27,10 +27,18 @@ func newMeter(s *scenario.Scenario, index, of int) meter {
 func (m *meter) write(group int, due, acked, ready, waitingSince time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.result.Acked.Add(acked)
 	record.Grow(&m.result.Seconds, int(acked/time.Second)).Acked++
 	m.latency(group, due, acked-due, acked-ready)
 	m.wait(group, waitingSince, acked)
+}
+
+// committed notes the commit number of an answer, as it comes from the socket.
+func (m *meter) committed(now time.Duration, commit uint64) {
+	if m.result.Index < record.FrontierShards {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.result.Frontier.Add(now, commit)
+	}
 }
 
 // failed notes a write that counts as infinitely slow. One that is pending has waited for ever.

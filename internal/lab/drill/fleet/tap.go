@@ -83,6 +83,7 @@ func (t *tap) answered(a *wire.Answer) {
 		if r.Result != wire.Applied && r.Result != wire.Replayed && r.Result != wire.AlreadyApplied {
 			continue
 		}
+		t.shard.meter.committed(t.shard.now(), r.Commit)
 		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: a.First + uint64(i)}
 		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
 			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))

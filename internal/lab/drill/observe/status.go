@@ -20,17 +20,18 @@ const (
 
 // monitor keeps what the replicas say of themselves.
 type monitor struct {
-	mu      sync.Mutex
-	before  admin.Counters
-	latest  []admin.Status
-	away    []bool // ever seen not serving
-	usage   []record.Process
-	primary admin.Status
-	commit  uint64
-	states  audit.States
-	table   record.Table
-	samples []record.Sample // one a second
-	changes []record.Change
+	mu        sync.Mutex
+	before    admin.Counters
+	latest    []admin.Status
+	away      []bool // ever seen not serving
+	usage     []record.Process
+	primary   admin.Status
+	commit    uint64
+	states    audit.States
+	table     record.Table
+	samples   []record.Sample // one a second
+	changes   []record.Change
+	sightings []sighting
 }
 
 func (m *monitor) begin(primary admin.Status, replicas int) {
@@ -43,6 +44,7 @@ func (m *monitor) begin(primary admin.Status, replicas int) {
 
 func (o *Observer) sample(ctx context.Context, replica int) {
 	for {
+		asked := o.now()
 		status, err := o.admin.ReplicaStatus(ctx, replica)
 		if ctx.Err() != nil {
 			return
@@ -50,7 +52,7 @@ func (o *Observer) sample(ctx context.Context, replica int) {
 		if err != nil {
 			status = admin.Status{Status: admin.Unreachable}
 		}
-		o.status.add(replica, status, max(0, o.now()))
+		o.status.add(replica, status, max(0, asked+o.now())/2)
 		_ = link.Sleep(ctx, sampleInterval)
 	}
 }
@@ -79,6 +81,7 @@ func (m *monitor) add(replica int, s admin.Status, now time.Duration) {
 		m.primary = s
 	}
 	m.commit = max(m.commit, s.Commit)
+	m.sightings = append(m.sightings, sighting{replica, now, s.Commit})
 	if s.Digest != "" { // it is unknown just after a checkpoint is loaded
 		m.states.Add(replica, s.Commit, s.Digest, s.Sessions)
 	}
@@ -168,5 +171,11 @@ func (o *Observer) Unreachable() []int {
 
 func (m *monitor) close(o *record.Observer) {
 	o.Table, o.Samples, o.Changes, o.Usage = m.table, m.samples, m.changes, m.usage
+	o.Lags = lags(m.sightings, len(m.latest))
+	for i, s := range m.latest {
+		if s.Status != admin.Normal {
+			o.Down = append(o.Down, i)
+		}
+	}
 	m.states.Close(o)
 }

@@ -23,3 +23,27 @@ func ParseFault(text string) (Fault, error) {
 	}
 	return Fault{At: at, Until: until, What: m[3], Outside: true}, nil
 }
+
+var (
+	byNumber = regexp.MustCompile(`(?i)\breplicas?[ -]?(\d(?:(?:, | and )\d)*)\b`)
+	byRole   = regexp.MustCompile(`(?i)\b(?:primary|backup)`)
+)
+
+// Lost reads from a fault's text which replicas it may have put out of reach for good: those that
+// it gives by number, or else how many it gives by role. A fault that has ended lost none.
+func (f Fault) Lost() (numbered []int, byRoleAlone int) {
+	if !f.Forever && (!f.Outside || f.Until > f.At) {
+		return nil, 0
+	}
+	for _, m := range byNumber.FindAllStringSubmatch(f.What, -1) {
+		for _, c := range m[1] {
+			if c >= '0' && c <= '9' {
+				numbered = append(numbered, int(c-'0'))
+			}
+		}
+	}
+	if numbered != nil {
+		return numbered, 0
+	}
+	return nil, len(byRole.FindAllString(f.What, -1))
+}

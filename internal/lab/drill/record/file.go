@@ -21,22 +21,15 @@ const Format = 1
 // Extension ends the name of a record's file.
 const Extension = ".json.gz"
 
-// maxBytes limits the JSON of one record. An observer's takes four bytes for every three writes.
+// maxBytes limits the JSON of one record.
 const maxBytes = 4 << 30
 
 // Encode gives the bytes of r's file.
 func (r *Record) Encode() ([]byte, error) {
 	r.Format = Format
-	level := gzip.DefaultCompression
-	if r.Observer != nil {
-		level = gzip.BestSpeed // it is large, and mostly random
-	}
 	var file bytes.Buffer
-	zipper, err := gzip.NewWriterLevel(&file, level)
-	if err != nil {
-		return nil, err
-	}
-	err = errors.Join(json.NewEncoder(zipper).Encode(r), zipper.Close())
+	zipper := gzip.NewWriter(&file)
+	err := errors.Join(json.NewEncoder(zipper).Encode(r), zipper.Close())
 	return file.Bytes(), err
 }
 

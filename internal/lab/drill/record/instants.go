@@ -2,8 +2,7 @@ package record
 
 import "time"
 
-// Instants is a set of milliseconds, one bit each. The union of the shards' sets shows
-// the gaps in which no gateway anywhere was acknowledged.
+// Instants is a set of milliseconds, one bit each.
 type Instants []byte
 
 // Add puts t's millisecond in the set.

@@ -44,7 +44,8 @@ type Shard struct {
 	Index, Of int
 	Groups    []Group
 	Devices   []Device
-	Acked     Instants
+	Frontier  Frontier
+	Acked     Instants `json:",omitempty"` // when acknowledgements arrived, in a record that has no Frontier
 	Seconds   []Second
 	Traffic   Traffic
 	Behind    Histogram // how late the shard's own timers ran
@@ -137,9 +138,11 @@ type Observer struct {
 	OutOfOrder uint64 // pairs of one device's consecutive writes to one topic
 	Table      Table
 	Samples    []Sample
-	Faults     []Fault   `json:",omitempty"`
-	Changes    []Change  `json:",omitempty"`
-	Usage      []Process `json:",omitempty"`
+	Lags       [][]time.Duration `json:",omitempty"` // by second and replica: the worst, or NotServing
+	Down       []int             `json:",omitempty"` // the replicas that were not serving at the end
+	Faults     []Fault           `json:",omitempty"`
+	Changes    []Change          `json:",omitempty"`
+	Usage      []Process         `json:",omitempty"`
 	Edges      int
 	CPU        time.Duration
 	Findings   Findings `json:",omitempty"`
@@ -152,6 +155,9 @@ type Witness struct {
 	Rereads    []Replica `json:",omitempty"`
 }
 
+// NotServing is the lag of a replica that did not report as serving.
+const NotServing time.Duration = -1
+
 // AnyReplica is the Index of a reading that moved between replicas.
 const AnyReplica = -1
 
@@ -159,7 +165,8 @@ const AnyReplica = -1
 type Stored struct {
 	ID      scenario.ID
 	Replies uint64 // the sum of the hashes of the replies that the records call for
-	Marks   []byte // by write number: the reply's mark, or 0 if there is no record
+	Marks   []byte `json:",omitempty"` // by write number: the reply's mark, or 0 if there is no record
+	Count   uint64 `json:",omitempty"` // in place of Marks: the writes from 0 up to this have records
 }
 
 // Sequence sums up some records and their order.

@@ -55,6 +55,21 @@ func TestLongestGapIsOfAllShards(t *testing.T) {
 	}
 }
 
+// Nothing is committed from 100 to 900 ms. A slow path brings older answers throughout.
+func TestLateAnswersDoNotHideAGap(t *testing.T) {
+	const ms = time.Millisecond
+	var quick, slow Frontier
+	for at := range 1000 {
+		if at <= 100 || at >= 900 {
+			quick.Add(time.Duration(at)*ms, uint64(1000+at))
+		}
+		slow.Add(time.Duration(at)*ms, uint64(1+at))
+	}
+	if at, length := Progress([]Frontier{slow, quick}, time.Second).LongestGap(0, time.Second, time.Second); at != 100*ms || length != 800*ms {
+		t.Errorf("a gap of %v at %v", length, at)
+	}
+}
+
 func zip(text string) []byte {
 	var b bytes.Buffer
 	w := gzip.NewWriter(&b)

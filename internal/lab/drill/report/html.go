@@ -98,6 +98,15 @@ func (r *Report) chart(title, class string, seconds int, limit float64, value fu
 	return c
 }
 
+func (s Second) worstLag() (worst float64) {
+	for _, lag := range s.Lag {
+		if !lag.infinite() {
+			worst = max(worst, float64(lag))
+		}
+	}
+	return worst
+}
+
 // HTML is the report as one page that needs no other file, script or network.
 func (r *Report) HTML() ([]byte, error) {
 	page, err := template.New("").Funcs(template.FuncMap{"number": number[uint64]}).Parse(pageText)
@@ -112,6 +121,7 @@ func (r *Report) HTML() ([]byte, error) {
 	}{r, []chart{
 		r.chart("Acknowledged writes a second", "rate", all, 0, func(s Second) float64 { return float64(s.Acked) }),
 		r.chart("p99 ready latency in ms, by the second in which writes fell due", "latency", due, 0, func(s Second) float64 { return float64(s.ReadyP99) }),
+		r.chart("Lag in ms of the serving replica that trails most", "latency", due, 0, Second.worstLag),
 		r.chart("Slots in use", "slots", all, float64(r.Table.Cap), func(s Second) float64 { return float64(s.Sessions) }),
 	}})
 	return b.Bytes(), err

@@ -20,7 +20,7 @@ func New(set *record.Set) *Report {
 	r := &Report{
 		Scenario: set.Run.Name, Overrides: set.Run.Overrides, Seed: s.Seed, Start: set.Run.Start,
 		Duration: s.Duration, Warmup: s.Warmup, Gateways: s.Gateways(), Replicas: len(o.Replicas), Edges: o.Edges,
-		Violations: audit.Check(set), OutOfOrder: o.OutOfOrder,
+		Violations: audit.Check(set), OutOfOrder: o.OutOfOrder, Unread: audit.Unread(o),
 		Table:  Table{Cap: s.TableCap, Peak: o.Table.Peak, Registrations: o.Table.Registrations, Evictions: o.Table.Evictions, Compared: o.Table.Compared},
 		Groups: map[string]*Group{}, Consumers: map[string]Consumer{},
 		Faults: append([]record.Fault{}, o.Faults...), Observed: append([]record.Change{}, o.Changes...), Processes: o.Usage,
@@ -39,6 +39,7 @@ func New(set *record.Set) *Report {
 	r.listEvents(s)
 	r.mergeTraffic(set)
 	r.mergeTimeline(set)
+	r.addLags(o)
 	r.addNotes(set)
 	return r
 }
@@ -117,10 +118,12 @@ func (r *Report) mergeTraffic(set *record.Set) {
 	var traffic record.Traffic
 	var behind record.Histogram
 	var acked record.Instants
+	var frontiers []record.Frontier
 	for _, shard := range set.Shards {
 		traffic.Add(shard.Traffic)
 		behind.Merge(&shard.Behind)
 		acked.Merge(shard.Acked)
+		frontiers = append(frontiers, shard.Frontier)
 		r.Runner.ShardCPU += shard.CPU.Seconds()
 	}
 	r.Runner.Shards, r.Runner.Behind, r.Runner.ObserverCPU = set.Shards[0].Of, quantiles(&behind), set.Observer.CPU.Seconds()
@@ -134,6 +137,7 @@ func (r *Report) mergeTraffic(set *record.Set) {
 	if r.Writes.Pending > 0 {
 		end = set.ShardsEnded
 	}
+	acked.Merge(record.Progress(frontiers, set.ShardsEnded))
 	at, gap := acked.LongestGap(scenario.Seconds(r.Warmup), duration, end)
 	r.LongestGap, r.LongestGapAt = millis(gap), at.Seconds()
 }
@@ -144,7 +148,8 @@ func (r *Report) mergeTimeline(set *record.Set) {
 		record.MergeSeconds(&sum, shard.Seconds)
 	}
 	r.Timeline = make([]Second, len(sum))
-	from, to := math.Ceil(r.Warmup), math.Floor(r.Duration)
+	from := math.Ceil(r.Warmup)
+	to := max(from+1, math.Floor(r.Duration))
 	for i := range sum {
 		r.Timeline[i] = Second{Acked: sum[i].Acked, ReadyP99: millis(sum[i].Ready.Quantile(0.99))}
 		if float64(i) >= from && float64(i) < to {
@@ -159,11 +164,27 @@ func (r *Report) mergeTimeline(set *record.Set) {
 	}
 }
 
+func (r *Report) addLags(o *record.Observer) {
+	for second, lags := range o.Lags[:min(len(o.Lags), len(r.Timeline))] {
+		for replica, lag := range lags {
+			if worst := record.Grow(&r.WorstLag, replica); lag == record.NotServing {
+				lag = record.Forever
+			} else if float64(second) >= r.Warmup {
+				*worst = max(*worst, millis(lag))
+			}
+			r.Timeline[second].Lag = append(r.Timeline[second].Lag, millis(lag))
+		}
+	}
+}
+
 // addNotes says what limits the worth of the figures or of the audit.
 func (r *Report) addNotes(set *record.Set) {
 	note := func(format string, args ...any) { r.Notes = append(r.Notes, fmt.Sprintf(format, args...)) }
-	if unread := audit.Unread(set.Observer); len(unread) > 0 {
-		note("Replicas %v were not read to the end.", unread)
+	if len(r.Unread) > 0 {
+		note("Replicas %v were not read to the end.", r.Unread)
+	}
+	if n := audit.Uncompared(set); n > 0 {
+		note("For %d gateways that missed a reply, the other replies were not compared with the records.", n)
 	}
 	for i, replica := range set.Observer.Replicas {
 		if s := replica.Skipped; len(s) > 0 {
@@ -184,7 +205,7 @@ func (r *Report) addNotes(set *record.Set) {
 	if r.Runner.Behind.P99 > millis(laggingRunner) {
 		note("The drill itself ran late (p99 %v), and the latencies include that.", r.Runner.Behind.P99)
 	}
-	if r.ArrivedPerSecond > 0 && r.ArrivedPerSecond < 0.9*r.AckedPerSecond {
-		note("Only %s acknowledgements a second arrived during the run; the rest came in the drain.", number(r.ArrivedPerSecond))
+	if r.ArrivedPerSecond < 0.9*r.AckedPerSecond {
+		note("The load was not carried: %s writes a second fell due, and the rest were acknowledged in the drain.", number(r.AckedPerSecond))
 	}
 }

@@ -35,6 +35,10 @@ type Report struct {
 	MessagesPerWrite float64 `json:"messages_per_write"`
 	BytesPerWrite    float64 `json:"bytes_per_write"`
 
+	// By replica. The worst lag is of the seconds after the warm-up in which the replica served.
+	WorstLag []Millis `json:"worst_replica_lag_ms,omitempty"`
+	Unread   []int    `json:"replicas_unread,omitempty"`
+
 	Table     Table               `json:"table"`
 	Clients   Clients             `json:"clients"`
 	Groups    map[string]*Group   `json:"groups"`
@@ -127,9 +131,10 @@ type Runner struct {
 
 // Second is one second of the run.
 type Second struct {
-	Acked    uint64 `json:"acked"`
-	ReadyP99 Millis `json:"ready_p99_ms"`
-	Sessions int    `json:"sessions"`
+	Acked    uint64   `json:"acked"`
+	ReadyP99 Millis   `json:"ready_p99_ms"`
+	Sessions int      `json:"sessions"`
+	Lag      []Millis `json:"replica_lag_ms,omitempty"` // by replica; infinite for one that is not serving
 }
 
 // Millis is a time in milliseconds. In JSON an infinite one is null.

@@ -115,3 +115,26 @@ func TestFailureIsShownAndTextStaysText(t *testing.T) {
 		}
 	}
 }
+
+func TestRateIsWhatArrivedDuringTheRun(t *testing.T) {
+	set := golden(t)
+	for _, shard := range set.Shards {
+		var late uint64
+		for i := range shard.Seconds {
+			late, shard.Seconds[i].Acked = late+shard.Seconds[i].Acked-1, 1
+		}
+		record.Grow(&shard.Seconds, 30).Acked = late
+	}
+	if summary := New(set).Summary(); !strings.Contains(summary, "Rate      2 writes/s") || !strings.Contains(summary, "was not carried") {
+		t.Error(summary)
+	}
+}
+
+func TestVerdictCountsOnlyReplicasThatWereRead(t *testing.T) {
+	set := golden(t)
+	set.Observer.Replicas[2].Through = 0
+	set.Observer.Faults = []record.Fault{{What: "kill replica 2", Forever: true}}
+	if verdict := New(set).Verdict(); !strings.Contains(verdict, "the 4 replicas that were not lost") {
+		t.Error(verdict)
+	}
+}

@@ -66,7 +66,7 @@ func (r *Report) Facts(faults int) []Fact {
 		{"Writes", fmt.Sprintf("%s acknowledged, %s rejected, %s unknown, %s abandoned, %s pending",
 			number(w.Acknowledged), number(w.Rejected), number(w.Unknown), number(w.Abandoned), number(w.Pending))},
 		{"Rate", fmt.Sprintf("%s writes/s, %.2f messages each; longest gap %v, at %.1f s",
-			number(r.AckedPerSecond), r.MessagesPerWrite, r.LongestGap, r.LongestGapAt)},
+			number(r.ArrivedPerSecond), r.MessagesPerWrite, r.LongestGap, r.LongestGapAt)},
 		{"Table", fmt.Sprintf("peak %s of %s; %s registrations, %s refusals, %s evictions, %s ends checked against the lease",
 			number(r.Table.Peak), number(r.Table.Cap), number(r.Table.Registrations), number(r.Table.Refusals), number(r.Table.Evictions),
 			number(r.Table.EndsChecked))},
@@ -79,6 +79,13 @@ func (r *Report) Facts(faults int) []Fact {
 	}
 	if len(peaks) > 0 {
 		facts = append(facts, Fact{"Memory", fmt.Sprintf("the replicas peaked at %s MiB", strings.Join(peaks, " / "))})
+	}
+	var lags []string
+	for _, lag := range r.WorstLag {
+		lags = append(lags, lag.String())
+	}
+	if len(lags) > 0 {
+		facts = append(facts, Fact{"Lag", "while serving, the replicas trailed by at most " + strings.Join(lags, " / ")})
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		if g := r.Groups[name]; g.ReturnFirstAck != nil {
@@ -118,7 +125,11 @@ func (r *Report) Verdict() string {
 	if len(r.Violations) > 0 {
 		return "AUDIT FAILED."
 	}
-	return fmt.Sprintf("Audit passed: %s records, none lost, doubled or out of order; replicas and consumers agree.", number(r.Records))
+	compared := "replicas"
+	if len(r.Unread) > 0 {
+		compared = fmt.Sprintf("the %d replicas that were not lost to a fault", r.Replicas-len(r.Unread))
+	}
+	return fmt.Sprintf("Audit passed: %s records, none lost, doubled or out of order; %s and consumers agree.", number(r.Records), compared)
 }
 
 // Summary is the report for a terminal.
