@@ -118,6 +118,15 @@ func describeLog(log admin.Log) string {
 	if log.Full {
 		text += ", FULL: new writes are told to retry later"
 	}
+	switch log.FullBecause {
+	case admin.FullOfCheckpoints:
+		text += "; checkpoints of the sessions, receipts and topics take " + config.Size(log.CheckpointBytes).Rounded() +
+			", so raise the disk budget to " + config.Size(2*log.CheckpointBytes).Rounded() + " or more"
+	case admin.FullFileSystem:
+		text += "; the file system has only " + config.Size(log.FreeBytes).Rounded() + " free"
+	case admin.FullElsewhere:
+		text += "; the disks of other replicas are full"
+	}
 	switch {
 	case log.PinnedByConsumer != "":
 		text += "; pinned by consumer " + quote(log.PinnedByConsumer)

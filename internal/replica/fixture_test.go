@@ -25,10 +25,18 @@ type cluster struct {
 
 type testDisk struct {
 	*store.Store
-	free int64
+	fs   *vfs.Mem
+	free int64 // what Free says, or realFree
 }
 
-func (d *testDisk) Free() (int64, error) { return d.free, nil }
+const realFree = -1
+
+func (d *testDisk) Free() (int64, error) {
+	if d.free == realFree {
+		return d.Store.Free()
+	}
+	return d.free, nil
+}
 
 type testHost struct {
 	*cluster
@@ -61,7 +69,7 @@ func newCluster(t testing.TB, change func(*Config)) *cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c.disks = append(c.disks, &testDisk{s, 1 << 40})
+		c.disks = append(c.disks, &testDisk{s, fs, 1 << 40})
 		c.nodes = append(c.nodes, New(config, testHost{c, i}, c.disks[i], found))
 	}
 	c.pass(time.Second)

@@ -34,6 +34,11 @@ type Disk interface {
 	Reach(from vsr.Op, maxBytes int) vsr.Op
 	// Free returns how many more bytes the file system has room for.
 	Free() (int64, error)
+	// Checkpoints returns, without waiting, their part of Used.
+	Checkpoints() int64
+	// MakeRoom gives up files that only save time, so far as they would exceed
+	// the budget or leave the file system less than wantFree bytes.
+	MakeRoom(budget, wantFree int64) error
 }
 
 // Config describes a Node. The zero value of any field after DiskBudget takes

@@ -78,6 +78,7 @@ type Status struct {
 
 	DiskUsed    int64
 	DiskFull    bool // this replica's own
+	Room        Room
 	Edges       int
 	QueuedBytes int
 	Work        Counts
@@ -88,7 +89,7 @@ func (n *Node) Status() Status {
 	r := n.role()
 	s := Status{
 		Status: n.vsr.Status(), Serving: r.serving, IsPrimary: r.primary, Number: n.applied.commit, Digest: n.applied.digest,
-		DiskUsed: n.budget.used, DiskFull: n.budget.full, Edges: len(n.edges.list), Work: n.counts,
+		DiskUsed: n.budget.used, DiskFull: n.budget.full, Room: n.budget.Room, Edges: len(n.edges.list), Work: n.counts,
 	}
 	if n.term != nil {
 		s.QueuedBytes = n.term.queuedBytes

@@ -61,13 +61,18 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathTopics, handle(s, s.topics))
 	mux.Handle("POST "+pathCommit, handle(s, s.commit))
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
-	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, log)
+	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, s.welcome, log)
 }
 
 type server struct {
 	own     *pki.Credential
 	backend Backend
 	log     *slog.Logger
+}
+
+func (s *server) welcome(r *http.Request) bool {
+	operator, err := pki.PeerIdentity(*r.TLS)
+	return err == nil && !s.backend.Revoked(operator)
 }
 
 // A call is a decoded request and the name of the operator who made it.

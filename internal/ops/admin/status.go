@@ -70,11 +70,23 @@ type Log struct {
 	Bytes  int64  `json:"bytes"` // counted against the budget
 	Budget int64  `json:"budget"`
 	Full   bool   `json:"full"` // new writes are told to retry later
+	// FullBecause is "log", or one of the Full constants.
+	FullBecause     string `json:"full_because,omitempty"`
+	CheckpointBytes int64  `json:"checkpoint_bytes"` // their part of Bytes
+	FreeBytes       int64  `json:"free_bytes"`       // on the file system
 	// What keeps the floor from rising, if anything: a named consumer, or else
-	// a topic that no named consumer covers.
+	// a topic that no named consumer covers. Both are left out while the disk is
+	// full for a cause that releasing records would not mend.
 	PinnedByConsumer string `json:"pinned_by_consumer,omitempty"`
 	PinnedByTopic    string `json:"pinned_by_topic,omitempty"`
 }
+
+// The values of [Log.FullBecause] that are not the log itself.
+const (
+	FullOfCheckpoints = "checkpoints"
+	FullFileSystem    = "file_system"
+	FullElsewhere     = "other_replicas"
+)
 
 // Counters only rise while a process lives.
 type Counters struct {

@@ -4,7 +4,6 @@ package telemetry
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,11 +19,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-const (
-	readTimeout   = 2 * time.Second // for a node to describe itself
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
-)
+// readTimeout is how long a node may take to describe itself.
+const readTimeout = 2 * time.Second
 
 // A Source describes a node by one snapshot, of type T, for each request.
 type Source[T any] struct {
@@ -46,7 +42,7 @@ func Serve[T any](ctx context.Context, address string, own *pki.Credential, log 
 	if err != nil {
 		return fmt.Errorf("metrics listener: %w", err)
 	}
-	return ServeHTTP(ctx, listener, newHandler(own, source, extra), log)
+	return ServeHTTP(ctx, listener, newHandler(own, source, extra), func(*http.Request) bool { return true }, log)
 }
 
 func newHandler[T any](own *pki.Credential, source Source[T], extra []prometheus.Collector) http.Handler {
@@ -95,21 +91,4 @@ func localOnly(next http.HandlerFunc) http.HandlerFunc {
 		}
 		next(w, r)
 	}
-}
-
-// ServeHTTP serves handler until ctx ends, then closes the listener and its connections.
-func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger) error {
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-	}
-	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
-	defer stop()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }

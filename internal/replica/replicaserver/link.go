@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/lobby"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 )
 
 const (
-	// maxLinks bounds the connections from edges, which leaves files for peers
-	// and the store. One more is refused.
+	// maxLinks bounds the connections from edges. So does half the open-file
+	// limit, which leaves files for peers and the store. One more is refused.
 	maxLinks = 8192
 	// linkQueue bounds the bytes that wait for one link. A link that falls
 	// further behind is closed, and its edge sends again what is unanswered.
@@ -26,8 +27,8 @@ const (
 // serveLink passes one link's frames to the node, and the node's to it.
 func (s *server) serveLink(_ context.Context, c *conn) error {
 	defer s.links.Add(-1)
-	if s.links.Add(1) > maxLinks {
-		return fmt.Errorf("edges already hold %d connections, which is the limit", maxLinks)
+	if limit := min(maxLinks, lobby.Files()/2); s.links.Add(1) > int64(limit) {
+		return fmt.Errorf("edges already hold %d connections, which is the limit", limit)
 	}
 	out := newOutbox(c, linkQueue)
 	out.sent = replica.Sent

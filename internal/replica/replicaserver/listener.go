@@ -1,27 +1,20 @@
 package replicaserver
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/lobby"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-const (
-	// maxHandshakes bounds a listener's unauthenticated connections. A
-	// newcomer displaces the oldest, so strangers that connect and say nothing
-	// keep nobody out.
-	maxHandshakes = 256
-	// acceptBackoff is the pause after accept itself fails.
-	acceptBackoff = 20 * time.Millisecond
-)
+// acceptBackoff is the pause after accept itself fails.
+const acceptBackoff = 20 * time.Millisecond
 
 type listeners struct{ peer, link, admin net.Listener }
 
@@ -56,7 +49,7 @@ func (l listeners) close() {
 func (s *server) accept(ctx context.Context, l net.Listener, role pki.Role, serve func(context.Context, *conn) error) {
 	settings := s.config.Credential.ServerTLS(role)
 	settings.SessionTicketsDisabled, settings.DynamicRecordSizingDisabled = true, true
-	var strangers lobby
+	strangers := lobby.New()
 	for {
 		raw, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -67,10 +60,10 @@ func (s *server) accept(ctx context.Context, l net.Listener, role pki.Role, serv
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		place := strangers.enter(raw)
+		strangers.Enter(raw)
 		s.running.Go(func() {
 			c, err := secure(ctx, raw, tls.Server, settings)
-			strangers.leave(place)
+			strangers.Leave(raw)
 			if err == nil {
 				err = s.hold(ctx, c, serve)
 			}
@@ -79,25 +72,4 @@ func (s *server) accept(ctx context.Context, l net.Listener, role pki.Role, serv
 			}
 		})
 	}
-}
-
-// A lobby holds the connections whose handshake is not finished.
-type lobby struct {
-	mu      sync.Mutex
-	waiting list.List // of net.Conn, oldest first
-}
-
-func (l *lobby) enter(c net.Conn) *list.Element {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.waiting.Len() >= maxHandshakes {
-		_ = l.waiting.Remove(l.waiting.Front()).(net.Conn).Close()
-	}
-	return l.waiting.PushBack(c)
-}
-
-func (l *lobby) leave(place *list.Element) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting.Remove(place)
 }

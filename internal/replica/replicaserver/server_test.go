@@ -138,19 +138,6 @@ func TestRevokingAnEdgeCutsItsLink(t *testing.T) {
 	must(wire.ReadFrame(renewed, nil, wire.MaxFrame))
 }
 
-func TestSilentStrangersDisplaceOnlyEachOther(t *testing.T) {
-	var l lobby
-	var far []net.Conn
-	for range maxHandshakes + 1 {
-		a, b := net.Pipe()
-		l.enter(a)
-		far = append(far, b)
-	}
-	if _, err := far[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) || l.waiting.Len() != maxHandshakes {
-		t.Fatalf("the oldest read %v, and %d wait", err, l.waiting.Len())
-	}
-}
-
 func TestStoppingPrimaryHandsOver(t *testing.T) {
 	f := start(t)
 	primary := must(f.Primary(localtest.Context(t)))

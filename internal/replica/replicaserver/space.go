@@ -10,43 +10,55 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// spaceRetry is how often a write that found no space is tried again.
-const spaceRetry = 100 * time.Millisecond
+// shortageRetry is how often a call that lacked space or a file is tried again.
+const shortageRetry = 100 * time.Millisecond
 
-// waitForSpace turns a full disk into a stalled one, which the cluster already
-// works around. The budget keeps a replica's own files from filling the disk,
-// but another program can, and on all replicas at once. A write is safe to
-// repeat; a sync is not, so its failure still stops the replica.
+// waitForSpace turns a full disk, or a lack of file descriptors, into a stalled
+// disk, which the cluster already works around. A replica keeps within its own
+// limits of both, but another program can use them up, and on all replicas at
+// once. A write or an open is safe to repeat; a sync is not, so its failure
+// still stops the replica.
 func waitForSpace(ctx context.Context, fs vfs.FS, log *slog.Logger) vfs.FS {
-	return patientFS{fs, func(try func() error) error {
+	return patientFS{fs, func(short func(error) bool, try func() error) error {
 		for waited := false; ; waited = true {
 			err := try()
-			if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			if !short(err) {
 				if waited && err == nil {
-					log.Info("the disk has space again")
+					log.Info("the disk can be used again")
 				}
 				return err
 			}
-			if !waited {
+			if !waited && noFiles(err) {
+				log.Error("no more files can be opened; this replica waits until some are closed", "error", err)
+			} else if !waited {
 				log.Error("the disk has no space left; this replica waits until some is freed", "error", err)
 			}
 			select {
 			case <-ctx.Done():
 				return err
-			case <-time.After(spaceRetry):
+			case <-time.After(shortageRetry):
 			}
 		}
 	}}
 }
 
+func noFiles(err error) bool { return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) }
+
+func noRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || noFiles(err)
+}
+
+// persistence repeats try for as long as short is true of its error.
+type persistence func(short func(error) bool, try func() error) error
+
 type patientFS struct {
 	vfs.FS
-	persist func(try func() error) error
+	persist persistence
 }
 
 func (p patientFS) Open(name string, mode vfs.Mode) (vfs.File, error) {
 	f := patientFile{persist: p.persist}
-	if err := p.persist(func() (err error) {
+	if err := p.persist(noRoom, func() (err error) {
 		f.File, err = p.FS.Open(name, mode)
 		return err
 	}); err != nil {
@@ -56,16 +68,19 @@ func (p patientFS) Open(name string, mode vfs.Mode) (vfs.File, error) {
 }
 
 func (p patientFS) Rename(from, to string) error {
-	return p.persist(func() error { return p.FS.Rename(from, to) })
+	return p.persist(noRoom, func() error { return p.FS.Rename(from, to) })
 }
+
+// SyncDir has to open the folder first.
+func (p patientFS) SyncDir() error { return p.persist(noFiles, p.FS.SyncDir) }
 
 type patientFile struct {
 	vfs.File
-	persist func(try func() error) error
+	persist persistence
 }
 
 func (f patientFile) WriteAt(b []byte, offset int64) (n int, err error) {
-	err = f.persist(func() error {
+	err = f.persist(noRoom, func() error {
 		n, err = f.File.WriteAt(b, offset)
 		return err
 	})
@@ -73,5 +88,5 @@ func (f patientFile) WriteAt(b []byte, offset int64) (n int, err error) {
 }
 
 func (f patientFile) Truncate(size int64) error {
-	return f.persist(func() error { return f.File.Truncate(size) })
+	return f.persist(noRoom, func() error { return f.File.Truncate(size) })
 }

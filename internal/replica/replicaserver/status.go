@@ -27,7 +27,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
 		Log: admin.Log{
 			Floor: stats.Floor, Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull,
-			PinnedByConsumer: stats.Pin.Consumer, PinnedByTopic: stats.Pin.Topic,
+			FullBecause: string(node.Room.Shortage), CheckpointBytes: node.Room.Checkpoints, FreeBytes: node.Room.Free,
 		},
 		Counters: admin.Counters{
 			Writes: table.Counts.Applied, Duplicates: table.Counts.Repeated, Registrations: table.Counts.Registered,
@@ -35,6 +35,12 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			Repairs: node.Repairs, Transfers: node.Transfers,
 		},
+	}
+	if stats.Full && !node.DiskFull {
+		s.Log.FullBecause = admin.FullElsewhere
+	}
+	if !node.Room.Beyond {
+		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
 	}
 	if node.Digest != 0 {
 		s.Digest = fmt.Sprintf("%016x", node.Digest)

@@ -118,6 +118,9 @@ func (s *Store) StartAt(at vsr.Header, state io.WriterTo) error {
 }
 
 func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
+	if err := s.reuseOlderCheckpoint(); err != nil {
+		return err
+	}
 	f, err := s.fs.Open(scratchName, vfs.Direct)
 	if errors.Is(err, fs.ErrNotExist) {
 		f, err = s.fs.Open(scratchName, vfs.Direct|vfs.Create)

@@ -92,6 +92,7 @@ type Store struct {
 	nextSeq     uint64
 	checkpoints []checkpoint // the current one, then the one before it
 	scratchSize int64        // of the file that the next checkpoint will overwrite
+	lean        bool         // space is short: see reuseOlderCheckpoint
 }
 
 var _ vsr.Disk = (*Store)(nil)

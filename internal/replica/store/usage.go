@@ -31,6 +31,9 @@ func (s *Store) Usage() Usage {
 // Used is Usage().Used().
 func (s *Store) Used() int64 { return s.Usage().Used() }
 
+// Checkpoints is Usage().Checkpoints.
+func (s *Store) Checkpoints() int64 { return s.Usage().Checkpoints }
+
 // Free returns the room left on the file system, not counting Usage.Spare.
 func (s *Store) Free() (int64, error) { return s.fs.Free() }
 

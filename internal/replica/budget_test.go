@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// The file system is far smaller than the budget, and the records fit it well.
+func TestReleasedLogAndSparesNeverFillAFileSystem(t *testing.T) {
+	const budget, fileSystem, retained = 16 << 20, 4 << 20, 400 << 10
+	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Limits.MaxBytes = budget, retained })
+	for _, d := range c.disks {
+		d.free = realFree
+		d.fs.SetCapacity(fileSystem)
+	}
+	l := c.connect(c.primary())
+	for request := range uint64(2000) {
+		expect(t, "write "+strconv.FormatUint(request, 10), l.write("a", request+1, 10_000), wire.Applied)
+		c.pass(8 * TickInterval)
+	}
+}
+
+func TestSparesMakeWayForAnotherProgram(t *testing.T) {
+	const budget = 16 << 20
+	c := newCluster(t, func(c *Config) { c.DiskBudget = budget })
+	l := c.connect(c.primary())
+	request := uint64(1)
+	for ; l.write("a", request, 50_000) == wire.Applied; request++ {
+		c.pass(TickInterval)
+	}
+	p := wire.Position{Op: wire.PositionOpen, Commit: l.state.Commit, Name: []byte("all")}
+	l.send(wire.Batch{Control: true}, wire.KindPosition, "reader", p.Append(nil))
+	c.pass(5 * time.Second)
+	for _, d := range c.disks {
+		u := d.Usage()
+		if u.Spare < budget/4 {
+			t.Fatalf("the test needs spares: %+v", u)
+		}
+		d.free = realFree
+		d.fs.SetCapacity(u.Used() + u.Spare + budget/20)
+	}
+	c.pass(time.Second)
+	expect(t, "a write", l.write("a", request, 50_000), wire.Applied)
+}
+
+func TestLargeStateFitsTwiceInTheBudgetAndIsThenNamed(t *testing.T) {
+	const budget = 2 << 20
+	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Limits.MaxBytes = budget, 16<<10 })
+	l := c.connect(c.primary())
+	for gateway := 0; ; gateway++ {
+		id := l.submit(strconv.Itoa(gateway), 1, 1)
+		if gateway%20 != 0 {
+			continue
+		}
+		if c.pass(10 * TickInterval); l.outcome(id) == wire.Applied {
+			continue
+		}
+		if c.pass(5 * time.Second); l.state.Full {
+			break
+		}
+	}
+	room := l.node.Status().Room
+	expect(t, "the cause", room.Shortage, CheckpointShortage)
+	expect(t, "releasing records would not help", room.Beyond, true)
+	chunk, err := c.disks[l.node.config.Index].CheckpointChunk(0, 0, 4096)
+	if err != nil || chunk.Size < budget*38/100 {
+		t.Fatalf("writes stopped with a checkpoint of only %d bytes (%v)", chunk.Size, err)
+	}
+}
