@@ -55,8 +55,20 @@ Beyond two lost disks, one survivor may lack acknowledged writes, and nothing sa
 |---|---|---|
 | Credentials | A new authority: simplest, but 300,000 devices would need a visit on the worst day. | The same authority with a new cluster id. Nodes and operators of another id fail the handshake; gateways and consumers pass. |
 | Records | Publishing them again into a fresh cluster changes commit numbers, sessions and named positions. | Entries and the checkpoint are copied as they are. |
-| Numbers in the lost tail | Carrying on from the survivor's last would give an old session number or position a second meaning. | 4,096 empty entries skip 2^44 numbers. |
+| Numbers in the lost tail | Carrying on from the survivor's last would give an old session number or position a second meaning. | Empty entries skip 2^44 numbers, and a random number more, below 2^48. |
+| Two successors of one cluster | A fixed gap, as first built: both used the same session numbers, and the second told a gateway that nothing had run in a session of the first. A count of salvages in the cluster's folder: lost when the folder comes from a backup. A gap from the clock: two salvages a minute apart soon overlap. | The random part of the gap. It takes up to 69,632 entries, 5.6 MB. A lower successor's numbers fall under the higher one's horizon, and a higher one's are not yet committed in the lower, so both say "unknown". |
 | Receipts | Keeping them: the lack of one would "prove" that a lost session never ran. | All are dropped, and the horizon is set above the gap. |
 | The other replicas' folders | Formatting all four: if the salvaged folder went astray, a blank cluster would start. | Just enough are formatted that the cluster starts only with it. |
 
 A survivor with a hole in its retained log is refused. Merging several damaged survivors is not built.
+
+## When `inspect` may say "did not run"
+
+An operator who reads that sends the request again, so it needs proof. The first version took the latest session that
+the best replica in reach knew of, and judged the number in it. That was wrong twice over: a stale replica's latest session is
+not the latest, and the number may be a request of an earlier session, or a batch number.
+
+Passing a no-op through the log would show that state is current, but it needs disk room and changes what is being inspected.
+The search for a primary already shows it: a majority that follows one primary after the command began rules out a later
+view, and the primary applies before it acknowledges. Without that, only an ended session named by `--session` gets a verdict,
+since nothing can change it.

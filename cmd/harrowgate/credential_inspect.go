@@ -21,6 +21,7 @@ type inspection struct {
 	Name     string              `json:"name"`
 	Replicas []replicaMemory     `json:"replicas"`
 	Outcome  *admin.Outcome      `json:"outcome,omitempty"` // by the most advanced replica
+	Current  bool                `json:"current"`           // that replica has all that was acknowledged before the command
 	Findings []string            `json:"findings"`          // reasons for which it may be refused
 	Edges    []throttledOnAnEdge `json:"throttled"`
 }
@@ -39,9 +40,12 @@ func newInspectCommand() *cobra.Command {
 		Long: `Show a credential as each replica sees it: did a request land, and why is it refused?
 
 Request numbers start again in each session. Without --session, --request means
-the live session, or else the last one that wrote anything.`,
+the live session, or else the last one that wrote anything, and the answer is
+"unknown" if that session did not reach the number and another may have.
+
+Without a quorum, only what no later entry can change is given as an answer.`,
 		Example: `  harrowgate credential inspect gw-17 --dir grid
-  harrowgate credential inspect gw-17 --request 4411 --dir grid
+  harrowgate credential inspect gw-17 --session 90210 --request 3 --dir grid
   harrowgate credential inspect gw-17 --file gw-17.pem --dir grid    # check this certificate too`,
 		Args: oneArgument("a credential's name"),
 	}
@@ -66,7 +70,7 @@ the live session, or else the last one that wrote anything.`,
 			return err
 		}
 		if *request > 0 {
-			in.follow(newest, cmp.Or(*session, newest.Latest()), *request)
+			in.follow(newest, *session, *request)
 		}
 		in.Findings = orEmpty(slices.Concat(op.certificateFindings(in.Name, held, newest), in.stateFindings(newest, held)))
 		return op.print(in, in.write)
@@ -81,7 +85,7 @@ func (op *operator) inspect(ctx context.Context, name string) (*inspection, *adm
 		all, _ := op.throttled(ctx) // an edge that is down throttles nobody
 		in.Edges = orEmpty(slices.DeleteFunc(all, func(t throttledOnAnEdge) bool { return t.Name != name }))
 	})
-	answers := op.client.Inspect(ctx, name)
+	answers := op.client.InspectCurrent(ctx, name)
 	wg.Wait()
 	var newest *admin.Credential
 	for i, answer := range answers {
@@ -99,6 +103,7 @@ func (op *operator) inspect(ctx context.Context, name string) (*inspection, *adm
 	if newest == nil {
 		return nil, nil, fmt.Errorf("no replica answered (replica 0: %w)", answers[0].Err)
 	}
+	in.Current = newest.Current
 	return in, newest, nil
 }
 
@@ -177,14 +182,23 @@ func (in *inspection) write(w io.Writer) {
 	for _, finding := range in.Findings {
 		fmt.Fprintf(w, "Note: %s.\n", finding)
 	}
-	if len(in.Findings) == 0 {
+	if !in.Current {
+		fmt.Fprintln(w, "No replica in reach is known to be current, so all of this may be out of date.")
+	} else if len(in.Findings) == 0 {
 		fmt.Fprintf(w, "The cluster has no reason to refuse %s.\n", quote(in.Name))
 	}
 }
 
 func describeOutcome(o admin.Outcome) string {
-	if o.Session == 0 {
-		return fmt.Sprintf("The outcome of request %d is unknown: the cluster remembers no session of this name.", o.Request)
+	unknown := fmt.Sprintf("The outcome of request %d is unknown: ", o.Request)
+	switch {
+	case o.Why == admin.Behind:
+		return unknown + "it may have run in entries that these replicas lack. Ask again when the cluster has a primary."
+	case o.Why == admin.NameSession:
+		return unknown + fmt.Sprintf("numbers start again in each session, and the latest, %d, did not reach this one. "+
+			"Name the request's session with --session.", o.Session)
+	case o.Session == 0:
+		return unknown + "the cluster remembers no session of this name."
 	}
 	subject := fmt.Sprintf("Request %d of session %d ", o.Request, o.Session)
 	if o.Reply != nil {

@@ -200,7 +200,7 @@ func TestInvalidChangesNeverReachTheBackend(t *testing.T) {
 
 func TestOutcome(t *testing.T) {
 	c := Credential{
-		Commit: 900, Horizon: 100,
+		Commit: 900, Horizon: 100, Current: true,
 		Session:  &Session{Number: 500, AppliedThrough: 9, Replies: []Reply{{Request: 8, Refused: true}, {Request: 9, Commit: 600}}},
 		Receipts: []Receipt{{Session: 300, AppliedThrough: 20, Refused: 0b10}},
 	}
@@ -217,9 +217,33 @@ func TestOutcome(t *testing.T) {
 		{Session: 101, Request: 1, Result: NotApplied},
 		{Session: 100, Request: 1, Result: Unknown}, // its receipt may have been dropped
 		{Session: 901, Request: 1, Result: Unknown}, // this replica may be behind
+		{Session: 700, Request: 1, Result: Unknown}, // it never had this session in this cluster
 	} {
 		if got := c.Outcome(want.Session, want.Request); got.Result != want.Result {
 			t.Errorf("got %+v, want %s", got, want.Result)
+		}
+	}
+}
+
+func TestOutcomeIsNegativeOnlyOnProof(t *testing.T) {
+	live, ended := &Session{Number: 500, AppliedThrough: 9}, []Receipt{{Session: 300, AppliedThrough: 20}}
+	for name, test := range map[string]struct {
+		state            Credential
+		session, request uint64
+		result, why      string
+	}{
+		"its only session":           {Credential{Current: true, Receipts: ended}, 0, 21, NotApplied, ""},
+		"its only session, live":     {Credential{Current: true, Session: live}, 0, 10, NotYet, ""},
+		"a number out of its reach":  {Credential{Current: true, Receipts: ended}, 0, 4411, Unknown, NameSession},
+		"an earlier session's":       {Credential{Current: true, Session: live, Receipts: ended}, 0, 10, Unknown, NameSession},
+		"a forgotten session's":      {Credential{Current: true, Horizon: 7, Receipts: ended}, 0, 21, Unknown, NameSession},
+		"a later session may exist":  {Credential{Receipts: ended}, 0, 21, Unknown, Behind},
+		"it may have run since":      {Credential{Session: live}, 500, 10, Unknown, Behind},
+		"an ended session is final":  {Credential{Receipts: ended}, 300, 21, NotApplied, ""},
+		"an empty session has ended": {Credential{LastEnded: 400, Receipts: ended}, 400, 1, NotApplied, ""},
+	} {
+		if got := test.state.Outcome(test.session, test.request); got.Result != test.result || got.Why != test.why {
+			t.Errorf("%s: got %+v, want %s %s", name, got, test.result, test.why)
 		}
 	}
 }

@@ -1,5 +1,11 @@
 package admin
 
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
 // The values of [Outcome.Result].
 const (
 	Applied    = "applied"     // it took effect
@@ -10,6 +16,13 @@ const (
 	Unknown    = "unknown"
 )
 
+// The values of [Outcome.Why].
+const (
+	Behind      = "behind"        // the replica is not known to be current
+	NoRecord    = "no_record"     // the session is forgotten, or was never this credential's in this cluster
+	NameSession = "which_session" // the number may be a request of another session, or no request's at all
+)
+
 // receiptRefusals is how many of a session's last requests a receipt has the verdict of.
 const receiptRefusals = 16
 
@@ -18,39 +31,66 @@ type Outcome struct {
 	Session uint64 `json:"session"`
 	Request uint64 `json:"request"`
 	Result  string `json:"result"`
+	Why     string `json:"why,omitempty"` // the result is Unknown
 	Reply   *Reply `json:"reply,omitempty"`
 }
 
-// Latest returns the newest session that c has a record of, or 0.
-func (c Credential) Latest() uint64 {
-	switch {
-	case c.Session != nil:
-		return c.Session.Number
-	case len(c.Receipts) > 0:
-		return c.Receipts[0].Session
-	default:
-		return 0
-	}
-}
-
 // Outcome says what became of a request, numbered from 1, of a session of c's.
+// Session 0 means the live session, or else the last one that ran anything.
 func (c Credential) Outcome(session, request uint64) Outcome {
-	o := Outcome{Session: session, Request: request, Result: Unknown}
-	if c.Session != nil && c.Session.Number == session {
+	if session == 0 {
+		return c.outcomeInLatest(request)
+	}
+	o := Outcome{Session: session, Request: request}
+	receipt := slices.IndexFunc(c.Receipts, func(r Receipt) bool { return r.Session == session })
+	latest, _ := c.latest()
+	switch {
+	case c.Session != nil && c.Session.Number == session:
 		o.Result, o.Reply = c.Session.outcome(request)
-		return o
-	}
-	for _, r := range c.Receipts {
-		if r.Session == session {
-			o.Result = r.outcome(request)
-			return o
-		}
-	}
-	// The lack of a receipt is proof only where none can have been forgotten.
-	if session > c.Horizon && session <= c.Commit {
+	case receipt >= 0:
+		o.Result = c.Receipts[receipt].outcome(request)
+	case session > c.Horizon && session <= max(latest, c.LastEnded):
+		// The lack of a receipt is proof only where none can have been forgotten.
 		o.Result = NotApplied
+	case c.Current:
+		o.Result, o.Why = Unknown, NoRecord
+	default:
+		o.Result, o.Why = Unknown, Behind
+	}
+	if o.Result == NotYet && !c.Current {
+		o.Result, o.Why = Unknown, Behind
 	}
 	return o
+}
+
+// outcomeInLatest guesses the session. An operator who hears that a request did
+// not run sends it again, so that is said only where no other reading is left:
+// no other session can have run anything, and the gateway can have used the number.
+func (c Credential) outcomeInLatest(request uint64) Outcome {
+	session, through := c.latest()
+	switch {
+	case !c.Current:
+		return Outcome{Request: request, Result: Unknown, Why: Behind}
+	case session == 0:
+		return Outcome{Request: request, Result: Unknown, Why: NoRecord}
+	}
+	others := c.Horizon > 0 || slices.ContainsFunc(c.Receipts, func(r Receipt) bool { return r.Session != session })
+	if request > through && (others || request-through > wire.MaxWindow) {
+		return Outcome{Session: session, Request: request, Result: Unknown, Why: NameSession}
+	}
+	return c.Outcome(session, request)
+}
+
+// latest returns the newest session that c has a record of, or 0, and its last request.
+func (c Credential) latest() (session, through uint64) {
+	switch {
+	case c.Session != nil:
+		return c.Session.Number, c.Session.AppliedThrough
+	case len(c.Receipts) > 0:
+		return c.Receipts[0].Session, c.Receipts[0].AppliedThrough
+	default:
+		return 0, 0
+	}
 }
 
 func (s Session) outcome(request uint64) (string, *Reply) {

@@ -5,10 +5,14 @@ type Credential struct {
 	Commit        uint64    `json:"commit"`  // the replica had applied through here
 	Session       *Session  `json:"session"` // nil if it has no live session
 	Receipts      []Receipt `json:"receipts"`
+	LastEnded     uint64    `json:"last_ended"`     // its last session to end, whether or not that ran anything
 	Horizon       uint64    `json:"horizon"`        // sessions at or below this number may have been forgotten
 	RevokedBefore uint64    `json:"revoked_before"` // Unix nanoseconds; 0 if never revoked
 	TableFull     bool      `json:"table_full"`     // no slot is free
 	DiskFull      bool      `json:"disk_full"`
+	// Current says that the state includes everything acknowledged before the
+	// question. No replica can tell that of itself, so a [Client] sets it.
+	Current bool `json:"current"`
 }
 
 // Session is a live session.

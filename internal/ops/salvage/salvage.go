@@ -10,21 +10,15 @@ package salvage
 import (
 	"errors"
 	"fmt"
-	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
-	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
-
-// gapEntries skip 2^44 commit numbers, which is over a year of use at 450,000 a
-// second. Hundreds of such gaps fit in the 53 bits that JSON keeps exact.
-const gapEntries = 1 << 12
 
 // A Report says what was saved.
 type Report struct {
@@ -89,23 +83,5 @@ func carryOver(from string, id store.Identity, c config.Cluster) (report Report,
 		return report, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	return transplant(source, found, target)
-}
-
-// seam returns the entries that follow the survivor's last: the gap, and then
-// the command that disowns its sessions.
-func seam(head vsr.Header) []vsr.Entry {
-	entries := make([]vsr.Entry, 0, gapEntries+1)
-	add := func(numbers uint32, buf []byte) {
-		e := vsr.Seal(vsr.Header{
-			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
-			Last: head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch,
-		}, buf)
-		entries, head = append(entries, e), e.Header
-	}
-	for range gapEntries {
-		add(math.MaxUint32, make([]byte, vsr.HeaderSize))
-	}
-	add(1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
-	return entries
+	return Transplant(source, found, target, DefaultGap, rand.Uint64())
 }

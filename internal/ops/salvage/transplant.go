@@ -14,9 +14,9 @@ import (
 
 const chunkBytes = 4 << 20
 
-// transplant copies the checkpoint and the retained log, entry for entry, and
+// Transplant copies the checkpoint and the retained log, entry for entry, and
 // adds the seam. It applies the log on the way, to learn what is retained.
-func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (Report, error) {
+func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, gap Gap, random uint64) (Report, error) {
 	state, base := broker.New(), found.Checkpoint.Op
 	if base > 0 {
 		var saved bytes.Buffer
@@ -51,8 +51,11 @@ func transplant(source *store.Store, found vsr.Recovered, target *store.Store) (
 			return Report{}, err
 		}
 	}
-	added := seam(found.Head)
-	if err := target.Append(added); err != nil {
+	added, err := seam(found.Head, gap, random)
+	if err == nil {
+		err = target.Append(added)
+	}
+	if err != nil {
 		return Report{}, err
 	}
 	return Report{

@@ -52,7 +52,7 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 	return served(b, func(state *broker.Broker) admin.Credential {
 		found, admission := state.Inspect(name), state.Admission()
 		c := admin.Credential{
-			Commit: found.Commit, Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
+			Commit: found.Commit, LastEnded: uint64(found.Latest), Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
 		}
 		if s := found.Live; s != nil {

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"bytes"
+	"io"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// smallGap is far more commit numbers than a run uses, in a few entries.
+var smallGap = salvage.Gap{Least: 1 << 32, Spread: 1 << 34}
+
+// A successor is the state of a salvaged cluster, as its disk gives it.
+type successor struct {
+	w        *World
+	state    *broker.Broker
+	head     vsr.Header
+	sessions map[uint64]*credential // that it has granted
+}
+
+// salvageTwice copies a replica's disk as a power cut would leave it, and later
+// makes two successors from that copy. The cluster has run on meanwhile, so the
+// copy lacks acknowledged writes. Neither successor may use a number that the
+// cluster or the other has used, or claim to know what their sessions did.
+func (w *World) salvageTwice() {
+	m := w.victim()
+	if m.bad {
+		return
+	}
+	survivor, draw := m.fs.Clone(w.rand.Uint64()), w.rand.Uint64N(smallGap.Spread/2)
+	w.self.after(w.while(), func() {
+		first := w.salvage(m, survivor, draw)
+		if first == nil {
+			return
+		}
+		second := w.salvage(m, survivor, draw+smallGap.Spread/2)
+		for _, s := range []*successor{first, second} {
+			for _, cred := range w.oracle.credentials {
+				s.visit(cred)
+			}
+			for number, old := range w.oracle.sessions {
+				s.requireUnknown(old.cred, number)
+			}
+		}
+		for number, cred := range first.sessions {
+			second.requireUnknown(cred, number)
+		}
+		for number, cred := range second.sessions {
+			first.requireUnknown(cred, number)
+		}
+		w.count("salvaged twice", 1)
+	})
+}
+
+// salvage returns nil if the survivor is refused, as one that is still fetching old records is.
+func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor {
+	options := store.Options{SegmentSize: w.plan.SegmentSize, Random: func() uint64 { return 1 }}
+	open := func(fs *vfs.Mem) (*store.Store, vsr.Recovered) {
+		fs.SetCapacity(roomyDisk)
+		disk, found, err := store.Open(fs, m.identity(), options)
+		if err != nil {
+			w.failf("salvage cannot open a disk: %v", err)
+		}
+		return disk, found
+	}
+	source, found := open(survivor.Clone(1))
+	fs := vfs.NewMem(1)
+	if err := store.Format(fs, m.identity()); err != nil {
+		w.failf("format: %v", err)
+	}
+	target, _ := open(fs)
+	if _, err := salvage.Transplant(source, found, target, smallGap, random); err != nil || found.Head.Op == 0 {
+		return nil
+	}
+	fs.PowerCut()
+
+	disk, carried := open(fs)
+	s := &successor{w: w, state: broker.New(), head: carried.Checkpoint, sessions: map[uint64]*credential{}}
+	var err error
+	if s.head.Op > 0 {
+		err = disk.ReadCheckpoint(func(r io.Reader) (err error) {
+			s.state, _, err = replica.LoadSnapshot(r)
+			return err
+		})
+	}
+	for err == nil && s.head.Op < carried.Head.Op {
+		var entries []vsr.Entry
+		entries, err = disk.Read(s.head.Op+1, 1<<20)
+		for _, e := range entries {
+			s.state.Apply(e, nil)
+			s.head = e.Header
+		}
+	}
+	if err != nil {
+		w.failf("a successor's disk cannot be read: %v", err)
+	}
+	s.checkRecords(found.Head)
+	return s
+}
+
+// checkRecords requires every record that was committed in the survivor's log, and no other.
+func (s *successor) checkRecords(survived vsr.Header) {
+	o := s.w.oracle
+	if int(survived.Op) > len(o.log) || o.log[survived.Op-1].sum != survived.Sum {
+		return // its last entries were never committed, and salvage keeps them too
+	}
+	for t := range s.state.Topics("") {
+		var want uint64
+		for _, wr := range o.records {
+			if wr.commit <= survived.Last && bytes.Equal(wr.Topic, []byte(t.Name)) {
+				want++
+			}
+		}
+		if t.Records != want {
+			s.w.failf("a successor has %d records in %s, and its survivor had %d", t.Records, t.Name, want)
+		}
+	}
+}
+
+// ask commits one submit and returns its answer.
+func (s *successor) ask(cred *credential, m *wire.Submit) (a wire.Answer) {
+	command := wire.Command{Kind: wire.KindSubmit, Key: wire.KeyOf(cred.name), Name: []byte(cred.name), Body: m.AppendBody(nil)}
+	numbers := uint32(m.Numbers())
+	e := vsr.Seal(vsr.Header{
+		Op: s.head.Op + 1, Time: s.head.Time, Last: s.head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch,
+	}, command.Append(make([]byte, vsr.HeaderSize)))
+	parts := []broker.Part{{Size: len(e.Body())}}
+	s.state.Apply(e, parts)
+	if s.head = e.Header; a.Decode(wire.Frame(parts[0].Answers).Body()) != nil {
+		s.w.failf("a successor's answer is malformed")
+	}
+	return a
+}
+
+// visit registers a credential, if there is a slot, and writes.
+func (s *successor) visit(cred *credential) {
+	write := wire.Write{Topic: []byte(topics[0])}
+	a := s.ask(cred, &wire.Submit{Nonce: wire.Nonce{1}, Since: s.head.Last, Window: 1, First: 1, Writes: []wire.Write{write}})
+	if a.Result == wire.Registered {
+		s.sessions[a.Session] = cred
+	}
+}
+
+// requireUnknown asks after another cluster's session, as an HTTPS caller may.
+func (s *successor) requireUnknown(cred *credential, session uint64) {
+	if a := s.ask(cred, &wire.Submit{Session: session}); a.Result != wire.SessionEnded || a.Known {
+		s.w.failf("P7: a successor claims to know a session of %s that another cluster granted", cred.name)
+	}
+}

@@ -1,0 +1,53 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// expectUnknown requires inspect to say nothing that would make an operator send a request again.
+func (c *cluster) expectUnknown(flags string) (out string) {
+	c.t.Helper()
+	out = c.command(argv("credential inspect " + flags))
+	if !strings.Contains(out, "unknown") || strings.Contains(out, "did not run") || strings.Contains(out, "has not run") {
+		c.t.Errorf("inspect %s printed:\n%s", flags, out)
+	}
+	return out
+}
+
+func TestInspectDeniesNothingFromAStaleReplica(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Faults: true})
+	meter, steady := c.gateway("meter").register(1), c.gateway("steady").register(1)
+	meter.write(1, "early", wire.Applied)
+	ended := meter.session
+	meter.since = meter.insist(&wire.Close{Session: ended}).Commit
+	c.agree()
+
+	primary, backups := c.roles()
+	c.cut(c.Partition, backups[0])
+	meter.register(2).expectReplies(meter.insist(meter.writes(1, "one", "two")), wire.Applied, wire.Applied)
+	steady.write(1, "one", wire.Applied)
+	c.command(argv("credential revoke steady"))
+	c.must(primary.Kill(), backups[1].Kill())
+
+	c.expectUnknown("meter --request 2")
+	if out := c.expectUnknown(fmt.Sprint("steady --request 1 --session ", steady.session)); strings.Contains(out, "no reason to refuse") {
+		t.Errorf("a revoked credential was cleared:\n%s", out)
+	}
+	c.command(argv(fmt.Sprint("credential inspect meter --request 2 --session ", ended)), "did not run, and never will")
+}
+
+func TestInspectDoesNotTakeABatchNumberForARequest(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	meter := c.gateway("meter").register(2)
+	meter.expectReplies(meter.insist(meter.writes(1, "batch 4410", "batch 4411")), wire.Applied, wire.Applied)
+	meter.since = meter.insist(&wire.Close{Session: meter.session}).Commit
+	c.expectUnknown("meter --request 4411")
+
+	meter.register(1).write(1, "batch 4412", wire.Applied)
+	c.expectUnknown("meter --request 2")
+}
