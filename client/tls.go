@@ -45,6 +45,7 @@ func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn,
 	}
 	config := t.Config.Clone()
 	config.DynamicRecordSizingDisabled = true // a frame is of use only whole: one record, one write
+	config.NextProtos = []string{wire.ALPN}
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = &t.ticket
 	}

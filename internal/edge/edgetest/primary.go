@@ -41,7 +41,7 @@ func (p *Primary) Control(command []byte) { p.commit(command, 1, nil) }
 
 func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	header := vsr.Header{
-		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch,
+		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat),
 		Last: p.last.Last + uint64(numbers), Numbers: uint32(numbers), //nolint:gosec // A count.
 	}
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
@@ -82,7 +82,7 @@ func (p *Primary) State(view uint64) wire.State {
 	a := p.Broker.Admission()
 	reserved := min(a.Room.Reserved, a.Room.Available)
 	return wire.State{
-		View: view, Commit: p.last.Last, Serving: true, Primary: true, Pressure: a.Pressure,
+		Format: a.Format, View: view, Commit: p.last.Last, Serving: true, Primary: true, Pressure: a.Pressure,
 		Lease:   uint32(a.Limits.Lease.Milliseconds()),                                  //nolint:gosec // Validated.
 		Credits: uint32(a.Room.Available - reserved), PriorityCredits: uint32(reserved), //nolint:gosec // Counts.
 	}

@@ -49,6 +49,7 @@ func New(adjust func(*broker.Limits)) *Cluster {
 func (c *Cluster) Commit(now time.Duration, commands []byte, numbers int) []byte {
 	op, last := c.Broker.Applied()
 	header := vsr.Header{Op: op + 1, Time: now, Last: last + uint64(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch}
+	header.Format = uint8(wire.LatestFormat)
 	entry := vsr.Seal(header, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(commands)), commands...))
 	c.log = append(c.log, entry)
 	parts := []broker.Part{{Size: len(commands)}}
@@ -64,7 +65,7 @@ func (c *Cluster) EndSession(now time.Duration, name string) {
 // Greeting returns the first frame of a connection.
 func (c *Cluster) Greeting() []byte {
 	_, commit := c.Broker.Applied()
-	return (&wire.Greeting{Cluster: c.ID, Commit: commit, Lease: uint32(c.Broker.Admission().Limits.Lease.Milliseconds())}).Append(nil)
+	return (&wire.Greeting{Format: c.Broker.Format(), Cluster: c.ID, Commit: commit, Lease: uint32(c.Broker.Admission().Limits.Lease.Milliseconds())}).Append(nil)
 }
 
 // Handle takes a frame from a credential and returns its answer, if it has one.

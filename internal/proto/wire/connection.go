@@ -4,23 +4,31 @@ import "fmt"
 
 // A Greeting is an edge's first frame on a connection.
 //
-//	| cluster 16 | commit 8 | lease 4 |
+//	| cluster 16 | commit 8 | lease 4 | format 1, only if the handshake chose ALPN |
 type Greeting struct {
 	Cluster [16]byte
 	Commit  uint64 // a recent commit number, above 0
 	Lease   uint32 // milliseconds
+	Format  Format `format:"2"` // the cluster's; 0 leaves it out, and stands for Format1
 }
 
 // Append appends the frame.
 func (m *Greeting) Append(b []byte) []byte {
 	out := append(Begin(b, TypeGreeting), m.Cluster[:]...)
-	return End(le.AppendUint32(le.AppendUint64(out, m.Commit), m.Lease), len(b))
+	out = le.AppendUint32(le.AppendUint64(out, m.Commit), m.Lease)
+	if m.Format != 0 {
+		out = append(out, byte(m.Format))
+	}
+	return End(out, len(b))
 }
 
 // Decode reads a body.
 func (m *Greeting) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Greeting{Cluster: c.ID(), Commit: c.U64(), Lease: c.U32()}
+	if c.Len() > 0 {
+		m.Format = Format(c.U8())
+	}
 	return c.Finish("greeting")
 }
 

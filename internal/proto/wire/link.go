@@ -91,8 +91,9 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 // State is what a replica tells each edge, regularly and when it changes.
 //
 //	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 |
-//	flags: serving 1, primary 2, pressure 4, full 8
+//	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 type State struct {
+	Format          Format // the cluster's, as far as the replica has applied the log
 	View            uint64
 	Commit          uint64 // highest applied commit number
 	Credits         uint32 // new registrations that this edge may have in flight
@@ -108,7 +109,7 @@ type State struct {
 func (m *State) Append(b []byte) []byte {
 	out := le.AppendUint64(le.AppendUint64(Begin(b, TypeState), m.View), m.Commit)
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
-	return End(append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)), len(b))
+	return End(append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4), len(b))
 }
 
 // Decode reads a body.
@@ -117,6 +118,7 @@ func (m *State) Decode(body []byte) error {
 	*m = State{View: c.U64(), Commit: c.U64(), Credits: c.U32(), PriorityCredits: c.U32(), Lease: c.U32()}
 	flags := c.U8()
 	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	m.Format = Format(flags >> 4)
 	return c.Finish("state")
 }
 

@@ -95,6 +95,9 @@ func describe(name string, v reflect.Value) any {
 	case v.Kind() == reflect.Struct:
 		fields := map[string]any{}
 		for field, value := range v.Fields() {
+			if field.Tag.Get("format") != "" && value.IsZero() {
+				continue // the vectors of format 1 do not list later fields
+			}
 			name := strings.ToLower(wordStart.ReplaceAllString(field.Name, "${1}_$2"))
 			fields[name] = describe(name, value)
 		}

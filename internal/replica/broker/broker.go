@@ -23,6 +23,7 @@ import (
 // Broker is the state machine. Make one with New or Load.
 type Broker struct {
 	state
+	err error
 
 	// Scratch for Apply and Peek.
 	walk    walker
@@ -48,6 +49,7 @@ type state struct {
 
 // header is the replicated state of fixed size.
 type header struct {
+	format     wire.Format
 	op         vsr.Op
 	commit     uint64
 	time       time.Duration
@@ -73,7 +75,7 @@ type visible struct {
 // New returns the state before the first entry.
 func New() *Broker {
 	b := new(Broker)
-	b.limits = DefaultLimits()
+	b.format, b.limits = wire.Format1, DefaultLimits()
 	table, err := session.New(b.limits.table())
 	if err != nil {
 		panic(err)
@@ -94,14 +96,20 @@ type Part struct {
 }
 
 // Apply runs the next committed entry, of any kind. Parts receive the answers
-// and have no effect on the state; a backup passes none.
+// and have no effect on the state; a backup passes none. Check Err afterwards.
 func (b *Broker) Apply(e vsr.Entry, parts []Part) {
+	if b.err != nil {
+		return
+	}
 	if e.Op != b.op+1 || e.First() != b.commit+1 {
 		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.op, b.commit))
 	}
 	elapsed := max(0, e.Time-b.time)
 	b.op, b.time = e.Op, b.time+elapsed
 	b.table.Advance(b.time)
+	if b.format < wire.Format2 && wire.Format(e.Format) >= wire.Format2 {
+		b.enterFormat2()
+	}
 	b.verdict.reset(b.commit)
 	b.index.begin(e.Op, b.commit)
 
@@ -118,7 +126,9 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		if len(parts) > 0 {
 			part = &parts[0]
 		}
-		b.command(part)
+		if b.command(part); b.err != nil {
+			return
+		}
 	}
 
 	b.commit = e.Last
@@ -153,8 +163,10 @@ func (b *Broker) command(part *Part) {
 		if err := b.control(); err != nil && part != nil {
 			part.Err = err
 		}
-	default:
+	case kind == wire.KindSubmit:
 		b.skip(out)
+	default:
+		b.stopAtUnknown()
 	}
 }
 

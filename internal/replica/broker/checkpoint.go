@@ -19,9 +19,10 @@ import (
 // bytes. Fields are LEB128 varints unless a size is given, texts follow their
 // length, and lists their count. The store adds the checksum.
 //
-//	| "HGBROKER" | version | op | commit | time | digest 8 | 7 limits | configured |
+//	| "HGBROKER" | format | op | commit | time | digest 8 | 7 limits | configured |
 //	| bytes | last record | malformed | mismatches |
 //	| topics | consumers | revocations | floor | marks | sweep | pending | client table |
+//	| sections, from format 2 on |
 //
 //	topic:      | name | records | first | last |
 //	consumer:   | name | prefix | owner | position | updated |
@@ -29,10 +30,7 @@ import (
 //	mark:       | commit | last record | bytes | time |
 //	sweep:      | through | topic | through | topic | visited |
 //	pending:    | settled | items (op, verdicts) | voided (first, last, settled) |
-const (
-	checkpointMagic   = "HGBROKER"
-	checkpointVersion = 1
-)
+const checkpointMagic = "HGBROKER"
 
 // A Snapshot is an unchanging image of the state. Any one goroutine may use it.
 type Snapshot struct {
@@ -44,15 +42,20 @@ type Snapshot struct {
 	revocations []Revocation
 	retention   retention
 	pending     pending
+	sections    []image
 }
 
 // Snapshot captures the state without copying the client table or the topics.
 func (b *Broker) Snapshot() *Snapshot {
-	return &Snapshot{
+	s := &Snapshot{
 		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(),
 		consumers: slices.Clone(b.consumers.list), revocations: b.revocations.list, retention: b.retention,
 		pending: pending{items: slices.Clone(b.pending.items), settled: b.pending.settled, voided: b.pending.voided},
 	}
+	if b.format >= wire.Format2 {
+		s.sections = b.captureSections()
+	}
+	return s
 }
 
 // Release ends a snapshot that will not be written. Repeats do nothing.
@@ -61,7 +64,12 @@ func (s *Snapshot) Release() {
 		s.table.Release()
 	}
 	s.topics.Release()
-	s.table = nil
+	for _, im := range s.sections {
+		if im.release != nil {
+			im.release()
+		}
+	}
+	s.table, s.sections = nil, nil
 }
 
 // WriteTo writes the checkpoint and releases the snapshot.
@@ -72,7 +80,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	defer s.Release()
 	e := flat.NewEncoder(w)
 	e.Raw([]byte(checkpointMagic))
-	e.Uint(checkpointVersion)
+	e.Uint(uint64(s.format))
 	s.encode(e)
 
 	e.Uint(uint64(len(s.names.spans)))
@@ -102,6 +110,10 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		return n, err
 	}
 	more, err := s.table.WriteTo(w)
+	if err == nil && s.format >= wire.Format2 {
+		writeSections(e, s.sections)
+		n, err = e.Flush()
+	}
 	return n + more, err
 }
 
@@ -131,9 +143,11 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	if d.Raw(magic[:]); string(magic[:]) != checkpointMagic {
 		d.Fail("it does not start with %q", checkpointMagic)
 	}
-	if v := d.Uint(); v != checkpointVersion {
-		d.Fail("format version %d is not supported; this build reads version %d", v, checkpointVersion)
+	format := d.Uint()
+	if format == 0 || format > uint64(wire.LatestFormat) {
+		d.Fail("format version %d is not supported; this build reads up to version %d", format, wire.LatestFormat)
 	}
+	b.format = wire.Format(format)
 	b.decode(d)
 	b.topics.decode(d)
 	b.consumers.decode(d)
@@ -150,6 +164,11 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	}
 	if b.table.Limits() != b.limits.table() || uint64(b.table.Commit()) > b.commit {
 		return errors.New("the client table belongs to another state")
+	}
+	if b.format >= wire.Format2 {
+		if b.loadSections(d); d.Err() != nil {
+			return d.Err()
+		}
 	}
 	switch _, err := r.ReadByte(); {
 	case err == nil:

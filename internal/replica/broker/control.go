@@ -125,6 +125,9 @@ func (b *Broker) control() error {
 		}
 		b.dropConsumer(i)
 		return nil
+	case cmd.Kind > kindDisown:
+		b.stopAtUnknown()
+		return b.err
 	}
 	b.malformed++
 	return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))

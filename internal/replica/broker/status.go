@@ -10,6 +10,7 @@ import (
 
 // Admission is what the primary needs after every entry to admit work.
 type Admission struct {
+	Format     wire.Format
 	Configured bool // limits have been committed
 	Limits     Limits
 	Room       session.Room // grant Available - Reserved as credits, and Reserved as priority credits
@@ -21,7 +22,7 @@ type Admission struct {
 // Admission returns the state that governs admission, in a few nanoseconds.
 func (b *Broker) Admission() Admission {
 	return Admission{
-		Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
+		Format: b.format, Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
 		Pressure: b.table.Pressure(), Full: b.table.Frozen(),
 	}
 }
@@ -29,6 +30,7 @@ func (b *Broker) Admission() Admission {
 // Stats describes the state to an operator. All but the memory figures and the
 // table's count of lapsed sessions are the same on every replica.
 type Stats struct {
+	Format wire.Format
 	Op     vsr.Op
 	Commit uint64
 	Time   time.Duration
@@ -57,7 +59,7 @@ type Stats struct {
 // Stats returns the state's figures, in about a microsecond.
 func (b *Broker) Stats() Stats {
 	return Stats{
-		Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
+		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
 		Full: b.table.Frozen(), Table: b.table.Stats(),
 		Topics: b.topics.len(), Consumers: len(b.consumers.list), Revocations: len(b.revocations.list),
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),

@@ -36,9 +36,11 @@ const (
 
 // The entry format.
 const (
-	EntryVersion = 1
-	HeaderSize   = 80
-	MaxBody      = 2 << 20
+	// MaxFormat is the highest cluster format that this build reads.
+	MaxFormat = 2
+
+	HeaderSize = 80
+	MaxBody    = 2 << 20
 )
 
 // ErrDamaged means that bytes are not the entry that was written.
@@ -47,7 +49,7 @@ var ErrDamaged = errors.New("damaged entry")
 // A Header describes an entry. The zero Header stands before op 1.
 //
 //	| sum 8 | body sum 8 | parent 8 | view 8 | op 8 | commit 8 | time 8 | last 8 |
-//	| numbers 4 | body length 4 | version 1 | kind 1 | zero 6 |
+//	| numbers 4 | body length 4 | format 1 | kind 1 | zero 6 |
 //
 // Little-endian. Sums are XXH3-64, and sum covers the rest of the header.
 type Header struct {
@@ -62,6 +64,9 @@ type Header struct {
 	Numbers uint32        // how many commit numbers this entry uses
 	Length  uint32        // of the body
 	Kind    Kind
+	// Format is the cluster format, which says how the body is read. No entry has
+	// a lower one than the entry before. Seal takes 0 for 1.
+	Format uint8
 }
 
 // Stamp returns the entry's name.
@@ -81,7 +86,7 @@ func (h *Header) Append(b []byte) []byte {
 		b = le.AppendUint64(b, v)
 	}
 	b = le.AppendUint32(le.AppendUint32(b, h.Numbers), h.Length)
-	return append(b, EntryVersion, byte(h.Kind), 0, 0, 0, 0, 0, 0)
+	return append(b, h.Format, byte(h.Kind), 0, 0, 0, 0, 0, 0)
 }
 
 // DecodeHeader reads and verifies the header at the start of b.
@@ -92,13 +97,13 @@ func DecodeHeader(b []byte) (Header, error) {
 	h := Header{
 		Sum: le.Uint64(b), BodySum: le.Uint64(b[8:]), Parent: le.Uint64(b[16:]), View: View(le.Uint64(b[24:])),
 		Op: Op(le.Uint64(b[32:])), Commit: Op(le.Uint64(b[40:])), Time: time.Duration(le.Uint64(b[48:])),
-		Last: le.Uint64(b[56:]), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]), Kind: Kind(b[73]),
+		Last: le.Uint64(b[56:]), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]), Format: b[72], Kind: Kind(b[73]),
 	}
 	switch {
 	case h.Sum != xxh3.Hash(b[8:HeaderSize]):
 		return Header{}, fmt.Errorf("%w: wrong header checksum", ErrDamaged)
-	case b[72] != EntryVersion:
-		return Header{}, fmt.Errorf("log entry version %d is unknown: this build reads version %d", b[72], EntryVersion)
+	case h.Format == 0 || h.Format > MaxFormat:
+		return Header{}, fmt.Errorf("log entry version %d is unknown: this build reads up to version %d, so upgrade it", h.Format, MaxFormat)
 	case h.Length > MaxBody:
 		return Header{}, fmt.Errorf("%w: a body of %d bytes", ErrDamaged, h.Length)
 	}
@@ -119,6 +124,7 @@ func (e *Entry) Body() []byte { return e.Bytes[HeaderSize:] }
 // sets the header's Length and its own two sums.
 func Seal(h Header, buf []byte) Entry {
 	h.Length, h.BodySum = uint32(len(buf)-HeaderSize), xxh3.Hash(buf[HeaderSize:])
+	h.Format = max(h.Format, 1)
 	h.Append(buf[:0])
 	h.Sum = xxh3.Hash(buf[8:HeaderSize])
 	le.PutUint64(buf, h.Sum)

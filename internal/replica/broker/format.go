@@ -1,0 +1,28 @@
+package broker
+
+import (
+	"fmt"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Format returns the format of the last entry applied.
+func (b *Broker) Format() wire.Format { return b.format }
+
+// Err returns why the broker has stopped, or nil. It stops at a command that it
+// does not know, since passing over one could make it differ from its peers.
+// Its state is then partly applied, and must be neither served nor saved.
+func (b *Broker) Err() error { return b.err }
+
+// enterFormat2 runs once, before the commands of the first entry in format 2.
+// It carries the state of format 1 over to the new rules.
+func (b *Broker) enterFormat2() {
+	b.format = wire.Format2
+	b.fold(uint64(b.format), b.commit)
+}
+
+// stopAtUnknown stops at the command that b.walk is at.
+func (b *Broker) stopAtUnknown() {
+	b.err = fmt.Errorf("op %d holds a command of kind %d, which this build does not know in format %d: upgrade this replica",
+		b.op, b.walk.command.Kind, b.format)
+}
