@@ -41,6 +41,7 @@ var faults = []struct {
 		w.self.after(2*w.while(), func() { w.network.choked[m.index] = false })
 	}},
 	{"too many empty disks", (*World).swapDisks},
+	{"wrong size", (*World).miscount},
 	{"handover", func(w *World) {
 		m := w.victim()
 		m.run(func() { _ = m.node.Handover(-1) }) // It fails unless m is the primary.

@@ -38,6 +38,7 @@ type machine struct {
 	rotten    bool // it went bad during this run
 	sabotaged bool // a disk error is planted
 	borrowed  bool // it is one of a quorum that runs on empty disks
+	miscounts bool // its configuration has the other size of cluster
 	owed      int  // ops that were committed when this run began
 }
 
@@ -51,7 +52,7 @@ func newMachine(w *World, index int) *machine {
 }
 
 func (m *machine) identity() store.Identity {
-	return store.Identity{Cluster: clusterID, Replica: m.index}
+	return store.Identity{Cluster: clusterID, Replica: m.index, Replicas: m.w.plan.Replicas}
 }
 
 func (m *machine) start() {
@@ -79,6 +80,9 @@ func (m *machine) start() {
 		Witness: func(e vsr.Entry, digest uint64) { w.oracle.applied(m.index, e, digest) },
 	}
 	config.Index, config.Replicas = m.index, p.Replicas
+	if m.miscounts {
+		config.Replicas = otherSize(p.Replicas)
+	}
 	m.node = replica.New(config, m, &watchedDisk{Store: disk, m: m}, found)
 	last := ""
 	m.every(20*ms, func() {
@@ -123,6 +127,11 @@ func (m *machine) watchRecovery() {
 
 // stopped restarts a replica that has stopped itself for a cause that a fault gave it.
 func (m *machine) stopped(err error) {
+	if m.miscounts && errors.As(err, new(*vsr.SizeError)) {
+		m.w.count("wrong size refused", 1)
+		m.reconfigure(false)
+		return
+	}
 	injected := errors.Is(err, vfs.ErrHalted) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
 	if expected := m.sabotaged && injected || m.bad && errors.Is(err, vsr.ErrMissing); !expected {
 		m.w.failf("replica %d stopped: %v", m.index, err)
@@ -164,7 +173,7 @@ func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
 func (m *machine) Send(to int, message vsr.Message) {
 	w := m.w
 	m.checkMessage(message)
-	if w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
+	if to >= len(w.machines) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 
 // Format formats the data folder of one replica.
 func Format(c config.Cluster, index int) error {
-	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index})
+	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index, Replicas: len(c.Replicas)})
 }
 
 // FormatAll formats every replica's. It is what [config.Create] usually takes.

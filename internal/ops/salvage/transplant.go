@@ -61,7 +61,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, g
 	return Report{
 		Floor: stats.Floor, Through: found.Head.Last, Resumes: added[len(added)-1].Last, Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
-	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true})
+	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 
 // scan passes the entries from first through last to use, a chunk at a time.

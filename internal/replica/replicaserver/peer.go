@@ -159,7 +159,10 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 
 func (s *server) greetPeer(c *conn) (*route, error) {
 	from, ok := c.peer.ReplicaIndex()
-	if !ok || from >= len(s.routes) || from == s.config.Index {
+	if ok {
+		s.enter(func() { ok = s.node.Knows(from) })
+	}
+	if !ok || from == s.config.Index {
 		return nil, fmt.Errorf("%q is not one of this replica's peers", c.peer.Name)
 	}
 	var hello [2]byte

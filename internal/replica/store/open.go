@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ func Format(fsys vfs.FS, id Identity) error {
 		if len(names) > 0 {
 			err = fmt.Errorf("it is not empty: it holds %s", names[0])
 		} else {
-			err = writeMeta(fsys, &metaRecord{Meta: vsr.Meta{Whole: true}, id: id}, 0)
+			err = writeMeta(fsys, &metaRecord{Meta: vsr.Meta{Whole: true, Replicas: id.Replicas}, id: id}, 0)
 		}
 		err = errors.Join(err, lock.Close())
 	}
@@ -101,7 +102,7 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	if err != nil {
 		return found, err
 	}
-	synced, err := s.scanLog()
+	synced, replicas, err := s.scanLog()
 	if err != nil {
 		return found, err
 	}
@@ -125,6 +126,7 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
 	found.Damaged = metaLost || len(badCheckpoints) > 0 || max(synced, meta.sealed) > found.Head.Op
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
+	meta.Replicas = cmp.Or(meta.Replicas, replicas)
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
 	if err := writeMeta(s.fs, &s.meta, expendable); err != nil {

@@ -20,8 +20,8 @@ const (
 )
 
 // scanLog verifies every segment and builds the index. It returns the highest
-// op that any frame says was synced.
-func (s *Store) scanLog() (synced vsr.Op, err error) {
+// op that any frame says was synced, and the cluster's size if any entry shows it.
+func (s *Store) scanLog() (synced vsr.Op, replicas int, err error) {
 	var total int64
 	for _, seg := range s.segments {
 		total += seg.size
@@ -52,19 +52,20 @@ func (s *Store) scanLog() (synced vsr.Op, err error) {
 		err = group.Wait()
 	}
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	var runs []*run
 	for _, scan := range scans {
-		runs, synced = append(runs, scan.runs...), max(synced, scan.synced)
+		runs, synced, replicas = append(runs, scan.runs...), max(synced, scan.synced), max(replicas, scan.replicas)
 	}
-	return synced, s.merge(runs)
+	return synced, replicas, s.merge(runs)
 }
 
 // A segmentScan is what one segment holds.
 type segmentScan struct {
-	runs   index
-	synced vsr.Op
+	runs     index
+	synced   vsr.Op
+	replicas int
 }
 
 // scan reads the file through buf, which is longer than it or than any frame.
@@ -90,6 +91,7 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) err
 			if e.Op > seg.last {
 				sc.runs.add(seg, &e.Header, off)
 				seg.last, seg.end = e.Op, frames.off
+				sc.replicas = max(sc.replicas, e.ClusterSize())
 			}
 		}
 		if sc.synced = frames.synced; frames.err != nil || have < len(buf) {

@@ -33,6 +33,8 @@ var le = binary.LittleEndian
 type Identity struct {
 	Cluster [16]byte
 	Replica int
+	// Replicas is the cluster's size, for Format to record. Open reports what was recorded.
+	Replicas int
 }
 
 // Options tune a Store. They may differ each time a folder is opened.

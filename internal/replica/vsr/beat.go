@@ -99,7 +99,7 @@ func (r *Replica) beat() {
 
 func (r *Replica) onBeat(from int, m *Beat) {
 	p := &r.peers[from]
-	if m.Boot == p.Boot && m.Seq <= p.Seq {
+	if m.Boot == p.Boot && m.Seq <= p.Seq || !r.fits(m.Roster.size()) {
 		return
 	}
 	if m.Head != p.Head {

@@ -16,6 +16,8 @@ type Meta struct {
 	// Whole is false from when the disk is found empty or cut short by damage
 	// until the replica has rejoined. Formatting sets it.
 	Whole bool
+	// Replicas is the cluster's size, or 0 until the disk is formatted or has joined.
+	Replicas int
 }
 
 // Recovered is what a Disk held when it was opened. All of it is synced.

@@ -142,6 +142,9 @@ func (r *Replica) stand(cold bool) {
 // run into the view is ever answered.
 func (r *Replica) onInvite(from int, m *Invite) {
 	e := &r.election
+	if m.Cold && !r.invitesAll(m) {
+		return // its sender is configured for another size
+	}
 	if from != r.cfg.primaryOf(m.View) || m.Boots[r.cfg.Index] != r.boot || !m.Cold && !r.member() {
 		return
 	}

@@ -8,6 +8,11 @@ var ErrReplaced = errors.New("another process has rejoined as this replica; run 
 // member reports whether this run may vote and acknowledge.
 func (r *Replica) member() bool { return r.since != Stamp{} }
 
+// join makes this run a member, by the entry that admits it.
+func (r *Replica) join(since Stamp) {
+	r.since, r.meta.Whole, r.meta.Replicas = since, true, r.cfg.Replicas
+}
+
 // Serving reports whether the replica may answer from its applied state.
 func (r *Replica) Serving() bool {
 	return r.member() && !r.applier.loading && r.applier.finished >= r.since.Op
@@ -18,11 +23,13 @@ func (r *Replica) checkMembership() {
 	if r.mode != following || r.log.header(r.backup.match).View != r.meta.View {
 		return // the log may still end in entries that the primary lacks
 	}
-	me := r.logRoster()[r.cfg.Index]
+	roster := r.logRoster()
+	me := roster[r.cfg.Index]
 	switch {
+	case !r.fits(roster.size()):
 	case me.Boot == r.boot:
 		if !r.member() && r.mayJoin(me) {
-			r.since, r.meta.Whole = me.Since, true
+			r.join(me.Since)
 			r.counts.Rejoins++
 		}
 	case !r.member():

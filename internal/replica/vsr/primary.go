@@ -36,7 +36,7 @@ func (r *Replica) openView(invite *Invite) {
 		for i := range r.cfg.Replicas {
 			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true}
 		}
-		r.since, r.meta.Whole = opening, true
+		r.join(opening)
 		r.counts.ColdStarts++
 	}
 	r.proposeRoster()

@@ -72,6 +72,9 @@ func New(cfg Config, host Host, disk Disk, machine Machine, found Recovered) *Re
 	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
 	r.pulse.ticked, r.election.governed = r.now, r.now
+	if !r.fits(found.Meta.Replicas) {
+		return r
+	}
 	if err := r.loadTail(found); err != nil {
 		r.stop(fmt.Errorf("read the end of the log: %w", err))
 		return r
@@ -106,7 +109,7 @@ func (r *Replica) Tick() {
 
 // Step handles a message from another replica.
 func (r *Replica) Step(from int, m Message) {
-	if from < 0 || from >= r.cfg.Replicas || from == r.cfg.Index || !r.enter() {
+	if from < 0 || from == r.cfg.Index || !r.enter() || !r.Knows(from) {
 		return
 	}
 	switch m := m.(type) {

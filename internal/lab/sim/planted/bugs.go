@@ -62,6 +62,14 @@ var bugs = []bug{
 		" {\n		return\n	}\n	m = &Invite{View: m.View, Cold: true, Boots: m.Boots}\n",
 	},
 	{
+		"a replica that must rejoin sends a vote that it owed", "internal/replica/vsr/election.go",
+		"if e.owed = false; !e.invite.Cold && !r.member() {", "if e.owed = false; false {",
+	},
+	{
+		"a replica takes the cluster's size from its configuration", "internal/replica/vsr/size.go",
+		"if size == 0 || size == r.cfg.Replicas {", "if true {",
+	},
+	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
 		"need = r.cfg.Replicas", "need = r.cfg.quorum()",
 	},

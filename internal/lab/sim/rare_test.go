@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Random faults reach each of these about once in 300,000 seeds.
+
+// A member is invited, and before it has saved the view it installs the checkpoint
+// of a source that has just started cold. That ends its membership.
+func TestVoteOwedByAReplicaThatMustRejoinIsWithheld(t *testing.T) {
+	p := calmPlan()
+	p.Consumers = 1
+	script(t, p, func(w *World, cast []*machine) {
+		heir, behind := cast[1], cast[4]
+		w.isolate(behind.index)
+		for slices.ContainsFunc(cast[:4], func(m *machine) bool { return m.node.Status().Keep < 150 }) {
+			w.put()
+		}
+		w.runFor(2 * time.Second)
+		var last []envelope
+		voted := false
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			_, vote := m.(*vsr.Vote)
+			voted = voted || vote && from == behind.index
+			chunk, ok := m.(*vsr.FetchedChunk)
+			if !ok {
+				return false
+			}
+			cold := *chunk
+			cold.Roster = vsr.Roster{}
+			if e := (envelope{from, to, &cold}); chunk.Size > 0 && chunk.Offset+int64(len(chunk.Data)) == chunk.Size {
+				last = append(last, e)
+			} else {
+				w.self.after(0, func() { w.redeliver([]envelope{e}) })
+			}
+			return true
+		}
+		w.isolate()
+		w.until("the last chunk was sent", func() bool { return len(last) > 0 })
+		w.runFor(30 * ms)
+		view := behind.node.Status().View
+		behind.stalledTil, w.network.choked[heir.index] = w.now+200*ms, true
+		heir.node.Step(cast[0].index, &vsr.TakeOver{View: view})
+		w.until("it was invited", func() bool { return behind.node.Status().View > view })
+		w.expect(behind.node.Status().Member, "it was a member when it was invited")
+		for i := range cast {
+			w.network.cut[i][behind.index] = true
+		}
+		w.redeliver(last)
+		w.runFor(400 * ms)
+		s := behind.node.Status()
+		w.expect(s.Transfers == 1 && !s.Member && !voted, "it installed the checkpoint, and sent no vote")
+	})
+}
+
+// configure changes one of the table's limits as an operator would.
+func (w *World) configure(field broker.Fields, limits broker.Limits) {
+	command := broker.AppendConfigure(nil, limits, field)
+	w.oracle.changes = append(w.oracle.changes, limitChange{command, limits, field})
+	w.primary().node.Commit(command, 1, func(uint64, error) {})
+}
+
+// idleSessions gives two devices a session each, and then silences them.
+func (w *World) idleSessions() {
+	for _, d := range w.devices[:2] {
+		wr := d.write(topics[0])
+		w.until("a write was acknowledged", func() bool { return wr.told })
+		d.proc.paused = true
+		w.self.after(5*time.Second, d.proc.resume)
+	}
+}
+
+// A table that is over a lowered limit evicts at any entry, even one without commands.
+func TestRosterMayEvict(t *testing.T) {
+	p := calmPlan()
+	p.Limits.Lease = time.Second
+	script(t, p, func(w *World, cast []*machine) {
+		w.idleSessions()
+		w.configure(broker.FieldSessions, broker.Limits{Sessions: 1})
+		primary, returning := cast[0], cast[4]
+		var request []envelope
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			_, ok := m.(*vsr.Rejoin)
+			if ok {
+				request = append(request, envelope{from, to, m})
+			}
+			return ok
+		}
+		returning.crash(false)
+		returning.start()
+		w.until("it asked to rejoin", func() bool { return len(request) > 0 })
+		w.network.intercept = nil
+		w.expect(w.Paths["table: eviction"] == 0, "no lease had run out yet")
+		primary.skew += time.Second
+		before := primary.node.Status().Head
+		w.redeliver(request[:1])
+		w.until("the roster was applied", func() bool { return len(w.oracle.log) > int(before) })
+		w.expect(w.Paths["table: eviction"] > 0, "the roster evicted a session")
+	})
+}
+
+// The lease that evicts may be one that holds for only part of an entry.
+func TestLimitThatIsSetAndReplacedInOneEntryMayEvict(t *testing.T) {
+	p := calmPlan()
+	p.VSR.PipelineEntries = 1
+	script(t, p, func(w *World, cast []*machine) {
+		w.idleSessions()
+		w.runFor(time.Second)
+		// While one entry waits for the backups' disks, the next one gathers all that follows.
+		for _, m := range cast[1:] {
+			m.stalledTil = w.now + 100*ms
+		}
+		w.configure(broker.FieldSessions, broker.Limits{Sessions: 2})
+		w.configure(broker.FieldLease, broker.Limits{Lease: 200 * ms})
+		w.devices[2].write(topics[0])
+		w.runFor(50 * ms)
+		w.configure(broker.FieldLease, p.Limits)
+		w.runFor(200 * ms)
+		w.expect(w.Paths["table: eviction"] == 1, "the short lease evicted a session")
+	})
+}
+
+// Two replicas of five are told that there are three, and are cut off from the rest.
+func TestWrongSizeMakesNoQuorum(t *testing.T) {
+	for name, harm := range map[string]func(*machine){
+		"own disks":   func(*machine) {},
+		"empty disks": func(m *machine) { m.bad, m.fs = true, vfs.NewMem(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := script(t, calmPlan(), func(w *World, _ []*machine) {
+				for _, m := range w.machines[:2] {
+					m.reconfigure(true)
+					harm(m)
+					w.runFor(time.Second)
+				}
+				w.isolate(0, 1)
+				w.put()
+			})
+			if n := w.Paths["wrong size refused"]; n != 2 {
+				t.Errorf("%d replicas refused to run", n)
+			}
+		})
+	}
+}
