@@ -1,0 +1,101 @@
+package seal
+
+// Window is how far a request's time may be from the edge's, in seconds. A
+// sender's estimate is a round trip behind by the time that it arrives.
+const Window = 30
+
+// maxRemembered bounds the ids that a Guard keeps, at about 20 bytes each.
+// Beyond it the oldest second is forgotten, and its requests count as stale.
+const maxRemembered = 4 << 20
+
+// Freshness is what a Guard makes of a request.
+type Freshness uint8
+
+// The degrees of freshness.
+const (
+	_         Freshness = iota
+	Fresh               // to be served
+	Duplicate           // to be dropped
+	Stale               // too old, too new or meant for another edge: it gets only the time and the mark back
+)
+
+// A Guard lets one edge take a request at most once, and only soon after it was
+// sent. It is not safe for concurrent use.
+type Guard struct {
+	random Random
+	// mark tells this run of this edge from others, which would take a copy of a
+	// request for new.
+	mark    uint16
+	latest  uint32                         // the highest time that it has been given
+	floor   uint32                         // earlier requests are stale
+	seconds map[uint32]map[uint64]struct{} // the ids taken, by their requests' time
+	count   int
+}
+
+// NewGuard returns a guard with a new mark.
+func NewGuard(random Random) *Guard {
+	g := &Guard{random: random}
+	g.restart()
+	return g
+}
+
+func (g *Guard) restart() {
+	*g = Guard{random: g.random, mark: g.mark, seconds: make(map[uint32]map[uint64]struct{})}
+	for old := g.mark; g.mark == 0 || g.mark == old; {
+		var b [2]byte
+		g.random(b[:])
+		g.mark = le.Uint16(b[:])
+	}
+}
+
+// Mark returns the edge's mark.
+func (g *Guard) Mark() uint16 { return g.mark }
+
+// Len returns how many ids are remembered.
+func (g *Guard) Len() int { return g.count }
+
+// Tick forgets the ids that are too old to be taken again.
+func (g *Guard) Tick(now uint32) {
+	if now+Window/2 < g.latest {
+		g.restart() // the clock was set back, to a time whose ids are forgotten
+	}
+	if now > g.latest {
+		g.latest = now
+		g.forget(max(now, Window) - Window)
+	}
+}
+
+func (g *Guard) forget(floor uint32) {
+	g.floor = max(g.floor, floor)
+	for second, ids := range g.seconds {
+		if second < g.floor {
+			g.count -= len(ids)
+			delete(g.seconds, second)
+		}
+	}
+}
+
+// Check judges a request, and changes nothing but by the passing of time.
+func (g *Guard) Check(now uint32, r *Request) Freshness {
+	g.Tick(now)
+	if r.Time < g.floor || r.Time > now+Window || r.Edge != 0 && r.Edge != g.mark {
+		return Stale
+	}
+	if _, seen := g.seconds[r.Time][r.Echo]; seen {
+		return Duplicate
+	}
+	return Fresh
+}
+
+// Remember makes a Fresh request a Duplicate.
+func (g *Guard) Remember(r *Request) {
+	ids := g.seconds[r.Time]
+	if ids == nil {
+		ids = make(map[uint64]struct{})
+		g.seconds[r.Time] = ids
+	}
+	ids[r.Echo] = struct{}{}
+	if g.count++; g.count > maxRemembered {
+		g.forget(g.floor + 1)
+	}
+}

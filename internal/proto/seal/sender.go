@@ -1,0 +1,136 @@
+package seal
+
+import (
+	"crypto/cipher"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// A request is waited for until it is waitFor old, or maxWaiting are newer.
+	waitFor    = Window * time.Second
+	maxWaiting = 64
+	// skewSlack is how far off the clock may seem before it is corrected: a
+	// reply's time is old when it arrives.
+	skewSlack = Window / 6
+)
+
+// A Clock is the gateway's two clocks at one moment.
+type Clock struct {
+	Now  time.Duration // it never goes back
+	Unix uint32        // it may be wrong by any amount
+}
+
+// A Sender is the gateway's side. It seals requests, and accepts each reply at
+// most once, and only to a request that it is waiting for.
+type Sender struct {
+	pass           Pass
+	request, reply cipher.AEAD
+	random         Random
+	marks          []uint16  // by edge; 0 until known
+	waiting        []waiting // oldest first
+}
+
+type waiting struct {
+	echo   uint64
+	sentAt time.Duration
+	edge   int32
+	seen   uint16 // a bit for each reply's count, and hinted
+}
+
+const hinted = 1 << MaxReplies
+
+// NewSender returns a sender to so many edges.
+func NewSender(pass Pass, edges int, random Random) *Sender {
+	return &Sender{pass: pass, request: pass.Keys.request(), reply: pass.Keys.reply(), random: random, marks: make([]uint16, edges)}
+}
+
+// Pass returns the pass, with the latest skew.
+func (s *Sender) Pass() *Pass { return &s.pass }
+
+// Met notes an edge's mark, as its Ticket frame gave it.
+func (s *Sender) Met(edge int, mark uint16) { s.marks[edge] = mark }
+
+// Until returns how long it is until a time of the edges' clock.
+func (s *Sender) Until(clock Clock, t uint32) time.Duration {
+	return time.Duration(int32(t-clock.Unix-s.pass.Skew)) * time.Second
+}
+
+// Seal appends a request that carries one frame, of at most Pass.MaxFrame bytes.
+func (s *Sender) Seal(b []byte, clock Clock, edge int, frame []byte) []byte {
+	out := append(le.AppendUint16(append(b, kindRequest), uint16(len(s.pass.Ticket))), s.pass.Ticket...)
+	out, plain := appendNonce(out, s.random)
+
+	old := max(0, len(s.waiting)+1-maxWaiting)
+	for old < len(s.waiting) && clock.Now-s.waiting[old].sentAt > waitFor {
+		old++
+	}
+	s.waiting = append(slices.Delete(s.waiting, 0, old), waiting{echo: le.Uint64(out[plain-nonceSize:]), sentAt: clock.Now, edge: int32(edge)})
+
+	out = le.AppendUint16(le.AppendUint32(out, clock.Unix+s.pass.Skew), s.marks[edge])
+	return encrypt(s.request, append(out, frame...), len(b), plain)
+}
+
+// Kind is what a datagram turned out to be.
+type Kind uint8
+
+// The kinds.
+const (
+	Ignored  Kind = iota // forged, repeated, or not waited for
+	Answered             // it carries a frame
+	Again                // the request had the wrong time or mark, which are now put right
+	Hint                 // the ticket may be dead; anybody on the path could have sent this
+)
+
+// A Reply is a datagram that a gateway has opened.
+type Reply struct {
+	Kind   Kind
+	Edge   int           // to which the request went
+	SentAt time.Duration // and when
+	Frame  wire.Frame    // it lies in the datagram
+}
+
+// Open decrypts a datagram in place.
+func (s *Sender) Open(clock Clock, datagram []byte) Reply {
+	if len(datagram) < hintSize {
+		return Reply{}
+	}
+	echo := le.Uint64(datagram[1:])
+	i := len(s.waiting) - 1
+	for i >= 0 && s.waiting[i].echo != echo {
+		i--
+	}
+	if i < 0 || clock.Now-s.waiting[i].sentAt > waitFor {
+		return Reply{}
+	}
+	w := &s.waiting[i]
+	r := Reply{Edge: int(w.edge), SentAt: w.sentAt}
+	if datagram[0] == kindHint && len(datagram) == hintSize && w.seen == 0 {
+		w.seen, r.Kind = hinted, Hint
+		return r
+	}
+	if datagram[0] != kindReply || len(datagram) < ReplyOverhead {
+		return Reply{}
+	}
+	text, genuine := decrypt(s.reply, datagram, hintSize+nonceSize)
+	c := wire.NewCursor(text)
+	edgeTime, mark, count := c.U32(), c.U16(), c.U8()
+	if !genuine || count >= MaxReplies || w.seen&(1<<count) != 0 {
+		return Reply{}
+	}
+	w.seen |= 1 << count
+	s.marks[w.edge] = mark
+	if c.Len() == 0 {
+		s.pass.Skew, r.Kind = edgeTime-clock.Unix, Again
+		return r
+	}
+	if off := int32(edgeTime - clock.Unix - s.pass.Skew); off > skewSlack || off < -skewSlack {
+		s.pass.Skew = edgeTime - clock.Unix
+	}
+	if r.Frame = wholeFrame(c.Rest()); r.Frame != nil {
+		r.Kind = Answered
+	}
+	return r
+}

@@ -1,0 +1,70 @@
+package seal
+
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A ticket is sealed with AES-256-GCM, under the ring's key of that id. The
+// cluster's id is authenticated with it.
+//
+//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1 | name text | topic text... | tag 16 |
+const (
+	keyIDSize = 4
+	minTicket = keyIDSize + nonceSize + KeysSize + 8 + 4 + 1 + 2 + tagSize
+	// MaxTicket bounds a ticket. A gateway whose rights take more gets none.
+	MaxTicket = 512
+)
+
+// A Holder is what a gateway's certificate says.
+type Holder struct {
+	Name     string
+	Topics   []string
+	Priority bool
+	Issued   uint64 // Unix nanoseconds
+	Expires  uint32
+}
+
+// Issue returns a ticket and its end, or nil if the ring has no key for now or
+// the ticket would be too large.
+func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticket []byte, end uint32) {
+	k := ring.sealing(now)
+	if k == nil {
+		return nil, 0
+	}
+	b, plain := appendNonce(le.AppendUint32(ring.Cluster[:len(ring.Cluster):len(ring.Cluster)], k.id), random)
+	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
+	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)), h.Name)
+	for _, topic := range h.Topics {
+		b = wire.AppendText(b, topic)
+	}
+	if ticket = encrypt(k.aead, b, 0, plain)[len(ring.Cluster):]; len(ticket) > MaxTicket {
+		return nil, 0
+	}
+	return ticket, min(k.end(), h.Expires)
+}
+
+func (ring *Ring) openTicket(now uint32, ticket []byte, h *Holder, keys *Keys) error {
+	k := ring.find(le.Uint32(ticket))
+	if k == nil || now >= k.end() {
+		return ErrDeadTicket
+	}
+	// The ticket itself stays as it is, since the request's tag covers it.
+	b := append(append(make([]byte, 0, len(ring.Cluster)+len(ticket)), ring.Cluster[:]...), ticket...)
+	text, genuine := decrypt(k.aead, b, len(ring.Cluster)+keyIDSize+nonceSize)
+	if !genuine {
+		return ErrForged
+	}
+	c := wire.NewCursor(text)
+	copy(keys[:], c.Bytes(KeysSize))
+	*h = Holder{Issued: c.U64(), Expires: c.U32(), Priority: c.U8()&1 != 0, Name: string(c.Text())}
+	for c.Len() > 0 {
+		h.Topics = append(h.Topics, string(c.Text()))
+	}
+	switch {
+	case c.Short():
+		return ErrForged
+	case now >= h.Expires:
+		return ErrDeadTicket
+	}
+	return nil
+}
