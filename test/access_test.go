@@ -155,7 +155,7 @@ func TestRotationKeepsTheSessionAndRevocationCutsConnections(t *testing.T) {
 		fmt.Fprintf(&sheet, "North;gw-%d\r\n", i)
 	}
 	c.must(os.WriteFile(list, []byte(sheet.String()+"South;meter\r\n"), 0o600))
-	c.command([]string{"credential", "revoke", "--list", list}, "2501 names")
+	c.command([]string{"credential", "revoke", "--list", list, "--allow-unknown"}, "2501 names")
 	rotated.expectHangUp(wire.CodeRevoked)
 	bystander.write(1, "still here", wire.Applied)
 

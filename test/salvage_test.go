@@ -50,7 +50,7 @@ func TestSalvageKeepsWhatSurvivedAndDisownsTheRest(t *testing.T) {
 	}
 	g := c.gateway("meter").register(1)
 	kept := g.write(1, "kept", wire.Applied)
-	c.command(argv("credential revoke thief"))
+	c.command(argv("credential revoke thief --allow-unknown"))
 	before := c.agree()
 	position, err := c.consumer(client.ConsumerConfig{Prefix: "meter"}).Next(c.ctx())
 	c.must(err)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,8 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
+
+// shownNames bounds the names in an error.
+const shownNames = 10
 
 func newRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -19,76 +24,116 @@ func newRevokeCommand() *cobra.Command {
 		Long: `Revoke a name's certificates and cut its connections.
 
 Every certificate issued for the name until now is refused, for good. One
-issued later works, so a name can be given to a new device.`,
+issued later works, so a name can be given to a new device.
+
+A name that neither this folder nor the cluster knows is revoked too, but the
+command then fails, since the device that was meant may still be working.`,
 		Example: `  harrowgate credential revoke gw-17 --dir grid
   harrowgate credential revoke gw-17 --keep gw-17.pem --dir grid    # finish a rotation
+  harrowgate credential revoke --list fleet.csv --keep fleet --dir grid    # or a fleet's
   harrowgate credential revoke --list stolen.csv --dir grid`,
 	}
 	source := newNameSource(cmd)
-	keep := cmd.Flags().String("keep", "", "revoke only certificates older than the one in this `file`")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	keep := cmd.Flags().StringArray("keep", nil, "revoke only certificates older than the one in this `file`, or in this folder of them; repeat it for each role")
+	allowUnknown := cmd.Flags().Bool("allow-unknown", false, "succeed even if a name is not known to have been issued")
+	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, args []string) error {
 		list, err := source.read(args)
 		if err != nil {
 			return err
 		}
-		before, err := op.revocationTime(list.Names, *keep)
+		register, err := op.cluster.Register(list.Names)
 		if err != nil {
 			return err
 		}
 		revocations := make([]admin.Revocation, len(list.Names))
-		for i, name := range list.Names {
-			revocations[i] = admin.Revocation{Name: name, IssuedBefore: before}
+		for i, now := 0, uint64(time.Now().UnixNano()); i < len(revocations); i++ {
+			revocations[i] = admin.Revocation{Name: list.Names[i], IssuedBefore: now}
 		}
-		var done int
-		var changed admin.Changed
-		for chunk := range slices.Chunk(revocations, admin.MaxRevoke) {
-			if changed, err = op.client.Commit(ctx, admin.Change{Revoke: chunk}); err != nil {
-				return fmt.Errorf("%w (%d of %d names are known to be revoked; it is safe to run this again)", err, done, len(revocations))
+		if len(*keep) > 0 {
+			if err := op.spareKept(ctx, revocations, register, *keep); err != nil {
+				return err
 			}
-			done += len(chunk)
 		}
-		who := fmt.Sprintf("%d names", done)
-		if done == 1 {
-			who = quote(list.Names[0])
+		if err := op.checkLockout(revocations, len(*keep) > 0); err != nil {
+			return err
 		}
-		return op.printf(map[string]any{"revoked": done, "issued_before": before, "commit": changed.Commit},
-			"Revoked the certificates of %s issued before %s.", who, formatIssued(before))
+		changed, err := op.revoke(ctx, revocations)
+		if err == nil && len(*keep) == 0 && !*allowUnknown {
+			err = op.checkKnown(ctx, list.Names, register)
+		}
+		if err != nil {
+			return err
+		}
+		return printRevoked(op, revocations, changed)
 	})
+}
+
+func (op *operator) revoke(ctx context.Context, revocations []admin.Revocation) (changed admin.Changed, err error) {
+	var done int
+	for chunk := range slices.Chunk(revocations, admin.MaxRevoke) {
+		step, cancel := context.WithTimeout(ctx, op.timeout)
+		changed, err = op.client.Commit(step, admin.Change{Revoke: chunk})
+		cancel()
+		if err != nil {
+			return changed, fmt.Errorf("%w (%d of %d names are known to be revoked; it is safe to run this again)", err, done, len(revocations))
+		}
+		done += len(chunk)
+	}
+	return changed, nil
+}
+
+func printRevoked(op *operator, revocations []admin.Revocation, changed admin.Changed) error {
+	who, before := quote(revocations[0].Name), revocations[0].IssuedBefore
+	when := formatIssued(before)
+	for _, r := range revocations[1:] {
+		if r.IssuedBefore != before {
+			before, when = min(before, r.IssuedBefore), "the kept ones"
+		}
+	}
+	if len(revocations) > 1 {
+		who = fmt.Sprintf("%d names", len(revocations))
+	}
+	return op.printf(map[string]any{"revoked": len(revocations), "issued_before": before, "commit": changed.Commit},
+		"Revoked the certificates of %s issued before %s.", who, when)
 }
 
 func formatIssued(unixNanos uint64) string {
 	return time.Unix(0, int64(unixNanos)).UTC().Format(time.RFC3339)
 }
 
-// revocationTime returns the time before which names' certificates are to be
-// revoked. It refuses to shut out a replica, or the operator, altogether.
-func (op *operator) revocationTime(names []string, keep string) (uint64, error) {
-	before := uint64(time.Now().UnixNano())
-	if keep != "" {
-		kept, err := pki.Load(keep)
-		if err != nil {
-			return 0, err
-		}
-		if kept.Authority() != op.cluster.AuthorityID() {
-			return 0, fmt.Errorf("%s belongs to another cluster", keep)
-		}
-		if len(names) != 1 || kept.Name != names[0] {
-			return 0, fmt.Errorf("--keep goes with one name, and %s is the credential of %q", keep, kept.Name)
-		}
-		before = kept.Issued
-	}
+// checkLockout refuses to shut out a replica, or the operator, altogether.
+func (op *operator) checkLockout(revocations []admin.Revocation, keeping bool) error {
 	own, err := op.cluster.Admin()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	for _, name := range names {
-		if name == own.Name && before > own.Issued {
-			return 0, fmt.Errorf("that would revoke the certificate this command is using; run \"harrowgate renew %s\", then revoke with --keep %s",
+	for _, r := range revocations {
+		if r.Name == own.Name && (!keeping || r.IssuedBefore > own.Issued) {
+			return fmt.Errorf("that would revoke the certificate this command is using; run \"harrowgate renew %s\", then revoke with --keep %s",
 				pki.AdminName, op.cluster.CredentialPath(pki.AdminName))
 		}
-		if index, isReplica := (pki.Identity{Name: name, Role: pki.RoleReplica}).ReplicaIndex(); isReplica && keep == "" {
-			return 0, fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %d\", or --keep", index)
+		if index, isReplica := (pki.Identity{Name: r.Name, Role: pki.RoleReplica}).ReplicaIndex(); isReplica && !keeping {
+			return fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %d\", or --keep", index)
 		}
 	}
-	return before, nil
+	return nil
+}
+
+// checkKnown fails for names that may be mistyped. It runs after the revocation,
+// so that one wrong name in a list of stolen devices holds up none of the others.
+func (op *operator) checkKnown(ctx context.Context, names []string, register config.Register) error {
+	members := op.cluster.Members()
+	unknown := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return len(register.Grants[name]) > 0 || slices.Contains(members, name)
+	})
+	used, err := op.rolesInUse(ctx, unknown)
+	if err != nil {
+		return errors.Join(errors.New("the revocation is committed, but its names could not be checked"), err)
+	}
+	if unknown = slices.DeleteFunc(unknown, func(name string) bool { return len(used[name]) > 0 }); len(unknown) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no credential is known to have the name %q (%d of %d names), so the device that was meant may still be working. "+
+		"Names are matched exactly, case included. The revocation is committed as given; if the names are right, --allow-unknown accepts them",
+		unknown[:min(len(unknown), shownNames)], len(unknown), len(names))
 }

@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,20 +65,33 @@ With a limit, older records are dropped even if nobody has read them.`,
 		Args: cobra.NoArgs,
 	}
 	var age config.Duration
-	var size config.Size
+	var size sizeWithUnit
 	cmd.Flags().Var(&age, "max-age", "drop records older than this, counting only time that the cluster ran; 0 for no limit")
-	cmd.Flags().Var(&size, "max-size", "drop the oldest records beyond this size; 0 for no limit")
+	cmd.Flags().Var(&size, "max-size", "drop the oldest records beyond this size, with its unit; 0 for no limit")
 	cmd.Flags().Lookup("max-age").DefValue, cmd.Flags().Lookup("max-size").DefValue = "0", "0"
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		if age.Duration > 0 && age.Duration < time.Millisecond {
+			return fmt.Errorf("--max-age is %v; the least is 1ms, and 0 means no limit", age)
+		}
 		s, err := op.configure(ctx, admin.Configure{
 			MaxAgeMS: ifGiven(cmd, "max-age", age.Milliseconds()),
-			MaxBytes: ifGiven(cmd, "max-size", int64(size)),
+			MaxBytes: ifGiven(cmd, "max-size", int64(size.Size)),
 		})
 		if err != nil {
 			return err
 		}
 		return op.printf(s.Retention, "Retention: %s.\nLog: %s.", describeRetention(s.Retention), describeLog(s.Log))
 	})
+}
+
+// A sizeWithUnit refuses a bare number, since "300" taken for bytes would drop the whole log.
+type sizeWithUnit struct{ config.Size }
+
+func (s *sizeWithUnit) Set(text string) error {
+	if number, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && number > 0 {
+		return fmt.Errorf("a size needs a unit, as in %[1]sGiB or %[1]sMiB", text)
+	}
+	return s.Size.Set(text)
 }
 
 func ifGiven[T any](cmd *cobra.Command, flag string, value T) *T {

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -34,6 +36,8 @@ func newRootCommand() *cobra.Command {
 		Version:       telemetry.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: refuseEmptyFlags,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nSee: %s --help", err, cmd.CommandPath())
@@ -42,6 +46,22 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand())
 	}
 	return root
+}
+
+// refuseEmptyFlags keeps a script's unset variable from choosing a flag's default.
+// An empty --keep would revoke every certificate, and an empty --credential would
+// have the authority issue one for every topic.
+func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		empty := flag.Value.String() == ""
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			empty = len(list.GetSlice()) == 0 || slices.Contains(list.GetSlice(), "")
+		}
+		if empty {
+			err = errors.Join(err, fmt.Errorf("--%s is empty, or has an empty item; give it a value, or leave it out", flag.Name))
+		}
+	})
+	return err
 }
 
 func main() {

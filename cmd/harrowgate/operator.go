@@ -22,6 +22,7 @@ type operator struct {
 	*output
 	cluster config.Cluster
 	client  *admin.Client // nil for a command that asks no node
+	timeout time.Duration
 }
 
 type operation func(ctx context.Context, op *operator, args []string) error
@@ -45,17 +46,32 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 
 // onCluster completes a command that talks to the running cluster.
 func onCluster(cmd *cobra.Command, run operation) *cobra.Command {
-	timeout := config.Duration{Duration: 10 * time.Second}
-	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
-	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) (err error) {
-		if op.client, err = admin.Open(op.cluster); err != nil {
-			return err
-		}
-		defer op.client.Close()
-		ctx, cancel := context.WithTimeout(ctx, timeout.Duration)
+	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, op.timeout)
 		defer cancel()
 		return run(ctx, op, args)
 	})
+}
+
+// onClusterInSteps is onCluster for work of any length, which bounds each of its
+// steps by the operator's timeout.
+func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
+	timeout := config.Duration{Duration: 10 * time.Second}
+	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
+	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
+		if err := op.connect(timeout.Duration); err != nil {
+			return err
+		}
+		defer op.client.Close()
+		return run(ctx, op, args)
+	})
+}
+
+// connect gives the operator a client, which the caller closes.
+func (op *operator) connect(timeout time.Duration) (err error) {
+	op.timeout = timeout
+	op.client, err = admin.Open(op.cluster)
+	return err
 }
 
 // commandGroup makes a command that only holds others, and fails if none is named.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +27,11 @@ const (
 	// A client's turn ends at about turnLines or turnBytes.
 	turnLines = 512
 	turnBytes = 128 << 10
+	// interruptGrace is how long lines that were read may still take after a signal.
+	interruptGrace = 2 * time.Second
 )
+
+var errInterrupted = errors.New("interrupted")
 
 type publisher struct {
 	access
@@ -57,11 +64,13 @@ order only within each share.`,
 	}
 	p.addFlags(cmd)
 	flags := cmd.Flags()
+	flags.Lookup("timeout").Usage = "give up once lines have waited this long with none acknowledged (default 10s to connect, then no limit)"
+	flags.Lookup("timeout").DefValue = "0s"
 	flags.StringArrayVar(&p.credentials, "credential", nil, "a gateway's PEM file (default: one issued for this run from --dir)")
 	flags.IntVar(&p.parallel, "parallel", 1, "how many credentials to issue for this run, without --credential")
 	flags.IntVar(&p.window, "window", wire.MaxWindow, "lines in flight for each credential, 1 to 16")
 	flags.StringVar(&p.outbox, "outbox", "", "a file that keeps lines until they are acknowledged; the next run finishes what it holds")
-	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input that --outbox has already taken")
+	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input and topic that --outbox has already taken")
 	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
 	return cmd
 }
@@ -95,18 +104,17 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		defer func() { _ = file.Close() }()
 		input = file
 	}
-	tally := newTally(cmd.OutOrStdout(), p.json, p.outbox != "")
+	tally := newTally(cmd.OutOrStdout(), p.json)
 	cfg := client.Config{Window: p.window, Recovered: tally.recovered}
 	if cfg.Edges, err = p.addresses(); err != nil {
 		return err
 	}
 	if p.outbox != "" {
-		outbox, openErr := client.OpenOutbox(p.outbox)
-		if openErr != nil {
-			return openErr
+		if tally.outbox, err = openPublishOutbox(p.outbox, p.resume); err != nil {
+			return err
 		}
-		defer func() { err = errors.Join(err, outbox.Close()) }()
-		cfg.Outbox = outbox
+		defer func() { err = errors.Join(err, tally.outbox.Close()) }()
+		cfg.Outbox = tally.outbox
 	}
 	clients, err := p.connect(ctx, cfg)
 	defer func() {
@@ -117,25 +125,47 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	defer tally.watch(cmd.ErrOrStderr(), clients)()
+	return tally.conclude(topic, p.deliver(cmd, clients, topic, input, tally))
+}
+
+// deliver publishes the input, and closes the clients.
+func (p *publisher) deliver(cmd *cobra.Command, clients []*client.Client, topic string, input io.Reader, tally *tally) (err error) {
+	sending, giveUp := context.WithCancelCause(context.WithoutCancel(cmd.Context()))
+	reading, stopReading := context.WithCancelCause(sending)
+	w := watcher{tally: tally, clients: clients, stderr: cmd.ErrOrStderr(), stopReading: stopReading, giveUp: giveUp}
+	if cmd.Flags().Changed("timeout") {
+		w.patience = p.timeout
+	}
+	var watching sync.WaitGroup
+	watching.Go(func() { w.run(sending) })
+	defer watching.Wait()
+	defer giveUp(nil)
+	// A signal is how an endless input ends, so the lines in flight get a moment to finish.
+	defer context.AfterFunc(cmd.Context(), func() {
+		stopReading(errInterrupted)
+		time.AfterFunc(interruptGrace, func() { giveUp(errInterrupted) })
+	})()
 
 	// A read of standard input cannot be interrupted, so it is left behind.
 	fed := make(chan error, 1)
-	go func() { fed <- p.feed(ctx, clients, topic, input, tally) }()
+	go func() { fed <- p.feed(reading, clients, topic, input, tally, w.stderr) }()
 	select {
 	case err = <-fed:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	for _, c := range clients {
-		if closeErr := c.Close(ctx); err == nil {
-			err = closeErr
-		}
+	case <-reading.Done():
+		err = reading.Err()
 	}
 	if errors.Is(err, context.Canceled) {
-		err = errors.New("interrupted")
+		err = context.Cause(reading)
 	}
-	return tally.conclude(topic, err)
+	tally.ended.Store(true)
+	for _, c := range clients {
+		closeErr := c.Close(sending)
+		if errors.Is(closeErr, context.Canceled) {
+			closeErr = context.Cause(sending)
+		}
+		err = cmp.Or(err, closeErr)
+	}
+	return err
 }
 
 func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*client.Client, err error) {
@@ -189,12 +219,20 @@ func (d *dealer) next(size int) int {
 }
 
 // feed queues the input's lines on the clients.
-func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic string, input io.Reader, tally *tally) error {
+func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic string, input io.Reader, tally *tally, stderr io.Writer) error {
 	lines := newLineReader(input)
+	lines.bind(topic)
 	if p.resume {
-		if err := lines.skipThrough(clients[0].LastTag()); err != nil {
+		tag := clients[0].LastTag()
+		earlier := tally.outbox.resumeAfter(tag)
+		skipped, bare, err := lines.skipThrough(tag)
+		if err != nil {
 			return err
 		}
+		if bare {
+			fmt.Fprintf(stderr, "harrowgate: an older version took the first %d lines, and kept neither their topic nor their outcomes\n", lineOf(tag))
+		}
+		tally.skip(skipped, earlier)
 	}
 	for deal := (dealer{clients: len(clients)}); lines.next(); {
 		line := lines.number

@@ -2,39 +2,37 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"corvale.example/harrowgate/client"
-)
-
-const (
-	// flushPeriod is the longest that a printed outcome waits in a buffer.
-	flushPeriod = 50 * time.Millisecond
-	// noticePeriod is how long publish makes no progress before it says why.
-	noticePeriod = 5 * time.Second
 )
 
 // A tally counts and prints what became of the lines.
 type tally struct {
 	queued atomic.Uint64 // lines of this run's input
+	ended  atomic.Bool   // no more will be queued, so the run only waits
 
 	mu            sync.Mutex
 	out           *bufio.Writer
-	json, outbox  bool
-	finished      uint64 // of queued
+	json          bool
+	outbox        *publishOutbox // or nil
+	finished      uint64         // of queued
+	outcomes      uint64         // those, and of lines found in the outbox
 	ran           uint64
 	fromOutbox    uint64 // of ran
 	notRun, doubt uint64
 	kept          uint64 // left in the outbox
 	last          client.Result
 	firstFailure  error
+	firstDoubt    error
+	refused       bool   // a line of this run was
+	skipped       uint64 // by --resume
+	earlier       error  // a failure among those
 }
 
 type lineOutcome struct {
@@ -48,8 +46,8 @@ type lineOutcome struct {
 	Error     string  `json:"error,omitempty"`
 }
 
-func newTally(out io.Writer, asJSON, outbox bool) *tally {
-	return &tally{out: bufio.NewWriterSize(out, 64<<10), json: asJSON, outbox: outbox}
+func newTally(out io.Writer, asJSON bool) *tally {
+	return &tally{out: bufio.NewWriterSize(out, 64<<10), json: asJSON}
 }
 
 func (t *tally) recovered(w client.Write, r client.Result, err error) {
@@ -60,11 +58,19 @@ func (t *tally) add(line uint64, recovered bool, r client.Result, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	o := lineOutcome{Line: line, Recovered: recovered, Result: t.count(r, err), Session: r.Session, Request: r.Request}
-	switch {
-	case !recovered:
+	t.outcomes++
+	if !recovered {
 		t.finished++
-	case err == nil:
+	}
+	if recovered && err == nil {
 		t.fromOutbox++
+	}
+	if t.outbox != nil {
+		t.outbox.note(line, recovered, err)
+	}
+	t.refused = t.refused || !recovered && errors.Is(err, client.ErrRefused)
+	if t.firstDoubt == nil && errors.Is(err, client.ErrUnknown) {
+		t.firstDoubt = fmt.Errorf("line %d: %w", line, err)
 	}
 	switch {
 	case err != nil:
@@ -92,7 +98,7 @@ func (t *tally) count(r client.Result, err error) string {
 	case client.OutcomeOf(err) == client.DidNotRun:
 		t.notRun++
 		return "did_not_run"
-	case t.outbox && (errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrRejected)):
+	case t.outbox != nil && (errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrRejected)):
 		t.kept++
 		return "in_outbox"
 	}
@@ -100,39 +106,27 @@ func (t *tally) count(r client.Result, err error) string {
 	return "may_have_run"
 }
 
-// watch flushes the output, and says why when the lines stop moving, until the
-// function that it returns is called.
-func (t *tally) watch(stderr io.Writer, clients []*client.Client) (stop func()) {
-	done := make(chan struct{})
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		ticks := time.Tick(flushPeriod)
-		for seen, moved := uint64(0), time.Now(); ; {
-			select {
-			case <-done:
-				return
-			case <-ticks:
-			}
-			t.mu.Lock()
-			_ = t.out.Flush() // the writer keeps its error for conclude
-			finished := t.finished
-			t.mu.Unlock()
-			var trouble error
-			for _, c := range clients {
-				trouble = cmp.Or(trouble, c.Trouble())
-			}
-			if finished != seen || finished == t.queued.Load() && trouble == nil {
-				seen, moved = finished, time.Now()
-			} else if time.Since(moved) > noticePeriod {
-				fmt.Fprintln(stderr, "harrowgate: still trying:", cmp.Or(trouble, errors.New("the cluster has not answered")))
-				moved = time.Now()
-			}
-		}
-	})
-	return func() {
-		close(done)
-		watcher.Wait()
-	}
+// progress is a tally at one moment.
+type progress struct {
+	outcomes uint64
+	waiting  bool // lines have no outcome yet
+	refused  bool
+	doubt    error // of the first line that ended unknown
+}
+
+// flush prints the outcomes so far.
+func (t *tally) flush() progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_ = t.out.Flush() // the writer keeps its error for conclude
+	return progress{t.outcomes, t.ended.Load() || t.finished < t.queued.Load(), t.refused, t.firstDoubt}
+}
+
+// skip notes the lines that --resume passed over, and any failure among them.
+func (t *tally) skip(lines uint64, failure error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.skipped, t.earlier = lines, failure
 }
 
 // conclude prints the summary and returns the command's error. stopped is why
@@ -149,6 +143,9 @@ func (t *tally) conclude(topic string, stopped error) error {
 		if t.fromOutbox > 0 {
 			fmt.Fprintf(t.out, " (%d from the outbox, to their own topics)", t.fromOutbox)
 		}
+		if t.skipped > 0 {
+			fmt.Fprintf(t.out, "; skipped %d that the outbox had already taken", t.skipped)
+		}
 		if t.last.Commit != 0 {
 			fmt.Fprintf(t.out, "; the last has commit %d and offset %d", t.last.Commit, t.last.Offset)
 		}
@@ -161,5 +158,5 @@ func (t *tally) conclude(topic string, stopped error) error {
 	if t.kept > 0 {
 		failure = errors.Join(failure, fmt.Errorf("lines left in the outbox for the next run: %d", t.kept))
 	}
-	return errors.Join(stopped, failure, t.out.Flush())
+	return errors.Join(stopped, t.earlier, failure, t.out.Flush())
 }

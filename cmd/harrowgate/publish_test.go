@@ -2,12 +2,16 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -29,9 +33,11 @@ func TestNoCredentialGetsMuchMoreThanItsShare(t *testing.T) {
 
 func TestLinesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range map[string]string{
-		"clean":       "a\n b\n",
-		"spreadsheet": "\ufeffa\r\n\r\n \t\r\n b",
-		"UTF-16":      "\xff\xfea\x00\r\x00\n\x00 \x00b\x00",
+		"clean":        "a\n b\n",
+		"CR alone":     "a\r b\r",
+		"joined files": "\ufeffa\n\ufeff b\n",
+		"spreadsheet":  "\ufeffa\r\n\r\n \t\r\n b",
+		"UTF-16":       "\xff\xfea\x00\r\x00\n\x00 \x00b\x00",
 	} {
 		var got []string
 		lines := newLineReader(strings.NewReader(text))
@@ -164,4 +170,20 @@ func TestPublishAndConsume(t *testing.T) {
 		s.fails("role gateway", "", "consume", "--credential", gw1)
 		s.fails("no replica 9", "", "consume", "--replica", "9")
 	})
+}
+
+func TestALineCutShortByAFailedReadIsNotPublished(t *testing.T) {
+	lines := newLineReader(io.MultiReader(strings.NewReader("41.5\n41."), iotest.ErrReader(io.ErrUnexpectedEOF)))
+	if !lines.next() || lines.next() || !errors.Is(lines.err(), io.ErrUnexpectedEOF) {
+		t.Errorf("the last line is %q, with %v", lines.text, lines.err())
+	}
+}
+
+func TestATagWithoutItsTopicStillResumes(t *testing.T) {
+	lines := newLineReader(strings.NewReader("\ufeffone\r\n\r\ntwo\r\nthree\r\n"))
+	lines.bind("meter")
+	skipped, bare, err := lines.skipThrough(uint64(crc32.ChecksumIEEE([]byte("onetwo")))<<lineBits | 3)
+	if err != nil || skipped != 2 || !bare || !lines.next() || string(lines.text) != "three" {
+		t.Errorf("skipped %d (bare: %t) to %q: %v", skipped, bare, lines.text, err)
+	}
 }

@@ -171,6 +171,11 @@ func (c *Client) Inspect(ctx context.Context, name string) []Answer[Credential] 
 	return askAll[Credential](ctx, c.replicas, c.Timeout, pathInspect, inspectRequest{name})
 }
 
+// InspectAt asks one replica what it remembers of a credential.
+func (c *Client) InspectAt(ctx context.Context, index int, name string) (Credential, error) {
+	return ask[Credential](ctx, c.replicas, index, workTimeout, pathInspect, inspectRequest{name})
+}
+
 // InspectPrimary asks the primary what it remembers of a credential.
 func (c *Client) InspectPrimary(ctx context.Context, name string) (Credential, error) {
 	return askPrimary[Credential](ctx, c, pathInspect, inspectRequest{name})

@@ -15,7 +15,11 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-const maxAnswerBytes = 256 << 20
+const (
+	maxAnswerBytes = 256 << 20
+	// idleConnections to each node are kept, so that questions asked side by side cost no handshakes.
+	idleConnections = 8
+)
 
 // An Answer is one node's answer, or why there is none.
 type Answer[T any] struct {
@@ -39,7 +43,7 @@ type nodes struct {
 }
 
 func newNodes(credential *pki.Credential, role pki.Role, addresses []string) nodes {
-	transport := &http.Transport{TLSClientConfig: credential.ClientTLS(role), TLSHandshakeTimeout: handlerTimeout}
+	transport := &http.Transport{TLSClientConfig: credential.ClientTLS(role), TLSHandshakeTimeout: handlerTimeout, MaxIdleConnsPerHost: idleConnections}
 	return nodes{addresses: addresses, http: &http.Client{Transport: transport}}
 }
 

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// spareKept sets each revocation's time so that it ends the predecessors of the
+// kept certificates and nothing else. A revocation is a name and a time, whatever
+// the role, so it fails for a name where no time does that.
+func (op *operator) spareKept(ctx context.Context, revocations []admin.Revocation, register config.Register, paths []string) error {
+	kept, err := op.loadKept(revocations, paths)
+	if err != nil {
+		return err
+	}
+	var unrecorded []string
+	for i := range revocations {
+		r := &revocations[i]
+		grants := slices.DeleteFunc(slices.Clone(register.Grants[r.Name]), config.Grant.Expired)
+		if r.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
+			// What is in the way may have been revoked already.
+			step, cancel := context.WithTimeout(ctx, op.timeout)
+			seen, askErr := op.client.InspectPrimary(step, r.Name)
+			cancel()
+			if askErr != nil {
+				return askErr
+			}
+			grants = slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Issued < seen.RevokedBefore })
+			if r.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
+				return err
+			}
+		}
+		if role := kept[i][0].Role; !register.Complete && len(kept[i]) == 1 && (role == pki.RoleGateway || role == pki.RoleConsumer) {
+			unrecorded = append(unrecorded, r.Name)
+		}
+	}
+	used, err := op.rolesInUse(ctx, unrecorded)
+	if err != nil {
+		return err
+	}
+	for i, r := range revocations {
+		for _, role := range used[r.Name] {
+			hasRole := func(g config.Grant) bool { return g.Role == role }
+			if !slices.ContainsFunc(kept[i], hasRole) && !slices.ContainsFunc(register.Grants[r.Name], hasRole) {
+				return otherRoleError(r.Name, role)
+			}
+		}
+	}
+	return nil
+}
+
+// cutBetween returns a time after every predecessor of the kept certificates, and
+// not after any of those or any certificate of another role.
+func cutBetween(kept, grants []config.Grant) (uint64, error) {
+	spared, lastToEnd := config.Grant{Issued: math.MaxUint64}, uint64(0)
+	for _, g := range slices.Concat(kept, grants) {
+		successor := slices.IndexFunc(kept, func(k config.Grant) bool { return k.Role == g.Role })
+		if successor >= 0 && g.Issued < kept[successor].Issued {
+			lastToEnd = max(lastToEnd, g.Issued)
+		} else if g.Issued < spared.Issued {
+			spared = g
+		}
+	}
+	if lastToEnd == 0 && slices.ContainsFunc(grants, func(g config.Grant) bool { return g.Role == kept[0].Role && g.Issued > kept[0].Issued }) {
+		return 0, fmt.Errorf("nothing was revoked: the kept certificate of %s is its oldest, and there is a newer; give --keep the new one", quote(spared.Name))
+	}
+	isKept := slices.ContainsFunc(kept, func(k config.Grant) bool { return k.Issued == spared.Issued })
+	// With no predecessor on record, only the kept certificate's own time is sure to follow it.
+	if lastToEnd >= spared.Issued || lastToEnd == 0 && !isKept {
+		return 0, otherRoleError(spared.Name, spared.Role)
+	}
+	return spared.Issued, nil
+}
+
+func otherRoleError(name string, role pki.Role) error {
+	return fmt.Errorf("nothing was revoked: that would also end the %s certificate of %s, since revocation goes by name. "+
+		"Issue and install a new one of that role too, and give each role's file with --keep", role, quote(name))
+}
+
+// loadKept returns the kept certificates of each revocation's name, one for each path.
+func (op *operator) loadKept(revocations []admin.Revocation, paths []string) ([][]config.Grant, error) {
+	kept := make([][]config.Grant, len(revocations))
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if !info.IsDir() && len(revocations) > 1 {
+			return nil, fmt.Errorf("a file in --keep goes with one name; for %d, give the folder that \"credential issue --list\" wrote", len(revocations))
+		}
+		var group errgroup.Group
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for i, r := range revocations {
+			group.Go(func() error {
+				file := path
+				if info.IsDir() {
+					file = filepath.Join(path, fileName(r.Name))
+				}
+				c, err := pki.Load(file)
+				switch {
+				case err != nil:
+					return err
+				case c.Authority() != op.cluster.AuthorityID():
+					return fmt.Errorf("%s belongs to another cluster", file)
+				case c.Name != r.Name:
+					return fmt.Errorf("%s is the credential of %q, not of %q", file, c.Name, r.Name)
+				case config.GrantOf(c).Expired():
+					return fmt.Errorf("%s has expired, so keeping it would keep nothing", file)
+				case slices.ContainsFunc(kept[i], func(g config.Grant) bool { return g.Role == c.Role }):
+					return fmt.Errorf("--keep gives two %s certificates of %q; give the older", c.Role, c.Name)
+				}
+				kept[i] = append(kept[i], config.GrantOf(c))
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return kept, nil
+}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// askTimeout is how long "credential issue" waits for each answer of the cluster.
+const askTimeout = 3 * time.Second
+
+// rights are the flags that say what a credential may do. One that is left out
+// keeps the value of the name's last certificate, so that rotating widens nothing.
+type rights struct {
+	flags     *pflag.FlagSet
+	role      string
+	topics    []string
+	allTopics bool
+	priority  bool
+	lifetime  config.Duration
+}
+
+func newRights(flags *pflag.FlagSet) *rights {
+	r := &rights{flags: flags, lifetime: config.Duration{Duration: pki.DefaultLifetime}}
+	flags.StringVar(&r.role, "role", "", "gateway (writes), consumer (reads) or admin")
+	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before, or every topic for a new name)")
+	flags.BoolVar(&r.allTopics, "all-topics", false, "allow every topic, whatever the name had before")
+	flags.BoolVar(&r.priority, "priority", false, "admit it first when the session table is full")
+	flags.Var(&r.lifetime, "lifetime", "how long the certificate is valid")
+	return r
+}
+
+func (r *rights) check() error {
+	if !slices.Contains([]pki.Role{pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin}, pki.Role(r.role)) {
+		return fmt.Errorf("--role is %q; give gateway, consumer or admin", r.role)
+	}
+	if r.allTopics && len(r.topics) > 0 {
+		return fmt.Errorf("give either --topics %s or --all-topics", shellWords(strings.Join(r.topics, ",")))
+	}
+	return nil
+}
+
+func (r *rights) topicsGiven() bool { return r.allTopics || len(r.topics) > 0 }
+
+// grants decides what each name gets, and counts those that were issued before.
+// replaced is the credential that the new file overwrites, or nil.
+func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, replaced *pki.Credential) (grants []config.Grant, rotated int, err error) {
+	for _, heading := range list.Ignored {
+		if word := strings.ToLower(heading); !r.topicsGiven() && (strings.Contains(word, "topic") || strings.Contains(word, "prefix")) {
+			return nil, 0, fmt.Errorf("the list's column %q is not read; give --topics, or --all-topics", heading)
+		}
+	}
+	register, err := op.cluster.Register(list.Names)
+	if err != nil {
+		return nil, 0, err
+	}
+	var unrecorded []string
+	for _, name := range list.Names {
+		earlier := register.Grants[name]
+		if replaced != nil && replaced.Name == name && replaced.Authority() == op.cluster.AuthorityID() {
+			earlier = append(earlier, config.GrantOf(replaced))
+		}
+		last := r.last(earlier)
+		if last != nil {
+			rotated++
+		} else {
+			unrecorded = append(unrecorded, name)
+		}
+		g := r.grant(name, last)
+		if err := identityOf(g).Validate(); err != nil {
+			return nil, 0, err
+		}
+		grants = append(grants, g)
+	}
+	if !register.Complete && !r.topicsGiven() && len(unrecorded) > 0 {
+		err = r.checkNew(ctx, op, unrecorded)
+	}
+	return grants, rotated, err
+}
+
+// last returns the newest of the grants that have this role, or nil.
+func (r *rights) last(grants []config.Grant) (last *config.Grant) {
+	for i, g := range grants {
+		if g.Role == pki.Role(r.role) && (last == nil || g.Issued > last.Issued) {
+			last = &grants[i]
+		}
+	}
+	return last
+}
+
+func (r *rights) grant(name string, last *config.Grant) config.Grant {
+	g := config.Grant{Name: name, Role: pki.Role(r.role), Priority: r.priority, Lifetime: r.lifetime}
+	for _, prefix := range r.topics {
+		g.Topics = append(g.Topics, strings.ReplaceAll(strings.TrimSpace(prefix), "{name}", name))
+	}
+	if last == nil {
+		return g
+	}
+	if !r.topicsGiven() {
+		g.Topics = last.Topics
+	}
+	if !r.flags.Changed("priority") {
+		g.Priority = last.Priority
+	}
+	if !r.flags.Changed("lifetime") {
+		g.Lifetime = last.Lifetime
+	}
+	return g
+}
+
+// checkNew asks the cluster whether names that an incomplete register lacks are new.
+func (r *rights) checkNew(ctx context.Context, op *operator, names []string) error {
+	const fix = "Give --topics, or --all-topics"
+	if err := op.connect(askTimeout); err != nil {
+		return err
+	}
+	defer op.client.Close()
+	used, err := op.rolesInUse(ctx, names)
+	if err != nil {
+		return fmt.Errorf("this folder has no record of whether %s was issued before, with fewer topics, and the cluster cannot say (%w). %s",
+			quote(names[0]), err, fix)
+	}
+	for _, name := range names {
+		if slices.Contains(used[name], pki.Role(r.role)) {
+			return fmt.Errorf("%s is in use, and this folder has no record of its topics. %s", quote(name), fix)
+		}
+	}
+	return nil
+}
+
+func identityOf(g config.Grant) pki.Identity {
+	return pki.Identity{Name: g.Name, Role: g.Role, Topics: g.Topics, Priority: g.Priority}
+}

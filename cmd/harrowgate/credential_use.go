@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const parallelQuestions = 8
+
+// rolesInUse asks the cluster what it has seen the names do: a gateway has had a
+// session, and a consumer owns a position. A consumer without one leaves no trace.
+// The operator's timeout bounds each question.
+func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string][]pki.Role, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	first, cancel := context.WithTimeout(ctx, op.timeout)
+	defer cancel()
+	consumers, err := op.client.Consumers(first)
+	if err != nil {
+		return nil, err
+	}
+	primary, err := op.client.Primary(first)
+	if err != nil {
+		return nil, err
+	}
+	roles := make(map[string][]pki.Role)
+	for _, c := range consumers {
+		roles[c.Owner] = []pki.Role{pki.RoleConsumer}
+	}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelQuestions)
+	for _, name := range names {
+		group.Go(func() error {
+			seen, err := op.client.InspectAt(ctx, primary.Index, name)
+			if err == nil && hasRegistered(seen) {
+				mu.Lock()
+				defer mu.Unlock()
+				roles[name] = append(roles[name], pki.RoleGateway)
+			}
+			return err
+		})
+	}
+	return roles, group.Wait()
+}
+
+func hasRegistered(c admin.Credential) bool {
+	return c.Session != nil || len(c.Receipts) > 0 || c.LastEnded != 0
+}
