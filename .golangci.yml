@@ -41,6 +41,7 @@ linters:
             - "**/internal/replica/vsr/*.go"
             - "**/internal/replica/broker/*.go"
             - "**/internal/edge/*.go"
+            - "**/internal/edge/uplink/*.go"
             - "**/internal/gateway/*.go"
             - "!$test"
           deny:
@@ -54,7 +55,7 @@ linters:
             - { pkg: math/rand, desc: its state depends only on its inputs }
             - { pkg: runtime, desc: its state depends only on its inputs }
         one-goroutine:
-          files: ["**/internal/edge/*.go", "**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/edge/*.go", "**/internal/edge/uplink/*.go", "**/internal/gateway/*.go", "!$test"]
           deny:
             - { pkg: sync, desc: its host does the locking }
         # The client table must be able to sit under any log.

@@ -77,7 +77,7 @@ In W1 every row also prefetched at the edge, and in W3 the last two did.
 - **A few loops that read all of a process's clients** took the generator from 49, 48 µs to 40, 38. But a real gateway has one client, and one
   slow callback would stall the others. Most of that gain is had without it: see below.
 
-An edge [rests between small batches](../internal/edge/batch.go) when the primary is slow. At first that caught busy edges too: W1 with the generator on 12
+An edge [rests between small batches](../internal/edge/uplink/batch.go) when the primary is slow. At first that caught busy edges too: W1 with the generator on 12
 processors made 231, 233, 235 thousand writes/s with it and 288, 281, 294 without. Now an edge that fills a batch quickly never rests.
 
 ## The result

@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// streamPatience and callPatience are how long a registration waits in
-	// silence before its client is told retry_later. A stream then stays in the
-	// queue; a call leaves it, and gets its place back when it returns.
-	streamPatience = 500 * time.Millisecond
-	callPatience   = 100 * time.Millisecond
 	// The hint is a quarter of the time waited so far, within these bounds.
 	minHint = 100 * time.Millisecond
 	maxHint = 4 * time.Second
@@ -29,6 +24,11 @@ const (
 
 // admission shares the primary's credits among new registrations, oldest first.
 type admission struct {
+	commands *commands
+	timers   *credentialHeap
+	jitter   jitter
+	stats    *Stats
+
 	queue    credentialHeap // by when each began to wait
 	latest   time.Duration  // the last place given out; no two are equal
 	inFlight int            // registrations that hold a credit
@@ -37,19 +37,19 @@ type admission struct {
 	credits, priorityCredits int
 }
 
-func (a *admission) hasCredit(priority bool) bool {
+func (ad *admission) hasCredit(priority bool) bool {
 	if priority {
-		return a.inFlight < a.credits+a.priorityCredits
+		return ad.inFlight < ad.credits+ad.priorityCredits
 	}
-	return a.inFlight < a.credits
+	return ad.inFlight < ad.credits
 }
 
 // spend notes that a credit has become a session.
-func (a *admission) spend() {
-	if a.credits > 0 {
-		a.credits--
+func (ad *admission) spend() {
+	if ad.credits > 0 {
+		ad.credits--
 	} else {
-		a.priorityCredits = max(0, a.priorityCredits-1)
+		ad.priorityCredits = max(0, ad.priorityCredits-1)
 	}
 }
 
@@ -58,7 +58,7 @@ type applicant struct {
 	admitted wire.Nonce // its frames go straight to the log
 	// waiters are the frames of the one registration that waits, for a probe's
 	// answer or in the queue.
-	waiters []waiter
+	waiters []*command
 	// waitingSince is its place in the queue, which it keeps until keptUntil.
 	waitingSince, keptUntil time.Duration
 	due                     time.Duration // when to tell it that it waits, or give up on it
@@ -72,66 +72,66 @@ func (a *applicant) waitsWith(nonce wire.Nonce) bool {
 }
 
 // admit passes a command on, unless it is a registration that must wait.
-func (c *Core) admit(now time.Duration, t ticket, s *summary, body []byte) {
-	cred := t.conn.credential
+func (ad *admission) admit(now time.Duration, cmd *command) {
+	cred := cmd.conn.credential
 	a := &cred.applicant
-	if !s.registers() || s.nonce == a.admitted {
-		c.forward(now, t, s, body)
+	if !cmd.registers() || cmd.nonce == a.admitted {
+		ad.forward(now, cmd)
 		return
 	}
 	// The queue is empty whenever an ordinary credit is free, and holds no
 	// priority credential whenever any is.
-	if len(a.waiters) == 0 && c.admission.hasCredit(t.conn.identity.Priority) && !cred.account.contested(now) {
-		a.admitted, t.credit = s.nonce, true
-		c.admission.inFlight++
-		c.forward(now, t, s, body)
+	if len(a.waiters) == 0 && ad.hasCredit(cmd.conn.identity.Priority) && !cred.account.contested(now) {
+		a.admitted, cmd.credit = cmd.nonce, true
+		ad.inFlight++
+		ad.forward(now, cmd)
 		return
 	}
-	if c.apply(now, t, s, body) {
+	if ad.apply(now, cmd) {
 		a.unprobed = true
-		c.probeApplication(now, cred)
+		ad.probeApplication(now, cred)
 	}
 }
 
 // probeApplication waits for the credential's closes to be applied. Before that
 // the probe would find the session that is closing, and let a gateway with a
 // backlog take over its own slot, ahead of all who wait.
-func (c *Core) probeApplication(now time.Duration, cred *credential) {
+func (ad *admission) probeApplication(now time.Duration, cred *credential) {
 	if a := &cred.applicant; a.unprobed && a.closing == 0 {
 		a.unprobed = false
-		c.probe(now, a.waiters[0].conn, a.waiters[0].body)
+		ad.stats.Probes++
+		ad.commands.probe(now, a.waiters[0])
 	}
 }
 
 // apply adds a frame to its credential's application, and reports whether that
 // began a new one.
-func (c *Core) apply(now time.Duration, t ticket, s *summary, body []byte) (began bool) {
-	cred := t.conn.credential
+func (ad *admission) apply(now time.Duration, cmd *command) (began bool) {
+	cred := cmd.conn.credential
 	a := &cred.applicant
-	if len(a.waiters) > 0 && !a.waitsWith(s.nonce) && s.since >= a.waiters[0].since {
-		c.turnAway(cred, c.hint(now, a))
+	if len(a.waiters) > 0 && !a.waitsWith(cmd.nonce) && cmd.since >= a.waiters[0].since {
+		ad.turnAway(cred, ad.hint(now, a))
 	}
 	began = len(a.waiters) == 0
 	if began && now >= a.keptUntil {
-		c.admission.latest = max(now, c.admission.latest+1)
-		a.waitingSince = c.admission.latest
+		ad.latest = max(now, ad.latest+1)
+		a.waitingSince = ad.latest
 	}
-	w, kept := waiter{}, false
-	if began || a.waitsWith(s.nonce) && len(a.waiters) < maxApplication {
-		w, kept = c.keep(now, t, s, body)
+	kept := false
+	if began || a.waitsWith(cmd.nonce) && len(a.waiters) < maxApplication {
+		kept = ad.commands.keep(now, cmd)
 	}
-	if !kept && began && t.conn.style == Stream {
+	if !kept && began && cmd.conn.terms.Pipelined {
 		// Turned away, it would lose the race for room to those just served.
-		w, kept = c.keepBare(now, t, body)
+		kept = ad.commands.keepBare(now, cmd)
 	}
 	if !kept {
-		c.finish(t)
-		c.retryLater(t.conn, s, c.hint(now, a))
+		ad.commands.turnAway(cmd, ad.hint(now, a))
 		return false
 	}
-	a.waiters = append(c.supersede(a.waiters, &w), w)
+	a.waiters = append(ad.supersede(a.waiters, cmd), cmd)
 	if began || a.told {
-		c.bePatient(now, cred)
+		ad.bePatient(now, cred)
 	}
 	return began
 }
@@ -139,156 +139,172 @@ func (c *Core) apply(now time.Duration, t ticket, s *summary, body []byte) (bega
 // supersede drops the waiters whose writes are all in w, which answers for them.
 // A gateway that waits repeats its window as it grows, and the log would get
 // every version of it.
-func (c *Core) supersede(waiters []waiter, w *waiter) []waiter {
-	return slices.DeleteFunc(waiters, func(old waiter) bool {
-		if old.conn != w.conn || w.conn.style != Stream || !w.includes(&old.summary) {
+func (ad *admission) supersede(waiters []*command, w *command) []*command {
+	return slices.DeleteFunc(waiters, func(old *command) bool {
+		if old.conn != w.conn || !w.conn.terms.Pipelined || !w.includes(&old.summary) {
 			return false
 		}
 		w.lostRaces = max(w.lostRaces, old.lostRaces)
 		old.slots &^= w.slots // these marks are w's now
-		c.discard(old.ticket)
+		ad.commands.finish(old)
 		return true
 	})
 }
 
-func (c *Core) bePatient(now time.Duration, cred *credential) {
+func (ad *admission) bePatient(now time.Duration, cred *credential) {
 	a := &cred.applicant
-	a.told, a.due = false, now+streamPatience
-	if a.waiters[0].conn.style == Calls {
-		a.due = now + callPatience
-	}
+	a.told, a.due = false, now+a.waiters[0].conn.terms.Patience
 	a.keptUntil = max(a.keptUntil, a.due+grace)
-	c.wake(cred, a.due)
+	ad.timers.wake(cred, a.due)
 }
 
 // heardFromApplicant notes a retry that was dropped as a duplicate.
-func (c *Core) heardFromApplicant(now time.Duration, cred *credential, r *Request) {
+func (ad *admission) heardFromApplicant(now time.Duration, cred *credential, r *Request) {
 	if a := &cred.applicant; a.told && a.waitsWith(r.nonce) {
-		c.bePatient(now, cred)
+		ad.bePatient(now, cred)
 	}
 }
 
 // hint returns when a client should ask again, and keeps its place until then.
-func (c *Core) hint(now time.Duration, a *applicant) time.Duration {
-	hint := c.jitter(min(max((now-a.waitingSince)/4, minHint), maxHint))
+func (ad *admission) hint(now time.Duration, a *applicant) time.Duration {
+	hint := ad.jitter.around(min(max((now-a.waitingSince)/4, minHint), maxHint))
 	a.keptUntil = max(a.keptUntil, now+hint+grace)
 	return hint
 }
 
 // probed takes the primary's view of a registration. refusal is nil unless it
 // would be told retry_later.
-func (c *Core) probed(now time.Duration, cred *credential, nonce wire.Nonce, refusal *wire.Answer) {
+func (ad *admission) probed(now time.Duration, cred *credential, nonce wire.Nonce, refusal *wire.Answer) {
 	switch a := &cred.applicant; {
 	case !a.waitsWith(nonce):
 	case refusal == nil:
-		c.release(now, cred, false)
+		ad.release(now, cred, false)
 	case refusal.Taken:
-		c.stats.Contested++
+		ad.stats.Contested++
 		cred.account.contest(now)
-		c.turnAway(cred, time.Duration(refusal.RetryAfter)*time.Millisecond+c.jitter(minHint))
+		ad.turnAway(cred, time.Duration(refusal.RetryAfter)*time.Millisecond+ad.jitter.around(minHint))
 	default:
-		c.enqueue(cred)
+		ad.enqueue(cred)
 	}
 }
 
-func (c *Core) enqueue(cred *credential) {
+func (ad *admission) enqueue(cred *credential) {
 	key := cred.applicant.waitingSince
 	if cred.applicant.waiters[0].conn.identity.Priority {
 		key -= priorityLead
 	}
-	c.stats.Queued++
-	c.admission.queue.set(cred, key)
+	ad.stats.Queued++
+	ad.queue.set(cred, key)
 }
 
 // grant spends the free credits on the front of the queue.
-func (c *Core) grant(now time.Duration) {
+func (ad *admission) grant(now time.Duration) {
 	for {
-		cred := c.admission.queue.first()
-		if cred == nil || !c.admission.hasCredit(cred.applicant.waiters[0].conn.identity.Priority) {
+		cred := ad.queue.first()
+		if cred == nil || !ad.hasCredit(cred.applicant.waiters[0].conn.identity.Priority) {
 			return
 		}
-		c.release(now, cred, true)
+		ad.release(now, cred, true)
 	}
 }
 
 // release sends a credential's application to the log.
-func (c *Core) release(now time.Duration, cred *credential, credit bool) {
-	waiters := c.takeApplication(cred)
+func (ad *admission) release(now time.Duration, cred *credential, credit bool) {
+	waiters := ad.takeApplication(cred)
 	cred.applicant.admitted = waiters[0].nonce
 	if credit {
 		waiters[0].credit = true
-		c.admission.inFlight++
+		ad.inFlight++
 	}
-	for i := range waiters {
-		c.forward(now, waiters[i].ticket, &waiters[i].summary, waiters[i].body)
+	for _, cmd := range waiters {
+		ad.forward(now, cmd)
 	}
+}
+
+func (ad *admission) forward(now time.Duration, cmd *command) {
+	if cmd.kind == wire.KindClose {
+		cmd.conn.credential.applicant.closing++
+	}
+	ad.commands.forward(now, cmd)
 }
 
 // turnAway ends a credential's application with retry_later.
-func (c *Core) turnAway(cred *credential, hint time.Duration) {
-	for _, w := range c.takeApplication(cred) {
-		c.finish(w.ticket)
-		c.retryLater(w.conn, &w.summary, hint)
+func (ad *admission) turnAway(cred *credential, hint time.Duration) {
+	for _, w := range ad.takeApplication(cred) {
+		ad.commands.turnAway(w, hint)
 	}
 }
 
-func (c *Core) takeApplication(cred *credential) []waiter {
+func (ad *admission) takeApplication(cred *credential) []*command {
 	waiters := cred.applicant.waiters
 	cred.applicant.waiters, cred.applicant.unprobed = nil, false
-	c.admission.queue.remove(cred)
-	for i := range waiters {
-		c.waitingBytes -= waiters[i].size
+	ad.queue.remove(cred)
+	for _, cmd := range waiters {
+		ad.commands.stopWaiting(cmd)
 	}
 	return waiters
 }
 
 // withdrawFrom drops the waiting frames of a connection that has ended.
-func (c *Core) withdrawFrom(conn *Conn) {
+func (ad *admission) withdrawFrom(conn *Conn) {
 	a := &conn.credential.applicant
-	if a.waiters = c.discardFrom(conn, a.waiters); len(a.waiters) == 0 {
-		c.takeApplication(conn.credential)
+	if a.waiters = ad.commands.discardFrom(conn, a.waiters); len(a.waiters) == 0 {
+		ad.takeApplication(conn.credential)
 	}
 }
 
-func (c *Core) expireApplication(now time.Duration, cred *credential) {
+func (ad *admission) expire(now time.Duration, cred *credential) {
 	a := &cred.applicant
 	switch {
 	case len(a.waiters) == 0:
 	case now < a.due:
-		c.wake(cred, a.due)
-	case a.told || a.hasCall():
-		c.turnAway(cred, c.hint(now, a))
+		ad.timers.wake(cred, a.due)
+	case a.told || a.answersOnce():
+		ad.turnAway(cred, ad.hint(now, a))
 	default:
-		hint := c.hint(now, a)
+		hint := ad.hint(now, a)
 		a.told, a.due = true, a.keptUntil
-		latest := &a.waiters[len(a.waiters)-1]
-		c.retryLater(latest.conn, &latest.summary, hint)
-		c.wake(cred, a.due)
+		latest := a.waiters[len(a.waiters)-1]
+		ad.commands.retryLater(latest.asker, &latest.summary, hint)
+		ad.timers.wake(cred, a.due)
 	}
 }
 
-func (a *applicant) hasCall() bool {
-	for i := range a.waiters {
-		if a.waiters[i].conn.style == Calls {
-			return true
-		}
-	}
-	return false
+// answersOnce reports whether some waiter can be given only one answer.
+func (a *applicant) answersOnce() bool {
+	return slices.ContainsFunc(a.waiters, func(cmd *command) bool { return !cmd.conn.terms.Pipelined })
 }
 
-// registrationAnswered learns from the log's answer to a registration. It
-// reports true if it put the command back in the queue, so that the client is
-// not to see this answer.
-func (c *Core) registrationAnswered(now time.Duration, t ticket, cmd *wire.Command, answer *wire.Answer) (requeued bool) {
-	cred := t.conn.credential
+// primaryHeard takes the primary's latest credits.
+func (ad *admission) primaryHeard(now time.Duration, state *wire.State) {
+	ad.credits, ad.priorityCredits = int(state.Credits), int(state.PriorityCredits)
+	ad.grant(now)
+}
+
+// answered learns from the log's answer to any command, which is nil if it has
+// none. It reports true if it put the command back in the queue, so that the
+// client is not to see this answer.
+func (ad *admission) answered(now time.Duration, cmd *command, answer *wire.Answer) (requeued bool) {
+	if cmd.credit {
+		ad.inFlight--
+	}
+	if cred := cmd.conn.credential; cmd.kind == wire.KindClose {
+		cred.applicant.closing--
+		ad.probeApplication(now, cred)
+	}
+	return answer != nil && answer.Nonce != (wire.Nonce{}) && ad.registrationAnswered(now, cmd, answer)
+}
+
+func (ad *admission) registrationAnswered(now time.Duration, cmd *command, answer *wire.Answer) (requeued bool) {
+	cred := cmd.conn.credential
 	a := &cred.applicant
 	if answer.Result == wire.Registered {
 		a.keptUntil = 0
-		if t.credit {
-			c.admission.spend()
+		if cmd.credit {
+			ad.spend()
 		}
 		if a.waitsWith(answer.Nonce) {
-			c.release(now, cred, false)
+			ad.release(now, cred, false)
 		}
 	}
 	if answer.Result != wire.RetryLater {
@@ -298,24 +314,22 @@ func (c *Core) registrationAnswered(now time.Duration, t ticket, cmd *wire.Comma
 		a.admitted = wire.Nonce{}
 	}
 	if answer.Taken {
-		c.stats.Contested++
+		ad.stats.Contested++
 		cred.account.contest(now)
 		return false
 	}
 
 	// Other edges took the slots first. Wait for the primary's next word.
-	c.admission.credits = 0
-	if t.conn.identity.Priority {
-		c.admission.priorityCredits = 0
+	ad.credits = 0
+	if cmd.conn.identity.Priority {
+		ad.priorityCredits = 0
 	}
-	var m wire.Submit
-	if t.lostRaces >= maxLostRaces || t.conn.closed || m.Decode(cmd.Body) != nil {
+	if cmd.lostRaces >= maxLostRaces || cmd.conn.closed {
 		return false
 	}
-	t.credit, t.lostRaces = false, t.lostRaces+1
-	s := summarize(&m, cmd.Denied)
-	if c.apply(now, t, &s, cmd.Body) {
-		c.enqueue(cred)
+	cmd.credit, cmd.lostRaces = false, cmd.lostRaces+1
+	if ad.apply(now, cmd) {
+		ad.enqueue(cred)
 	}
 	return true
 }

@@ -14,7 +14,7 @@ func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {
 	holder := w.registered("holder")
 	logged := w.primary.Logged
 	first, second := w.gateway("first"), w.gateway("second")
-	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, Stream)
+	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
 	for _, g := range []*client{first, second, urgent} {
 		g.submit(1)
 		g.submit(2)
@@ -51,7 +51,7 @@ func TestALongWaitIsAnnouncedAndKeepsItsPlace(t *testing.T) {
 	w := newWorld(t, 1, Config{})
 	holder, old, young := w.registered("holder"), w.gateway("old"), w.gateway("young")
 	old.submit(1)
-	w.pass(streamPatience + TickInterval)
+	w.pass(StreamTerms.Patience + TickInterval)
 	old.expect("retry_later")
 	young.submit(1)
 	w.pass(100 * time.Millisecond)
@@ -77,9 +77,9 @@ func TestASilentApplicantLeavesTheQueue(t *testing.T) {
 func TestACallThatWasToldToRetryGetsNoSessionBehindItsBack(t *testing.T) {
 	w := newWorld(t, 1, Config{})
 	holder := w.registered("holder")
-	caller := w.open(Identity{Name: "caller", Role: Gateway}, Calls)
+	caller := w.open(Identity{Name: "caller", Role: Gateway}, CallTerms)
 	caller.submit()
-	w.pass(callPatience + TickInterval)
+	w.pass(CallTerms.Patience + TickInterval)
 	caller.expect("retry_later")
 	w.requireIdle()
 
@@ -124,7 +124,7 @@ func TestHintsSpreadAHerd(t *testing.T) {
 		herd = append(herd, w.gateway(fmt.Sprint("g", i)))
 		herd[i].submit(1)
 	}
-	w.pass(streamPatience + TickInterval)
+	w.pass(StreamTerms.Patience + TickInterval)
 	hints := make(map[uint32]bool)
 	for _, g := range herd {
 		hints[g.answers()[0].RetryAfter] = true

@@ -1,98 +1,56 @@
 package edge
 
 import (
-	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// answers hands a batch's answers to their clients. They may come from a
-// deposed primary: it answers only from what was committed.
-func (c *Core) answers(now time.Duration, m *wire.Answers) error {
-	i := c.outbox.find(m.ID)
-	if i < 0 {
-		return nil // answered by an earlier primary
-	}
-	b := c.outbox.batches[i]
-	if err := checkAnswers(m.Frames, len(b.tickets)); err != nil {
-		return err
-	}
-	frames, commands := m.Frames, b.frame[wire.BatchHeadSize:]
-	for _, t := range b.tickets {
-		var frame wire.Frame
-		var cmd wire.Command
-		frame, frames, _ = wire.NextAnswer(frames)
-		commands, _ = cmd.Next(commands)
-		if b.lane == probeLane {
-			c.probeAnswered(now, t.conn.credential, &cmd, frame)
-		} else {
-			c.commandAnswered(now, t, &cmd, frame)
+// downlink is the Core as its uplink sees it: it implements uplink.Clients.
+type downlink struct{ *Core }
+
+func (c downlink) Answered(now time.Duration, ticket any, body []byte, m wire.Message) {
+	answer, _ := m.(*wire.Answer)
+	switch ticket := ticket.(type) {
+	case *probe:
+		if answer != nil && answer.Result != wire.RetryLater {
+			answer = nil
+		}
+		c.admission.probed(now, ticket.credential, ticket.nonce, answer)
+	case *command:
+		if ticket.body = body; !c.admission.answered(now, ticket, answer) {
+			c.complete(now, ticket, m)
 		}
 	}
-	c.stats.AnswerTimes.add(now-b.began, len(b.tickets))
-	c.outbox.retire(i)
-	c.grant(now)
-	return nil
 }
 
-func checkAnswers(frames []byte, want int) (err error) {
-	count := 0
-	for ; len(frames) > 0 && err == nil; count++ {
-		_, frames, err = wire.NextAnswer(frames)
-	}
-	if err == nil && count != want {
-		err = fmt.Errorf("%w: %d answers to a batch of %d commands", wire.ErrMalformed, count, want)
-	}
-	return err
-}
-
-// decodeAnswer returns nil unless the frame is an Answer.
-func (c *Core) decodeAnswer(frame wire.Frame) *wire.Answer {
-	if frame == nil || frame.Type() != wire.TypeAnswer || c.answer.Decode(frame.Body()) != nil {
-		return nil
-	}
-	return &c.answer
-}
-
-func (c *Core) probeAnswered(now time.Duration, cred *credential, cmd *wire.Command, frame wire.Frame) {
-	refusal := c.decodeAnswer(frame)
-	if refusal != nil && refusal.Result != wire.RetryLater {
-		refusal = nil
-	}
-	if c.submit.Decode(cmd.Body) == nil {
-		c.probed(now, cred, c.submit.Nonce, refusal)
-	}
-}
-
-func (c *Core) commandAnswered(now time.Duration, t ticket, cmd *wire.Command, frame wire.Frame) {
-	cred := t.conn.credential
-	if t.credit {
-		c.admission.inFlight--
-	}
-	if cmd.Kind == wire.KindClose {
-		cred.applicant.closing--
-		c.probeApplication(now, cred)
-	}
-	if answer := c.decodeAnswer(frame); answer != nil {
-		c.cluster.commit = max(c.cluster.commit, answer.Commit)
-		if answer.Nonce != (wire.Nonce{}) && c.registrationAnswered(now, t, cmd, answer) {
-			return
+// complete learns from a command's answer, and gives it to the client.
+func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
+	conn := cmd.conn
+	cred := conn.credential
+	switch m := m.(type) {
+	case *wire.Answer:
+		c.stats.Applied += cred.account.refund(m)
+		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
+		if cmd.barrier {
+			cred.account.requests.refund(commandCost) // its read pays for it
 		}
-		c.settle(cred, answer)
-		c.noteRefusal(now, t.conn, answer)
-		if t.conn.identity.Role != Gateway {
-			cred.account.requests.refund(commandCost) // a barrier, which its read pays for
-		}
-		c.learnOrder(now, cred, answer)
-	} else if frame != nil {
-		var m wire.Positioned
-		if m.Decode(frame.Body()) == nil && m.Result == wire.OK {
+		c.sequencer.learn(now, cred, m)
+	case *wire.Positioned:
+		if m.Result == wire.OK {
 			cred.account.requests.refund(commandCost)
 		}
 	}
-	c.finish(t)
-	if frame != nil {
-		t.conn.send(frame)
+	if m != nil && !conn.closed {
+		cmd.asker.Answer(m)
 	}
+	c.commands.finish(cmd)
 }
+
+func (c downlink) BatchAnswered(now time.Duration) { c.admission.grant(now) }
+
+func (c downlink) PrimaryHeard(now time.Duration, state *wire.State) {
+	c.admission.primaryHeard(now, state)
+}
+
+func (c downlink) Revoked(now time.Duration, r wire.Revocation) { c.revoke(now, r) }

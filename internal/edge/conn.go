@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,63 +11,29 @@ import (
 )
 
 const (
-	// maxGatewayStreams and maxConns bound one credential's connections. One
-	// more closes the one that has been silent longest.
-	maxGatewayStreams = 8
-	maxConns          = 256
-	// idleTimeout closes a stream that sends nothing.
-	idleTimeout = 30 * time.Minute
-	// supersededTimeout closes a gateway's silent stream if another of its streams
-	// has been heard since: that one most likely died without a goodbye. It is
-	// longer than an idle client's time between pings.
-	supersededTimeout = 45 * time.Second
 	// remembered is how long a credential's debts and its place in the queue
 	// outlive its last connection, for at most maxUnconnected credentials.
 	remembered     = time.Minute
 	maxUnconnected = 1 << 16
 )
 
-// A Peer is the host's side of a client connection. Its methods must neither
-// block nor call the Core.
-type Peer interface {
-	// Send sends a frame, and must not keep it.
-	Send(frame []byte)
-	// Read relays a permitted read, whose prefix it may keep. The host calls
-	// Core.ReadDone when the client has taken the answer.
-	Read(read wire.Read)
-	// Close sends the reason and ends the connection. The Core has already
-	// forgotten it.
-	Close(reason *wire.Error)
-}
-
-// Style is how a client uses its connection.
-type Style uint8
-
-const (
-	// Stream is the binary protocol: pipelined, and able to take an answer at
-	// any time.
-	Stream Style = iota
-	// Calls is HTTPS: one request at a time, with exactly one answer.
-	Calls
-)
-
-// A Conn is one client connection.
+// A Conn is one client's connection, or what stands for one at a door that has none.
 type Conn struct {
 	identity   Identity
-	peer       Peer
+	terms      *Terms
+	closer     Closer // nil for a visit
 	credential *credential
 	id         uint64
 	heard      time.Duration
-	refused    setback
+	refused    diskRefusal
 	reads      int
-	style      Style
 	closed     bool
 }
 
-func (conn *Conn) send(frame []byte) {
-	if !conn.closed {
-		conn.peer.Send(frame)
-	}
+// sign adds to a command what the edge knows of its sender.
+func (conn *Conn) sign(m wire.Command) wire.Command {
+	m.Key, m.Name, m.Priority = conn.credential.key, conn.credential.name, conn.identity.Priority
+	return m
 }
 
 // A credential is what an edge remembers about one name, across connections.
@@ -75,25 +42,25 @@ type credential struct {
 	name  []byte
 	conns []*Conn // oldest first
 
-	pending, pendingBytes int // commands that hold a ticket
+	pending, pendingBytes int // its commands
 	reads                 int
 	disconnected          time.Duration // when its last connection ended
 
-	flying    flying
+	inFlight  inFlight
 	order     order
 	applicant applicant
 	account   account
 	heaps     [heapCount]heapPlace
 }
 
-// Open admits a connection, and greets it if it is a Stream. If it returns a
-// reason instead, the host sends that and closes the connection.
-func (c *Core) Open(now time.Duration, identity Identity, style Style, peer Peer) (*Conn, *wire.Error) {
+// Open admits a connection. If it returns a reason instead, the door sends that
+// and closes the connection.
+func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer Closer) (*Conn, *wire.Error) {
 	key := wire.KeyOf(identity.Name)
 	switch {
 	case identity.Role != Gateway && identity.Role != Consumer && identity.Role != Admin:
 		return nil, forbidden("an edge serves gateways, consumers and admins, and %q has the role %s", identity.Name, identity.Role)
-	case c.cluster.commit == 0:
+	case c.Uplink.Commit() == 0:
 		// Until then the edge knows neither a commit number nor who is revoked.
 		return nil, &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
 	case identity.Issued < c.revoked[key]:
@@ -108,31 +75,49 @@ func (c *Core) Open(now time.Duration, identity Identity, style Style, peer Peer
 		c.unconnected--
 	}
 	c.lastConn++
-	conn := &Conn{identity: identity, peer: peer, credential: cred, id: c.lastConn, heard: now, style: style}
+	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now}
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	c.limitConns(now, conn)
-
-	if style == Stream {
-		if identity.Role == Gateway {
-			cred.account.connected(now)
-		}
-		m := wire.Greeting{Cluster: c.config.Cluster, Commit: c.cluster.commit, Lease: c.cluster.lease}
-		c.send(conn, m.Append(c.frame[:0]))
-		c.reap(now, cred)
+	if identity.Role == Gateway {
+		cred.account.connected(now, terms.ConnectionCost)
 	}
+	c.reap(now, cred)
 	return conn, nil
 }
 
+// Visit is Open for a door without connections, which calls it for each request.
+// It returns the same Conn to the same certificate, until that has been silent
+// for terms.Silence. The door keeps nothing, and never calls Closed.
+func (c *Core) Visit(now time.Duration, identity *Identity, terms *Terms) (*Conn, *wire.Error) {
+	if cred := c.credentials[wire.KeyOf(identity.Name)]; cred != nil {
+		for _, conn := range cred.conns {
+			if conn.terms == terms && conn.identity.Issued == identity.Issued {
+				return conn, nil
+			}
+		}
+	}
+	return c.Open(now, *identity, terms, nil)
+}
+
+// Greeting returns what a client must be told before its first request.
+func (c *Core) Greeting(conn *Conn) *wire.Greeting {
+	m := &wire.Greeting{Cluster: c.config.Cluster, Commit: c.Uplink.Commit(), Lease: c.Uplink.Lease()}
+	if conn.identity.Speaks >= wire.Format2 {
+		m.Format = c.Uplink.Format()
+	}
+	return m
+}
+
 func (c *Core) limitConns(now time.Duration, newest *Conn) {
-	limit := maxConns
-	if newest.style == Stream && newest.identity.Role == Gateway {
-		limit = maxGatewayStreams
+	limit := newest.terms.OtherConns
+	if newest.identity.Role == Gateway {
+		limit = newest.terms.GatewayConns
 	}
 	var quietest *Conn
 	count := 0
 	for _, conn := range newest.credential.conns {
-		if conn.style == newest.style {
+		if conn.terms == newest.terms {
 			count++
 			if quietest == nil || conn.heard < quietest.heard {
 				quietest = conn
@@ -153,12 +138,12 @@ func (c *Core) Closed(now time.Duration, conn *Conn) {
 	if conn.closed {
 		return
 	}
-	conn.closed, conn.peer = true, nil
+	conn.closed, conn.closer = true, nil
 	c.stats.Connections--
 	cred := conn.credential
 	cred.conns = slices.DeleteFunc(cred.conns, func(other *Conn) bool { return other == conn })
-	cred.order.held = c.discardFrom(conn, cred.order.held)
-	c.withdrawFrom(conn)
+	cred.order.held = c.commands.discardFrom(conn, cred.order.held)
+	c.admission.withdrawFrom(conn)
 	if len(cred.conns) > 0 {
 		return
 	}
@@ -167,7 +152,7 @@ func (c *Core) Closed(now time.Duration, conn *Conn) {
 	if c.unconnected > maxUnconnected {
 		c.forget(cred)
 	} else {
-		c.wake(cred, now+remembered)
+		c.timers.wake(cred, now+remembered)
 	}
 }
 
@@ -194,31 +179,32 @@ func Reason(err error) *wire.Error {
 }
 
 func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
-	peer := conn.peer
-	c.Closed(now, conn)
-	peer.Close(reason)
+	closer := conn.closer
+	if c.Closed(now, conn); closer != nil {
+		closer.Close(reason)
+	}
 }
 
-// reap closes a credential's dead streams, and forgets it some time after its
+// reap closes a credential's dead connections, and forgets it some time after its
 // last connection.
 func (c *Core) reap(now time.Duration, cred *credential) {
 	var latest *Conn
 	for _, conn := range cred.conns {
-		if conn.style == Stream && (latest == nil || conn.heard >= latest.heard) {
+		if conn.terms.Superseded > 0 && (latest == nil || conn.heard >= latest.heard) {
 			latest = conn
 		}
 	}
 	for i := len(cred.conns) - 1; i >= 0; i-- {
 		conn := cred.conns[i]
-		if conn.style != Stream {
+		timeout := conn.terms.Silence
+		if timeout == 0 {
 			continue
 		}
-		timeout := idleTimeout
 		if conn != latest && conn.identity.Role == Gateway {
-			timeout = supersededTimeout
+			timeout = cmp.Or(conn.terms.Superseded, timeout)
 		}
 		if deadline := conn.heard + timeout; deadline > now {
-			c.wake(cred, deadline)
+			c.timers.wake(cred, deadline)
 		} else {
 			c.stats.Reaped++
 			c.disconnect(now, conn, &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("closed after %v of silence", timeout)})
@@ -227,7 +213,7 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	switch deadline := cred.disconnected + remembered; {
 	case len(cred.conns) > 0 || c.credentials[cred.key] != cred:
 	case deadline > now:
-		c.wake(cred, deadline)
+		c.timers.wake(cred, deadline)
 	default:
 		c.forget(cred)
 	}
@@ -239,33 +225,6 @@ func (c *Core) forget(cred *credential) {
 	delete(c.credentials, cred.key)
 }
 
-// revoke refuses a name's older certificates, and cuts their connections.
-func (c *Core) revoke(now time.Duration, r wire.Revocation) {
-	if r.IssuedBefore <= c.revoked[r.Key] {
-		return
-	}
-	c.revoked[r.Key] = r.IssuedBefore
-	if cred := c.credentials[r.Key]; cred != nil {
-		for _, conn := range slices.Clone(cred.conns) {
-			if conn.identity.Issued < r.IssuedBefore {
-				c.disconnect(now, conn, revokedError(conn.identity.Name))
-			}
-		}
-	}
-}
-
-func revokedError(name string) *wire.Error {
-	return &wire.Error{Code: wire.CodeRevoked, Text: fmt.Sprintf("this certificate of %q is revoked", name)}
-}
-
 func forbidden(format string, args ...any) *wire.Error {
 	return &wire.Error{Code: wire.CodeForbidden, Text: fmt.Sprintf(format, args...)}
-}
-
-// CheckRevoked returns an error if a certificate is revoked.
-func (c *Core) CheckRevoked(identity Identity) error {
-	if identity.Issued < c.revoked[wire.KeyOf(identity.Name)] {
-		return revokedError(identity.Name)
-	}
-	return nil
 }

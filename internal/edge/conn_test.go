@@ -9,7 +9,7 @@ import (
 )
 
 func TestNobodyIsServedBeforeAReplicaIsHeard(t *testing.T) {
-	_, refusal := New(Config{Replicas: 3}).Open(0, Identity{Name: "g", Role: Gateway}, Stream, new(client))
+	_, refusal := New(Config{Replicas: 3}).Open(0, Identity{Name: "g", Role: Gateway}, StreamTerms, new(client))
 	if refusal == nil || refusal.Code != wire.CodeBusy {
 		t.Fatalf("got %v, want a busy error", refusal)
 	}
@@ -43,7 +43,7 @@ func TestBadFramesCloseOnlyTheirOwnConnection(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			w := newWorld(t, 100, Config{})
-			bystander, c := w.registered("bystander"), w.open(Identity{Name: "bad", Role: test.role}, Stream)
+			bystander, c := w.registered("bystander"), w.open(Identity{Name: "bad", Role: test.role}, StreamTerms)
 			bystander.submit(1)
 			c.send(test.frame)
 			if c.reason == nil || c.reason.Code != test.code || !strings.Contains(c.reason.Text, test.text) {
@@ -60,7 +60,7 @@ func TestBadFramesCloseOnlyTheirOwnConnection(t *testing.T) {
 
 func TestAWriteOutsideTheCredentialsTopicsIsRefused(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	g := w.open(Identity{Name: "g", Role: Gateway, Topics: []string{"meters/", "alarms"}}, Stream)
+	g := w.open(Identity{Name: "g", Role: Gateway, Topics: []string{"meters/", "alarms"}}, StreamTerms)
 	g.submitWrites(1, writeOf("meters/1", ""), writeOf("meters", ""), writeOf("valves/meters/", ""), writeOf("alarms", ""))
 	w.settle()
 	g.expect("1:applied 2:refused 3:refused 4:applied")
@@ -82,7 +82,7 @@ func TestAGatewayCannotUseAnothersSession(t *testing.T) {
 func TestAConsumerStaysWithinItsTopics(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	for prefix, allowed := range map[string]bool{"meters/": true, "meters/7": true, "meters": false, "": false} {
-		c := w.open(Identity{Name: "c", Role: Consumer, Topics: []string{"meters/"}}, Stream)
+		c := w.open(Identity{Name: "c", Role: Consumer, Topics: []string{"meters/"}}, StreamTerms)
 		c.send((&wire.Position{Op: wire.PositionOpen, Name: []byte("p" + prefix), Prefix: []byte(prefix)}).Append(nil))
 		w.settle()
 		var answer wire.Positioned
@@ -98,7 +98,7 @@ func TestAConsumerStaysWithinItsTopics(t *testing.T) {
 
 func TestAConnectionHasFewReadsAtOnce(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	c := w.open(Identity{Name: "c", Role: Consumer}, Stream)
+	c := w.open(Identity{Name: "c", Role: Consumer}, StreamTerms)
 	for range maxConnReads + 1 {
 		c.send((&wire.Read{}).Append(nil))
 	}
@@ -115,7 +115,7 @@ func TestAConnectionHasFewReadsAtOnce(t *testing.T) {
 func TestRevocationCutsOldCertificatesAndSparesTheRotatedOne(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	outdated := Identity{Name: "g", Role: Gateway, Issued: 10}
-	old, rotated := w.open(outdated, Stream), w.open(Identity{Name: "g", Role: Gateway, Issued: 20}, Stream)
+	old, rotated := w.open(outdated, StreamTerms), w.open(Identity{Name: "g", Role: Gateway, Issued: 20}, StreamTerms)
 	old.submit(1)
 	w.settle()
 	old.expect("1:applied")
@@ -123,7 +123,7 @@ func TestRevocationCutsOldCertificatesAndSparesTheRotatedOne(t *testing.T) {
 	for _, before := range []uint64{20, 5} { // a lagging replica cannot undo it
 		w.fromReplica(3, (&wire.Revoked{List: []wire.Revocation{{Key: wire.KeyOf("g"), IssuedBefore: before}}}).Append(nil))
 	}
-	_, refusal := w.core.Open(w.now, outdated, Stream, new(client))
+	_, refusal := w.core.Open(w.now, outdated, StreamTerms, new(client))
 	if old.reason == nil || old.reason.Code != wire.CodeRevoked || refusal == nil || refusal.Code != wire.CodeRevoked {
 		t.Fatalf("the live connection got %v, and a new one %v", old.reason, refusal)
 	}
@@ -143,7 +143,7 @@ func TestDeadConnectionsAreReapedAndTheirCredentialForgotten(t *testing.T) {
 	if older.reason == nil || newer.reason == nil || live.reason != nil {
 		t.Fatalf("the silent connections were closed with %v and %v, and the live one with %v", older.reason, newer.reason, live.reason)
 	}
-	w.pass(idleTimeout + 2*remembered)
+	w.pass(StreamTerms.Silence + 2*remembered)
 	if c := w.core; live.reason == nil || len(c.credentials)+c.timers.Len()+c.unconnected+c.stats.Connections != 0 {
 		t.Fatalf("closed with %v; %d credentials and %d timers are left", live.reason, len(c.credentials), c.timers.Len())
 	}
@@ -157,7 +157,7 @@ func TestOneCredentialHasFewConnections(t *testing.T) {
 		busy.send((&wire.Ping{}).Append(nil))
 		w.gateway("g")
 	}
-	if n := w.core.Stats(w.now).Connections; n != maxGatewayStreams || busy.reason != nil {
+	if n := w.core.Stats(w.now).Connections; n != StreamTerms.GatewayConns || busy.reason != nil {
 		t.Fatalf("%d connections; the one in use was closed with %v", n, busy.reason)
 	}
 }

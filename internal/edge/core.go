@@ -1,28 +1,36 @@
-// Package edge is the logic of an edge, without I/O: it checks what clients
-// send, packs it into batches for the primary, routes the answers back, and
-// decides who waits when slots or memory are scarce.
+// Package edge is the side of an edge that faces clients, without I/O. It checks
+// what they send, decides who waits when slots or memory are scarce, and gives
+// the rest to package uplink, which takes it to the primary.
 //
 // Nothing here is needed for a promise. An edge may drop, delay or repeat any
 // request, and its only verdicts of its own are retry_later and a credential's
 // rights.
 //
-// A request passes these stages, one file each:
+// A door (door.go) makes a Request of what a client sent, and gives it to
+// Receive. A request for the log then passes these stages, one file each:
 //
-//	request.go -> throttle.go -> retries.go -> order.go -> admission.go -> batch.go
+//	retries.go -> throttle.go -> order.go -> admission.go -> command.go -> uplink
+//
+// Its answer comes back through answers.go, to the Asker that the door named.
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
 // host's monotonic clock, which starts at or above zero.
 package edge
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // TickInterval is how often a host calls Tick.
 const TickInterval = 10 * time.Millisecond
+
+// overloadHint is the mean retry time given when there is no room.
+const overloadHint = 100 * time.Millisecond
 
 // Config describes a Core. A zero limit takes its default.
 type Config struct {
@@ -49,166 +57,129 @@ const (
 
 // A Core is one edge.
 type Core struct {
-	config Config
-	random *rand.Rand
+	// Uplink is the side that faces the replicas. The host drives its links.
+	Uplink *uplink.Uplink
 
-	cluster   cluster
-	outbox    outbox
-	admission admission
+	config Config
+	jitter jitter
+	stats  Stats
 
 	credentials map[wire.Key]*credential
-	unconnected int // credentials that are remembered without a connection
-	timers      credentialHeap
+	unconnected int            // credentials that are remembered without a connection
+	timers      credentialHeap // when Tick must next look at each credential
 	revoked     map[wire.Key]uint64
 	lastConn    uint64
 
-	waitingBytes int
-	stats        Stats
-
-	// Scratch space.
-	request Request
-	submit  wire.Submit
-	answer  wire.Answer
-	frame   []byte
+	sequencer sequencer
+	admission admission
+	commands  commands
 }
 
 // New returns an edge that has not heard from any replica.
 func New(config Config) *Core {
-	if config.MaxPendingBytes == 0 {
-		config.MaxPendingBytes = DefaultMaxPendingBytes
-	}
-	if config.MaxWaitingBytes == 0 {
-		config.MaxWaitingBytes = DefaultMaxWaitingBytes
-	}
-	if config.MaxBatchBytes == 0 {
-		config.MaxBatchBytes = DefaultMaxBatchBytes
-	}
-	config.MaxBatchBytes = min(config.MaxBatchBytes, wire.MaxBatch)
+	random := rand.New(rand.NewPCG(config.Seed, 0)) //nolint:gosec // Jitter, which a seed must reproduce.
 	c := &Core{
-		config:      config,
-		random:      rand.New(rand.NewPCG(config.Seed, 0)), //nolint:gosec // Jitter, which a seed must reproduce.
-		cluster:     cluster{replicas: make([]replica, config.Replicas), primary: noReplica},
+		config: config, jitter: jitter{random},
 		credentials: make(map[wire.Key]*credential),
 		timers:      credentialHeap{which: timerHeap},
-		admission:   admission{queue: credentialHeap{which: queueHeap}},
 		revoked:     make(map[wire.Key]uint64),
 	}
-	// An answer meant for an earlier run of this edge then matches no batch.
-	c.outbox.firstID = c.random.Uint64() >> 1
+	c.Uplink = uplink.New(uplink.Config{
+		Replicas: config.Replicas, FirstID: random.Uint64() >> 1,
+		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes),
+	}, downlink{c})
+	c.commands = commands{
+		uplink:          c.Uplink,
+		maxPendingBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes),
+		maxWaitingBytes: cmp.Or(config.MaxWaitingBytes, DefaultMaxWaitingBytes),
+	}
+	c.admission = admission{
+		commands: &c.commands, timers: &c.timers, jitter: c.jitter, stats: &c.stats,
+		queue: credentialHeap{which: queueHeap},
+	}
+	c.sequencer = sequencer{commands: &c.commands, timers: &c.timers, stats: &c.stats, next: c.admission.admit}
 	return c
 }
 
 // Frame takes one frame from a client: it is Parse, then Receive or Fail.
-func (c *Core) Frame(now time.Duration, conn *Conn, frame wire.Frame) (pause time.Duration) {
-	if err := conn.Parse(frame, &c.request); err != nil {
+func (c *Core) Frame(now time.Duration, conn *Conn, frame wire.Frame, asker Asker) Outcome {
+	var r Request
+	if err := r.Parse(&conn.identity, frame); err != nil {
 		c.Fail(now, conn, err)
-		return 0
+		return Outcome{}
 	}
-	return c.Receive(now, conn, &c.request)
+	return c.Receive(now, conn, &r, asker)
 }
 
-// Receive takes a parsed request, and keeps none of its bytes. If it returns a
-// pause, the credential is being throttled, and the host should read nothing
-// more from this connection for that long.
-func (c *Core) Receive(now time.Duration, conn *Conn, r *Request) (pause time.Duration) {
+// Receive takes a request, and keeps none of its bytes. The asker gets its
+// answers, now or later, unless the connection has ended by then.
+func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (out Outcome) {
 	if conn.closed {
-		return 0
+		return out
 	}
 	conn.heard = now
 	switch r.frameType {
 	case wire.TypePing:
-		c.pong(now, conn, r.id)
-		return c.chargeChatter(now, conn.credential)
+		// Silence sends a gateway to another edge, which may reach the primary.
+		if conn.identity.Role != Gateway || !c.Uplink.Stranded(now) {
+			asker.Answer(&wire.Pong{Token: r.id, Commit: c.Uplink.Commit()})
+		}
 	case wire.TypeRead, wire.TypeFollow:
-		c.read(conn, r)
-		return c.chargeChatter(now, conn.credential)
+		out.Read = c.read(conn, r, asker)
 	default:
-		return c.command(now, conn, r)
+		return c.command(now, conn, r, asker)
 	}
+	out.Pause = conn.credential.account.chargeChatter(now)
+	return out
 }
 
 // command takes a request that is bound for the log.
-func (c *Core) command(now time.Duration, conn *Conn, r *Request) (pause time.Duration) {
+func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (out Outcome) {
 	cred := conn.credential
 	c.stats.Requests++
 	switch {
 	case r.forbidden:
-		m := wire.Positioned{ID: r.id, Result: wire.Forbidden}
-		c.send(conn, m.Append(c.frame[:0]))
-		return c.chargeChatter(now, cred)
-	case cred.flying.covers(conn, r):
+		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})
+	case cred.inFlight.covers(conn, r):
 		c.stats.RetriesDropped++
-		c.heardFromApplicant(now, cred, r)
-		return c.chargeChatter(now, cred)
-	case !c.hasRoom(conn, r) || c.stillRefused(now, conn, &r.summary):
+		c.admission.heardFromApplicant(now, cred, r)
+		out.Repeat = true
+	case !c.commands.hasRoom(conn, r) || c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++
-		c.retryLater(conn, &r.summary, c.jitter(overloadHint))
-		return c.chargeChatter(now, cred)
+		c.commands.retryLater(asker, &r.summary, c.jitter.around(overloadHint))
+	default:
+		if wait := cred.account.chargeCommand(now, &r.summary, cred.applicant.admitted); wait > 0 {
+			c.stats.Throttled++
+			c.commands.retryLater(asker, &r.summary, wait+c.jitter.around(throttledHint))
+			return Outcome{Pause: commandCost}
+		}
+		c.sequencer.take(now, c.commands.accept(conn, r, asker))
+		return out
 	}
-	if wait := c.chargeCommand(now, cred, r); wait > 0 {
-		c.retryLater(conn, &r.summary, wait+c.jitter(throttledHint))
-		return commandCost
-	}
-	c.sequence(now, c.issueTicket(conn, r), &r.summary, r.body)
-	return 0
+	out.Pause = cred.account.chargeChatter(now)
+	return out
 }
 
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
-	c.cluster.tick(now)
+	c.Uplink.Tick(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {
 			return
 		}
+		// Each step asks again for the time that it still needs.
 		c.timers.remove(cred)
-		c.expireHolds(now, cred)
-		c.expireApplication(now, cred)
+		c.sequencer.expire(now, cred)
+		c.admission.expire(now, cred)
 		c.reap(now, cred)
 	}
 }
 
-// wake has Tick look at a credential no later than at. Each of Tick's steps
-// asks again for the time that it still needs.
-func (c *Core) wake(cred *credential, at time.Duration) {
-	if place := &cred.heaps[timerHeap]; !place.present() || at < place.key {
-		c.timers.set(cred, at)
-	}
-}
+type jitter struct{ random *rand.Rand }
 
-func (c *Core) pong(now time.Duration, conn *Conn, token uint64) {
-	// Silence sends the client to another edge, which may reach the primary.
-	if c.cluster.stranded(now) && conn.identity.Role == Gateway {
-		return
-	}
-	m := wire.Pong{Token: token, Commit: c.cluster.commit}
-	c.send(conn, m.Append(c.frame[:0]))
-}
-
-// retryLater answers a command that this edge did not pass on.
-func (c *Core) retryLater(conn *Conn, s *summary, after time.Duration) {
-	switch {
-	case s.quiet:
-	case s.kind == wire.KindPosition:
-		m := wire.Positioned{ID: s.id, Result: wire.RetryLater}
-		c.send(conn, m.Append(c.frame[:0]))
-	default:
-		m := wire.Answer{
-			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())), //nolint:gosec // Seconds at most.
-			Session: s.session, Nonce: s.nonce, First: s.first, Commit: c.cluster.commit,
-		}
-		c.send(conn, m.Append(c.frame[:0]))
-	}
-}
-
-// send sends a frame that was built in c.frame.
-func (c *Core) send(conn *Conn, frame []byte) {
-	c.frame = frame
-	conn.send(frame)
-}
-
-// jitter returns a time from d/2 to 3d/2, so that a herd does not return as one.
-func (c *Core) jitter(d time.Duration) time.Duration {
-	return d/2 + time.Duration(c.random.Int64N(int64(d)+1))
+// around returns a time from d/2 to 3d/2, so that a herd does not return as one.
+func (j jitter) around(d time.Duration) time.Duration {
+	return d/2 + time.Duration(j.random.Int64N(int64(d)+1))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -28,12 +29,12 @@ func TestOnlyAThinLinkRests(t *testing.T) {
 	a, b := w.registered("a"), w.registered("b")
 	a.submit(1)
 	w.take()
-	if rest := w.core.Rest(w.now+4*minRest, 100); rest != 2*minRest {
-		t.Fatalf("a thin link rests for %v, want %v", rest, 2*minRest)
+	if rest := w.core.Uplink.Rest(w.now+4*uplink.MinRest, 100); rest != 2*uplink.MinRest {
+		t.Fatalf("a thin link rests for %v, want %v", rest, 2*uplink.MinRest)
 	}
-	b.submitWrites(1, writeOf("t", strings.Repeat("x", 4*ampleBytes)))
+	b.submitWrites(1, writeOf("t", strings.Repeat("x", 4*uplink.AmpleBytes)))
 	w.take()
-	if rest := w.core.Rest(w.now+4*minRest, 100); rest != 0 {
+	if rest := w.core.Uplink.Rest(w.now+4*uplink.MinRest, 100); rest != 0 {
 		t.Fatalf("a busy link rests for %v", rest)
 	}
 }
@@ -46,9 +47,9 @@ func TestFailoverIsOneSlowReply(t *testing.T) {
 	g.submit(3)
 	// The primary commits the first of three batches, and dies before it answers.
 	lateAnswer := w.commit(w.take()[0])
-	w.core.LinkDown(0)
+	w.core.Uplink.Down(0)
 	g.submit(4)
-	if _, _, ok := w.core.Outbound(); ok || w.core.Ready(w.now) == nil {
+	if _, ok := w.core.Uplink.Due(); ok || w.core.Uplink.Ready(w.now) == nil {
 		t.Fatal("the edge carries on without a primary")
 	}
 
@@ -67,7 +68,7 @@ func TestFailoverIsOneSlowReply(t *testing.T) {
 
 func TestResubmitsWhenTheLinkOrTheViewChangesUnderTheSamePrimary(t *testing.T) {
 	for name, change := range map[string]func(*world){
-		"link": func(w *world) { w.core.LinkDown(0) },
+		"link": func(w *world) { w.core.Uplink.Down(0) },
 		"view": func(w *world) { w.view += testReplicas },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -90,10 +91,10 @@ func TestADeposedPrimaryIsNotFollowedAgain(t *testing.T) {
 	outdated := w.primary.State(0)
 	w.view = 1
 	w.announce()
-	w.core.LinkDown(1)
+	w.core.Uplink.Down(1)
 	w.fromReplica(0, outdated.Append(nil))
 	g.submit(1)
-	if frames := w.core.AppendOutbound(nil, 0); len(frames) > 0 {
+	if frames := w.core.Uplink.AppendOutbound(nil, 0); len(frames) > 0 {
 		t.Fatal("a batch went to the primary of an older view")
 	}
 }
@@ -104,11 +105,11 @@ func TestAnswersThatDoNotFitTheirBatchReachNobody(t *testing.T) {
 	a.submit(1)
 	b.submit(1)
 	short := wire.Answers{ID: w.take()[0].ID, Frames: (&wire.Answer{Result: wire.OK}).Append(nil)}
-	if err := w.core.LinkFrame(w.now, 0, short.Append(nil)); err == nil {
+	if err := w.core.Uplink.Frame(w.now, 0, short.Append(nil)); err == nil {
 		t.Fatal("one answer to two commands was accepted")
 	}
 	a.expect("")
-	w.core.LinkDown(0)
+	w.core.Uplink.Down(0)
 	w.announce()
 	w.settle()
 	a.expect("1:applied")
@@ -118,7 +119,7 @@ func TestAnswersThatDoNotFitTheirBatchReachNobody(t *testing.T) {
 func TestPastSaturationTheExcessRetriesLater(t *testing.T) {
 	const limit = 64 << 10
 	w := newWorld(t, 1000, Config{MaxPendingBytes: limit})
-	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, Stream)
+	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
 	var refused *client
 	for i := range 200 {
 		g := w.gateway(strings.Repeat("g", 1+i%100) + string(rune('a'+i/100)))
@@ -142,11 +143,11 @@ func TestPastSaturationTheExcessRetriesLater(t *testing.T) {
 func TestAnEdgeWithoutAPrimaryLetsItsGatewaysGo(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	g := w.gateway("g")
-	w.core.LinkDown(0)
+	w.core.Uplink.Down(0)
 	for _, step := range []struct {
 		after time.Duration
 		pongs int
-	}{{time.Second, 1}, {strandedAfter, 1}} {
+	}{{time.Second, 1}, {uplink.StrandedAfter, 1}} {
 		w.now += step.after
 		g.send((&wire.Ping{Token: 7}).Append(nil))
 		if len(g.frames) != step.pongs {
@@ -158,40 +159,40 @@ func TestAnEdgeWithoutAPrimaryLetsItsGatewaysGo(t *testing.T) {
 func TestReadsGoToACurrentBackup(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	w.registered("g")
-	w.pass(2 * maxReadLag)
-	reader := w.open(Identity{Name: "reader", Role: Consumer}, Stream)
-	caller := w.open(Identity{Name: "reader", Role: Consumer}, Calls)
+	w.pass(2 * uplink.MaxReadLag)
+	reader := w.open(Identity{Name: "reader", Role: Consumer}, StreamTerms)
+	caller := w.open(Identity{Name: "reader", Role: Consumer}, CallTerms)
 	choose := func(c *client, read wire.Read, want int) {
 		t.Helper()
 		got, ok := w.core.ReadFrom(w.now, c.conn, &read)
 		if !ok {
-			got = noReplica
+			got = uplink.NoReplica
 		}
 		if got != want {
 			t.Fatalf("replica %d was chosen, want %d", got, want)
 		}
 	}
 	w.fromReplica(1, (&wire.State{Serving: true, Commit: 1}).Append(nil))
-	w.fromReplica(2, (&wire.State{Commit: w.core.cluster.commit}).Append(nil))
+	w.fromReplica(2, (&wire.State{Commit: w.core.Uplink.Commit()}).Append(nil))
 	choose(reader, wire.Read{}, 0)
-	w.fromReplica(3, (&wire.State{Serving: true, Commit: w.core.cluster.commit}).Append(nil))
+	w.fromReplica(3, (&wire.State{Serving: true, Commit: w.core.Uplink.Commit()}).Append(nil))
 	choose(reader, wire.Read{}, 3)
 	choose(caller, wire.Read{}, 0)
 	choose(reader, wire.Read{Replica: 2}, 1)
-	choose(reader, wire.Read{Replica: 3}, noReplica)
-	w.pass(silentAfter)
+	choose(reader, wire.Read{Replica: 3}, uplink.NoReplica)
+	w.pass(uplink.SilentAfter)
 	choose(reader, wire.Read{}, 0)
 }
 
 func TestOnlyTheLogPassesABarrier(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	c := w.open(Identity{Name: "c", Role: Consumer}, Calls)
+	c := w.open(Identity{Name: "c", Role: Consumer}, CallTerms)
 	ask := func() wire.Batch {
 		var r Request
-		if err := c.conn.Barrier(&r); err != nil {
+		if err := r.SetBarrier(&c.conn.identity); err != nil {
 			t.Fatal(err)
 		}
-		w.core.Receive(w.now, c.conn, &r)
+		w.core.Receive(w.now, c.conn, &r, c)
 		return w.take()[0]
 	}
 

@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ func FuzzClientFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w := newWorld(t, 2, Config{})
 		for _, role := range []Role{Gateway, Consumer} {
-			c := w.open(Identity{Name: string(role), Role: role}, Stream)
+			c := w.open(Identity{Name: string(role), Role: role}, StreamTerms)
 			for frame, rest, _ := wire.Split(data, wire.MaxClientFrame); frame != nil; frame, rest, _ = wire.Split(rest, wire.MaxClientFrame) {
 				c.send(frame)
 			}
@@ -40,11 +42,14 @@ func FuzzLinkFrame(f *testing.F) {
 	f.Add((&wire.Answers{Frames: (&wire.Answer{Result: wire.RetryLater, Nonce: wire.Nonce{1}}).Append(nil)}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w := newWorld(t, 2, Config{})
-		w.core.outbox.firstID = 0
 		g := w.gateway("g")
 		g.submit(1)
-		w.take()
-		if frame, _, _ := wire.Split(data, wire.MaxFrame); frame != nil && w.core.LinkFrame(w.now, 0, frame) != nil {
+		id := w.take()[0].ID
+		frame, _, _ := wire.Split(slices.Clone(data), wire.MaxFrame)
+		if frame != nil && frame.Type() == wire.TypeAnswers && len(frame.Body()) >= 8 {
+			binary.LittleEndian.PutUint64(frame.Body(), id)
+		}
+		if frame != nil && w.core.Uplink.Frame(w.now, 0, frame) != nil {
 			g.expect("")
 		}
 	})
@@ -59,11 +64,11 @@ func TestRandomTrafficLeaksNothing(t *testing.T) {
 		clients := make([]*client, 8)
 		calling := make([]bool, len(clients))
 		connect := func(i int) {
-			clients[i], calling[i] = w.open(Identity{Name: fmt.Sprint("g", i%5), Role: Gateway, Priority: i == 3}, Style(i%2)), false
+			clients[i], calling[i] = w.open(Identity{Name: fmt.Sprint("g", i%5), Role: Gateway, Priority: i == 3}, []*Terms{StreamTerms, CallTerms}[i%2]), false
 		}
 		collect := func(i int) {
 			n := len(clients[i].answers())
-			if clients[i].conn.style == Calls && n > 0 {
+			if clients[i].conn.terms == CallTerms && n > 0 {
 				if n > 1 || !calling[i] {
 					t.Fatalf("seed %d: a call got a second answer", seed)
 				}
@@ -91,7 +96,7 @@ func TestRandomTrafficLeaksNothing(t *testing.T) {
 			case action < 8:
 				w.pass(time.Duration(random.IntN(150)) * time.Millisecond)
 			case !calling[i]:
-				calling[i] = c.conn.style == Calls
+				calling[i] = c.conn.terms == CallTerms
 				c.submit(1 + random.Uint64N(5))
 			}
 		}

@@ -44,6 +44,13 @@ func (h *credentialHeap) set(cred *credential, key time.Duration) {
 	}
 }
 
+// wake makes a credential's key no later than at.
+func (h *credentialHeap) wake(cred *credential, at time.Duration) {
+	if place := &cred.heaps[h.which]; !place.present() || at < place.key {
+		h.set(cred, at)
+	}
+}
+
 // remove takes a credential out if it is present.
 func (h *credentialHeap) remove(cred *credential) {
 	if place := &cred.heaps[h.which]; place.present() {

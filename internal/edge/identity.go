@@ -1,5 +1,7 @@
 package edge
 
+import "corvale.example/harrowgate/internal/proto/wire"
+
 // Role is what a certificate lets its holder do.
 type Role string
 
@@ -17,6 +19,8 @@ type Identity struct {
 	Topics   []string // the prefixes allowed; none means every topic
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
+	// Speaks is the newest format that the client understands, from its handshake.
+	Speaks wire.Format
 }
 
 // covers reports whether the identity has the right to every topic that begins
@@ -33,6 +37,13 @@ func (id *Identity) covers(prefix []byte) bool {
 func (id *Identity) mayRead() error {
 	if id.Role == Gateway {
 		return forbidden("only a consumer may read records and keep positions, and %q has the role %s", id.Name, id.Role)
+	}
+	return nil
+}
+
+func (id *Identity) mayWrite() error {
+	if id.Role != Gateway {
+		return forbidden("only a gateway may hold a session and write, and %q has the role %s", id.Name, id.Role)
 	}
 	return nil
 }

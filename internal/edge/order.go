@@ -1,22 +1,14 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const (
-	// streamHold is how long an early arrival waits for the writes before it.
-	// Then it goes on, and its gap answer makes the client send them again.
-	// A longer hold saves little more, and delays that news of a loss.
-	streamHold = 50 * time.Millisecond
-	// callHold is shorter because consecutive calls often go to different
-	// edges, so that each looks early.
-	callHold = 10 * time.Millisecond
-	maxHeld  = wire.MaxWindow
-)
+const maxHeld = wire.MaxWindow
 
 // order is the edge's guess at the request number that a credential's session
 // expects. A wrong guess costs a hold or a gap answer.
@@ -25,7 +17,7 @@ type order struct {
 	since   uint64
 	session uint64 // 0 until known
 	next    uint64 // 0 if unknown
-	held    []waiter
+	held    []*command
 }
 
 // follows reports whether s belongs to the session being followed, after
@@ -60,65 +52,66 @@ func (o *order) passed(s *summary) {
 	}
 }
 
-// sequence passes a command on, unless it overtook an earlier write.
-func (c *Core) sequence(now time.Duration, t ticket, s *summary, body []byte) {
-	cred := t.conn.credential
+// A sequencer holds a write that overtook an earlier one, for a short time.
+type sequencer struct {
+	commands *commands
+	timers   *credentialHeap
+	stats    *Stats
+	next     func(now time.Duration, cmd *command) // the next stage
+}
+
+// take passes a command on, unless it is early.
+func (q *sequencer) take(now time.Duration, cmd *command) {
+	cred := cmd.conn.credential
 	o := &cred.order
-	if o.follows(s) {
-		if o.early(s) && len(o.held) < maxHeld {
-			if w, ok := c.keep(now, t, s, body); ok {
-				at, _ := slices.BinarySearchFunc(o.held, s.first, func(w waiter, first uint64) int {
-					return int(int64(w.first - first)) //nolint:gosec // Request numbers are below 2^63.
-				})
-				o.held = slices.Insert(o.held, at, w)
-				c.stats.Held++
-				c.wake(cred, w.holdUntil())
-				return
-			}
+	if o.follows(&cmd.summary) {
+		if o.early(&cmd.summary) && len(o.held) < maxHeld && q.commands.keep(now, cmd) {
+			at, _ := slices.BinarySearchFunc(o.held, cmd.first, func(held *command, first uint64) int {
+				return cmp.Compare(held.first, first)
+			})
+			o.held = slices.Insert(o.held, at, cmd)
+			q.stats.Held++
+			q.timers.wake(cred, cmd.holdUntil())
+			return
 		}
-		o.passed(s)
+		o.passed(&cmd.summary)
 	}
-	c.admit(now, t, s, body)
-	c.releaseHolds(now, cred)
+	q.next(now, cmd)
+	q.release(now, cred)
 }
 
-func (w *waiter) holdUntil() time.Duration {
-	if w.conn.style == Calls {
-		return w.arrived + callHold
-	}
-	return w.arrived + streamHold
-}
+func (cmd *command) holdUntil() time.Duration { return cmd.arrived + cmd.conn.terms.Hold }
 
-// releaseHolds passes on, in order, what is no longer early or has waited its time.
-func (c *Core) releaseHolds(now time.Duration, cred *credential) {
+// release passes on, in order, what is no longer early or has waited its time.
+func (q *sequencer) release(now time.Duration, cred *credential) {
 	o := &cred.order
 	for i := 0; i < len(o.held); {
-		w := o.held[i]
-		if o.early(&w.summary) && now < w.holdUntil() {
+		cmd := o.held[i]
+		if o.early(&cmd.summary) && now < cmd.holdUntil() {
 			i++
 			continue
 		}
 		o.held = slices.Delete(o.held, i, i+1)
-		c.waitingBytes -= w.size
-		if o.follows(&w.summary) {
-			o.passed(&w.summary)
+		q.commands.stopWaiting(cmd)
+		if o.follows(&cmd.summary) {
+			o.passed(&cmd.summary)
 		}
-		c.admit(now, w.ticket, &w.summary, w.body)
+		q.next(now, cmd)
 	}
 	if len(o.held) == 0 {
 		o.held = nil
 	}
 }
 
-func (c *Core) expireHolds(now time.Duration, cred *credential) {
-	c.releaseHolds(now, cred)
-	for i := range cred.order.held {
-		c.wake(cred, cred.order.held[i].holdUntil())
+func (q *sequencer) expire(now time.Duration, cred *credential) {
+	q.release(now, cred)
+	for _, cmd := range cred.order.held {
+		q.timers.wake(cred, cmd.holdUntil())
 	}
 }
 
-// learnOrder corrects the guess from an answer.
-func (c *Core) learnOrder(now time.Duration, cred *credential, a *wire.Answer) {
+// learn corrects the guess from an answer.
+func (q *sequencer) learn(now time.Duration, cred *credential, a *wire.Answer) {
 	o := &cred.order
 	if a.Result == wire.Registered && a.Session > o.session && (a.Nonce == o.nonce || a.Session > o.since) {
 		if a.Nonce != o.nonce {
@@ -131,6 +124,6 @@ func (c *Core) learnOrder(now time.Duration, cred *credential, a *wire.Answer) {
 	}
 	if n := len(a.Replies); a.Next > o.next || n > 0 && a.Replies[n-1].Result == wire.Gap {
 		o.next = a.Next
-		c.releaseHolds(now, cred)
+		q.release(now, cred)
 	}
 }

@@ -10,7 +10,7 @@ func TestEarlyArrivalsWaitForTheirPredecessors(t *testing.T) {
 	g := w.gateway("g")
 	g.submit(3) // all as registrations
 	g.submit(2)
-	w.pass(streamHold / 2)
+	w.pass(StreamTerms.Hold / 2)
 	g.expect("")
 	g.submit(1)
 	w.settle()
@@ -18,7 +18,7 @@ func TestEarlyArrivalsWaitForTheirPredecessors(t *testing.T) {
 
 	g.submit(6, 7)
 	g.submit(5)
-	w.pass(streamHold / 2)
+	w.pass(StreamTerms.Hold / 2)
 	g.submit(4)
 	w.settle()
 	g.expect("4:applied 5:applied 6:applied 7:applied")
@@ -29,7 +29,7 @@ func TestAnEarlyArrivalIsNotHeldForEver(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	g := w.registered("g")
 	g.submit(2)
-	w.pass(streamHold + TickInterval)
+	w.pass(StreamTerms.Hold + TickInterval)
 	g.expect("2:gap")
 
 	// The client sends both again, and they cross once more.

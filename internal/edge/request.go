@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"math"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -12,7 +13,7 @@ type summary struct {
 	nonce   wire.Nonce // set exactly for a registration
 	since   uint64
 	first   uint64
-	id      uint64 // of a position, read or ping
+	id      uint64 // of a position or ping
 	denied  uint16
 	writes  uint8
 	kind    wire.Kind
@@ -27,96 +28,138 @@ func (s *summary) includes(other *summary) bool {
 	return other.writes == 0 || s.first <= other.first && s.first+uint64(s.writes) >= other.first+uint64(other.writes)
 }
 
-func summarize(m *wire.Submit, denied uint16) summary {
-	return summary{
-		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since,
-		first: m.First, writes: uint8(len(m.Writes)), denied: denied, //nolint:gosec // At most wire.MaxWindow.
-	}
-}
-
-// A Request is a client's frame that has been checked. It aliases the frame,
-// and may be reused.
+// A Request is what a client asks, checked against its rights. Parse or a Set
+// method fills it, and it then aliases their argument. It may be reused.
+//
+// Those methods are most of a request's cost, and need no Core, so a door calls
+// them outside its lock. After an error it calls Fail, or tells the client.
 type Request struct {
 	summary
 	frameType wire.Type
-	body      []byte
-	forbidden bool // a read or position outside the credential's topics
+	forbidden bool   // a read or position outside the credential's topics
+	body      []byte // of a command, as the log takes it
 	submit    wire.Submit
-}
-
-// Parse checks a frame's shape, its checksums and the sender's rights. That is
-// most of a request's cost, so Parse may run at the same time as any other
-// call. After an error the host calls Fail.
-func (conn *Conn) Parse(frame wire.Frame, r *Request) error {
-	r.summary, r.frameType, r.body, r.forbidden = summary{}, frame.Type(), frame.Body(), false
-	id := &conn.identity
-	switch r.frameType {
-	case wire.TypePing:
-		var m wire.Ping
-		err := m.Decode(r.body)
-		r.id = m.Token
-		return err
-	case wire.TypeSubmit, wire.TypeClose:
-		if id.Role != Gateway {
-			return forbidden("only a gateway may hold a session and write, and %q has the role %s", id.Name, id.Role)
-		}
-		if r.frameType == wire.TypeClose {
-			return r.parseClose()
-		}
-		return r.parseSubmit(id)
-	case wire.TypeRead, wire.TypeFollow, wire.TypePosition:
-		if err := id.mayRead(); err != nil {
-			return err
-		}
-		if r.frameType != wire.TypePosition {
-			return r.parseRead(id)
-		}
-		return r.parsePosition(id)
-	default:
-		return fmt.Errorf("%w: a client cannot send frame type %d", wire.ErrMalformed, r.frameType)
-	}
+	read      wire.Read
 }
 
 // Quiet reports that the request will get no answer.
 func (r *Request) Quiet() bool { return r.quiet }
 
-func (r *Request) parseSubmit(id *Identity) error {
+// Parse checks a frame's shape, its checksums and the sender's rights.
+func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
+	if err := r.begin(id, frame.Type(), frame.Body()); err != nil {
+		return err
+	}
+	switch r.frameType {
+	case wire.TypePing:
+		var m wire.Ping
+		err = m.Decode(r.body)
+		r.id = m.Token
+	case wire.TypeSubmit:
+		if err = r.submit.Decode(r.body); err == nil {
+			err = r.submit.Verify()
+		}
+		r.noteSubmit(id)
+	case wire.TypeClose:
+		var m wire.Close
+		err = m.Decode(r.body)
+		r.noteClose(&m)
+	case wire.TypePosition:
+		var m wire.Position
+		err = m.Decode(r.body)
+		r.notePosition(id, &m)
+	default:
+		err = r.read.Decode(r.body)
+		r.read.Follow, r.forbidden = r.frameType == wire.TypeFollow, !id.covers(r.read.Prefix)
+	}
+	return err
+}
+
+// SetSubmit is Parse for a door that built the message itself. Like the other
+// Set methods it checks only rights: m must be one that Decode and Verify accept.
+func (r *Request) SetSubmit(id *Identity, m *wire.Submit) error {
+	size := 128
+	for i := range m.Writes {
+		size += m.Writes[i].Size()
+	}
+	err := r.begin(id, wire.TypeSubmit, m.AppendBody(make([]byte, 0, size)))
+	r.submit = *m
+	r.noteSubmit(id)
+	return err
+}
+
+// SetClose makes r a close.
+func (r *Request) SetClose(id *Identity, m *wire.Close) error {
+	err := r.begin(id, wire.TypeClose, wire.Frame(m.Append(nil)).Body())
+	r.noteClose(m)
+	return err
+}
+
+// SetPosition makes r an operation on a position.
+func (r *Request) SetPosition(id *Identity, m *wire.Position) error {
+	err := r.begin(id, wire.TypePosition, wire.Frame(m.Append(nil)).Body())
+	r.notePosition(id, m)
+	return err
+}
+
+// SetRead makes r a read.
+func (r *Request) SetRead(id *Identity, m *wire.Read) error {
+	err := r.begin(id, wire.TypeRead, nil)
+	r.read, r.forbidden = *m, !id.covers(m.Prefix)
+	return err
+}
+
+// barrierSession is closed by a barrier. No session will ever have this number,
+// so the close changes nothing; and a replica that answers from its own state
+// cannot know that, so only the log answers it with Closed.
+const barrierSession = math.MaxUint64
+
+var barrierBody = wire.Frame((&wire.Close{Session: barrierSession}).Append(nil)).Body()
+
+// SetBarrier makes r a request that passes through the log and does nothing. If
+// its Answer is Closed, that answer's Commit is at or above every write that was
+// acknowledged, at any edge, before the request was made. No replica's own word
+// can promise that: it may have been deposed.
+func (r *Request) SetBarrier(id *Identity) error {
+	r.summary = summary{kind: wire.KindClose, session: barrierSession, barrier: true}
+	r.frameType, r.body, r.forbidden = wire.TypeClose, barrierBody, false
+	return id.mayRead()
+}
+
+// begin starts r afresh, and checks that the sender's role allows its type.
+func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
+	r.summary, r.frameType, r.body, r.forbidden = summary{}, t, body, false
+	switch t {
+	case wire.TypePing:
+		return nil
+	case wire.TypeSubmit, wire.TypeClose:
+		return id.mayWrite()
+	case wire.TypeRead, wire.TypeFollow, wire.TypePosition:
+		return id.mayRead()
+	default:
+		return fmt.Errorf("%w: a client cannot send frame type %d", wire.ErrMalformed, t)
+	}
+}
+
+func (r *Request) noteSubmit(id *Identity) {
 	m := &r.submit
-	if err := m.Decode(r.body); err != nil {
-		return err
+	r.summary = summary{
+		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since,
+		first: m.First, writes: uint8(len(m.Writes)), //nolint:gosec // At most wire.MaxWindow.
 	}
-	if err := m.Verify(); err != nil {
-		return err
-	}
-	var denied uint16
 	for i := range m.Writes {
 		if !id.covers(m.Writes[i].Topic) {
-			denied |= 1 << i
+			r.denied |= 1 << i
 		}
 	}
-	r.summary = summarize(m, denied)
-	return nil
 }
 
-func (r *Request) parseClose() error {
-	var m wire.Close
-	err := m.Decode(r.body)
+func (r *Request) noteClose(m *wire.Close) {
 	r.summary = summary{kind: wire.KindClose, session: m.Session, quiet: m.Quiet}
-	return err
 }
 
-func (r *Request) parseRead(id *Identity) error {
-	var m wire.Read
-	err := m.Decode(r.body)
-	r.id, r.forbidden = m.ID, !id.covers(m.Prefix)
-	return err
-}
-
-func (r *Request) parsePosition(id *Identity) error {
-	var m wire.Position
-	err := m.Decode(r.body)
+func (r *Request) notePosition(id *Identity, m *wire.Position) {
 	r.summary = summary{kind: wire.KindPosition, id: m.ID}
 	// A deletion names no prefix; the cluster allows it only to the owner.
 	r.forbidden = m.Op != wire.PositionDelete && !id.covers(m.Prefix)
-	return err
 }

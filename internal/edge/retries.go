@@ -7,19 +7,19 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// flying remembers which of a credential's requests await an answer, so that a
+// inFlight remembers which of a credential's requests await an answer, so that a
 // retry on the same connection can be dropped: the first copy's answer serves
 // it. Without this a slow primary would be sent its load twice over.
 //
 // Write n has its fingerprint in slot n mod 16; a submit without writes has
 // the last slot. A command clears its slots when it ends, even if a later one
 // has taken them over, so a mark never outlives the command that set it.
-type flying [wire.MaxWindow + 1]uint64
+type inFlight [wire.MaxWindow + 1]uint64
 
 const writelessSlot = wire.MaxWindow
 
 // covers reports whether everything in r already awaits its answer on conn.
-func (f *flying) covers(conn *Conn, r *Request) bool {
+func (f *inFlight) covers(conn *Conn, r *Request) bool {
 	if r.kind != wire.KindSubmit {
 		return false
 	}
@@ -37,7 +37,7 @@ func (f *flying) covers(conn *Conn, r *Request) bool {
 }
 
 // mark notes that r awaits its answer, and returns the slots that it took.
-func (f *flying) mark(conn *Conn, r *Request) (slots uint32) {
+func (f *inFlight) mark(conn *Conn, r *Request) (slots uint32) {
 	if r.kind != wire.KindSubmit {
 		return 0
 	}
@@ -54,7 +54,7 @@ func (f *flying) mark(conn *Conn, r *Request) (slots uint32) {
 	return slots
 }
 
-func (f *flying) clear(slots uint32) {
+func (f *inFlight) clear(slots uint32) {
 	for ; slots != 0; slots &= slots - 1 {
 		f[bits.TrailingZeros32(slots)] = 0
 	}

@@ -1,6 +1,10 @@
 package edge
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/uplink"
+)
 
 // Stats is an edge's state at one moment, and its counts since it started.
 type Stats struct {
@@ -31,43 +35,15 @@ type Stats struct {
 	BadFrames      uint64 `json:"bad_frames"`
 	Reaped         uint64 `json:"reaped"`
 
-	AnswerTimes Histogram `json:"-"`
-}
-
-// A Histogram counts commands by how long their batch took, from its first
-// command to the primary's answer.
-type Histogram struct {
-	// Counts[i] took at most Bound(i), and more than Bound(i-1).
-	Counts  [16]uint64
-	Count   uint64 // slower ones included
-	Seconds float64
-}
-
-// Bound returns the longest time that Counts[i] includes.
-func (*Histogram) Bound(i int) time.Duration { return 500 * time.Microsecond << i }
-
-func (h *Histogram) add(took time.Duration, commands int) {
-	n := uint64(commands) //nolint:gosec // A count.
-	h.Count += n
-	h.Seconds += took.Seconds() * float64(n)
-	for i := range h.Counts {
-		if took <= h.Bound(i) {
-			h.Counts[i] += n
-			return
-		}
-	}
+	AnswerTimes uplink.Histogram `json:"-"`
 }
 
 // Stats returns the edge's state and counts.
 func (c *Core) Stats(now time.Duration) Stats {
-	s := c.stats
-	s.Primary, s.View, s.Commit = c.cluster.primary, c.cluster.view, c.cluster.commit
-	for i := range c.cluster.replicas {
-		if c.cluster.replicas[i].up {
-			s.Links++
-		}
-	}
-	s.PendingBytes, s.WaitingBytes = c.outbox.bytes, c.waitingBytes
+	s, up := c.stats, c.Uplink.Stats()
+	s.Primary, s.View, s.Commit, s.Links = up.Primary, up.View, c.Uplink.Commit(), up.Links
+	s.Batches, s.Resubmitted, s.AnswerTimes = up.Batches, up.Resubmitted, up.AnswerTimes
+	s.PendingBytes, s.WaitingBytes = c.Uplink.PendingBytes(), c.commands.waitingBytes
 	s.Waiting, s.Credits = c.admission.queue.Len(), c.admission.credits
 	if front := c.admission.queue.first(); front != nil {
 		s.LongestWaitMillis = (now - front.applicant.waitingSince).Milliseconds()

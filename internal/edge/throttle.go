@@ -71,11 +71,14 @@ type account struct {
 	lastOffence time.Duration
 }
 
-func (a *account) connected(now time.Duration) {
+func (a *account) connected(now, cost time.Duration) {
+	if cost == 0 {
+		return
+	}
 	if a.joins.excess(now) > 0 {
 		a.offend(now, a.joinCause(now))
 	}
-	a.joins.charge(now, connectionCost)
+	a.joins.charge(now, cost)
 }
 
 // contested reports whether a registration is likely to find the credential's
@@ -110,9 +113,9 @@ func (a *account) listed(now time.Duration) bool {
 }
 
 // chargeCommand pays for a command, or returns how long the credential must wait.
-func (c *Core) chargeCommand(now time.Duration, cred *credential, r *Request) (wait time.Duration) {
-	a := &cred.account
-	joins := r.registers() && r.nonce != a.charged && r.nonce != cred.applicant.admitted
+// The registration that has been admitted is paid for already.
+func (a *account) chargeCommand(now time.Duration, r *summary, admitted wire.Nonce) (wait time.Duration) {
+	joins := r.registers() && r.nonce != a.charged && r.nonce != admitted
 	if wait = a.requests.excess(now); wait > 0 {
 		a.offend(now, Babbling)
 	} else if wait = a.joins.excess(now); joins && wait > 0 {
@@ -126,13 +129,11 @@ func (c *Core) chargeCommand(now time.Duration, cred *credential, r *Request) (w
 		return 0
 	}
 	a.refusals++
-	c.stats.Throttled++
 	return wait
 }
 
 // chargeChatter pays for a frame that cost only the edge, or returns a pause.
-func (c *Core) chargeChatter(now time.Duration, cred *credential) (pause time.Duration) {
-	a := &cred.account
+func (a *account) chargeChatter(now time.Duration) (pause time.Duration) {
 	if a.requests.excess(now) > 0 {
 		a.offend(now, Babbling)
 		return commandCost
@@ -141,14 +142,14 @@ func (c *Core) chargeChatter(now time.Duration, cred *credential) (pause time.Du
 	return 0
 }
 
-// settle refunds a command that was useful, or that the cluster had no room for.
-func (c *Core) settle(cred *credential, answer *wire.Answer) {
-	a := &cred.account
+// refund repays a command that was useful, or that the cluster had no room for.
+// It returns how many of its writes applied.
+func (a *account) refund(answer *wire.Answer) (applied uint64) {
 	noRoom := answer.Result == wire.RetryLater
 	for i, reply := range answer.Replies {
 		noRoom = noRoom || reply.Result == wire.RetryLater
 		if reply.Result == wire.Applied {
-			c.stats.Applied++
+			applied++
 			a.requests.refund(writeReward)
 			if i == 0 && answer.First == 1 {
 				a.joins.refund(2 * registrationCost) // a stale registration may have come first
@@ -158,6 +159,7 @@ func (c *Core) settle(cred *credential, answer *wire.Answer) {
 	if noRoom {
 		a.requests.refund(commandCost - chatterCost)
 	}
+	return applied
 }
 
 // A Throttled is a credential that has misbehaved in the last minute.

@@ -3,7 +3,6 @@ package edge
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +34,7 @@ func (w *world) leader() int { return int(w.view % testReplicas) }
 
 func (w *world) fromReplica(index int, frame []byte) {
 	w.t.Helper()
-	if err := w.core.LinkFrame(w.now, index, frame); err != nil {
+	if err := w.core.Uplink.Frame(w.now, index, frame); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -48,7 +47,7 @@ func (w *world) announce() {
 // take returns the batches that the edge sends the present primary.
 func (w *world) take() (batches []wire.Batch) {
 	w.t.Helper()
-	for frames := w.core.AppendOutbound(nil, w.leader()); len(frames) > 0; {
+	for frames := w.core.Uplink.AppendOutbound(nil, w.leader()); len(frames) > 0; {
 		frame, rest, err := wire.Split(frames, wire.MaxFrame)
 		var batch wire.Batch
 		if err != nil || batch.Decode(frame.Body()) != nil || batch.View != w.view {
@@ -93,13 +92,13 @@ func (w *world) pass(d time.Duration) {
 func (w *world) requireIdle() {
 	w.t.Helper()
 	c := w.core
-	if c.outbox.bytes != 0 || c.outbox.flyingBytes != 0 || c.outbox.flying != 0 || c.waitingBytes != 0 ||
+	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().FlyingBytes != 0 || c.commands.waitingBytes != 0 ||
 		c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}
 	for _, cred := range c.credentials {
-		if cred.pending != 0 || cred.pendingBytes != 0 || cred.flying != (flying{}) {
-			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.flying)
+		if cred.pending != 0 || cred.pendingBytes != 0 || cred.inFlight != (inFlight{}) {
+			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.inFlight)
 		}
 	}
 }
@@ -108,6 +107,7 @@ func (w *world) requireIdle() {
 type client struct {
 	w      *world
 	conn   *Conn
+	asker  Asker // the client itself, also in a copy of it
 	frames []wire.Frame
 	reads  []wire.Read
 	reason *wire.Error
@@ -117,15 +117,15 @@ type client struct {
 	session uint64
 }
 
-func (c *client) Send(frame []byte)        { c.frames = append(c.frames, slices.Clone(frame)) }
-func (c *client) Read(read wire.Read)      { c.reads = append(c.reads, read) }
+func (c *client) Answer(m wire.Message)    { c.frames = append(c.frames, m.Append(nil)) }
 func (c *client) Close(reason *wire.Error) { c.reason = reason }
 
-func (w *world) open(identity Identity, style Style) *client {
+func (w *world) open(identity Identity, terms *Terms) *client {
 	w.t.Helper()
 	c := &client{w: w}
+	c.asker = c
 	var refusal *wire.Error
-	if c.conn, refusal = w.core.Open(w.now, identity, style, c); refusal != nil {
+	if c.conn, refusal = w.core.Open(w.now, identity, terms, c); refusal != nil {
 		w.t.Fatal(refusal)
 	}
 	c.frames = nil
@@ -134,7 +134,7 @@ func (w *world) open(identity Identity, style Style) *client {
 }
 
 func (w *world) gateway(name string) *client {
-	return w.open(Identity{Name: name, Role: Gateway}, Stream)
+	return w.open(Identity{Name: name, Role: Gateway}, StreamTerms)
 }
 
 // registered returns a gateway that holds a session.
@@ -151,10 +151,16 @@ func (w *world) registered(name string) *client {
 func (c *client) redraw() {
 	c.w.nonces++
 	binary.LittleEndian.PutUint64(c.nonce[:], c.w.nonces)
-	c.since, c.session = c.w.core.cluster.commit, 0
+	c.since, c.session = c.w.core.Uplink.Commit(), 0
 }
 
-func (c *client) send(frame []byte) time.Duration { return c.w.core.Frame(c.w.now, c.conn, frame) }
+func (c *client) send(frame []byte) time.Duration {
+	out := c.w.core.Frame(c.w.now, c.conn, frame, c.asker)
+	if out.Read != nil {
+		c.reads = append(c.reads, *out.Read)
+	}
+	return out.Pause
+}
 
 func writeOf(topic, payload string) wire.Write {
 	return wire.Write{Checksum: wire.Checksum([]byte(topic), []byte(payload)), Topic: []byte(topic), Payload: []byte(payload)}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -126,13 +127,6 @@ func TestEveryAnswerOfASessionOverHTTPS(t *testing.T) {
 	stale := g.expect("POST", "/v1/sessions", nonceBody(1, ""), 409, "stale")
 	g.expect("POST", "/v1/sessions", nonceBody(2, `, "since": 99999`), 400, "invalid")
 	g.register(3, fmt.Sprint(`, "since": `, stale["commit"]))
-}
-
-func TestAnUnknownOutcomeIsNull(t *testing.T) {
-	got := string(must(json.Marshal(response{Result: "session_ended", Ending: describeEnding(&wire.Answer{})})))
-	if want := `{"result":"session_ended","applied_through":null}`; got != want {
-		t.Fatalf("got %s, want %s", got, want)
-	}
 }
 
 func TestAFullTableSaysRetryLater(t *testing.T) {
@@ -280,7 +274,7 @@ func TestAClientThatSendsAllOfAHugeBodyFirstIsAnswered(t *testing.T) {
 	conn := must(dialer.DialContext(t.Context(), "tcp", e.https))
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(patience))
-	url, body := "https://"+e.https+"/v1/sessions/2/requests/1?topic=t", strings.Repeat("x", maxDiscarded)
+	url, body := "https://"+e.https+"/v1/sessions/2/requests/1?topic=t", strings.Repeat("x", httpsdoor.MaxDiscarded)
 	request := must(http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(body)))
 	if err := request.Write(conn); err != nil {
 		t.Fatal(err)

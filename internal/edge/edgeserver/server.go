@@ -1,9 +1,5 @@
-// Package edgeserver runs an edge on real sockets: mutual TLS for the binary
-// protocol and for HTTPS, and links to the replicas. The decisions are package
-// edge's.
-//
-// One mutex guards the edge's core. Decrypting, checking, encrypting and every
-// system call happen outside it.
+// Package edgeserver puts an edge together and runs it: the core in its hub, an
+// acceptor, the doors, the links to the replicas and the reading side.
 package edgeserver
 
 import (
@@ -14,15 +10,21 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/httpsdoor"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/links"
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -36,14 +38,13 @@ const (
 	ballast = 16 << 20
 )
 
-// keepAlive finds a connection whose peer is gone within about five minutes.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Minute, Interval: 15 * time.Second, Count: 4}
-
 // Options are the settings that are not in an edge's folder. All are optional.
 type Options struct {
 	Logger *slog.Logger
 	// Listening is called with the listeners' addresses once they are bound.
 	Listening func(binary, https net.Addr)
+	// Dial connects to the replicas, in place of a net.Dialer.
+	Dial links.Dialer
 
 	// MaxConnections lowers the limit that follows from the open-file limit.
 	MaxConnections int
@@ -53,72 +54,66 @@ type Options struct {
 
 // A server is a running edge.
 type server struct {
-	ctx     context.Context //nolint:containedctx // The server's lifetime, for work that the core starts.
-	config  config.Edge
-	log     *slog.Logger
-	sparse  *sparseLog
-	started time.Time
-
-	linkTLS    *tls.Config
-	door       *door
-	links      []*link
-	relay      *relay
-	poller     *poller
-	outlets    [outletCount]outlet
-	bulkOutlet outlet
-	// clients counts the goroutines that work for one connection or read.
-	clients sync.WaitGroup
-
-	mu         sync.Mutex
-	core       *edge.Core
-	streams    map[*stream]struct{}
-	nextOutlet int
-	stirred    []*outlet // have been given frames since mu was locked
+	config   config.Edge
+	hub      *hub.Hub
+	acceptor *accept.Acceptor
+	links    *links.Links
+	relay    *reading.Relay
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	defer runtime.KeepAlive(make([]byte, ballast))
 	group, ctx := errgroup.WithContext(ctx)
-	s, err := newServer(ctx, cfg, options)
+	s, err := newServer(cfg, options)
 	if err != nil {
 		return err
 	}
-	defer s.poller.close()
-	binary, err := listen(ctx, "binary", cfg.Listen.Binary)
+	binary, err := accept.Listen(ctx, "binary", cfg.Listen.Binary)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = binary.Close() }()
-	https, err := listen(ctx, "HTTPS", cfg.Listen.HTTPS)
+	https, err := accept.Listen(ctx, "HTTPS", cfg.Listen.HTTPS)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = https.Close() }()
-	s.log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
-		"max_connections", s.door.maxSockets)
+	streams, err := streamdoor.New(ctx, s.hub, s.relay)
+	if err != nil {
+		return err
+	}
+	calls := httpsdoor.Door{
+		Hub: s.hub, Relay: s.relay, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: len(cfg.Replicas),
+		Status: func() any { return s.status() },
+	}
+	s.hub.Log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
+		"max_connections", s.acceptor.Counts().MaxSockets)
 	if options.Listening != nil {
 		options.Listening(binary.Addr(), https.Addr())
 	}
 
+	streamTLS := s.clientTLS()
+	// A client of format 1 may share its TLS settings with an HTTP client, and offer that protocol.
+	streamTLS.NextProtos = []string{wire.ALPN, "http/1.1"}
+
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
 	}
-	for _, l := range s.links {
-		start(l.run)
-	}
+	start(s.links.Run)
 	start(s.tick)
-	group.Go(func() error { return s.poller.run(ctx) })
-	group.Go(func() error { return s.serveStreams(ctx, binary) })
-	group.Go(func() error { return s.serveHTTPS(ctx, https) })
+	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, streams.Admit) })
+	group.Go(streams.Run)
+	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
 	group.Go(func() error { return s.serveMetrics(ctx) })
 	err = group.Wait()
-	s.clients.Wait()
-	s.relay.close()
+	streams.Close()
+	s.hub.Workers.Wait()
+	s.relay.Close()
 	return err
 }
 
-func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, error) {
+func newServer(cfg config.Edge, options Options) (*server, error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, fmt.Errorf("read the open-file limit: %w", err)
@@ -132,41 +127,22 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	if options.MaxHandshakes == 0 {
 		options.MaxHandshakes = DefaultMaxHandshakes
 	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
+	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 
-	poller, err := newPoller()
-	if err != nil {
-		return nil, err
-	}
-	s := &server{
-		ctx: ctx, config: cfg, log: options.Logger, sparse: newSparseLog(options.Logger), started: time.Now(),
-		linkTLS:    cfg.Credential.ClientTLS(pki.RoleReplica),
-		bulkOutlet: outlet{bulk: true}, poller: poller, streams: make(map[*stream]struct{}),
-		core: edge.New(edge.Config{
-			Cluster: cfg.Cluster, Replicas: len(cfg.Replicas),
-			Seed: rand.Uint64(), //nolint:gosec // For jitter.
-		}),
-	}
-	s.linkTLS.DynamicRecordSizingDisabled = true
-	s.door = newDoor(maxSockets, options.MaxHandshakes, s.sparse)
-	s.relay = newRelay(s, reserved*2/3)
-	for index := range cfg.Replicas {
-		s.links = append(s.links, newLink(s, index))
-	}
-	return s, nil
-}
-
-func listen(ctx context.Context, name, address string) (*net.TCPListener, error) {
-	lc := net.ListenConfig{KeepAliveConfig: keepAlive}
-	lc.SetMultipathTCP(false)
-	l, err := lc.Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s listener: %w", name, err)
-	}
-	context.AfterFunc(ctx, func() { _ = l.Close() })
-	return l.(*net.TCPListener), nil
+	h := hub.New(edge.Config{
+		Cluster: cfg.Cluster, Replicas: len(cfg.Replicas),
+		Seed: rand.Uint64(), //nolint:gosec // For jitter.
+	}, options.Logger)
+	l := links.New(h, cfg.Replicas, cfg.Credential, options.Dial)
+	return &server{
+		config: cfg, hub: h, links: l, relay: reading.NewRelay(h, l, reserved*2/3),
+		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Sparse),
+	}, nil
 }
 
 // clientTLS accepts every role, so that the wrong one can be told so in words.
@@ -175,50 +151,6 @@ func (s *server) clientTLS() *tls.Config {
 	c.SetSessionTicketKeys([][32]byte{s.config.TicketKey})
 	c.DynamicRecordSizingDisabled = true
 	return c
-}
-
-func identityOf(conn *tls.Conn) (edge.Identity, error) {
-	id, err := pki.PeerIdentity(conn.ConnectionState())
-	return edge.Identity{Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Priority: id.Priority, Issued: id.Issued}, err
-}
-
-// lock gives the caller the core, and the time to pass to it.
-func (s *server) lock() time.Duration {
-	s.mu.Lock()
-	return time.Since(s.started)
-}
-
-// unlock gives the core back, and sends what it produced meanwhile.
-func (s *server) unlock() {
-	primary, _, due := s.core.Outbound()
-	var frames delivery
-	for _, o := range s.stirred {
-		frames.add(o)
-	}
-	s.stirred = s.stirred[:0]
-	s.mu.Unlock()
-
-	if due {
-		signal(s.links[primary].due)
-	}
-	frames.run(&s.clients)
-}
-
-func signal(due chan<- struct{}) {
-	select {
-	case due <- struct{}{}:
-	default:
-	}
-}
-
-// take takes a token if one is free.
-func take(tokens chan<- struct{}) bool {
-	select {
-	case tokens <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }
 
 func (s *server) tick(ctx context.Context) {
@@ -231,17 +163,17 @@ func (s *server) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		now := s.lock()
-		s.core.Tick(now)
-		stats := s.core.Stats(now)
-		s.unlock()
+		now := s.hub.Lock()
+		s.hub.Core.Tick(now)
+		stats := s.hub.Core.Uplink.Stats()
+		s.hub.Unlock()
 		if stats.Primary == primary && stats.View == view {
 			continue
 		}
 		if primary, view = stats.Primary, stats.View; primary < 0 {
-			s.log.Warn("no primary", "last_view", view)
+			s.hub.Log.Warn("no primary", "last_view", view)
 		} else {
-			s.log.Info("following the primary", "primary", primary, "view", view)
+			s.hub.Log.Info("following the primary", "primary", primary, "view", view)
 		}
 	}
 }

@@ -3,11 +3,12 @@ package edgeserver
 import (
 	"context"
 	"errors"
-	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 )
 
@@ -17,55 +18,23 @@ type Status struct {
 	Ready    bool   `json:"ready"`
 	NotReady string `json:"not_ready,omitempty"` // why
 	edge.Stats
-
-	Sockets           int64  `json:"sockets"` // connections and unfinished handshakes
-	MaxSockets        int64  `json:"max_sockets"`
-	Handshakes        int64  `json:"handshakes"` // unfinished
-	FullHandshakes    uint64 `json:"full_handshakes"`
-	ResumedHandshakes uint64 `json:"resumed_handshakes"`
-	FailedHandshakes  uint64 `json:"failed_handshakes"`
-	EvictedHandshakes uint64 `json:"evicted_handshakes"`
-	RefusedSockets    uint64 `json:"refused_sockets"`
+	accept.Counts
 }
 
 func (s *server) status() Status {
-	d := s.door
-	status := Status{
-		Name: s.config.Credential.Name, Sockets: d.sockets.Load(), MaxSockets: d.maxSockets, Handshakes: d.handshakes.Load(),
-		FullHandshakes: d.full.Load(), ResumedHandshakes: d.resumed.Load(), FailedHandshakes: d.failed.Load(),
-		EvictedHandshakes: d.evicted.Load(), RefusedSockets: d.refused.Load(),
-	}
-	now := s.lock()
-	status.Stats = s.core.Stats(now)
-	err := s.core.Ready(now)
-	s.unlock()
+	status := Status{Name: s.config.Credential.Name, Counts: s.acceptor.Counts()}
+	now := s.hub.Lock()
+	status.Stats = s.hub.Core.Stats(now)
+	err := s.hub.Core.Uplink.Ready(now)
+	s.hub.Unlock()
 	if status.Ready = err == nil; err != nil {
 		status.NotReady = err.Error()
 	}
 	return status
 }
 
-func (c *call) status() error {
-	if err := c.requireAdmin(); err != nil {
-		return err
-	}
-	respond(c.w, http.StatusOK, c.server.status())
-	return nil
-}
-
-func (c *call) throttled() error {
-	if err := c.requireAdmin(); err != nil {
-		return err
-	}
-	s := c.server
-	list := s.core.Throttled(s.lock())
-	s.unlock()
-	respond(c.w, http.StatusOK, list)
-	return nil
-}
-
 func (s *server) serveMetrics(ctx context.Context) error {
-	return telemetry.Serve(ctx, s.config.Listen.Metrics, s.config.Credential, s.log, telemetry.Source[Status]{
+	return telemetry.Serve(ctx, s.config.Listen.Metrics, s.config.Credential, s.hub.Log, telemetry.Source[Status]{
 		Read:    func(context.Context) (Status, error) { return s.status(), nil },
 		Metrics: metrics,
 		Ready: func(status Status) error {
@@ -80,7 +49,7 @@ func (s *server) serveMetrics(ctx context.Context) error {
 var answerTimesDesc = prometheus.NewDesc(telemetry.Prefix+"edge_answer_seconds",
 	"Time from a request's batch being begun to the primary's answer.", nil, nil)
 
-func answerTimes(h edge.Histogram) prometheus.Metric {
+func answerTimes(h uplink.Histogram) prometheus.Metric {
 	buckets, total := make(map[float64]uint64), uint64(0)
 	for i, count := range h.Counts {
 		total += count

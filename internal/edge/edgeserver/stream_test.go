@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -104,7 +106,7 @@ func TestAnEdgeRefusesAReplicaThatIsNotTheOneConfigured(t *testing.T) {
 	c.addresses[0], c.addresses[1] = c.addresses[1], c.addresses[0]
 	e := c.launch(Options{})
 	eventually(t, "replica 2 is heard", func() bool { return e.status().Links > 0 })
-	time.Sleep(10 * minRedial)
+	time.Sleep(100 * time.Millisecond)
 	if s := e.status(); s.Links != 1 || s.Ready {
 		t.Fatalf("%d links, ready: %v", s.Links, s.Ready)
 	}
@@ -179,7 +181,7 @@ func TestStalledHandshakesKeepNobodyOut(t *testing.T) {
 				must(conn.Write([]byte{22, 3, 1, 1, 0, 1})) // the start of a hello
 			}
 		}
-		time.Sleep(2 * stalledAfter[awaitingHello])
+		time.Sleep(500 * time.Millisecond)
 		e.gateway("g").publish(1, nil)
 		if s := e.status(); s.EvictedHandshakes == 0 {
 			t.Fatalf("no handshake made room: %+v", s)
@@ -234,7 +236,7 @@ func TestAtTheConnectionLimitNewcomersAreRefusedPromptly(t *testing.T) {
 func TestAGatewayThatNeverReadsIsDroppedAndSlowsNobody(t *testing.T) {
 	e := startEdge(t)
 	var others []*peer // enough that one shares its outlet
-	for i := range outletCount {
+	for i := range streamdoor.OutletCount {
 		others = append(others, e.gateway(string(rune('a'+i))))
 	}
 	deaf := e.gateway("deaf")
@@ -296,7 +298,7 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 	}
 	// More than may overlap their reads, and all slow to begin with.
 	var followers []*peer
-	for i := range maxFollowers + 2 {
+	for i := range reading.MaxFollowers + 2 {
 		p := e.connect(e.credential("c", pki.RoleConsumer))
 		_ = p.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10)
 		p.send((&wire.Read{ID: 7, Follow: true, Limit: uint32(i % 2 * 3)}).Append(nil))

@@ -44,20 +44,20 @@ func (e *edgeHost) start() {
 
 func (e *edgeHost) dial(i int) {
 	e.links[i] = e.w.machines[i].accept(e.proc, func(f wire.Frame) {
-		if err := e.core.LinkFrame(e.proc.Now(), i, f); err != nil {
+		if err := e.core.Uplink.Frame(e.proc.Now(), i, f); err != nil {
 			e.w.failf("an edge refused a frame from replica %d: %v", i, err)
 		}
 		e.flush()
 	}, func() {
 		e.links[i] = nil
-		e.core.LinkDown(i)
+		e.core.Uplink.Down(i)
 		e.flush()
 	})
 }
 
 func (e *edgeHost) flush() {
-	for i, _, ok := e.core.Outbound(); ok; i, _, ok = e.core.Outbound() {
-		e.w.eachFrame(e.core.AppendOutbound(nil, i), e.links[i].send)
+	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
+		e.w.eachFrame(e.core.Uplink.AppendOutbound(nil, i), e.links[i].send)
 	}
 }
 
@@ -119,8 +119,10 @@ func (w *World) connect(client *process, id edge.Identity, receive func(wire.Fra
 	e.conns = append(slices.DeleteFunc(e.conns, func(c *connection) bool { return c.ended }), c)
 	c.server.after(w.upTo(w.plan.Clients.Delay), func() {
 		var refusal *wire.Error
-		if c.conn, refusal = e.core.Open(c.server.Now(), id, edge.Stream, c); refusal != nil {
+		if c.conn, refusal = e.core.Open(c.server.Now(), id, edge.StreamTerms, c); refusal != nil {
 			c.reset()
+		} else {
+			c.Answer(e.core.Greeting(c.conn))
 		}
 	})
 	return c
@@ -130,7 +132,7 @@ func (w *World) connect(client *process, id edge.Identity, receive func(wire.Fra
 func (c *connection) send(f wire.Frame) {
 	c.w.transmit(&c.w.plan.Clients, c.server, func() {
 		if c.conn != nil && !c.ended {
-			c.edge.core.Frame(c.server.Now(), c.conn, f)
+			c.edge.core.Frame(c.server.Now(), c.conn, f, c)
 			c.edge.flush()
 		}
 	})
@@ -161,9 +163,9 @@ func (c *connection) reset() {
 	})
 }
 
-// Send implements edge.Peer.
-func (c *connection) Send(frame []byte) {
-	f := wire.Frame(slices.Clone(frame))
+// Answer implements edge.Asker.
+func (c *connection) Answer(m wire.Message) {
+	f := wire.Frame(m.Append(nil))
 	deliver := func() {
 		if !c.hungUp {
 			c.receive(f)
@@ -177,10 +179,7 @@ func (c *connection) Send(frame []byte) {
 	c.w.transmit(&c.w.plan.Clients, c.client, deliver)
 }
 
-// Read implements edge.Peer. Simulated consumers read from the replicas.
-func (c *connection) Read(wire.Read) { c.w.failf("an edge relayed a read that nobody sent") }
-
-// Close implements edge.Peer.
+// Close implements edge.Closer.
 func (c *connection) Close(reason *wire.Error) {
 	if reason != nil && reason.Code != wire.CodeBusy {
 		c.w.failf("an edge closed the connection of %s: %v", c.name, reason)

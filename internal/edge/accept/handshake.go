@@ -1,0 +1,78 @@
+package accept
+
+import (
+	"container/list"
+	"time"
+)
+
+// The stages at which a handshake waits for its peer.
+const (
+	awaitingHello    = iota // it follows the connection at once
+	awaitingFinished        // it takes a round trip, and the edge has done its part
+	stageCount
+)
+
+// stalledAfter is how long a handshake may wait at each stage before a newcomer
+// that finds no room takes its place. If the second were below a slow link's
+// round trip, a storm would evict every handshake and never end.
+var stalledAfter = [stageCount]time.Duration{250 * time.Millisecond, 11 * time.Second}
+
+// A handshake holds a processor except while it is blocked on its socket.
+type handshake struct {
+	acceptor     *Acceptor
+	socket       *Socket
+	computing    bool
+	stage        int
+	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
+	waitingSince time.Time
+}
+
+// claim waits for a processor. Only one new handshake at a time stands in line with those that
+// are finishing: a client that has sent its last message expects its greeting within a round
+// trip, and would otherwise hang up on work that is nearly done.
+func (h *handshake) claim() {
+	if h.stage != awaitingFinished {
+		h.acceptor.turnstile <- struct{}{}
+		defer func() { <-h.acceptor.turnstile }()
+	}
+	h.acceptor.processors <- struct{}{}
+	h.computing = true
+}
+
+func (h *handshake) yield() {
+	if h.computing {
+		<-h.acceptor.processors
+		h.computing = false
+	}
+}
+
+func (h *handshake) Write(p []byte) (int, error) {
+	h.yield()
+	h.stage = awaitingFinished
+	return h.socket.TCPConn.Write(p)
+}
+
+func (h *handshake) Read(p []byte) (int, error) {
+	a := h.acceptor
+	h.yield()
+	a.mu.Lock()
+	h.waitingSince = time.Now().Add(-h.waited)
+	var place *list.Element
+	if h.waited >= stalledAfter[h.stage] {
+		place = a.waiting[h.stage].PushFront(h)
+	} else {
+		place = a.waiting[h.stage].PushBack(h)
+	}
+	a.mu.Unlock()
+
+	n, err := h.socket.TCPConn.Read(p)
+
+	a.mu.Lock()
+	a.waiting[h.stage].Remove(place)
+	h.waited = time.Since(h.waitingSince)
+	a.mu.Unlock()
+	if err == nil {
+		h.claim()
+	}
+	return n, err
+}

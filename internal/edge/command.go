@@ -1,0 +1,192 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// One credential may have this much awaiting an answer: many times what an
+	// honest client's window and retries need.
+	maxCredentialCommands = 256
+	maxCredentialBytes    = 2 * wire.MaxWindow * wire.MaxClientFrame
+	// maxSpareCommands bounds the finished commands kept for reuse.
+	maxSpareCommands = 1 << 14
+)
+
+// A command is a request for the log, from the moment that the edge accepts it
+// until finish. It says where the answer goes and what the request has taken.
+type command struct {
+	summary
+	conn  *Conn
+	asker Asker
+	// body is borrowed unless the command waits, and nil while the uplink has it.
+	body    []byte
+	size    int
+	arrived time.Duration // when it began to wait
+	waiting bool          // as an early arrival, or a registration without a credit
+	slots   uint32        // of the credential's inFlight
+	credit  bool          // it uses one of the edge's credits for registrations
+	// lostRaces is how often the table has turned this registration away in spite
+	// of a credit.
+	lostRaces uint8
+}
+
+// A probe asks the primary whether a waiting registration needs a slot.
+type probe struct {
+	credential *credential
+	nonce      wire.Nonce
+}
+
+// commands keeps the commands within their memory, and takes them to the uplink.
+type commands struct {
+	uplink                           *uplink.Uplink
+	maxPendingBytes, maxWaitingBytes int
+	waitingBytes                     int
+	spare                            []*command
+
+	// Scratch space.
+	submit wire.Submit
+	answer wire.Answer
+	bare   []byte
+}
+
+// hasRoom reports whether a request fits in memory. The last eighth is kept for
+// what frees resources and for priority credentials.
+func (cs *commands) hasRoom(conn *Conn, r *Request) bool {
+	limit := cs.maxPendingBytes
+	if r.kind == wire.KindSubmit && !conn.identity.Priority {
+		limit -= limit / 8
+	}
+	cred := conn.credential
+	return cs.uplink.PendingBytes() < limit && cred.pending < maxCredentialCommands && cred.pendingBytes < maxCredentialBytes
+}
+
+// accept makes a command, which borrows the request's body.
+func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
+	if last := len(cs.spare) - 1; last >= 0 {
+		cmd, cs.spare = cs.spare[last], cs.spare[:last]
+	} else {
+		cmd = new(command)
+	}
+	cred := conn.credential
+	*cmd = command{
+		summary: r.summary, conn: conn, asker: asker, body: r.body,
+		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
+	}
+	cred.pending++
+	cred.pendingBytes += cmd.size
+	return cmd
+}
+
+// finish gives back all that a command has taken. It must not be used again.
+func (cs *commands) finish(cmd *command) {
+	cs.stopWaiting(cmd)
+	cred := cmd.conn.credential
+	cred.inFlight.clear(cmd.slots)
+	cred.pending--
+	cred.pendingBytes -= cmd.size
+	if *cmd = (command{}); len(cs.spare) < maxSpareCommands {
+		cs.spare = append(cs.spare, cmd)
+	}
+}
+
+// keep copies the body of a command that has to wait. It reports false if there
+// is no room. The last quarter is for registrations without writes, which are
+// small enough for every connection to have one waiting.
+func (cs *commands) keep(now time.Duration, cmd *command) bool {
+	limit := cs.maxWaitingBytes
+	if cmd.writes > 0 {
+		limit -= limit / 4
+	}
+	if cs.waitingBytes+cmd.size > limit {
+		return false
+	}
+	cs.waitingBytes += cmd.size
+	cmd.body, cmd.arrived, cmd.waiting = slices.Clone(cmd.body), now, true
+	return true
+}
+
+// keepBare keeps a registration less its writes, which its client sends again
+// once it is granted.
+func (cs *commands) keepBare(now time.Duration, cmd *command) bool {
+	bare := *cmd
+	bare.body, bare.first, bare.writes, bare.denied = cs.withoutWrites(cmd.body), 0, 0, 0
+	bare.size = len(bare.body) + uplink.CommandOverhead
+	if !cs.keep(now, &bare) {
+		return false
+	}
+	cmd.conn.credential.pendingBytes -= cmd.size - bare.size
+	*cmd = bare
+	return true
+}
+
+// withoutWrites returns a registration less its writes, in the scratch space.
+func (cs *commands) withoutWrites(body []byte) []byte {
+	m := &cs.submit
+	if err := m.Decode(body); err != nil {
+		panic("edge: a checked registration does not decode: " + err.Error())
+	}
+	m.First, m.Writes = 0, m.Writes[:0]
+	cs.bare = m.AppendBody(cs.bare[:0])
+	return cs.bare
+}
+
+func (cs *commands) stopWaiting(cmd *command) {
+	if cmd.waiting {
+		cs.waitingBytes -= cmd.size
+		cmd.waiting = false
+	}
+}
+
+// discardFrom drops the waiting commands that came on conn.
+func (cs *commands) discardFrom(conn *Conn, waiting []*command) []*command {
+	return slices.DeleteFunc(waiting, func(cmd *command) bool {
+		if cmd.conn != conn {
+			return false
+		}
+		cs.finish(cmd)
+		return true
+	})
+}
+
+// forward queues a command for the log.
+func (cs *commands) forward(now time.Duration, cmd *command) {
+	lane := uplink.LogLane
+	if cmd.kind == wire.KindPosition || cmd.barrier || cmd.kind == wire.KindClose && cs.uplink.Full() {
+		lane = uplink.ControlLane
+	}
+	m := cmd.conn.sign(wire.Command{Kind: cmd.kind, Denied: cmd.denied, Body: cmd.body})
+	cs.uplink.Add(now, lane, &m, cmd)
+	cmd.body = nil
+}
+
+// probe sends a probe for a waiting registration.
+func (cs *commands) probe(now time.Duration, cmd *command) {
+	m := cmd.conn.sign(wire.Command{Kind: wire.KindSubmit, Body: cs.withoutWrites(cmd.body)})
+	cs.uplink.Add(now, uplink.ProbeLane, &m, &probe{credential: cmd.conn.credential, nonce: cmd.nonce})
+}
+
+// turnAway ends a command with retry_later.
+func (cs *commands) turnAway(cmd *command, after time.Duration) {
+	cs.retryLater(cmd.asker, &cmd.summary, after)
+	cs.finish(cmd)
+}
+
+// retryLater answers a request that this edge has not passed on.
+func (cs *commands) retryLater(asker Asker, s *summary, after time.Duration) {
+	switch {
+	case s.quiet:
+	case s.kind == wire.KindPosition:
+		asker.Answer(&wire.Positioned{ID: s.id, Result: wire.RetryLater})
+	default:
+		cs.answer = wire.Answer{
+			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())), //nolint:gosec // Seconds at most.
+			Session: s.session, Nonce: s.nonce, First: s.first, Commit: cs.uplink.Commit(),
+		}
+		asker.Answer(&cs.answer)
+	}
+}

@@ -1,0 +1,129 @@
+package httpsdoor
+
+import (
+	"context"
+	"crypto/tls"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+type callerKey struct{}
+
+// A caller is an HTTPS connection.
+type caller struct {
+	door     *Door
+	tls      *tls.Conn
+	identity edge.Identity
+	conn     *edge.Conn // nil until the core admits it
+	answers  chan wire.Message
+}
+
+// Answer implements edge.Asker.
+func (c *caller) Answer(m wire.Message) {
+	switch own := m.(type) {
+	case *wire.Answer:
+		kept := *own
+		kept.Replies = slices.Clone(own.Replies)
+		m = &kept
+	case *wire.Positioned:
+		m = new(*own)
+	case *wire.Records:
+		m = new(*own) // a refusal, without data
+	}
+	select {
+	case c.answers <- m:
+	default:
+		c.Close(nil) // there is one request at a time, and one answer to each
+	}
+}
+
+// Close implements edge.Closer.
+func (c *caller) Close(*wire.Error) {
+	c.door.Hub.Workers.Go(func() { _ = c.tls.NetConn().Close() })
+}
+
+// open has the core admit the connection, unless it has already.
+func (c *caller) open() (err error) {
+	if c.conn != nil {
+		return nil
+	}
+	if c.identity, err = hub.Identify(c.tls); err != nil {
+		return err
+	}
+	h := c.door.Hub
+	var refusal *wire.Error
+	c.conn, refusal = h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
+	h.Unlock()
+	if refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func (c *caller) end() {
+	if h := c.door.Hub; c.conn != nil {
+		h.Core.Closed(h.Lock(), c.conn)
+		h.Unlock()
+		c.conn = nil
+	}
+}
+
+// ask gives the core the request that set makes of m, and waits for its answer,
+// which is of type A. A read that is permitted has no answer: it is returned instead.
+func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m M) (answer *A, read *wire.Read, err error) {
+	if c.err != nil {
+		return nil, nil, c.err
+	}
+	var r edge.Request
+	if err := set(&r, &c.identity, m); err != nil {
+		return nil, nil, err
+	}
+	h := c.door.Hub
+	out := h.Core.Receive(h.Lock(), c.conn, &r, c.caller)
+	h.Unlock()
+	if time.Sleep(out.Pause); out.Read != nil {
+		return nil, out.Read, nil
+	}
+	answer, ok := any(c.await(c.r.Context())).(*A)
+	if !ok {
+		return nil, nil, &wire.Error{Code: wire.CodeBusy, Text: "the cluster did not answer in time; the request may still run"}
+	}
+	return answer, nil, nil
+}
+
+// await returns nil if no answer comes in time.
+func (c *caller) await(ctx context.Context) wire.Message {
+	timeout := time.NewTimer(callTimeout)
+	defer timeout.Stop()
+	select {
+	case m := <-c.answers:
+		return m
+	case <-ctx.Done():
+	case <-timeout.C:
+	}
+	// The next call starts afresh, so this one's late answer cannot reach it.
+	c.end()
+	select {
+	case m := <-c.answers:
+		return m
+	default:
+		return nil
+	}
+}
+
+// barrier returns a commit number at or above every write acknowledged so far.
+func (c *call) barrier() (uint64, error) {
+	set := func(r *edge.Request, id *edge.Identity, _ struct{}) error { return r.SetBarrier(id) }
+	a, _, err := ask[wire.Answer](c, set, struct{}{})
+	if err != nil {
+		return 0, err
+	}
+	if a.Result != wire.Closed {
+		return 0, &wire.Error{Code: wire.CodeBusy, Text: "the cluster has no room to confirm that this read is current"}
+	}
+	return a.Commit, nil
+}

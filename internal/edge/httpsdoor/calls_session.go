@@ -1,0 +1,133 @@
+package httpsdoor
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// zeroNonce stands for a nonce of 32 zeros, which means "none" in a frame.
+var zeroNonce = wire.KeyOf("the zero nonce")
+
+func (c *call) nonce(name, text string) wire.Nonce {
+	raw, err := hex.DecodeString(text)
+	if err != nil || len(raw) != len(wire.Nonce{}) {
+		c.complain("%s is %.40q, not 32 hex digits", name, text)
+		return wire.Nonce{}
+	}
+	if wire.Nonce(raw) == (wire.Nonce{}) {
+		return zeroNonce
+	}
+	return wire.Nonce(raw)
+}
+
+func (c *call) register() error {
+	body := struct {
+		Nonce    string `json:"nonce"`
+		Since    uint64 `json:"since"`
+		Window   int    `json:"window"`
+		Finished string `json:"finished"`
+	}{Window: 1}
+	c.jsonBody(&body)
+	m := wire.Submit{Nonce: c.nonce("nonce", body.Nonce), Since: body.Since, Window: uint8(body.Window)} //nolint:gosec // Checked below.
+	if body.Window < 1 || body.Window > wire.MaxWindow {
+		c.complain("window is %d, not from 1 to %d", body.Window, wire.MaxWindow)
+	}
+	if body.Finished != "" {
+		m.Finished = c.nonce("finished", body.Finished)
+	}
+	return c.submit(&m)
+}
+
+func (c *call) write() error {
+	m := wire.Submit{Session: c.session(), First: c.pathNumber("request", math.MaxInt64)}
+	topic := []byte(c.query.Get("topic"))
+	if err := wire.CheckTopic(topic); err != nil {
+		c.complain("parameter topic: %w", err)
+	}
+	payload := c.body(wire.MaxPayload)
+	if c.err != nil {
+		return c.err
+	}
+	m.Writes = []wire.Write{{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}}
+	return c.submit(&m)
+}
+
+func (c *call) keepAlive() error {
+	m := wire.Submit{Session: c.session()}
+	return c.submit(&m)
+}
+
+func (c *call) closeSession() error {
+	m := wire.Close{Session: c.session()}
+	a, _, err := ask[wire.Answer](c, (*edge.Request).SetClose, &m)
+	if err == nil {
+		c.describe(a)
+	}
+	return err
+}
+
+func (c *call) submit(m *wire.Submit) error {
+	a, _, err := ask[wire.Answer](c, (*edge.Request).SetSubmit, m)
+	if err == nil {
+		c.describe(a)
+	}
+	return err
+}
+
+// describe responds with the answer to a Submit or a Close.
+func (c *call) describe(a *wire.Answer) {
+	r := response{Session: a.Session, Pressure: a.Pressure}
+	result := a.Result
+	switch {
+	case len(a.Replies) > 0:
+		result = describeReply(a, &r)
+	case result == wire.OK || result == wire.Registered:
+		result, r.Expected = wire.Registered, a.Next
+	case result == wire.Invalid:
+		r.Error = "since is above every commit number so far"
+	case result != wire.RetryLater:
+		r.Commit, r.Ending = &a.Commit, describeEnding(a)
+	}
+	if result == wire.RetryLater {
+		r.RetryAfter = a.RetryAfter
+	}
+	if result == wire.SessionEnded {
+		r.Commit = nil // it could be taken for the write's own
+	}
+	c.answer(result, &r)
+}
+
+func describeReply(a *wire.Answer, r *response) wire.Result {
+	reply := &a.Replies[0]
+	switch reply.Result {
+	case wire.Applied, wire.Replayed, wire.AlreadyApplied:
+		r.Commit, r.Offset = &reply.Commit, &reply.Offset
+	case wire.Refused:
+		r.Commit, r.Error = &reply.Commit, "the credential has no right to this topic"
+		if reply.Offset == wire.RefusedTopicLimit {
+			r.Error = "the topic is new, and the cluster is at its limit of topics"
+		}
+	case wire.Gap:
+		r.Expected = a.Next
+	default:
+	}
+	return reply.Result
+}
+
+func describeEnding(a *wire.Answer) *Ending {
+	if !a.Known {
+		return &Ending{}
+	}
+	receipt := &a.Receipt
+	e := &Ending{AppliedThrough: &receipt.Through, Digest: fmt.Sprintf("%016x", receipt.Digest)}
+	for i := wire.MaxWindow - 1; i >= 0; i-- {
+		if receipt.Refused>>i&1 != 0 {
+			e.Refused = append(e.Refused, receipt.Through-uint64(i))
+		}
+	}
+	return e
+}

@@ -1,0 +1,110 @@
+// Package httpsdoor is the edge's door for HTTPS: one call at a time on each
+// connection, with exactly one answer.
+package httpsdoor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	httpHeaderTimeout = 30 * time.Second
+	httpReadTimeout   = 2 * time.Minute
+	httpIdleTimeout   = 2 * time.Minute
+	writeTimeout      = time.Minute
+	maxHeaderBytes    = 8 << 10
+	// callTimeout is how long a call waits for the cluster before it is told
+	// retry_later. It outlasts a failover many times over.
+	callTimeout = 3 * time.Second
+	// callRetry is the retry time given when the cluster does not answer.
+	callRetry = 200 * time.Millisecond
+)
+
+// A Door answers calls.
+type Door struct {
+	Hub      *hub.Hub
+	Relay    *reading.Relay
+	Acceptor *accept.Acceptor
+	Cluster  string // its id, as calls name it
+	Replicas int
+	// Status returns the answer to GET /v1/admin/status.
+	Status func() any
+}
+
+// Serve takes connections from l until ctx ends, which must also close l.
+func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config) error {
+	shaken := &shakenListener{Listener: l, conns: make(chan net.Conn), done: ctx.Done()}
+	var callers sync.Map // of *caller, by net.Conn
+	web := &http.Server{
+		Handler:           routes(),
+		ReadHeaderTimeout: httpHeaderTimeout,
+		ReadTimeout:       httpReadTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(d.Hub.Log.Handler(), slog.LevelDebug),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			d.Hub.Workers.Add(1)
+			c := &caller{door: d, tls: conn.(*tls.Conn), answers: make(chan wire.Message, 1)}
+			callers.Store(conn, c)
+			return context.WithValue(ctx, callerKey{}, c)
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				c, _ := callers.LoadAndDelete(conn)
+				c.(*caller).end()
+				d.Hub.Workers.Done()
+			}
+		},
+	}
+
+	config.NextProtos = []string{"http/1.1"}
+	var accepting sync.WaitGroup
+	defer accepting.Wait()
+	accepting.Go(func() { d.Acceptor.Serve(ctx, l, config, shaken.offer) })
+
+	err := web.Serve(shaken)
+	callers.Range(func(conn, _ any) bool {
+		_ = conn.(*tls.Conn).NetConn().Close()
+		return true
+	})
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// A shakenListener gives net/http the connections that the acceptor has admitted.
+type shakenListener struct {
+	net.Listener
+	conns chan net.Conn
+	done  <-chan struct{}
+}
+
+func (l *shakenListener) offer(conn *tls.Conn, socket *accept.Socket) {
+	select {
+	case l.conns <- conn:
+	case <-l.done:
+		_ = socket.Close()
+	}
+}
+
+func (l *shakenListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.done:
+		return nil, net.ErrClosed
+	}
+}

@@ -1,0 +1,92 @@
+package httpsdoor
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A response is the JSON answer to any call but a successful read.
+type response struct {
+	Result     string  `json:"result"`
+	Error      string  `json:"error,omitempty"`
+	Session    uint64  `json:"session,omitempty"`
+	Commit     *uint64 `json:"commit,omitempty"`
+	Offset     *uint64 `json:"offset,omitempty"`
+	Expected   uint64  `json:"expected,omitempty"`
+	Floor      uint64  `json:"floor,omitempty"`
+	RetryAfter uint32  `json:"retry_after_ms,omitempty"`
+	Pressure   bool    `json:"pressure,omitempty"`
+	*Ending
+}
+
+// Ending is what an ended session did. Its first field is null if that is no
+// longer known.
+type Ending struct {
+	AppliedThrough *uint64  `json:"applied_through"`
+	Refused        []uint64 `json:"refused_requests,omitempty"`
+	Digest         string   `json:"digest,omitempty"`
+}
+
+var statusOf = map[wire.Result]int{
+	wire.OK: http.StatusOK, wire.Registered: http.StatusOK, wire.Closed: http.StatusOK,
+	wire.Applied: http.StatusOK, wire.Replayed: http.StatusOK,
+	wire.AlreadyApplied: http.StatusConflict, wire.Conflict: http.StatusConflict,
+	wire.Stale: http.StatusConflict, wire.Gap: http.StatusConflict,
+	wire.SessionEnded: http.StatusGone, wire.Truncated: http.StatusGone,
+	wire.Refused: http.StatusForbidden, wire.Forbidden: http.StatusForbidden,
+	wire.RetryLater: http.StatusServiceUnavailable,
+	wire.Invalid:    http.StatusBadRequest, wire.NotFound: http.StatusNotFound,
+}
+
+func failure(result wire.Result, text string) *response {
+	return &response{Result: result.String(), Error: text}
+}
+
+// answer responds with a result and its status.
+func (c *call) answer(result wire.Result, r *response) {
+	r.Result = result.String()
+	if result == wire.RetryLater {
+		if r.RetryAfter == 0 {
+			r.RetryAfter = uint32(callRetry / time.Millisecond)
+		}
+		c.w.Header().Set("Retry-After", strconv.Itoa((int(r.RetryAfter)+999)/1000))
+	}
+	status, known := statusOf[result]
+	if !known {
+		status = http.StatusBadGateway
+	}
+	respond(c.w, status, r)
+}
+
+// fail responds to a request that the edge itself turns down.
+func (c *call) fail(err error) {
+	reason := edge.Reason(err)
+	r := failure(wire.Invalid, reason.Text)
+	switch reason.Code {
+	case wire.CodeTooLarge:
+		respond(c.w, http.StatusRequestEntityTooLarge, r)
+	case wire.CodeForbidden, wire.CodeRevoked:
+		c.answer(wire.Forbidden, r)
+	case wire.CodeBusy:
+		c.answer(wire.RetryLater, r)
+	default:
+		c.answer(wire.Invalid, r)
+	}
+}
+
+var (
+	jsonType = []string{"application/json"}
+	noSniff  = []string{"nosniff"}
+)
+
+func respond(w http.ResponseWriter, status int, body any) {
+	w.Header()["Content-Type"] = jsonType
+	w.Header()["X-Content-Type-Options"] = noSniff
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // a failed write ends the connection
+}

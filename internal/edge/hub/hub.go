@@ -1,0 +1,93 @@
+// Package hub shares an edge's core among its doors and links.
+//
+// One mutex guards the core. Decrypting, checking, encrypting and every system
+// call happen outside it.
+package hub
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/sparselog"
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An Outlet holds the answers that the core has given a door, until the core is
+// unlocked and they can be sent.
+type Outlet interface {
+	// HandOver is called with the core still locked. It returns the work of
+	// sending, which runs after the unlock and must not wait for a client.
+	HandOver() (send func())
+}
+
+// A Hub is an edge's core with its lock.
+type Hub struct {
+	// Core may be used only between Lock and Unlock.
+	Core *edge.Core
+	Log  *slog.Logger
+	// Sparse is the log for what clients can cause at will.
+	Sparse *sparselog.Log
+	// Workers counts the goroutines that work for one connection or read.
+	Workers sync.WaitGroup
+
+	started time.Time
+	due     []chan struct{} // by replica
+
+	mu      sync.Mutex
+	outlets []Outlet // have been given answers since mu was locked
+}
+
+// New returns the hub of a new core.
+func New(config edge.Config, log *slog.Logger) *Hub {
+	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), started: time.Now()}
+	for range config.Replicas {
+		h.due = append(h.due, make(chan struct{}, 1))
+	}
+	return h
+}
+
+// Lock gives the caller the core, and the time to pass to it.
+func (h *Hub) Lock() time.Duration {
+	h.mu.Lock()
+	return time.Since(h.started)
+}
+
+// Flush has the next Unlock send what an outlet holds. A door calls it, with
+// the core locked, when it puts the first answer there.
+func (h *Hub) Flush(o Outlet) { h.outlets = append(h.outlets, o) }
+
+// Unlock gives the core back, and sends what it produced meanwhile.
+func (h *Hub) Unlock() {
+	primary, due := h.Core.Uplink.Due()
+	sends := make([]func(), 0, 4)
+	for _, o := range h.outlets {
+		sends = append(sends, o.HandOver())
+	}
+	h.outlets = h.outlets[:0]
+	h.mu.Unlock()
+
+	if due {
+		nowait.Send(h.due[primary])
+	}
+	for _, send := range sends {
+		send()
+	}
+}
+
+// Due is signalled when the core has batches for a replica.
+func (h *Hub) Due(replica int) <-chan struct{} { return h.due[replica] }
+
+// Identify returns what the certificate at the other end of a connection says.
+func Identify(conn *tls.Conn) (edge.Identity, error) {
+	state := conn.ConnectionState()
+	id, err := pki.PeerIdentity(state)
+	return edge.Identity{
+		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Priority: id.Priority, Issued: id.Issued,
+		Speaks: wire.FormatSpoken(state.NegotiatedProtocol),
+	}, err
+}

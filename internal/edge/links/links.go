@@ -1,0 +1,192 @@
+// Package links connects an edge's uplink to the replicas.
+package links
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// A link is dialled again after minRedial, doubling up to maxRedial.
+	minRedial = 10 * time.Millisecond
+	maxRedial = 200 * time.Millisecond
+	// linkSilence ends a link on which nothing arrives. A replica sends its
+	// state many times a second.
+	linkSilence = 2 * time.Second
+	// linkPing is how often the replica is told that this edge still reaches it.
+	linkPing   = 250 * time.Millisecond
+	linkBuffer = 32 << 10
+)
+
+// Links are an edge's connections to the replicas.
+type Links struct {
+	hub       *hub.Hub
+	addresses []string
+	tls       *tls.Config
+	dial      Dialer
+}
+
+// A Dialer is like net.Dialer's DialContext.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// New returns links to the replicas at these addresses. Nothing is dialled yet.
+func New(h *hub.Hub, addresses []string, credential *pki.Credential, dial Dialer) *Links {
+	config := credential.ClientTLS(pki.RoleReplica)
+	config.DynamicRecordSizingDisabled, config.NextProtos = true, []string{wire.ALPN}
+	return &Links{hub: h, addresses: addresses, tls: config, dial: dial}
+}
+
+// Count returns the number of replicas.
+func (s *Links) Count() int { return len(s.addresses) }
+
+// Run keeps a link to each replica, for batches and its state, until ctx ends.
+func (s *Links) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	for index := range s.addresses {
+		running.Go(func() { (&link{Links: s, index: index}).run(ctx) })
+	}
+	running.Wait()
+}
+
+// A link is the connection to one replica.
+type link struct {
+	*Links
+	index int
+}
+
+// Dial connects to a replica and checks that it is that replica.
+func (s *Links) Dial(ctx context.Context, index int) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	address := s.addresses[index]
+	tcp, err := s.dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(tcp, s.tls)
+	if err = conn.HandshakeContext(ctx); err == nil {
+		err = s.checkReplica(conn, index)
+	}
+	if err != nil {
+		_ = tcp.Close()
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	return conn, nil
+}
+
+func (s *Links) checkReplica(conn *tls.Conn, index int) error {
+	id, err := hub.Identify(conn)
+	if err != nil {
+		return err
+	}
+	if want := pki.ReplicaName(index); id.Name != want {
+		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
+	}
+	s.hub.Lock()
+	defer s.hub.Unlock()
+	return s.hub.Core.CheckRevoked(id)
+}
+
+func (l *link) run(ctx context.Context) {
+	pause, complained := minRedial, false
+	for {
+		conn, err := l.Dial(ctx, l.index)
+		if err == nil {
+			began := time.Now()
+			if err = l.serve(ctx, conn); time.Since(began) > maxRedial {
+				pause, complained = minRedial, false
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if !complained {
+			complained = true
+			l.hub.Log.Warn("no link to a replica; retrying", "replica", l.index, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+			pause = min(2*pause, maxRedial)
+		}
+	}
+}
+
+// serve runs one connection until it fails.
+func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		cancel(l.write(ctx, conn))
+	}()
+	cancel(l.read(conn))
+	<-written
+
+	l.hub.Lock()
+	l.hub.Core.Uplink.Down(l.index)
+	l.hub.Unlock()
+	return context.Cause(ctx)
+}
+
+func (l *link) read(conn *tls.Conn) error {
+	id, err := hub.Identify(conn)
+	reader := bufio.NewReaderSize(conn, linkBuffer)
+	var frame wire.Frame
+	var extended time.Time
+	for err == nil {
+		if time.Since(extended) > linkSilence/8 {
+			extended = time.Now()
+			_ = conn.SetReadDeadline(extended.Add(linkSilence))
+		}
+		if frame, err = wire.ReadFrame(reader, frame, wire.MaxFrame); err != nil {
+			break
+		}
+		now := l.hub.Lock()
+		if frame.Type() != wire.TypeAnswers {
+			err = l.hub.Core.CheckRevoked(id) // the replica may have been replaced
+		}
+		if err == nil {
+			err = l.hub.Core.Uplink.Frame(now, l.index, frame)
+		}
+		l.hub.Unlock()
+	}
+	return err
+}
+
+func (l *link) write(ctx context.Context, conn *tls.Conn) error {
+	pings := time.NewTicker(linkPing)
+	defer pings.Stop()
+	var rest time.Duration
+	for frames := new(wire.Ping).Append(nil); ; {
+		if len(frames) > 0 {
+			if _, err := conn.Write(frames); err != nil {
+				return err
+			}
+			time.Sleep(rest)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-pings.C:
+			frames, rest = new(wire.Ping).Append(frames[:0]), 0
+		case <-l.hub.Due(l.index):
+			now := l.hub.Lock()
+			frames = l.hub.Core.Uplink.AppendOutbound(frames[:0], l.index)
+			rest = l.hub.Core.Uplink.Rest(now, len(frames))
+			l.hub.Unlock()
+		}
+	}
+}

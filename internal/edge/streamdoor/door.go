@@ -1,0 +1,98 @@
+// Package streamdoor is the edge's door for the binary protocol over TLS. One
+// poller reads all its connections, and whoever has an answer writes it.
+package streamdoor
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"slices"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/reading"
+)
+
+// A Door serves the connections that it is given.
+type Door struct {
+	ctx    context.Context //nolint:containedctx // The door's lifetime, for the reads that clients start.
+	hub    *hub.Hub
+	relay  *reading.Relay
+	poller *poller
+
+	outlets    [OutletCount]outlet
+	bulkOutlet outlet
+
+	// Guarded by the hub.
+	streams    map[*stream]struct{}
+	nextOutlet int
+	staged     []*outlet // have been given frames since the hub was locked
+}
+
+// New returns a door that lasts until ctx ends. The caller calls Run, and at last Close.
+func New(ctx context.Context, h *hub.Hub, relay *reading.Relay) (*Door, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	return &Door{
+		ctx: ctx, hub: h, relay: relay, poller: poller,
+		bulkOutlet: outlet{bulk: true}, streams: make(map[*stream]struct{}),
+	}, nil
+}
+
+// Run reads the connections until the door's context ends.
+func (d *Door) Run() error { return d.poller.run(d.ctx) }
+
+// Close ends every connection. It must follow Run and the last Admit.
+func (d *Door) Close() {
+	d.hub.Lock()
+	streams := slices.Collect(maps.Keys(d.streams))
+	d.hub.Unlock()
+	for _, st := range streams {
+		st.end()
+	}
+	d.poller.close()
+}
+
+// Admit takes over a connection whose handshake is done.
+func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
+	identity, err := hub.Identify(conn)
+	st := &stream{door: d, identity: identity, tls: conn}
+	if err == nil {
+		st.socket, err = newSocket(accepted.TCPConn, st.end)
+	}
+	if err != nil {
+		d.hub.Sparse.Warn("cannot take a connection", "error", err)
+		_ = accepted.Close()
+		return
+	}
+	accepted.Divert(st.socket)
+
+	now := d.hub.Lock()
+	d.streams[st] = struct{}{}
+	st.outlet = &d.bulkOutlet
+	if identity.Role == edge.Gateway {
+		st.outlet = &d.outlets[d.nextOutlet]
+		d.nextOutlet = (d.nextOutlet + 1) % len(d.outlets)
+	}
+	if opened, refusal := d.hub.Core.Open(now, identity, edge.StreamTerms, st); refusal != nil {
+		st.Close(refusal)
+	} else {
+		st.conn = opened
+		st.Answer(d.hub.Core.Greeting(opened))
+	}
+	d.hub.Unlock()
+	d.poller.add(st)
+}
+
+// HandOver implements hub.Outlet.
+func (d *Door) HandOver() (send func()) {
+	frames := &delivery{writers: &d.hub.Workers}
+	for _, o := range d.staged {
+		frames.add(o)
+	}
+	d.staged = d.staged[:0]
+	return frames.run
+}

@@ -1,0 +1,225 @@
+package streamdoor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/base/nowait"
+)
+
+const (
+	// streamsPerReader is how many ready streams are worth another goroutine.
+	streamsPerReader = 32
+	// A busy poller rests until about gatherStreams should have input, because
+	// waking a thread costs more than several requests do, and so does each batch,
+	// here and at the primary. It rests for at most gatherPerStream for each open
+	// stream, since a few clients would only be waiting for it, and maxGather.
+	gatherStreams   = 32
+	gatherPerStream = 500 * time.Nanosecond
+	minGather       = 50 * time.Microsecond
+	maxGather       = 2 * time.Millisecond
+
+	eventsPerWait = 1024
+	// stopCheck is how often an idle poller looks whether the edge is stopping.
+	stopCheck = 100 * time.Millisecond
+	// readSize is the most that one stream is read in one turn.
+	readSize = 32 << 10
+)
+
+// A poller reads every stream. One goroutine waits for input and, under light
+// load, does all the reading too. When many streams are ready it shares them
+// with goroutines that last for that one turn.
+type poller struct {
+	epoll   int
+	readers chan struct{} // a token for each of those goroutines
+
+	mu      sync.Mutex
+	streams map[int32]*stream // by descriptor
+}
+
+// polling is a stream's state in the poller.
+type polling struct {
+	claim  atomic.Int32
+	hungUp atomic.Bool
+	seen   bool // guarded by poller.mu
+}
+
+// The values of polling.claim. Only one goroutine at a time reads a stream.
+const (
+	unclaimed = iota
+	claimed
+	claimedAndReady // the claimant must have the stream reported again
+)
+
+func newPoller() (*poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("epoll: %w", err)
+	}
+	return &poller{epoll: epoll, readers: make(chan struct{}, runtime.GOMAXPROCS(0)-1), streams: make(map[int32]*stream)}, nil
+}
+
+// close must follow the end of every stream.
+func (p *poller) close() { _ = unix.Close(p.epoll) }
+
+func (p *poller) add(st *stream) {
+	d := st.socket.descriptor
+	p.mu.Lock()
+	if !st.ended.Load() {
+		p.streams[int32(d.fd)] = st //nolint:gosec // A descriptor.
+	}
+	p.mu.Unlock()
+	if d.watch(p.epoll, unix.EPOLL_CTL_ADD) != nil {
+		st.end()
+	}
+}
+
+// remove must come before the stream's descriptor is closed.
+func (p *poller) remove(st *stream) {
+	fd := int32(st.socket.descriptor.fd) //nolint:gosec // A descriptor.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.streams[fd] == st {
+		delete(p.streams, fd)
+	}
+}
+
+func (p *poller) run(ctx context.Context) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	events := make([]unix.EpollEvent, eventsPerWait)
+	began := time.Now() // the latest turn
+	for ctx.Err() == nil {
+		count, err := unix.EpollWait(p.epoll, events, int(stopCheck/time.Millisecond))
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("epoll: %w", err)
+		}
+		sinceLast := time.Since(began)
+		began = began.Add(sinceLast)
+		ready, open := p.claim(events[:count])
+
+		for shares := (len(ready) + streamsPerReader/2) / streamsPerReader; shares > 1 && nowait.Send(p.readers); shares-- {
+			share := ready[:len(ready)/shares]
+			ready = ready[len(share):]
+			readers.Go(func() {
+				p.read(share)
+				<-p.readers
+			})
+		}
+		p.read(ready)
+
+		if count < 2 {
+			continue
+		}
+		gather := min(sinceLast*gatherStreams/time.Duration(count), time.Duration(open)*gatherPerStream, maxGather)
+		if rest := gather - time.Since(began); rest >= minGather {
+			// time.Sleep would round up to a millisecond.
+			nap := unix.NsecToTimespec(rest.Nanoseconds())
+			_ = unix.Nanosleep(&nap, nil)
+		}
+	}
+	return nil
+}
+
+// claim returns the streams that have input and no reader, and how many are open.
+func (p *poller) claim(events []unix.EpollEvent) (ready []*stream, open int) {
+	ready = make([]*stream, 0, len(events))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, event := range events {
+		st := p.streams[event.Fd]
+		if st == nil {
+			continue
+		}
+		if event.Events&^unix.EPOLLIN != 0 {
+			st.socket.descriptor.wakeWriter()
+		}
+		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			st.polling.hungUp.Store(true)
+		}
+		// The first event counts as input: TLS may have read past the handshake.
+		if (event.Events != unix.EPOLLOUT || !st.polling.seen) && st.polling.take() {
+			ready = append(ready, st)
+		}
+		st.polling.seen = true
+	}
+	return ready, len(p.streams)
+}
+
+func (s *polling) take() bool {
+	for {
+		if s.claim.CompareAndSwap(unclaimed, claimed) {
+			return true
+		}
+		if s.claim.CompareAndSwap(claimed, claimedAndReady) || s.claim.Load() == claimedAndReady {
+			return false
+		}
+	}
+}
+
+func (p *poller) release(st *stream) {
+	if st.polling.claim.Swap(unclaimed) == claimedAndReady {
+		_ = st.socket.descriptor.watch(p.epoll, unix.EPOLL_CTL_MOD) // fails only once the stream has ended
+	}
+}
+
+// A workspace is the buffers of one reader, so that a stream needs none.
+type workspace struct {
+	intake
+	ciphertext [readSize]byte
+	plaintext  [2 * readSize]byte
+	used       int // of plaintext, by requests in the intake
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// read gives each claimed stream one turn, and releases it.
+func (p *poller) read(streams []*stream) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	for _, st := range streams {
+		if !w.read(st) {
+			w.flush()
+			st.end()
+		}
+	}
+	w.flush()
+	w.used = 0
+	for _, st := range streams {
+		if pause := st.takePause(); pause > 0 {
+			time.AfterFunc(pause, func() { p.release(st) })
+		} else {
+			p.release(st)
+		}
+	}
+}
+
+// read reports false if the stream has ended.
+func (w *workspace) read(st *stream) bool {
+	n, err := st.socket.descriptor.fill(w.ciphertext[:])
+	open := n > 0 || errors.Is(err, errDrained)
+	// The kernel reports neither input left over nor an end behind it again.
+	if n == len(w.ciphertext) || n > 0 && st.polling.hungUp.Load() {
+		st.polling.claim.Store(claimedAndReady)
+	}
+	for err = nil; err == nil; {
+		if len(w.plaintext)-w.used < readSize/2 {
+			w.flush()
+			w.used = 0
+		}
+		n, err = st.tls.Read(w.plaintext[w.used:])
+		w.feed(st, w.plaintext[w.used:w.used+n])
+		w.used += n
+	}
+	return open && errors.Is(err, errDrained)
+}

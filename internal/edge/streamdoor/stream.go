@@ -1,0 +1,133 @@
+package streamdoor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// lingerTime is how long a refused client's bytes are read and ignored.
+	// Closing at once would reset the connection and could destroy the reason.
+	lingerTime = time.Second
+	// maxPause bounds how long a throttled stream goes unread.
+	maxPause = time.Second
+)
+
+// A stream is a connection that speaks the binary protocol.
+type stream struct {
+	door     *Door
+	identity edge.Identity
+	tls      *tls.Conn
+	socket   *socket
+	outlet   *outlet
+	conn     *edge.Conn // nil if the core refused it
+
+	// The reader's own.
+	partial []byte // the start of a frame
+	pause   time.Duration
+
+	polling polling
+	refused atomic.Bool
+	ended   atomic.Bool
+
+	// Guarded by the hub, and made at the first read.
+	reads       context.Context //nolint:containedctx // The stream's lifetime.
+	cancelReads context.CancelFunc
+}
+
+// takePause returns how long the reader should leave the stream alone.
+func (st *stream) takePause() time.Duration {
+	pause := min(st.pause, maxPause)
+	st.pause = 0
+	return pause
+}
+
+// fail refuses a stream that sent what err describes.
+func (st *stream) fail(err error) {
+	h := st.door.hub
+	h.Core.Fail(h.Lock(), st.conn, err)
+	h.Unlock()
+}
+
+// Answer implements edge.Asker.
+func (st *stream) Answer(m wire.Message) { st.stage(m, false) }
+
+// Close implements edge.Closer.
+func (st *stream) Close(reason *wire.Error) {
+	st.refused.Store(true)
+	if st.cancelReads != nil {
+		st.cancelReads()
+	}
+	st.stage(reason, true)
+	st.door.hub.Workers.Go(func() {
+		st.door.hub.Sparse.Warn("closed a connection", "credential", st.identity.Name, "reason", reason.Text)
+	})
+}
+
+func (st *stream) stage(m wire.Message, last bool) {
+	if d := st.door; st.outlet.stage(st, m, last) {
+		if d.staged = append(d.staged, st.outlet); len(d.staged) == 1 {
+			d.hub.Flush(d)
+		}
+	}
+}
+
+// serve answers a read that the core has permitted. The caller holds the core.
+func (st *stream) serve(read *wire.Read) {
+	h := st.door.hub
+	if st.reads == nil {
+		st.reads, st.cancelReads = context.WithCancel(st.door.ctx) //nolint:gosec // end cancels it.
+	}
+	h.Workers.Go(func() {
+		st.door.relay.Read(st.reads, st.conn, read, func(frame wire.Frame, _ *wire.Records) {
+			if st.refused.Load() {
+				return
+			}
+			err := st.socket.writeLarge(len(frame), func() error { _, err := st.tls.Write(frame); return err })
+			if err != nil {
+				st.end()
+			}
+		})
+	})
+}
+
+// write is called by the stream's outlet.
+func (st *stream) write(frames []byte, last bool) {
+	_, err := st.tls.Write(frames)
+	if errors.Is(err, errSlowReader) {
+		st.door.hub.Sparse.Warn("closed a connection", "credential", st.identity.Name, "reason", err.Error())
+	}
+	switch {
+	case err != nil:
+		st.end()
+	case last:
+		_ = st.tls.CloseWrite()
+		time.AfterFunc(lingerTime, st.end)
+	}
+}
+
+// end closes the stream. It may be called from any goroutine that does not hold
+// the core, and more than once.
+func (st *stream) end() {
+	if st.ended.Swap(true) {
+		return
+	}
+	h := st.door.hub
+	now := h.Lock()
+	delete(st.door.streams, st)
+	if st.conn != nil {
+		h.Core.Closed(now, st.conn)
+	}
+	if st.cancelReads != nil {
+		st.cancelReads()
+	}
+	h.Unlock()
+	st.door.poller.remove(st)
+	_ = st.tls.NetConn().Close()
+}

@@ -1,0 +1,78 @@
+package uplink
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An answer is room for any answer to one command.
+type answer struct {
+	frameType  wire.Type // 0 if the command has no answer
+	session    wire.Answer
+	positioned wire.Positioned
+}
+
+func (a *answer) decode(frame wire.Frame) error {
+	if a.frameType = 0; frame == nil {
+		return nil
+	}
+	switch a.frameType = frame.Type(); a.frameType {
+	case wire.TypeAnswer:
+		return a.session.Decode(frame.Body())
+	case wire.TypePositioned:
+		return a.positioned.Decode(frame.Body())
+	default:
+		return fmt.Errorf("%w: frame type %d is not the answer to a command", wire.ErrMalformed, a.frameType)
+	}
+}
+
+// answered hands back a batch's answers. They may come from a deposed primary:
+// it answers only from what was committed.
+func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
+	i := u.batches.find(m.ID)
+	if i < 0 {
+		return nil // answered by an earlier primary
+	}
+	b := u.batches.list[i]
+	if err := u.decodeAnswers(m.Frames, len(b.items)); err != nil {
+		return err
+	}
+	for j, it := range b.items {
+		var message wire.Message
+		switch a := &u.answers[j]; a.frameType {
+		case wire.TypeAnswer:
+			if message = &a.session; b.lane != ProbeLane {
+				u.cluster.commit = max(u.cluster.commit, a.session.Commit)
+			}
+		case wire.TypePositioned:
+			message = &a.positioned
+		default:
+		}
+		u.clients.Answered(now, it.ticket, b.frame[it.body:it.end], message)
+	}
+	u.stats.AnswerTimes.add(now-b.began, len(b.items))
+	u.batches.retire(i)
+	u.clients.BatchAnswered(now)
+	return nil
+}
+
+// decodeAnswers fills u.answers, so that nothing is handed back unless all of
+// them are sound.
+func (u *Uplink) decodeAnswers(frames []byte, want int) (err error) {
+	if len(u.answers) < want {
+		u.answers = append(u.answers, make([]answer, want-len(u.answers))...)
+	}
+	count := 0
+	for ; len(frames) > 0 && err == nil; count++ {
+		var frame wire.Frame
+		if frame, frames, err = wire.NextAnswer(frames); err == nil && count < want {
+			err = u.answers[count].decode(frame)
+		}
+	}
+	if err == nil && count != want {
+		err = fmt.Errorf("%w: %d answers to a batch of %d commands", wire.ErrMalformed, count, want)
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package uplink
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// NoReplica stands for the primary while there is none.
+const NoReplica = -1
+
+const (
+	// SilentAfter is how long without a State makes a replica unfit for reads,
+	// and the edge unready if it is the primary.
+	SilentAfter = 500 * time.Millisecond
+	// StrandedAfter is how long an edge goes without a primary before it stops
+	// answering gateways' pings. It is far longer than a failover.
+	StrandedAfter = 5 * time.Second
+	// MaxReadLag is about how far behind a backup may be and still get reads.
+	MaxReadLag = 500 * time.Millisecond
+)
+
+// A replica is what the edge last heard on one link. It is zero while the link
+// is down.
+type replica struct {
+	wire.State
+	heard time.Duration
+	up    bool
+}
+
+func (r *replica) serves(now time.Duration) bool { return r.Serving && now-r.heard < SilentAfter }
+
+// cluster is the edge's picture of the replicas.
+type cluster struct {
+	replicas []replica
+	primary  int    // where batches go, or NoReplica
+	view     uint64 // of that primary
+	// primaryHeard is when any primary last sent its State.
+	primaryHeard time.Duration
+
+	format wire.Format // the highest heard of
+	commit uint64      // the highest heard of
+	lease  uint32
+	full   bool
+
+	// commit as it was at the last two multiples of MaxReadLag.
+	olderCommit, recentCommit uint64
+	nextMark                  time.Duration
+}
+
+// Tick must be called many times a second.
+func (u *Uplink) Tick(now time.Duration) {
+	if cl := &u.cluster; now >= cl.nextMark {
+		cl.olderCommit, cl.recentCommit, cl.nextMark = cl.recentCommit, cl.commit, now+MaxReadLag
+	}
+}
+
+func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
+	cl := &u.cluster
+	cl.replicas[from] = replica{State: *m, heard: now, up: true}
+	cl.format = max(cl.format, m.Format)
+	if m.Serving && m.Commit >= cl.commit {
+		cl.commit, cl.lease = m.Commit, m.Lease
+	}
+	u.followPrimary()
+	if from == cl.primary {
+		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
+		u.clients.PrimaryHeard(now, m)
+	}
+}
+
+// followPrimary turns to the replica that claims the highest view. A deposed
+// primary that has yet to find out is not followed again.
+func (u *Uplink) followPrimary() {
+	cl := &u.cluster
+	primary, view := NoReplica, cl.view
+	for i := range cl.replicas {
+		if r := &cl.replicas[i]; r.Primary && r.View >= view {
+			primary, view = i, r.View
+		}
+	}
+	if primary != cl.primary || view != cl.view {
+		cl.primary, cl.view = primary, view
+		u.stats.Resubmitted += uint64(u.batches.flying) //nolint:gosec // A count.
+		u.batches.rewind()
+	}
+}
+
+// Commit returns the highest commit number heard of, which is 0 until a serving
+// replica has been heard.
+func (u *Uplink) Commit() uint64 { return u.cluster.commit }
+
+// Format returns the highest cluster format heard of.
+func (u *Uplink) Format() wire.Format { return u.cluster.format }
+
+// Lease returns the cluster's lease, in milliseconds.
+func (u *Uplink) Lease() uint32 { return u.cluster.lease }
+
+// Full reports whether the cluster's disk budget is nearly used up.
+func (u *Uplink) Full() bool { return u.cluster.full }
+
+// Stranded reports whether gateways should look for another edge.
+func (u *Uplink) Stranded(now time.Duration) bool { return now-u.cluster.primaryHeard > StrandedAfter }
+
+// Ready returns an error unless the edge hears from a primary.
+func (u *Uplink) Ready(now time.Duration) error {
+	cl := &u.cluster
+	if cl.primary != NoReplica && now-cl.primaryHeard < SilentAfter && cl.commit != 0 {
+		return nil
+	}
+	heard := 0
+	for i := range cl.replicas {
+		if r := &cl.replicas[i]; r.up && now-r.heard < SilentAfter {
+			heard++
+		}
+	}
+	return fmt.Errorf("no primary: this edge hears from %d of %d replicas", heard, len(cl.replicas))
+}

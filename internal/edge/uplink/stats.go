@@ -1,0 +1,51 @@
+package uplink
+
+import "time"
+
+// Stats is an uplink's state at one moment, and its counts since it started.
+type Stats struct {
+	Primary int // or NoReplica
+	View    uint64
+	Links   int // replicas heard from
+
+	FlyingBytes int // sent to the primary, and not answered
+	Batches     uint64
+	Resubmitted uint64 // batches
+	AnswerTimes Histogram
+}
+
+// Stats returns the uplink's state and counts.
+func (u *Uplink) Stats() Stats {
+	s := u.stats
+	s.Primary, s.View, s.FlyingBytes = u.cluster.primary, u.cluster.view, u.batches.flyingBytes
+	for i := range u.cluster.replicas {
+		if u.cluster.replicas[i].up {
+			s.Links++
+		}
+	}
+	return s
+}
+
+// A Histogram counts commands by how long their batch took, from its first
+// command to the primary's answer.
+type Histogram struct {
+	// Counts[i] took at most Bound(i), and more than Bound(i-1).
+	Counts  [16]uint64
+	Count   uint64 // slower ones included
+	Seconds float64
+}
+
+// Bound returns the longest time that Counts[i] includes.
+func (*Histogram) Bound(i int) time.Duration { return 500 * time.Microsecond << i }
+
+func (h *Histogram) add(took time.Duration, commands int) {
+	n := uint64(commands) //nolint:gosec // A count.
+	h.Count += n
+	h.Seconds += took.Seconds() * float64(n)
+	for i := range h.Counts {
+		if took <= h.Bound(i) {
+			h.Counts[i] += n
+			return
+		}
+	}
+}

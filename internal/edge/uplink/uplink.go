@@ -1,0 +1,92 @@
+// Package uplink is the side of an edge that faces the replicas, without I/O.
+// It follows the primary, packs commands into batches, sends them again after a
+// failover, and hands back each command's answer. It knows nothing of clients.
+//
+// An Uplink is not safe for concurrent use. Times are on the host's monotonic clock.
+package uplink
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Clients is the other side of the edge. Its methods may call Add.
+type Clients interface {
+	// Answered gives the outcome of a command, with the ticket and the body that
+	// Add was given. The answer is nil for a command that has none. Neither it nor
+	// the body may be kept.
+	Answered(now time.Duration, ticket any, body []byte, answer wire.Message)
+	// BatchAnswered follows the last answer of each batch.
+	BatchAnswered(now time.Duration)
+	// PrimaryHeard gives each State of the primary.
+	PrimaryHeard(now time.Duration, state *wire.State)
+	// Revoked gives each revocation that a replica reports, perhaps repeatedly.
+	Revoked(now time.Duration, r wire.Revocation)
+}
+
+// Config describes an Uplink.
+type Config struct {
+	Replicas int
+	// FirstID numbers the first batch. It should be random, so that an answer
+	// meant for an earlier run of this edge matches no batch.
+	FirstID uint64
+	// MaxBatchBytes is the size at which a batch is full.
+	MaxBatchBytes int
+}
+
+// An Uplink is one edge's way to the replicas.
+type Uplink struct {
+	clients Clients
+	cluster cluster
+	batches batches
+	answers []answer // scratch space
+	stats   Stats
+}
+
+// New returns an uplink that has not heard from any replica.
+func New(config Config, clients Clients) *Uplink {
+	return &Uplink{
+		clients: clients,
+		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
+		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
+	}
+}
+
+// Frame takes a frame from a replica's link. After an error the host closes the
+// link and calls Down.
+func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
+	switch frame.Type() {
+	case wire.TypeAnswers:
+		var m wire.Answers
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		return u.answered(now, &m)
+	case wire.TypeState:
+		var m wire.State
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		u.state(now, from, &m)
+	case wire.TypeRevoked:
+		var m wire.Revoked
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		for _, r := range m.List {
+			u.clients.Revoked(now, r)
+		}
+	default:
+		return fmt.Errorf("%w: a replica cannot send frame type %d on this link", wire.ErrMalformed, frame.Type())
+	}
+	return nil
+}
+
+// Down reports that a replica's link has ended, so that what was sent on it may
+// be lost. A new link needs no announcement: its first State is one.
+func (u *Uplink) Down(index int) {
+	u.cluster.replicas[index] = replica{}
+	u.followPrimary()
+}
