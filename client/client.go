@@ -28,7 +28,7 @@ const (
 // While idle it holds one goroutine, which reads its connection.
 type Client struct {
 	outbox    Outbox
-	owner     string // the credential's name, if known
+	saved     saved // what goes into the outbox beside the writes
 	maxQueued int
 	born      time.Time
 
@@ -54,6 +54,7 @@ type Client struct {
 	stored              uint64 // the last in the outbox
 	unsaved             []Write
 	lastTag             uint64
+	backlog             *backlog // only with a FileOutbox
 
 	closing    bool  // it takes no more writes
 	cause      error // why it is stopping
@@ -76,13 +77,13 @@ func New(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	if cfg.Credential != nil {
-		c.owner = cfg.Credential.Name()
+		c.saved.owner = cfg.Credential.Name()
 	}
-	state, writes, err := c.load(cfg.Recovered)
+	writes, err := c.load(cfg.Recovered)
 	if err != nil {
 		return nil, err
 	}
-	c.core, err = gateway.New(gateway.Config{Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64}, state, writes)
+	c.core, err = gateway.New(gateway.Config{Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64}, c.saved.session, writes)
 	if err != nil {
 		return nil, err
 	}
@@ -90,35 +91,6 @@ func New(cfg Config) (*Client, error) {
 	defer c.mu.Unlock()
 	c.kick()
 	return c, nil
-}
-
-// load returns what the outbox holds, and counts its writes as queued.
-func (c *Client) load(recovered func(Write, Result, error)) (gateway.State, []gateway.Write, error) {
-	if c.outbox == nil {
-		return gateway.State{}, nil, nil
-	}
-	saved, err := c.outbox.Load()
-	if err != nil {
-		return gateway.State{}, nil, err
-	}
-	writes := make([]gateway.Write, len(saved.Writes))
-	for i, w := range saved.Writes {
-		call, err := newCall(w, func(r Result, err error) {
-			if recovered != nil {
-				recovered(w, r, err)
-			}
-		})
-		if err != nil {
-			return gateway.State{}, nil, fmt.Errorf("outbox: %w", err)
-		}
-		writes[i] = c.count(call)
-	}
-	c.stored, c.lastTag = c.newest, saved.LastTag
-	state, err := decodeState(saved.State, c.owner)
-	if err != nil {
-		return gateway.State{}, nil, fmt.Errorf("outbox: %w", err)
-	}
-	return state, writes, nil
 }
 
 // Dial is [New], and then waits until an edge has greeted the client. A gateway
@@ -204,8 +176,8 @@ func (c *Client) LinkUp() {
 	}
 }
 
-// Trouble returns what is holding the client up: why it has stopped, why its
-// last connection failed, or [ErrBusy]. It is nil if nothing is known to.
+// Trouble returns what is holding the client up: why it has stopped, why its outbox is
+// full, why its last connection failed, or [ErrBusy]. It is nil if nothing is known to.
 func (c *Client) Trouble() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -213,6 +185,9 @@ func (c *Client) Trouble() error {
 }
 
 func (c *Client) trouble() error {
+	if c.cause == nil && c.backlog != nil && c.backlog.full != nil {
+		return errors.Join(c.backlog.full, c.edges.trouble)
+	}
 	err := cmp.Or(c.cause, c.edges.trouble)
 	if err == nil && c.core.Deferred() {
 		return ErrBusy

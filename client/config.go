@@ -16,7 +16,9 @@ type Config struct {
 	// carries on with what it finds there.
 	Outbox Outbox
 	// Recovered is called with the outcome of each write found in the Outbox,
-	// like the callback of [Client.PublishAsync].
+	// like the callback of [Client.PublishAsync]. For a write that the outbox has
+	// lost it gets the zero Write and [ErrOutboxDamaged]. Without Recovered
+	// nobody would hear of that loss, so New refuses such an outbox.
 	Recovered func(Write, Result, error)
 	// Transport replaces the default [TLSTransport].
 	Transport Transport

@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"fmt"
+
+	"corvale.example/harrowgate/internal/gateway/outbox"
 )
 
 // An Outcome is what became of a write.
@@ -35,6 +37,8 @@ var (
 	ErrRejected = errors.New("the cluster does not accept this client")
 	ErrClosed   = errors.New("the client is closed")
 	ErrBusy     = errors.New("the cluster said to retry later: it has no free slot or disk, or the credential is in use elsewhere")
+	// ErrOutboxDamaged is the cause for a write that its outbox has lost, and for an outbox that cannot be opened.
+	ErrOutboxDamaged = outbox.ErrDamaged
 )
 
 // An Error is the end of a write that was not acknowledged.

@@ -57,7 +57,7 @@ func (f *fake) endSession() { f.with(func() { f.cluster.EndSession(time.Since(f.
 // seen is an outbox's content once its client has seen a commit number, so
 // that its first writes ride on the registration.
 func (f *fake) seen() Snapshot {
-	return Snapshot{State: encodeState(gateway.State{Cluster: f.cluster.ID, Commit: 1}, "")}
+	return Snapshot{State: (&saved{session: gateway.State{Cluster: f.cluster.ID, Commit: 1}}).encode()}
 }
 
 // client lends an outbox to a client that has none, only to start it from seen.

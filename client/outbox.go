@@ -1,11 +1,8 @@
 package client
 
 import (
-	"fmt"
 	"slices"
 	"sync"
-
-	"corvale.example/harrowgate/internal/gateway"
 )
 
 // An Outbox keeps a client's unfinished writes and session state through a
@@ -71,21 +68,4 @@ func (m *MemoryOutbox) Commit(c Change) error {
 	defer m.mu.Unlock()
 	m.content.apply(c)
 	return nil
-}
-
-// encodeState returns a [Change.State]: the session state, then the name of the
-// credential that it belongs to.
-func encodeState(s gateway.State, owner string) []byte {
-	return append(s.Append(make([]byte, 0, gateway.StateSize+len(owner))), owner...)
-}
-
-// decodeState refuses another credential's state. The cluster would truthfully
-// say that none of its writes ran under this one, and they would run twice.
-func decodeState(b []byte, owner string) (gateway.State, error) {
-	size := min(len(b), gateway.StateSize)
-	s, err := gateway.DecodeState(b[:size])
-	if saved := string(b[size:]); err == nil && saved != "" && owner != "" && saved != owner {
-		err = fmt.Errorf("it belongs to credential %q, not %q", saved, owner)
-	}
-	return s, err
 }

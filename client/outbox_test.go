@@ -2,10 +2,8 @@ package client
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -15,9 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-
-	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -96,12 +91,14 @@ func TestFailedCommitStopsTheClient(t *testing.T) {
 }
 
 func TestOutboxOfAnotherCredentialIsRefused(t *testing.T) {
-	state := encodeState(gateway.State{}, "gw1")
-	if _, err := decodeState(state, "gw1"); err != nil {
-		t.Error(err)
-	}
-	if _, err := decodeState(state, "gw2"); err == nil || !strings.Contains(err.Error(), `"gw1"`) {
-		t.Errorf("got %v", err)
+	firstRelease := append(append([]byte{1}, make([]byte, firstReleaseSize-1)...), "gw1"...)
+	for _, state := range [][]byte{(&saved{owner: "gw1"}).encode(), firstRelease} {
+		if err := (&saved{owner: "gw1"}).decode(state); err != nil {
+			t.Error(err)
+		}
+		if err := (&saved{owner: "gw2"}).decode(state); err == nil || !strings.Contains(err.Error(), `"gw1"`) {
+			t.Errorf("got %v", err)
+		}
 	}
 }
 
@@ -126,98 +123,6 @@ func TestFileOutboxMatchesTheMemoryOneAcrossReopening(t *testing.T) {
 			t.Fatalf("the file has %d writes through %d, want %d through %d", len(got.Writes), got.LastTag, len(want.Writes), want.LastTag)
 		}
 	}
-}
-
-var sampleChange = Change{Add: []Write{{Topic: "meters/1", Payload: []byte("42.5 kWh"), Tag: 7}}, State: []byte("state")}
-
-func sampleOutbox(t *testing.T) (path string) {
-	path = filepath.Join(t.TempDir(), "outbox")
-	o, err := OpenOutbox(path)
-	check(t, err)
-	check(t, errors.Join(o.Commit(sampleChange), o.Close()))
-	return path
-}
-
-func editOutbox(t *testing.T, path string, edit func(*bolt.Tx) error) {
-	db, err := bolt.Open(path, 0o600, nil)
-	check(t, err)
-	check(t, errors.Join(db.Update(edit), db.Close()))
-}
-
-func TestOutboxFormat(t *testing.T) {
-	var lines []string
-	editOutbox(t, sampleOutbox(t), func(tx *bolt.Tx) error {
-		return tx.ForEach(func(bucket []byte, b *bolt.Bucket) error {
-			return b.ForEach(func(key, value []byte) error {
-				lines = append(lines, string(bucket)+" "+hex.EncodeToString(key)+" "+hex.EncodeToString(value))
-				return nil
-			})
-		})
-	})
-	golden, err := os.ReadFile("testdata/outbox-v1.txt")
-	if got := strings.Join(lines, "\n") + "\n"; err != nil || got != string(golden) {
-		t.Errorf("the outbox holds\n%s%v", got, err)
-	}
-}
-
-func TestBadOutboxFileIsRefusedAndLeftAlone(t *testing.T) {
-	rewrite := func(change func([]byte) []byte) func(*testing.T, string) {
-		return func(t *testing.T, path string) {
-			b, err := os.ReadFile(path)
-			check(t, errors.Join(err, os.WriteFile(path, change(b), 0o600)))
-		}
-	}
-	for name, c := range map[string]struct {
-		spoil func(*testing.T, string)
-		want  string
-	}{
-		"newer version": {func(t *testing.T, path string) {
-			editOutbox(t, path, func(tx *bolt.Tx) error { return tx.Bucket(metaBucket).Put(versionKey, seal([]byte{2})) })
-		}, "version 2"},
-		"another database": {func(t *testing.T, path string) {
-			editOutbox(t, path, func(tx *bolt.Tx) error { return tx.DeleteBucket(metaBucket) })
-		}, "not a Harrowgate outbox"},
-		"in use": {func(t *testing.T, path string) {
-			o, err := OpenOutbox(path)
-			check(t, err)
-			t.Cleanup(func() { check(t, o.Close()) })
-		}, "in use"},
-		"text":            {rewrite(func([]byte) []byte { return []byte("my notes\n") }), "outbox"},
-		"flipped payload": {rewrite(func(b []byte) []byte { return bytes.ReplaceAll(b, []byte("42.5"), []byte("43.5")) }), "damaged"},
-		"cut short":       {rewrite(func(b []byte) []byte { return b[:2*os.Getpagesize()] }), "damaged"},
-		"zeroed pages": {rewrite(func(b []byte) []byte {
-			clear(b[2*os.Getpagesize():])
-			return b
-		}), "damaged"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			path := sampleOutbox(t)
-			c.spoil(t, path)
-			before, _ := os.ReadFile(path)
-			o, err := OpenOutbox(path)
-			if err == nil {
-				_, err = o.Load()
-				check(t, o.Close())
-			}
-			if err == nil || !strings.Contains(err.Error(), c.want) {
-				t.Errorf("got %v, want an error with %q", err, c.want)
-			}
-			if after, _ := os.ReadFile(path); !bytes.Equal(before, after) {
-				t.Error("the file was changed")
-			}
-		})
-	}
-}
-
-func FuzzDecodeStoredWrite(f *testing.F) {
-	stored := encodeStoredWrite(sampleChange.Add[0])
-	f.Add(stored[:len(stored)-4])
-	f.Fuzz(func(t *testing.T, b []byte) {
-		value := seal(slices.Clone(b))
-		if w, err := decodeStoredWrite(value); err == nil && !bytes.Equal(encodeStoredWrite(w), value) {
-			t.Errorf("%x does not survive a round trip", value)
-		}
-	})
 }
 
 // BenchmarkFileOutbox commits steps of a full window of 256-byte writes.

@@ -22,14 +22,15 @@ type call struct {
 	write wire.Write // slices of buf
 	buf   []byte
 	seq   uint64
+	size  int // as counted among the queued bytes
 
 	done func(Result, error) // nil for Publish, which waits on wake instead
 	wake chan struct{}
 	// These are guarded by the client's lock.
 	result  Result
-	err     error
-	settled bool // the outcome is set, and wake is or will be signalled
-	forgot  bool // Publish has returned without the outcome
+	err     error // set before the outcome only if the outbox has lost or refused the write
+	settled bool  // the outcome is set, and wake is or will be signalled
+	forgot  bool  // Publish has returned without the outcome
 }
 
 var calls = sync.Pool{New: func() any { return new(call) }}
@@ -45,11 +46,13 @@ func newCall(w Write, done func(Result, error)) (*call, error) {
 	if err := wire.CheckTopic(topic); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	*k = call{
-		write: wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload},
-		buf:   buf, done: done,
-	}
+	*k = call{write: w.onWire(topic, payload), buf: buf, done: done}
 	return k, nil
+}
+
+// onWire returns the write as it is sent, given lasting copies of its topic and payload.
+func (*Write) onWire(topic, payload []byte) wire.Write {
+	return wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}
 }
 
 func (k *call) release() {
@@ -159,6 +162,11 @@ func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error))
 		c.mu.Unlock()
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
+	if c.backlog != nil {
+		c.count(k)
+		c.backlog.push(k, w)
+		return k, nil
+	}
 	c.core.Add(c.count(k))
 	if c.outbox != nil {
 		k.buf = nil // the outbox may keep the payload
@@ -168,27 +176,34 @@ func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error))
 }
 
 func (c *Client) hasRoom() bool {
-	return c.closing || c.queued < c.maxQueued && c.queuedBytes < maxQueuedBytes
+	return c.closing || c.queued < c.maxQueued && c.queuedBytes < maxQueuedBytes &&
+		(c.backlog == nil || c.backlog.newBytes < maxNewBytes || c.reporting)
 }
 
 func (c *Client) count(k *call) gateway.Write {
 	c.newest++
 	k.seq = c.newest
 	c.queued++
-	c.queuedBytes += k.write.Size()
+	k.size = k.write.Size()
+	c.queuedBytes += k.size
 	return gateway.Write{Write: k.write, Ref: k}
 }
 
 func (c *Client) uncount(k *call) {
 	c.queued--
-	c.queuedBytes -= k.write.Size()
+	c.queuedBytes -= k.size
+	if c.backlog != nil {
+		c.backlog.held -= k.size
+	}
 }
 
 // report hands out outcomes. The caller holds the lock, which report lets go.
 func (c *Client) report(finished []gateway.Finished) {
 	for i := range finished {
 		k := finished[i].Ref.(*call)
-		k.result, k.err = c.resultOf(&finished[i].Outcome)
+		if k.err == nil {
+			k.result, k.err = c.resultOf(&finished[i].Outcome)
+		}
 		k.settled = true
 		c.uncount(k)
 		if k.done == nil && !k.forgot {

@@ -75,6 +75,9 @@ func (c *Client) reportFinished() {
 
 // step saves and sends once, and reports whether it let go of the lock.
 func (c *Client) step() (again bool) {
+	if c.backlog != nil && !c.saveFailed && c.feed() {
+		return true
+	}
 	now := c.now()
 	c.tendConnection(now)
 	conn := c.conn
@@ -85,9 +88,9 @@ func (c *Client) step() (again bool) {
 	defer frameBuffers.Put(buf)
 	effects := c.core.Poll(now, (*buf)[:0])
 	*buf = effects.Frames
-	c.setAlarm(now, c.core.Deadline())
+	c.setAlarm(now, min(c.core.Deadline(), c.backlog.deadline()))
 
-	saving := c.outbox != nil && !c.saveFailed && (effects.Save || len(c.unsaved) > 0)
+	saving := c.outbox != nil && !c.saveFailed && (effects.Save || len(c.unsaved) > 0 || c.backlog.changed())
 	if saving {
 		c.save(effects.Remove)
 	}
@@ -99,26 +102,6 @@ func (c *Client) step() (again bool) {
 		c.finish()
 	}
 	return saving
-}
-
-// save commits everything since the last save as one change, so writes that
-// are queued during one sync share the next.
-func (c *Client) save(remove int) {
-	change, newest := Change{Add: c.unsaved, Remove: remove, State: encodeState(c.core.State(), c.owner)}, c.newest
-	c.unsaved = nil
-	c.mu.Unlock()
-	err := c.outbox.Commit(change)
-	c.mu.Lock()
-	if err != nil {
-		c.saveFailed = true
-		c.stop(err)
-		c.cause = err // even if it was stopping already
-		return
-	}
-	if c.stored = newest; len(change.Add) > 0 {
-		c.lastTag = change.Add[len(change.Add)-1].Tag
-		c.broadcast()
-	}
 }
 
 func (c *Client) send(conn *connection, frames []byte) {
@@ -145,6 +128,9 @@ func (c *Client) finish() {
 		left = slices.DeleteFunc(left, func(f gateway.Finished) bool { return f.Ref.(*call).done != nil })
 	}
 	c.report(left)
+	if c.backlog != nil {
+		c.abandonBacklog()
+	}
 	c.stopped = true
 	c.broadcast()
 }

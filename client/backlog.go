@@ -1,0 +1,290 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/gateway/outbox"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// The core holds up to coreWrites writes and about coreBytes, which is more
+	// than it can have in flight. The rest are only in the file.
+	coreWrites = 4 * wire.MaxWindow
+	coreBytes  = 2 << 20
+	// maxNewBytes of writes that are not yet in the file make publishing wait.
+	maxNewBytes = 1 << 20
+	// fullDiskPause is how often a full disk is tried again.
+	fullDiskPause = time.Second
+)
+
+// A backlog is the writes of a client with a [FileOutbox]. Oldest first, they
+// are in the core, then only in the file, and then new. A new write goes
+// straight to the core if it may, so that one commit stores and numbers it.
+//
+// It is guarded by the client's lock, and only the pump changes what lies before the new writes.
+type backlog struct {
+	file      *FileOutbox
+	recovered func(Write, Result, error)
+	offset    uint64 // from a write's sequence number to its number in the file
+
+	held      int      // bytes in the core
+	next      uint64   // the sequence number of the oldest write that has not left the file
+	leftOver  int      // writes in the file that an earlier client queued
+	leftBytes int      // counted for those among the queued bytes
+	waiters   []waiter // for the others in the file
+	unsure    int      // of the oldest in the file: sent beside one that is now lost, so not to be sent again
+	blocked   bool     // the oldest write in the file is lost, and waits its turn to be reported
+
+	fresh    []*call        // new
+	content  []outbox.Write // of the same writes
+	newBytes int
+
+	adding  []outbox.Write // have room in the file, and are part of the next commit
+	dropped int            // lost writes that the next commit removes
+	full    error          // why the oldest new write has no room
+	retryAt time.Duration
+}
+
+// A waiter is all that is kept in memory of a write that is only in the file.
+type waiter struct {
+	done func(Result, error)
+	call *call // in place of done, for Publish
+	size int
+}
+
+func (b *backlog) filed() int { return b.leftOver + len(b.waiters) }
+
+func (b *backlog) changed() bool { return b != nil && (len(b.adding) > 0 || b.dropped > 0) }
+
+func (b *backlog) deadline() time.Duration {
+	if b == nil || b.full == nil {
+		return gateway.Never
+	}
+	return b.retryAt
+}
+
+func (b *backlog) push(k *call, w Write) {
+	w.Payload, k.buf = k.write.Payload, nil // the commit may outlast the call
+	b.fresh, b.content, b.newBytes = append(b.fresh, k), append(b.content, toStored(w)), b.newBytes+k.size
+}
+
+// loadBacklog returns the writes that may have been sent. It reads every write
+// once, to find out at the start what is lost.
+func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, error)) ([]gateway.Write, error) {
+	file.mu.Lock()
+	log := file.log
+	b := &backlog{file: file, recovered: recovered, offset: log.First() - 1, next: 1, leftOver: log.Len()}
+	err := c.saved.decode(log.State())
+	c.backlog, c.lastTag = b, log.LastTag()
+	file.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	c.queued, c.newest, c.stored = b.leftOver, uint64(b.leftOver), uint64(b.leftOver)
+	session, lost := &c.saved.session, 0
+	for i := range b.leftOver {
+		w, err := b.read(uint64(i + 1))
+		switch {
+		case err == nil:
+			b.leftBytes += len(w.Topic) + len(w.Payload)
+		case !errors.Is(err, ErrOutboxDamaged):
+			return nil, err
+		case i < session.Numbered:
+			// No receipt can be checked without it.
+			b.unsure, session.Attempt = min(session.Numbered, b.leftOver), gateway.Attempt{}
+			fallthrough
+		default:
+			lost++
+		}
+	}
+	if lost > 0 && recovered == nil {
+		return nil, fmt.Errorf("%w, and has lost %d of its %d writes; a client with Config.Recovered reports those and sends the rest", ErrOutboxDamaged, lost, b.leftOver)
+	}
+	c.queuedBytes = b.leftBytes
+	writes := make([]gateway.Write, min(session.Numbered, b.leftOver))
+	for i := range writes {
+		w, err := b.read(b.next)
+		if err != nil {
+			return nil, err
+		}
+		writes[i] = c.takeFiled(w)
+	}
+	return writes, nil
+}
+
+// read needs no lock of the client's.
+func (b *backlog) read(seq uint64) (Write, error) {
+	b.file.mu.Lock()
+	defer b.file.mu.Unlock()
+	w, err := b.file.log.Read(seq + b.offset)
+	return fromStored(w), err
+}
+
+// takeFiled makes a call of the oldest write in the file, whose content is w.
+func (c *Client) takeFiled(w Write) gateway.Write {
+	b := c.backlog
+	var k *call
+	if b.leftOver > 0 {
+		k = &call{done: recoveredCallback(b.recovered, w), size: len(w.Topic) + len(w.Payload)}
+		if b.leftOver--; b.leftOver == 0 {
+			k.size = b.leftBytes // with those of any write that was lost since it was counted
+		}
+		b.leftBytes -= k.size
+	} else {
+		if k = b.waiters[0].call; k == nil {
+			k = &call{done: b.waiters[0].done, size: b.waiters[0].size}
+		}
+		if b.waiters[0], b.waiters = (waiter{}), b.waiters[1:]; len(b.waiters) == 0 {
+			b.waiters = nil
+		}
+	}
+	k.write, k.seq = w.onWire([]byte(w.Topic), w.Payload), b.next
+	b.next, b.held = b.next+1, b.held+k.size
+	return gateway.Write{Write: k.write, Ref: k}
+}
+
+// feed moves writes on: from the file to the core, and from the new ones to the
+// next commit. It reports whether step must begin again.
+func (c *Client) feed() (again bool) {
+	b := c.backlog
+	for b.filed() > 0 && b.next <= c.stored && c.coreHasRoom() && (!b.blocked || c.core.Pending() == 0) {
+		if c.feedFiled(); c.saveFailed || c.core.HasFinished() {
+			return true
+		}
+	}
+	if len(b.fresh) > 0 && len(b.adding) == 0 && (b.full == nil || c.now() >= b.retryAt || c.cause != nil) {
+		c.feedFresh()
+	}
+	return c.saveFailed || c.core.HasFinished()
+}
+
+func (c *Client) coreHasRoom() bool {
+	return c.core.Pending() < coreWrites && c.backlog.held < coreBytes
+}
+
+// feedFiled gives the core the oldest write in the file, or reports it as lost.
+func (c *Client) feedFiled() {
+	b := c.backlog
+	c.mu.Unlock()
+	w, err := b.read(b.next)
+	c.mu.Lock()
+	lost := errors.Is(err, ErrOutboxDamaged)
+	switch b.blocked = lost && c.core.Pending() > 0; {
+	case err != nil && (!lost || b.leftOver > 0 && b.recovered == nil):
+		c.outboxFailed(b.file.explain("read", err))
+	case b.blocked:
+	case b.unsure > 0:
+		b.unsure--
+		c.dropFiled(w, &Error{Outcome: MayHaveRun, Err: b.file.explain("read", ErrOutboxDamaged)})
+	case lost:
+		c.dropFiled(w, &Error{Outcome: DidNotRun, Err: b.file.explain("read", err)})
+	default:
+		c.core.Add(c.takeFiled(w))
+	}
+}
+
+func (c *Client) dropFiled(w Write, err error) {
+	c.fail(c.takeFiled(w).Ref.(*call), err)
+	c.backlog.dropped++
+}
+
+// fail reports a write that the core does not hold, after all those before it.
+func (c *Client) fail(k *call, err error) {
+	seq := k.seq
+	k.err = err
+	c.report([]gateway.Finished{{Write: gateway.Write{Ref: k}}})
+	c.reported = seq
+	c.broadcast()
+}
+
+// feedFresh finds room in the file for as many new writes as it can.
+func (c *Client) feedFresh() {
+	b, content := c.backlog, c.backlog.content
+	c.mu.Unlock()
+	b.file.mu.Lock()
+	fit, err := b.file.log.Reserve(content)
+	b.file.mu.Unlock()
+	c.mu.Lock()
+	if err != nil && !outbox.Full(err) {
+		c.outboxFailed(b.file.explain("write", err))
+		return
+	}
+	b.full, b.retryAt = b.file.explain("write", err), c.now()+fullDiskPause
+	for _, k := range b.fresh[:fit] {
+		b.newBytes -= k.size
+		switch {
+		case b.filed() == 0 && c.coreHasRoom():
+			c.core.Add(gateway.Write{Write: k.write, Ref: k})
+			b.next, b.held = b.next+1, b.held+k.size
+		case k.done == nil:
+			k.write = wire.Write{}
+			b.waiters = append(b.waiters, waiter{call: k})
+		default:
+			b.waiters = append(b.waiters, waiter{done: k.done, size: k.size})
+			k.release()
+		}
+	}
+	b.adding = content[:fit]
+	b.fresh, b.content = append([]*call(nil), b.fresh[fit:]...), append([]outbox.Write(nil), b.content[fit:]...)
+	c.broadcast()
+}
+
+// saveBacklog commits. A file system that copies on write may need room even to
+// remove a write, and then the commit waits for that room.
+func (c *Client) saveBacklog(remove int, revocable bool) error {
+	b := c.backlog
+	change := outbox.Change{Add: b.adding, Remove: remove + b.dropped, State: c.saved.encode(), Revocable: revocable}
+	b.adding, b.dropped = nil, 0
+	full := b.full
+	c.mu.Unlock()
+	b.file.mu.Lock()
+	err := b.file.log.Commit(change, c.awaitRoom)
+	b.file.mu.Unlock()
+	c.mu.Lock()
+	if b.full = full; change.Remove > 0 {
+		b.retryAt = 0
+	}
+	if n := len(change.Add); n > 0 && err == nil {
+		c.storedThrough(c.stored+uint64(n), change.Add[n-1].Tag)
+	}
+	return b.file.explain("write", err)
+}
+
+// awaitRoom is called without the lock.
+func (c *Client) awaitRoom(err error) (retry bool) {
+	if !outbox.Full(err) {
+		return false
+	}
+	c.mu.Lock()
+	c.backlog.full, retry = c.backlog.file.explain("write", err), c.cause == nil
+	c.mu.Unlock()
+	if retry {
+		time.Sleep(fullDiskPause)
+	}
+	return retry
+}
+
+// abandonBacklog reports the writes that a stopping client's core does not hold.
+func (c *Client) abandonBacklog() {
+	b := c.backlog
+	quiet := c.killed && !c.saveFailed // the next client reports what is in the file
+	for b.filed() > 0 {
+		var w Write
+		if b.leftOver > 0 && !quiet && b.recovered != nil {
+			c.mu.Unlock()
+			w, _ = b.read(b.next) // the next client reports a loss
+			c.mu.Lock()
+		}
+		if k := c.takeFiled(w).Ref.(*call); !quiet || k.done == nil {
+			c.fail(k, &Error{Outcome: MayHaveRun, Err: c.cause})
+		}
+	}
+	for _, k := range b.fresh {
+		c.fail(k, &Error{Outcome: DidNotRun, Err: explain(c.cause, b.full)})
+	}
+	b.fresh, b.content = nil, nil
+}

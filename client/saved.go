@@ -1,0 +1,143 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/gateway"
+)
+
+// saved is what a client keeps in [Change.State].
+//
+//	| 0xff | sections: kind 1, length 2, bytes ... |
+//
+// A section of an unknown kind is dropped, so only what is safe to forget may
+// get a new one. The first release stored the 91 bytes of a session state of
+// version 1, and then the owner.
+type saved struct {
+	session gateway.State
+	owner   string // the name of the credential that the session belongs to, if known
+	ticket  []byte // what datagrams need, if anything
+}
+
+const (
+	sectionsMark     = 0xff
+	firstReleaseSize = 91
+
+	sessionSection = 1
+	ownerSection   = 2
+	ticketSection  = 3
+)
+
+func (s *saved) encode() []byte {
+	b := append(make([]byte, 0, 160+len(s.owner)+len(s.ticket)), sectionsMark)
+	section := func(kind byte, content []byte) {
+		b = append(binary.LittleEndian.AppendUint16(append(b, kind), uint16(len(content))), content...)
+	}
+	section(sessionSection, s.session.Append(make([]byte, 0, 128)))
+	section(ownerSection, []byte(s.owner))
+	section(ticketSection, s.ticket)
+	return b
+}
+
+// decode refuses another credential's state. The cluster would truthfully say
+// that none of its writes ran under this one, and they would run twice.
+func (s *saved) decode(b []byte) (err error) {
+	var sections [256][]byte
+	if len(b) == 0 || b[0] != sectionsMark {
+		size := min(len(b), firstReleaseSize)
+		sections[sessionSection], sections[ownerSection], b = b[:size], b[size:], nil
+	} else {
+		for b = b[1:]; len(b) >= 3 && 3+int(binary.LittleEndian.Uint16(b[1:])) <= len(b); {
+			end := 3 + int(binary.LittleEndian.Uint16(b[1:]))
+			sections[b[0]], b = b[3:end], b[end:]
+		}
+		if len(b) > 0 || len(sections[sessionSection]) == 0 {
+			return errors.New("the session state is damaged")
+		}
+	}
+	if s.session, err = gateway.DecodeState(sections[sessionSection]); err != nil {
+		return err
+	}
+	owner := string(sections[ownerSection])
+	if owner != "" && s.owner != "" && owner != s.owner {
+		return fmt.Errorf("it belongs to credential %q, not %q", owner, s.owner)
+	}
+	if s.owner == "" {
+		s.owner = owner
+	}
+	s.ticket = sections[ticketSection]
+	return nil
+}
+
+// load reads the outbox, counts its writes as queued, and returns those that
+// the core starts with.
+func (c *Client) load(recovered func(Write, Result, error)) ([]gateway.Write, error) {
+	if c.outbox == nil {
+		return nil, nil
+	}
+	if file, ok := c.outbox.(*FileOutbox); ok {
+		writes, err := c.loadBacklog(file, recovered)
+		return writes, file.explain("read", err)
+	}
+	content, err := c.outbox.Load()
+	if err != nil {
+		return nil, err
+	}
+	writes := make([]gateway.Write, len(content.Writes))
+	for i, w := range content.Writes {
+		k, err := newCall(w, recoveredCallback(recovered, w))
+		if err != nil {
+			return nil, fmt.Errorf("outbox: %w", err)
+		}
+		writes[i] = c.count(k)
+	}
+	c.stored, c.lastTag = c.newest, content.LastTag
+	if err := c.saved.decode(content.State); err != nil {
+		return nil, fmt.Errorf("outbox: %w", err)
+	}
+	return writes, nil
+}
+
+func recoveredCallback(recovered func(Write, Result, error), w Write) func(Result, error) {
+	return func(r Result, err error) {
+		if recovered != nil {
+			recovered(w, r, err)
+		}
+	}
+}
+
+// save commits everything since the last save as one change, so writes that
+// are queued during one sync share the next. The caller holds the lock.
+func (c *Client) save(remove int) {
+	before := c.saved.session
+	c.saved.session = c.core.State()
+	var err error
+	if c.backlog != nil {
+		err = c.saveBacklog(remove, !c.saved.session.StakesMoreThan(&before))
+	} else {
+		change, newest := Change{Add: c.unsaved, Remove: remove, State: c.saved.encode()}, c.newest
+		c.unsaved = nil
+		c.mu.Unlock()
+		err = c.outbox.Commit(change)
+		c.mu.Lock()
+		if err == nil && len(change.Add) > 0 {
+			c.storedThrough(newest, change.Add[len(change.Add)-1].Tag)
+		}
+	}
+	if err != nil {
+		c.outboxFailed(err)
+	}
+}
+
+func (c *Client) storedThrough(seq, tag uint64) {
+	c.stored, c.lastTag = seq, tag
+	c.broadcast()
+}
+
+func (c *Client) outboxFailed(err error) {
+	c.saveFailed = true
+	c.stop(err)
+	c.cause = err // even if it was stopping already
+}
