@@ -47,7 +47,7 @@ func (s *saved) decode(b []byte) (err error) {
 	var sections [256][]byte
 	if len(b) == 0 || b[0] != sectionsMark {
 		size := min(len(b), firstReleaseSize)
-		sections[sessionSection], sections[ownerSection], b = b[:size], b[size:], nil
+		sections[sessionSection], sections[ownerSection] = b[:size], b[size:]
 	} else {
 		for b = b[1:]; len(b) >= 3 && 3+int(binary.LittleEndian.Uint16(b[1:])) <= len(b); {
 			end := 3 + int(binary.LittleEndian.Uint16(b[1:]))

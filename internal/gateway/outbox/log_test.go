@@ -300,7 +300,7 @@ func TestAFailedSyncIsRetriedOrEndsTheLog(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 	disk.FailNextSync()
-	if l.Commit(change, nil) == nil || l.Commit(change, nil) == nil {
+	if failed := l.Commit(change, nil); failed == nil || l.Commit(change, nil) == nil {
 		t.Error("a commit succeeded after a failed sync")
 	}
 }

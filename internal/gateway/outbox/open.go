@@ -111,6 +111,7 @@ func openLocked(path string, flags int) (lockedFile, error) {
 	if err != nil {
 		return lockedFile{}, errors.Join(err, f.Close())
 	}
+	f.cacheByPage()
 	return f, nil
 }
 

@@ -110,12 +110,13 @@ func (l *Log) Reserve(writes []Write) (fit int, err error) {
 }
 
 // grow lengthens the file to size, or as far as it can. It writes zeros, since
-// a hole would take no room.
+// a hole would take no room, and a page at a time, since the kernel may cache a
+// larger write as one unit and write all of it back whenever a part changes.
 func (l *Log) grow(size int64) error {
 	if size > maxSize {
 		return fmt.Errorf("an outbox holds at most 4 GiB: %w", syscall.EFBIG)
 	}
-	zeros := make([]byte, min(size-l.size, 64<<10))
+	zeros := make([]byte, rootSize)
 	for l.size < size {
 		n, err := l.file.WriteAt(zeros[:min(size-l.size, int64(len(zeros)))], l.size)
 		if err != nil {
