@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -108,7 +108,7 @@ func (n *Node) prefetch(op vsr.Op, chunks int) {
 // A scanner serves one read at a time. It is its reader's log, and notes how
 // that reader moves through it.
 type scanner struct {
-	reader *broker.Reader
+	reader *logread.Reader
 
 	ahead *readAhead
 	next  vsr.Op // after the last entry read

@@ -95,6 +95,10 @@ func (m *Records) Decode(body []byte) error {
 type Record struct {
 	Commit, Offset, Session, Request uint64
 	Topic, Credential, Payload       []byte
+
+	// Only a Delivery carries these.
+	Time int64  `format:"2"` // when it was logged, in Unix nanoseconds; 0 if that was in format 1
+	Tag  uint64 `format:"2"` // as its writer gave it
 }
 
 // Append appends the record.

@@ -3,7 +3,7 @@
 //
 // The log is also the message store. It holds duplicates and refused writes
 // beside the records, so the broker's verdicts on each entry are put into a
-// later entry, and a Reader pairs the two.
+// later entry, and package logread pairs the two.
 //
 // A Broker belongs to the goroutine that applies, except where a method says
 // otherwise. No bytes in an entry's body can make it panic.
@@ -44,7 +44,6 @@ type state struct {
 	consumers   consumers
 	retention   retention
 	revocations revocations
-	index       index
 }
 
 // header is the replicated state of fixed size.
@@ -63,13 +62,10 @@ type header struct {
 }
 
 // visible is the state after the last whole entry, as other goroutines see it.
-// Its slices are never changed within their length.
 type visible struct {
 	op     vsr.Op
 	commit uint64
 	floor  mark
-	names  names
-	index  indexView
 }
 
 // New returns the state before the first entry.
@@ -111,7 +107,6 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		b.enterFormat2()
 	}
 	b.verdict.reset(b.commit)
-	b.index.begin(e.Op, b.commit)
 
 	partStart := 0
 	b.ahead.start(&e)
@@ -134,7 +129,6 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.commit = e.Last
 	b.bytes += uint64(e.Size())
 	b.retain(elapsed)
-	b.index.end(e.Last, e.Size(), b.retention.floor.commit)
 	b.fold(b.commit+uint64(b.time), b.retention.floor.commit)
 
 	b.mu.Lock()
@@ -186,7 +180,7 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
-	b.visible = visible{op: b.op, commit: b.commit, floor: b.retention.floor, names: b.topics.names, index: b.index.indexView}
+	b.visible = visible{op: b.op, commit: b.commit, floor: b.retention.floor}
 }
 
 // Applied returns the last entry applied and the highest commit number used.

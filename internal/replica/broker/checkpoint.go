@@ -123,7 +123,6 @@ func Load(r io.Reader) (*Broker, error) {
 	if err := b.load(bufio.NewReaderSize(r, 16<<10)); err != nil {
 		return nil, fmt.Errorf("load checkpoint: %w", err)
 	}
-	b.index.load(b.commit, &b.topics)
 	b.publish()
 	return b, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -95,7 +96,7 @@ func (p *primary) verdicts() []byte {
 }
 
 // readAll reads to the head in as many frames as that takes.
-func readAll(t failer, r *Reader, request wire.Read) (records []wire.Record, result wire.Result) {
+func readAll(t failer, r *logread.Reader, request wire.Read) (records []wire.Record, result wire.Result) {
 	t.Helper()
 	for {
 		frame, head, err := r.Read(nil, &request)

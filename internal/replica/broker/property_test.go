@@ -231,7 +231,7 @@ func (x *trial) checkFloor(t *rapid.T) {
 // TestReadersSeeExactlyWhatWasApplied also checks retention, and that a
 // replica's checkpoints do not depend on when it restarted.
 func TestReadersSeeExactlyWhatWasApplied(t *testing.T) {
-	var released, voided, indexed int
+	var released, voided int
 	rapid.Check(t, func(t *rapid.T) {
 		x := &trial{primary: newPrimary(), backup: New(), offsets: map[string]uint64{}, positions: map[string]trialPosition{}}
 		limits := Limits{
@@ -251,9 +251,8 @@ func TestReadersSeeExactlyWhatWasApplied(t *testing.T) {
 			released++
 		}
 		voided += len(x.pending.voided)
-		indexed += len(x.index.blocks)
 	})
-	if released == 0 || voided == 0 || indexed == 0 {
-		t.Errorf("a path never ran: %d logs released, %d voids, %d index blocks", released, voided, indexed)
+	if released == 0 || voided == 0 {
+		t.Errorf("a path never ran: %d logs released, %d voids", released, voided)
 	}
 }

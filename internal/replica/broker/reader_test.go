@@ -11,53 +11,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-func TestNarrowPrefixSkipsMostOfTheLog(t *testing.T) {
-	f := newFleet(3000, 10_000)
-	p := f.start(DefaultLimits())
-	f.fill(p, 1000, 50)
-	request := wire.Read{Prefix: f.topics[77]}
-	indexed, _ := readAll(t, p.NewReader(&p.log), request)
-	withIndex := p.log.read
-
-	restart(t, p.Broker)
-	p.log.read = 0
-	scanned, _ := readAll(t, p.NewReader(&p.log), request)
-	if len(indexed) == 0 || len(indexed) != len(scanned) || withIndex*10 > p.log.read {
-		t.Errorf("with the index, %d records from %d bytes; without, %d from %d", len(indexed), withIndex, len(scanned), p.log.read)
-	}
-}
-
-func TestAfterARestartATopicIsSoughtOnlyWhereItHasRecords(t *testing.T) {
-	f := newFleet(3000, 10_000)
-	p := f.start(DefaultLimits())
-	f.fill(p, 200, 50)
-	offered := make([][]wire.Record, 100)
-	for i := range offered {
-		offered[i], _ = readAll(t, p.NewReader(&p.log), wire.Read{Prefix: f.topics[i]})
-	}
-	restart(t, p.Broker)
-	p.log.read = 0
-	readAll(t, p.NewReader(&p.log), wire.Read{})
-	whole, written := p.log.read, 0
-
-	for i, want := range offered {
-		p.log.read = 0
-		got, _ := readAll(t, p.NewReader(&p.log), wire.Read{Prefix: f.topics[i], Limit: 1})
-		if len(want) > 0 {
-			written++
-			if len(got) == 0 || describeRecord(got[0]) != describeRecord(want[0]) {
-				t.Fatalf("topic %s begins with %v, not %v", f.topics[i], got, want[0])
-			}
-		}
-		if len(got) != len(want) || len(want) <= 1 && p.log.read > whole/4 {
-			t.Fatalf("topic %s: %d of %d records, from %d of %d bytes", f.topics[i], len(got), len(want), p.log.read, whole)
-		}
-	}
-	if written == 0 || written == len(offered) {
-		t.Fatalf("%d topics have records", written)
-	}
-}
-
 func TestMissingEntriesAreNeverSkipped(t *testing.T) {
 	f := newFleet(100, 5)
 	p := f.start(DefaultLimits())

@@ -53,7 +53,6 @@ type Stats struct {
 	Malformed    uint64 // logged commands that could not be decoded
 
 	TopicBytes int64 // memory
-	IndexBytes int64 // memory
 }
 
 // Stats returns the state's figures, in about a microsecond.
@@ -64,7 +63,7 @@ func (b *Broker) Stats() Stats {
 		Topics: b.topics.len(), Consumers: len(b.consumers.list), Revocations: len(b.revocations.list),
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.malformed,
-		TopicBytes: b.topics.bytes(), IndexBytes: b.index.bytes(),
+		TopicBytes: b.topics.bytes(),
 	}
 }
 

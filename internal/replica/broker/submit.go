@@ -82,7 +82,6 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 		ref = b.topics.add(w.submit.Writes[i].Topic, hash)
 	}
 	t := b.topics.pool.Edit(ref)
-	b.index.note(ref, t.last)
 	if t.last <= b.retention.floor.commit {
 		t.first = at
 	}

@@ -1,0 +1,234 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+)
+
+// Frames that carry records with their times and tags. Fetch and Delivery also
+// pass between an edge and a replica.
+const (
+	TypeFetch Type = iota + 24
+	TypeDelivery
+	TypeContinue
+)
+
+// Frames by which an edge follows the end of the log.
+const (
+	TypeWatch Type = iota + 80
+	TypeTail
+)
+
+// Unasked, as Fetch.Ahead, lets an edge send answers as fast as the connection takes them.
+const Unasked = math.MaxUint8
+
+// A Fetch asks for the records of a topic prefix, in commit order.
+//
+//	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
+//	| ahead 1 | replica 1 | prefix length 1 | prefix |
+type Fetch struct {
+	ID       uint64 // echoed in Delivery
+	After    uint64 // records above this commit number; 0 starts at the oldest retained record
+	Until    uint64 // and not above this one; 0 for no bound. Only a replica heeds it
+	AtLeast  uint64 // the answer is not caught up before this commit number
+	Since    int64  // only records with this time or a later one, in Unix nanoseconds
+	Limit    uint32 // most records; 0 for no limit
+	MaxBytes uint32 // stop after about this many bytes; 0 for the server's limit
+	Room     uint32 // never pass this many bytes; 0 for MaxFrame. Only a replica heeds it
+	Wait     uint32 // milliseconds to wait while there is no such record
+	// Ahead is how many more answers an edge may send, each with the next ID,
+	// while the last one has More. Each Continue allows further ones.
+	Ahead   uint8
+	Replica uint8 // 0 for any replica, otherwise its index + 1
+	Prefix  []byte
+}
+
+// Append appends the frame.
+func (m *Fetch) Append(b []byte) []byte {
+	out := Begin(b, TypeFetch)
+	for _, v := range [...]uint64{m.ID, m.After, m.Until, m.AtLeast, uint64(m.Since)} {
+		out = le.AppendUint64(out, v)
+	}
+	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
+		out = le.AppendUint32(out, v)
+	}
+	return End(AppendText(append(out, m.Ahead, m.Replica), m.Prefix), len(b))
+}
+
+// Decode reads a body.
+func (m *Fetch) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Fetch{
+		ID: c.U64(), After: c.U64(), Until: c.U64(), AtLeast: c.U64(), Since: int64(c.U64()),
+		Limit: c.U32(), MaxBytes: c.U32(), Room: c.U32(), Wait: c.U32(), Ahead: c.U8(), Replica: c.U8(), Prefix: c.Text(),
+	}
+	return c.Finish("fetch")
+}
+
+// Fetch returns the fetch that asks for the same.
+func (m *Read) Fetch() Fetch {
+	return Fetch{
+		ID: m.ID, After: m.After, AtLeast: m.AtLeast, Limit: m.Limit, MaxBytes: m.MaxBytes, Wait: m.Wait,
+		Ahead: Flag(m.Follow, Unasked), Replica: m.Replica, Prefix: m.Prefix,
+	}
+}
+
+// A Continue lets an edge send the answers to a Fetch up to this ID.
+//
+//	| id 8 |
+type Continue struct{ ID uint64 }
+
+// Append appends the frame.
+func (m *Continue) Append(b []byte) []byte {
+	return End(le.AppendUint64(Begin(b, TypeContinue), m.ID), len(b))
+}
+
+// Decode reads a body.
+func (m *Continue) Decode(body []byte) error {
+	c := NewCursor(body)
+	m.ID = c.U64()
+	return c.Finish("continue")
+}
+
+// DeliveryHeadSize is the size of a Delivery frame without records.
+const DeliveryHeadSize = HeaderSize + 38
+
+// A Delivery answers a Fetch or a Tail.
+//
+//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4 | through 8 | floor 8 | head 8 | count 4 | records |
+//
+// To build one in place, reserve DeliveryHeadSize bytes, add each record with
+// Record.AppendStamped, and call Seal.
+type Delivery struct {
+	ID     uint64
+	Result Result // OK, Truncated, Forbidden, Invalid or RetryLater
+	// CaughtUp says that Through is the end of the log, as the edge has proved
+	// it by a barrier. A replica never sets it.
+	CaughtUp bool
+	// Full says that the answer ends where it does for lack of room.
+	Full bool
+	// Elsewhere comes with RetryLater from an edge that is cut off, so that another may do better.
+	Elsewhere bool
+	Through   uint64 // every matching record up to here is included: the next After
+	Floor     uint64 // records at or below this commit number may be gone
+	Head      uint64 // the highest commit number that the sender knows of
+	Count     uint32
+	Data      []byte // the records; read them with Record.NextStamped
+}
+
+// More reports whether an edge has more to say after this answer.
+func (m *Delivery) More() bool { return m.Result == OK && !m.CaughtUp }
+
+func (m *Delivery) appendHead(b []byte) []byte {
+	b = le.AppendUint64(Begin(b, TypeDelivery), m.ID)
+	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4))
+	return le.AppendUint32(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, m.Through), m.Floor), m.Head), m.Count)
+}
+
+// Append appends the frame.
+func (m *Delivery) Append(b []byte) []byte { return End(append(m.appendHead(b), m.Data...), len(b)) }
+
+// Seal writes m, but for Data, over the first DeliveryHeadSize bytes of frame.
+func (m *Delivery) Seal(frame []byte) Frame {
+	m.appendHead(frame[:0])
+	return End(frame, 0)
+}
+
+// Decode reads a body.
+func (m *Delivery) Decode(body []byte) error {
+	c := NewCursor(body)
+	id, result, flags := c.U64(), Result(c.U8()), c.U8()
+	*m = Delivery{
+		ID: id, Result: result, CaughtUp: flags&1 != 0, Full: flags&2 != 0, Elsewhere: flags&4 != 0,
+		Through: c.U64(), Floor: c.U64(), Head: c.U64(), Count: c.U32(), Data: c.Rest(),
+	}
+	return c.Finish("delivery")
+}
+
+// AppendRecords appends the Records frame that answers a Read with the same
+// records, less their times and tags.
+func (m *Delivery) AppendRecords(b []byte) []byte {
+	out := (&Records{ID: m.ID, Result: m.Result, Through: m.Through, Floor: m.Floor, Head: m.Head, Count: m.Count}).appendHead(b)
+	var r Record
+	for data := m.Data; len(data) > 0; {
+		rest, err := r.NextStamped(data)
+		if err != nil {
+			break // and the reader finds fewer records than Count
+		}
+		out, data = append(out, data[stampSize:len(data)-len(rest)]...), rest
+	}
+	return End(out, len(b))
+}
+
+const stampSize = 16
+
+// StampedSize returns the bytes that AppendStamped adds.
+func (r *Record) StampedSize() int {
+	return stampSize + 38 + len(r.Topic) + len(r.Credential) + len(r.Payload)
+}
+
+// AppendStamped appends the record as a Delivery holds it.
+//
+//	| time 8 | tag 8 | the record as Append gives it |
+func (r *Record) AppendStamped(b []byte) []byte {
+	return r.Append(le.AppendUint64(le.AppendUint64(b, uint64(r.Time)), r.Tag))
+}
+
+// NextStamped reads the first record of Delivery.Data and returns what follows it.
+func (r *Record) NextStamped(data []byte) (rest []byte, err error) {
+	if len(data) < stampSize {
+		return nil, fmt.Errorf("%w: record is cut short", ErrMalformed)
+	}
+	r.Time, r.Tag = int64(le.Uint64(data)), le.Uint64(data[8:])
+	return r.Next(data[stampSize:])
+}
+
+// Limits on what one link may ask of a replica.
+const (
+	MaxWatched   = 1 << 17  // prefixes
+	MaxFetches   = 1 << 13  // unanswered
+	MaxFetchRoom = 48 << 20 // the sum of their Room
+)
+
+// A Watch adds a prefix to those whose records a Tail on this link brings, or
+// removes one. It may not be sent while a Tail is unanswered.
+//
+//	| flags 1: remove 1 | prefix length 1 | prefix |
+type Watch struct {
+	Remove bool
+	Prefix []byte
+}
+
+// Append appends the frame.
+func (m *Watch) Append(b []byte) []byte {
+	return End(AppendText(append(Begin(b, TypeWatch), Flag(m.Remove, 1)), m.Prefix), len(b))
+}
+
+// Decode reads a body.
+func (m *Watch) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Watch{Remove: c.U8()&1 != 0, Prefix: c.Text()}
+	return c.Finish("watch")
+}
+
+// A Tail asks for the records of every watched prefix. The replica answers as
+// soon as it has applied anything above After, or when Wait has passed.
+//
+//	| id 8 | after 8 | max bytes 4 | wait 4 |
+type Tail struct {
+	ID, After      uint64
+	MaxBytes, Wait uint32
+}
+
+// Append appends the frame.
+func (m *Tail) Append(b []byte) []byte {
+	out := le.AppendUint64(le.AppendUint64(Begin(b, TypeTail), m.ID), m.After)
+	return End(le.AppendUint32(le.AppendUint32(out, m.MaxBytes), m.Wait), len(b))
+}
+
+// Decode reads a body.
+func (m *Tail) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Tail{ID: c.U64(), After: c.U64(), MaxBytes: c.U32(), Wait: c.U32()}
+	return c.Finish("tail")
+}

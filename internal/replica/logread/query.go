@@ -1,0 +1,67 @@
+package logread
+
+import (
+	"cmp"
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/prefixes"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// DefaultBytes is how large a frame grows if its query gives no size.
+	DefaultBytes = 1 << 20
+	maxBytes     = wire.MaxFrame - wire.MaxClientFrame // so that one more record fits
+)
+
+// A Query asks for records, and holds its answer after Reader.Serve. AtLeast and
+// Wait are left to the caller.
+type Query struct {
+	wire.Fetch
+	// Set, if there is one, takes the place of Prefix. It is meant for the end
+	// of the log, and makes no use of the index.
+	Set *prefixes.Set
+
+	// Frame is the Delivery frame, and Answer its head. Serve reuses Frame's memory.
+	Frame  []byte
+	Answer wire.Delivery
+
+	end         uint64 // the last commit number to look at
+	limit, room int    // on len(Frame)
+	done        bool
+}
+
+func (q *Query) begin(v *View) {
+	q.Frame = slices.Grow(q.Frame[:0], wire.DeliveryHeadSize)[:wire.DeliveryHeadSize]
+	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: v.Floor, Head: v.Commit}
+	q.end, q.done = min(cmp.Or(q.Until, v.Commit), v.Commit), false
+	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
+	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame))
+	// Position 0 stands for the oldest record that is retained.
+	if q.After != 0 && q.After < v.Released {
+		q.refuse(wire.Truncated)
+	}
+}
+
+func (q *Query) refuse(result wire.Result) {
+	q.Answer.Result, q.Answer.Through, q.done = result, q.After, true
+}
+
+// take adds a record of a matching topic, if it is one of those asked for.
+func (q *Query) take(r *wire.Record) {
+	a := &q.Answer
+	if q.done || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since {
+		return
+	}
+	if len(q.Frame)+r.StampedSize() > q.room {
+		a.Through, a.Full, q.done = r.Commit-1, true, true
+		return
+	}
+	if cap(q.Frame) < q.limit && len(q.Frame) > max(q.limit/16, 32<<10) {
+		q.Frame = slices.Grow(q.Frame, q.limit+q.limit/16-len(q.Frame)) // append would copy it five times over
+	}
+	q.Frame, a.Through = r.AppendStamped(q.Frame), r.Commit
+	a.Count++
+	a.Full = len(q.Frame) >= q.limit
+	q.done = a.Full || a.Count == q.Limit
+}

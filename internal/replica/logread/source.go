@@ -1,0 +1,62 @@
+// Package logread turns a replica's log into records. The log holds repeats and
+// refused writes too, so a Reader pairs each entry's writes with the verdicts
+// that a later entry carries. One pass over the log serves any number of queries.
+//
+// It may run while the state machine applies.
+package logread
+
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A Log is the part of vsr.Disk that a Reader uses.
+type Log interface {
+	Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error)
+	Locate(number uint64) vsr.Op
+}
+
+// A View is the state after the last entry that was applied whole.
+type View struct {
+	Op     vsr.Op
+	Commit uint64
+	Floor  uint64 // entries at or below this commit number may be gone
+	// Released is the highest record at or below the floor.
+	Released uint64
+}
+
+// A Decoder is all that a Reader knows of the state machine and of what it puts
+// in entries. Each Reader has its own.
+type Decoder interface {
+	View() View
+	// Time returns the time of an entry's records in Unix nanoseconds, which
+	// never falls from one entry to the next. It reports false for an entry
+	// that has no place in that order.
+	Time(e *vsr.Entry) (int64, bool)
+	// Decode appends the entry's writes whose topics are wanted, and passes on
+	// the verdicts that it carries for earlier entries. The writes lack what
+	// Judge adds. Their bytes stay valid.
+	Decode(writes []wire.Record, e *vsr.Entry, want func(topic []byte) bool, carried func(op vsr.Op, verdicts []byte)) []wire.Record
+	// Pending returns an entry's verdicts, valid until the next call, if no
+	// entry carries them yet. Otherwise one of those through applied does.
+	Pending(op vsr.Op) (verdicts []byte, found bool, applied vsr.Op)
+	// Judge keeps those of an entry's writes that became records, and completes them.
+	Judge(writes []wire.Record, e *vsr.Entry, verdicts []byte) []wire.Record
+}
+
+// An Index knows which entries hold writes to which topics.
+type Index interface {
+	// Find describes the log from op on, for prefixes that are sorted and of
+	// which none begins with another.
+	Find(op vsr.Op, prefixes [][]byte) Stretch
+}
+
+// A Stretch is an index's word on the entries before Until.
+type Stretch struct {
+	Until vsr.Op
+	// Sparse says that only the entries in Ops, which rise, can hold a match.
+	Sparse bool
+	Ops    []vsr.Op
+	Last   uint64 // if Sparse: the last commit number before entry Until
+	Cost   int    // of finding out, as bytes of log that take as long to examine
+}

@@ -1,0 +1,142 @@
+package logread
+
+import (
+	"fmt"
+	"sort"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Reads from the log start small, for a reader at the tail or one that skips,
+// and double while it keeps going.
+const (
+	firstChunk = 64 << 10
+	lastChunk  = 512 << 10
+)
+
+// A window is a Reader's view of the log: the entry that it is at, and those
+// read ahead in search of that entry's verdicts. It decodes each of them once.
+type window struct {
+	decoder Decoder
+	log     Log
+	want    func(topic []byte) bool
+
+	entries []vsr.Entry // consecutive and applied
+	chunk   int
+
+	decoded vsr.Op // entries up to this one have given what they hold to writes and carried
+	// writes[taken:] are wanted, and in commit order. Only their verdicts say
+	// which of them are records.
+	writes  []wire.Record
+	taken   int
+	carried []carried // in log order
+}
+
+type carried struct {
+	op       vsr.Op
+	verdicts []byte
+}
+
+func (w *window) reset() {
+	clear(w.writes[:cap(w.writes)])
+	*w = window{decoder: w.decoder, log: w.log, want: w.want, writes: w.writes[:0]}
+}
+
+// read returns entries from op on. What the disk holds beyond applied may yet be replaced.
+func (w *window) read(op vsr.Op, maxBytes int, applied vsr.Op) ([]vsr.Entry, error) {
+	if op == 0 || op > applied {
+		return nil, vsr.ErrMissing
+	}
+	entries, err := w.log.Read(op, maxBytes)
+	if err != nil {
+		return nil, fmt.Errorf("read op %d: %w", op, err)
+	}
+	return entries[:min(vsr.Op(len(entries)), applied-op+1)], nil
+}
+
+// moveTo returns entry op and lets go of the earlier ones.
+func (w *window) moveTo(op, applied vsr.Op) (vsr.Entry, error) {
+	if len(w.entries) > 0 {
+		skip := op - w.entries[0].Op
+		if skip > vsr.Op(len(w.entries)) {
+			skip, w.chunk = vsr.Op(len(w.entries)), 0
+		}
+		w.entries = w.entries[skip:]
+	}
+	return w.entry(op, applied)
+}
+
+// entry returns entry op, which is in the window or next after it.
+func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
+	if n := len(w.entries); n == 0 || op > w.entries[n-1].Op {
+		w.chunk = min(max(2*w.chunk, firstChunk), lastChunk)
+		entries, err := w.read(op, w.chunk, applied)
+		if err != nil {
+			return vsr.Entry{}, err
+		}
+		w.entries = append(w.entries, entries...)
+	}
+	e := w.entries[op-w.entries[0].Op]
+	if op > w.decoded {
+		if w.decoded = op; w.taken >= len(w.writes)/2 {
+			w.writes, w.taken = append(w.writes[:0], w.writes[w.taken:]...), 0
+		}
+		w.writes = w.decoder.Decode(w.writes, &e, w.want, w.carry)
+	}
+	return e, nil
+}
+
+func (w *window) carry(op vsr.Op, verdicts []byte) {
+	w.carried = append(w.carried, carried{op, verdicts})
+}
+
+// records returns the wanted records of e, the window's first entry, that lie
+// above after. They are valid until the next call on the window.
+func (w *window) records(e *vsr.Entry, after uint64) ([]wire.Record, error) {
+	w.taken += w.countThrough(max(after, e.First()-1))
+	count := w.countThrough(e.Last)
+	if count == 0 {
+		w.forget(e.Op)
+		return nil, nil
+	}
+	verdicts, err := w.verdicts(e.Op)
+	if err != nil {
+		return nil, err
+	}
+	writes := w.writes[w.taken:][:count]
+	w.taken += count
+	return w.decoder.Judge(writes, e, verdicts), nil
+}
+
+func (w *window) countThrough(commit uint64) int {
+	rest := w.writes[w.taken:]
+	return sort.Search(len(rest), func(i int) bool { return rest[i].Commit > commit })
+}
+
+// verdicts returns the verdicts of op, which holds a write.
+func (w *window) verdicts(op vsr.Op) ([]byte, error) {
+	if w.forget(op); len(w.carried) == 0 {
+		verdicts, pending, applied := w.decoder.Pending(op)
+		if pending {
+			return verdicts, nil
+		}
+		for ; len(w.carried) == 0 && w.decoded < applied; w.forget(op) {
+			if _, err := w.entry(w.decoded+1, applied); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// Only the first word on an entry counts: the state machine does not check repeats.
+	if len(w.carried) == 0 || w.carried[0].op != op {
+		return nil, fmt.Errorf("the verdicts of op %d: %w", op, vsr.ErrMissing)
+	}
+	return w.carried[0].verdicts, nil
+}
+
+// forget drops the verdicts of entries before op.
+func (w *window) forget(op vsr.Op) {
+	for len(w.carried) > 0 && w.carried[0].op < op {
+		w.carried = w.carried[1:]
+	}
+}
