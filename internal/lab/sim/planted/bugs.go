@@ -131,9 +131,8 @@ var bugs = []bug{
 		"e.Uint(uint64(h.commit))\n		e.Uint(h.value)", "e.Uint(0)\n		e.Uint(0)",
 	},
 	{
-		"a duplicate is shown to a consumer after state transfer", "internal/replica/broker/reader.go",
-		"if verdicts.seek(at) {",
-		"if verdicts.seek(at) || r.broker.visible.index.at(at) == nil {\n				verdicts.commit = at",
+		"a duplicate is shown to a consumer", "internal/replica/broker/decode.go",
+		"reader.seek(r.Commit) {", "reader.seek(r.Commit) || reader.commit > r.Commit {",
 	},
 	{
 		"the client resends under a new session without proof", "internal/gateway/receipt.go",
