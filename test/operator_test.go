@@ -95,7 +95,7 @@ func TestStatusWithReplicasDownFrozenAndWaitedFor(t *testing.T) {
 	c.awaitSuccessor(primary)
 	c.command(argv("status"), "no answer from", "connection refused", "one more replica down", "1 of 65536 slots")
 	c.commandFails(argv("status --wait --timeout 100ms"), "not every replica is normal")
-	c.command(argv(fmt.Sprintf("status --wait --except %d,%d", primary.Index, backups[0].Index)))
+	c.command(argv(fmt.Sprintf("status --wait --except %d,%d,edge-1", primary.Index, backups[0].Index)))
 
 	c.must(backups[1].Kill())
 	out, err := c.tryCommand("status", "--json")

@@ -26,6 +26,7 @@ type follower struct {
 	limit          uint64
 	follow         bool
 	remove         bool
+	discard        bool
 	json           bool
 }
 
@@ -40,9 +41,12 @@ payload to a line. The command ends when it has caught up, unless --follow.
 With --name the position is kept in the cluster: the next run carries on from
 there, and the cluster retains what that name has yet to read. The position
 moves only over what has been printed, so a run that is killed may be followed
-by repeats, but never by a gap.`,
+by repeats, but never by a gap.
+
+The cluster may drop what a position has passed. A terminal keeps no copy, so
+printing to one leaves the position where it is, unless --discard.`,
 		Example: `  harrowgate consume valves/ --dir demo
-  harrowgate consume meters/ --dir demo --name billing --follow --json
+  harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: arguments(0, 1, "at most one topic prefix"),
 		RunE: f.run,
@@ -52,6 +56,7 @@ by repeats, but never by a gap.`,
 	flags.StringVar(&f.credentialFile, "credential", "", `a consumer's PEM file (default: one named "consume", issued from --dir)`)
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, and print nothing")
+	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal")
 	flags.Uint64Var(&f.cfg.After, "after", 0, "start after this commit number")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
 	flags.BoolVarP(&f.follow, "follow", "f", false, "keep waiting for new records")
@@ -66,6 +71,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if cmd.Flags().Changed("replica") {
 		f.cfg.Replica = &f.replica
+	}
+	if cmd.Flags().Changed("limit") && f.limit == 0 {
+		return errors.New("--limit is 0; for no limit, leave it out")
 	}
 	if f.cfg.Edges, err = f.addresses(); err != nil {
 		return err
@@ -84,11 +92,19 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 		return consumer.DeletePosition(ctx)
 	}
 
+	moves := f.cfg.Name != "" && (f.discard || !isTerminal(cmd.OutOrStdout()))
+	if f.cfg.Name != "" && !moves {
+		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal keeps no copy of the records; send them to a file or a program, or give --discard")
+	}
 	var printed, stored uint64
 	storedAt := time.Now()
 	store := func() error {
-		if f.cfg.Name == "" || printed == stored {
+		if !moves || printed == stored {
 			return nil
+		}
+		if err := syncIfFile(cmd.OutOrStdout()); err != nil {
+			stored = printed // a second sync could succeed for data that is lost
+			return err
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), f.timeout)
 		defer cancel()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -18,10 +17,8 @@ func chooseFormat(asJSON bool, out io.Writer) recordFormat {
 	if asJSON {
 		return appendRecordJSON
 	}
-	if file, ok := out.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			return appendPayloadForTerminal
-		}
+	if isTerminal(out) {
+		return appendPayloadForTerminal
 	}
 	return appendPayload
 }

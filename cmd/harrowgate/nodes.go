@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,7 +16,6 @@ import (
 
 func init() {
 	register(newAddEdgeCommand)
-	register(newReplaceCommand)
 	register(newRenewCommand)
 }
 
@@ -46,65 +44,6 @@ func newAddEdgeCommand() *cobra.Command {
 		node := edgeFolder(op.cluster, index)
 		return op.printf(node, "Copy %s to %s and run there: harrowgate edge --dir %s\nGateways reach it at %s and https://%s.",
 			node.Dir, node.Host, node.Name, addresses.Binary, addresses.HTTPS)
-	})
-}
-
-func newReplaceCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "replace INDEX",
-		Short: "Replace a dead replica's machine, and shut out its predecessor",
-		Long: `Replace a dead replica's machine, and shut out its predecessor.
-
-The replica's folder gets a new certificate and an empty data folder, and the
-old certificate is revoked. Started on the new machine, the replica copies
-everything from its peers before it votes or answers.`,
-		Example: `  harrowgate replace 3 --dir grid              # the new machine has the old one's name
-  harrowgate replace 3 --dir grid --host r5    # it has another`,
-		Args: oneArgument("a replica's index"),
-	}
-	host := cmd.Flags().String("host", "", "the new machine, if it does not take over the old one's name")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
-		index, err := op.replicaIndex(args[0])
-		if err != nil {
-			return err
-		}
-		overview := op.client.Status(ctx)
-		if r := overview.Replicas[index]; r.Error == "" {
-			return fmt.Errorf("replica %d is running (its status is %s); stop it first", index, r.Status.Status)
-		}
-		credential, err := op.cluster.ReplaceReplica(index, *host)
-		if err != nil {
-			return err
-		}
-		// With no primary, the cluster may be waiting for this very replacement.
-		var failed error
-		revoked := overview.Primary != nil
-		if revoked {
-			failed = op.client.Supersede(ctx, credential)
-			revoked = failed == nil
-		}
-		return errors.Join(failed, printReplaced(op, index, revoked, *host != ""))
-	})
-}
-
-func printReplaced(op *operator, index int, revoked, moved bool) error {
-	node := replicaFolder(op.cluster, index)
-	result := struct {
-		nodeFolder
-		Revoked bool `json:"predecessor_revoked"`
-	}{node, revoked}
-	return op.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Copy %s to %s and run there: harrowgate replica --dir %s\n", node.Dir, node.Host, node.Name)
-		if moved {
-			fmt.Fprintf(w, "It joins once the others know its address. Copy each one's new node.toml, and restart them one at a time,\n"+
-				"waiting after each with: harrowgate status --wait --except %d --dir %s\n", index, shellWords(op.cluster.Dir))
-		}
-		if revoked {
-			fmt.Fprintln(w, "The old machine's certificate is revoked.")
-			return
-		}
-		fmt.Fprintf(w, "The old machine's certificate is NOT yet revoked. Keep that machine off, and once there is a primary run:\n"+
-			"  harrowgate credential revoke %s --keep %s --dir %s\n", node.Name, shellWords(op.cluster.CredentialPath(node.Name)), shellWords(op.cluster.Dir))
 	})
 }
 

@@ -32,6 +32,7 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 	}
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
+	budget := addBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
 	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
 		index, err := op.replicaIndex(args[0])
 		if err != nil {
@@ -40,10 +41,14 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 		if *out == "" {
 			return errors.New("give the new cluster's folder with --out")
 		}
-		if primary := op.client.Status(ctx).Primary; primary != nil {
+		status := op.survey(ctx)
+		if primary := status.Primary; primary != nil {
 			return fmt.Errorf("the cluster is running, with replica %d as its primary; to mend a replica use \"harrowgate replace\"", *primary)
 		}
-		successor, report, err := salvage.Run(op.cluster, index, cmp.Or(*data, op.cluster.DataDir(index)), *out)
+		survivor := cmp.Or(*data, op.cluster.DataDir(index))
+		running, _ := runningSettings(status, index)
+		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
+		successor, report, err := salvage.Run(op.cluster, index, survivor, *out)
 		if err != nil {
 			return err
 		}
@@ -57,6 +62,8 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 				fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
 			}
 			fmt.Fprintf(w, "%d sessions were ended. New commit numbers are above %d.\n", report.Sessions, report.Resumes)
+			fmt.Fprintf(w, "A consumer that keeps its own position resumes after that or after %d, whichever is lower, with the new cluster id.\n", report.Through)
+			fmt.Fprintf(w, "The disk budget is %v.\n", successor.DiskBudget)
 			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
 		})
 	})

@@ -24,8 +24,9 @@ func init() { register(newStatusCommand) }
 const (
 	edgeStatusPath = "/v1/admin/status"
 	expiryWarning  = 30 * 24 * time.Hour
-	statusInterval = 50 * time.Millisecond
 )
+
+var errNoPrimary = errors.New("the cluster has no primary")
 
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
@@ -40,6 +41,8 @@ type edgeStatus struct {
 	Index int `json:"index"`
 	*edgeserver.Status
 	Error string `json:"error,omitempty"`
+
+	listen config.EdgeAddresses
 }
 
 func newStatusCommand() *cobra.Command {
@@ -49,36 +52,29 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the view, each node's state, the session table and the log.
 
 It works while nodes are down or frozen, and says what a stalled cluster waits
-for. It exits non-zero if there is no primary.`,
+for. It exits non-zero if there is no primary.
+
+With --wait it succeeds only once every replica is normal, has a whole disk and
+stores a new entry within a second, and every edge is ready.`,
 		Example: `  harrowgate status --dir grid
   harrowgate status --dir grid --json
   harrowgate status --dir grid --wait --timeout 10m    # between the steps of a rolling restart`,
 		Args: cobra.NoArgs,
 	}
-	wait := cmd.Flags().Bool("wait", false, "wait until every replica is normal, and fail if one is not by the timeout")
-	except := cmd.Flags().IntSlice("except", nil, "the `indexes` of replicas not to wait for")
-	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
-		for _, index := range *except {
-			if err := op.cluster.CheckReplica(index); err != nil {
-				return err
-			}
-		}
-		// The timeout limits the waiting, and never cuts a survey short.
-		status := op.survey(cmd.Context())
-		for *wait && !status.AllNormal(*except...) && ctx.Err() == nil {
-			time.Sleep(statusInterval)
-			status = op.survey(cmd.Context())
-		}
-		if err := op.print(status, status.write); err != nil {
+	wait := cmd.Flags().Bool("wait", false, "wait until every node is sound, and fail if one is not by the timeout")
+	given := cmd.Flags().StringSlice("except", nil, "the `nodes` not to wait for, such as 2, replica-2 or edge-0")
+	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		except, err := op.nodeNames(*given)
+		if err != nil {
 			return err
 		}
-		if status.Primary == nil {
-			return errors.New("the cluster has no primary")
+		var status clusterStatus
+		if *wait {
+			status, err = op.awaitSound(ctx, except)
+		} else if status = op.survey(ctx); status.Primary == nil {
+			err = errNoPrimary
 		}
-		if *wait && !status.AllNormal(*except...) {
-			return errors.New("not every replica is normal")
-		}
-		return nil
+		return errors.Join(op.print(status, status.write), err)
 	})
 }
 
@@ -102,11 +98,11 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
-	s.Warnings = orEmpty(op.warnings(s.Overview))
+	s.Warnings = orEmpty(op.warnings(s))
 	return s
 }
 
-func (op *operator) warnings(o admin.Overview) (warnings []string) {
+func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	expiring := func(name string, at time.Time) {
 		if !at.IsZero() && time.Until(at) < expiryWarning {
 			warnings = append(warnings, fmt.Sprintf("the certificate of %s expires on %s; run \"harrowgate renew\"", name, at.Format(time.DateOnly)))
@@ -115,18 +111,30 @@ func (op *operator) warnings(o admin.Overview) (warnings []string) {
 	if own, err := op.cluster.Admin(); err == nil {
 		expiring(own.Name, own.Expires)
 	}
-	normal := 0
+	normal, largest := 0, int64(0)
+	for _, r := range o.Replicas {
+		largest = max(largest, r.Log.Budget)
+	}
 	for _, r := range o.Replicas {
 		expiring(pki.ReplicaName(r.Index), r.CertificateExpires)
-		if r.Status.Status == admin.Normal {
+		if r.Stalled() {
+			warnings = append(warnings, describeStall(r))
+		} else if r.Status.Status == admin.Normal {
 			normal++
+		}
+		if r.Error == "" && r.Log.Budget < largest {
+			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
+				pki.ReplicaName(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
 		}
 		if r.Error == "" && !r.Whole {
 			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", pki.ReplicaName(r.Index)))
 		}
 	}
-	if o.Primary != nil && normal == len(o.Replicas)/2+1 {
+	if o.Primary != nil && normal <= len(o.Replicas)/2+1 {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
+	}
+	if o.Primary != nil && len(o.edgesDown()) == len(o.Edges) {
+		warnings = append(warnings, "no edge is ready, so no gateway or consumer is served")
 	}
 	return warnings
 }

@@ -10,11 +10,50 @@ groups:
           summary: The cluster has no primary, and acknowledges nothing.
           runbook: Lost quorum
       - alert: HarrowgateNoSpareReplica
-        expr: sum(harrowgate_replica_normal) == floor(count(up{job="harrowgate-replica"}) / 2) + 1
+        expr: >-
+          count(harrowgate_replica_normal == 1 unless harrowgate_replica_writing_seconds > 2)
+          <= floor(count(up{job="harrowgate-replica"}) / 2) + 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: One more replica down would stop the cluster.
+          runbook: Dead disk or machine
+      - alert: HarrowgateNoEdge
+        expr: absent(harrowgate_edge_ready == 1) and on() harrowgate_replica_primary == 1
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: No edge is ready, so no gateway or consumer is served.
+          runbook: Edges down
+      - alert: HarrowgateHalfTheEdgesDown
+        expr: count(harrowgate_edge_ready == 1) <= count(up{job="harrowgate-edge"}) / 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Half the edges or more are not ready, and the rest may not hold the fleet.
+          runbook: Edges down
+      - alert: HarrowgateDiskStalled
+        expr: harrowgate_replica_writing_seconds > 5
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has not finished a write in {{ $value | humanizeDuration }}."
+          runbook: Slow or stalled replica
+      # Replicas are scraped at different moments, so each is compared with where the cluster was.
+      - alert: HarrowgateReplicaLagging
+        expr: >-
+          harrowgate_replica_commit < on() group_left max(harrowgate_replica_commit offset 15s)
+          and harrowgate_replica_normal == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is many seconds behind. If a quorum needs it, writes stop until it catches up."
+          runbook: Slow or stalled replica
+      - alert: HarrowgateDiskNotWhole
+        expr: harrowgate_replica_whole == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} still lacks records that it should hold."
           runbook: Dead disk or machine
       - alert: HarrowgateNodeDown
         expr: up{job=~"harrowgate-.+"} == 0 or harrowgate_healthy == 0

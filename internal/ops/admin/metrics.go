@@ -34,6 +34,8 @@ func Metrics(s Status) []telemetry.Metric {
 	return []telemetry.Metric{
 		flag("replica_normal", "Whether the replica is serving.", s.Status == Normal),
 		flag("replica_primary", "Whether the replica is the primary.", s.IsPrimary),
+		flag("replica_whole", "Whether its disk lacks nothing that it should hold.", s.Whole),
+		telemetry.Gauge("replica_writing_seconds", "How long the present write and sync of its log has taken so far.", float64(s.WritingMS)/1000),
 		telemetry.Gauge("replica_view", "The replica's view.", s.View),
 		telemetry.Gauge("replica_commit", "Highest commit number applied.", s.Commit),
 		telemetry.Gauge("replica_edges", "Edges connected.", s.Edges),

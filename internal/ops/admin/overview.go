@@ -62,14 +62,6 @@ func (o Overview) with(status string) (indexes []int) {
 	return indexes
 }
 
-// AllNormal reports whether there is a primary and every replica, but for
-// those excepted, is serving.
-func (o Overview) AllNormal(except ...int) bool {
-	return o.Primary != nil && !slices.ContainsFunc(o.Replicas, func(r Replica) bool {
-		return r.Status.Status != Normal && !slices.Contains(except, r.Index)
-	})
-}
-
 // refusal returns the error of a replica that refused the operator's credential.
 func (o Overview) refusal() error {
 	for _, r := range o.Replicas {

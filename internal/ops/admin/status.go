@@ -1,6 +1,10 @@
 package admin
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+)
 
 // The values of [Status.Status].
 const (
@@ -29,6 +33,10 @@ type Status struct {
 	Digest     string `json:"digest"` // of the state at Commit, in hexadecimal; empty just after loading a checkpoint
 	Op         uint64 `json:"op"`     // last entry in the log
 	Checkpoint uint64 `json:"checkpoint_op"`
+	// Synced is the last entry that is durable on its disk; nil from a replica too old to say.
+	Synced *uint64 `json:"synced_op,omitempty"`
+	// WritingMS is how long the present write to its log has taken so far.
+	WritingMS int64 `json:"writing_ms"`
 
 	Sessions     int    `json:"sessions"`
 	SessionBytes int64  `json:"session_bytes"`
@@ -44,11 +52,20 @@ type Status struct {
 	Counters  Counters  `json:"counters"`
 	Edges     int       `json:"edges"` // connected to it
 
+	Listen config.ReplicaAddresses `json:"listen,omitzero"` // from its node.toml
+
 	// Serve fills these in.
 	Version            string    `json:"version"`
 	PeakMemory         uint64    `json:"peak_memory_bytes,omitempty"` // the most resident since it started; Linux only
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 }
+
+// stalledAfter is far longer than a working disk takes over a write and its sync.
+const stalledAfter = 2 * time.Second
+
+// Stalled reports whether the replica's disk has stopped answering. Such a replica
+// is still normal, but counts towards no quorum.
+func (s Status) Stalled() bool { return s.WritingMS >= stalledAfter.Milliseconds() }
 
 // Limits are the replicated limits now in force.
 type Limits struct {

@@ -1,12 +1,15 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -42,11 +45,14 @@ func (c *Cluster) ReplaceReplica(index int, host string) (*pki.Credential, error
 	if err != nil {
 		return nil, err
 	}
-	_, err = os.Stat(filepath.Join(c.ReplicaDir(index), NodeFile))
-	if host == "" && err == nil {
-		return credential, nil
+	folder, old := next.replica(index), Replica{}
+	if load(filepath.Join(folder.Dir, NodeFile), &old) == nil {
+		if host == "" {
+			return credential, nil
+		}
+		folder.DiskBudget = old.DiskBudget
 	}
-	if err := errors.Join(next.replica(index).Save(), next.spreadAddresses(), next.Save()); err != nil {
+	if err := errors.Join(folder.Save(), next.spreadAddresses(), next.Save()); err != nil {
 		return nil, err
 	}
 	*c = next
@@ -97,7 +103,7 @@ func (c Cluster) emptyData(index int) error {
 			return err
 		}
 	}
-	return os.MkdirAll(data, folderMode)
+	return vfs.MakeDir(data)
 }
 
 // spreadAddresses puts the replicas' addresses in each node folder that is
@@ -122,6 +128,10 @@ func rewrite(dir string, node validator, change func()) error {
 	} else if err != nil {
 		return err
 	}
+	before, _ := toml.Marshal(node)
 	change()
+	if after, _ := toml.Marshal(node); bytes.Equal(before, after) {
+		return nil // saving would drop the operator's comments
+	}
 	return save(file, node)
 }

@@ -21,6 +21,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
 		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
 		Commit: stats.Commit, Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
+		Synced: new(uint64(node.Synced)), WritingMS: node.Writing.Milliseconds(), Listen: b.config.Listen,
 		Sessions: table.Sessions, SessionBytes: table.TableBytes, Receipts: table.Receipts, ReceiptBytes: table.ReceiptBytes,
 		Topics: stats.Topics, Consumers: stats.Consumers, Revocations: stats.Revocations, Edges: node.Edges,
 		Limits:    admin.Limits{Sessions: limits.Sessions, LeaseMS: limits.Lease.Milliseconds(), Receipts: limits.Receipts, Topics: limits.Topics},

@@ -1,6 +1,9 @@
 package vsr
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // The states that a replica reports.
 const (
@@ -29,6 +32,8 @@ type Status struct {
 
 	Head, Synced, Commit, Applied, Checkpoint, Keep Op
 
+	Writing time.Duration // how long the running write to the log has taken
+
 	Reason  string // why the state is not normal
 	Waiting []int  // the replicas whose return would end that
 	Peers   []PeerStatus
@@ -52,6 +57,9 @@ func (r *Replica) Status() Status {
 	for i := range s.Peers {
 		p := &r.peers[i]
 		s.Peers[i] = PeerStatus{r.live(i), p.Member, p.Full, p.Linked, r.digests.differs[i], p.View, p.Commit}
+	}
+	if r.writer.busy {
+		s.Writing = r.now - r.writer.started
 	}
 	if r.hasPrimary() {
 		s.Primary = r.cfg.primaryOf(r.meta.View)

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+func init() { register(newReplaceCommand) }
+
+// A replacement is what "replace" did.
+type replacement struct {
+	nodeFolder
+	Revoked    bool     `json:"predecessor_revoked"`
+	DiskBudget int64    `json:"disk_budget"`
+	Unasked    []string `json:"settings_unknown"` // nodes that did not report theirs
+
+	index        int
+	moved, blind bool // blind: no replica reported a budget, and none was given
+}
+
+func newReplaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace INDEX",
+		Short: "Replace a dead replica's machine, and shut out its predecessor",
+		Long: `Replace a dead replica's machine, and shut out its predecessor.
+
+The replica's folder gets a new certificate, an empty data folder and the disk
+budget that the running replicas have, and the old certificate is revoked.
+Started on the new machine, the replica copies everything from its peers before
+it votes or answers.`,
+		Example: `  harrowgate replace 3 --dir grid              # the new machine has the old one's name
+  harrowgate replace 3 --dir grid --host r5    # it has another`,
+		Args: oneArgument("a replica's index"),
+	}
+	host := cmd.Flags().String("host", "", "the new machine, if it does not take over the old one's name")
+	budget := addBudgetFlag(cmd, "the new replica's disk budget (default the running replicas')")
+	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+		index, err := op.replicaIndex(args[0])
+		if err != nil {
+			return err
+		}
+		if *budget != 0 && *budget < config.MinDiskBudget {
+			return fmt.Errorf("--disk-budget is %v; it must be at least %v", *budget, config.MinDiskBudget)
+		}
+		status := op.survey(ctx)
+		if r := status.Replicas[index]; r.Error == "" {
+			return fmt.Errorf("replica %d is running (its status is %s); stop it first", index, r.Status.Status)
+		}
+		running, unasked := runningSettings(status, index)
+		if err := op.cluster.Adopt(running); err != nil {
+			return err
+		}
+		credential, err := op.cluster.ReplaceReplica(index, *host)
+		if err != nil {
+			return err
+		}
+		folder, err := op.cluster.FitReplacement(index, *budget, running)
+		if err != nil {
+			return err
+		}
+		done := replacement{
+			nodeFolder: replicaFolder(op.cluster, index), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
+			index: index, moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
+		}
+		// With no primary, the cluster may be waiting for this very replacement.
+		if status.Primary != nil {
+			err = op.client.Supersede(ctx, credential)
+			done.Revoked = err == nil
+		}
+		return errors.Join(err, op.print(done, func(w io.Writer) { done.write(w, op.cluster) }))
+	})
+}
+
+func addBudgetFlag(cmd *cobra.Command, usage string) *config.Size {
+	budget := new(config.Size)
+	cmd.Flags().Var(budget, "disk-budget", usage)
+	cmd.Flags().Lookup("disk-budget").DefValue = "0"
+	return budget
+}
+
+// runningSettings collects the nodes' settings, and names those that did not
+// report them all, but for one replica.
+func runningSettings(s clusterStatus, but int) (running config.Running, unasked []string) {
+	running = config.Running{Budgets: map[int]config.Size{}, Replicas: map[int]config.ReplicaAddresses{}, Edges: map[int]config.EdgeAddresses{}}
+	for _, r := range s.Replicas {
+		if r.Status.Status != admin.Unreachable {
+			running.Budgets[r.Index] = config.Size(r.Log.Budget)
+		}
+		if r.Listen != (config.ReplicaAddresses{}) {
+			running.Replicas[r.Index] = r.Listen
+		} else if r.Index != but {
+			unasked = append(unasked, pki.ReplicaName(r.Index))
+		}
+	}
+	for _, e := range s.Edges {
+		if e.Status != nil && e.listen != (config.EdgeAddresses{}) {
+			running.Edges[e.Index] = e.listen
+		} else {
+			unasked = append(unasked, pki.EdgeName(e.Index))
+		}
+	}
+	return running, unasked
+}
+
+func (r replacement) write(w io.Writer, c config.Cluster) {
+	fmt.Fprintf(w, "Copy %s to %s and run there: harrowgate replica --dir %s\n", r.Dir, r.Host, r.Name)
+	fmt.Fprintf(w, "Its disk budget is %v.\n", config.Size(r.DiskBudget))
+	if r.blind {
+		fmt.Fprintln(w, "No replica answered, so that is this folder's figure. If the hosts have another, put it in its node.toml.")
+	}
+	if r.moved {
+		fmt.Fprintf(w, "It joins once the others know its address. Copy each one's new node.toml, and restart them one at a time,\n"+
+			"waiting after each with: harrowgate status --wait --except %d --dir %s\n", r.index, shellWords(c.Dir))
+		if len(r.Unasked) > 0 {
+			fmt.Fprintf(w, "These did not report their settings, so change only the address in the node.toml on their hosts: %s.\n", strings.Join(r.Unasked, ", "))
+		}
+	}
+	if r.Revoked {
+		fmt.Fprintln(w, "The old machine's certificate is revoked.")
+		return
+	}
+	fmt.Fprintf(w, "The old machine's certificate is NOT yet revoked. Keep that machine off, and once there is a primary run:\n"+
+		"  harrowgate credential revoke %s --keep %s --dir %s\n", r.Name, shellWords(c.CredentialPath(r.Name)), shellWords(c.Dir))
+}

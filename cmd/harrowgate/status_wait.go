@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	statusInterval = 50 * time.Millisecond
+	// inStep is how soon every replica must have synced and applied a new entry.
+	inStep = time.Second
+	// probeTimeout bounds the commit of that entry.
+	probeTimeout = 3 * time.Second
+)
+
+// A probe is an entry that changes nothing. Replicas that are idle look alike
+// whether or not their disks and links work, so the wait gives them one to store.
+type probe struct {
+	op, commit uint64 // at or after the entry
+	at         time.Time
+	surveys    int // since it was committed
+}
+
+func (op *operator) probe(ctx context.Context) (*probe, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	changed, err := op.client.Commit(ctx, admin.Change{Configure: &admin.Configure{}})
+	if err != nil {
+		return nil, fmt.Errorf("the cluster commits nothing: %w", err)
+	}
+	primary, err := op.client.Primary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &probe{op: primary.Op, commit: changed.Commit, at: time.Now()}, nil
+}
+
+// missedBy names the replicas that have yet to sync and apply the probe.
+func (p *probe) missedBy(s clusterStatus, except []string) (err error) {
+	for _, r := range s.Replicas {
+		switch name := pki.ReplicaName(r.Index); {
+		case slices.Contains(except, name):
+		case r.Synced != nil && *r.Synced < p.op && r.Op >= p.op:
+			err = errors.Join(err, fmt.Errorf("the disk of %s has not synced the newest entries", name))
+		case r.Commit < p.commit || r.Op < p.op:
+			err = errors.Join(err, fmt.Errorf("%s lags, by %d commit numbers", name, r.Lag))
+		}
+	}
+	return err
+}
+
+// awaitSound waits until the cluster can spare a node, or the timeout passes. It
+// returns its last survey and what is still wrong. The timeout never cuts a survey
+// short, nor the first probe.
+func (op *operator) awaitSound(ctx context.Context, except []string) (clusterStatus, error) {
+	var p *probe
+	for end := time.Now().Add(op.timeout); ; time.Sleep(statusInterval) {
+		status := op.survey(ctx)
+		late := time.Now().After(end)
+		unsound := status.unsound(except)
+		if unsound == nil && p != nil {
+			if unsound = p.missedBy(status, except); unsound == nil {
+				return status, nil
+			}
+			// A survey is slow while a node is frozen, so a probe is given two.
+			if p.surveys++; p.surveys < 2 || time.Since(p.at) < inStep {
+				continue
+			}
+			p = nil
+		} else if p = nil; unsound == nil {
+			if p, unsound = op.probe(ctx); unsound == nil {
+				continue
+			}
+		}
+		if late || ctx.Err() != nil {
+			return status, unsound
+		}
+	}
+}
+
+// unsound lists what one survey shows to be wrong with the nodes not excepted.
+func (s clusterStatus) unsound(except []string) (err error) {
+	if s.Primary == nil {
+		return errNoPrimary
+	}
+	for _, r := range s.Replicas {
+		switch name := pki.ReplicaName(r.Index); {
+		case slices.Contains(except, name):
+		case r.Status.Status != admin.Normal:
+			err = errors.Join(err, fmt.Errorf("not every replica is normal: %s is %s", name, r.Status.Status))
+		case r.View != s.View:
+			err = errors.Join(err, fmt.Errorf("%s is in view %d, and the primary in view %d", name, r.View, s.View))
+		case !r.Whole:
+			err = errors.Join(err, fmt.Errorf("the disk of %s is not whole", name))
+		case r.Stalled():
+			err = errors.Join(err, errors.New(describeStall(r)))
+		}
+	}
+	if down := slices.DeleteFunc(s.edgesDown(), func(name string) bool { return slices.Contains(except, name) }); len(down) > 0 {
+		err = errors.Join(err, fmt.Errorf("not every edge is ready: %s; to go on without, use --except", strings.Join(down, ", ")))
+	}
+	return err
+}
+
+func (s clusterStatus) edgesDown() (names []string) {
+	for _, e := range s.Edges {
+		if e.Status == nil || !e.Ready {
+			names = append(names, pki.EdgeName(e.Index))
+		}
+	}
+	return names
+}
+
+func describeStall(r admin.Replica) string {
+	return fmt.Sprintf("the disk of %s has not finished a write in %v", pki.ReplicaName(r.Index), fromMillis(r.WritingMS).Round(time.Second/10))
+}
+
+// nodeNames reads nodes given by name or, for replicas, by index.
+func (op *operator) nodeNames(given []string) (names []string, err error) {
+	for _, name := range given {
+		name = strings.TrimSpace(name)
+		if index, err := strconv.Atoi(name); err == nil {
+			if err := op.cluster.CheckReplica(index); err != nil {
+				return nil, err
+			}
+			name = pki.ReplicaName(index)
+		}
+		if name == pki.AdminName || !slices.Contains(op.cluster.Members(), name) {
+			return nil, fmt.Errorf("the cluster has no node %q; give one such as 2, replica-2 or edge-0", name)
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}

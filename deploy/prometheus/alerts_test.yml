@@ -1,0 +1,45 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a healthy cluster whose replicas are scraped at different moments
+    interval: 10s
+    input_series:
+      - &up0 {series: 'up{job="harrowgate-replica", instance="r0"}', values: 1x30}
+      - &up1 {series: 'up{job="harrowgate-replica", instance="r1"}', values: 1x30}
+      - &up2 {series: 'up{job="harrowgate-replica", instance="r2"}', values: 1x30}
+      - &normal0 {series: 'harrowgate_replica_normal{instance="r0"}', values: 1x30}
+      - &normal1 {series: 'harrowgate_replica_normal{instance="r1"}', values: 1x30}
+      - &normal2 {series: 'harrowgate_replica_normal{instance="r2"}', values: 1x30}
+      - &primary {series: 'harrowgate_replica_primary{instance="r0"}', values: 1x30}
+      - &edge {series: 'up{job="harrowgate-edge", instance="e0"}', values: 1x30}
+      - &ready {series: 'harrowgate_edge_ready{instance="e0"}', values: 1x30}
+      - &commit {series: 'harrowgate_replica_commit{instance="r0"}', values: 1000+1000x30}
+      - {series: 'harrowgate_replica_commit{instance="r1"}', values: 100+1000x30}
+      - {series: 'harrowgate_replica_writing_seconds{instance="r1"}', values: 0.02x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+  - name: every edge is down
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, {series: 'up{job="harrowgate-edge", instance="e0"}', values: 0x30}]
+    promql_expr_test:
+      - expr: &pages 'count by (alertname) (ALERTS{severity="page", alertstate="firing"})'
+        eval_time: 40s
+        exp_samples: [{labels: '{alertname="HarrowgateNoEdge"}', value: 1}]
+  - name: a backup's sync hangs
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready, {series: 'harrowgate_replica_writing_seconds{instance="r1"}', values: 0+10x30}]
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 20s
+        exp_samples: [{labels: '{alertname="HarrowgateDiskStalled"}', value: 1}]
+      - expr: *pages
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="HarrowgateDiskStalled"}', value: 1}, {labels: '{alertname="HarrowgateNoSpareReplica"}', value: 1}]
+  - name: a backup moves at half the cluster's rate
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready, *commit, {series: 'harrowgate_replica_commit{instance="r1"}', values: 1000+500x30}]
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="HarrowgateReplicaLagging"}', value: 1}]

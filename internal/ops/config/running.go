@@ -1,0 +1,94 @@
+package config
+
+import (
+	"errors"
+	"net"
+	"path/filepath"
+)
+
+// Running is the settings that nodes report, by index. Operators change them on
+// the hosts, which the copies in the cluster's folder know nothing of.
+type Running struct {
+	Budgets  map[int]Size
+	Replicas map[int]ReplicaAddresses // as they listen
+	Edges    map[int]EdgeAddresses
+}
+
+// Budget returns the disk budget that a new replica should have, or 0 if no replica
+// reported one. It is the largest, since a smaller one could stop the cluster's
+// writes while other disks have room.
+func (r Running) Budget() (budget Size) {
+	for _, b := range r.Budgets {
+		budget = max(budget, b)
+	}
+	return budget
+}
+
+// Adopt brings the cluster's folder up to the hosts' settings, so that copying a
+// node.toml from it undoes nothing. A setting that a host has not changed keeps its
+// value here, which may be an edit that is yet to be deployed.
+func (c *Cluster) Adopt(running Running) error {
+	key, err := c.ticketKey()
+	if err != nil {
+		return err
+	}
+	next := *c
+	adopt(&next.DiskBudget, running.Budget(), c.DiskBudget)
+	var errs []error
+	for i := range c.Replicas {
+		r := Replica{Dir: c.ReplicaDir(i)}
+		errs = append(errs, rewrite(r.Dir, &r, func() {
+			budget, reported := running.Budgets[i]
+			if !reported {
+				budget = next.DiskBudget
+			}
+			adopt(&r.DiskBudget, budget, c.DiskBudget)
+			adopt(&r.Listen, running.Replicas[i], c.replica(i).Listen)
+		}))
+	}
+	for i := range c.Edges {
+		e := Edge{Dir: c.EdgeDir(i)}
+		errs = append(errs, rewrite(e.Dir, &e, func() {
+			e.TicketKey = key // the one here may have been stolen and replaced
+			adopt(&e.Listen, running.Edges[i], c.edge(i, key).Listen)
+		}))
+	}
+	if err := errors.Join(errs...); err != nil || next.DiskBudget == c.DiskBudget {
+		return err
+	}
+	*c = next
+	return c.Save()
+}
+
+func adopt[T comparable](here *T, running, original T) {
+	if running != *new(T) && running != original {
+		*here = running
+	}
+}
+
+// FitReplacement gives a replacement's folder a disk budget, unless that is 0, and opens
+// its metrics to other machines if every running replica has. It returns the result.
+func (c Cluster) FitReplacement(index int, budget Size, running Running) (Replica, error) {
+	r := Replica{Dir: c.ReplicaDir(index)}
+	err := rewrite(r.Dir, &r, func() {
+		adopt(&r.DiskBudget, budget, 0)
+		open := len(running.Replicas) > 0
+		for _, peer := range running.Replicas {
+			host := Host(peer.Metrics)
+			open = open && peer.Metrics != "" && (host == "" || net.ParseIP(host).IsUnspecified())
+		}
+		if _, port, err := net.SplitHostPort(r.Listen.Metrics); err == nil && open && IsLoopback(Host(r.Listen.Metrics)) {
+			r.Listen.Metrics = ":" + port
+		}
+	})
+	return r, err
+}
+
+// BudgetBeside returns the disk budget in the node.toml beside a data folder, or 0 if none can be read.
+func BudgetBeside(data string) Size {
+	var r Replica
+	if load(filepath.Join(data, "..", NodeFile), &r) != nil {
+		return 0
+	}
+	return r.DiskBudget
+}

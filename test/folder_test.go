@@ -1,0 +1,73 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// copyFolder makes an operator's folder, apart from the hosts', of the files that match.
+func (c *cluster) copyFolder(patterns ...string) *cluster {
+	dir := c.t.TempDir()
+	for _, pattern := range patterns {
+		files, err := filepath.Glob(filepath.Join(c.Dir, pattern))
+		c.must(err)
+		for _, file := range files {
+			data, err := os.ReadFile(file)
+			copied := filepath.Join(dir, file[len(c.Dir):])
+			c.must(err, os.MkdirAll(filepath.Dir(copied), 0o700), os.WriteFile(copied, data, 0o600))
+		}
+	}
+	return &cluster{&local.Cluster{Dir: dir, Admin: c.Admin}, c.t}
+}
+
+func TestReplaceKeepsSettingsChangedOnTheHosts(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
+	inPlace, moved := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key"), c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
+	c.must(c.EachReplica((*local.Replica).Kill))
+	for _, r := range c.Replicas {
+		host, err := config.LoadReplica(r.Dir)
+		host.DiskBudget, host.Listen.Metrics = config.GiB, ""
+		c.must(err, host.Save(), r.Start())
+	}
+	c.ready()
+	c.must(c.Replicas[2].Kill())
+	folder := func(operator *cluster, name string) config.Replica {
+		r, err := config.LoadReplica(filepath.Join(operator.Dir, name))
+		c.must(err)
+		return r
+	}
+
+	inPlace.command(argv("replace 2"))
+	if got := folder(inPlace, "replica-2").DiskBudget; got != config.GiB {
+		t.Errorf("the replacement has a budget of %v", got)
+	}
+	moved.command(argv("replace 2 --host 127.0.0.2"))
+	for _, name := range argv("replica-0 replica-1 replica-2") {
+		if r := folder(moved, name); r.DiskBudget != config.GiB || config.Host(r.Peers[2]) != "127.0.0.2" || name != "replica-2" && r.Listen.Metrics != "" {
+			t.Errorf("copying %s to its host would give it %+v", name, r)
+		}
+	}
+}
+
+func TestTheDocumentedBackupIsEnough(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
+	c.gateway("meter").register(1).write(1, "kept", wire.Applied)
+	c.agree()
+	backup := c.copyFolder("authority/*", "cluster.toml")
+	c.must(c.Replicas[2].Kill())
+	backup.command(argv("replace 2"), "certificate is revoked")
+
+	c.must(c.Replicas[0].Kill(), c.Replicas[1].Kill())
+	host, err := config.LoadReplica(c.Replicas[0].Dir)
+	host.DiskBudget = config.GiB
+	c.must(err, host.Save())
+	dir := filepath.Join(t.TempDir(), "successor")
+	backup.command([]string{"salvage", "0", "--data", c.Replicas[0].Data, "--out", dir}, "budget is 1GiB")
+	c.must(c.Close())
+	c.launchSuccessor(dir).expectRecords("meter", "kept")
+}
