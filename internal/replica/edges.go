@@ -14,6 +14,7 @@ const stateEvery = 20 * time.Millisecond
 // first Read, and from then on gets only records.
 type Edge struct {
 	send        func(frame []byte) // nil once disconnected
+	speaks      wire.Format        // the newest format that the edge understands
 	place       int                // in edges.list
 	revocations int                // how many it has been sent
 
@@ -33,6 +34,7 @@ type edges struct {
 // A role is the part of the state that edges must hear of at once.
 type role struct {
 	view                   uint64
+	format                 wire.Format
 	serving, primary, full bool
 	revocations            int
 }
@@ -40,23 +42,31 @@ type role struct {
 func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
 	return role{
-		view: uint64(view), serving: n.vsr.Serving(), primary: n.term != nil && n.applied.Configured,
+		view: uint64(view), format: n.Format(), serving: n.vsr.Serving(), primary: n.term != nil && n.applied.Configured,
 		full: n.term != nil && n.term.full, revocations: len(n.applied.revocations),
 	}
 }
 
 // Connect adds a link. The node hands send each frame for it, in order and
 // never to be changed; send must neither wait nor call the node.
-func (n *Node) Connect(send func(frame []byte)) *Edge {
-	e := &Edge{send: send, place: len(n.edges.list)}
+// It refuses an edge that does not speak the cluster's format.
+func (n *Node) Connect(speaks wire.Format, send func(frame []byte)) (*Edge, error) {
+	if err := n.checkFormat(speaks); err != nil {
+		return nil, err
+	}
+	n.formats.edges[speaks]++
+	e := &Edge{send: send, speaks: speaks, place: len(n.edges.list)}
 	n.edges.list = append(n.edges.list, e)
 	n.tell(e)
-	return e
+	return e, nil
 }
 
 // Disconnect ends a link. Its batches may still be logged.
 func (n *Node) Disconnect(e *Edge) {
 	n.edges.remove(e)
+	if e.send != nil {
+		n.formats.edges[e.speaks]--
+	}
 	e.send = nil
 }
 
@@ -97,6 +107,9 @@ func (n *Node) announce() {
 
 // tell sends an edge the revocations that it lacks, and then the state.
 func (n *Node) tell(e *Edge) {
+	if e.speaks < n.Format() {
+		return // the silence makes it connect again, and then it is refused
+	}
 	a := &n.applied
 	for chunk := range slices.Chunk(a.revocations[min(e.revocations, len(a.revocations)):], wire.MaxRevocations) {
 		m := wire.Revoked{List: make([]wire.Revocation, len(chunk))}
@@ -108,7 +121,7 @@ func (n *Node) tell(e *Edge) {
 	}
 	r := n.role()
 	m := wire.State{
-		View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
+		Format: r.format, View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
 	}
 	// A free slot is of no use while the disk is full. An edge would take each

@@ -127,7 +127,7 @@ type link struct {
 
 func (c *cluster) connect(n *Node) *link {
 	l := &link{cluster: c, node: n, answers: map[uint64]wire.Frame{}}
-	l.edge = n.Connect(func(frame []byte) {
+	l.edge, _ = n.Connect(wire.LatestFormat, func(frame []byte) {
 		if err := l.take(frame); err != nil {
 			c.t.Fatal(err)
 		}

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -48,6 +49,10 @@ type Config struct {
 	Limits     broker.Limits // committed if this node is a new cluster's first primary
 	DiskBudget int64
 
+	// Format is the newest cluster format that the node turns to; the latest.
+	Format wire.Format
+	// Wall reads the machine's wall clock; the host's clock, counted from 1970.
+	Wall func() time.Time
 	// EntryBytes of commands make an entry full; 1 MiB, which is the most.
 	EntryBytes int
 	// EdgeQueueBytes from one edge, and four times as much from all, may wait
@@ -62,6 +67,7 @@ func (c Config) withDefaults() Config {
 	// The other half of an entry is room for the verdicts of any earlier one.
 	const maxEntryBytes = vsr.MaxBody / 2
 	c.EntryBytes = min(cmp.Or(c.EntryBytes, maxEntryBytes), maxEntryBytes)
+	c.Format = cmp.Or(c.Format, wire.LatestFormat)
 	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(256<<20, c.DiskBudget/16))
 	return c
@@ -79,6 +85,8 @@ type Node struct {
 	view    vsr.View
 	term    *term // nil unless this node is the primary
 	edges   edges
+	formats formats
+	clocks  [vsr.MaxReplicas]peerClock
 	reads   reads
 	budget  budget
 	counts  Counts
@@ -94,6 +102,9 @@ type Counts struct {
 // New returns a node that starts from what its disk held. Check Err.
 func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New(), witness: config.Witness}}
+	if config.Wall == nil {
+		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
+	}
 	n.applied, n.reads.ahead.disk = n.machine.report(), disk
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
 	n.view, _ = n.vsr.Leading()
@@ -108,6 +119,7 @@ func (n *Node) Tick() {
 	n.vsr.Tick()
 	n.watchDisk()
 	n.giveWay()
+	n.raiseFormat()
 	n.pollReads()
 	n.settle()
 	n.announceRegularly()
@@ -121,6 +133,7 @@ func (n *Node) Step(from int, m vsr.Message) {
 
 // PeerDown says that the connection carrying a peer's beats has closed.
 func (n *Node) PeerDown(peer int) {
+	n.formats.peers[peer], n.clocks[peer] = 0, peerClock{}
 	n.vsr.PeerDown(peer)
 	n.settle()
 }
@@ -149,10 +162,17 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 		return
 	}
 	var report applied
+	var err error
 	o.Host.Run(lane, func() {
-		work()
-		report = n.machine.report()
+		if n.machine.broker.Err() == nil {
+			work()
+		}
+		report, err = n.machine.report(), n.machine.broker.Err()
 	}, func() {
+		if err != nil {
+			n.vsr.Stop(err)
+			return
+		}
 		done()
 		n.absorb(report)
 		n.settle()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -35,6 +36,9 @@ type term struct {
 	spare        []byte
 	changes      []*change // unfinished
 
+	format   wire.Format   // of the next entry
+	heldBack time.Duration // when somebody last lacked a newer one
+
 	verdicts vsr.Op // the log carries those of entries through here
 	full     bool   // as last put in the queue
 
@@ -62,8 +66,9 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now}
+		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: n.Format(), heldBack: now}
 		if !n.applied.Configured {
+			n.term.format = n.config.Format // a new cluster has nothing to roll back to
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
 		} else if n.applied.Limits.KeepBytes != n.config.Limits.KeepBytes {
 			// It goes with the disk budget, which an operator may have changed.
@@ -152,5 +157,8 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		t.lastBytes = len(buf)
 	}
 	n.counts.Entries++
+	if t.format >= wire.Format2 {
+		n.vsr.Mark(uint8(t.format), uint64(max(0, n.Clock().UnixMilli())))
+	}
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

@@ -28,7 +28,7 @@ func (m *machine) accept(client *process, receive func(wire.Frame), closed func(
 	l := &link{w: w, server: m.process, client: client, node: m.node, closed: closed}
 	m.links = append(slices.DeleteFunc(m.links, func(l *link) bool { return l.broken }), l)
 	l.up.put(l.server, 0, func() {
-		l.edge = l.node.Connect(func(frame []byte) {
+		l.edge, _ = l.node.Connect(wire.LatestFormat, func(frame []byte) {
 			if !l.broken {
 				l.down.put(client, w.upTo(w.plan.Peers.Delay), func() {
 					if !l.broken {

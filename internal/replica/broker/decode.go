@@ -3,6 +3,7 @@ package broker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -36,7 +37,9 @@ func (d *Decoder) View() logread.View {
 }
 
 // Time implements logread.Decoder. Entries of format 1 have time 0.
-func (d *Decoder) Time(e *vsr.Entry) (int64, bool) { return 0, e.Kind == vsr.KindBatch }
+func (d *Decoder) Time(e *vsr.Entry) (int64, bool) {
+	return int64(e.Clock) * int64(time.Millisecond), e.Kind == vsr.KindBatch
+}
 
 // Decode implements logread.Decoder.
 func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, carried func(vsr.Op, []byte)) []wire.Record {

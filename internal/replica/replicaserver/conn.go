@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -24,6 +25,7 @@ type conn struct {
 	tls    *tls.Conn
 	socket *socket
 	peer   pki.Identity
+	speaks wire.Format   // the newest format that the peer understands
 	plain  *bufio.Writer // gathers small parts into one record
 }
 
@@ -36,6 +38,7 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
+		c.speaks = wire.FormatSpoken(c.tls.ConnectionState().NegotiatedProtocol)
 		c.peer, err = pki.PeerIdentity(c.tls.ConnectionState())
 	}
 	if err == nil {

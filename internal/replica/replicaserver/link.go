@@ -34,18 +34,22 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	out.sent = replica.Sent
 	relieved := make(chan struct{}, 1)
 	var edge *replica.Edge
+	var err error
 	s.enter(func() {
-		edge = s.node.Connect(func(frame []byte) {
+		edge, err = s.node.Connect(c.speaks, func(frame []byte) {
 			if !s.post(out, frame) {
 				c.close()
 			}
 			signal(relieved)
 		})
 	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.peer.Name, err)
+	}
 	defer s.enter(func() { s.node.Disconnect(edge) })
 
-	err := duplex(out, func() error { return s.readLink(c, edge, relieved) })
-	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded} {
+	err = duplex(out, func() error { return s.readLink(c, edge, relieved) })
+	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded, replica.ErrOldFormat} {
 		if errors.Is(err, fault) {
 			return fmt.Errorf("%s: %w", c.peer.Name, err)
 		}

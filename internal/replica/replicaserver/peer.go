@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -19,9 +20,11 @@ import (
 // connections that it dialled:
 //
 //	dialler:  | version 1 | channel 1 | (length 4 | message)...
-//	listener: | pulse 1 |...
+//	listener: | pulse 8 |...
 //
-// The pulse shows the dialler that the route still works. Without it a healed
+// A pulse is the listener's wall clock, in Unix nanoseconds; from a replica of
+// format 1 it is one zero byte.
+// It shows the dialler that the route still works. Without it a healed
 // partition would wait for TCP's retransmission timer, which grows to minutes.
 const (
 	peerVersion  = 1
@@ -104,18 +107,24 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		dispatch(out)
 		r.out.Store(out)
 		defer r.out.Store(nil)
-		return duplex(out, func() error { return awaitPulses(c) })
+		return duplex(out, func() error { return s.awaitPulses(c, r) })
 	})
 }
 
-func awaitPulses(c *conn) error {
-	var pulses [16]byte
+func (s *server) awaitPulses(c *conn, r *route) error {
+	pulse := make([]byte, 8)
+	if c.speaks < wire.Format2 {
+		pulse = pulse[:1]
+	}
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
 			return err
 		}
-		if _, err := c.Read(pulses[:]); err != nil {
+		if _, err := io.ReadFull(c, pulse); err != nil {
 			return err
+		}
+		if c.speaks >= wire.Format2 && r.channel == vsr.ChannelControl {
+			s.enter(func() { s.node.PeerClock(r.peer, time.Unix(0, int64(binary.LittleEndian.Uint64(pulse)))) })
 		}
 	}
 }
@@ -131,12 +140,15 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 			r.in.close()
 		}
 		r.in = c
+		if r.channel == vsr.ChannelControl {
+			s.node.PeerUp(r.peer, c.speaks)
+		}
 	})
 	if r.out.Load() == nil {
 		signal(r.redial)
 	}
 	s.running.Go(func() {
-		for c.send([]byte{0}) == nil {
+		for c.send(binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))) == nil {
 			select {
 			case <-ctx.Done():
 				return

@@ -125,7 +125,7 @@ func nodeConfig(cfg config.Replica) replica.Config {
 	l := cfg.Limits
 	return replica.Config{
 		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers)},
-		DiskBudget: int64(cfg.DiskBudget),
+		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now,
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
 			KeepBytes: int64(cfg.DiskBudget) / 4,

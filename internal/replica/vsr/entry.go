@@ -49,7 +49,7 @@ var ErrDamaged = errors.New("damaged entry")
 // A Header describes an entry. The zero Header stands before op 1.
 //
 //	| sum 8 | body sum 8 | parent 8 | view 8 | op 8 | commit 8 | time 8 | last 8 |
-//	| numbers 4 | body length 4 | format 1 | kind 1 | zero 6 |
+//	| numbers 4 | body length 4 | format 1 | kind 1 | clock 6 |
 //
 // Little-endian. Sums are XXH3-64, and sum covers the rest of the header.
 type Header struct {
@@ -67,6 +67,10 @@ type Header struct {
 	// Format is the cluster format, which says how the body is read. No entry has
 	// a lower one than the entry before. Seal takes 0 for 1.
 	Format uint8
+	// Clock is the cluster's time when the entry was made, in Unix milliseconds.
+	// Unlike Time it runs on while the cluster is down. It never falls, and it is
+	// 0 in format 1.
+	Clock uint64
 }
 
 // Stamp returns the entry's name.
@@ -86,7 +90,7 @@ func (h *Header) Append(b []byte) []byte {
 		b = le.AppendUint64(b, v)
 	}
 	b = le.AppendUint32(le.AppendUint32(b, h.Numbers), h.Length)
-	return append(b, h.Format, byte(h.Kind), 0, 0, 0, 0, 0, 0)
+	return le.AppendUint64(b, uint64(h.Format)|uint64(h.Kind)<<8|h.Clock<<16)
 }
 
 // DecodeHeader reads and verifies the header at the start of b.
@@ -97,7 +101,8 @@ func DecodeHeader(b []byte) (Header, error) {
 	h := Header{
 		Sum: le.Uint64(b), BodySum: le.Uint64(b[8:]), Parent: le.Uint64(b[16:]), View: View(le.Uint64(b[24:])),
 		Op: Op(le.Uint64(b[32:])), Commit: Op(le.Uint64(b[40:])), Time: time.Duration(le.Uint64(b[48:])),
-		Last: le.Uint64(b[56:]), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]), Format: b[72], Kind: Kind(b[73]),
+		Last: le.Uint64(b[56:]), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]),
+		Format: b[72], Kind: Kind(b[73]), Clock: le.Uint64(b[72:]) >> 16,
 	}
 	switch {
 	case h.Sum != xxh3.Hash(b[8:HeaderSize]):

@@ -16,6 +16,8 @@ type primary struct {
 	opening Op   // the view's first entry
 	open    bool // that entry is applied
 	roster  Roster
+	format  uint8  // from Mark
+	clock   uint64 // from Mark
 	acked   [MaxReplicas]Op
 	stamped time.Duration // when the head was made
 	quorate time.Duration // when a quorum was last in touch
@@ -76,6 +78,13 @@ func (r *Replica) Propose(buf []byte, numbers int, tag any) {
 	r.settle()
 }
 
+// Stop ends the replica's work for a reason of the state machine's, which Err returns.
+func (r *Replica) Stop(err error) { r.stop(err) }
+
+// Mark gives the entries that this view proposes from now on, and all that ever
+// follow them, at least this Header.Format and Header.Clock.
+func (r *Replica) Mark(format uint8, clock uint64) { r.primary.format, r.primary.clock = format, clock }
+
 func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	head := r.log.head()
 	at := min(head.Time+r.now-r.primary.stamped, r.log.header(r.commit).Time+maxTimeLead)
@@ -83,6 +92,7 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	e := Seal(Header{
 		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
 		Last: head.Last + uint64(numbers), Numbers: uint32(numbers), Kind: kind,
+		Format: max(head.Format, r.primary.format), Clock: max(head.Clock, r.primary.clock),
 	}, buf)
 	r.log.push(e, tag)
 	r.spread(e)
