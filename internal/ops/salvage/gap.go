@@ -31,7 +31,7 @@ func seam(head vsr.Header, gap Gap, random uint64) ([]vsr.Entry, error) {
 	add := func(numbers uint32, buf []byte) {
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
-			Last: head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch,
+			Last: head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch, Format: head.Format, Clock: head.Clock,
 		}, buf)
 		entries, head = append(entries, e), e.Header
 	}
