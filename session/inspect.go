@@ -17,9 +17,11 @@ type Counts struct {
 	Rejected        uint64 // conflicts, gaps, stale requests and those of ended sessions
 	Forgotten       uint64 // credentials dropped with their receipts
 	PeakSessions    uint64
+	Yielded         uint64 // yielded sessions whose slot was taken
+	Passed          uint64 // sessions that had no slot, and ended within their command
 }
 
-// fields lists the counts in checkpoint order.
+// fields lists the counts of a version 1 snapshot, in order.
 func (c *Counts) fields() []*uint64 {
 	return []*uint64{
 		&c.Registered, &c.Outdated, &c.Deferred, &c.Closed, &c.TakenOver, &c.Evicted, &c.EndedByOperator,
@@ -32,9 +34,11 @@ type Stats struct {
 	Limits       Limits
 	Counts       Counts
 	Room         Room
-	Sessions     int // live, lapsed ones included
+	Sessions     int // live, lapsed and yielded ones included
 	Lapsed       int
+	Yielded      int
 	Receipts     int // credentials remembered
+	Protected    int // of those, the ones whose receipt cannot be dropped yet
 	Horizon      ID
 	Pressure     bool
 	Frozen       bool
@@ -46,9 +50,9 @@ type Stats struct {
 func (t *Table) Stats() Stats {
 	return Stats{
 		Limits: t.limits, Counts: t.counts, Room: t.Room(),
-		Sessions: t.slots.Len(), Lapsed: t.lapse.count, Receipts: t.history.Len(),
+		Sessions: t.slots.Len(), Lapsed: t.lapse.count, Yielded: t.yielded, Receipts: t.history.Len(), Protected: t.protected,
 		Horizon: t.horizon, Pressure: t.Pressure(), Frozen: t.frozen,
-		TableBytes: t.slots.Bytes() + t.rings.Bytes(), ReceiptBytes: t.history.Bytes(),
+		TableBytes: t.slots.Bytes() + t.rings.Bytes() + t.names.Bytes(), ReceiptBytes: t.history.Bytes() + t.earlier.Bytes(),
 	}
 }
 
@@ -59,6 +63,7 @@ type Record struct {
 	Latest     ID    // its last session to end
 	Horizon    ID
 	Receipts   []Receipt // newest first
+	Replies    []Reply   // to the last requests of Receipts[0], oldest first
 }
 
 // Info describes a live session.
@@ -71,6 +76,7 @@ type Info struct {
 	LastCommit Commit
 	Idle       time.Duration
 	Lapsed     bool
+	Yielded    bool
 	Replies    []Held // oldest first
 }
 
@@ -90,6 +96,7 @@ func (t *Table) Inspect(credential Key) Record {
 			record.Receipts = append(record.Receipts, m.receipt(i))
 		}
 	}
+	record.Replies = t.AppendReplies(nil, credential, m.kept[0].id)
 	r := t.slots.Find(&credential)
 	if r == 0 {
 		return record
@@ -97,7 +104,7 @@ func (t *Table) Inspect(credential Key) Record {
 	s := t.slots.At(r)
 	record.Live = &Info{
 		ID: s.id, Nonce: s.nonce, Window: int(s.window), Watermark: s.watermark, Digest: s.digest,
-		LastCommit: s.lastCommit, Idle: t.idle(s), Lapsed: t.lapsed(r),
+		LastCommit: s.lastCommit, Idle: t.idle(s), Lapsed: !s.yielded && t.lapsed(r), Yielded: s.yielded,
 	}
 	for age := s.replies(); age > 0; age-- {
 		checksum, reply := t.reply(s, age-1)
@@ -106,5 +113,5 @@ func (t *Table) Inspect(credential Key) Record {
 	return record
 }
 
-// Len returns the number of live sessions, lapsed ones included.
+// Len returns the number of live sessions, lapsed and yielded ones included.
 func (t *Table) Len() int { return t.slots.Len() }

@@ -24,18 +24,21 @@ type lapseCount struct {
 // Advance moves the table's time to now, the timestamp of the log entry about
 // to be applied. It ignores a time earlier than the last.
 func (t *Table) Advance(now time.Duration) {
+	t.requireNonePassing()
 	if now > t.logTime {
 		if !t.frozen {
 			t.clock += now - t.logTime
 		}
 		t.logTime = now
 	}
-	for i := 0; i < shedPerAdvance && t.history.Len() > t.limits.Receipts; i++ {
+	t.expireProtection()
+	for i := 0; i < shedPerAdvance && t.overfull(); i++ {
 		t.forgetOldest()
 	}
-	for i := 0; i < shedPerAdvance && t.slots.Len() > t.limits.Slots && t.lapsed(t.slots.Oldest()); i++ {
-		t.end(t.slots.Oldest(), &t.counts.Evicted)
+	for i := 0; i < shedPerAdvance && t.slots.Len() > t.limits.Slots && t.victim() != 0; i++ {
+		t.evict(t.victim())
 	}
+	t.dropEarlier(shedPerAdvance)
 	t.countLapsed(countPerAdvance)
 }
 
@@ -52,8 +55,13 @@ func (t *Table) lapsed(r flat.Ref) bool { return t.idle(t.slots.At(r)) >= t.limi
 
 // renew records activity in r and returns the slot for writing.
 func (t *Table) renew(r flat.Ref) *slot {
-	t.uncount(r)
-	s := t.slots.Use(r)
+	var s *slot
+	if t.slots.At(r).yielded {
+		s = t.slots.SetAside(r)
+	} else {
+		t.uncount(r)
+		s = t.slots.Use(r)
+	}
 	t.stamp(r, s)
 	return s
 }
@@ -61,7 +69,7 @@ func (t *Table) renew(r flat.Ref) *slot {
 // stamp starts the lease of r, which has just become the newest session.
 func (t *Table) stamp(r flat.Ref, s *slot) {
 	s.lastCommit, s.lastUse = t.commit, t.clock
-	if t.lapse.next == 0 {
+	if t.lapse.next == 0 && !s.yielded {
 		t.lapse.next = r
 	}
 	t.fold(uint64(s.id)+uint64(t.clock), uint64(t.commit))
@@ -84,28 +92,31 @@ func (t *Table) countLapsed(limit int) {
 	}
 }
 
+// leased returns the number of sessions that are not yielded, lapsed ones included.
+func (t *Table) leased() int { return t.slots.Len() - t.yielded }
+
 // Pressure reports whether active sessions fill half the table or more. Holders
 // should then be told to finish their requests and close.
-func (t *Table) Pressure() bool { return 2*(t.slots.Len()-t.lapse.count) >= t.limits.Slots }
+func (t *Table) Pressure() bool { return 2*(t.leased()-t.lapse.count) >= t.limits.Slots }
 
 // reservedShare is the part of the table kept for priority credentials.
 const reservedShare = 64
 
-// Room says how many registrations can be admitted. It is advice for whoever
-// lets registrations into the log: Register gives any slot to any credential.
+// Room says how many leases can be granted. It is advice for whoever lets
+// registrations into the log.
 type Room struct {
-	// Available is the free slots plus the lapsed ones. Just after many leases
-	// run out together it is too low, and catches up with each Advance.
+	// Available is the free, the yielded and the lapsed slots. Just after many
+	// leases run out together it is too low, and catches up with each Advance.
 	Available int
-	// Reserved is how many of those to keep for priority credentials: a 64th
-	// of the table once any such credential has registered, and 0 until then.
+	// Reserved is how many of those to keep for priority credentials: a 64th of
+	// the table. Before Upgrade it is 0 until such a credential has registered.
 	Reserved int
 }
 
 // Room returns the room for new sessions.
 func (t *Table) Room() Room {
-	room := Room{Available: max(0, t.limits.Slots-t.slots.Len()+t.lapse.count)}
-	if t.priority {
+	room := Room{Available: max(0, t.limits.Slots-t.leased()+t.lapse.count)}
+	if t.priority || t.upgraded {
 		room.Reserved = min(room.Available, t.limits.Slots/reservedShare)
 	}
 	return room

@@ -52,7 +52,8 @@ func (t *Table) Limits() Limits { return t.limits }
 //
 // Lowering Slots evicts no active session. The table admits no new credential
 // until it is back within the limit, as sessions close or their leases run out.
-// Receipts over a lowered limit are dropped over the next calls to Advance.
+// Yielded sessions and receipts over a lowered limit are dropped over the next
+// calls to Advance; a protected receipt only once its protection has ended.
 func (t *Table) SetLimits(limits Limits) error {
 	if err := limits.Validate(); err != nil {
 		return err

@@ -13,9 +13,15 @@ type model struct {
 	limits  session.Limits
 	clock   time.Duration
 	live    map[session.Key]*modelSession
-	known   []*modelCredential // by when a session last ended
+	known   []*modelCredential // by when a session last ended, or protection began or ended
 	horizon session.ID
-	all     []*modelSession // the truth, against which receipts are checked
+
+	upgraded bool
+	deep     []*modelCredential // those that keep more than one reply, oldest first
+	passing  *modelSession      // has no slot
+	toPass   int                // requests until it ends
+
+	all []*modelSession // the truth, against which receipts are checked
 }
 
 type modelSession struct {
@@ -26,12 +32,16 @@ type modelSession struct {
 	ran        []session.Held
 	lastUse    time.Duration
 	lastCommit session.Commit
+	yielded    bool
 }
 
 type modelCredential struct {
 	key             session.Key
 	latest, horizon session.ID
 	receipts        []*modelSession // oldest first
+	protected       bool
+	asked           time.Duration // while protected
+	replies         int           // of the newest receipt
 }
 
 func (s *modelSession) receipt() session.Receipt {
@@ -57,48 +67,125 @@ func (m *model) credential(key session.Key) *modelCredential {
 	return &modelCredential{key: key, horizon: m.horizon}
 }
 
-func (m *model) end(s *modelSession) {
+func without(list []*modelCredential, c *modelCredential) []*modelCredential {
+	return slices.DeleteFunc(list, func(other *modelCredential) bool { return other == c })
+}
+
+// end ends a session. waiting says that its client may still want replies, and
+// protect that its credential has not gone on without them.
+func (m *model) end(s *modelSession, waiting, protect bool) {
 	delete(m.live, s.key)
 	c := m.credential(s.key)
 	c.latest = s.id
 	if len(s.ran) > 0 {
 		c.receipts = append(c.receipts, s)
+		c.protected, c.asked = protect && s.yielded, s.lastUse
+		m.keep(c, 0)
+		if m.upgraded && waiting && (c.protected || m.hasDeepRoom()) {
+			m.keep(c, min(len(s.ran), s.window))
+		} else if m.upgraded && waiting {
+			m.keep(c, 1)
+		}
 	}
 	if len(c.receipts) > 2 {
 		c.horizon, c.receipts = max(c.horizon, c.receipts[0].id), c.receipts[1:]
 	}
-	m.known = append(slices.DeleteFunc(m.known, func(other *modelCredential) bool { return other == c }), c)
-	m.forget()
+	added := !slices.Contains(m.known, c)
+	m.known = append(without(m.known, c), c)
+	if added {
+		m.forget(1)
+	}
+	m.makeDeepRoom(1)
 }
 
-func (m *model) forget() {
-	for len(m.known) > m.limits.Receipts {
-		m.horizon, m.known = max(m.horizon, m.known[0].latest), m.known[1:]
+func (m *model) keep(c *modelCredential, replies int) {
+	if c.replies, m.deep = replies, without(m.deep, c); replies > 1 {
+		m.deep = append(m.deep, c)
 	}
 }
 
-func (m *model) oldest() (oldest *modelSession) {
-	for _, s := range m.live {
-		if oldest == nil || s.lastCommit < oldest.lastCommit {
-			oldest = s
+func (m *model) hasDeepRoom() bool { return 4*len(m.deep) < m.limits.Receipts }
+
+func (m *model) makeDeepRoom(limit int) {
+	for ; limit > 0 && len(m.deep) > 0 && !m.hasDeepRoom() && !m.deep[0].protected; limit-- {
+		m.keep(m.deep[0], 1)
+	}
+}
+
+func (m *model) forget(limit int) {
+	for _, c := range slices.Clone(m.known) {
+		if limit > 0 && len(m.known) > m.limits.Receipts && !c.protected {
+			m.keep(c, 0)
+			m.horizon, m.known, limit = max(m.horizon, c.latest), without(m.known, c), limit-1
 		}
 	}
-	return oldest
 }
 
-func (m *model) lapsed(s *modelSession) bool { return m.clock-s.lastUse >= m.limits.Lease }
+func (m *model) release(c *modelCredential, finished bool) {
+	if c.protected {
+		c.protected, m.known = false, append(without(m.known, c), c)
+	}
+	if finished {
+		m.keep(c, 0)
+	}
+}
+
+// newest returns the session of c's newest receipt, or an empty one.
+func (c *modelCredential) newest() *modelSession {
+	if len(c.receipts) == 0 {
+		return &modelSession{nonce: session.Nonce{255}}
+	}
+	return c.receipts[len(c.receipts)-1]
+}
+
+func (m *model) askAfter(key session.Key, id session.ID) {
+	if c := m.credential(key); c.protected && c.newest().id == id {
+		c.asked, m.known = m.clock, append(without(m.known, c), c)
+		m.keep(c, c.replies)
+	}
+}
+
+// oldest returns the longest idle of the yielded sessions, or of the others, and how many there are.
+func (m *model) oldest(yielded bool) (oldest *modelSession, count int) {
+	for _, s := range m.live {
+		if s.yielded == yielded {
+			if count++; oldest == nil || s.lastCommit < oldest.lastCommit {
+				oldest = s
+			}
+		}
+	}
+	return oldest, count
+}
+
+func (m *model) lapsed(s *modelSession) bool {
+	return s != nil && !s.yielded && m.clock-s.lastUse >= m.limits.Lease
+}
+
+func (m *model) victim() *modelSession {
+	s, _ := m.oldest(false)
+	if !m.lapsed(s) {
+		s, _ = m.oldest(true)
+	}
+	return s
+}
 
 func (m *model) advance(by time.Duration) {
 	m.clock += by
-	m.forget()
-	for len(m.live) > m.limits.Slots && m.lapsed(m.oldest()) {
-		m.end(m.oldest())
+	for _, c := range slices.Clone(m.known) {
+		if c.protected && m.clock-c.asked < m.limits.Lease {
+			break
+		}
+		m.release(c, false)
 	}
+	m.forget(len(m.known))
+	for len(m.live) > m.limits.Slots && m.victim() != nil {
+		m.end(m.victim(), true, true)
+	}
+	m.makeDeepRoom(len(m.deep))
 }
 
 func (m *model) register(at session.Commit, r session.Registration) session.Admission {
 	s, c := m.live[r.Credential], m.credential(r.Credential)
-	decision := session.Opened
 	switch since := session.ID(r.Since); {
 	case r.Window < 1 || r.Window > 16:
 		return session.Admission{Decision: session.BadWindow}
@@ -106,31 +193,101 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 		return session.Admission{Decision: session.SinceAhead}
 	case s != nil && s.nonce == r.Nonce:
 		s.lastUse, s.lastCommit = m.clock, at
-		return session.Admission{Decision: session.Resumed, Session: s.id, Window: s.window}
+		return session.Admission{Decision: session.Resumed, Session: s.id, Window: s.window, Yielded: s.yielded}
 	case since < c.latest || since < c.horizon || s != nil && since < s.id:
 		a := session.Admission{Decision: session.Outdated, Receipt: session.Receipt{Known: since >= c.horizon}}
 		for _, old := range c.receipts {
 			if old.nonce == r.Nonce {
 				a.Receipt = old.receipt()
+				m.askAfter(r.Credential, old.id)
 			}
 		}
 		return a
-	case s != nil:
-		if idle := m.clock - s.lastUse; r.Finished != s.nonce && len(s.ran) > 0 && idle < 5*time.Second {
-			return session.Admission{Decision: session.Busy, RetryAfter: 5*time.Second - idle}
-		}
-		decision = session.TookOver
-		m.end(s)
-	case len(m.live) >= m.limits.Slots:
-		victim := m.oldest()
-		if !m.lapsed(victim) || len(m.live) > m.limits.Slots {
-			return session.Admission{Decision: session.Full, RetryAfter: max(time.Millisecond, victim.lastUse+m.limits.Lease-m.clock)}
-		}
-		m.end(victim)
+	case s != nil && r.Finished != s.nonce && len(s.ran) > 0 && m.clock-s.lastUse < 5*time.Second:
+		return session.Admission{Decision: session.Busy, RetryAfter: s.lastUse + 5*time.Second - m.clock}
+	case c.protected && r.Finished != c.newest().nonce && m.clock-c.asked < 5*time.Second:
+		return session.Admission{Decision: session.Busy, RetryAfter: c.asked + 5*time.Second - m.clock}
 	}
-	s = &modelSession{key: r.Credential, nonce: r.Nonce, id: session.ID(at), window: r.Window, lastUse: m.clock, lastCommit: at}
-	m.live[s.key], m.all = s, append(m.all, s)
-	return session.Admission{Decision: decision, Session: s.id, Window: s.window}
+
+	a, victim := m.place(r)
+	if a.Decision == session.Full || a.Decision == session.NeedsFirst {
+		return a
+	}
+	m.release(c, r.Finished == c.newest().nonce)
+	if s != nil {
+		m.end(s, r.Finished != s.nonce, false)
+	}
+	if victim != nil {
+		m.end(victim, true, true)
+	}
+	a.Session, a.Window = session.ID(at), r.Window
+	if s != nil && a.Decision == session.Opened {
+		a.Decision = session.TookOver
+	}
+	s = &modelSession{key: r.Credential, nonce: r.Nonce, id: a.Session, window: r.Window, lastUse: m.clock, lastCommit: at, yielded: a.Yielded}
+	if m.all = append(m.all, s); a.Decision != session.Passing {
+		m.live[s.key] = s
+		return a
+	}
+	s.yielded, m.passing, m.toPass = true, s, a.Requests+1
+	m.passed()
+	return a
+}
+
+func (m *model) passed() {
+	if m.toPass--; m.toPass == 0 {
+		m.end(m.passing, true, true)
+		m.passing = nil
+	}
+}
+
+// place is the last rule of registration: it finds a slot, and whose it was.
+func (m *model) place(r session.Registration) (_ session.Admission, victim *modelSession) {
+	promises := 0
+	for _, c := range m.known {
+		if c.protected && c.key != r.Credential {
+			promises++
+		}
+	}
+	for _, s := range m.live {
+		if s.yielded && s.key != r.Credential {
+			promises++
+		}
+	}
+	lease, victim := m.lease(r)
+	_, leased := m.oldest(false)
+	keepsAll := r.Window == 1 || m.hasDeepRoom()
+	switch {
+	case !m.upgraded || r.Tenure == session.Lease || promises >= m.limits.Receipts:
+		return lease, victim
+	case r.Tenure == session.LeaseOrYield && lease.Decision != session.Full && (2*leased < m.limits.Slots || !keepsAll):
+		return lease, victim
+	case keepsAll && (m.live[r.Credential] != nil || len(m.live) < m.limits.Slots):
+		return session.Admission{Decision: session.Opened, Yielded: true}, nil
+	case keepsAll && len(m.live) == m.limits.Slots && m.victim() != nil:
+		return session.Admission{Decision: session.Opened, Yielded: true}, m.victim()
+	case r.Requests > 0 && r.First != 1:
+		return session.Admission{Decision: session.NeedsFirst}, nil
+	case keepsAll:
+		return session.Admission{Decision: session.Passing, Requests: r.Requests}, nil
+	default:
+		return session.Admission{Decision: session.Passing, Requests: min(r.Requests, 1)}, nil
+	}
+}
+
+// lease leaves out the reserve, which a table of under 64 slots does not have.
+func (m *model) lease(r session.Registration) (_ session.Admission, victim *modelSession) {
+	own := m.live[r.Credential]
+	oldest, leased := m.oldest(false)
+	switch {
+	case own != nil && (!own.yielded || leased < m.limits.Slots) || own == nil && len(m.live) < m.limits.Slots:
+		return session.Admission{Decision: session.Opened}, nil
+	case len(m.live) == m.limits.Slots && m.victim() != nil:
+		return session.Admission{Decision: session.Opened}, m.victim()
+	case oldest == nil:
+		return session.Admission{Decision: session.Full, RetryAfter: time.Millisecond}, nil
+	}
+	return session.Admission{Decision: session.Full, RetryAfter: max(time.Millisecond, oldest.lastUse+m.limits.Lease-m.clock)}, nil
 }
 
 // use returns session id, renewed, or nil if it is not live.
@@ -145,7 +302,12 @@ func (m *model) use(at session.Commit, key session.Key, id session.ID) *modelSes
 
 func (m *model) request(r session.Request, reply session.Reply) session.Answer {
 	s := m.use(reply.Commit, r.Credential, r.Session)
+	if m.passing != nil {
+		s = m.passing
+		defer m.passed()
+	}
 	if s == nil {
+		m.askAfter(r.Credential, r.Session)
 		return session.Answer{Verdict: session.Ended}
 	}
 	n, a := int(r.Number), len(s.ran)
@@ -175,4 +337,19 @@ func (m *model) receiptOf(s *modelSession) session.Receipt {
 		return s.receipt()
 	}
 	return session.Receipt{Known: s.id > c.horizon}
+}
+
+// repliesOf returns the replies that the receipt of s keeps.
+func (m *model) repliesOf(s *modelSession) []session.Reply {
+	if c := m.credential(s.key); c.newest() == s {
+		return s.lastReplies(c.replies)
+	}
+	return nil
+}
+
+func (s *modelSession) lastReplies(n int) (replies []session.Reply) {
+	for _, h := range s.ran[max(0, len(s.ran)-n):] {
+		replies = append(replies, h.Reply)
+	}
+	return replies
 }

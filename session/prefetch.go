@@ -31,14 +31,18 @@ func (t *Table) Prefetch() {
 	u := &t.upcoming
 	p, registering, closing := &u.prefetcher, u.hashes[WillRegister], u.hashes[WillClose]
 	if t.slots.Len() >= t.limits.Slots {
-		closing = t.slots.AppendOldest(closing, len(registering))
+		next := t.slots.Oldest()
+		if next == 0 || !t.lapsed(next) {
+			next = t.slots.OldestAside()
+		}
+		closing = t.slots.AppendFrom(closing, next, len(registering))
 	}
 	if t.history.Len() >= t.limits.Receipts {
-		u.victims = t.history.AppendOldest(u.victims[:0], len(closing))
+		u.victims = t.history.AppendFrom(u.victims[:0], t.history.Oldest(), len(closing))
 		t.history.Prefetch(p, u.victims, false)
 	}
 	t.slots.Prefetch(p, registering, false)
-	t.history.Prefetch(p, registering, false)
+	t.history.Prefetch(p, registering, t.protected > 0)
 	t.slots.Prefetch(p, u.hashes[WillRequest], true)
 	t.slots.Prefetch(p, closing, true)
 	t.history.Prefetch(p, closing, true)

@@ -3,6 +3,7 @@ package session_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -50,10 +51,17 @@ type trial struct {
 	frozen bool
 	sent   []session.Registration // any may arrive again, however late
 	dead   map[session.Nonce]bool // has had a session, or was told that it never will
+	// owed has, by credential, the yielded session whose client may still ask for its replies, and when it last did.
+	owed map[session.Key]debt
 
 	held      *session.Snapshot // taken some steps ago
 	heldBytes []byte
 	seen      map[string]int
+}
+
+type debt struct {
+	*modelSession
+	asked time.Duration
 }
 
 func equal[T comparable](t *rapid.T, what string, got, want T) {
@@ -75,9 +83,10 @@ func (x *trial) register(t *rapid.T) {
 		Credential: drawKey(t), Nonce: session.Nonce{1, byte(len(x.sent)), byte(len(x.sent) >> 8)},
 		Since:  x.commit + 1 - min(x.commit+1, rapid.SampledFrom([]session.Commit{1, 1, 1, 1, 2, 5, 20, 0}).Draw(t, "lag")),
 		Window: rapid.SampledFrom([]int{1, 2, 3, 16, 16, 16, 0, 17}).Draw(t, "window"),
+		Tenure: rapid.SampledFrom([]session.Tenure{session.Lease, session.Yield, session.Yield, session.LeaseOrYield}).Draw(t, "tenure"),
 	}
-	if s := x.model.live[r.Credential]; s != nil && rapid.Bool().Draw(t, "finished") {
-		r.Finished = s.nonce
+	if rapid.Bool().Draw(t, "finished") {
+		r.Finished = cmp.Or(x.model.live[r.Credential], x.model.credential(r.Credential).newest()).nonce
 	}
 	x.sent = append(x.sent, r)
 	x.deliver(t, r)
@@ -92,6 +101,7 @@ func (x *trial) registerAgain(t *rapid.T) {
 
 func (x *trial) deliver(t *rapid.T, r session.Registration) {
 	at := x.next()
+	r.First, r.Requests = rapid.SampledFrom([]session.RequestNum{1, 1, 1, 2}).Draw(t, "first"), rapid.IntRange(0, 4).Draw(t, "riding")
 	want := x.model.register(at, r)
 	for _, table := range x.tables {
 		equal(t, "peek", table.PeekRegister(at-1, r).Decision, want.Decision)
@@ -100,9 +110,18 @@ func (x *trial) deliver(t *rapid.T, r session.Registration) {
 	x.seen[fmt.Sprint("decision ", want.Decision)]++
 
 	switch want.Decision {
-	case session.Opened, session.TookOver:
+	case session.Opened, session.TookOver, session.Passing:
 		equal(t, "a second life for a nonce", x.dead[r.Nonce], false)
 		x.dead[r.Nonce] = true
+		delete(x.owed, r.Credential)
+		s := x.model.all[len(x.model.all)-1]
+		if s.yielded {
+			equal(t, "a lease was yielded", r.Tenure == session.Lease, false)
+			x.owed[s.key] = debt{s, s.lastUse}
+		}
+		if want.Decision == session.Passing {
+			x.send(t, s.key, s.id, 1, r.Requests)
+		}
 	case session.Outdated:
 		x.dead[r.Nonce] = true
 		truth := session.Receipt{Known: true}
@@ -132,9 +151,17 @@ func (x *trial) drawSession(t *rapid.T) (session.Key, *modelSession) {
 func (x *trial) requests(t *rapid.T) {
 	key, s := x.drawSession(t)
 	first := max(0, len(s.ran)+rapid.SampledFrom([]int{1, 1, 1, 0, -1, -2, -15, -16, 2}).Draw(t, "from"))
+	x.send(t, key, s.id, first, rapid.IntRange(1, 20).Draw(t, "count"))
+}
+
+func (x *trial) send(t *rapid.T, key session.Key, id session.ID, first, count int) {
+	if d := x.owed[key]; count > 0 && d.modelSession != nil && d.id == id {
+		x.owed[key] = debt{d.modelSession, x.model.clock}
+	}
 	checksum, refusals := rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "content"), rapid.Uint32().Draw(t, "refusals")
-	for i := range rapid.IntRange(1, 20).Draw(t, "count") {
-		r := session.Request{Credential: key, Session: s.id, Number: session.RequestNum(first + i), Checksum: session.Checksum((first+i)*2 + checksum)}
+	for i := range count {
+		passing := x.model.passing != nil
+		r := session.Request{Credential: key, Session: id, Number: session.RequestNum(first + i), Checksum: session.Checksum((first+i)*2 + checksum)}
 		reply := session.Reply{Commit: x.next(), Value: uint64(x.commit) * 3, Refused: refusals>>i&1 == 1}
 		want := x.model.request(r, reply)
 		for _, table := range x.tables {
@@ -142,7 +169,9 @@ func (x *trial) requests(t *rapid.T) {
 			if want.Verdict == session.Applied || want.Verdict == session.Gap {
 				peeked = session.Answer{Verdict: session.Undecided}
 			}
-			equal(t, "peek", table.Peek(x.commit-1, r), peeked)
+			if !passing {
+				equal(t, "peek", table.Peek(x.commit-1, r), peeked)
+			}
 			ran := false
 			equal(t, "request", table.Request(x.commit, r, func() (uint64, bool) {
 				ran = true
@@ -156,14 +185,31 @@ func (x *trial) requests(t *rapid.T) {
 
 func (x *trial) keepAliveOrClose(t *rapid.T) {
 	key, s := x.drawSession(t)
-	live := x.model.use(x.next(), key, s.id) != nil
+	at, live := x.next(), x.model.live[key] == s
 	which := rapid.IntRange(0, 2).Draw(t, "keep alive, close or end")
 	for _, table := range x.tables {
 		do := []func(session.Commit, session.Key, session.ID) bool{table.KeepAlive, table.Close, table.End}[which]
 		equal(t, "live", do(x.commit, key, s.id), live)
 	}
-	if live && which > 0 {
-		x.model.end(s)
+	switch c := x.model.credential(key); {
+	case live && which == 0:
+		x.model.use(at, key, s.id)
+	case live:
+		x.model.end(s, which == 2, which == 2)
+	case which == 0:
+		x.model.askAfter(key, s.id)
+	case which == 1 && c.newest() == s:
+		x.model.release(c, true)
+	}
+	if which == 1 && x.owed[key].modelSession == s {
+		delete(x.owed, key)
+	}
+}
+
+func (x *trial) upgrade() {
+	x.model.upgraded = true
+	for _, table := range x.tables {
+		table.Upgrade()
 	}
 }
 
@@ -211,6 +257,8 @@ func (x *trial) restart(t *rapid.T) {
 
 func (x *trial) check(t *rapid.T) {
 	m, lapsed := &x.model, 0
+	_, leased := m.oldest(false)
+	x.checkDebts(t)
 	for _, s := range m.live {
 		if m.lapsed(s) {
 			lapsed++
@@ -220,8 +268,8 @@ func (x *trial) check(t *rapid.T) {
 		stats := table.Stats()
 		equal(t, "sessions, lapsed, receipts", [3]int{stats.Sessions, stats.Lapsed, stats.Receipts}, [3]int{len(m.live), lapsed, len(m.known)})
 		equal(t, "horizon", stats.Horizon, m.horizon)
-		equal(t, "room", stats.Room.Available, max(0, m.limits.Slots-len(m.live)+lapsed))
-		equal(t, "pressure", stats.Pressure, 2*(len(m.live)-lapsed) >= m.limits.Slots)
+		equal(t, "room", stats.Room.Available, max(0, m.limits.Slots-leased+lapsed))
+		equal(t, "pressure", stats.Pressure, 2*(leased-lapsed) >= m.limits.Slots)
 		equal(t, "digest", table.Digest(), x.tables[0].Digest())
 		for _, s := range m.all {
 			got := table.Receipt(x.commit, s.key, s.id)
@@ -233,9 +281,29 @@ func (x *trial) check(t *rapid.T) {
 				continue
 			}
 			equal(t, "receipt", got, m.receiptOf(s))
+			if kept := table.AppendReplies(nil, s.key, s.id); !slices.Equal(kept, m.repliesOf(s)) {
+				t.Fatalf("the receipt keeps %v, want %v", kept, m.repliesOf(s))
+			}
 			if got.Known {
 				equal(t, "a receipt against the truth", got, s.receipt())
 			}
+		}
+	}
+}
+
+// checkDebts holds the table to what yield promises, without asking the model:
+// for a lease after a client last asked, it can have every reply of its window.
+func (x *trial) checkDebts(t *rapid.T) {
+	for key, d := range x.owed {
+		switch table := x.tables[1]; {
+		case x.model.clock-d.asked >= x.model.limits.Lease:
+			delete(x.owed, key)
+		case table.Live(key) != d.id && len(d.ran) > 0:
+			equal(t, "a protected receipt", table.Receipt(x.commit, key, d.id), d.receipt())
+			if kept := table.AppendReplies(nil, key, d.id); !slices.Equal(kept, d.lastReplies(d.window)) {
+				t.Fatalf("a protected receipt keeps %v of %v", kept, d.ran)
+			}
+			x.seen["a protected receipt"]++
 		}
 	}
 }
@@ -246,10 +314,14 @@ func TestAgainstModel(t *testing.T) {
 	seen := map[string]int{}
 	for _, receipts := range []int{0, 2, 8} {
 		t.Run(fmt.Sprint("receipts up to ", receipts), rapid.MakeCheck(func(t *rapid.T) {
-			x := &trial{dead: map[session.Nonce]bool{}, seen: seen}
+			x := &trial{dead: map[session.Nonce]bool{}, owed: map[session.Key]debt{}, seen: seen}
 			x.model = model{limits: x.drawLimits(t, receipts), live: map[session.Key]*modelSession{}}
 			x.tables = [2]*session.Table{newTable(t, x.model.limits), newTable(t, x.model.limits)}
-			for range 4 {
+			upgradeAt := rapid.IntRange(0, 4).Draw(t, "upgrade")
+			for round := range 6 {
+				if round == upgradeAt {
+					x.upgrade()
+				}
 				t.Repeat(map[string]func(*rapid.T){
 					"register": x.register, "register more": x.register, "register again": x.registerAgain,
 					"requests": x.requests, "more requests": x.requests, "keep alive or close": x.keepAliveOrClose,
@@ -260,8 +332,8 @@ func TestAgainstModel(t *testing.T) {
 		}))
 	}
 	t.Log(seen)
-	// 8 decisions, 7 verdicts, and an outdated nonce known or not to have run or not.
-	if len(seen) != 8+7+4 {
+	// 10 decisions, 7 verdicts, an outdated nonce known or not to have run or not, and protection.
+	if len(seen) != 10+7+4+1 {
 		t.Error("some outcomes never occurred")
 	}
 }

@@ -1,5 +1,11 @@
 package session
 
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
+
 // Digest summarises the checksums of a session's requests 1 to n, in order.
 // The digest of no requests is 0.
 type Digest uint64
@@ -30,6 +36,12 @@ type memory struct {
 	horizon ID      // above this, every ended session that ran anything is in kept
 	kept    [2]stub // newest first; id is 0 where there is none
 	refused [2]uint16
+
+	// Of kept[0].
+	replies   uint8 // how many it keeps: the last is here, and any others in Table.earlier
+	protected bool  // it is not forgotten, nor are its replies
+	last      outcome
+	lastUse   time.Duration // while it is protected
 }
 
 // stub is a stored receipt, less the bits in memory.refused, which pack better there.
@@ -68,44 +80,69 @@ func (t *Table) Receipt(applied Commit, credential Key, id ID) Receipt {
 			return m.receipt(i)
 		}
 	}
+	if t.upgraded && id > m.latest {
+		return Receipt{} // the credential never had it, so it may be a session under another log
+	}
 	return Receipt{Known: id > m.horizon}
 }
 
 // recall returns the memory of a credential, which for one that is not
 // remembered holds only the table's horizon. It is valid until the next call.
-func (t *Table) recall(credential *Key) *memory {
-	if r := t.history.Find(credential); r != 0 {
+func (t *Table) recall(credential *Key) *memory { return t.memoryAt(t.history.Find(credential)) }
+
+func (t *Table) memoryAt(r flat.Ref) *memory {
+	if r != 0 {
 		return t.history.At(r)
 	}
 	t.stranger.horizon = t.horizon
 	return &t.stranger
 }
 
-// remember records that s, the session of credential, is ending.
-func (t *Table) remember(credential *Key, s *slot) {
-	var m *memory
+// remember records that s, the session of credential, is ending, and frees its
+// ring. The credential has no protected receipt: opening s released any.
+func (t *Table) remember(credential *Key, s *slot, how ending) {
+	protect := s.yielded && s.watermark > 0 && how == displaced
 	r := t.history.Find(credential)
-	if r != 0 {
-		m = t.history.Use(r)
-	} else {
-		_, m = t.history.Add(credential)
+	added := r == 0
+	if added {
+		var m *memory
+		r, m = t.history.Add(credential)
 		m.horizon = t.horizon
+	}
+	var m *memory
+	if protect {
+		m = t.protect(r, s.lastUse)
+	} else {
+		m = t.history.Use(r)
 	}
 	m.latest = s.id
 	if s.watermark > 0 {
 		m.horizon = max(m.horizon, m.kept[1].id)
 		m.kept = [2]stub{{s.nonce, s.id, s.watermark, s.digest}, m.kept[0]}
 		m.refused = [2]uint16{s.refused, m.refused[0]}
+		t.dropReplies(credential, m)
+		if t.upgraded && how != finished {
+			t.keepReplies(credential, m, s)
+		}
+	}
+	if s.ring != 0 {
+		t.rings.Free(s.ring)
 	}
 	t.fold(uint64(m.horizon)+uint64(m.kept[0].digest)+uint64(m.kept[1].digest), uint64(s.id))
-	if r == 0 && t.history.Len() > t.limits.Receipts {
+	if added && t.overfull() {
 		t.forgetOldest()
 	}
+	t.dropEarlier(1)
 }
+
+// overfull reports whether a credential has to be forgotten, and one may be.
+func (t *Table) overfull() bool { return t.history.Len() > max(t.limits.Receipts, t.protected) }
 
 func (t *Table) forgetOldest() {
 	r := t.history.Oldest()
-	t.horizon = max(t.horizon, t.history.At(r).latest)
+	credential, m := t.history.Key(r), t.history.Edit(r)
+	t.horizon = max(t.horizon, m.latest)
+	t.dropReplies(&credential, m)
 	t.history.Remove(r)
 	t.counts.Forgotten++
 	t.fold(uint64(t.horizon), t.counts.Forgotten)

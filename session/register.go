@@ -6,7 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 )
 
-// Registration asks for a session. Nonce and Since stay fixed across retries.
+// Registration asks for a session. Nonce, Since, Window and Tenure stay fixed across retries.
 type Registration struct {
 	Credential Key
 	Nonce      Nonce
@@ -14,6 +14,12 @@ type Registration struct {
 	Window     int    // replies to keep, 1 to MaxWindow
 	Finished   Nonce  // if not zero, a session that the client has finished with
 	Priority   bool   // the credential carries control traffic; see Room
+	Tenure     Tenure
+
+	// The requests that follow the registration in its command: Requests of them,
+	// numbered from First. They matter only to a session that gets no slot.
+	First    RequestNum
+	Requests int
 }
 
 // Decision is the outcome of a registration.
@@ -21,7 +27,7 @@ type Decision uint8
 
 const (
 	_ Decision = iota
-	// Opened: a new session took a free or lapsed slot.
+	// Opened: a new session took a free, lapsed or yielded slot.
 	Opened
 	// TookOver: a new session replaced the credential's previous one.
 	TookOver
@@ -37,41 +43,75 @@ const (
 	SinceAhead
 	// BadWindow: Window is out of range.
 	BadWindow
+	// Passing: a new session has no slot. It ends with the last of
+	// Admission.Requests calls to Request, which must come next.
+	Passing
+	// NeedsFirst: the session would be Passing, and request 1 is missing. Nothing opened.
+	NeedsFirst
 )
 
 // Admission answers a Registration.
 type Admission struct {
 	Decision   Decision
-	Session    ID            // Opened, TookOver, Resumed
-	Window     int           // Opened, TookOver, Resumed
+	Session    ID            // Opened, TookOver, Resumed, Passing
+	Window     int           // Opened, TookOver, Resumed, Passing
+	Yielded    bool          // Opened, TookOver, Resumed: it ends whenever its slot is wanted
+	Requests   int           // Passing: how many of the registration's requests it takes
 	Receipt    Receipt       // Outdated: what ran under this nonce
 	RetryAfter time.Duration // Busy, Full: when the session in the way could be displaced
 }
 
+// occupants are the records that a registration bears on. Any may be 0.
+type occupants struct {
+	own    flat.Ref // in slots: the credential's live session
+	victim flat.Ref // in slots: another's session, which must make room
+	memory flat.Ref // in history: the credential's
+}
+
 // Register decides a committed registration.
 func (t *Table) Register(at Commit, r Registration) Admission {
-	t.begin(at)
-	a, occupant := t.decide(at-1, &r)
+	t.beginOther(at)
+	a, o := t.decide(at-1, &r)
 	t.fold(uint64(a.Decision), uint64(at))
 	t.priority = t.priority || r.Priority
 	switch a.Decision {
 	case Resumed:
-		t.renew(occupant)
-	case TookOver:
-		t.end(occupant, &t.counts.TakenOver)
-		a.Session = t.open(&r)
-	case Opened:
-		if occupant != 0 {
-			t.end(occupant, &t.counts.Evicted)
-		}
-		a.Session = t.open(&r)
+		t.renew(o.own)
+	case Opened, TookOver:
+		t.makeRoom(&r, o)
+		a.Session = t.open(&r, a.Yielded)
+	case Passing:
+		t.makeRoom(&r, o)
+		a.Session = t.pass(&r, a.Requests)
 	case Outdated:
+		t.askedAfter(&r.Credential, a.Receipt.Session)
 		t.counts.Outdated++
 	case Busy, Full:
 		t.counts.Deferred++
-	case SinceAhead, BadWindow:
+	case SinceAhead, BadWindow, NeedsFirst:
 	}
 	return a
+}
+
+// makeRoom ends what the credential had before, and any session in the way.
+func (t *Table) makeRoom(r *Registration, o occupants) {
+	if o.memory != 0 {
+		t.release(o.memory, r.finishes(&t.history.At(o.memory).kept[0].nonce))
+	}
+	if o.own != 0 {
+		how := superseded
+		if r.finishes(&t.slots.At(o.own).nonce) {
+			how = finished
+		}
+		t.end(o.own, how, &t.counts.TakenOver)
+	}
+	if o.victim != 0 {
+		t.evict(o.victim)
+	}
+}
+
+func (r *Registration) finishes(nonce *Nonce) bool {
+	return r.Finished == *nonce && r.Finished != Nonce{}
 }
 
 // PeekRegister returns what Register would decide after commit number applied,
@@ -84,52 +124,110 @@ func (t *Table) PeekRegister(applied Commit, r Registration) Admission {
 	return a
 }
 
-// decide applies the registration rules in order. It also returns the slot to
-// be resumed or emptied, if any.
-func (t *Table) decide(committed Commit, r *Registration) (Admission, flat.Ref) {
+// decide applies the registration rules in order.
+func (t *Table) decide(committed Commit, r *Registration) (Admission, occupants) {
 	switch {
 	case r.Window < 1 || r.Window > MaxWindow:
-		return Admission{Decision: BadWindow}, 0
+		return Admission{Decision: BadWindow}, occupants{}
 	case r.Since > committed:
-		return Admission{Decision: SinceAhead}, 0
+		return Admission{Decision: SinceAhead}, occupants{}
 	}
 
-	live := t.slots.Find(&r.Credential)
+	o := occupants{own: t.slots.Find(&r.Credential)}
 	var s *slot
-	if live != 0 {
-		if s = t.slots.At(live); s.nonce == r.Nonce {
-			return Admission{Decision: Resumed, Session: s.id, Window: int(s.window)}, live
+	if o.own != 0 {
+		if s = t.slots.At(o.own); s.nonce == r.Nonce {
+			return Admission{Decision: Resumed, Session: s.id, Window: int(s.window), Yielded: s.yielded}, o
 		}
 	}
 
 	// This bound never falls, so a late copy of a registration can neither
 	// displace a newer session nor revive its own.
-	m := t.recall(&r.Credential)
+	o.memory = t.history.Find(&r.Credential)
+	m := t.memoryAt(o.memory)
 	if since := ID(r.Since); since < max(m.latest, m.horizon) || s != nil && since < s.id {
-		return Admission{Decision: Outdated, Receipt: m.byNonce(r.Nonce, r.Since)}, 0
+		return Admission{Decision: Outdated, Receipt: m.byNonce(r.Nonce, r.Since)}, o
 	}
 
-	if s != nil {
-		finished := r.Finished != Nonce{} && r.Finished == s.nonce
-		if finished || s.watermark == 0 || t.idle(s) >= TakeoverIdle {
-			return Admission{Decision: TookOver, Window: r.Window}, live
-		}
-		return Admission{Decision: Busy, RetryAfter: TakeoverIdle - t.idle(s)}, 0
+	// A session whose client may still want its replies holds off its own
+	// credential, and so does the receipt of one that has yielded.
+	idle := TakeoverIdle
+	if s != nil && s.watermark > 0 && !r.finishes(&s.nonce) {
+		idle = t.idle(s)
+	} else if m.protected && !r.finishes(&m.kept[0].nonce) {
+		idle = t.clock - m.lastUse
+	}
+	if idle < TakeoverIdle {
+		return Admission{Decision: Busy, RetryAfter: TakeoverIdle - idle}, o
 	}
 
-	if t.slots.Len() < t.limits.Slots {
-		return Admission{Decision: Opened, Window: r.Window}, 0
+	promised := m.protected || s != nil && s.yielded
+	if r.Tenure != Lease && t.upgraded && t.mayProtect(promised) {
+		return t.decideYield(r, o)
 	}
-	oldest := t.slots.Oldest()
-	if t.slots.Len() == t.limits.Slots && t.lapsed(oldest) {
-		return Admission{Decision: Opened, Window: r.Window}, oldest
-	}
-	return Admission{Decision: Full, RetryAfter: max(MinLease, t.limits.Lease-t.idle(t.slots.At(oldest)))}, 0
+	return t.decideLease(r, o)
 }
 
-func (t *Table) open(r *Registration) ID {
-	ref, s := t.slots.Add(&r.Credential)
-	s.nonce, s.id, s.window = r.Nonce, ID(t.commit), uint8(r.Window)
+// decideLease finds a slot for a session that is to keep it.
+func (t *Table) decideLease(r *Registration, o occupants) (Admission, occupants) {
+	granted := Admission{Decision: Opened, Window: r.Window}
+	if o.own != 0 {
+		if granted.Decision = TookOver; !t.slots.At(o.own).yielded {
+			return granted, o
+		}
+	}
+	limit := t.limits.Slots
+	if t.upgraded && !r.Priority {
+		limit -= limit / reservedShare
+	}
+	if t.leased() < limit && (o.own != 0 || t.slots.Len() < t.limits.Slots) {
+		return granted, o
+	}
+	// At the limit, only another lease can make room.
+	if v := t.victim(); v != 0 && t.slots.Len() <= t.limits.Slots && (t.leased() < limit || !t.slots.At(v).yielded) {
+		o.victim = v
+		return granted, o
+	}
+	full := Admission{Decision: Full, RetryAfter: MinLease}
+	if oldest := t.slots.Oldest(); oldest != 0 {
+		full.RetryAfter = max(MinLease, t.limits.Lease-t.idle(t.slots.At(oldest)))
+	}
+	return full, o
+}
+
+// victim returns the session that is next to lose its slot: one whose lease has
+// run out, or else one that has yielded, the longest idle first. It is 0 if
+// every session is active.
+func (t *Table) victim() flat.Ref {
+	oldest := t.slots.Oldest()
+	if oldest != 0 && t.lapsed(oldest) {
+		return oldest
+	}
+	return t.slots.OldestAside()
+}
+
+func (t *Table) evict(r flat.Ref) {
+	count := &t.counts.Evicted
+	if t.slots.At(r).yielded {
+		count = &t.counts.Yielded
+	}
+	t.end(r, displaced, count)
+}
+
+func (t *Table) open(r *Registration, yielded bool) ID {
+	var ref flat.Ref
+	var s *slot
+	if yielded {
+		ref, s = t.slots.AddAside(&r.Credential)
+		t.yielded++
+		t.fold(uint64(t.yielded), 0)
+	} else {
+		ref, s = t.slots.Add(&r.Credential)
+	}
+	s.nonce, s.id, s.window, s.yielded = r.Nonce, ID(t.commit), uint8(r.Window), yielded
+	if t.upgraded {
+		s.lastRan = t.clock
+	}
 	t.stamp(ref, s)
 	t.fold(flat.Hash(&r.Credential)+uint64(r.Window), flat.Hash(&r.Nonce))
 	t.counts.Registered++

@@ -50,19 +50,28 @@ type Answer struct {
 // table, and keeps the result as the reply.
 func (t *Table) Request(at Commit, r Request, run func() (value uint64, refused bool)) Answer {
 	t.begin(at)
+	if t.passing.requests > 0 {
+		return t.requestInPassing(&r, run)
+	}
 	ref := t.find(&r.Credential, r.Session)
 	if ref == 0 {
+		t.askedAfter(&r.Credential, r.Session)
 		t.counts.Rejected++
 		t.fold(uint64(Ended), uint64(at))
 		return Answer{Verdict: Ended}
 	}
-	s := t.renew(ref)
+	return t.serve(t.renew(ref), &r, run)
+}
+
+// serve decides a request of s, at the table's commit number.
+func (t *Table) serve(s *slot, r *Request, run func() (value uint64, refused bool)) Answer {
+	at := t.commit
 	if r.Number == s.watermark+1 {
 		value, refused := run()
 		t.record(s, held{checksum: r.Checksum, commit: at, value: value}, refused)
 		return Answer{Verdict: Applied, Reply: Reply{at, value, refused}, Expected: s.watermark + 1}
 	}
-	a := t.classify(s, &r)
+	a := t.classify(s, r)
 	if a.Verdict == Replayed || a.Verdict == AlreadyApplied {
 		t.counts.Repeated++
 	} else {
@@ -132,6 +141,9 @@ func (t *Table) record(s *slot, h held, refused bool) {
 	}
 	s.watermark++
 	s.latest = h
+	if t.upgraded {
+		s.lastRan = t.clock
+	}
 	s.digest = s.digest.Add(h.checksum)
 	s.refused <<= 1
 	if refused {

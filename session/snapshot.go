@@ -23,43 +23,68 @@ import (
 //	reply:      | checksum 8 | commit | value |
 //	credential: | key 16 | latest | horizon | k | k receipts, newest first |
 //	receipt:    | nonce 16 | id | watermark | refused | digest 8 |
-const snapshotVersion = 1
+//
+// A table writes version 1 until it is upgraded. Version 2 lists yielded sessions
+// and protected credentials after the others, and adds to the end of:
+//
+//	the counts:   | yielded | passed | upgraded at |
+//	a session:    | yielded | last ran | name's length | name |
+//	a credential: | protected | last use, if so | keeps replies | commit and value of the last, if so |
+//	the whole:    | e | e times: key 16, k, and the commit and value of k earlier replies, newest first |
+const (
+	firstVersion    = 1
+	upgradedVersion = 2
+)
 
 // Snapshot is an unchanging image of a Table. Any one goroutine may use it.
 type Snapshot struct {
 	header
 	slots   flat.LRUView[slot]
 	rings   flat.View[ring]
+	names   flat.View[name]
 	history flat.LRUView[memory]
+	earlier flat.LRUView[earlier]
 }
 
 // Snapshot returns an image of the table without copying its contents: the
 // table copies a page when it first changes it. Release the image when done.
 func (t *Table) Snapshot() *Snapshot {
-	return &Snapshot{header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), history: t.history.Freeze()}
+	t.requireNonePassing()
+	return &Snapshot{
+		header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), names: t.names.Freeze(),
+		history: t.history.Freeze(), earlier: t.earlier.Freeze(),
+	}
 }
 
 // Release ends the snapshot, which must not be written afterwards.
 func (s *Snapshot) Release() {
 	s.slots.Release()
 	s.rings.Release()
+	s.names.Release()
 	s.history.Release()
+	s.earlier.Release()
 }
 
 // WriteTo writes the snapshot in the form that Load reads.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e := flat.NewEncoder(w)
-	e.Uint(snapshotVersion)
 	s.encode(e)
 	e.Uint(uint64(s.slots.Len()))
 	for key, live := range s.slots.All() {
 		e.Raw(key[:])
-		live.encode(e, &s.rings)
+		if live.encode(e, &s.rings); s.upgraded {
+			live.encodeTenure(e, &s.names)
+		}
 	}
 	e.Uint(uint64(s.history.Len()))
 	for key, m := range s.history.All() {
 		e.Raw(key[:])
-		m.encode(e)
+		if m.encode(e); s.upgraded {
+			m.encodeProtection(e)
+		}
+	}
+	if s.upgraded {
+		s.encodeEarlier(e)
 	}
 	return e.Flush()
 }
@@ -67,21 +92,30 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 // Load reads one snapshot from r, and no more.
 func Load(r *bufio.Reader) (*Table, error) {
 	d, t := flat.NewDecoder(r), new(Table)
-	if v := d.Uint(); v != snapshotVersion {
-		d.Fail("format version %d is not supported; this build reads version %d", v, snapshotVersion)
-	}
 	t.decode(d)
 	var previous slot
 	for range d.List("sessions", MaxSlots) {
-		s := add(d, &t.slots)
-		s.decode(d, &t.rings)
-		if s.lastCommit <= previous.lastCommit || s.lastCommit > t.commit || s.lastUse < previous.lastUse || s.lastUse > t.clock {
+		r, s := add(d, &t.slots)
+		if s.decode(d, &t.rings); t.upgraded && r != 0 {
+			t.decodeTenure(d, r, s)
+		}
+		if s.yielded && !previous.yielded {
+			previous = slot{}
+		}
+		if s.lastCommit <= previous.lastCommit || s.lastCommit > t.commit || s.lastUse < previous.lastUse || s.lastUse > t.clock ||
+			previous.yielded && !s.yielded {
 			d.Fail("session %d is out of order", s.id)
 		}
 		previous = *s
 	}
 	for range d.List("remembered credentials", MaxReceipts) {
-		add(d, &t.history).decode(d)
+		r, m := add(d, &t.history)
+		if m.decode(d); t.upgraded && r != 0 {
+			t.decodeProtection(d, r, m)
+		}
+	}
+	if t.upgraded {
+		t.decodeEarlier(d)
 	}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("session table: %w", err)
@@ -91,15 +125,14 @@ func Load(r *bufio.Reader) (*Table, error) {
 	return t, nil
 }
 
-// add reads a key and adds it to l.
-func add[T any](d *flat.Decoder, l *flat.LRU[T]) *T {
+// add reads a key and adds it to l. After a failure the Ref is 0.
+func add[T any](d *flat.Decoder, l *flat.LRU[T]) (flat.Ref, *T) {
 	key := d.Key()
 	if l.Find(&key) != 0 {
 		d.Fail("credential %x appears twice", key)
-		return new(T)
+		return 0, new(T)
 	}
-	_, value := l.Add(&key)
-	return value
+	return l.Add(&key)
 }
 
 func duration(d *flat.Decoder) time.Duration {
@@ -109,6 +142,11 @@ func duration(d *flat.Decoder) time.Duration {
 func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusals", math.MaxUint16)) }
 
 func (h *header) encode(e *flat.Encoder) {
+	if h.upgraded {
+		e.Uint(upgradedVersion)
+	} else {
+		e.Uint(firstVersion)
+	}
 	e.Uint(uint64(h.limits.Slots))
 	e.Uint(uint64(h.limits.Lease))
 	e.Uint(uint64(h.limits.Receipts))
@@ -122,9 +160,16 @@ func (h *header) encode(e *flat.Encoder) {
 	for _, count := range h.counts.fields() {
 		e.Uint(*count)
 	}
+	if h.upgraded {
+		e.Uints(h.counts.Yielded, h.counts.Passed, uint64(h.upgradedAt))
+	}
 }
 
 func (h *header) decode(d *flat.Decoder) {
+	version := d.Uint()
+	if h.upgraded = version == upgradedVersion; !h.upgraded && version != firstVersion {
+		d.Fail("format version %d is not supported; this build reads versions %d and %d", version, firstVersion, upgradedVersion)
+	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
 	h.limits.Lease = duration(d)
 	h.limits.Receipts = int(d.AtMost("the receipt limit", MaxReceipts))
@@ -140,6 +185,9 @@ func (h *header) decode(d *flat.Decoder) {
 	h.digest = d.Word()
 	for _, count := range h.counts.fields() {
 		*count = d.Uint()
+	}
+	if h.upgraded {
+		h.counts.Yielded, h.counts.Passed, h.upgradedAt = d.Uint(), d.Uint(), duration(d)
 	}
 }
 

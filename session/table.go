@@ -25,11 +25,16 @@ type (
 // Table is the client table. Make one with New or Load.
 type Table struct {
 	header
-	slots   flat.LRU[slot]   // live sessions, by last activity
-	rings   flat.Pool[ring]  // earlier replies of the sessions that have any
-	history flat.LRU[memory] // credentials, by when a session last ended
+	slots   flat.LRU[slot]    // live sessions, by last activity; the yielded ones are set aside
+	rings   flat.Pool[ring]   // earlier replies of the sessions that have any
+	names   flat.Pool[name]   // of the credentials that hold leases
+	history flat.LRU[memory]  // credentials, by when a session last ended; those with a protected receipt are set aside
+	earlier flat.LRU[earlier] // replies before the last, of the receipts that keep any
 	lapse   lapseCount
 
+	yielded, protected int // how many are set aside in slots, and in history
+
+	passing  passing
 	stranger memory // scratch for recall
 	upcoming upcoming
 }
@@ -45,6 +50,9 @@ type header struct {
 	horizon  ID   // applies to credentials that are not in history
 	digest   uint64
 	counts   Counts
+
+	upgraded   bool
+	upgradedAt time.Duration // on the table's clock
 }
 
 // slot is a live session.
@@ -59,7 +67,10 @@ type slot struct {
 	ring       flat.Ref      // 0 until a second reply must be kept
 	refused    uint16        // bit i: request watermark-i was refused
 	window     uint8
-	_          [16]byte // with its key and links, exactly two cache lines
+	yielded    bool
+	name       flat.Ref      // 0 until NameHolder
+	lastRan    time.Duration // when it opened or last ran a request; 0 if before Upgrade
+	// With its key and links, a slot is exactly two cache lines.
 }
 
 // held is a stored reply with the checksum of its request.
@@ -82,6 +93,17 @@ func New(limits Limits) (*Table, error) {
 	return t, nil
 }
 
+// Upgrade turns on, for good, the rules that a log written without them must not
+// be applied with: yielded sessions, replies in receipts, and a reserve for
+// priority credentials that Register itself keeps. Call it at the same place in
+// the log on every replica; for a new log, before the first entry.
+func (t *Table) Upgrade() {
+	if !t.upgraded {
+		t.upgraded, t.upgradedAt = true, t.clock
+		t.fold(uint64(t.commit), uint64(t.clock))
+	}
+}
+
 // Commit returns the commit number of the latest operation.
 func (t *Table) Commit() Commit { return t.commit }
 
@@ -96,6 +118,12 @@ func (t *Table) begin(at Commit) {
 		panic(fmt.Sprintf("session: operation %d after %d", at, t.commit))
 	}
 	t.commit = at
+}
+
+// beginOther is begin for any operation but a request.
+func (t *Table) beginOther(at Commit) {
+	t.requireNonePassing()
+	t.begin(at)
 }
 
 // find returns the slot of credential's live session if that session is id.
@@ -122,26 +150,47 @@ func (t *Table) Expected(credential Key, id ID) RequestNum {
 	return 0
 }
 
+// Yielded reports whether session id is live, and ends whenever its slot is wanted.
+func (t *Table) Yielded(credential Key, id ID) bool {
+	r := t.find(&credential, id)
+	return r != 0 && t.slots.At(r).yielded
+}
+
 // KeepAlive renews the lease of session id and reports whether it is live.
 func (t *Table) KeepAlive(at Commit, credential Key, id ID) bool {
-	t.begin(at)
+	t.beginOther(at)
 	r := t.find(&credential, id)
 	if r != 0 {
 		t.renew(r)
+	} else {
+		t.askedAfter(&credential, id)
 	}
 	return r != 0
 }
 
 // Close ends session id at its client's request and reports whether it was
-// live. A late or repeated close never touches a newer session.
+// live. Its client wants no more replies, so its receipt keeps none. A late or
+// repeated close never touches a newer session.
 func (t *Table) Close(at Commit, credential Key, id ID) bool {
-	return t.endByID(at, &credential, id, &t.counts.Closed)
+	t.beginOther(at)
+	r := t.find(&credential, id)
+	if r != 0 {
+		t.end(r, finished, &t.counts.Closed)
+	} else if m := t.history.Find(&credential); m != 0 && t.history.At(m).kept[0].id == id {
+		t.release(m, true)
+	}
+	return r != 0
 }
 
 // End is Close on an operator's behalf. The client learns of it from its next
 // request, as it would of an eviction.
 func (t *Table) End(at Commit, credential Key, id ID) bool {
-	return t.endByID(at, &credential, id, &t.counts.EndedByOperator)
+	t.beginOther(at)
+	r := t.find(&credential, id)
+	if r != 0 {
+		t.end(r, displaced, &t.counts.EndedByOperator)
+	}
+	return r != 0
 }
 
 // Disown forgets every session and receipt, so that the outcome of any earlier
@@ -149,29 +198,33 @@ func (t *Table) End(at Commit, credential Key, id ID) bool {
 // continues after losing committed entries, whose receipts could be wrong. The
 // lost entries' commit numbers must be below at.
 func (t *Table) Disown(at Commit) {
-	t.begin(at)
+	t.beginOther(at)
 	*t = Table{header: t.header}
 	t.horizon = ID(at)
 	t.fold(uint64(t.horizon), 0)
 }
 
-func (t *Table) endByID(at Commit, credential *Key, id ID, count *uint64) bool {
-	t.begin(at)
-	r := t.find(credential, id)
-	if r != 0 {
-		t.end(r, count)
-	}
-	return r != 0
-}
+// An ending says what a session's client still needs of it.
+type ending uint8
+
+const (
+	finished   ending = iota // nothing
+	superseded               // perhaps its replies, but its credential has gone on without them
+	displaced                // perhaps its replies
+)
 
 // end frees a slot, leaves a receipt in its place and adds one to count.
-func (t *Table) end(r flat.Ref, count *uint64) {
+func (t *Table) end(r flat.Ref, how ending, count *uint64) {
 	credential, s := t.slots.Key(r), t.slots.At(r)
-	t.remember(&credential, s)
-	if s.ring != 0 {
-		t.rings.Free(s.ring)
+	t.remember(&credential, s, how)
+	if s.name != 0 {
+		t.names.Free(s.name)
 	}
-	t.uncount(r)
+	if s.yielded {
+		t.yielded--
+	} else {
+		t.uncount(r)
+	}
 	t.slots.Remove(r)
 	*count++
 }

@@ -207,6 +207,7 @@ func TestGoldenSnapshot(t *testing.T) {
 // FuzzLoad requires that whatever loads also works, and survives another round trip.
 func FuzzLoad(f *testing.F) {
 	f.Add(encode(f, goldenTable(f).Snapshot()))
+	f.Add(encode(f, goldenUpgradedTable(f).Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table, err := load(data)
 		if err != nil || table.Commit() > 1<<62 {
@@ -217,6 +218,7 @@ func FuzzLoad(f *testing.F) {
 			d.Inspect(key(c))
 			d.Advance(time.Duration(c) * time.Second)
 			d.visit(c, 3)
+			d.ask(c+1, 2, yield)
 		}
 		saved := encode(t, d.Snapshot())
 		if table, err = load(saved); err != nil || !bytes.Equal(encode(t, table.Snapshot()), saved) {

@@ -62,9 +62,9 @@ func (l *LRU[T]) Prefetch(p *Prefetcher, hashes []uint64, moving bool) {
 	p.Keep(uint64(sum))
 }
 
-// AppendOldest appends the Hashes of the keys of the n oldest elements.
-func (l *LRU[T]) AppendOldest(hashes []uint64, n int) []uint64 {
-	for r := l.oldest; r != 0 && n > 0; n-- {
+// AppendFrom appends the Hashes of the keys of up to n elements: r, and those used after it.
+func (l *LRU[T]) AppendFrom(hashes []uint64, r Ref, n int) []uint64 {
+	for ; r != 0 && n > 0; n-- {
 		node := l.nodes.At(r)
 		hashes, r = append(hashes, Hash(&node.key)), node.newer
 	}

@@ -1,0 +1,105 @@
+package session
+
+import "time"
+
+// Tenure is what a registration asks of its slot. The table decides once, when
+// the session opens, and may give a lease to any.
+type Tenure uint8
+
+const (
+	// Lease keeps the slot for as long as the session is active.
+	Lease Tenure = iota
+	// Yield lets the session end whenever its slot is wanted.
+	Yield
+	// LeaseOrYield is Lease while under half the slots are leased, and otherwise Yield.
+	LeaseOrYield
+)
+
+// passing is a session without a slot. It exists only between the operations of one command.
+type passing struct {
+	slot
+	credential Key
+	requests   int // still to come; 0 if there is no such session
+}
+
+// decideYield admits a registration that is willing to yield, and whose receipt can be protected.
+func (t *Table) decideYield(r *Registration, o occupants) (Admission, occupants) {
+	keepsAll := r.Window == 1 || t.earlier.Len() < t.earlierLimit()
+	if r.Tenure == LeaseOrYield && (2*t.leased() < t.limits.Slots || !keepsAll) {
+		if a, o := t.decideLease(r, o); a.Decision != Full {
+			return a, o
+		}
+	}
+	a := Admission{Decision: Opened, Window: r.Window, Yielded: true}
+	switch {
+	case !keepsAll:
+		// A receipt always has room for one reply.
+		return decidePassing(r, min(r.Requests, 1)), o
+	case o.own != 0:
+		a.Decision = TookOver
+	case t.slots.Len() < t.limits.Slots:
+	case t.slots.Len() == t.limits.Slots && t.victim() != 0:
+		o.victim = t.victim()
+	default:
+		return decidePassing(r, r.Requests), o
+	}
+	return a, o
+}
+
+// decidePassing needs request 1 or none. A session opened for later requests
+// alone would end with nothing run, and use up the nonce under which the first
+// is still on its way.
+func decidePassing(r *Registration, requests int) Admission {
+	if r.Requests > 0 && r.First != 1 {
+		return Admission{Decision: NeedsFirst}
+	}
+	return Admission{Decision: Passing, Window: r.Window, Requests: requests}
+}
+
+// pass opens a session that ends after so many requests.
+func (t *Table) pass(r *Registration, requests int) ID {
+	t.passing = passing{
+		slot:       slot{nonce: r.Nonce, id: ID(t.commit), window: uint8(r.Window), yielded: true, lastUse: t.clock},
+		credential: r.Credential, requests: requests,
+	}
+	t.counts.Registered++
+	t.counts.Passed++
+	t.endIfPassed()
+	return t.passing.id
+}
+
+func (t *Table) requestInPassing(r *Request, run func() (value uint64, refused bool)) Answer {
+	p := &t.passing
+	if r.Credential != p.credential || r.Session != p.id {
+		t.requireNonePassing()
+	}
+	a := t.serve(&p.slot, r, run)
+	p.requests--
+	t.endIfPassed()
+	return a
+}
+
+func (t *Table) endIfPassed() {
+	if p := &t.passing; p.requests == 0 {
+		t.remember(&p.credential, &p.slot, displaced)
+	}
+}
+
+func (t *Table) requireNonePassing() {
+	if t.passing.requests > 0 {
+		panic("session: another operation came before the requests of a passing session")
+	}
+}
+
+// Stay estimates how long a yielded session that is used now will keep its slot:
+// the idle time of the oldest one, scaled up by the slots that are still free.
+// It is at most a lease. It is advice, and 0 if no session is yielded.
+func (t *Table) Stay() time.Duration {
+	oldest := t.slots.OldestAside()
+	if oldest == 0 {
+		return 0
+	}
+	idle := min(t.idle(t.slots.At(oldest)), t.limits.Lease)/time.Millisecond + 1
+	room := time.Duration(max(0, t.limits.Slots-t.leased()))
+	return min(idle*room/time.Duration(t.yielded), t.limits.Lease/time.Millisecond) * time.Millisecond
+}
