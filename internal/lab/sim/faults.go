@@ -48,6 +48,7 @@ var faults = []struct {
 	}},
 	{"lagging minority", (*World).lag},
 	{"operator", (*World).operate},
+	{"salvage", (*World).salvageTwice},
 	{"broken link", func(w *World) {
 		if m := w.victim(); len(m.links) > 0 {
 			pick(w.rand, m.links...).sever()

@@ -93,7 +93,7 @@ var bugs = []bug{
 		"an unknown session is treated as new", "session/request.go",
 		"		t.counts.Rejected++\n		t.fold(uint64(Ended), uint64(at))\n",
 		"		if t.slots.Find(&r.Credential) == 0 && t.slots.Len() < t.limits.Slots {\n" +
-			"			t.open(&Registration{Credential: r.Credential, Window: 1})\n" +
+			"			t.open(&Registration{Credential: r.Credential, Window: 1}, false)\n" +
 			"			s := t.slots.At(t.slots.Find(&r.Credential))\n" +
 			"			s.id, s.watermark = r.Session, r.Number-1\n" +
 			"		}\n",
@@ -104,7 +104,7 @@ var bugs = []bug{
 	},
 	{
 		"an active session is evicted", "session/register.go",
-		"if t.slots.Len() == t.limits.Slots && t.lapsed(oldest) {", "if t.slots.Len() == t.limits.Slots {",
+		"if oldest != 0 && t.lapsed(oldest) {", "if oldest != 0 {",
 	},
 	{
 		"eviction goes by the local clock", "session/lease.go",
@@ -125,6 +125,14 @@ var bugs = []bug{
 	{
 		"a dropped receipt reads as proof that nothing ran", "session/receipt.go",
 		"return Receipt{Known: id > m.horizon}", "return Receipt{Known: true}",
+	},
+	{
+		"two successors skip the same commit numbers", "internal/ops/salvage/gap.go",
+		" + random%gap.Spread;", ";",
+	},
+	{
+		"a successor keeps the survivor's receipts", "internal/replica/broker/control.go",
+		"		b.table.Disown(session.Commit(at))\n", "",
 	},
 	{
 		"replies are left out of the checkpoint", "session/snapshot.go",
