@@ -2,10 +2,13 @@ package test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -70,4 +73,29 @@ func TestTheDocumentedBackupIsEnough(t *testing.T) {
 	backup.command([]string{"salvage", "0", "--data", c.Replicas[0].Data, "--out", dir}, "budget is 1GiB")
 	c.must(c.Close())
 	c.launchSuccessor(dir).expectRecords("meter", "kept")
+}
+
+func TestWhatIsReportedAsWrittenIsSynced(t *testing.T) {
+	if exec.Command("strace", "true").Run() != nil {
+		t.Skip("it needs strace")
+	}
+	t.Parallel()
+	root := t.TempDir()
+	if err := os.WriteFile(filepath.Join(root, "list"), []byte("gw-1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct{ command, synced string }{
+		{"init --replicas a,b,c --edges e", ". grid grid/authority grid/edge-0"},
+		{"credential issue gw --role gateway --out gw.pem", ". grid/authority/issued.txt"},
+		{"credential issue --list list --role gateway --out fleet", ". fleet fleet/gw-1.pem"},
+	} {
+		cmd := exec.Command("strace", append([]string{"-f", "-y", "-e", "fsync", localtest.Binary(t)}, argv(step.command+" --dir grid")...)...)
+		cmd.Dir = root
+		calls, err := cmd.CombinedOutput()
+		for _, path := range argv(step.synced) {
+			if err != nil || !strings.Contains(string(calls), filepath.Join(root, path)+">") {
+				t.Errorf("%s did not sync %s (%v)", step.command, path, err)
+			}
+		}
+	}
 }

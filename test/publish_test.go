@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -155,4 +156,13 @@ func TestPublishGivesUpAtItsTimeout(t *testing.T) {
 	c.must(c.Replicas[0].Resume(), c.Replicas[1].Resume())
 	c.command(append(boxed, os.DevNull))
 	c.awaitPayloads("boxed", "kept\n")
+}
+
+func TestAPlusInATopicIsNeverStoredAsASpace(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	g := c.gateway("meter").register(1)
+	write := fmt.Sprintf("/v1/sessions/%d/requests/1?topic=", g.session)
+	c.expectCode(g.credential, http.MethodPut, write+"a/+44", http.StatusBadRequest)
+	c.expectCode(g.credential, http.MethodPut, write+"a/%2B44", http.StatusOK)
+	c.command(argv("topics"), "a/+44")
 }

@@ -1,10 +1,16 @@
 package test
 
 import (
+	"context"
+	"log/slog"
+	"net"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func TestWaitFailsWithEdgesDown(t *testing.T) {
@@ -27,20 +33,44 @@ func TestWaitFailsWhileSyncsHang(t *testing.T) {
 	c.command(argv("status --wait --timeout 50s"))
 }
 
-func TestWaitEndsOnlyOnceTheDiskIsWhole(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	bulk := c.client("bulk", 1)
+// A double answers operators in a replica's place: as a backup in step with the
+// primary, but for one flaw. A real replica has such flaws for too short a time to test.
+type double struct {
+	admin.Backend
+	c     *cluster
+	index int
+	flaw  atomic.Pointer[func(*admin.Status)]
+}
+
+func (*double) Revoked(pki.Identity) bool { return false }
+
+func (d *double) Status(ctx context.Context) (admin.Status, error) {
+	s, err := d.c.Admin.ReplicaStatus(ctx, (d.index+1)%len(d.c.Replicas))
+	s.Index, s.IsPrimary = d.index, false
+	(*d.flaw.Load())(&s)
+	return s, err
+}
+
+func TestWaitFailsForANormalReplicaThatIsNotWholeOrLags(t *testing.T) {
+	c := start(t, local.Options{Edges: 1})
 	_, backups := c.roles()
-	for c.status(backups[1]).Checkpoint == 0 {
-		_, err := bulk.Publish(c.ctx(), "bulk", make([]byte, 256<<10))
-		c.must(err)
-	}
-	c.must(backups[0].Kill(), backups[0].EmptyDisk(), backups[0].Start())
-	for _, r := range commandJSON[struct{ Replicas []struct{ Whole bool } }](c, "status", "--wait", "--timeout", "50s").Replicas {
-		if !r.Whole {
-			t.Error("the wait ended on a disk that is not whole")
-		}
-	}
+	r := backups[0]
+	c.must(r.Kill())
+	var listener net.Listener
+	c.eventually("its port is free", func() (err error) {
+		listener, err = net.Listen("tcp", c.Config.Replicas[r.Index].Admin)
+		return err
+	})
+	d := &double{c: c, index: r.Index}
+	d.flaw.Store(new(func(*admin.Status) {}))
+	credential := c.issue(r.Name, pki.RoleReplica)
+	go admin.Serve(t.Context(), listener, credential, d, slog.New(slog.DiscardHandler)) //nolint:errcheck // It ends with the test.
+
+	c.command(argv("status --wait --timeout 50s"))
+	d.flaw.Store(new(func(s *admin.Status) { s.Whole = false }))
+	c.commandFails(argv("status --wait --timeout 200ms"), "harrowgate: the disk of "+r.Name+" is not whole")
+	d.flaw.Store(new(func(s *admin.Status) { s.Commit = 1 }))
+	c.commandFails(argv("status --wait --timeout 200ms"), r.Name+" lags")
 }
 
 func TestAlertsFire(t *testing.T) {

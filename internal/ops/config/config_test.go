@@ -133,11 +133,16 @@ func TestEditedFiles(t *testing.T) {
 	if err := loadAs("\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n")); err != nil {
 		t.Errorf("as Windows saves it: %v", err)
 	}
+	if err := loadAs(strings.Replace(clean, "receipts = 1048576", "", 1)); err != nil || must(LoadReplica(c.ReplicaDir(1))).Limits != DefaultLimits() {
+		t.Errorf("a limit that is left out does not have its default: %v", err)
+	}
 	for _, edit := range []struct{ from, to, want string }{
 		{"format = 1", "format = 2\nnovelty = 1", "format 2 is unknown"},
 		{"format = 1", "", `"format = 1" is missing`},
 		{"index = 1", "index = 1\ndisk_buget = 1", `line 4: unknown key "disk_buget"`},
 		{"index = 1", "index = 2", "node.toml is for replica-2"},
+		{"index = 1", "index = '1'", "line 3: index has the wrong kind of value"},
+		{"index = 1", "index =\u00a01", `line 3: the character '\u00a0'`},
 		{"index = 1", "index = 5", "index is 5"},
 		{c.ID.String(), ID{}.String(), "of cluster 0000"},
 		{"'4GiB'", "'4 gallons'", "not a size"},

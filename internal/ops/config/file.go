@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
@@ -60,7 +62,7 @@ func decode(text []byte, into validator) error {
 		Format int `toml:"format"`
 	}
 	if err := toml.Unmarshal(text, &header); err != nil {
-		return describe(err)
+		return describe(err, text)
 	}
 	if header.Format == 0 {
 		return fmt.Errorf("the line \"format = %d\" is missing", Format)
@@ -68,20 +70,36 @@ func decode(text []byte, into validator) error {
 	if header.Format != Format {
 		return fmt.Errorf("configuration format %d is unknown; this build reads format %d", header.Format, Format)
 	}
+	// A limit that is left out has its default: 0 receipts is valid, and would keep none.
+	switch file := into.(type) {
+	case *Cluster:
+		file.Limits = DefaultLimits()
+	case *Replica:
+		file.Limits = DefaultLimits()
+	}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into); err != nil {
-		return describe(err)
+		return describe(err, text)
 	}
 	return into.Validate()
 }
 
 // describe adds the line and the key to a TOML error.
-func describe(err error) error {
+func describe(err error, text []byte) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
+		line, column := malformed.Position()
+		lines := strings.Split(string(text), "\n")
+		row := lines[min(line, len(lines))-1]
+		switch next, _ := utf8.DecodeRuneInString(row[min(column-1, len(row)):]); {
+		case next > unicode.MaxASCII && next != utf8.RuneError:
+			return fmt.Errorf("line %d: the character %+q is not allowed there; type the line again with plain spaces and quotes", line, next)
+		case strings.Contains(err.Error(), "struct field"):
+			key, _, _ := strings.Cut(row, "=")
+			return fmt.Errorf("line %d: %s has the wrong kind of value; a number has no quotes, and text has them", line, strings.TrimSpace(key))
+		}
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err

@@ -76,10 +76,23 @@ func Parse(text, column string) (List, error) {
 	if at < 0 {
 		return bare(rows)
 	}
+	if column == "" && len(heading.cells) == 1 {
+		// A device may be named like a heading, and the names above it are no titles.
+		if at := slices.IndexFunc(rows, func(r row) bool { return r.line < heading.line && looksLikeName(r) }); at >= 0 {
+			return List{}, fmt.Errorf("line %d, %q, looks like a name, but line %d, %q, like the heading; begin the list with a line \"name\"",
+				rows[at].line, rows[at].cells[0], heading.line, heading.cells[0])
+		}
+	}
 	rows = slices.DeleteFunc(rows, func(r row) bool { return r.line <= heading.line || slices.Equal(r.cells, heading.cells) })
 	names, err := collect(rows, at, len(heading.cells))
 	ignored := slices.DeleteFunc(slices.Delete(heading.cells, at, at+1), func(cell string) bool { return cell == "" })
 	return List{Names: names, Ignored: ignored}, err
+}
+
+// looksLikeName reports whether a row is one word with a letter and a digit.
+func looksLikeName(r row) bool {
+	word := r.cells[0]
+	return len(r.cells) == 1 && !strings.Contains(word, " ") && strings.ContainsFunc(word, unicode.IsDigit) && strings.ContainsFunc(word, unicode.IsLetter)
 }
 
 // findHeading returns the separator under which one of the first rows has a

@@ -93,3 +93,13 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestNamesAboveADeviceNamedLikeAHeadingAreNotDropped(t *testing.T) {
+	const names = "gw-1\ngateway\ngw-2\n"
+	if list, err := Parse(names, ""); err == nil {
+		t.Errorf("read %q", list.Names)
+	}
+	if list, err := Parse("name\n"+names, ""); err != nil || len(list.Names) != 3 {
+		t.Errorf("under a heading, read %q, %v", list.Names, err)
+	}
+}
