@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -74,6 +75,10 @@ func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
 
 	c.gateway("unrecorded").register(1)
 	c.command(argv("credential revoke unrecorded edge-0"))
+
+	tomorrow := uint64(time.Now().Add(24 * time.Hour).UnixNano())
+	c.must(c.Config.Record([]config.Grant{{Name: "early", Role: pki.RoleGateway, Issued: tomorrow}}))
+	c.commandFails(argv("credential revoke early"), "still works")
 }
 
 func TestKeepEndsOnlyPredecessors(t *testing.T) {

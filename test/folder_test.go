@@ -37,6 +37,9 @@ func TestReplaceKeepsSettingsChangedOnTheHosts(t *testing.T) {
 		host.DiskBudget, host.Listen.Metrics = config.GiB, ""
 		c.must(err, host.Save(), r.Start())
 	}
+	edge, err := config.LoadEdge(c.Edges[0].Dir)
+	edge.Listen.Metrics = ""
+	c.must(err, edge.Save(), c.Edges[0].Kill(), c.Edges[0].Start())
 	c.ready()
 	c.must(c.Replicas[2].Kill())
 	folder := func(operator *cluster, name string) config.Replica {
@@ -98,4 +101,12 @@ func TestWhatIsReportedAsWrittenIsSynced(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARefusedOperatorDoesNotTakeReplicasForDead(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	stale := c.copyFolder("*.*", "authority/*")
+	c.command(argv("renew admin"))
+	c.command([]string{"credential", "revoke", "admin", "--keep", filepath.Join(c.Dir, config.AdminFile)})
+	stale.commandFails(argv("replace 2"), "admin certificate is revoked")
 }

@@ -58,6 +58,9 @@ command then fails, since the device that was meant may still be working.`,
 			return err
 		}
 		changed, err := op.revoke(ctx, revocations)
+		if err == nil && len(*keep) == 0 {
+			err = checkCovered(revocations, register)
+		}
 		if err == nil && len(*keep) == 0 && !*allowUnknown {
 			err = op.checkKnown(ctx, list.Names, register)
 		}
@@ -114,6 +117,19 @@ func (op *operator) checkLockout(revocations []admin.Revocation, keeping bool) e
 		}
 		if index, isReplica := (pki.Identity{Name: r.Name, Role: pki.RoleReplica}).ReplicaIndex(); isReplica && !keeping {
 			return fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %d\", or --keep", index)
+		}
+	}
+	return nil
+}
+
+// checkCovered fails if a recorded certificate is dated after its revocation, and so still works.
+func checkCovered(revocations []admin.Revocation, register config.Register) error {
+	for _, r := range revocations {
+		for _, g := range register.Grants[r.Name] {
+			if g.Issued >= r.IssuedBefore {
+				return fmt.Errorf("a certificate of %s still works: it is dated %s, which this machine's clock has not reached. Check the clock, and run this again after that time",
+					quote(r.Name), formatIssued(g.Issued))
+			}
 		}
 	}
 	return nil

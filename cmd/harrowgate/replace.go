@@ -52,6 +52,9 @@ it votes or answers.`,
 			return fmt.Errorf("--disk-budget is %v; it must be at least %v", *budget, config.MinDiskBudget)
 		}
 		status := op.survey(ctx)
+		if err := status.Refusal(); err != nil {
+			return err // replicas that refuse the operator are not dead
+		}
 		if r := status.Replicas[index]; r.Error == "" {
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first", index, r.Status.Status)
 		}

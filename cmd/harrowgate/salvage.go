@@ -42,6 +42,9 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 			return errors.New("give the new cluster's folder with --out")
 		}
 		status := op.survey(ctx)
+		if err := status.Refusal(); err != nil {
+			return err // replicas that refuse the operator are not dead
+		}
 		if primary := status.Primary; primary != nil {
 			return fmt.Errorf("the cluster is running, with replica %d as its primary; to mend a replica use \"harrowgate replace\"", *primary)
 		}

@@ -111,7 +111,7 @@ func (c *Client) awaitPrimary(ctx context.Context, fromView uint64) (Status, err
 		if found(overview) {
 			return overview.Replicas[*overview.Primary].Status, nil
 		}
-		if err := overview.refusal(); err != nil {
+		if err := overview.Refusal(); err != nil {
 			return Status{}, err
 		}
 		if ctx.Err() == nil {

@@ -62,8 +62,8 @@ func (o Overview) with(status string) (indexes []int) {
 	return indexes
 }
 
-// refusal returns the error of a replica that refused the operator's credential.
-func (o Overview) refusal() error {
+// Refusal returns the error of a replica that refused the operator's credential.
+func (o Overview) Refusal() error {
 	for _, r := range o.Replicas {
 		if errors.Is(r.err, ErrForbidden) {
 			return r.err
