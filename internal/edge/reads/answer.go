@@ -1,0 +1,142 @@
+package reads
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// maxHeld bounds the bytes of unanswered scans and of answers that clients
+	// have yet to take. Scans may use only wire.MaxFetchRoom of it, so that they
+	// never keep a reader at the end of the log waiting.
+	maxHeld = 64 << 20
+	// An answer of up to smallAnswer bytes needs no room: a client has one at a time.
+	smallAnswer = 8 << 10
+	// usualAnswer is the size of an answer while there is room.
+	usualAnswer = 1 << 20
+	// dropAfter is how long a client may leave an answer untaken while others wait for room.
+	dropAfter = 2 * time.Second
+)
+
+// An Answer is a frame for a client.
+type Answer struct {
+	// Delivery is its head. Data is not set: see Records.
+	wire.Delivery
+	// Buffer, if set, is a frame that the host gave to Core.Frame. After Taken it is the host's again.
+	Buffer []byte
+
+	plain   bool
+	parts   [][]byte // its records, if it has no Buffer
+	client  *Client
+	bytes   int
+	since   time.Duration
+	untaken *list.Element // nil once its client has been dropped
+}
+
+// Records returns the answer's records, in runs that Record.NextStamped reads.
+func (a *Answer) Records() [][]byte {
+	if a.Buffer != nil {
+		return [][]byte{a.Buffer[wire.DeliveryHeadSize:]}
+	}
+	return a.parts
+}
+
+// Frame returns the frame to send. It may be called once, and needs no lock.
+func (a *Answer) Frame() wire.Frame {
+	m, frame := a.Delivery, a.Buffer
+	if frame == nil {
+		frame = make([]byte, wire.DeliveryHeadSize, wire.DeliveryHeadSize+a.bytes)
+		for _, part := range a.parts {
+			frame = append(frame, part...)
+		}
+		a.parts = nil // or a slow client would keep whole answers of the feed alive
+	}
+	if !a.plain {
+		return m.Seal(frame)
+	}
+	// Records has no other way to say that a reader has not caught up.
+	if m.More() {
+		m.Head = max(m.Head, m.Through+1)
+	}
+	// It is shorter in every part, so it can take the place of its source.
+	m.Data = frame[wire.DeliveryHeadSize:]
+	return m.AppendRecords(frame[:0])
+}
+
+// answer sends a reader its records, if any, and where it now stands.
+func (c *Core) answer(r *reader, a *Answer) {
+	a.Result, a.Through, a.CaughtUp = wire.OK, r.After, c.caughtUp(r)
+	if a.Count > 0 {
+		r.Since = 0 // times never fall
+	}
+	r.told, r.deadline = r.After, c.now
+	c.deliver(r, a)
+}
+
+func (c *Core) refuse(r *reader, result wire.Result) {
+	a := &Answer{}
+	a.Result, a.Through, a.Elsewhere = result, r.told, result == wire.RetryLater && c.replicas.CutOff
+	c.deliver(r, a)
+}
+
+func (c *Core) deliver(r *reader, a *Answer) {
+	a.ID, a.Floor, a.Head = r.ID, r.floor, max(r.head, c.proof.commit)
+	a.plain, a.client, a.since, a.untaken = r.Plain, r.client, c.now, c.untaken.PushBack(a)
+	c.held += a.bytes
+	r.client.answer = a
+	if r.ID++; !a.More() || r.Ahead == 0 {
+		c.end(r)
+	}
+	a.client.sink.Deliver(a)
+}
+
+// Taken reports that an answer has left the edge's memory, one way or another.
+func (c *Core) Taken(now time.Duration, a *Answer) {
+	defer c.begin(now)()
+	if a.untaken != nil {
+		c.untaken.Remove(a.untaken)
+	}
+	c.held -= a.bytes
+	a.client.answer = nil
+	c.stepAll(slices.Clone(a.client.readers))
+}
+
+// share returns how large an answer may be, so that all who need room can have some.
+func (c *Core) share() int {
+	return max(2*smallAnswer, wire.MaxFetchRoom*2/3/(1+len(c.scans.asked)+c.untaken.Len()+len(c.queued)))
+}
+
+// enqueue has a reader wait for room.
+func (c *Core) enqueue(r *reader) {
+	if !r.queued {
+		r.queued, c.queued = true, append(c.queued, r)
+	}
+}
+
+// admitQueued lets readers go on while there is room for any of them.
+func (c *Core) admitQueued() {
+	for len(c.queued) > 0 && c.held+largestScan <= wire.MaxFetchRoom {
+		r := c.queued[0]
+		c.queued[0], c.queued = nil, c.queued[1:]
+		r.queued, r.admitted = false, true
+		c.step(r)
+		r.admitted = false
+	}
+}
+
+// dropStalled makes room for those who wait, at the cost of those who do not read.
+func (c *Core) dropStalled() {
+	for freed := 0; len(c.queued) > 0 && c.held-freed > wire.MaxFetchRoom*3/4 && c.untaken.Len() > 0; {
+		a := c.untaken.Front().Value.(*Answer) //nolint:forcetypeassert // Nothing else is listed.
+		if c.now-a.since < dropAfter {
+			return
+		}
+		c.untaken.Remove(a.untaken)
+		a.untaken, freed = nil, freed+a.bytes
+		c.stats.Dropped++
+		a.client.sink.Drop()
+	}
+}

@@ -1,0 +1,295 @@
+// Package reads is the side of an edge that serves readers, without I/O.
+//
+// The edge follows the end of the log once, for all the prefixes that its
+// readers wait on (feed.go), so an idle reader costs only memory. A reader that
+// is behind is served by scans, on other links and from every backup (scan.go).
+// No answer says that a reader has caught up until a barrier has gone through
+// the log (proof.go), since no replica can know that it is current.
+//
+// A Core is not safe for concurrent use. Every method takes the time on the
+// host's monotonic clock. The edge's own core has checked each reader's rights.
+package reads
+
+import (
+	"container/heap"
+	"container/list"
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// MaxWait bounds how long a read waits for a record. It is less than the
+// silence after which an edge closes a connection.
+const MaxWait = 25 * time.Minute
+
+// MaxClientReads bounds the unanswered reads of one connection.
+const MaxClientReads = 4
+
+// A Link names one connection to a replica.
+type Link struct {
+	ID      uint64 // from 1, and never used again
+	Replica int
+	Feed    bool // its frames are kept for long, so the host must not reuse their memory
+}
+
+// A Host is a Core's network. Its methods must neither block nor call the Core.
+type Host interface {
+	// Send sends frames, which it must not keep. The first call for a link dials it.
+	Send(link Link, frames []byte)
+	// Close ends a link. Whatever the host still reports of it is ignored.
+	Close(link Link)
+	// Barrier passes a barrier through the log, and later calls Confirmed.
+	Barrier()
+}
+
+// A Sink is a door's side of a Client. Its methods must neither block nor call the Core.
+type Sink interface {
+	// Deliver hands over an answer. The next comes only after Core.Taken.
+	Deliver(*Answer)
+	// Drop ends the connection of a client that takes too long over an answer.
+	// The door still calls Taken and Close.
+	Drop()
+}
+
+// Config describes a Core.
+type Config struct {
+	Replicas int
+	Seed     uint64
+	// FeedBytes of recent records are kept for readers between two requests. 0 means 32 MiB.
+	FeedBytes int
+	// StripeBytes is about the size of the answers for a reader that is far behind. 0 means 2 MiB.
+	StripeBytes int
+}
+
+// Stats describe a Core. The last four are totals since it started.
+type Stats struct {
+	Readers   int    `json:"readers"`          // unanswered reads
+	Watched   int    `json:"watched_prefixes"` // that the edge follows
+	HeldBytes int    `json:"read_bytes"`       // for scans and answers not yet taken
+	Scans     uint64 `json:"scans"`
+	FeedBytes uint64 `json:"feed_bytes"`
+	Barriers  uint64 `json:"barriers"`
+	Dropped   uint64 `json:"readers_dropped"`
+}
+
+// A Core serves the readers of one edge.
+type Core struct {
+	config Config
+	host   Host
+	now    time.Duration
+	stats  Stats
+
+	replicas replicas
+	proof    proof
+	feed     feed
+	scans    scans
+	lastID   uint64 // of a link or a request on one
+
+	timers  timers    // every reader
+	blocked []*reader // await a barrier, or the feed's reaching one
+	queued  []*reader // await memory, in order
+	held    int       // bytes: see Stats.HeldBytes
+	untaken list.List // of *Answer, oldest first
+	frames  []byte    // scratch space
+}
+
+// New returns a core that knows of no replica until Tick.
+func New(config Config, host Host) *Core {
+	if config.FeedBytes == 0 {
+		config.FeedBytes = 32 << 20
+	}
+	if config.StripeBytes == 0 {
+		config.StripeBytes = 2 << 20
+	}
+	c := &Core{config: config, host: host}
+	c.replicas.shunned = make([]time.Duration, config.Replicas)
+	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
+	c.scans = scans{
+		links: make([]Link, config.Replicas), load: make([]int, config.Replicas),
+		heard: make([]time.Duration, config.Replicas), asked: map[uint64]*piece{},
+	}
+	return c
+}
+
+// A Client is one connection's reads.
+type Client struct {
+	sink    Sink
+	readers []*reader
+	answer  *Answer // not yet taken
+	barrier uint64  // the first that counts for it
+	fetchID uint64  // of its latest Fetch
+	closed  bool
+}
+
+// NewClient returns a client that has yet to ask for anything.
+func NewClient(sink Sink) *Client { return &Client{sink: sink} }
+
+// A Request is a read that the edge has permitted. The Core keeps its prefix.
+type Request struct {
+	wire.Fetch
+	// Plain says that it came as a Read or a Follow, and is answered with
+	// Records. Any other request replaces the connection's last.
+	Plain bool
+	// Fresh holds back all records until a barrier sent after this request has returned.
+	Fresh bool
+}
+
+// Ask starts a read. It returns false if the client has too many already.
+func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
+	defer c.begin(now)()
+	if client.closed {
+		return true
+	}
+	if !request.Plain {
+		if !request.Fresh && request.ID <= client.fetchID && client.fetchID != 0 {
+			return true // a late copy
+		}
+		client.fetchID = request.ID
+		for _, r := range slices.Clone(client.readers) {
+			if !r.Plain {
+				c.end(r)
+			}
+		}
+	}
+	if len(client.readers) >= MaxClientReads {
+		return false
+	}
+	if client.barrier == 0 || request.Fresh {
+		client.barrier = c.proof.asked + 1
+		c.proof.wanted = true
+	}
+	r := newReader(now, client, request)
+	client.readers = append(client.readers, r)
+	heap.Push(&c.timers, r)
+	c.step(r)
+	return true
+}
+
+// Continue lets a client's Fetch be answered up to this ID.
+func (c *Core) Continue(now time.Duration, client *Client, id uint64) {
+	defer c.begin(now)()
+	for _, r := range client.readers {
+		if !r.Plain && id > r.allowed {
+			r.allowed = id
+			c.step(r)
+			return
+		}
+	}
+}
+
+// Close ends a client's reads. It may be repeated.
+func (c *Core) Close(now time.Duration, client *Client) {
+	defer c.begin(now)()
+	client.closed = true
+	for len(client.readers) > 0 {
+		c.end(client.readers[0])
+	}
+}
+
+// Frame takes a frame from a link, and keeps it. After an error the host closes
+// the link and calls Down.
+func (c *Core) Frame(now time.Duration, link Link, frame wire.Frame) error {
+	if frame.Type() != wire.TypeDelivery {
+		return nil // a new link first brings the replica's state
+	}
+	var m wire.Delivery
+	if err := m.Decode(frame.Body()); err != nil {
+		return err
+	}
+	defer c.begin(now)()
+	switch link {
+	case c.feed.link:
+		return c.fed(&m, cap(frame))
+	case c.scans.links[link.Replica]:
+		p := c.scans.asked[m.ID]
+		if p == nil || p.replica != link.Replica {
+			return fmt.Errorf("%w: an answer to read %d, which was not asked for", wire.ErrMalformed, m.ID)
+		}
+		c.scanned(p, &m, frame)
+	}
+	return nil
+}
+
+// Down reports that a link has ended, or could not be made.
+func (c *Core) Down(now time.Duration, link Link) {
+	defer c.begin(now)()
+	c.fail(link)
+}
+
+func (c *Core) fail(link Link) {
+	switch link {
+	case c.feed.link:
+		c.replicas.shun(c.now, link.Replica)
+		c.leaveFeedLink()
+	case c.scans.links[link.Replica]:
+		c.replicas.shun(c.now, link.Replica)
+		c.leaveScanLink(link.Replica)
+	}
+}
+
+// Tick gives the edge's picture of the cluster, which the Core keeps. The host
+// calls it many times a second.
+func (c *Core) Tick(now time.Duration, cluster Cluster) {
+	defer c.begin(now)()
+	newlyCutOff := cluster.CutOff && !c.replicas.CutOff
+	c.replicas.observe(now, cluster)
+	c.watchFeed()
+	c.watchScans()
+	if newlyCutOff {
+		c.stepAll(slices.Clone(c.timers))
+	}
+	for len(c.timers) > 0 && c.timers[0].due <= now {
+		c.step(c.timers[0]) // which sets a later time, or ends it
+	}
+	c.dropStalled()
+}
+
+// Stats describes the core.
+func (c *Core) Stats() Stats {
+	s := c.stats
+	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.subscriptions.Len(), c.held, c.proof.asked
+	return s
+}
+
+// begin starts an event, and returns what ends it.
+func (c *Core) begin(now time.Duration) (finish func()) {
+	c.now = now
+	return c.finish
+}
+
+// finish starts whatever the event has made possible.
+func (c *Core) finish() {
+	c.askFeed()
+	c.admitQueued()
+	c.askBarrier()
+}
+
+func (c *Core) newLink(replica int, feed bool) Link {
+	c.lastID++
+	return Link{ID: c.lastID, Replica: replica, Feed: feed}
+}
+
+// timers is a heap of readers by when they are next due.
+type timers []*reader
+
+func (t timers) Len() int           { return len(t) }
+func (t timers) Less(i, j int) bool { return t[i].due < t[j].due }
+
+func (t timers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].timer, t[j].timer = i, j
+}
+
+func (t *timers) Push(x any) {
+	r := x.(*reader) //nolint:forcetypeassert // Nothing else is pushed.
+	r.timer, *t = len(*t), append(*t, r)
+}
+
+func (t *timers) Pop() any {
+	last := len(*t) - 1
+	r := (*t)[last]
+	(*t)[last], *t = nil, (*t)[:last]
+	return r
+}

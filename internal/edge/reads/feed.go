@@ -1,0 +1,223 @@
+package reads
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/prefixes"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// feedWait is how long a replica holds a Tail while the log stands still, and
+	// so how long a new prefix may wait to be watched.
+	feedWait = 100 * time.Millisecond
+	// feedSilence ends a feed's link that does not answer.
+	feedSilence = time.Second
+	// feedAnswer is about the most that one answer of the feed brings.
+	feedAnswer = 2 << 20
+	// overloadTime is how long the feed may be unable to carry all that it is
+	// asked for. Then its heaviest prefix is left to scans.
+	overloadTime = 50 * time.Millisecond
+)
+
+// A feed follows the end of the log at one replica, which sends it only the
+// records of the prefixes that it watches. Without any, it is closed.
+type feed struct {
+	link    Link   // zero while it has none
+	asked   uint64 // the ID of the unanswered Tail, or 0
+	askedAt time.Duration
+	resume  time.Duration // it makes no link before then
+
+	position    uint64 // every active subscription has its records through here; 0 while closed
+	head, floor uint64
+	keptUp      time.Duration // when an answer last had room for all that there was
+
+	subscriptions prefixes.Map[*subscription]
+	added         []*subscription // not yet watched
+	removed       []string        // still watched
+	unused        []*subscription // may have no reader; oldest first
+	chunks        []chunk         // oldest first
+	bytes         int             // in chunks
+}
+
+// A chunk is one answer of the feed, which subscriptions' records point into.
+type chunk struct {
+	through uint64
+	at      time.Duration
+	bytes   int
+	takers  []*subscription
+}
+
+// askFeed keeps one Tail under way while anything is watched.
+func (c *Core) askFeed() {
+	f := &c.feed
+	if f.asked != 0 || c.now < f.resume {
+		return
+	}
+	if f.subscriptions.Len() == 0 {
+		c.leaveFeedLink()
+		f.position, f.added = 0, nil
+		return
+	}
+	last := -1
+	if f.link.ID != 0 {
+		last = f.link.Replica
+	}
+	index, ok := c.replicas.choose(c.now, last, c.scans.load)
+	if !ok || c.replicas.Commit == 0 {
+		return
+	}
+	if f.position == 0 {
+		f.position, f.head, f.keptUp = c.replicas.Commit, c.replicas.Commit, c.now
+	}
+
+	frames := c.frames[:0]
+	if index != last {
+		c.leaveFeedLink()
+		f.link = c.newLink(index, true)
+		for prefix, s := range f.subscriptions.All() {
+			if s.active {
+				frames = (&wire.Watch{Prefix: []byte(prefix)}).Append(frames)
+			}
+		}
+	}
+	for _, prefix := range f.removed {
+		frames = (&wire.Watch{Remove: true, Prefix: []byte(prefix)}).Append(frames)
+	}
+	added := f.added
+	for _, s := range added {
+		if !s.ended {
+			s.active, s.since = true, f.position
+			frames = (&wire.Watch{Prefix: []byte(s.prefix)}).Append(frames)
+		}
+	}
+	c.lastID++
+	f.asked, f.askedAt, f.added, f.removed = c.lastID, c.now, nil, nil
+	tail := wire.Tail{ID: f.asked, After: f.position, MaxBytes: feedAnswer, Wait: uint32(feedWait / time.Millisecond)}
+	c.frames = tail.Append(frames)
+	c.host.Send(f.link, c.frames)
+	for _, s := range added {
+		c.wake(s)
+	}
+}
+
+// fed takes an answer of the feed.
+func (c *Core) fed(m *wire.Delivery, size int) error {
+	f := &c.feed
+	if m.ID != f.asked {
+		return fmt.Errorf("%w: an answer to read %d, where %d was asked for", wire.ErrMalformed, m.ID, f.asked)
+	}
+	switch m.Result {
+	case wire.OK:
+	case wire.Truncated:
+		f.asked = 0
+		c.restartFeed()
+		return nil
+	default:
+		c.fail(f.link)
+		return nil
+	}
+	takers, err := f.shareOut(m.Data)
+	if err != nil {
+		c.restartFeed() // some have taken records beyond its position
+		return err
+	}
+	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), m.Floor
+	c.stats.FeedBytes += uint64(len(m.Data))
+	if len(takers) > 0 {
+		for _, s := range takers {
+			size += s.fresh * recordOverhead
+		}
+		f.chunks, f.bytes = append(f.chunks, chunk{f.position, c.now, size, takers}), f.bytes+size
+	}
+	var heaviest *subscription
+	for _, s := range takers {
+		if heaviest == nil || s.freshBytes > heaviest.freshBytes {
+			heaviest = s
+		}
+	}
+	for _, s := range takers {
+		s.fresh, s.freshBytes = 0, 0
+		c.wake(s)
+	}
+	if !m.Full {
+		f.keptUp = c.now
+	} else if heaviest != nil && c.now-f.keptUp > overloadTime {
+		f.keptUp = c.now
+		c.ban(heaviest)
+	}
+	c.unblock()
+	f.forget(c.now, c.config.FeedBytes)
+	return nil
+}
+
+// shareOut adds each record to the subscriptions that it matches, and returns those.
+func (f *feed) shareOut(data []byte) (takers []*subscription, err error) {
+	var r wire.Record
+	var kept record
+	take := func(s *subscription) {
+		if s.active {
+			if s.fresh == 0 {
+				takers = append(takers, s)
+			}
+			s.records, s.fresh, s.freshBytes = append(s.records, kept), s.fresh+1, s.freshBytes+len(kept.bytes)
+		}
+	}
+	for len(data) > 0 {
+		rest, err := r.NextStamped(data)
+		if err != nil {
+			return nil, err
+		}
+		kept = record{commit: r.Commit, time: r.Time, bytes: data[:len(data)-len(rest)]}
+		f.subscriptions.Each(r.Topic, take)
+		data = rest
+	}
+	return takers, nil
+}
+
+// forget drops the oldest records, down to maxBytes and the age of linger.
+func (f *feed) forget(now time.Duration, maxBytes int) {
+	for len(f.chunks) > 0 && (f.bytes > maxBytes || now-f.chunks[0].at > linger) {
+		old := &f.chunks[0]
+		for _, s := range old.takers {
+			s.forget(old.through)
+		}
+		f.bytes -= old.bytes
+		*old, f.chunks = chunk{}, f.chunks[1:]
+	}
+}
+
+// restartFeed gives up a position that the log no longer has. Scans bring each
+// reader to the new one.
+func (c *Core) restartFeed() {
+	f := &c.feed
+	var all []*subscription
+	for _, s := range f.subscriptions.All() {
+		all = append(all, s)
+	}
+	c.leaveFeedLink()
+	for _, s := range all {
+		c.cancel(s)
+	}
+	f.position = 0
+}
+
+func (c *Core) watchFeed() {
+	f := &c.feed
+	if f.asked != 0 && (!c.replicas.serves(f.link.Replica) || c.now-f.askedAt > feedSilence) {
+		c.fail(f.link)
+	}
+	f.forget(c.now, c.config.FeedBytes)
+	c.expireSubscriptions()
+}
+
+func (c *Core) leaveFeedLink() {
+	if f := &c.feed; f.link.ID != 0 {
+		c.host.Close(f.link)
+		if f.asked != 0 {
+			f.resume = c.now + retryPause/5 // in case every replica fails at once
+		}
+		f.link, f.asked, f.removed = Link{}, 0, nil
+	}
+}

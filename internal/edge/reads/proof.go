@@ -1,0 +1,80 @@
+package reads
+
+import "time"
+
+// A barrier is a command that passes through the log and does nothing. Its
+// commit number is at or above every write that was acknowledged, at any edge,
+// before it was sent. A reader has caught up only at the number of a barrier
+// that was sent after its connection's first read, and at most MaxStale ago.
+// All readers share the barriers, of which one is under way at a time.
+const (
+	// MaxStale is how old the proof behind "caught up" may be.
+	MaxStale = 2 * time.Second
+	// refreshAfter is the age at which a proof that is in use is renewed.
+	refreshAfter = MaxStale / 2
+	// barrierPause follows a barrier that the cluster had no room for.
+	barrierPause = 100 * time.Millisecond
+)
+
+type proof struct {
+	asked   uint64 // barriers so far
+	askedAt time.Duration
+	flying  bool
+	wanted  bool
+	resume  time.Duration
+
+	// The latest barrier that passed.
+	number uint64
+	sentAt time.Duration
+	commit uint64
+}
+
+// Confirmed gives the commit number of the barrier that the host was last asked
+// for, or 0 if it did not pass.
+func (c *Core) Confirmed(now time.Duration, commit uint64) {
+	defer c.begin(now)()
+	p := &c.proof
+	if p.flying = false; commit == 0 {
+		p.resume = now + barrierPause
+	} else {
+		p.number, p.sentAt, p.commit = p.asked, p.askedAt, commit
+	}
+	p.wanted = false // until a reader finds this one lacking
+	c.unblock()
+}
+
+func (c *Core) askBarrier() {
+	if p := &c.proof; p.wanted && !p.flying && c.now >= p.resume {
+		p.asked, p.askedAt, p.flying = p.asked+1, c.now, true
+		c.host.Barrier()
+	}
+}
+
+// proved reports whether c.proof.commit holds for a reader, and sees to it that one soon will.
+func (c *Core) proved(r *reader) bool {
+	p := &c.proof
+	counts, age := p.number >= r.client.barrier, c.now-p.sentAt
+	p.wanted = p.wanted || !counts || age > refreshAfter
+	return counts && age <= MaxStale
+}
+
+// endOfLog returns the highest commit number that a reader is known to have to reach.
+func (c *Core) endOfLog(r *reader) uint64 { return max(r.head, r.AtLeast, c.proof.commit) }
+
+func (c *Core) caughtUp(r *reader) bool { return r.After >= c.endOfLog(r) && c.proved(r) }
+
+// block has a reader looked at again after the next barrier or answer of the feed.
+func (c *Core) block(r *reader) {
+	if !r.blocked {
+		r.blocked, c.blocked = true, append(c.blocked, r)
+	}
+}
+
+func (c *Core) unblock() {
+	blocked := c.blocked
+	c.blocked = nil
+	for _, r := range blocked {
+		r.blocked = false
+	}
+	c.stepAll(blocked)
+}

@@ -1,0 +1,146 @@
+package reads
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// patience is how long after its wait a read may go without an answer. Then
+	// it is told how far it has got, or else to retry.
+	patience = 2 * time.Second
+	// stallTime is how long an answer may wait for its client before what was
+	// read ahead for that client is let go.
+	stallTime = time.Second
+	// retryPause follows a scan that failed.
+	retryPause = 50 * time.Millisecond
+	never      = time.Duration(math.MaxInt64)
+)
+
+// A reader is a request that has not had its last answer. Its ID is that of the
+// next answer, and its After has been raised over all that needs no answer.
+type reader struct {
+	Request
+	client   *Client
+	allowed  uint64        // the highest ID that it may be sent
+	told     uint64        // After, as its client knows it
+	head     uint64        // where its latest source said that the log ends
+	floor    uint64        // and where it begins
+	sourced  bool          // it has had such a source
+	deadline time.Duration // the end of its wait
+	stalled  time.Duration // since when it has waited for its client; never while it does not
+	resume   time.Duration // it asks for no scan before then
+
+	subscription *subscription
+	place        int // in subscription.readers
+	scanning
+
+	due                    time.Duration
+	timer                  int // its place in Core.timers
+	blocked, queued, ended bool
+}
+
+func newReader(now time.Duration, client *Client, request *Request) *reader {
+	r := &reader{
+		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After,
+		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never,
+	}
+	if r.replica = -1; request.Ahead == wire.Unasked || r.allowed < request.ID {
+		r.allowed = math.MaxUint64
+	}
+	return r
+}
+
+func (c *Core) stepAll(readers []*reader) {
+	for _, r := range readers {
+		c.step(r)
+	}
+}
+
+// step does all that can be done for a reader now. It may be called at any time.
+func (c *Core) step(r *reader) {
+	for again := true; again && !r.ended; {
+		r.due, again = c.advance(r)
+	}
+	if !r.ended {
+		heap.Fix(&c.timers, r.timer)
+	}
+}
+
+// advance takes one step. It returns whether another may follow at once, and
+// otherwise when the reader is due if nothing happens to it.
+func (c *Core) advance(r *reader) (due time.Duration, again bool) {
+	if r.client.answer != nil || r.ID > r.allowed {
+		return c.awaitClient(r), false
+	}
+	if r.stalled != never {
+		r.stalled, r.deadline = never, max(r.deadline, c.now)
+	}
+	if len(r.pieces) > 0 && r.pieces[0].answered {
+		c.takePiece(r)
+		return 0, true
+	}
+	proved := !r.Fresh || c.proved(r)
+	r.Fresh = !proved
+	fed := proved && len(r.pieces) == 0 && c.subscribed(r)
+	if fed && c.takeFromFeed(r) {
+		return 0, true
+	}
+
+	atEnd, waited := r.sourced && r.After >= r.head && !r.queued, c.now >= r.deadline
+	giveUp := r.deadline + patience
+	switch {
+	case waited && atEnd && c.caughtUp(r):
+		c.answer(r, &Answer{})
+		return 0, true
+	case c.replicas.CutOff && (atEnd || r.Fresh || c.now < r.resume):
+		c.refuse(r, wire.RetryLater)
+		return 0, true
+	case c.now >= giveUp && !atEnd && r.After > r.told:
+		c.answer(r, &Answer{})
+		return 0, true
+	case c.now >= giveUp:
+		c.refuse(r, wire.RetryLater)
+		return 0, true
+	case !proved:
+		c.block(r)
+	case len(r.pieces) > 0 || r.queued:
+	case fed && waited || atEnd && waited && !c.proved(r):
+		c.block(r)
+	case fed, atEnd && !waited && c.subscribe(r):
+		// The feed wakes it.
+	case c.now < r.resume:
+		return min(r.resume, giveUp), false
+	default:
+		c.scan(r, atEnd && !waited)
+		if c.now < r.resume {
+			return 0, true
+		}
+	}
+	if waited {
+		return giveUp, false
+	}
+	return r.deadline, false
+}
+
+// awaitClient lets go of what a reader holds, once its client is slow.
+func (c *Core) awaitClient(r *reader) (due time.Duration) {
+	if r.stalled = min(r.stalled, c.now); c.now-r.stalled < stallTime {
+		return r.stalled + stallTime
+	}
+	c.dropPieces(r)
+	c.unsubscribe(r)
+	return never
+}
+
+func (c *Core) end(r *reader) {
+	c.dropPieces(r)
+	c.unsubscribe(r)
+	heap.Remove(&c.timers, r.timer)
+	r.client.readers = slices.DeleteFunc(r.client.readers, func(other *reader) bool { return other == r })
+	r.ended = true
+}

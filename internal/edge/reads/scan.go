@@ -1,0 +1,225 @@
+package reads
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// maxPieces is how many stretches of the log are read at once for a reader
+	// that is far behind, each from the backup that has the least to do.
+	maxPieces = 6
+	// largestScan is the most room that a reader needs in order to go on.
+	largestScan = usualAnswer + 2*wire.MaxClientFrame
+	// maxScanWait bounds a wait at a replica, for a reader that the feed does not serve.
+	maxScanWait = time.Second
+	// scanSilence ends a link that owes answers and brings none.
+	scanSilence = 5 * time.Second
+)
+
+// scans are the reads under way at replicas. All those at one replica share a
+// link, and the replica serves those that lie close together in one pass.
+type scans struct {
+	links []Link // by replica; zero until it is needed
+	load  []int  // by replica: pieces asked for
+	heard []time.Duration // by replica: when it last answered, or began to owe an answer
+	asked map[uint64]*piece
+}
+
+// scanning is a reader's part in that.
+type scanning struct {
+	pieces   []*piece // consecutive; the first starts at the reader's position
+	replica  int      // that served it last, or -1
+	size     int      // of the answers that it needs; 0 until that is known
+	cramped  bool     // its next record did not fit
+	admitted bool     // it has waited its turn for room
+}
+
+// A piece is one read at a replica.
+type piece struct {
+	reader       *reader // nil if it is no longer wanted
+	after, until uint64
+	replica      int
+	bytes        int // counted in Core.held
+
+	answered bool
+	answer   wire.Delivery
+	frame    []byte
+}
+
+// scan asks a replica for what follows a reader's position, or has it wait for room.
+func (c *Core) scan(r *reader, wait bool) {
+	size := r.size
+	if size == 0 && c.held < wire.MaxFetchRoom/4 {
+		size = usualAnswer
+	}
+	size = max(smallAnswer, min(cmp.Or(size, 4*smallAnswer), usualAnswer, c.share()))
+	m := wire.Fetch{After: r.After, MaxBytes: min(uint32(size), cmp.Or(r.MaxBytes, usualAnswer))}
+	if m.Room = uint32(size + min(size/2, wire.MaxClientFrame)); r.cramped {
+		m.Room += wire.MaxClientFrame
+	}
+	if wait {
+		m.Wait = uint32((min(r.deadline-c.now, maxScanWait) + time.Millisecond - 1) / time.Millisecond)
+	}
+	if r.sourced && r.After >= r.head {
+		// Only a replica that has got further can tell it more.
+		if m.AtLeast = c.endOfLog(r); r.subscription != nil {
+			m.AtLeast = max(m.AtLeast, r.subscription.since)
+		}
+	}
+	if len(c.queued) > 0 && !r.admitted || c.held+int(m.Room) > wire.MaxFetchRoom {
+		c.enqueue(r)
+	} else if p := c.askPiece(r, &m, r.replica); p != nil {
+		r.pieces, r.replica = append(r.pieces, p), p.replica
+	} else {
+		r.resume = c.now + retryPause
+	}
+}
+
+// askPiece completes m from the reader and sends it. It returns nil if no replica serves.
+func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
+	s := &c.scans
+	index, ok := int(r.Replica)-1, r.Replica != 0 && c.replicas.serves(int(r.Replica)-1)
+	if r.Replica == 0 {
+		index, ok = c.replicas.choose(c.now, preferred, s.load)
+	}
+	if !ok {
+		return nil
+	}
+	if s.links[index].ID == 0 {
+		s.links[index] = c.newLink(index, false)
+	}
+	if s.load[index]++; s.load[index] == 1 {
+		s.heard[index] = c.now
+	}
+	c.lastID++
+	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
+	p := &piece{reader: r, after: m.After, until: m.Until, replica: index, bytes: int(m.Room)}
+	s.asked[m.ID] = p
+	c.held += p.bytes
+	c.stats.Scans++
+	c.frames = m.Append(c.frames[:0])
+	c.host.Send(s.links[index], c.frames)
+	return p
+}
+
+// scanned takes a replica's answer.
+func (c *Core) scanned(p *piece, m *wire.Delivery, frame []byte) {
+	delete(c.scans.asked, m.ID)
+	c.scans.load[p.replica]--
+	c.scans.heard[p.replica] = c.now
+	c.held -= p.bytes
+	if p.reader != nil {
+		p.answered, p.answer, p.frame, p.bytes = true, *m, frame, cap(frame)
+		c.held += p.bytes
+		c.step(p.reader)
+	}
+}
+
+// takePiece gives a reader its first piece, which has been answered.
+func (c *Core) takePiece(r *reader) {
+	p := r.pieces[0]
+	m := &p.answer
+	r.pieces[0], r.pieces = nil, r.pieces[1:]
+	c.held -= p.bytes
+	switch m.Result {
+	case wire.OK:
+	case wire.RetryLater:
+		c.replicas.shun(c.now, p.replica)
+		c.dropPieces(r)
+		r.resume = c.now + retryPause
+		return
+	default:
+		r.floor = m.Floor
+		c.refuse(r, m.Result)
+		return
+	}
+	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), m.Floor, true
+	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
+	if m.Full {
+		r.size *= 2
+	}
+	if m.Count > 0 {
+		r.Since = 0
+	}
+	c.readAhead(r, p)
+	if m.Count > 0 {
+		a := &Answer{Buffer: p.frame, bytes: p.bytes}
+		a.Count = m.Count
+		c.answer(r, a)
+	}
+}
+
+// readAhead keeps the next stretches of the log on their way to a reader that
+// takes large answers. It judges their length by the piece that it has just had.
+func (c *Core) readAhead(r *reader, last *piece) {
+	size, found := c.config.StripeBytes, len(last.answer.Data)
+	ask := func(after, until uint64) *piece {
+		m := wire.Fetch{After: after, Until: until, AtLeast: until, MaxBytes: uint32(size + size/4)}
+		if m.Room = m.MaxBytes + wire.MaxClientFrame; len(c.queued) > 0 || c.held+int(m.Room) > wire.MaxFetchRoom*2/3 {
+			return nil
+		}
+		return c.askPiece(r, &m, -1)
+	}
+	if len(r.pieces) > 0 && r.After < last.until {
+		rest := ask(r.After, last.until)
+		if rest == nil {
+			c.dropPieces(r)
+			return
+		}
+		r.pieces = slices.Insert(r.pieces, 0, rest)
+	}
+	if r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found < size/8 || last.until == 0 && !last.answer.Full {
+		return
+	}
+	span := max(1, (r.After-last.after)*uint64(size)/uint64(found))
+	for len(r.pieces) < maxPieces {
+		after := r.After
+		if n := len(r.pieces); n > 0 {
+			after = r.pieces[n-1].until
+		}
+		if after+span > r.head {
+			return
+		}
+		p := ask(after, after+span)
+		if p == nil {
+			return
+		}
+		r.pieces = append(r.pieces, p)
+	}
+}
+
+func (c *Core) dropPieces(r *reader) {
+	for _, p := range r.pieces {
+		if p.reader = nil; p.answered {
+			c.held -= p.bytes
+		}
+	}
+	r.pieces = nil
+}
+
+// watchScans gives up on replicas that have stopped answering.
+func (c *Core) watchScans() {
+	s := &c.scans
+	for i, link := range s.links {
+		if s.load[i] > 0 && (!c.replicas.serves(i) || c.now-s.heard[i] > scanSilence) {
+			c.fail(link)
+		}
+	}
+}
+
+// leaveScanLink closes a link, and fails the pieces that it owed.
+func (c *Core) leaveScanLink(index int) {
+	s := &c.scans
+	c.host.Close(s.links[index])
+	s.links[index] = Link{}
+	for _, id := range slices.Sorted(maps.Keys(s.asked)) {
+		if p := s.asked[id]; p.replica == index {
+			c.scanned(p, &wire.Delivery{ID: id, Result: wire.RetryLater}, nil)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package reads
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// linger is how long a prefix is watched after its last reader, who is
+	// probably about to ask again, and how long its records are kept.
+	linger = 10 * time.Second
+	// recordOverhead is the size of a record.
+	recordOverhead = 40
+)
+
+// A subscription is a prefix that the feed watches, with its recent records.
+type subscription struct {
+	prefix string
+	// While it is active, records holds all of the prefix's after since and
+	// through the feed's position.
+	active  bool
+	since   uint64
+	records []record
+	readers []*reader
+
+	fresh, freshBytes int // from the answer being shared out
+	used              time.Duration
+	listed            bool // in feed.unused
+	banned            bool // it is too heavy for the feed, and only keeps its place
+	ended             bool
+}
+
+type record struct {
+	commit uint64
+	time   int64
+	bytes  []byte // within a chunk
+}
+
+// above returns the records above a commit number.
+func (s *subscription) above(commit uint64) []record {
+	return s.records[sort.Search(len(s.records), func(i int) bool { return s.records[i].commit > commit }):]
+}
+
+func (s *subscription) forget(through uint64) {
+	rest := s.above(through)
+	if gone := s.records[:len(s.records)-len(rest)]; len(gone) > 0 {
+		s.since = gone[len(gone)-1].commit
+		clear(gone)
+	}
+	if s.records = rest; len(rest) == 0 {
+		s.records = nil
+	}
+}
+
+// subscribed reports whether the feed has all that follows a reader's position.
+func (c *Core) subscribed(r *reader) bool {
+	s := r.subscription
+	if s == nil && r.Replica == 0 {
+		s = c.feed.subscriptions.Get(r.Prefix)
+	}
+	if s == nil || !s.active || r.After < s.since {
+		return false
+	}
+	c.attach(r, s)
+	return true
+}
+
+// subscribe has the feed watch a reader's prefix. It reports whether the reader
+// should wait for that to begin; if not, a scan must serve it.
+func (c *Core) subscribe(r *reader) bool {
+	f := &c.feed
+	if r.Replica != 0 {
+		return false
+	}
+	s := f.subscriptions.Get(r.Prefix)
+	if s == nil {
+		if f.subscriptions.Len() >= wire.MaxWatched {
+			return false
+		}
+		s = &subscription{prefix: string(r.Prefix)}
+		f.subscriptions.Put(s.prefix, s)
+		f.added = append(f.added, s)
+	}
+	if s.banned {
+		return false
+	}
+	c.attach(r, s)
+	return !s.active
+}
+
+func (c *Core) attach(r *reader, s *subscription) {
+	if r.subscription == nil {
+		r.subscription, r.place, s.readers = s, len(s.readers), append(s.readers, r)
+	}
+}
+
+func (c *Core) unsubscribe(r *reader) {
+	s := r.subscription
+	if s == nil {
+		return
+	}
+	last := len(s.readers) - 1
+	s.readers[r.place] = s.readers[last]
+	s.readers[r.place].place = r.place
+	s.readers[last], s.readers = nil, s.readers[:last]
+	r.subscription = nil
+	c.release(s)
+}
+
+// release starts the time for which a subscription lingers.
+func (c *Core) release(s *subscription) {
+	if s.used = c.now; !s.listed && !s.ended {
+		s.listed, c.feed.unused = true, append(c.feed.unused, s)
+	}
+}
+
+func (c *Core) wake(s *subscription) { c.stepAll(slices.Clone(s.readers)) }
+
+// takeFromFeed moves a subscribed reader on, and reports whether it was answered.
+func (c *Core) takeFromFeed(r *reader) bool {
+	f, records := &c.feed, r.subscription.above(r.After)
+	r.head, r.floor, r.sourced = max(r.head, f.head), f.floor, true
+	for len(records) > 0 && records[0].time < r.Since {
+		records = records[1:]
+	}
+	if len(records) == 0 {
+		r.After = max(r.After, f.position)
+		return false
+	}
+	first, room := len(records[0].bytes), max(smallAnswer, maxHeld-c.held)
+	if first > room {
+		r.After = records[0].commit - 1
+		c.enqueue(r)
+		return false
+	}
+
+	a, size := &Answer{}, min(int(min(cmp.Or(r.MaxBytes, usualAnswer), usualAnswer)), c.share())
+	for ; len(records) > 0 && a.bytes < size && a.bytes+len(records[0].bytes) <= room && (a.Count < r.Limit || r.Limit == 0); records = records[1:] {
+		a.add(records[0].bytes)
+		r.After = records[0].commit
+	}
+	if len(records) == 0 {
+		r.After = f.position
+	}
+	c.answer(r, a)
+	return true
+}
+
+// add adds a record, to the last part if it lies right behind that.
+func (a *Answer) add(record []byte) {
+	a.Count, a.bytes = a.Count+1, a.bytes+len(record)
+	if n := len(a.parts); n > 0 {
+		if last := a.parts[n-1]; cap(last) > len(last) && &last[:len(last)+1][len(last)] == &record[0] {
+			a.parts[n-1] = last[:len(last)+len(record)]
+			return
+		}
+	}
+	a.parts = append(a.parts, record)
+}
+
+// expireSubscriptions ends those that have lingered, or whose place is needed.
+func (c *Core) expireSubscriptions() {
+	f := &c.feed
+	for range len(f.unused) {
+		s := f.unused[0]
+		lingering := c.now-s.used < linger && f.subscriptions.Len() < wire.MaxWatched*7/8
+		if lingering && len(s.readers) == 0 && !s.ended && len(f.unused) > 64 {
+			return // most of those behind it are younger
+		}
+		f.unused[0], f.unused, s.listed = nil, f.unused[1:], false
+		switch {
+		case s.ended || len(s.readers) > 0:
+		case lingering:
+			s.listed, f.unused = true, append(f.unused, s)
+		default:
+			c.cancel(s)
+		}
+	}
+}
+
+// cancel ends a subscription. Its readers go on from the feed's position.
+func (c *Core) cancel(s *subscription) {
+	c.feed.subscriptions.Delete(s.prefix)
+	s.ended = true
+	c.stepAll(c.deactivate(s))
+}
+
+// ban leaves a prefix to scans for as long as a subscription lingers.
+func (c *Core) ban(s *subscription) {
+	s.banned = true
+	c.release(s)
+	c.stepAll(c.deactivate(s))
+}
+
+func (c *Core) deactivate(s *subscription) (readers []*reader) {
+	f := &c.feed
+	readers = slices.Clone(s.readers)
+	for _, r := range readers {
+		if s.active && len(r.pieces) == 0 && r.After >= s.since && len(s.above(r.After)) == 0 {
+			r.After = max(r.After, f.position)
+		}
+		c.unsubscribe(r)
+	}
+	if s.active && f.link.ID != 0 {
+		f.removed = append(f.removed, s.prefix)
+	}
+	s.active, s.records = false, nil
+	return readers
+}
