@@ -25,8 +25,7 @@ var ErrFlooded = errors.New("the edge has too many unanswered requests")
 
 // A Request is a checked frame from an edge.
 type Request struct {
-	isRead  bool
-	read    wire.Read
+	read    readRequest
 	batch   wire.Batch
 	numbers int
 }
@@ -34,9 +33,10 @@ type Request struct {
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
 // call it beside one.
 func (r *Request) Parse(frame wire.Frame) (err error) {
-	switch r.isRead = frame.Type() == wire.TypeRead; frame.Type() {
-	case wire.TypeRead:
-		return r.read.Decode(frame.Body())
+	if err = r.read.parse(frame); r.read.kind != 0 {
+		return err
+	}
+	switch frame.Type() {
 	case wire.TypeBatch:
 		if err = r.batch.Decode(frame.Body()); err == nil {
 			r.numbers, err = wire.CheckCommands(r.batch.Commands)
@@ -62,8 +62,8 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 	if err := n.checkFormat(from.speaks); err != nil {
 		return err
 	}
-	if r.isRead {
-		return n.beginRead(from, r.read)
+	if r.read.kind != 0 {
+		return n.beginRead(from, &r.read)
 	}
 	b, t := &r.batch, n.term
 	switch {

@@ -11,7 +11,7 @@ import (
 const stateEvery = 20 * time.Millisecond
 
 // An Edge is one link from an edge. It is told the node's state until its
-// first Read, and from then on gets only records.
+// first read, and from then on gets only records.
 type Edge struct {
 	send        func(frame []byte) // nil once disconnected
 	speaks      wire.Format        // the newest format that the edge understands
@@ -20,7 +20,7 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
-	read        *read // unanswered
+	reads       linkReads
 }
 
 // edges are the links that are told the node's state.

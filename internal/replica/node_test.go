@@ -212,8 +212,12 @@ func TestLongPollWaitsForItsPrefix(t *testing.T) {
 	w.write("a", 1, 10)
 	c.pass(time.Second)
 	expect(t, "frames before a matching record", len(r.types), 0)
-	if err := r.node.Frame(r.edge, read.Append(nil)); !errors.Is(err, wire.ErrMalformed) {
-		t.Fatalf("a second read on the link: %v", err)
+	greedy := wire.Fetch{Wait: 30_000, Prefix: []byte("none"), Room: wire.MaxFrame}
+	for range wire.MaxFetchRoom/wire.MaxFrame - 1 {
+		r.frame(greedy.Append(nil))
+	}
+	if err := r.node.Frame(r.edge, greedy.Append(nil)); !errors.Is(err, ErrFlooded) {
+		t.Fatalf("a read beyond the link's room: %v", err)
 	}
 	w.write("b", 1, 10)
 	c.pass(2 * TickInterval)

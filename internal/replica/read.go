@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/prefixes"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 const (
@@ -15,10 +18,7 @@ const (
 	// readPatience is how long a read waits for this replica to catch up with
 	// it, or for an applied entry to reach the disk, before it is told to retry.
 	readPatience = time.Second
-	// maxIdleScanners bounds the scanners kept for their buffers.
-	maxIdleScanners = 4
-	// largeFrame is the size from which records leave in the buffer that they
-	// were gathered in, rather than in a copy.
+	// largeFrame is the size from which a frame's memory is used again.
 	largeFrame = 512 << 10
 )
 
@@ -28,41 +28,100 @@ var frames spare.Buffers
 // Sent takes back a frame that a node handed to a link, once nothing refers to
 // it any more. A host need not call it.
 func Sent(frame []byte) {
-	if len(frame) >= largeFrame && wire.Frame(frame).Type() == wire.TypeRecords {
+	if f := wire.Frame(frame); len(f) >= largeFrame && (f.Type() == wire.TypeDelivery || f.Type() == wire.TypeRecords) {
 		buf := frame // only this copy escapes
 		frames.Put(&buf)
 	}
 }
 
-// reads holds the long polls. They are looked at on each Tick rather than on
-// each entry, so that a thousand consumers at the tail cost writers nothing.
-type reads struct {
-	waiting  []*read
-	scanners []*scanner
-	ahead    readAhead
+// A readRequest is a checked frame of a link that reads.
+type readRequest struct {
+	kind  wire.Type // 0 if the frame is of another sort
+	fetch wire.Fetch
+	watch wire.Watch
+}
+
+func (r *readRequest) parse(frame wire.Frame) (err error) {
+	switch r.kind = frame.Type(); r.kind {
+	case wire.TypeFetch:
+		err = r.fetch.Decode(frame.Body())
+	case wire.TypeWatch:
+		err = r.watch.Decode(frame.Body())
+	case wire.TypeTail:
+		var m wire.Tail
+		err = m.Decode(frame.Body())
+		r.fetch = wire.Fetch{ID: m.ID, After: m.After, MaxBytes: m.MaxBytes, Wait: m.Wait}
+	case wire.TypeRead: // from an edge that has yet to be upgraded
+		var m wire.Read
+		err = m.Decode(frame.Body())
+		r.fetch = m.Fetch()
+	default:
+		r.kind = 0
+	}
+	return err
+}
+
+// linkReads is what one link has asked for.
+type linkReads struct {
+	unanswered int
+	room       int // that their frames may take
+	watched    prefixes.Set
+	tailing    bool // so watched is in use, and must not change
 }
 
 type read struct {
-	wire.Read
+	logread.Query
+	kind     wire.Type
 	edge     *Edge
 	began    time.Duration
 	deadline time.Duration
-	caughtUp bool // it has found nothing through After
+	ready    time.Duration // since when it has waited for a pass that gets it somewhere
+	caughtUp bool          // it has found nothing through After
 }
 
-func (n *Node) beginRead(from *Edge, request wire.Read) error {
-	if from.read != nil {
-		return fmt.Errorf("%w: a read before the last one on this link was answered", wire.ErrMalformed)
-	}
+func (r *read) room() int { return int(min(cmp.Or(r.Room, wire.MaxFrame), wire.MaxFrame)) }
+
+func (n *Node) beginRead(from *Edge, request *readRequest) error {
 	n.edges.remove(from)
-	now := n.host.Now()
-	request.Prefix = bytes.Clone(request.Prefix)
-	wait := min(time.Duration(request.Wait)*time.Millisecond, maxWait)
-	from.read = &read{Read: request, edge: from, began: now, deadline: now + wait}
-	n.advanceRead(from.read)
+	link, now := &from.reads, n.host.Now()
+	if link.tailing && request.kind != wire.TypeFetch {
+		return fmt.Errorf("%w: frame type %d came while a tail was unanswered", wire.ErrMalformed, request.kind)
+	}
+	if request.kind == wire.TypeWatch {
+		return link.watch(&request.watch)
+	}
+	r := &read{kind: request.kind, edge: from, began: now}
+	r.Fetch, r.deadline = request.fetch, now+min(time.Duration(request.fetch.Wait)*time.Millisecond, maxWait)
+	r.Prefix = bytes.Clone(r.Prefix)
+	if link.unanswered == wire.MaxFetches || link.room+r.room() > wire.MaxFetchRoom {
+		return ErrFlooded
+	}
+	link.unanswered, link.room = link.unanswered+1, link.room+r.room()
+	if r.kind == wire.TypeTail {
+		// It waits for a tick, so that all the edges' feeds share a pass.
+		link.tailing, r.Set, r.caughtUp = true, &link.watched, true
+		n.reads.waiting = append(n.reads.waiting, r)
+		return nil
+	}
+	n.advanceRead(r)
+	n.startPasses()
 	return nil
 }
 
+func (l *linkReads) watch(m *wire.Watch) error {
+	switch {
+	case m.Remove:
+		l.watched.Delete(string(m.Prefix))
+	case l.watched.Len() == wire.MaxWatched:
+		return ErrFlooded
+	default:
+		l.watched.Put(string(m.Prefix), struct{}{})
+	}
+	return nil
+}
+
+// pollReads looks at the reads that wait for the log. Doing so on each Tick,
+// rather than on each entry, makes them cost writers nothing.
 func (n *Node) pollReads() {
 	n.reads.ahead.expire(n.host.Now())
 	waiting := n.reads.waiting
@@ -71,6 +130,7 @@ func (n *Node) pollReads() {
 		n.advanceRead(r)
 	}
 	clear(waiting[len(n.reads.waiting):])
+	n.startPasses()
 }
 
 func (n *Node) advanceRead(r *read) {
@@ -78,65 +138,54 @@ func (n *Node) advanceRead(r *read) {
 	switch {
 	case r.edge.send == nil:
 	case !n.vsr.Serving() || behind && now >= max(r.deadline, r.began+readPatience):
-		refusal := wire.Records{ID: r.ID, Result: wire.RetryLater, Through: r.After}
-		n.finishRead(r, refusal.Append(nil))
+		r.Answer = wire.Delivery{ID: r.ID, Result: wire.RetryLater, Through: r.After}
+		r.Frame = r.Answer.Append(nil)
+		r.encode()
+		n.finishRead(r)
 	case behind || r.caughtUp && n.applied.commit <= r.After && now < r.deadline:
 		n.reads.waiting = append(n.reads.waiting, r)
 	default:
-		n.scan(r)
+		r.ready = now
+		n.queueRead(r)
 	}
 }
 
-func (n *Node) scan(r *read) {
-	s := n.takeScanner()
-	s.next, s.run = 0, 0
-	var frame []byte
-	var head wire.Records
-	n.host.Spawn(func() {
-		// An error comes with a frame that says retry_later, and replication mends the hole.
-		buf := frames.Get()
-		if frame, head, _ = s.reader.Read(*buf, &r.Read); len(frame) < largeFrame {
-			*buf, frame = frame, bytes.Clone(frame)
-			frames.Put(buf)
-		}
-	}, func() {
-		if head.Through < head.Head && s.run >= n.config.EntryBytes/2 {
-			n.prefetch(s.next, aheadChunks)
-		}
-		if len(n.reads.scanners) < maxIdleScanners {
-			n.reads.scanners = append(n.reads.scanners, s)
-		}
-		switch now := n.host.Now(); {
-		case head.Result == wire.RetryLater && now < r.began+readPatience:
-			r.caughtUp = false
+// passed decides what becomes of a read after a pass.
+func (n *Node) passed(r *read) {
+	now, a := n.host.Now(), &r.Answer
+	switch {
+	case a.Result == wire.RetryLater && now < r.began+readPatience:
+		// Replication mends the hole.
+		r.caughtUp = false
+		n.reads.waiting = append(n.reads.waiting, r)
+	case a.Result == wire.OK && a.Through == r.After && !a.Full && a.Through < min(a.Head, cmp.Or(r.Until, a.Head)):
+		n.queueRead(r) // the pass ended before it came to this one
+	case a.Result != wire.OK || a.Count > 0 || a.Full || now >= r.deadline || r.kind == wire.TypeTail:
+		n.finishRead(r)
+	default:
+		r.After, r.caughtUp = a.Through, a.Through >= a.Head || r.Until != 0 && a.Through >= r.Until
+		if r.caughtUp {
 			n.reads.waiting = append(n.reads.waiting, r)
-		case head.Result != wire.OK || head.Count > 0 || now >= r.deadline:
-			n.finishRead(r, frame)
-		case head.Through < head.Head:
-			r.After, r.caughtUp = head.Through, false
+		} else {
 			n.advanceRead(r)
-		default:
-			r.After, r.caughtUp = head.Through, true
-			n.reads.waiting = append(n.reads.waiting, r)
 		}
-	})
-}
-
-func (n *Node) takeScanner() *scanner {
-	last := len(n.reads.scanners) - 1
-	if last < 0 {
-		s := &scanner{ahead: &n.reads.ahead}
-		s.reader = n.machine.broker.NewReader(s)
-		return s
 	}
-	s := n.reads.scanners[last]
-	n.reads.scanners = n.reads.scanners[:last]
-	return s
 }
 
-func (n *Node) finishRead(r *read, frame []byte) {
-	r.edge.read = nil
+// encode turns the answer into the frame that the edge understands.
+func (r *read) encode() {
+	if r.kind == wire.TypeRead {
+		m := r.Answer
+		m.Data = r.Frame[wire.DeliveryHeadSize:]
+		r.Frame = m.AppendRecords(r.Frame[:0])
+	}
+}
+
+func (n *Node) finishRead(r *read) {
+	link := &r.edge.reads
+	link.unanswered, link.room = link.unanswered-1, link.room-r.room()
+	link.tailing = link.tailing && r.kind != wire.TypeTail
 	if r.edge.send != nil {
-		r.edge.send(frame)
+		r.edge.send(r.Frame)
 	}
 }

@@ -116,7 +116,7 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case c.now < r.resume:
 		return min(r.resume, giveUp), false
 	default:
-		c.scan(r, atEnd && !waited)
+		c.scan(r, atEnd && !waited && r.subscription == nil)
 		if c.now < r.resume {
 			return 0, true
 		}

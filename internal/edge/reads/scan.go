@@ -126,9 +126,13 @@ func (c *Core) takePiece(r *reader) {
 	m := &p.answer
 	r.pieces[0], r.pieces = nil, r.pieces[1:]
 	c.held -= p.bytes
-	switch m.Result {
-	case wire.OK:
-	case wire.RetryLater:
+	switch {
+	case m.Result == wire.OK:
+	case m.Result == wire.Truncated && r.told == 0: // it asked for the oldest that are retained
+		c.dropPieces(r)
+		r.After = 0
+		return
+	case m.Result == wire.RetryLater:
 		c.replicas.shun(c.now, p.replica)
 		c.dropPieces(r)
 		r.resume = c.now + retryPause
@@ -138,7 +142,7 @@ func (c *Core) takePiece(r *reader) {
 		c.refuse(r, m.Result)
 		return
 	}
-	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), m.Floor, true
+	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), max(r.floor, m.Floor), true
 	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
 	if m.Full {
 		r.size *= 2

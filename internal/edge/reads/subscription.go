@@ -123,7 +123,7 @@ func (c *Core) wake(s *subscription) { c.stepAll(slices.Clone(s.readers)) }
 // takeFromFeed moves a subscribed reader on, and reports whether it was answered.
 func (c *Core) takeFromFeed(r *reader) bool {
 	f, records := &c.feed, r.subscription.above(r.After)
-	r.head, r.floor, r.sourced = max(r.head, f.head), f.floor, true
+	r.head, r.floor, r.sourced = max(r.head, f.head), max(r.floor, f.floor), true
 	for len(records) > 0 && records[0].time < r.Since {
 		records = records[1:]
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -75,11 +76,10 @@ func signal(c chan struct{}) {
 	}
 }
 
-// poolWorkers is how many consumers' reads run at once.
-const poolWorkers = 4
+const poolWorkers = replica.SpawnedJobs
 
-// A pool runs jobs on several goroutines, oldest first. Its queue holds at most
-// one job for each link.
+// A pool runs jobs on several goroutines, oldest first. The node bounds
+// their number.
 type pool struct{ lane }
 
 func newPool() *pool { return &pool{lane{wake: make(chan struct{}, 1)}} }
