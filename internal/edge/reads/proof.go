@@ -5,11 +5,12 @@ import "time"
 // A barrier is a command that passes through the log and does nothing. Its
 // commit number is at or above every write that was acknowledged, at any edge,
 // before it was sent. A reader has caught up only at the number of a barrier
-// that was sent after its connection's first read, and at most MaxStale ago.
-// All readers share the barriers, of which one is under way at a time.
+// that was sent after its connection's first read, and at most MaxStale before
+// it reached the end of the log and had an answer due. All readers share the
+// barriers, of which one is under way at a time.
 const (
 	// MaxStale is how old the proof behind "caught up" may be.
-	MaxStale = 2 * time.Second
+	MaxStale = 500 * time.Millisecond
 	// refreshAfter is the age at which a proof that is in use is renewed.
 	refreshAfter = MaxStale / 2
 	// barrierPause follows a barrier that the cluster had no room for.
@@ -53,7 +54,8 @@ func (c *Core) askBarrier() {
 // proved reports whether c.proof.commit holds for a reader, and sees to it that one soon will.
 func (c *Core) proved(r *reader) bool {
 	p := &c.proof
-	counts, age := p.number >= r.client.barrier, c.now-p.sentAt
+	r.needsProof = min(r.needsProof, c.now)
+	counts, age := p.number >= r.client.barrier, r.needsProof-p.sentAt
 	p.wanted = p.wanted || !counts || age > refreshAfter
 	return counts && age <= MaxStale
 }

@@ -25,15 +25,16 @@ const (
 // next answer, and its After has been raised over all that needs no answer.
 type reader struct {
 	Request
-	client   *Client
-	allowed  uint64        // the highest ID that it may be sent
-	told     uint64        // After, as its client knows it
-	head     uint64        // where its latest source said that the log ends
-	floor    uint64        // and where it begins
-	sourced  bool          // it has had such a source
-	deadline time.Duration // the end of its wait
-	stalled  time.Duration // since when it has waited for its client; never while it does not
-	resume   time.Duration // it asks for no scan before then
+	client     *Client
+	allowed    uint64        // the highest ID that it may be sent
+	told       uint64        // After, as its client knows it
+	head       uint64        // where its latest source said that the log ends
+	floor      uint64        // and where it begins
+	sourced    bool          // it has had such a source
+	deadline   time.Duration // the end of its wait
+	stalled    time.Duration // since when it has waited for its client; never while it does not
+	needsProof time.Duration // since when; never until then
+	resume     time.Duration // it asks for no scan before then
 
 	subscription *subscription
 	place        int // in subscription.readers
@@ -47,7 +48,7 @@ type reader struct {
 func newReader(now time.Duration, client *Client, request *Request) *reader {
 	r := &reader{
 		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After,
-		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never,
+		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
 	if r.replica = -1; request.Ahead == wire.Unasked || r.allowed < request.ID {
 		r.allowed = math.MaxUint64
@@ -84,9 +85,8 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 		c.takePiece(r)
 		return 0, true
 	}
-	proved := !r.Fresh || c.proved(r)
-	r.Fresh = !proved
-	fed := proved && len(r.pieces) == 0 && c.subscribed(r)
+	r.Fresh = r.Fresh && c.proof.number < r.client.barrier
+	fed := !r.Fresh && len(r.pieces) == 0 && c.subscribed(r)
 	if fed && c.takeFromFeed(r) {
 		return 0, true
 	}
@@ -106,7 +106,8 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case c.now >= giveUp:
 		c.refuse(r, wire.RetryLater)
 		return 0, true
-	case !proved:
+	case r.Fresh:
+		c.proof.wanted = true
 		c.block(r)
 	case len(r.pieces) > 0 || r.queued:
 	case fed && waited || atEnd && waited && !c.proved(r):

@@ -24,8 +24,8 @@ const (
 // scans are the reads under way at replicas. All those at one replica share a
 // link, and the replica serves those that lie close together in one pass.
 type scans struct {
-	links []Link // by replica; zero until it is needed
-	load  []int  // by replica: pieces asked for
+	links []Link          // by replica; zero until it is needed
+	load  []int           // by replica: pieces asked for
 	heard []time.Duration // by replica: when it last answered, or began to owe an answer
 	asked map[uint64]*piece
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"strings"
 )
 
 // Frames that carry records with their times and tags. Fetch and Delivery also
@@ -231,4 +232,18 @@ func (m *Tail) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Tail{ID: c.U64(), After: c.U64(), MaxBytes: c.U32(), Wait: c.U32()}
 	return c.Finish("tail")
+}
+
+// WildcardHint returns advice for a reader that has found nothing under a prefix
+// that looks like an MQTT filter, and otherwise "".
+func WildcardHint(prefix string) string {
+	at := 0
+	for level := range strings.SplitSeq(prefix, "/") {
+		if level == "+" || strings.HasSuffix(level, "#") || strings.HasSuffix(level, "*") {
+			return fmt.Sprintf("a prefix has no wildcards, so %+q matches only topics that begin with exactly that; try %+q",
+				prefix, prefix[:at+len(level)-1])
+		}
+		at += len(level) + 1
+	}
+	return ""
 }
