@@ -41,9 +41,13 @@ const (
 	tagSize   = 16
 	echoSize  = 8
 
-	requestOverhead = 1 + 2 + nonceSize + 4 + 2 + tagSize // beside the ticket and the frame
+	// What is encrypted before the frame.
+	requestHead = 4 + 2
+	replyHead   = 4 + 2 + 1
+
+	requestOverhead = 1 + 2 + nonceSize + requestHead + tagSize // beside the ticket and the frame
 	// ReplyOverhead is the size of a reply beside its frame.
-	ReplyOverhead = 1 + echoSize + nonceSize + 4 + 2 + 1 + tagSize
+	ReplyOverhead = 1 + echoSize + nonceSize + replyHead + tagSize
 	hintSize      = 1 + echoSize
 	// MaxReplies bounds the replies to one request.
 	MaxReplies = 8

@@ -1,12 +1,15 @@
 package seal
 
-// Window is how far a request's time may be from the edge's, in seconds. A
-// sender's estimate is a round trip behind by the time that it arrives.
-const Window = 30
-
-// maxRemembered bounds the ids that a Guard keeps, at about 20 bytes each.
-// Beyond it the oldest second is forgotten, and its requests count as stale.
-const maxRemembered = 4 << 20
+const (
+	// Window is how far a request's time may be behind the edge's, in seconds. A
+	// sender's estimate is a round trip old by the time that it arrives.
+	Window = 30
+	// maxAhead is how far it may be ahead, which allows for edges that differ.
+	maxAhead = 10
+	// maxRemembered bounds the ids of the past that a Guard keeps, at about 20 bytes
+	// each. Beyond it the oldest second is forgotten, and its requests count as stale.
+	maxRemembered = 4 << 20
+)
 
 // Freshness is what a Guard makes of a request.
 type Freshness uint8
@@ -56,7 +59,7 @@ func (g *Guard) Len() int { return g.count }
 
 // Tick forgets the ids that are too old to be taken again.
 func (g *Guard) Tick(now uint32) {
-	if now+Window/2 < g.latest {
+	if now+maxAhead/2 < g.latest {
 		g.restart() // the clock was set back, to a time whose ids are forgotten
 	}
 	if now > g.latest {
@@ -66,7 +69,10 @@ func (g *Guard) Tick(now uint32) {
 }
 
 func (g *Guard) forget(floor uint32) {
-	g.floor = max(g.floor, floor)
+	if floor <= g.floor {
+		return
+	}
+	g.floor = floor
 	for second, ids := range g.seconds {
 		if second < g.floor {
 			g.count -= len(ids)
@@ -78,7 +84,7 @@ func (g *Guard) forget(floor uint32) {
 // Check judges a request, and changes nothing but by the passing of time.
 func (g *Guard) Check(now uint32, r *Request) Freshness {
 	g.Tick(now)
-	if r.Time < g.floor || r.Time > now+Window || r.Edge != 0 && r.Edge != g.mark {
+	if r.Time < g.floor || r.Time > now+maxAhead || r.Edge != 0 && r.Edge != g.mark {
 		return Stale
 	}
 	if _, seen := g.seconds[r.Time][r.Echo]; seen {
@@ -96,6 +102,6 @@ func (g *Guard) Remember(r *Request) {
 	}
 	ids[r.Echo] = struct{}{}
 	if g.count++; g.count > maxRemembered {
-		g.forget(g.floor + 1)
+		g.forget(min(g.floor+1, g.latest-maxAhead/2))
 	}
 }
