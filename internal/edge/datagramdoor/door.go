@@ -1,0 +1,170 @@
+// Package datagramdoor serves sealed datagrams on UDP sockets, and keeps the
+// edge's ticket keys. The decisions are package datagrams'.
+package datagramdoor
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// batchSize is the most datagrams in one system call, and in one turn at the core.
+	batchSize = 64
+	// inlineReplies is how many are not worth a goroutine.
+	inlineReplies = 4
+	// readBackoff is the pause after a read itself fails.
+	readBackoff = 20 * time.Millisecond
+)
+
+// A Door is an edge's UDP port.
+type Door struct {
+	hub     *hub.Hub
+	desk    *datagrams.Desk // guarded by the hub
+	sockets []*socket
+
+	ring    atomic.Pointer[seal.Ring]
+	merging sync.Mutex
+
+	turn            atomic.Uint32 // chooses the socket that sends
+	parcels, drafts sync.Pool
+}
+
+// New returns a door that has no keys and no socket yet.
+func New(h *hub.Hub, cluster [16]byte) *Door {
+	d := &Door{hub: h}
+	d.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(d) })
+	d.ring.Store(&seal.Ring{Cluster: cluster})
+	d.parcels.New = func() any { return new(datagrams.Parcel) }
+	d.drafts.New = func() any { return newBatch() }
+	return d
+}
+
+func random(b []byte) { rand.Read(b) }
+
+func unixNow() uint32 { return uint32(time.Now().Unix()) }
+
+// Counts must be called with the hub locked.
+func (d *Door) Counts() datagrams.Counts { return d.desk.Counts }
+
+// Listening reports whether Listen has succeeded.
+func (d *Door) Listening() bool { return len(d.sockets) > 0 }
+
+// Keys returns the ticket keys that the edge has.
+func (d *Door) Keys() *seal.Ring { return d.ring.Load() }
+
+// TakeKeys adds the keys that a replica has sent, and drops any of an earlier epoch.
+func (d *Door) TakeKeys(theirs *seal.Ring) {
+	d.merging.Lock()
+	defer d.merging.Unlock()
+	d.ring.Store(d.ring.Load().InEpoch(theirs.Epoch).Merge(unixNow(), theirs))
+}
+
+// Ticket answers the client of a connection that asks for one. The hub must be locked.
+func (d *Door) Ticket(id *edge.Identity, state *tls.ConnectionState) *wire.Ticket {
+	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
+	if err != nil || !d.Listening() {
+		return new(wire.Ticket)
+	}
+	return d.desk.Ticket(d.ring.Load(), unixNow(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))
+}
+
+// Run serves until ctx ends, and closes the sockets.
+func (d *Door) Run(ctx context.Context) {
+	var readers sync.WaitGroup
+	for _, s := range d.sockets {
+		readers.Go(func() { d.read(s) })
+	}
+	ticks, erasures := time.NewTicker(edge.TickInterval), time.NewTicker(time.Minute)
+	defer ticks.Stop()
+	defer erasures.Stop()
+	for {
+		select {
+		case <-ticks.C:
+			d.desk.Tick(d.hub.Lock(), unixNow())
+			d.hub.Unlock()
+		case <-erasures.C:
+			d.TakeKeys(new(seal.Ring))
+		case <-ctx.Done():
+			d.Close()
+			readers.Wait()
+			return
+		}
+	}
+}
+
+func (d *Door) read(s *socket) {
+	in, arrivals := newBatch(), make([]datagrams.Arrival, batchSize)
+	for {
+		count, err := s.receive(in)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			d.hub.Sparse.Warn("cannot read a datagram", "error", err)
+			time.Sleep(readBackoff)
+			continue
+		}
+		ring, unix := d.ring.Load(), unixNow()
+		for i := range count {
+			datagram, route := s.arrival(in, i)
+			arrivals[i].Open(ring, unix, route, datagram)
+		}
+		now := d.hub.Lock()
+		unix = unixNow() // read under the lock, it never seems to have been set back
+		for i := range count {
+			d.desk.Receive(now, unix, &arrivals[i])
+		}
+		d.hub.Unlock()
+	}
+}
+
+// HandOver implements hub.Outlet. The caller is mostly a link's reader, which
+// should go on at once, so all but a few replies are sent by other goroutines.
+func (d *Door) HandOver() (send func()) {
+	p := d.parcels.Get().(*datagrams.Parcel)
+	d.desk.Take(p)
+	return func() {
+		count := p.Len()
+		if count <= inlineReplies {
+			d.send(p, 0, count)
+			d.parcels.Put(p)
+			return
+		}
+		var left atomic.Int64
+		left.Store(int64(count))
+		for from := 0; from < count; from += batchSize {
+			d.hub.Workers.Go(func() {
+				to := min(from+batchSize, count)
+				if d.send(p, from, to); left.Add(int64(from-to)) == 0 {
+					d.parcels.Put(p)
+				}
+			})
+		}
+	}
+}
+
+func (d *Door) send(p *datagrams.Parcel, from, to int) {
+	out, unix := d.drafts.Get().(*batch), unixNow()
+	defer d.drafts.Put(out)
+	for i := range to - from {
+		datagram, route := p.Append(out.buffer(i)[:0], from+i, unix, random)
+		out.address(i, datagram, route)
+	}
+	// All the sockets have the same port, and each takes one sender at a time.
+	s := d.sockets[int(d.turn.Add(1)%uint32(len(d.sockets)))]
+	if err := s.transmit(out, to-from); err != nil && !errors.Is(err, net.ErrClosed) {
+		d.hub.Sparse.Warn("cannot send a datagram", "error", err)
+	}
+}

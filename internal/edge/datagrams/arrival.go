@@ -1,0 +1,44 @@
+package datagrams
+
+import (
+	"net/netip"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Route is the two ends of a datagram.
+type Route struct {
+	Gateway netip.AddrPort
+	Edge    netip.Addr // the address that was dialled, if the edge has several
+}
+
+// An Arrival is a datagram that has been decrypted and checked. It may be reused.
+type Arrival struct {
+	route    Route
+	size     int
+	sealed   seal.Request
+	unopened error // why seal refused it
+	identity edge.Identity
+	request  edge.Request
+	unfit    error // why its frame is refused
+}
+
+// Open does most of a datagram's work, and may run at the same time as any other
+// call. It decrypts in place, and the datagram must not change before Receive.
+func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byte) {
+	a.route, a.size = route, len(datagram)
+	if a.unopened = ring.Open(unix, datagram, &a.sealed); a.unopened != nil {
+		if ring.Len() == 0 {
+			// The edge has just started. A hint would cost the gateway a handshake.
+			a.unopened = seal.ErrForged
+		}
+		return
+	}
+	h := &a.sealed.Holder
+	a.identity = edge.Identity{
+		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
+	}
+	a.unfit = a.request.Parse(&a.identity, a.sealed.Frame)
+}

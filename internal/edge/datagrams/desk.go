@@ -1,0 +1,163 @@
+// Package datagrams is an edge's handling of sealed datagrams, without I/O: the
+// rules against replay and reflection, and the word "held". What passes them goes
+// to the same core as any other request.
+package datagrams
+
+import (
+	"errors"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// heldAfter is how long a request goes unanswered before its gateway is told
+	// that this edge holds it.
+	heldAfter = 50 * time.Millisecond
+	// amplification bounds the bytes of all replies to a request, by its own. The
+	// address that it came from may be forged, whatever its ticket says.
+	amplification = 3
+)
+
+var terms = &edge.Terms{
+	Pipelined: true, Hold: edge.StreamTerms.Hold, Patience: edge.StreamTerms.Patience,
+	GatewayConns: edge.StreamTerms.GatewayConns,
+	// A registration that waits for a slot is repeated well within this.
+	Silence: 30 * time.Second,
+}
+
+// Counts are what a Desk has done.
+type Counts struct {
+	Datagrams   uint64 `json:"datagrams"`           // all that arrived
+	Forged      uint64 `json:"datagrams_forged"`    // or damaged, or not of this protocol
+	DeadTickets uint64 `json:"dead_tickets"`        // datagrams that were given the hint
+	Stale       uint64 `json:"datagrams_stale"`     // were given only the time
+	Duplicates  uint64 `json:"datagrams_duplicate"` // were dropped
+	Held        uint64 `json:"datagrams_held"`
+	Tickets     uint64 `json:"tickets"` // issued
+}
+
+// A Desk stands before an edge's core, and is used under the same lock.
+type Desk struct {
+	Counts
+	core   *edge.Core
+	random seal.Random
+	guard  *seal.Guard
+	staged func() // is told when the parcel gets its first reply
+
+	young  []*asker // the requests of the last heldAfter that may get an answer, oldest first
+	parcel Parcel
+}
+
+// NewDesk returns a desk that calls staged whenever Take has come to have replies.
+func NewDesk(core *edge.Core, random seal.Random, staged func()) *Desk {
+	return &Desk{core: core, random: random, guard: seal.NewGuard(random), staged: staged}
+}
+
+// An asker is one request's way back.
+type asker struct {
+	desk     *Desk
+	route    Route
+	back     seal.Return
+	arrived  time.Duration
+	credit   int // bytes
+	answered bool
+}
+
+// Answer implements edge.Asker.
+func (k *asker) Answer(m wire.Message) {
+	k.answered = true
+	k.desk.stage(k, m)
+}
+
+// Receive takes an opened datagram. unix is the wall clock, in seconds.
+func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
+	d.Datagrams++
+	switch {
+	case errors.Is(a.unopened, seal.ErrDeadTicket):
+		d.DeadTickets++
+		d.add(reply{route: a.route, back: a.sealed.Return, hint: true})
+		return
+	case a.unopened != nil:
+		d.Forged++
+		return
+	}
+	k := &asker{desk: d, route: a.route, back: a.sealed.Return, arrived: now, credit: amplification * a.size}
+	switch d.guard.Check(unix, &a.sealed) {
+	case seal.Fresh:
+		// What a throttled credential sends reaches no further, and must not fill the guard.
+		if throttled := d.serve(now, a, k); !throttled {
+			d.guard.Remember(&a.sealed)
+		}
+	case seal.Stale:
+		d.Stale++
+		d.stage(k, nil)
+	default:
+		d.Duplicates++
+	}
+}
+
+func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
+	conn, refusal := d.core.Visit(now, &a.identity, terms)
+	switch {
+	case refusal != nil:
+		if refusal.Code != wire.CodeBusy {
+			k.Answer(refusal)
+		}
+		return true
+	case a.unfit != nil:
+		d.core.Fail(now, conn, a.unfit)
+		k.Answer(edge.Reason(a.unfit))
+		return true
+	}
+	out := d.core.Receive(now, conn, &a.request, k)
+	switch {
+	case k.answered || a.request.Quiet() || a.sealed.Frame.Type() == wire.TypePing:
+	case out.Repeat:
+		d.hold(now, k)
+	default:
+		d.young = append(d.young, k)
+	}
+	return out.Pause > 0
+}
+
+type held struct{}
+
+func (held) Append(b []byte) []byte { return wire.AppendEmpty(b, wire.TypeHeld) }
+
+// hold asks a gateway to stay, unless another edge might serve it better.
+func (d *Desk) hold(now time.Duration, k *asker) {
+	if d.core.Uplink.InTouch(now) {
+		d.Held++
+		d.stage(k, held{})
+	}
+}
+
+// Tick is due every edge.TickInterval.
+func (d *Desk) Tick(now time.Duration, unix uint32) {
+	d.guard.Tick(unix)
+	old := 0
+	for ; old < len(d.young) && now-d.young[old].arrived >= heldAfter; old++ {
+		if k := d.young[old]; !k.answered {
+			d.hold(now, k)
+		}
+	}
+	left := copy(d.young, d.young[old:])
+	clear(d.young[left:])
+	d.young = d.young[:left]
+}
+
+// Ticket answers a client that asks for one. keys are those that its TLS
+// connection exports, and expires is its certificate's end.
+func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
+	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
+	if id.Role == edge.Gateway {
+		holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires}
+		if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed != nil {
+			d.Tickets++
+		}
+	}
+	return m
+}

@@ -1,0 +1,44 @@
+package replicaserver
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Ticket keys never touch the log or the disk. The primary draws them, and each
+// edge keeps sending every replica the keys that it has, and takes that replica's
+// in return. So they outlast a failover, and a restart of either sort of node.
+
+// tradeKeys takes an edge's TicketKeys frame, and answers with this replica's.
+func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
+	theirs, err := seal.DecodeRing(frame.Body())
+	if err != nil {
+		return err
+	}
+	s.enter(func() {
+		// The revocation that raises the epoch is applied in the same step, so the
+		// edge that it shuts out never sees the keys that replace its own.
+		if s.revocations.revoked(c.peer) {
+			err = errRevoked
+			return
+		}
+		status, now := s.node.Status(), uint32(time.Now().Unix())
+		s.ticketKeys = s.ticketKeys.InEpoch(s.keyEpoch()).Merge(now, theirs)
+		if status.IsPrimary && theirs.Epoch <= s.ticketKeys.Epoch {
+			s.ticketKeys = s.ticketKeys.Draw(now, func(b []byte) { rand.Read(b) })
+		}
+		s.post(out, s.ticketKeys.Append(nil)) // if the link is that far behind, it is about to be closed
+	})
+	return err
+}
+
+// eraseKeys drops the keys whose tickets have ended, even if no edge is linked.
+func (s *server) eraseKeys(ctx context.Context) {
+	every(ctx, time.Minute, func() {
+		s.enter(func() { s.ticketKeys = s.ticketKeys.Merge(uint32(time.Now().Unix()), s.ticketKeys) })
+	})
+}
