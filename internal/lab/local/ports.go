@@ -12,34 +12,50 @@ import (
 // outgoing connection takes the port of a process that is being restarted.
 const (
 	firstPort = 10000
-	lastPort  = 32767
+	lastPort  = 21383
+	// The rest of that range serves as locks.
+	firstLock = lastPort + 1
+	lockCount = lastPort + 1 - firstPort
 	portTries = 1000
 
 	reclaimWait = 500 * time.Millisecond
 )
 
-// ports reserves loopback TCP ports. It holds the UDP port of the same number
-// as a lock: every harness on the machine respects it, it stays held while the
-// TCP port's owner is down, and the kernel releases it when the harness dies.
+// ports reserves loopback ports, for TCP and UDP at once. It holds another UDP
+// port as each one's lock: every harness on the machine respects it, it stays held
+// while the port's owner is down, and the kernel releases it when the harness dies.
 type ports struct {
 	locks []net.PacketConn
 }
 
 // claim reserves addr, which must be free.
 func (p *ports) claim(addr string) error {
-	lock, err := net.ListenPacket("udp", addr)
+	at, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return err
+	}
+	lock, err := net.ListenUDP("udp", &net.UDPAddr{IP: at.IP, Port: firstLock + at.Port%lockCount})
 	if err != nil {
 		return fmt.Errorf("%s is reserved by another local cluster: %w", addr, err)
 	}
-	probe, err := net.Listen("tcp", addr)
-	if err == nil {
-		err = probe.Close()
-	}
-	if err != nil {
+	if err := probe(addr); err != nil {
 		return errors.Join(err, lock.Close())
 	}
 	p.locks = append(p.locks, lock)
 	return nil
+}
+
+// probe fails if anything listens at addr.
+func probe(addr string) error {
+	tcp, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	udp, err := net.ListenPacket("udp", addr)
+	if err == nil {
+		err = udp.Close()
+	}
+	return errors.Join(err, tcp.Close())
 }
 
 // reclaim is claim for an address that may have been released a moment ago. A
