@@ -18,7 +18,7 @@ const (
 // their own; thousands that shared one would all crawl, and time out together. The wait for a
 // turn is the drill's own delay, and is reported as such.
 type pacedTransport struct {
-	client.TLSTransport
+	client.UDPTransport
 	shard *Shard
 }
 
@@ -37,5 +37,5 @@ func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receive
 			<-t.shard.dials
 		}
 	}()
-	return t.TLSTransport.Dial(ctx, addr, r)
+	return t.UDPTransport.Dial(ctx, addr, r)
 }

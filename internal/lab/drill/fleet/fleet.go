@@ -1,5 +1,5 @@
 // Package fleet runs one shard of a scenario's gateways. Each is a real client with a credential
-// and a TLS connection of its own, and its writes fall due whether or not the cluster keeps up.
+// and sockets of its own, and its writes fall due whether or not the cluster keeps up.
 package fleet
 
 import (
@@ -61,7 +61,9 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 }
 
 func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
-	l.Attach(&pacedTransport{shard: shard, TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}})
+	l.Attach(&pacedTransport{shard: shard, UDPTransport: client.UDPTransport{
+		TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
+	}})
 }
 
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.

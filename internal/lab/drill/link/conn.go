@@ -59,7 +59,7 @@ func (c *conn) Send(frame []byte) error {
 	}
 	c.underWay += copies
 	c.link.mu.Unlock()
-	deliver(delays[:copies], frame, c, (*conn).write)
+	c.link.deliver(delays[:copies], frame, c.write)
 	return nil
 }
 
@@ -96,7 +96,7 @@ func (c *conn) Frame(frame []byte) {
 		c.lastReply = at
 	}
 	c.link.mu.Unlock()
-	deliver(delays[:copies], frame, c, (*conn).read)
+	c.link.deliver(delays[:copies], frame, c.read)
 }
 
 func (c *conn) read(frame []byte) {
@@ -111,14 +111,14 @@ func (c *conn) client() client.Receiver {
 	return c.receiver
 }
 
-func deliver(delays []float64, frame []byte, c *conn, arrive func(*conn, []byte)) {
+func (l *Link) deliver(delays []float64, frame []byte, arrive func([]byte)) {
 	for _, delay := range delays {
 		if delay == 0 {
-			arrive(c, frame)
+			arrive(frame)
 			continue
 		}
 		held := bytes.Clone(frame)
-		c.link.clock.After(scenario.Seconds(delay), func() { arrive(c, held) })
+		l.clock.After(scenario.Seconds(delay), func() { arrive(held) })
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package link emulates a gateway's network. It sits between a client and its real TLS
-// connection, and delays, drops and doubles whole messages as a scenario draws them.
+// Package link emulates a gateway's network. It sits between a client and its real
+// sockets, and delays, drops and doubles whole messages as a scenario draws them.
 package link
 
 import (
@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 var errDisconnected = errors.New("the link was disconnected")
@@ -20,7 +21,7 @@ var errDisconnected = errors.New("the link was disconnected")
 // dialer sends no TCP keep-alives, which would pass beneath the emulated link.
 var dialer = net.Dialer{KeepAlive: -1}
 
-// Link is one device's network. It is a client.Transport.
+// Link is one device's network. It is a client.DatagramTransport.
 type Link struct {
 	s     *scenario.Scenario
 	clock *Clock
@@ -33,6 +34,8 @@ type Link struct {
 	conns    []*conn       // those whose socket is open
 	messages [2]uint64     // by direction
 	traffic  record.Traffic
+	silences int       // a datagram under way to the client does not outlast one
+	tap      *seal.Tap // for the latest ticket
 }
 
 // New returns a link that is up, and needs Attach before it is dialled. It shows watch each
@@ -96,6 +99,7 @@ func (l *Link) fate(dir scenario.Direction, frame []byte) (delays [2]float64, co
 }
 
 // SetDown says whether new connections have to wait. It leaves open ones alone.
+// A link that is down loses every datagram.
 func (l *Link) SetDown(down bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -112,6 +116,7 @@ func (l *Link) SetDown(down bool) {
 func (l *Link) Silence() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.silences++
 	for _, c := range l.conns {
 		c.receiver = nil
 	}

@@ -14,9 +14,11 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/client"
 )
 
-// Sockets makes TCP connections that are all polled together, once every Grain.
+// Sockets makes TCP connections and UDP sockets that are all polled together, once every Grain.
 //
 // Go's own poller wakes a thread for each arrival, which costs both ends as much as the message
 // does. And once the process is saturated it is run only every 10 ms, for 128 sockets: replies
@@ -71,8 +73,8 @@ func (s *Sockets) poll() {
 // to one edge each further one would take milliseconds.
 func dialerFor(addr string) *net.Dialer {
 	d := dialer
-	if to, err := netip.ParseAddrPort(addr); err == nil && to.Addr().IsLoopback() && to.Addr().Is4() {
-		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+rand.N[byte](64))}
+	if source := sourceFor(addr); source != nil {
+		d.LocalAddr = &net.TCPAddr{IP: source}
 		d.Control = func(_, _ string, raw syscall.RawConn) error {
 			var err error
 			// Binding would otherwise claim a port for all destinations.
@@ -83,15 +85,61 @@ func dialerFor(addr string) *net.Dialer {
 	return &d
 }
 
+// sourceFor returns a loopback address at random if addr is one, and otherwise nil.
+func sourceFor(addr string) net.IP {
+	if to, err := netip.ParseAddrPort(addr); err == nil && to.Addr().IsLoopback() && to.Addr().Is4() {
+		return net.IPv4(127, 0, 0, 1+rand.N[byte](64))
+	}
+	return nil
+}
+
+// Listen opens a socket for datagrams to addr and its like.
+func (s *Sockets) Listen(addr string) (client.PacketConn, error) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: sourceFor(addr)})
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.adopt(conn)
+	return packetSocket{c}, err
+}
+
+type packetSocket struct{ *socket }
+
+func (c packetSocket) Read(p []byte) (int, error) {
+	n, err := c.socket.Read(p)
+	c.more = true // a read takes one datagram, however many wait
+	return n, err
+}
+
+func (c packetSocket) WriteToUDPAddrPort(p []byte, to netip.AddrPort) (int, error) {
+	var name unix.Sockaddr
+	if to.Addr().Is4() {
+		name = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
+	} else {
+		name = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(p), unix.Sendto(c.fd, p, 0, name)
+}
+
 // Dial connects as a net.Dialer does. The connection has no deadlines.
 func (s *Sockets) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	conn, err := dialerFor(addr).DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
+	c, err := s.adopt(conn)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (s *Sockets) adopt(conn net.Conn) (*socket, error) {
 	// Closing the original takes the socket from Go's poller, and the copy keeps it open.
 	defer func() { _ = conn.Close() }()
-	raw, err := conn.(*net.TCPConn).SyscallConn()
+	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}

@@ -5,9 +5,11 @@ package link
 import (
 	"context"
 	"net"
+
+	"corvale.example/harrowgate/client"
 )
 
-// Sockets makes ordinary TCP connections.
+// Sockets makes ordinary sockets.
 type Sockets struct{}
 
 // NewSockets needs no clock here.
@@ -20,3 +22,6 @@ func (*Sockets) Close() {}
 func (*Sockets) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	return dialer.DialContext(ctx, network, addr)
 }
+
+// Listen opens a socket for datagrams.
+func (*Sockets) Listen(string) (client.PacketConn, error) { return net.ListenUDP("udp", nil) }

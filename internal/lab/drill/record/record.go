@@ -75,6 +75,7 @@ type Traffic struct {
 	Messages, Bytes uint64 // sent by either end, lost ones included
 	Connections     uint64
 	FailedDials     uint64
+	Datagrams       uint64 // of Messages
 	Registrations   uint64
 	Refusals        uint64
 	SessionsLost    uint64
@@ -88,6 +89,7 @@ func (t *Traffic) Add(o Traffic) {
 	t.Bytes += o.Bytes
 	t.Connections += o.Connections
 	t.FailedDials += o.FailedDials
+	t.Datagrams += o.Datagrams
 	t.Registrations += o.Registrations
 	t.Refusals += o.Refusals
 	t.SessionsLost += o.SessionsLost

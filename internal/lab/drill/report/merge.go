@@ -128,7 +128,7 @@ func (r *Report) mergeTraffic(set *record.Set) {
 	}
 	r.Runner.Shards, r.Runner.Behind, r.Runner.ObserverCPU = set.Shards[0].Of, quantiles(&behind), set.Observer.CPU.Seconds()
 	r.Table.Refusals, r.Table.EndsChecked = traffic.Refusals, traffic.EndsChecked
-	r.Clients = Clients{traffic.Connections, traffic.FailedDials, traffic.Registrations, traffic.SessionsLost, traffic.Retransmits}
+	r.Clients = Clients{traffic.Connections, traffic.FailedDials, traffic.Datagrams, traffic.Registrations, traffic.SessionsLost, traffic.Retransmits}
 	if n := float64(r.Writes.Acknowledged); n > 0 {
 		r.MessagesPerWrite, r.BytesPerWrite = float64(traffic.Messages)/n, float64(traffic.Bytes)/n
 	}

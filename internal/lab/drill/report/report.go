@@ -76,6 +76,7 @@ type Table struct {
 type Clients struct {
 	Connections   uint64 `json:"connections"`
 	FailedDials   uint64 `json:"failed_dials"`
+	Datagrams     uint64 `json:"datagrams"` // both ways; the other messages went by TLS
 	Registrations uint64 `json:"registrations"`
 	SessionsLost  uint64 `json:"sessions_lost"`
 	Retransmits   uint64 `json:"retransmits"`
