@@ -124,6 +124,8 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		if conn.identity.Role != Gateway || !c.Uplink.Stranded(now) {
 			asker.Answer(&wire.Pong{Token: r.id, Commit: c.Uplink.Commit()})
 		}
+	case wire.TypeAskTicket:
+		out.Ticket = true
 	case wire.TypeRead, wire.TypeFollow:
 		out.Read = c.read(conn, r, asker)
 	default:

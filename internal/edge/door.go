@@ -28,6 +28,8 @@ type Outcome struct {
 	// Repeat says that the request was dropped, because an earlier copy awaits
 	// its answer on the same connection.
 	Repeat bool
+	// Ticket says that a gateway asks for a ticket, which only TLS can give it.
+	Ticket bool
 	// Read is a read that is permitted. The door serves it, and calls ReadDone
 	// when the client has taken the answer.
 	Read *wire.Read

@@ -55,6 +55,9 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		var m wire.Ping
 		err = m.Decode(r.body)
 		r.id = m.Token
+	case wire.TypeAskTicket:
+		empty := wire.NewCursor(r.body)
+		err = empty.Finish("a request for a ticket")
 	case wire.TypeSubmit:
 		if err = r.submit.Decode(r.body); err == nil {
 			err = r.submit.Verify()
@@ -132,7 +135,7 @@ func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 	switch t {
 	case wire.TypePing:
 		return nil
-	case wire.TypeSubmit, wire.TypeClose:
+	case wire.TypeSubmit, wire.TypeClose, wire.TypeAskTicket:
 		return id.mayWrite()
 	case wire.TypeRead, wire.TypeFollow, wire.TypePosition:
 		return id.mayRead()

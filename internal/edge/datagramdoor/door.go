@@ -5,7 +5,6 @@ package datagramdoor
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/proto/seal"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -34,8 +32,10 @@ type Door struct {
 	desk    *datagrams.Desk // guarded by the hub
 	sockets []*socket
 
-	ring    atomic.Pointer[seal.Ring]
-	merging sync.Mutex
+	ring atomic.Pointer[seal.Ring] // changed only with the hub locked
+	// The cluster's time was origin, in Unix milliseconds, when the door was made.
+	made   time.Time
+	origin atomic.Int64
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
@@ -43,7 +43,8 @@ type Door struct {
 
 // New returns a door that has no keys and no socket yet.
 func New(h *hub.Hub, cluster [16]byte) *Door {
-	d := &Door{hub: h}
+	d := &Door{hub: h, made: time.Now()}
+	d.origin.Store(d.made.UnixMilli())
 	d.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(d) })
 	d.ring.Store(&seal.Ring{Cluster: cluster})
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
@@ -53,32 +54,11 @@ func New(h *hub.Hub, cluster [16]byte) *Door {
 
 func random(b []byte) { rand.Read(b) }
 
-func unixNow() uint32 { return uint32(time.Now().Unix()) }
-
 // Counts must be called with the hub locked.
 func (d *Door) Counts() datagrams.Counts { return d.desk.Counts }
 
 // Listening reports whether Listen has succeeded.
 func (d *Door) Listening() bool { return len(d.sockets) > 0 }
-
-// Keys returns the ticket keys that the edge has.
-func (d *Door) Keys() *seal.Ring { return d.ring.Load() }
-
-// TakeKeys adds the keys that a replica has sent, and drops any of an earlier epoch.
-func (d *Door) TakeKeys(theirs *seal.Ring) {
-	d.merging.Lock()
-	defer d.merging.Unlock()
-	d.ring.Store(d.ring.Load().InEpoch(theirs.Epoch).Merge(unixNow(), theirs))
-}
-
-// Ticket answers the client of a connection that asks for one. The hub must be locked.
-func (d *Door) Ticket(id *edge.Identity, state *tls.ConnectionState) *wire.Ticket {
-	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
-	if err != nil || !d.Listening() {
-		return new(wire.Ticket)
-	}
-	return d.desk.Ticket(d.ring.Load(), unixNow(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))
-}
 
 // Run serves until ctx ends, and closes the sockets.
 func (d *Door) Run(ctx context.Context) {
@@ -92,10 +72,12 @@ func (d *Door) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticks.C:
-			d.desk.Tick(d.hub.Lock(), unixNow())
+			d.desk.Tick(d.hub.Lock(), d.unix())
 			d.hub.Unlock()
 		case <-erasures.C:
-			d.TakeKeys(new(seal.Ring))
+			d.hub.Lock()
+			d.merge(new(seal.Ring))
+			d.hub.Unlock()
 		case <-ctx.Done():
 			d.Close()
 			readers.Wait()
@@ -116,13 +98,13 @@ func (d *Door) read(s *socket) {
 			time.Sleep(readBackoff)
 			continue
 		}
-		ring, unix := d.ring.Load(), unixNow()
+		ring, unix := d.ring.Load(), d.unix()
 		for i := range count {
 			datagram, route := s.arrival(in, i)
 			arrivals[i].Open(ring, unix, route, datagram)
 		}
 		now := d.hub.Lock()
-		unix = unixNow() // read under the lock, it never seems to have been set back
+		unix = d.unix() // read under the lock, it never seems to have been set back
 		for i := range count {
 			d.desk.Receive(now, unix, &arrivals[i])
 		}
@@ -156,7 +138,7 @@ func (d *Door) HandOver() (send func()) {
 }
 
 func (d *Door) send(p *datagrams.Parcel, from, to int) {
-	out, unix := d.drafts.Get().(*batch), unixNow()
+	out, unix := d.drafts.Get().(*batch), d.unix()
 	defer d.drafts.Put(out)
 	for i := range to - from {
 		datagram, route := p.Append(out.buffer(i)[:0], from+i, unix, random)

@@ -126,7 +126,9 @@ func (b *batch) address(i int, datagram []byte, route datagrams.Route) {
 }
 
 // receive waits for at least one datagram.
-func (s *socket) receive(b *batch) (count int, err error) { return s.batches.ReadBatch(b.messages[:], 0) }
+func (s *socket) receive(b *batch) (count int, err error) {
+	return s.batches.ReadBatch(b.messages[:], 0)
+}
 
 func (s *socket) arrival(b *batch, i int) (datagram []byte, route datagrams.Route) {
 	m := &b.messages[i]

@@ -72,7 +72,7 @@ func (k *asker) Answer(m wire.Message) {
 	k.desk.stage(k, m)
 }
 
-// Receive takes an opened datagram. unix is the wall clock, in seconds.
+// Receive takes an opened datagram. unix is the cluster's time, in seconds.
 func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 	d.Datagrams++
 	switch {
@@ -114,7 +114,7 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 	}
 	out := d.core.Receive(now, conn, &a.request, k)
 	switch {
-	case k.answered || a.request.Quiet() || a.sealed.Frame.Type() == wire.TypePing:
+	case k.answered || a.request.Quiet() || out.Ticket || a.sealed.Frame.Type() == wire.TypePing:
 	case out.Repeat:
 		d.hold(now, k)
 	default:
@@ -149,15 +149,13 @@ func (d *Desk) Tick(now time.Duration, unix uint32) {
 	d.young = d.young[:left]
 }
 
-// Ticket answers a client that asks for one. keys are those that its TLS
-// connection exports, and expires is its certificate's end.
+// Ticket answers a request for which the core has set Outcome.Ticket. keys are
+// those that its TLS connection exports, and expires is its certificate's end.
 func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
-	if id.Role == edge.Gateway {
-		holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires}
-		if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed != nil {
-			d.Tickets++
-		}
+	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires}
+	if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed != nil {
+		d.Tickets++
 	}
 	return m
 }

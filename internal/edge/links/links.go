@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -30,10 +31,24 @@ const (
 
 // Links are an edge's connections to the replicas.
 type Links struct {
+	// Keys, if it is set before Run, is kept in step with the replicas' ticket keys.
+	Keys Keys
+
 	hub       *hub.Hub
 	addresses []string
 	tls       *tls.Config
 	dial      Dialer
+}
+
+// Keys are an edge's ticket keys. The edge keeps sending them to every replica,
+// which answers with its own.
+type Keys interface {
+	// AppendKeys appends a TicketKeys frame.
+	AppendKeys(frames []byte) []byte
+	// TakeKeys takes a replica's TicketKeys frame, with the hub locked.
+	TakeKeys(frame wire.Frame) error
+	// HasKeys reports whether there are any.
+	HasKeys() bool
 }
 
 // A Dialer is like net.Dialer's DialContext.
@@ -53,7 +68,7 @@ func (s *Links) Count() int { return len(s.addresses) }
 func (s *Links) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	for index := range s.addresses {
-		running.Go(func() { (&link{Links: s, index: index}).run(ctx) })
+		running.Go(func() { (&link{Links: s, index: index, keysDue: make(chan struct{}, 1)}).run(ctx) })
 	}
 	running.Wait()
 }
@@ -61,7 +76,8 @@ func (s *Links) Run(ctx context.Context) {
 // A link is the connection to one replica.
 type link struct {
 	*Links
-	index int
+	index   int
+	keysDue chan struct{} // there may be new keys, which should not wait for a ping
 }
 
 // Dial connects to a replica and checks that it is that replica.
@@ -158,10 +174,17 @@ func (l *link) read(conn *tls.Conn) error {
 		if frame.Type() != wire.TypeAnswers {
 			err = l.hub.Core.CheckRevoked(id) // the replica may have been replaced
 		}
-		if err == nil {
+		switch {
+		case err != nil:
+		case frame.Type() == wire.TypeTicketKeys && l.Keys != nil:
+			err = l.Keys.TakeKeys(frame)
+		default:
 			err = l.hub.Core.Uplink.Frame(now, l.index, frame)
 		}
 		l.hub.Unlock()
+		if t := frame.Type(); l.Keys != nil && (t == wire.TypeRevoked || t == wire.TypeState && !l.Keys.HasKeys()) {
+			nowait.Send(l.keysDue)
+		}
 	}
 	return err
 }
@@ -181,7 +204,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = new(wire.Ping).Append(frames[:0]), 0
+			frames, rest = l.appendKeys(new(wire.Ping).Append(frames[:0]), conn), 0
+		case <-l.keysDue:
+			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
 			frames = l.hub.Core.Uplink.AppendOutbound(frames[:0], l.index)
@@ -189,4 +214,12 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 			l.hub.Unlock()
 		}
 	}
+}
+
+// appendKeys sends nothing to a replica that would not understand it.
+func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
+	if l.Keys == nil || wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol) < wire.Format2 {
+		return frames
+	}
+	return l.Keys.AppendKeys(frames)
 }

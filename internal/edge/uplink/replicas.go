@@ -103,17 +103,27 @@ func (u *Uplink) Full() bool { return u.cluster.full }
 // Stranded reports whether gateways should look for another edge.
 func (u *Uplink) Stranded(now time.Duration) bool { return now-u.cluster.primaryHeard > StrandedAfter }
 
+// InTouch reports whether a gateway does as well to wait here as at another edge:
+// this one hears from a primary, or from a majority that will soon have one.
+func (u *Uplink) InTouch(now time.Duration) bool {
+	cl := &u.cluster
+	return now-cl.primaryHeard < SilentAfter || !u.Stranded(now) && cl.heard(now) > len(cl.replicas)/2
+}
+
+func (cl *cluster) heard(now time.Duration) (replicas int) {
+	for i := range cl.replicas {
+		if r := &cl.replicas[i]; r.up && now-r.heard < SilentAfter {
+			replicas++
+		}
+	}
+	return replicas
+}
+
 // Ready returns an error unless the edge hears from a primary.
 func (u *Uplink) Ready(now time.Duration) error {
 	cl := &u.cluster
 	if cl.primary != NoReplica && now-cl.primaryHeard < SilentAfter && cl.commit != 0 {
 		return nil
 	}
-	heard := 0
-	for i := range cl.replicas {
-		if r := &cl.replicas[i]; r.up && now-r.heard < SilentAfter {
-			heard++
-		}
-	}
-	return fmt.Errorf("no primary: this edge hears from %d of %d replicas", heard, len(cl.replicas))
+	return fmt.Errorf("no primary: this edge hears from %d of %d replicas", cl.heard(now), len(cl.replicas))
 }

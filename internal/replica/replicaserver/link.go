@@ -48,7 +48,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	}
 	defer s.enter(func() { s.node.Disconnect(edge) })
 
-	err = duplex(out, func() error { return s.readLink(c, edge, relieved) })
+	err = duplex(out, func() error { return s.readLink(c, out, edge, relieved) })
 	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded, replica.ErrOldFormat} {
 		if errors.Is(err, fault) {
 			return fmt.Errorf("%s: %w", c.peer.Name, err)
@@ -57,7 +57,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	return nil
 }
 
-func (s *server) readLink(c *conn, edge *replica.Edge, relieved <-chan struct{}) (err error) {
+func (s *server) readLink(c *conn, out *outbox, edge *replica.Edge, relieved <-chan struct{}) (err error) {
 	var frame wire.Frame
 	var request replica.Request
 	var backlogged bool
@@ -75,6 +75,10 @@ func (s *server) readLink(c *conn, edge *replica.Edge, relieved <-chan struct{})
 		}
 		if frame.Type() == wire.TypePing {
 			pinged = true
+			continue
+		}
+		if frame.Type() == wire.TypeTicketKeys {
+			err = s.tradeKeys(c, out, frame)
 			continue
 		}
 		if frame.Type() == wire.TypeBatch {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -16,13 +17,15 @@ var errRevoked = errors.New("the certificate is revoked")
 // revocations keeps revoked nodes and operators out. It indexes the node's
 // list under a lock of its own, since that list may be long.
 type revocations struct {
-	list    atomic.Pointer[[]broker.Revocation]
-	changed chan struct{}
+	list       atomic.Pointer[[]broker.Revocation]
+	changed    chan struct{}
+	ticketKeys seal.Ring // guarded by the node's lock
 
-	mu      sync.Mutex
-	indexed int
-	latest  map[wire.Key]uint64
-	conns   sync.Map // of *conn, the authenticated ones
+	mu       sync.Mutex
+	indexed  int
+	lastEdge int // the place in the list of the latest revocation of an edge, from 1
+	latest   map[wire.Key]uint64
+	conns    sync.Map // of *conn, the authenticated ones
 }
 
 func (r *revocations) known() []broker.Revocation {
@@ -42,14 +45,28 @@ func (r *revocations) publish(list []broker.Revocation) {
 func (r *revocations) revoked(id pki.Identity) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.index()
+	return id.Issued < r.latest[wire.KeyOf(id.Name)]
+}
+
+// edgeEpoch rises with each revocation of an edge, alike on every replica.
+func (r *revocations) edgeEpoch() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index()
+	return uint64(r.lastEdge)
+}
+
+func (r *revocations) index() {
 	if r.latest == nil {
 		r.latest = make(map[wire.Key]uint64)
 	}
 	for _, v := range r.known()[r.indexed:] {
 		r.latest[v.Key] = v.IssuedBefore
-		r.indexed++
+		if r.indexed++; pki.IsEdgeName(v.Name) {
+			r.lastEdge = r.indexed
+		}
 	}
-	return id.Issued < r.latest[wire.KeyOf(id.Name)]
 }
 
 // enforce closes the connections that each new revocation covers.

@@ -1,9 +1,7 @@
 package replicaserver
 
 import (
-	"context"
 	"crypto/rand"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -15,7 +13,7 @@ import (
 
 // tradeKeys takes an edge's TicketKeys frame, and answers with this replica's.
 func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
-	theirs, err := seal.DecodeRing(frame.Body())
+	theirs, _, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err
 	}
@@ -26,19 +24,13 @@ func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
 			err = errRevoked
 			return
 		}
-		status, now := s.node.Status(), uint32(time.Now().Unix())
-		s.ticketKeys = s.ticketKeys.InEpoch(s.keyEpoch()).Merge(now, theirs)
-		if status.IsPrimary && theirs.Epoch <= s.ticketKeys.Epoch {
-			s.ticketKeys = s.ticketKeys.Draw(now, func(b []byte) { rand.Read(b) })
+		clock := s.node.Clock()
+		ring, told := s.revocations.ticketKeys.InEpoch(s.revocations.edgeEpoch()).Merge(uint32(clock.Unix()), theirs), int64(0)
+		if s.node.Status().IsPrimary && s.node.Format() >= wire.Format2 {
+			ring, told = ring.Draw(uint32(clock.Unix()), func(b []byte) { rand.Read(b) }), clock.UnixMilli()
 		}
-		s.post(out, s.ticketKeys.Append(nil)) // if the link is that far behind, it is about to be closed
+		s.revocations.ticketKeys = *ring
+		s.post(out, ring.Append(nil, told)) // if the link is that far behind, it is about to be closed
 	})
 	return err
-}
-
-// eraseKeys drops the keys whose tickets have ended, even if no edge is linked.
-func (s *server) eraseKeys(ctx context.Context) {
-	every(ctx, time.Minute, func() {
-		s.enter(func() { s.ticketKeys = s.ticketKeys.Merge(uint32(time.Now().Unix()), s.ticketKeys) })
-	})
 }

@@ -1,0 +1,49 @@
+package datagramdoor
+
+import (
+	"crypto/tls"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// unix returns the cluster's time. All edges take it from the primary, so their
+// own clocks need not agree.
+func (d *Door) unix() uint32 {
+	return uint32((d.origin.Load() + time.Since(d.made).Milliseconds()) / 1000)
+}
+
+// HasKeys implements links.Keys.
+func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
+
+// AppendKeys implements links.Keys.
+func (d *Door) AppendKeys(frames []byte) []byte { return d.ring.Load().Append(frames, 0) }
+
+// TakeKeys implements links.Keys.
+func (d *Door) TakeKeys(frame wire.Frame) error {
+	theirs, clock, err := seal.DecodeRing(frame.Body())
+	if err != nil {
+		return err
+	}
+	if clock != 0 {
+		d.origin.Store(clock - time.Since(d.made).Milliseconds())
+	}
+	d.merge(theirs)
+	return nil
+}
+
+func (d *Door) merge(theirs *seal.Ring) {
+	d.ring.Store(d.ring.Load().InEpoch(theirs.Epoch).Merge(d.unix(), theirs))
+}
+
+// Ticket answers the gateway of a connection that asks for one. The hub must be locked.
+func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
+	state := conn.ConnectionState()
+	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
+	if err != nil || !d.Listening() {
+		return new(wire.Ticket)
+	}
+	return d.desk.Ticket(d.ring.Load(), d.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))
+}
