@@ -188,3 +188,9 @@ func (c *Core) Throttled(now time.Duration) []Throttled {
 	})
 	return list
 }
+
+// Wasted charges for a request that a door has refused by itself. It returns
+// what Outcome.Pause would be.
+func (c *Core) Wasted(now time.Duration, conn *Conn) (pause time.Duration) {
+	return conn.credential.account.chargeChatter(now)
+}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/sparselog"
 )
 
@@ -22,6 +23,12 @@ const (
 	handshakeTimeout = 25 * time.Second
 	// roomPoll is how often a listener without room looks again.
 	roomPoll = 2 * time.Millisecond
+	// turnPoll is how often a socket that waits for its host's turn does.
+	turnPoll = time.Second
+	// maxHostSockets bounds one address's unfinished handshakes, with those that wait their turn.
+	maxHostSockets = 16384
+	// Beyond maxDismissed sockets that are being told to go, each newcomer closes one.
+	maxDismissed = 1024
 	// acceptBackoff is the pause after accept itself fails.
 	acceptBackoff = 20 * time.Millisecond
 )
@@ -32,8 +39,9 @@ const useTLS = "HTTP/1.0 400 Bad Request\r\n\r\nThis is a Harrowgate edge: use T
 // An Acceptor admits connections on all of an edge's listeners and runs their TLS
 // handshakes under three separate limits:
 //
-//   - open sockets, so that the process never runs out of files;
-//   - unfinished handshakes, which bounds their memory;
+//   - open sockets, so that the process never runs out of files. When none is
+//     left, the party that holds the most gives one up;
+//   - unfinished handshakes, which bounds their memory. One address may have half;
 //   - handshakes computing at this instant, so that a storm leaves processors
 //     for established connections. Waiting for the peer does not count.
 type Acceptor struct {
@@ -47,9 +55,10 @@ type Acceptor struct {
 	handshakes atomic.Int64
 
 	mu      sync.Mutex
+	parties parties
 	waiting [stageCount]list.List // of *handshake, longest wait first
 
-	full, resumed, failed, evicted, refused atomic.Uint64
+	full, resumed, failed, evicted, displaced, refused atomic.Uint64
 }
 
 // keepAlive finds a connection whose peer is gone within about five minutes.
@@ -75,6 +84,7 @@ func New(maxSockets, maxHandshakes int, log *sparselog.Log) *Acceptor {
 		processors:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		turnstile:     make(chan struct{}, 1),
 		log:           log,
+		parties:       parties{holders: make(map[party]*holder), crowded: make(map[*holder]struct{})},
 	}
 }
 
@@ -93,24 +103,108 @@ func (a *Acceptor) Serve(ctx context.Context, l *net.TCPListener, config *tls.Co
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		if a.sockets.Load() >= a.maxSockets && !a.evictStalled() {
+		host := hostOf(tcp)
+		if !a.makeRoom(host) {
 			a.refused.Add(1)
-			a.log.Warn("refused a connection: the edge is at its connection limit; add an edge", "limit", a.maxSockets)
 			_ = tcp.SetLinger(0)
 			_ = tcp.Close()
 			continue
 		}
-		// Later arrivals wait in the kernel's backlog, in order.
-		for a.handshakes.Load() >= a.maxHandshakes && !a.evictStalled() && ctx.Err() == nil {
-			time.Sleep(roomPoll)
+		ended, end := context.WithCancel(ctx)
+		s, turns := a.newSocket(tcp, host, end)
+		// A host that has used its turns waits by itself. Otherwise later arrivals
+		// wait in the kernel's backlog, in order.
+		hasTurn := nowait.Send(turns)
+		if hasTurn {
+			a.awaitHandshakeRoom(ended)
 		}
-		s := a.newSocket(tcp)
-		a.handshakes.Add(1)
 		running.Go(func() {
-			if conn := a.shake(ctx, s, config); conn != nil {
+			defer end()
+			if !hasTurn && !a.awaitTurn(ended, turns) {
+				_ = s.Close()
+				return
+			}
+			conn := a.shake(ended, s, config)
+			if <-turns; conn != nil {
 				admit(conn, s)
 			}
 		})
+	}
+}
+
+// makeRoom reports whether a host may have another socket, after closing one if it must.
+func (a *Acceptor) makeRoom(host party) bool {
+	a.evict(func() *Socket { return a.parties.oldestDismissed(maxDismissed) })
+	full := a.sockets.Load() >= a.maxSockets
+	a.mu.Lock()
+	crowding := a.parties.count(host) >= maxHostSockets
+	a.mu.Unlock()
+	switch {
+	case crowding:
+		a.log.Warn("refused a connection: its address has too many unfinished handshakes", "from", host.host, "limit", maxHostSockets)
+	case !full || a.evict(func() *Socket { return a.parties.oldestDismissed(0) }) || a.evictStalled():
+		return true
+	case a.evict(func() *Socket { return a.parties.surplus(host) }):
+		a.displaced.Add(1)
+		return true
+	default:
+		a.log.Warn("refused a connection: the edge is at its connection limit; add an edge", "limit", a.maxSockets)
+	}
+	return false
+}
+
+// evict closes the socket that choose returns, if any.
+func (a *Acceptor) evict(choose func() *Socket) bool {
+	a.mu.Lock()
+	s := choose()
+	if s == nil {
+		a.mu.Unlock()
+		return false
+	}
+	evict := s.evict
+	a.parties.move(s, nil)
+	a.mu.Unlock()
+	evict()
+	return true
+}
+
+// newSocket also returns the turns of the socket's host. end ends its handshake.
+func (a *Acceptor) newSocket(tcp *net.TCPConn, host party, end func()) (*Socket, chan struct{}) {
+	limitUnsent(tcp)
+	a.sockets.Add(1)
+	s := &Socket{TCPConn: tcp, acceptor: a, transport: tcp, closer: tcp, evict: func() { _ = tcp.Close(); end() }}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	h := a.parties.holderOf(host)
+	if a.parties.move(s, h); h.turns == nil {
+		h.turns = make(chan struct{}, max(1, a.maxHandshakes/2))
+	}
+	return s, h.turns
+}
+
+// awaitHandshakeRoom counts another handshake, once there is room for it.
+func (a *Acceptor) awaitHandshakeRoom(ctx context.Context) {
+	for a.handshakes.Load() >= a.maxHandshakes && !a.evictStalled() && ctx.Err() == nil {
+		time.Sleep(roomPoll)
+	}
+	a.handshakes.Add(1)
+}
+
+// awaitTurn waits for one of a host's turns, and then for room. Meanwhile it ends
+// stalled handshakes, which may hold those turns.
+func (a *Acceptor) awaitTurn(ctx context.Context, turns chan struct{}) bool {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	for {
+		a.evictStalled()
+		select {
+		case turns <- struct{}{}:
+			a.awaitHandshakeRoom(ctx)
+			return true
+		case <-time.After(turnPoll):
+		case <-ctx.Done():
+			return false
+		}
 	}
 }
 
@@ -173,6 +267,7 @@ type Counts struct {
 	FailedHandshakes  uint64 `json:"failed_handshakes"`
 	EvictedHandshakes uint64 `json:"evicted_handshakes"`
 	RefusedSockets    uint64 `json:"refused_sockets"`
+	DisplacedSockets  uint64 `json:"displaced_sockets"` // of parties that held the most
 }
 
 // Counts returns the acceptor's state and counts.
@@ -180,6 +275,6 @@ func (a *Acceptor) Counts() Counts {
 	return Counts{
 		Sockets: a.sockets.Load(), MaxSockets: a.maxSockets, Handshakes: a.handshakes.Load(),
 		FullHandshakes: a.full.Load(), ResumedHandshakes: a.resumed.Load(), FailedHandshakes: a.failed.Load(),
-		EvictedHandshakes: a.evicted.Load(), RefusedSockets: a.refused.Load(),
+		EvictedHandshakes: a.evicted.Load(), RefusedSockets: a.refused.Load(), DisplacedSockets: a.displaced.Load(),
 	}
 }

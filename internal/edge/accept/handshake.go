@@ -2,6 +2,7 @@ package accept
 
 import (
 	"container/list"
+	"fmt"
 	"time"
 )
 
@@ -17,12 +18,19 @@ const (
 // round trip, a storm would evict every handshake and never end.
 var stalledAfter = [stageCount]time.Duration{250 * time.Millisecond, 11 * time.Second}
 
+// maxHandshakeBytes is the most that a client may send before it is known. It
+// holds a certificate with the longest topics; crypto/tls would take 256 KiB.
+const maxHandshakeBytes = 32 << 10
+
+var errLongHandshake = fmt.Errorf("the handshake is over %d KiB", maxHandshakeBytes>>10)
+
 // A handshake holds a processor except while it is blocked on its socket.
 type handshake struct {
 	acceptor     *Acceptor
 	socket       *Socket
 	computing    bool
 	stage        int
+	received     int
 	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
 	waitingSince time.Time
 }
@@ -55,6 +63,9 @@ func (h *handshake) Write(p []byte) (int, error) {
 func (h *handshake) Read(p []byte) (int, error) {
 	a := h.acceptor
 	h.yield()
+	if h.received >= maxHandshakeBytes {
+		return 0, errLongHandshake
+	}
 	a.mu.Lock()
 	h.waitingSince = time.Now().Add(-h.waited)
 	var place *list.Element
@@ -66,6 +77,7 @@ func (h *handshake) Read(p []byte) (int, error) {
 	a.mu.Unlock()
 
 	n, err := h.socket.TCPConn.Read(p)
+	h.received += n
 
 	a.mu.Lock()
 	a.waiting[h.stage].Remove(place)

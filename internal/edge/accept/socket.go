@@ -1,6 +1,7 @@
 package accept
 
 import (
+	"container/list"
 	"io"
 	"net"
 	"sync/atomic"
@@ -15,16 +16,38 @@ type Socket struct {
 	// transport is the handshake, then the TCP connection or what a door put in its place.
 	transport io.ReadWriter
 	closer    io.Closer
-}
 
-func (a *Acceptor) newSocket(tcp *net.TCPConn) *Socket {
-	a.sockets.Add(1)
-	return &Socket{TCPConn: tcp, acceptor: a, transport: tcp, closer: tcp}
+	// Guarded by acceptor.mu.
+	holder *holder
+	place  *list.Element
+	evict  func() // ends the connection to make room
 }
 
 // Divert makes TLS use t in place of the TCP connection, which t takes over. It
 // must come before the socket is shared.
 func (s *Socket) Divert(t io.ReadWriteCloser) { s.transport, s.closer = t, t }
+
+// Charge counts the socket as a credential's. If the edge is full and that
+// credential holds the most, evict may be called, and must close the socket.
+func (s *Socket) Charge(credential string, evict func()) {
+	a := s.acceptor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s.evict = evict; !s.closed.Load() {
+		a.parties.move(s, a.parties.holderOf(party{credential: credential}))
+	}
+}
+
+// Dismiss says, after Charge, that the socket stays open only so that its client
+// can learn why it must go. Such sockets are the first to make room.
+func (s *Socket) Dismiss() {
+	a := s.acceptor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !s.closed.Load() {
+		a.parties.move(s, &a.parties.dismissed)
+	}
+}
 
 func (s *Socket) Read(p []byte) (int, error) { return s.transport.Read(p) }
 
@@ -35,6 +58,10 @@ func (s *Socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	defer s.acceptor.sockets.Add(-1)
+	a := s.acceptor
+	a.mu.Lock()
+	a.parties.move(s, nil)
+	a.mu.Unlock()
+	defer a.sockets.Add(-1)
 	return s.closer.Close()
 }

@@ -3,6 +3,7 @@
 package edgeserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -30,6 +31,9 @@ import (
 const (
 	// DefaultMaxHandshakes bounds unfinished TLS handshakes.
 	DefaultMaxHandshakes = 8192
+	// DefaultCallPatience is how long an HTTPS client may send none of a body, or
+	// take none of a response.
+	DefaultCallPatience = 2 * time.Minute
 	// reservedFiles is how many open files are kept from clients, for links,
 	// reads and metrics; or a quarter of the limit, if that is less.
 	reservedFiles = 768
@@ -50,6 +54,8 @@ type Options struct {
 	MaxConnections int
 	// MaxHandshakes replaces DefaultMaxHandshakes.
 	MaxHandshakes int
+	// CallPatience replaces DefaultCallPatience.
+	CallPatience time.Duration
 }
 
 // A server is a running edge.
@@ -85,7 +91,8 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	calls := httpsdoor.Door{
 		Hub: s.hub, Relay: s.relay, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: len(cfg.Replicas),
-		Status: func() any { return s.status() },
+		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
+		Status:   func() any { return s.status() },
 	}
 	s.hub.Log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
 		"max_connections", s.acceptor.Counts().MaxSockets)

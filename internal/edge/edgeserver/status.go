@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 )
 
@@ -19,10 +20,11 @@ type Status struct {
 	NotReady string `json:"not_ready,omitempty"` // why
 	edge.Stats
 	accept.Counts
+	upload.Usage
 }
 
 func (s *server) status() Status {
-	status := Status{Name: s.config.Credential.Name, Counts: s.acceptor.Counts()}
+	status := Status{Name: s.config.Credential.Name, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	now := s.hub.Lock()
 	status.Stats = s.hub.Core.Stats(now)
 	err := s.hub.Core.Uplink.Ready(now)
@@ -67,6 +69,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Gauge("edge_connections_limit", "Most client sockets that the edge accepts.", s.MaxSockets),
 		telemetry.Gauge("edge_handshakes", "Unfinished TLS handshakes.", s.Handshakes),
 		telemetry.Gauge("edge_pending_bytes", "Requests that await the primary's answer.", s.PendingBytes),
+		telemetry.Gauge("edge_upload_bytes", "Room taken by large requests that are still arriving.", s.UploadBytes),
 		telemetry.Gauge("edge_waiting_bytes", "Early arrivals and queued registrations.", s.WaitingBytes),
 		telemetry.Gauge("edge_waiting_registrations", "Registrations that wait for a slot.", s.Waiting),
 		telemetry.Gauge("edge_longest_wait_seconds", "How long the front of the queue has waited.", float64(s.LongestWaitMillis)/1000),
@@ -85,6 +88,8 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_bad_frames_total", "Connections closed for a malformed or forbidden frame.", s.BadFrames),
 		telemetry.Counter("edge_connections_reaped_total", "Silent or surplus connections closed.", s.Reaped),
 		telemetry.Counter("edge_connections_refused_total", "Sockets refused at the limit.", s.RefusedSockets),
+		telemetry.Counter("edge_connections_displaced_total", "Sockets closed at the limit because their credential or address held the most.", s.DisplacedSockets),
+		telemetry.Counter("edge_uploads_refused_total", "Large requests refused or cut off while arriving, for lack of memory.", s.RefusedUploads),
 		telemetry.Counter("edge_handshakes_full_total", "Full TLS handshakes.", s.FullHandshakes),
 		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),
 		telemetry.Counter("edge_handshakes_failed_total", "TLS handshakes that failed, stalled ones included.", s.FailedHandshakes),

@@ -7,9 +7,13 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+// dismissalTime is how long a connection that will not be served stays open.
+const dismissalTime = 5 * time.Second
 
 type callerKey struct{}
 
@@ -18,8 +22,18 @@ type caller struct {
 	door     *Door
 	tls      *tls.Conn
 	identity edge.Identity
-	conn     *edge.Conn // nil until the core admits it
+	conn     *edge.Conn // nil if the core refused it
+	refusal  error
 	answers  chan wire.Message
+}
+
+// newCaller counts a connection against its credential before its first call.
+func (d *Door) newCaller(conn *tls.Conn) *caller {
+	c := &caller{door: d, tls: conn, answers: make(chan wire.Message, 1)}
+	c.identity, c.refusal = hub.Identify(conn)
+	conn.NetConn().(*accept.Socket).Charge(c.identity.Name, c.hangUp)
+	c.open()
+	return c
 }
 
 // Answer implements edge.Asker.
@@ -43,25 +57,32 @@ func (c *caller) Answer(m wire.Message) {
 
 // Close implements edge.Closer.
 func (c *caller) Close(*wire.Error) {
-	c.door.Hub.Workers.Go(func() { _ = c.tls.NetConn().Close() })
+	c.door.Hub.Workers.Go(c.hangUp)
 }
 
-// open has the core admit the connection, unless it has already.
-func (c *caller) open() (err error) {
-	if c.conn != nil {
-		return nil
+func (c *caller) hangUp() {
+	_ = c.tls.NetConn().Close()
+}
+
+// open has the core admit the connection. One that it refuses has a short time
+// to make a call, whose answer says why.
+func (c *caller) open() {
+	if c.refusal == nil {
+		h := c.door.Hub
+		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
+		if h.Unlock(); refusal == nil {
+			c.conn = conn
+			return
+		}
+		c.refusal = refusal
 	}
-	if c.identity, err = hub.Identify(c.tls); err != nil {
-		return err
-	}
-	h := c.door.Hub
-	var refusal *wire.Error
-	c.conn, refusal = h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
-	h.Unlock()
-	if refusal != nil {
-		return refusal
-	}
-	return nil
+	c.dismiss()
+}
+
+// dismiss closes the connection soon.
+func (c *caller) dismiss() {
+	c.tls.NetConn().(*accept.Socket).Dismiss()
+	time.AfterFunc(dismissalTime, c.hangUp)
 }
 
 func (c *caller) end() {
@@ -78,6 +99,9 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	if c.err != nil {
 		return nil, nil, c.err
 	}
+	if c.refusal != nil {
+		return nil, nil, c.refusal
+	}
 	var r edge.Request
 	if err := set(&r, &c.identity, m); err != nil {
 		return nil, nil, err
@@ -85,6 +109,7 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	h := c.door.Hub
 	out := h.Core.Receive(h.Lock(), c.conn, &r, c.caller)
 	h.Unlock()
+	c.endUpload()
 	if time.Sleep(out.Pause); out.Read != nil {
 		return nil, out.Read, nil
 	}
@@ -107,6 +132,7 @@ func (c *caller) await(ctx context.Context) wire.Message {
 	}
 	// The next call starts afresh, so this one's late answer cannot reach it.
 	c.end()
+	defer c.open()
 	select {
 	case m := <-c.answers:
 		return m

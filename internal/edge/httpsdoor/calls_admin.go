@@ -19,7 +19,7 @@ func (c *call) status() error {
 	if err := c.requireAdmin(); err != nil {
 		return err
 	}
-	respond(c.w, http.StatusOK, c.door.Status())
+	c.respond(http.StatusOK, c.door.Status())
 	return nil
 }
 
@@ -30,6 +30,6 @@ func (c *call) throttled() error {
 	h := c.door.Hub
 	list := h.Core.Throttled(h.Lock())
 	h.Unlock()
-	respond(c.w, http.StatusOK, list)
+	c.respond(http.StatusOK, list)
 	return nil
 }

@@ -15,14 +15,11 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reading"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
 	httpHeaderTimeout = 30 * time.Second
-	httpReadTimeout   = 2 * time.Minute
 	httpIdleTimeout   = 2 * time.Minute
-	writeTimeout      = time.Minute
 	maxHeaderBytes    = 8 << 10
 	// callTimeout is how long a call waits for the cluster before it is told
 	// retry_later. It outlasts a failover many times over.
@@ -38,6 +35,8 @@ type Door struct {
 	Acceptor *accept.Acceptor
 	Cluster  string // its id, as calls name it
 	Replicas int
+	// Patience is how long a client may send none of a body, or take none of a response.
+	Patience time.Duration
 	// Status returns the answer to GET /v1/admin/status.
 	Status func() any
 }
@@ -49,14 +48,14 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 	web := &http.Server{
 		Handler:           routes(),
 		ReadHeaderTimeout: httpHeaderTimeout,
-		ReadTimeout:       httpReadTimeout,
+		ReadTimeout:       httpHeaderTimeout + d.Patience, // a call that reads its body extends this
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(d.Hub.Log.Handler(), slog.LevelDebug),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			d.Hub.Workers.Add(1)
-			c := &caller{door: d, tls: conn.(*tls.Conn), answers: make(chan wire.Message, 1)}
+			c := d.newCaller(conn.(*tls.Conn))
 			callers.Store(conn, c)
 			return context.WithValue(ctx, callerKey{}, c)
 		},

@@ -60,7 +60,7 @@ func (c *call) answer(result wire.Result, r *response) {
 	if !known {
 		status = http.StatusBadGateway
 	}
-	respond(c.w, status, r)
+	c.respond(status, r)
 }
 
 // fail responds to a request that the edge itself turns down.
@@ -69,7 +69,7 @@ func (c *call) fail(err error) {
 	r := failure(wire.Invalid, reason.Text)
 	switch reason.Code {
 	case wire.CodeTooLarge:
-		respond(c.w, http.StatusRequestEntityTooLarge, r)
+		c.respond(http.StatusRequestEntityTooLarge, r)
 	case wire.CodeForbidden, wire.CodeRevoked:
 		c.answer(wire.Forbidden, r)
 	case wire.CodeBusy:
@@ -84,7 +84,9 @@ var (
 	noSniff  = []string{"nosniff"}
 )
 
-func respond(w http.ResponseWriter, status int, body any) {
+func (c *call) respond(status int, body any) {
+	c.extendWriteDeadline()
+	w := c.w
 	w.Header()["Content-Type"] = jsonType
 	w.Header()["X-Content-Type-Options"] = noSniff
 	w.WriteHeader(status)

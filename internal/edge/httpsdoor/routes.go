@@ -11,15 +11,17 @@ import (
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A call is one HTTPS request.
 type call struct {
 	*caller
-	w     http.ResponseWriter
-	r     *http.Request
-	query url.Values
+	w      http.ResponseWriter
+	r      *http.Request
+	query  url.Values
+	upload *upload.Upload // holds a large body
 	// err is the first thing wrong with the request. The methods that read its
 	// parts set it, so that a handler checks once.
 	err error
@@ -49,40 +51,62 @@ func routes() http.Handler {
 	mux := http.NewServeMux()
 	methods := make(map[string][]string)
 	for _, rt := range allRoutes {
-		mux.HandleFunc(rt.method+" "+rt.path, rt.serve)
+		mux.HandleFunc(rt.method+" "+rt.path, serving(rt.serve))
 		methods[rt.path] = append(methods[rt.path], rt.method)
 	}
 	for path, allowed := range methods {
-		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		mux.HandleFunc(path, serving(func(c *call) error {
 			allow := strings.Join(allowed, ", ")
-			w.Header().Set("Allow", allow)
-			respond(w, http.StatusMethodNotAllowed, failure(wire.Invalid, fmt.Sprintf("%q takes %s", r.URL.Path, allow)))
-		})
+			c.w.Header().Set("Allow", allow)
+			c.charge()
+			c.respond(http.StatusMethodNotAllowed, failure(wire.Invalid, fmt.Sprintf("%q takes %s", c.r.URL.Path, allow)))
+			return nil
+		}))
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		respond(w, http.StatusNotFound, failure(wire.NotFound, fmt.Sprintf("there is no call %q", r.URL.Path)))
-	})
+	mux.HandleFunc("/", serving(func(c *call) error {
+		c.charge()
+		c.respond(http.StatusNotFound, failure(wire.NotFound, fmt.Sprintf("there is no call %q", c.r.URL.Path)))
+		return nil
+	}))
 	return mux
 }
 
-func (rt route) serve(w http.ResponseWriter, r *http.Request) {
-	c := &call{caller: r.Context().Value(callerKey{}).(*caller), w: w, r: r}
-	c.extendWriteDeadline()
-	err := c.open()
-	if err == nil {
-		c.query, err = parseQuery(r.URL.RawQuery, rt.parameters)
-	}
-	if err == nil {
-		err = rt.handle(c)
-	}
-	if err != nil {
-		c.fail(err)
+// serving makes a handler of a function that answers a call, or returns why not.
+func serving(handle func(*call) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		c := &call{caller: r.Context().Value(callerKey{}).(*caller), w: w, r: r}
+		defer c.endUpload()
+		c.extendWriteDeadline() // for "100 Continue"
+		err := c.refusal
+		if err != nil {
+			w.Header().Set("Connection", "close")
+		} else if err = handle(c); err != nil {
+			c.charge()
+		}
+		if err != nil {
+			c.fail(err)
+		}
 	}
 }
 
-func (c *call) extendWriteDeadline() {
-	_ = c.tls.SetWriteDeadline(time.Now().Add(httpReadTimeout + writeTimeout))
+func (rt route) serve(c *call) (err error) {
+	if c.query, err = parseQuery(c.r.URL.RawQuery, rt.parameters); err != nil {
+		return err
+	}
+	return rt.handle(c)
 }
+
+// charge has the credential pay for a call that achieved nothing.
+func (c *call) charge() {
+	if h := c.door.Hub; c.conn != nil {
+		pause := h.Core.Wasted(h.Lock(), c.conn)
+		h.Unlock()
+		time.Sleep(pause)
+	}
+}
+
+// extendWriteDeadline must come before each piece of a response.
+func (c *call) extendWriteDeadline() { _ = c.tls.SetWriteDeadline(time.Now().Add(c.door.Patience)) }
 
 func parseQuery(raw string, known []string) (url.Values, error) {
 	if strings.Contains(raw, "+") {

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -32,6 +33,8 @@ type Hub struct {
 	Log  *slog.Logger
 	// Sparse is the log for what clients can cause at will.
 	Sparse *sparselog.Log
+	// Uploads holds the requests that are still arriving. It needs no lock.
+	Uploads upload.Room
 	// Workers counts the goroutines that work for one connection or read.
 	Workers sync.WaitGroup
 

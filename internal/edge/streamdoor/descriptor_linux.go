@@ -105,19 +105,24 @@ func (d *descriptor) move(call uintptr, p []byte, flags uintptr) (int, error) {
 	return int(n), nil
 }
 
+// writeAll fails if the peer takes nothing for as long as timeout.
 func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {
 	writable := make(chan struct{}, 1)
 	d.writable.Store(&writable)
 	defer d.writable.Store(nil)
-	expired := time.After(timeout)
+	expired := time.NewTimer(timeout)
+	defer expired.Stop()
 	for {
 		n, err := d.tryWrite(p)
 		if p = p[n:]; err != nil || len(p) == 0 {
 			return err
 		}
+		if n > 0 {
+			expired.Reset(timeout)
+		}
 		select {
 		case <-writable:
-		case <-expired:
+		case <-expired.C:
 			return os.ErrDeadlineExceeded
 		}
 	}

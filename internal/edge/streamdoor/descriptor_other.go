@@ -5,6 +5,7 @@ package streamdoor
 import (
 	"errors"
 	"net"
+	"os"
 	"syscall"
 	"time"
 )
@@ -33,10 +34,15 @@ func (d *descriptor) tryWrite(p []byte) (n int, err error) {
 	return max(n, 0), err
 }
 
+// writeAll fails if the peer takes nothing for as long as timeout.
 func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {
-	_ = d.tcp.SetWriteDeadline(time.Now().Add(timeout))
-	_, err := d.tcp.Write(p)
-	return err
+	for {
+		_ = d.tcp.SetWriteDeadline(time.Now().Add(timeout))
+		n, err := d.tcp.Write(p)
+		if p = p[n:]; n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
 }
 
 func (d *descriptor) acknowledge() {}

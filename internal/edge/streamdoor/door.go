@@ -59,7 +59,7 @@ func (d *Door) Close() {
 // Admit takes over a connection whose handshake is done.
 func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	identity, err := hub.Identify(conn)
-	st := &stream{door: d, identity: identity, tls: conn}
+	st := &stream{door: d, identity: identity, tls: conn, accepted: accepted}
 	if err == nil {
 		st.socket, err = newSocket(accepted.TCPConn, st.end)
 	}
@@ -69,8 +69,13 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 		return
 	}
 	accepted.Divert(st.socket)
+	accepted.Charge(identity.Name, st.end)
 
 	now := d.hub.Lock()
+	if st.ended.Load() { // it has had to make room already
+		d.hub.Unlock()
+		return
+	}
 	d.streams[st] = struct{}{}
 	st.outlet = &d.bulkOutlet
 	if identity.Role == edge.Gateway {

@@ -1,12 +1,23 @@
 package streamdoor
 
 import (
+	"math"
+	"slices"
+	"time"
+
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // requestsPerLock bounds one reader's turn at the core.
 const requestsPerLock = 64
+
+// noteEvery is how often a client is told that its frame is still arriving.
+const noteEvery = time.Second
+
+// stillArriving has a token that no client takes for the time of a ping of its own.
+var stillArriving = wire.Frame((&wire.Ping{Token: math.MaxInt64}).Append(nil))
 
 // An intake checks the requests of any number of streams, and gives them to the
 // core together.
@@ -14,47 +25,60 @@ type intake struct {
 	count    int
 	streams  [requestsPerLock]*stream
 	requests [requestsPerLock]edge.Request
+	uploads  []*upload.Upload // hold the bytes of some of the requests
 }
 
 // feed takes a stream's next bytes, which must not change before flush.
 func (in *intake) feed(st *stream, data []byte) {
-	if len(data) == 0 {
-		return
-	}
-	continued := len(st.partial) > 0
-	if continued {
-		st.partial = append(st.partial, data...)
-		data = st.partial
-	}
-	for !st.refused.Load() {
-		frame, rest, err := wire.Split(data, wire.MaxClientFrame)
-		if frame != nil {
-			err = in.requests[in.count].Parse(&st.identity, frame)
+	for len(data) > 0 && !st.refused.Load() {
+		frame, from, rest, err := st.partial.next(st, data)
+		if from != nil {
+			in.uploads = append(in.uploads, from)
 		}
-		if err != nil {
+		if frame != nil {
+			st.partial.noted = time.Time{}
+			err = in.add(st, frame, len(rest) == 0)
+		}
+		if data = rest; err != nil {
 			in.flush()
 			st.fail(err)
-			break
-		}
-		if frame == nil {
-			if !continued {
-				st.partial = append([]byte(nil), data...)
-			}
 			return
 		}
-		if len(rest) == 0 && in.requests[in.count].Quiet() {
-			st.socket.descriptor.acknowledge()
-		}
-		data, continued = rest, false
-		in.streams[in.count] = st
-		if in.count++; in.count == requestsPerLock {
-			in.flush()
-		}
 	}
-	st.partial = nil
+}
+
+// add checks a frame. last says that nothing has arrived after it.
+func (in *intake) add(st *stream, frame wire.Frame, last bool) error {
+	r := &in.requests[in.count]
+	if err := r.Parse(&st.identity, frame); err != nil {
+		return err
+	}
+	if last && r.Quiet() {
+		st.socket.descriptor.acknowledge()
+	}
+	in.streams[in.count] = st
+	if in.count++; in.count == requestsPerLock {
+		in.flush()
+	}
+	return nil
+}
+
+// arrived is called when bytes have arrived, before they are fed. A client that is
+// sending a large frame on a slow link cannot ping, since the ping would queue
+// behind the frame. So the edge pings itself on the client's behalf: the client
+// hears that the link lives, and the core that the connection does.
+func (in *intake) arrived(st *stream, now time.Time) {
+	switch p := &st.partial; {
+	case p.noted.IsZero():
+		p.noted = now
+	case now.Sub(p.noted) >= noteEvery && !st.refused.Load():
+		p.noted = now
+		_ = in.add(st, stillArriving, false) // a ping is always sound
+	}
 }
 
 func (in *intake) flush() {
+	defer in.endUploads()
 	if in.count == 0 {
 		return
 	}
@@ -69,4 +93,11 @@ func (in *intake) flush() {
 	h.Unlock()
 	clear(in.streams[:in.count])
 	in.count = 0
+}
+
+func (in *intake) endUploads() {
+	for _, u := range in.uploads {
+		u.End()
+	}
+	in.uploads = slices.Delete(in.uploads, 0, len(in.uploads))
 }

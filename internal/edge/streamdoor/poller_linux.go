@@ -187,8 +187,9 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (p *poller) read(streams []*stream) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	now := time.Now()
 	for _, st := range streams {
-		if !w.read(st) {
+		if !w.read(st, now) {
 			w.flush()
 			st.end()
 		}
@@ -205,9 +206,12 @@ func (p *poller) read(streams []*stream) {
 }
 
 // read reports false if the stream has ended.
-func (w *workspace) read(st *stream) bool {
+func (w *workspace) read(st *stream, now time.Time) bool {
 	n, err := st.socket.descriptor.fill(w.ciphertext[:])
 	open := n > 0 || errors.Is(err, errDrained)
+	if n > 0 {
+		w.arrived(st, now)
+	}
 	// The kernel reports neither input left over nor an end behind it again.
 	if n == len(w.ciphertext) || n > 0 && st.polling.hungUp.Load() {
 		st.polling.claim.Store(claimedAndReady)

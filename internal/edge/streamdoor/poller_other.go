@@ -29,6 +29,7 @@ func (p *poller) add(st *stream) {
 		for {
 			n, err := st.tls.Read(buffer)
 			in := intakes.Get().(*intake)
+			in.arrived(st, time.Now())
 			in.feed(st, buffer[:n])
 			in.flush()
 			intakes.Put(in)

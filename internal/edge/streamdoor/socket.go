@@ -15,7 +15,7 @@ const (
 	// maxAnswerBacklog is how many bytes of answers a peer may leave unread,
 	// beyond the kernel's buffers, before it is disconnected.
 	maxAnswerBacklog = 16 << 10
-	// writeTimeout is how long a peer may take over a backlog.
+	// writeTimeout is how long a peer may take none of a backlog.
 	writeTimeout = 60 * time.Second
 	// largeWrite is the least of a large write that goes to the kernel at once.
 	largeWrite = 128 << 10

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -24,12 +25,13 @@ type stream struct {
 	door     *Door
 	identity edge.Identity
 	tls      *tls.Conn
+	accepted *accept.Socket
 	socket   *socket
 	outlet   *outlet
 	conn     *edge.Conn // nil if the core refused it
 
 	// The reader's own.
-	partial []byte // the start of a frame
+	partial partial
 	pause   time.Duration
 
 	polling polling
@@ -55,12 +57,24 @@ func (st *stream) fail(err error) {
 	h.Unlock()
 }
 
+// turnAway closes a stream for a reason that is not its client's fault.
+func (st *stream) turnAway(reason *wire.Error) {
+	h := st.door.hub
+	now := h.Lock()
+	defer h.Unlock()
+	if !st.refused.Load() {
+		h.Core.Closed(now, st.conn)
+		st.Close(reason)
+	}
+}
+
 // Answer implements edge.Asker.
 func (st *stream) Answer(m wire.Message) { st.stage(m, false) }
 
 // Close implements edge.Closer.
 func (st *stream) Close(reason *wire.Error) {
 	st.refused.Store(true)
+	st.accepted.Dismiss()
 	if st.cancelReads != nil {
 		st.cancelReads()
 	}
@@ -129,5 +143,6 @@ func (st *stream) end() {
 	}
 	h.Unlock()
 	st.door.poller.remove(st)
-	_ = st.tls.NetConn().Close()
+	st.partial.drop()
+	_ = st.accepted.Close()
 }
