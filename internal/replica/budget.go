@@ -109,7 +109,7 @@ func (n *Node) watchDisk() {
 	b.used, b.Checkpoints = n.disk.Used(), n.disk.Checkpoints()
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
-	n.vsr.SetFull(b.full)
+	n.vsr.SetNote(noteFull, b.full)
 	b.explain(limit)
 	n.reclaim(now, limit)
 	if t := n.term; t != nil && t.full != (b.full || n.fullBackupsDenyQuorum()) {
@@ -123,7 +123,7 @@ func (n *Node) watchDisk() {
 func (n *Node) fullBackupsDenyQuorum() bool {
 	roomy, full := 1, 0
 	for _, p := range n.vsr.Status().Peers {
-		if p.Live && p.Full {
+		if p.Live && p.Notes[noteFull] {
 			full++
 		} else if p.Live && p.Member {
 			roomy++

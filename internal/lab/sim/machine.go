@@ -177,9 +177,13 @@ func (m *machine) Send(to int, message vsr.Message) {
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
 	}
-	if w.chance(0.05) {
+	version := uint8(vsr.MessageVersion)
+	if w.plan.Terse[m.index] || w.plan.Terse[to] {
+		version = 1
+	}
+	if version == 1 || w.chance(0.05) {
 		var err error
-		if message, err = vsr.Decode(bytes.Join(vsr.Encode(message), nil)); err != nil {
+		if message, err = vsr.Decode(bytes.Join(vsr.Encode(message, version), nil)); err != nil {
 			w.failf("a message does not survive encoding: %v", err)
 		}
 	}
@@ -238,6 +242,10 @@ func (m *machine) tally() {
 	w.count("cold start", s.ColdStarts)
 	w.count("candidacy lost", s.CandidaciesLost)
 	w.count("primary resigned", s.Resignations)
+	w.count("slow primary resigned", s.SlowResignations)
+	w.count("late entry asked for", s.Resends)
+	w.count("slow backup passed over", s.Detours)
+	w.count("bulk traffic held", uint64(s.BulkHeld/ms))
 	w.count("handover", s.Handovers)
 	w.count("vote of an old run discarded", s.VotesDiscarded)
 	w.count("rejoin", s.Rejoins)

@@ -22,6 +22,9 @@ type plan struct {
 	DiskBudget  int64
 	EntryBytes  int
 
+	// Terse replicas send and are sent messages of version 1, as during an upgrade.
+	Terse [vsr.MaxReplicas]bool
+
 	Peers, Clients weather
 	Disk           time.Duration // typical time of a lane's job
 
@@ -72,6 +75,9 @@ func drawPlan(r *rand.Rand) plan {
 	}
 	if p.Consumers > 0 && p.SegmentSize <= 4096 && r.IntN(3) == 0 {
 		p.DiskBudget = 96 << 10 // the first consumer reads every topic, so room can be made
+	}
+	for range pick(r, 0, 0, 0, 1, 3) {
+		p.Terse[r.IntN(p.Replicas)] = true
 	}
 	share := pick(r, 0.2, 0.5, 0.9)
 	for _, f := range faults {

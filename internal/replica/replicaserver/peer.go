@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -16,10 +14,10 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A replica dials each peer once for each channel, and sends only on the
+// A replica dials each peer once for each of its routes, and sends only on the
 // connections that it dialled:
 //
-//	dialler:  | version 1 | channel 1 | (length 4 | message)...
+//	dialler:  | version 1 | route 1 | (length 4 | message)...
 //	listener: | pulse 8 |...
 //
 // A pulse is the listener's wall clock, in Unix nanoseconds; from a replica of
@@ -35,32 +33,6 @@ const (
 	lastRedial  = 200 * time.Millisecond
 )
 
-// peerQueue bounds the bytes that wait for one peer, by channel. Further
-// messages are dropped, and the peer asks for what it missed.
-var peerQueue = [...]int{vsr.ChannelControl: 4 << 20, vsr.ChannelLog: 32 << 20, vsr.ChannelBulk: 16 << 20}
-
-// A route is one channel to and from one peer.
-type route struct {
-	peer    int
-	channel vsr.Channel
-	redial  chan struct{}          // cuts a pause between dials short
-	out     atomic.Pointer[outbox] // nil while not connected
-	in      *conn                  // the newest connection from the peer; guarded by the node's lock
-}
-
-// Send implements [vsr.Host].
-func (s *server) Send(to int, m vsr.Message) {
-	out := s.routes[to][m.Channel()].out.Load()
-	if out == nil {
-		return
-	}
-	parts := vsr.Encode(m)
-	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts)))
-	if !s.post(out, slices.Insert(parts, 0, length)...) {
-		s.dropped.Add(1)
-	}
-}
-
 // keepDialling keeps a route's outgoing connection up until ctx ends.
 func (s *server) keepDialling(ctx context.Context, r *route) {
 	config := s.config.Credential.ClientTLS(pki.RoleReplica)
@@ -68,7 +40,10 @@ func (s *server) keepDialling(ctx context.Context, r *route) {
 	pause, reported := firstRedial, false
 	for {
 		began := time.Now()
-		err := s.dial(ctx, r, config)
+		var err error
+		if control := s.peers[r.peer].routes[vsr.ChannelControl].out.Load(); !r.extra() || control != nil && control.conn.speaks >= wire.Format2 {
+			err = s.dial(ctx, r, config)
+		}
 		if time.Since(began) > handshakeTimeout+pulseTimeout {
 			pause, reported = firstRedial, false
 		}
@@ -102,8 +77,8 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
 			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
 		}
-		out := newOutbox(c, peerQueue[r.channel])
-		out.put([]byte{peerVersion, byte(r.channel)})
+		out := newOutbox(c, r.queue(c.speaks))
+		out.put([]byte{peerVersion, r.number})
 		dispatch(out)
 		r.out.Store(out)
 		defer r.out.Store(nil)
@@ -187,10 +162,10 @@ func (s *server) greetPeer(c *conn) (*route, error) {
 		return nil, err
 	case hello[0] != peerVersion:
 		return nil, fmt.Errorf("%s speaks peer protocol version %d, and this build version %d", c.peer.Name, hello[0], peerVersion)
-	case int(hello[1]) >= len(peerQueue):
+	case int(hello[1]) >= len(routeChannels):
 		return nil, fmt.Errorf("%s asks for unknown channel %d", c.peer.Name, hello[1])
 	}
-	return s.routes[from][hello[1]], c.socket.SetReadDeadline(time.Time{})
+	return s.peers[from].routes[hello[1]], c.socket.SetReadDeadline(time.Time{})
 }
 
 // receive steps the node with c's messages. The end of the stream is no error.

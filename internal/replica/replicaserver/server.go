@@ -61,7 +61,7 @@ type server struct {
 
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
-	routes      [][]*route // by peer and channel
+	peers       []peer
 	revocations revocations
 	links       atomic.Int64
 	dropped     atomic.Uint64 // messages that found a peer's queue full
@@ -136,17 +136,11 @@ func nodeConfig(cfg config.Replica) replica.Config {
 func newServer(cfg config.Replica, options Options) *server {
 	s := &server{
 		config: cfg, options: options, log: options.Logger, began: time.Now(), pool: newPool(),
-		routes: make([][]*route, len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
+		peers: newPeers(len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
 	}
 	s.revocations.changed = make(chan struct{}, 1)
 	for i := range s.lanes {
 		s.lanes[i] = newLane()
-	}
-	for peer := range s.routes {
-		for channel := range peerQueue {
-			r := &route{peer: peer, channel: vsr.Channel(channel), redial: make(chan struct{}, 1)}
-			s.routes[peer] = append(s.routes[peer], r)
-		}
 	}
 	return s
 }
@@ -160,8 +154,8 @@ func (s *server) start(ctx context.Context, l listeners) {
 	for range poolWorkers {
 		s.running.Go(func() { s.pool.run(ctx, s.enter) })
 	}
-	for peer, routes := range s.routes {
-		for _, r := range routes {
+	for peer := range s.peers {
+		for _, r := range s.peers[peer].routes {
 			if peer != s.config.Index {
 				s.running.Go(func() { s.keepDialling(ctx, r) })
 			}

@@ -81,7 +81,7 @@ func (r *Replica) replay(from Op) {
 	var entries []Entry
 	through := r.log.base.Op
 	r.run(LaneRead, "replay the log", func() (err error) {
-		entries, err = r.read(from, through)
+		entries, err = r.read(from, through, r.cfg.ChunkBytes)
 		return err
 	}, func() {
 		if a.reading = false; !a.loading && from == a.started+1 {

@@ -1,9 +1,7 @@
 package vsr
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -15,14 +13,16 @@ type backup struct {
 	commit   Op            // and is committed at least through here
 	acked    Op
 
-	beatMatch, beatHead Op   // match and head at the primary's last beat
-	streaming           bool // since that beat, a Prepare has left no hole before it
+	beatHead  Op   // head at the primary's last beat
+	streaming bool // since that beat, a new entry has arrived
 
-	behind     bool // entries were missed, and must be fetched
-	early      []Entry
-	earlyBytes int64
-	fetch      request
-	probe      Op // fetch from here, past an entry that the source has lost
+	window  window[Entry] // holds new entries that came early, too
+	overdue Op            // no entry through here is still on its way
+	far     bool          // Beat.Far
+	skipped bool          // it has tried a checkpoint as a short cut
+	resent  int64         // bytes asked for because they were late, less the allowance for that
+	probe   Op            // was asked for, past an entry that the source has lost
+	probed  time.Duration
 }
 
 // follow accepts the sender as the primary of a view that is not an old one.
@@ -39,10 +39,12 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	r.follow(m.View)
 	b := &r.backup
 	b.patience = r.now + r.timeout()
-	// A beat may overtake entries, so only a whole beat without progress shows a loss.
-	b.behind = b.behind || b.match < b.beatHead && b.match == b.beatMatch && !b.streaming
+	// A beat may overtake entries, so only a whole beat without any shows a loss.
+	if !b.streaming {
+		b.overdue = max(b.overdue, b.beatHead)
+	}
 	b.head = max(b.head, m.Head.Op)
-	b.beatMatch, b.beatHead, b.streaming = b.match, b.head, false
+	b.beatHead, b.streaming = b.head, false
 	r.learnCommit(m.Commit)
 	if me := m.Roster[r.cfg.Index]; !r.member() && me.Boot != r.boot {
 		r.host.Send(from, &Rejoin{Boot: r.boot, Previous: me.Since})
@@ -57,22 +59,19 @@ func (r *Replica) onPrepare(m *Prepare) {
 	r.follow(m.View)
 	b := &r.backup
 	for _, e := range m.Entries {
-		b.head = max(b.head, e.Op)
-		if !r.accept(e) {
-			// Entries take different ways, so one may only be early. A roster goes straight.
-			b.behind = b.behind || e.Kind == KindRoster
-			r.holdEarly(e)
-		} else if !r.transfer.active {
-			// The rest is on its way, however late. Fetching it too would double
-			// the load on a network that is already slow.
-			b.behind, b.streaming = false, true
+		b.streaming = true
+		b.resent = max(0, b.resent-int64(e.Size()/resendShare))
+		r.entryBytes += (int64(e.Size()) - r.entryBytes) / 16
+		// Entries take different ways, so one may only be early. A roster ends a view or a run.
+		if r.receive(e); e.Kind == KindRoster {
+			b.overdue = max(b.overdue, e.Op)
 		}
 	}
 	r.learnCommit(m.Commit)
 }
 
 func (r *Replica) learnCommit(op Op) {
-	r.backup.commit = max(r.backup.commit, op)
+	r.backup.commit, r.backup.head = max(r.backup.commit, op), max(r.backup.head, op)
 	r.commitThrough(min(r.backup.commit, r.backup.match))
 }
 
@@ -95,6 +94,7 @@ func (r *Replica) accept(e Entry) bool {
 			return false
 		}
 		if e.Op <= head {
+			r.assert(e.Op > r.commit && e.Op > b.acked, "no entry is given up that is committed, or acknowledged in this view")
 			r.counts.Truncations++
 			r.truncate(e.Op - 1)
 		}
@@ -106,23 +106,13 @@ func (r *Replica) accept(e Entry) bool {
 
 func (r *Replica) backlogged() bool { return r.log.bytesAfter(r.writer.synced) >= r.cfg.PipelineBytes }
 
-// holdEarly keeps the newest entries that could not be linked, in order. Without
-// them a backup that fetches would stay one round trip behind for ever.
-func (r *Replica) holdEarly(e Entry) {
+// receive accepts an entry of the primary's log, or keeps it until it can.
+func (r *Replica) receive(e Entry) {
 	b := &r.backup
-	at, held := slices.BinarySearchFunc(b.early, e.Op, func(e Entry, op Op) int { return cmp.Compare(e.Op, op) })
-	if !held {
-		b.early, b.earlyBytes = slices.Insert(b.early, at, e), b.earlyBytes+int64(e.Size())
+	if b.head = max(b.head, e.Op); !r.accept(e) {
+		b.window.add(item[Entry]{opSpan(e.Op, e.Op), e.Size(), e}, r.now)
+		b.window.shrink(r.cfg.PipelineBytes)
 	}
-	for b.earlyBytes > r.cfg.PipelineBytes {
-		b.dropEarly()
-	}
-}
-
-func (b *backup) dropEarly() {
-	b.earlyBytes -= int64(b.early[0].Size())
-	b.early[0] = Entry{}
-	b.early = b.early[1:]
 }
 
 // ackable returns the op that this replica may acknowledge, or 0.

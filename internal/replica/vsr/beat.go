@@ -8,6 +8,8 @@ type peer struct {
 	heard   time.Duration
 	up      bool // it has been heard since its connection last closed
 	serving int  // reads running for it
+
+	fetchingUntil time.Duration // it counts as a reader here
 }
 
 // pulse times this replica's own beats.
@@ -43,11 +45,8 @@ func (r *Replica) PeerDown(i int) {
 	}
 }
 
-// SetFull tells the peers whether this replica's disk is nearly full.
-func (r *Replica) SetFull(full bool) { r.full = full }
-
-// SetLinked tells the peers whether any edge reaches this replica.
-func (r *Replica) SetLinked(linked bool) { r.linked = linked }
+// SetNote sets one of the notes that the peers are shown.
+func (r *Replica) SetNote(note int, set bool) { r.notes[note] = set }
 
 // watchClock forgives silence during which this process did not run: the
 // peers' beats may be waiting in its sockets.
@@ -79,16 +78,23 @@ func (r *Replica) complaining() bool {
 func (r *Replica) beat() {
 	p, complaining := &r.pulse, r.complaining()
 	if r.now < p.due && p.last.View == r.meta.View && p.last.Complaining == complaining &&
-		p.last.Leading == (r.mode == leading) && p.last.Member == r.member() {
+		p.last.Leading == (r.mode == leading) && p.last.Member == r.member() && p.last.Far == r.backup.far {
 		return
 	}
 	mark := r.digests.latest
 	m := &Beat{
 		Boot: r.boot, Seq: p.last.Seq + 1, View: r.meta.View,
 		Leading: r.mode == leading, Standing: r.mode == standing, Complaining: complaining,
-		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Full: r.full, Linked: r.linked,
+		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Notes: r.notes,
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
+		Gauged: true, Far: r.backup.far, Starved: r.starved(), Stalled: r.diskStalled(),
+		Done: r.done(), Readers: uint64(r.readersAndFetchers()), //nolint:gosec // A count.
+	}
+	for i := range r.cfg.Replicas {
+		if r.live(i) {
+			m.Hears |= 1 << i
+		}
 	}
 	p.last, p.due = *m, r.now+r.cfg.Heartbeat
 	r.broadcast(m)
@@ -106,6 +112,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 		r.primary.flowed = r.now
 	}
 	p.Beat, p.heard, p.up = *m, r.now, true
+	r.paces[from].observe(r.now, r.lag(m.done()))
 	r.saver.released = max(r.saver.released, m.Keep)
 	r.compareDigest(from, m)
 	r.onAck(from, m.View, m.Boot, m.Acked)

@@ -6,8 +6,9 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// MessageVersion is the version of the messages between replicas.
-const MessageVersion = 1
+// MessageVersion is the newest version of the messages between replicas. It only adds
+// fields, so a replica that is sent version 1 takes its peer to be less able.
+const MessageVersion = 2
 
 // MaxMessage bounds an encoded message: a chunk, the entry that passes it, and fields.
 const MaxMessage = maxChunkBytes + HeaderSize + MaxBody + 4096
@@ -18,8 +19,8 @@ const MaxMessage = maxChunkBytes + HeaderSize + MaxBody + 4096
 //
 // The fields methods below give the order. Numbers take 8 bytes,
 // little-endian, and neighbouring flags share a byte.
-func Encode(m Message) [][]byte {
-	c := codec{parts: [][]byte{append(make([]byte, 0, 64), MessageVersion, m.kind())}}
+func Encode(m Message, version uint8) [][]byte {
+	c := codec{version: version, parts: [][]byte{append(make([]byte, 0, 64), version, m.kind())}}
 	m.fields(&c)
 	return c.parts
 }
@@ -28,8 +29,8 @@ func Encode(m Message) [][]byte {
 func Decode(b []byte) (Message, error) {
 	c := newDecoder(b)
 	version, kind := c.in.U8(), int(c.in.U8())
-	if version != MessageVersion {
-		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks version %d", version, MessageVersion)
+	if c.version = version; version == 0 || version > MessageVersion {
+		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks up to version %d", version, MessageVersion)
 	}
 	if kind == 0 || kind >= len(makers) {
 		return nil, fmt.Errorf("replica message kind %d is unknown", kind)
@@ -47,9 +48,10 @@ func Decode(b []byte) (Message, error) {
 // A codec encodes if it has parts, and otherwise decodes, so that each layout
 // is written once.
 type codec struct {
-	parts [][]byte
-	in    wire.Cursor
-	err   error
+	version uint8
+	parts   [][]byte
+	in      wire.Cursor
+	err     error
 }
 
 func newDecoder(b []byte) *codec { return &codec{in: wire.NewCursor(b)} }
@@ -137,13 +139,19 @@ func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)
 	number(c, &m.Seq)
 	number(c, &m.View)
-	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Full, &m.Linked) // the byte is full
+	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Notes[0], &m.Notes[1]) // the byte is full
 	m.Head.fields(c)
 	for _, op := range [...]*Op{&m.Acked, &m.Commit, &m.Checkpoint, &m.Keep, &m.DigestOp} {
 		number(c, op)
 	}
 	number(c, &m.Digest)
 	m.Roster.fields(c)
+	if c.version >= 2 {
+		c.flags(&m.Gauged, &m.Far, &m.Starved, &m.Stalled)
+		number(c, &m.Done)
+		number(c, &m.Readers)
+		number(c, &m.Hears)
+	}
 }
 
 func (m *Invite) fields(c *codec) {
@@ -187,6 +195,9 @@ func (m *Fetch) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.Through)
 	c.flags(&m.Repair)
+	if c.version >= 2 {
+		number(c, &m.Bytes)
+	}
 }
 
 func (m *Fetched) fields(c *codec) {
@@ -200,6 +211,9 @@ func (m *Fetched) fields(c *codec) {
 func (m *FetchChunk) fields(c *codec) {
 	number(c, &m.Op)
 	number(c, &m.Offset)
+	if c.version >= 2 {
+		number(c, &m.Bytes)
+	}
 }
 
 func (m *FetchedChunk) fields(c *codec) {

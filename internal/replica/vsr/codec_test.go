@@ -21,7 +21,7 @@ func samples() []Message {
 	roster := Roster{1: {Boot: 7, Since: Stamp{2, 1}, Cold: true}, 4: {Boot: 8, Since: Stamp{3, 6}}}
 	return []Message{
 		&Beat{
-			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Full: true, Linked: true, Head: Stamp{4, 5},
+			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Notes: Notes{true, true}, Head: Stamp{4, 5},
 			Acked: 6, Commit: 7, Checkpoint: 8, Keep: 9, DigestOp: 10, Digest: 11, Roster: roster,
 		},
 		&Invite{View: 1, Cold: true, Boots: [MaxReplicas]uint64{2, 3, 4, 5, 6}},
@@ -37,24 +37,36 @@ func samples() []Message {
 	}
 }
 
-func flat(m Message) []byte { return bytes.Join(Encode(m), nil) }
+// newerSamples have the fields that version 2 adds.
+func newerSamples() []Message {
+	return []Message{
+		&Beat{Boot: 1, Gauged: true, Far: true, Stalled: true, Done: 2, Readers: 3, Hears: 5},
+		&Fetch{From: 1, Through: 2, Bytes: 3},
+		&FetchChunk{Op: 1, Offset: 2, Bytes: 3},
+	}
+}
+
+func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	var got strings.Builder
-	for _, m := range samples() {
-		fmt.Fprintf(&got, "%T %s\n", m, hex.EncodeToString(flat(m)))
-		if back, err := Decode(flat(m)); err != nil || !reflect.DeepEqual(back, m) {
-			t.Errorf("%+v came back as %+v, %v", m, back, err)
+	for version, messages := range map[uint8][]Message{1: samples(), 2: append(samples(), newerSamples()...)} {
+		var got strings.Builder
+		for _, m := range messages {
+			b := bytes.Join(Encode(m, version), nil)
+			fmt.Fprintf(&got, "%T %s\n", m, hex.EncodeToString(b))
+			if back, err := Decode(b); err != nil || !reflect.DeepEqual(back, m) {
+				t.Errorf("%+v came back as %+v, %v", m, back, err)
+			}
 		}
-	}
-	const golden = "testdata/messages-v1.txt"
-	if *update {
-		if err := os.WriteFile(golden, []byte(got.String()), 0o600); err != nil {
-			t.Fatal(err)
+		golden := fmt.Sprintf("testdata/messages-v%d.txt", version)
+		if *update {
+			if err := os.WriteFile(golden, []byte(got.String()), 0o600); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if want, err := os.ReadFile(golden); err != nil || got.String() != string(want) {
-		t.Errorf("the encoding differs from %s (%v):\n%s", golden, err, got.String())
+		if want, err := os.ReadFile(golden); err != nil || got.String() != string(want) {
+			t.Errorf("the encoding differs from %s (%v):\n%s", golden, err, got.String())
+		}
 	}
 }
 

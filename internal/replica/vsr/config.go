@@ -17,7 +17,7 @@ type Config struct {
 
 	// PipelineBytes and PipelineEntries bound what a replica holds that is not
 	// yet synced, committed or applied: a primary stops proposing, and a backup
-	// drops entries and fetches them later. 32 MiB and 256.
+	// takes no more until it has room. 32 MiB and 256.
 	PipelineBytes   int64
 	PipelineEntries int
 	// An entry of RelayBytes or more reaches some backups through others; 16 KiB.

@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,11 @@ type primary struct {
 	quorate time.Duration // when a quorum was last in touch
 	flowed  time.Duration // when a backup's log last grew, or none needed to
 
+	order, slow [MaxReplicas]int // room for audience
+	detours     detours
+	flow        flow
+	strain      strain
+
 	heir      int // the replica being handed to
 	heirUntil time.Duration
 	heirTold  bool
@@ -33,6 +39,8 @@ func (r *Replica) openView(invite *Invite) {
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, flowed: r.now}
+	r.primary.strain = strain{began: r.now, fine: r.now}
+	r.primary.flow.credit = longestHold
 	r.counts.ViewsOpened++
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
@@ -86,6 +94,7 @@ func (r *Replica) Stop(err error) { r.stop(err) }
 func (r *Replica) Mark(format uint8, clock uint64) { r.primary.format, r.primary.clock = format, clock }
 
 func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
+	r.assert(r.mode == leading, "only a primary proposes")
 	head := r.log.head()
 	at := min(head.Time+r.now-r.primary.stamped, r.log.header(r.commit).Time+maxTimeLead)
 	r.primary.stamped = r.now
@@ -95,7 +104,9 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 		Format: max(head.Format, r.primary.format), Clock: max(head.Clock, r.primary.clock),
 	}, buf)
 	r.log.push(e, tag)
-	r.spread(e)
+	s := r.log.at(e.Op)
+	s.proposed = r.now
+	r.spread(s)
 }
 
 // onAck counts only the run that the log admits: an earlier run's disk may be gone.
@@ -117,6 +128,8 @@ func (r *Replica) advanceCommit() {
 		return
 	}
 	r.commitThrough(op)
+	took, s := r.now-r.log.at(op).proposed, &r.primary.strain
+	s.quickest = min(cmp.Or(s.quickest, took), took)
 	if r.InFlight() == 0 {
 		r.broadcast(&Prepare{View: r.meta.View, Commit: op}) // no entry may follow to carry it
 	}

@@ -8,10 +8,10 @@ import (
 // repair finds and fills holes in the committed log: damage, and the history
 // before a received checkpoint.
 type repair struct {
-	request request
-	from    Op
-	misses  int // answers in a row without the entry
-	busy    bool
+	window  window[Entry]
+	from    Op   // the first that is missing
+	filling Op   // the lane is storing the entries before this one, if it is not 0
+	misses  int  // answers in a row without the entry
 	history bool // a checkpoint was received, and holes have remained ever since
 
 	scrubAt   Op
@@ -31,19 +31,15 @@ func (r *Replica) hole() (first, last Op, found bool) {
 
 func (r *Replica) mendHistory() {
 	m := &r.repair
-	if m.busy || r.transfer.installing {
+	if r.transfer.installing {
 		return
 	}
 	first, last, found := r.hole()
 	if first != m.from {
-		if m.from == 0 {
-			m.request.to = r.spare()
-		}
 		m.from, m.misses = first, 0
-		m.request.answered()
 	}
 	if !found {
-		m.history = false
+		m.history, m.window = m.history && m.filling != 0, window[Entry]{}
 		return
 	}
 	if first < r.saver.released && m.misses >= 2*r.cfg.Replicas && !r.transfer.active {
@@ -51,52 +47,66 @@ func (r *Replica) mendHistory() {
 			"and it will fetch a checkpoint: %w", first, ErrMissing))
 		return
 	}
-	r.ask(&m.request, &Fetch{From: first, Through: last, Repair: true}, func(_ int, p *peer) bool {
-		// The primary is asked only after a backup has failed.
-		return p.Commit >= first && (!p.Leading || m.misses > 0 || !r.backupHas(first))
+	if m.filling == 0 {
+		r.fillFrom(first)
+	}
+	m.window.pull(r, &want{
+		span: opSpan(max(first, m.filling), last), unit: r.entryBytes, room: stashChunks * int64(r.cfg.ChunkBytes),
+		reach: func(_ int, p *peer) uint64 { return uint64(p.Commit) + 1 },
+		request: func(piece span, bytes int) Message {
+			return &Fetch{From: Op(piece.from), Through: Op(piece.end - 1), Repair: true, Bytes: int64(bytes)}
+		},
 	})
 }
 
-func (r *Replica) backupHas(op Op) bool {
-	for i := range r.cfg.Replicas {
-		if r.live(i) && !r.peers[i].Leading && r.peers[i].Commit >= op {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Replica) onRepair(f *Fetched) {
+func (r *Replica) onRepair(from int, f *Fetched) {
 	m := &r.repair
-	if m.busy || f.From != m.from || r.transfer.installing {
+	if m.from == 0 || r.transfer.installing {
 		return
 	}
 	entries, through := f.Entries, min(f.Commit, r.commit, r.writer.synced)
 	for len(entries) > 0 && entries[len(entries)-1].Op > through {
 		entries = entries[:len(entries)-1]
 	}
-	if len(entries) == 0 {
+	if m.window.answered(r, from, uint64(f.From), len(entries) > 0) && len(entries) == 0 && f.From == m.from {
 		m.misses++
-		r.askElsewhere(&m.request, r.cfg.Heartbeat)
+	}
+	r.measure(entries)
+	for _, e := range entries {
+		m.window.add(item[Entry]{opSpan(e.Op, e.Op), e.Size(), e}, r.now)
+	}
+	m.window.shrink(2 * stashChunks * int64(r.cfg.ChunkBytes))
+	r.mendHistory()
+}
+
+// fillFrom stores the stashed entries that begin a hole.
+func (r *Replica) fillFrom(first Op) {
+	m := &r.repair
+	entries, end := m.window.take(uint64(first), r.cfg.ChunkBytes)
+	if len(entries) == 0 {
 		return
 	}
-	m.busy = true
-	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries) }, func() {
-		m.busy = false
+	// A sync of the log flushes the device's whole cache, so it pays for what was stored
+	// since the last. That matters only once commits may wait for this replica.
+	piece := r.cfg.ChunkBytes
+	if r.member() {
+		piece /= 8
+	}
+	m.filling = Op(end)
+	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries, piece) }, func() {
 		r.counts.Repairs++
-		if !m.history {
+		if m.filling = 0; !m.history {
 			r.counts.DamageRepairs++
 		}
 		r.mendHistory()
 	}, nil)
 }
 
-// fill stores entries an eighth of a chunk at a time, on a lane. A sync of the
-// log flushes the device's whole cache, so it pays for at most one such piece.
-func (r *Replica) fill(entries []Entry) error {
+// fill stores entries about so many bytes at a time, on a lane.
+func (r *Replica) fill(entries []Entry, piece int) error {
 	for len(entries) > 0 {
 		n := 0
-		for size := 0; n < len(entries) && size <= r.cfg.ChunkBytes/8; n++ {
+		for size := 0; n < len(entries) && size <= piece; n++ {
 			size += entries[n].Size()
 		}
 		if err := r.disk.Fill(entries[:n]); err != nil {
@@ -123,7 +133,7 @@ func (r *Replica) scrub() {
 	var entries []Entry
 	done := func() { m.scrubbing, m.scrubAt = false, from+Op(max(1, len(entries))) }
 	r.run(LaneRead, "check the log", func() (err error) {
-		entries, err = r.read(from, through)
+		entries, err = r.read(from, through, r.cfg.ChunkBytes)
 		return err
 	}, done, done)
 }

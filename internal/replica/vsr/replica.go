@@ -38,15 +38,18 @@ type Replica struct {
 	mode   mode
 	boot   uint64
 	since  Stamp // the entry that admitted this run; zero until it is a member
-	full   bool
-	linked bool
+	notes  Notes
 	choked int // times that it has resigned because its entries reached no quorum
 
 	log    tail
 	commit Op
 	roster Roster // of the committed log, as far as this run has seen it
 
-	peers [MaxReplicas]peer
+	peers      [MaxReplicas]peer
+	paces      [MaxReplicas]pace // its own too
+	milestones []milestone
+	entryBytes int64 // about the size of recent entries
+	readers    int   // from SetReaders
 
 	pulse    pulse
 	election election
@@ -58,13 +61,15 @@ type Replica struct {
 	transfer transfer
 	repair   repair
 	digests  digests
+	gauge    gauge
+	checked  checked
 	counts   Counts
 }
 
 // New returns a replica that starts from what its disk held. Check Err.
 func New(cfg Config, host Host, disk Disk, machine Machine, found Recovered) *Replica {
 	r := &Replica{cfg: cfg.withDefaults(), host: host, disk: disk, machine: machine, now: host.Now()}
-	r.boot = host.Random()
+	r.boot, r.entryBytes = host.Random(), HeaderSize
 	r.meta = found.Meta
 	r.meta.View = max(r.meta.View, found.Head.View)
 	r.meta.Whole = r.meta.Whole && !found.Damaged
@@ -96,8 +101,14 @@ func (r *Replica) stop(err error) {
 // Tick moves the timers. Call it every few milliseconds.
 func (r *Replica) Tick() {
 	if r.enter() {
+		elapsed := r.now - r.pulse.ticked
 		r.watchClock()
+		r.noteCommit()
+		r.paces[r.cfg.Index].observe(r.now, r.lag(r.done()))
+		r.measureSelf(elapsed)
 		r.watchQuorum()
+		r.watchStrain(elapsed)
+		r.paceBulk(elapsed)
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()
@@ -131,7 +142,7 @@ func (r *Replica) Step(from int, m Message) {
 		r.onFetch(from, m)
 	case *Fetched:
 		if m.Repair {
-			r.onRepair(m)
+			r.onRepair(from, m)
 		} else {
 			r.onFetched(from, m)
 		}
@@ -167,7 +178,7 @@ func init() {
 		(*Replica).checkMembership, (*Replica).considerStanding, (*Replica).campaign,
 		(*Replica).advanceCommit, (*Replica).handOver, (*Replica).catchUp, (*Replica).advanceTransfer,
 		(*Replica).acknowledge, (*Replica).flush, (*Replica).apply, (*Replica).saveCheckpoint,
-		(*Replica).evict, (*Replica).beat,
+		(*Replica).evict, (*Replica).beat, (*Replica).checkInvariants,
 	}
 }
 
@@ -193,7 +204,6 @@ func (r *Replica) run(lane Lane, what string, work func() error, done, missing f
 func (r *Replica) enterView(v View) {
 	r.meta.View, r.mode = v, waiting
 	r.backup = backup{match: r.commit, patience: r.now + r.timeout()}
-	r.backup.fetch.to = r.spare()
 	r.election.invite, r.election.agreed = nil, false
 }
 
@@ -202,6 +212,7 @@ func (r *Replica) viewSaved() bool { return r.writer.saved.View == r.meta.View }
 
 // commitThrough records that the log is committed through op.
 func (r *Replica) commitThrough(op Op) {
+	r.assert(op <= r.log.head().Op, "only an entry that is held is committed")
 	for ; r.commit < op; r.commit++ {
 		r.roster.absorb(&r.log.at(r.commit + 1).Entry)
 	}

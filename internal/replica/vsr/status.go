@@ -20,6 +20,12 @@ type Counts struct {
 	CatchUps, Transfers, Repairs, Checkpoints                         uint64
 	// DamageRepairs are the Repairs that did not follow a received checkpoint.
 	DamageRepairs uint64
+	// Resends are requests for entries that were late, and Detours the backups rested for that.
+	Resends, Detours uint64
+	// SlowResignations are the times that it gave way as a slow primary.
+	SlowResignations uint64
+	// BulkHeld is how long bulk traffic was told to wait for a backup.
+	BulkHeld time.Duration
 }
 
 // Status describes a replica for operators and for its host.
@@ -34,6 +40,9 @@ type Status struct {
 
 	Writing time.Duration // how long the running write to the log has taken
 
+	// WasSlow is why it last gave way as a slow primary.
+	WasSlow string
+
 	Reason  string // why the state is not normal
 	Waiting []int  // the replicas whose return would end that
 	Peers   []PeerStatus
@@ -42,9 +51,10 @@ type Status struct {
 
 // PeerStatus is what a replica knows of another. Its own entry is zero.
 type PeerStatus struct {
-	Live, Member, Full, Linked, Differs bool
-	View                                View
-	Commit                              Op
+	Live, Member, Differs bool
+	Notes                 Notes
+	View                  View
+	Commit                Op
 }
 
 // Status describes the replica.
@@ -52,11 +62,11 @@ func (r *Replica) Status() Status {
 	s := Status{
 		View: r.meta.View, Primary: -1, Member: r.member(), Counts: r.counts,
 		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
-		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas),
+		Checkpoint: r.saver.current, Keep: r.meta.Keep, WasSlow: r.gauge.lastGaveWayBy, Peers: make([]PeerStatus, r.cfg.Replicas),
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
-		s.Peers[i] = PeerStatus{r.live(i), p.Member, p.Full, p.Linked, r.digests.differs[i], p.View, p.Commit}
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.Notes, p.View, p.Commit}
 	}
 	if r.writer.busy {
 		s.Writing = r.now - r.writer.started

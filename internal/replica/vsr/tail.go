@@ -1,5 +1,7 @@
 package vsr
 
+import "time"
+
 // A tail is the end of the log, in memory. It holds at least every entry that
 // is not yet both committed and synced.
 type tail struct {
@@ -13,6 +15,11 @@ type slot struct {
 	Entry
 	tag any
 	end int64 // running total of bytes, this entry included
+
+	// What the primary did with an entry of its own.
+	proposed time.Duration
+	striped  bool // it sent one copy, to via
+	via      int
 }
 
 func (t *tail) holds(op Op) bool { return op > t.base.Op && op <= t.head().Op }
@@ -43,7 +50,7 @@ func (t *tail) push(e Entry, tag any) {
 	if e.Kind == KindRoster {
 		t.lastRoster = e.Op
 	}
-	t.slots = append(t.slots, slot{e, tag, t.end(t.head().Op) + int64(e.Size())})
+	t.slots = append(t.slots, slot{Entry: e, tag: tag, end: t.end(t.head().Op) + int64(e.Size())})
 }
 
 // cut removes the entries after op.

@@ -2,109 +2,157 @@ package vsr
 
 import (
 	"io"
+	"math"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/balance"
 )
 
-// patientTimeouts is how long a peer gets to write a new checkpoint before others are asked.
-const patientTimeouts = 20
+const (
+	// patientTimeouts is how long a peer gets to write a new checkpoint, or to send
+	// more of it, before others are asked.
+	patientTimeouts = 20
+	// stashChunks bounds what a transfer or a repair holds in memory.
+	stashChunks = 8
+)
 
 // A transfer fetches a peer's checkpoint, for a replica that is empty or needs
 // entries that retention has released. It goes on through lost messages,
 // reconnections and view changes, for as long as the source keeps that checkpoint.
+// No two replicas' checkpoints are the same file, so it has one source.
 type transfer struct {
 	active     bool
+	optional   bool // the entries could be fetched instead
 	installing bool // the log has moved to the checkpoint, and the disk is following
 	busy       bool // a lane is working for it
 
-	request  request
-	patience time.Duration // until when the peer first asked may be writing a checkpoint
-	source   int
-	op       Op
-	offset   int64
-	size     int64
-	roster   Roster
+	source   int // -1 until one is chosen
+	tried    [MaxReplicas]bool
+	askAt    time.Duration // for the first chunk
+	patience time.Duration // when the source is given up
+
+	op     Op // 0 until the first chunk has come
+	offset int64
+	size   int64
+	roster Roster
+	window window[Chunk]
 
 	at      Header
 	install func()
 }
 
-func (r *Replica) startTransfer(source int, pause time.Duration) {
+func (r *Replica) startTransfer(pause time.Duration) {
 	if t := &r.transfer; !t.active && !t.busy {
-		*t = transfer{active: true, request: request{to: source, until: r.now + pause}, patience: r.now + patientTimeouts*r.timeout()}
+		*t = transfer{active: true, source: -1, askAt: r.now + pause}
 	}
 }
 
-func (t *transfer) abandon() { t.active = t.installing }
+func (t *transfer) abandon() { t.active, t.window = t.installing, window[Chunk]{} }
 
-// restartTransfer begins again, with the next peer.
+// restartTransfer begins again, with another peer.
 func (r *Replica) restartTransfer() {
 	t := &r.transfer
-	t.op, t.offset, t.size, t.patience = 0, 0, 0, r.now+patientTimeouts*r.timeout()
-	r.askElsewhere(&t.request, r.cfg.Heartbeat)
+	t.op, t.offset, t.size, t.window = 0, 0, 0, window[Chunk]{}
+	if t.source, t.askAt = -1, r.now+r.cfg.Heartbeat; t.optional {
+		t.abandon()
+	}
 }
 
 func (r *Replica) advanceTransfer() {
 	t := &r.transfer
 	switch {
-	case !t.active || t.busy || t.installing:
+	case !t.active || t.installing:
 	case t.size > 0 && t.offset >= t.size:
-		if !r.saver.busy && !r.applier.loading {
+		if !t.busy && !r.saver.busy && !r.applier.loading {
 			r.loadReceived()
 		}
-	case r.mode == following && !r.backup.behind:
+	case r.mode == following && r.backup.match >= r.backup.head:
 		t.abandon() // the entries came after all
+	case t.source >= 0 && !t.busy && (r.now >= t.patience || t.op == 0 && !r.live(t.source)):
+		r.restartTransfer()
+	case t.op == 0:
+		r.askForCheckpoint()
 	default:
-		if t.op != 0 {
-			if t.request.to = t.source; r.now-r.peers[t.source].heard > 10*r.timeout() {
-				r.restartTransfer()
-			}
-		}
-		if t.op == 0 && t.request.waiting && r.now < t.patience && r.now >= t.request.sent+r.timeout()/2 {
-			t.request.answered() // ask the same peer again: going round would have them all write one
-		}
-		r.ask(&t.request, &FetchChunk{Op: t.op, Offset: t.offset}, func(i int, p *peer) bool {
-			return t.op != 0 && i == t.source || t.op == 0 && p.Member && p.Checkpoint > r.commit
+		r.storeChunks()
+		t.window.pull(r, &want{
+			span: span{uint64(t.offset), uint64(t.size)}, unit: 1, room: stashChunks * int64(r.cfg.ChunkBytes), //nolint:gosec // Not negative.
+			reach: func(i int, _ *peer) uint64 {
+				if i != t.source {
+					return 0
+				}
+				return math.MaxUint64
+			},
+			request: func(piece span, _ int) Message {
+				return &FetchChunk{Op: t.op, Offset: int64(piece.from), Bytes: int64(piece.end - piece.from)} //nolint:gosec // Below size.
+			},
 		})
-		if t.op == 0 && !t.request.waiting && r.now >= t.request.until {
-			t.abandon() // nobody has a checkpoint that would help
-		}
 	}
 }
 
-// onFetchChunk answers only as a member. Its own admission is then in the roster
-// that it sends, or in an entry after the checkpoint.
-func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
-	if m.Op == 0 && r.member() && r.refreshing() {
-		return // the peer asks again
+// askForCheckpoint keeps asking one peer, which may be writing a new checkpoint:
+// going round would have them all write one.
+func (r *Replica) askForCheckpoint() {
+	t := &r.transfer
+	if r.now < t.askAt {
+		return
 	}
-	var chunk Chunk
-	r.serve(from, func() (err error) {
-		chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.cfg.ChunkBytes)
-		return err
-	}, func() {
-		if chunk.Size == 0 || !r.member() {
-			chunk = Chunk{Op: m.Op, Offset: m.Offset}
+	pick := func() int {
+		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) {
+			return r.load(i), 0, r.live(i) && !t.tried[i] && r.peers[i].Member && r.peers[i].Checkpoint > r.commit
+		})
+	}
+	if t.source < 0 {
+		if pick() < 0 {
+			t.tried = [MaxReplicas]bool{}
 		}
-		r.host.Send(from, &FetchedChunk{View: r.meta.View, Roster: r.roster, Chunk: chunk})
-	})
+		if t.source = pick(); t.source < 0 {
+			t.abandon() // nobody has a checkpoint that would help
+			return
+		}
+		t.tried[t.source], t.patience = true, r.now+patientTimeouts*r.timeout()
+	}
+	t.askAt = r.now + r.timeout()/2
+	r.host.Send(t.source, &FetchChunk{Bytes: int64(max(1, r.cfg.ChunkBytes/16))})
 }
 
 func (r *Replica) onChunk(from int, m *FetchedChunk) {
 	t := &r.transfer
 	switch {
-	case !t.active || t.busy || t.installing || m.Offset != t.offset || m.View > r.meta.View:
+	case !t.active || t.installing || t.size > 0 && t.offset >= t.size || m.View > r.meta.View:
 		return
-	case t.op != 0 && (m.Op != t.op || from != t.source):
+	case from != t.source || t.op == 0 && m.Offset != 0 || t.op != 0 && m.Op != t.op:
 		return
-	case m.Size == 0 || m.Op <= r.commit:
+	case m.Size == 0 || m.Op <= r.commit || t.op != 0 && m.Size != t.size || m.Offset < 0 || len(m.Data) == 0:
 		r.restartTransfer()
 		return
 	}
-	t.request.answered()
-	t.source, t.op, t.size, t.roster, t.busy = from, m.Op, m.Size, m.Roster, true
-	t.offset += int64(len(m.Data))
-	r.run(LaneBulk, "store a peer's checkpoint",
-		func() error { return r.disk.ReceiveCheckpoint(m.Chunk) }, func() { t.busy = false }, r.rejectReceived)
+	t.op, t.size, t.roster, t.patience = m.Op, m.Size, m.Roster, r.now+patientTimeouts*r.timeout()
+	at := uint64(m.Offset)
+	t.window.answered(r, from, at, true)
+	if m.Offset >= t.offset {
+		t.window.add(item[Chunk]{span{at, at + uint64(len(m.Data))}, len(m.Data), m.Chunk}, r.now)
+	}
+}
+
+// storeChunks hands the next chunks to the disk.
+func (r *Replica) storeChunks() {
+	t := &r.transfer
+	if t.busy {
+		return
+	}
+	chunks, end := t.window.take(uint64(t.offset), r.cfg.ChunkBytes) //nolint:gosec // Not negative.
+	if len(chunks) == 0 {
+		return
+	}
+	t.offset, t.busy = int64(end), true //nolint:gosec // About size.
+	r.run(LaneBulk, "store a peer's checkpoint", func() error {
+		for _, chunk := range chunks {
+			if err := r.disk.ReceiveCheckpoint(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() { t.busy, t.patience = false, r.now+patientTimeouts*r.timeout() }, r.rejectReceived)
 }
 
 func (r *Replica) loadReceived() {

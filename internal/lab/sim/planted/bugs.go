@@ -78,7 +78,7 @@ var bugs = []bug{
 		" && boot == p.roster[from].Boot {", " {",
 	},
 	{
-		"a deposed primary serves its own entries", "internal/replica/vsr/fetch.go",
+		"a deposed primary serves its own entries", "internal/replica/vsr/serve.go",
 		"min(through, r.commit, r.writer.synced)", "min(through, r.writer.synced)",
 	},
 	{

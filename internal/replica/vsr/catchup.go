@@ -1,0 +1,116 @@
+package vsr
+
+import "time"
+
+// resendShare is the part of a backup's new entries that it may ask for again just
+// because they are late. More would deepen the queue that made them late.
+const resendShare = 16
+
+// catchUp takes in the entries that came early, and fetches those that a backup has
+// missed or that are late: from other backups while they have them.
+func (r *Replica) catchUp() {
+	b := &r.backup
+	if r.mode != following {
+		return
+	}
+	for it := b.window.first(); it != nil && r.accept(it.value); it = b.window.first() {
+		b.window.dropFirst()
+	}
+	if r.learnCommit(0); b.match >= b.head {
+		b.far, b.window = false, window[Entry]{}
+		return
+	}
+	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
+	b.far = r.transfer.active || lacks > r.cfg.PipelineBytes || b.far && lacks > r.cfg.PipelineBytes/2
+	if b.far {
+		b.overdue = b.head
+	}
+	needed := b.overdue > b.match && r.quorumLacks()
+	switch {
+	case r.transfer.active || r.backlogged():
+	case r.log.head().Op == 0 && r.peers[r.cfg.primaryOf(r.meta.View)].Checkpoint > 0:
+		r.startTransfer(2 * r.cfg.Heartbeat) // it has just started, and has yet to hear from every peer
+	case needed && r.member() && lacks > r.cfg.CheckpointBytes && !b.skipped:
+		// A checkpoint ends the wait sooner. The entries before it are fetched afterwards.
+		r.startTransfer(0)
+		b.skipped, r.transfer.optional = true, true
+	default:
+		b.window.pull(r, &want{
+			span: opSpan(b.match+1, b.head), unit: r.entryBytes, room: r.cfg.PipelineBytes, urgent: needed,
+			due: r.due, reach: r.reach, request: r.requestEntries,
+		})
+	}
+}
+
+// due returns how much of a gap is worth fetching. The rest is probably on its way,
+// and fetching it too would double the load on a network that is already slow.
+func (r *Replica) due(gap span, waited time.Duration) uint64 {
+	b := &r.backup
+	patience := 2 * r.cfg.Heartbeat
+	if Op(gap.from) > b.commit { // then writes wait for it, and only the primary can send it
+		if patience = r.timeout() / 2; b.resent < int64(2*r.cfg.ChunkBytes) {
+			patience = r.cfg.Heartbeat / 2
+		}
+	}
+	if waited >= patience {
+		return gap.end
+	}
+	return uint64(b.overdue) + 1
+}
+
+func (r *Replica) reach(i int, p *peer) uint64 {
+	switch {
+	case i == r.cfg.primaryOf(r.meta.View):
+		return uint64(r.backup.head) + 1
+	case p.Member && p.View == r.meta.View:
+		return uint64(p.Commit) + 1
+	}
+	return 0
+}
+
+func (r *Replica) requestEntries(piece span, bytes int) Message {
+	m := &Fetch{From: Op(piece.from), Through: Op(piece.end - 1), Bytes: int64(bytes)}
+	if b := &r.backup; m.From > max(b.commit, b.overdue) {
+		b.resent += int64(piece.end-piece.from) * r.entryBytes
+		r.counts.Resends++
+	}
+	return m
+}
+
+// onFetched takes entries only from a replica in this view. What a later view
+// committed need not be in this primary's log, and must not be acknowledged to it.
+func (r *Replica) onFetched(from int, m *Fetched) {
+	b := &r.backup
+	if r.mode != following || m.View != r.meta.View {
+		return
+	}
+	asked := b.window.answered(r, from, uint64(m.From), len(m.Entries) > 0)
+	r.measure(m.Entries)
+	for _, e := range m.Entries {
+		r.receive(e)
+	}
+	r.learnCommit(m.Commit)
+	switch p := &r.peers[from]; {
+	case len(m.Entries) > 0:
+		r.counts.CatchUps++
+	case m.From <= b.match:
+	case asked && m.From < p.Keep && m.From <= p.Checkpoint:
+		r.startTransfer(0)
+	case m.From <= r.log.head().Op && (m.From == b.probe || asked && r.now-b.probed > r.timeout()):
+		// This replica may hold the only good copy of what the source lacks.
+		// The entry after it would prove that copy.
+		b.probe, b.probed = m.From+1, r.now
+		r.host.Send(from, &Fetch{From: b.probe, Through: b.probe})
+	}
+}
+
+// measure learns how large entries are from some that were fetched together.
+func (r *Replica) measure(entries []Entry) {
+	if len(entries) > 0 {
+		var bytes int64
+		for i := range entries {
+			bytes += int64(entries[i].Size())
+		}
+		r.entryBytes = (r.entryBytes + bytes/int64(len(entries))) / 2
+	}
+}

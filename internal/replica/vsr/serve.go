@@ -1,0 +1,127 @@
+package vsr
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/balance"
+)
+
+// maxServing bounds the disk reads that one peer may have waiting here, for its three
+// windows. A request beyond it is dropped, and the peer asks again.
+const maxServing = 3 * Streams
+
+// SetReaders says how many readers the replica's owner is serving from the disk.
+func (r *Replica) SetReaders(n int) { r.readers = n }
+
+// Load returns what this replica tells readers, for [balance.Pick].
+func (r *Replica) Load() balance.Load { return r.load(r.cfg.Index) }
+
+func (r *Replica) load(i int) balance.Load {
+	readers := int(r.peers[i].Readers)
+	if i == r.cfg.Index {
+		readers = r.readersAndFetchers()
+	}
+	switch {
+	case i == r.cfg.primaryOf(r.meta.View):
+		return balance.Primary
+	case r.paces[i].degraded:
+		return balance.Lagging
+	}
+	return balance.Backup(r.cfg.Replicas-1-r.turn(i), readers)
+}
+
+func (r *Replica) readersAndFetchers() int {
+	n := r.readers
+	for i := range r.peers {
+		if r.now < r.peers[i].fetchingUntil {
+			n++
+		}
+	}
+	return n
+}
+
+// onFetch serves repairs in any state, so that replicas can mend each other
+// before a cold start. Only a member helps a backup catch up: until then its
+// checkpoint may hold what a later view than its own committed.
+func (r *Replica) onFetch(from int, m *Fetch) {
+	if !m.Repair && !r.member() {
+		return
+	}
+	reply := func(entries []Entry) {
+		r.host.Send(from, &Fetched{View: r.meta.View, Commit: r.commit, From: m.From, Repair: m.Repair, Entries: entries})
+	}
+	through, bytes := r.commit, r.chunk(m.Bytes)
+	if !m.Repair && r.mode == leading {
+		through = r.log.head().Op
+		r.blameFor(m.From, from)
+	}
+	if m.Through != 0 {
+		through = min(through, m.Through)
+	}
+	switch {
+	case m.From == 0 || m.From > through:
+		reply(nil)
+	case r.log.holds(m.From):
+		reply(r.log.entries(m.From, through, int64(bytes)))
+	case m.From > r.writer.synced:
+		reply(nil) // the disk may still hold entries that a received checkpoint replaces
+	default:
+		// The view may change during the read, so it takes only what is committed.
+		var entries []Entry
+		through = min(through, r.commit, r.writer.synced)
+		r.serve(from, func() (err error) {
+			entries, err = r.read(m.From, through, bytes)
+			return err
+		}, func() { reply(entries) })
+	}
+}
+
+// onFetchChunk answers only as a member. Its own admission is then in the roster
+// that it sends, or in an entry after the checkpoint.
+func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
+	if m.Op == 0 && r.member() && r.refreshing() {
+		return // the peer asks again
+	}
+	var chunk Chunk
+	r.serve(from, func() (err error) {
+		chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.chunk(m.Bytes))
+		return err
+	}, func() {
+		if chunk.Size == 0 || !r.member() {
+			chunk = Chunk{Op: m.Op, Offset: m.Offset}
+		}
+		r.host.Send(from, &FetchedChunk{View: r.meta.View, Roster: r.roster, Chunk: chunk})
+	})
+}
+
+// chunk returns how many bytes to send to a peer that asked for so many, or named no size.
+func (r *Replica) chunk(asked int64) int {
+	if asked <= 0 {
+		return r.cfg.ChunkBytes
+	}
+	return int(min(asked, int64(r.cfg.ChunkBytes)))
+}
+
+// fetcherMemory is how long after its last request a peer still counts as a reader.
+const fetcherMemory = 200 * time.Millisecond
+
+// serve reads the disk for a peer, and replies whether or not it found anything.
+func (r *Replica) serve(to int, read func() error, reply func()) {
+	p := &r.peers[to]
+	if p.serving >= maxServing {
+		return
+	}
+	p.serving, p.fetchingUntil = p.serving+1, r.now+fetcherMemory
+	done := func() {
+		p.serving--
+		reply()
+	}
+	r.run(LaneRead, "read for a peer", read, done, done)
+}
+
+// read returns about so many bytes of entries from the disk, none of them after through.
+// It runs on a lane.
+func (r *Replica) read(from, through Op, bytes int) ([]Entry, error) {
+	entries, err := r.disk.Read(from, bytes)
+	return entries[:min(Op(len(entries)), through-from+1)], err
+}

@@ -1,0 +1,158 @@
+package vsr
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/balance"
+)
+
+// Streams is how many requests of one window wait at one peer. A host does well to
+// give a channel as many connections, since one seldom fills a machine's network.
+const Streams = 4
+
+// A window fetches a span in pieces, several at a time and from several peers, and
+// stashes them until their turn. Catching up, repair and checkpoint transfer each have one.
+//
+// It starts with the least loaded peer, and uses others only if that one keeps it
+// waiting. It sizes its pieces so that they queue for less than half a timeout: on a
+// slow link more would hold up the beats, and be taken for lost and asked for again.
+type window[T any] struct {
+	stash[T]
+	asked []piece // by from
+
+	pieceBytes int
+	quickest   time.Duration // of all answers
+	wide       bool          // the first source was not enough
+
+	failed     [MaxReplicas]bool // lacked a piece, or did not answer
+	lastFailed time.Duration
+	answeredAt [MaxReplicas]time.Duration
+}
+
+// A piece is a request that has yet to be answered.
+type piece struct {
+	span
+	to   int
+	sent time.Duration
+}
+
+// A want is what a window should fetch just now.
+type want struct {
+	span
+	unit   int64 // about how many bytes each op takes; 1 for a file
+	room   int64 // for the stash and all that is asked for
+	urgent bool  // commits wait for it, so no peer is spared
+
+	// due, if set, returns the end of the part of a gap that is not just late.
+	due func(gap span, waited time.Duration) uint64
+	// reach returns the end of what a live peer could serve.
+	reach func(i int, p *peer) uint64
+	// request returns the message that asks for a piece, of at most about so many bytes.
+	request func(piece span, bytes int) Message
+}
+
+// pull asks for the earliest parts of what is wanted, as far as there is room.
+func (w *window[T]) pull(r *Replica, want *want) {
+	w.expire(r, want.from)
+	w.pieceBytes = cmp.Or(w.pieceBytes, max(1, r.cfg.ChunkBytes/16))
+	for rest := want.span; ; {
+		gap, waited := w.gap(rest, r.now)
+		if gap.from >= gap.end {
+			return
+		}
+		at := slices.IndexFunc(w.asked, func(p piece) bool { return p.end > gap.from })
+		if at < 0 {
+			at = len(w.asked)
+		} else if next := w.asked[at]; next.from <= gap.from {
+			rest.from = next.end
+			continue
+		} else {
+			gap.end = min(gap.end, next.from)
+		}
+		if want.due != nil {
+			gap.end = min(gap.end, want.due(gap, waited))
+		}
+		crowded := gap.from > want.from && w.bytes+int64((len(w.asked)+1)*w.pieceBytes) > want.room
+		if gap.from >= gap.end || crowded {
+			return
+		}
+		to := w.source(r, want, gap.from)
+		if to < 0 {
+			return
+		}
+		gap.end = min(gap.end, want.reach(to, &r.peers[to]), gap.from+uint64(max(1, int64(w.pieceBytes)/want.unit)))
+		w.asked = slices.Insert(w.asked, at, piece{gap, to, r.now})
+		r.host.Send(to, want.request(gap, w.pieceBytes))
+	}
+}
+
+// expire forgets the pieces that are no longer needed, or will not come.
+func (w *window[T]) expire(r *Replica, from uint64) {
+	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
+		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
+		if r.live(p.to) && r.now-max(p.sent, w.answeredAt[p.to]) < 3*r.timeout() {
+			return p.end <= from
+		}
+		w.fail(r, p.to)
+		w.resize(r, false)
+		return true
+	})
+}
+
+// source returns the peer to ask for a piece, or -1 if that must wait.
+func (w *window[T]) source(r *Replica, want *want, from uint64) int {
+	var mine [MaxReplicas]int
+	for _, p := range w.asked {
+		mine[p.to]++
+	}
+	holds := func(i int) bool { return r.live(i) && !w.failed[i] && want.reach(i, &r.peers[i]) > from }
+	// A peer of the first version fills each answer to a whole chunk.
+	idle := func(i int) bool { return mine[i] == 0 || mine[i] < Streams && r.peers[i].Gauged }
+	best := balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.load(i), 0, holds(i) })
+	switch {
+	case best < 0:
+		if r.now-w.lastFailed >= r.cfg.Heartbeat {
+			w.failed = [MaxReplicas]bool{} // begin another round
+		}
+		return -1
+	case want.urgent || w.wide && !r.load(best).LastResort():
+		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) {
+			return r.load(i), mine[i], holds(i) && idle(i) && (want.urgent || !r.load(i).LastResort())
+		})
+	case idle(best):
+		return best
+	}
+	return -1
+}
+
+// answered ends the piece that a peer was asked for, and reports whether there was one.
+func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) bool {
+	at := slices.IndexFunc(w.asked, func(p piece) bool { return p.to == peer && p.from == from })
+	if at < 0 {
+		return false
+	}
+	took := r.now - w.asked[at].sent
+	w.asked, w.answeredAt[peer] = slices.Delete(w.asked, at, at+1), r.now
+	if !useful {
+		w.fail(r, peer)
+		return true
+	}
+	if r.now-w.lastFailed > r.timeout() {
+		w.failed = [MaxReplicas]bool{}
+	}
+	w.quickest = min(cmp.Or(w.quickest, took), took)
+	w.resize(r, took < min(w.quickest, r.timeout())+r.timeout()/2)
+	return true
+}
+
+func (w *window[T]) fail(r *Replica, peer int) { w.failed[peer], w.lastFailed = true, r.now }
+
+func (w *window[T]) resize(r *Replica, grow bool) {
+	step := 1 + w.pieceBytes/8
+	if !grow {
+		step = -step
+	}
+	w.pieceBytes = max(1, r.cfg.ChunkBytes/128, min(w.pieceBytes+step, r.cfg.ChunkBytes/2))
+}
