@@ -83,7 +83,7 @@ func (c *call) describe(a *wire.Answer) {
 	r := response{Session: a.Session, Pressure: a.Pressure}
 	result := a.Result
 	switch {
-	case len(a.Replies) > 0:
+	case len(a.Replies) > 0 && (result == wire.OK || result == wire.Registered):
 		result = describeReply(a, &r)
 	case result == wire.OK || result == wire.Registered:
 		result, r.Expected = wire.Registered, a.Next

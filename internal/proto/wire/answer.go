@@ -21,14 +21,14 @@ type Receipt struct {
 // An Answer answers one Submit or Close.
 //
 //	| result 1 | flags 1 | session 8 | commit 8 | retry after 4 | next 8 |
-//	| nonce 16, if flagged | receipt, if flagged | first 8 | count 1 | replies |
-//	flags:   pressure 1, nonce 2, receipt 4, taken 8
+//	| nonce 16, if flagged | receipt, if flagged | stay 4, if yielded | first 8 | count 1 | replies |
+//	flags:   pressure 1, nonce 2, receipt 4, taken 8, yielded 16, ended 32, roomy 64
 //	receipt: | session 8 | through 8 | refused 2 | digest 8 |
 //	reply:   | result 1 | commit 8 | offset 8 |
 type Answer struct {
-	// Result is OK or Registered if the session is live, and only then are
-	// there replies. Otherwise it is Closed, SessionEnded, Stale (a
-	// registration), RetryLater or Invalid (since is not committed).
+	// Result is OK or Registered if the session took the writes. Otherwise it is
+	// Closed, SessionEnded, RetryLater, or for a registration Stale, Invalid
+	// (since is not committed) or Gap (there is no slot, and request 1 is missing).
 	Result     Result
 	Pressure   bool   // others want a slot: finish and close
 	Taken      bool   // with RetryLater: what is in the way is the credential's own live session
@@ -38,12 +38,21 @@ type Answer struct {
 	Next       uint64 // the request number that a live session expects
 	Nonce      Nonce  // set exactly when answering a registration
 
-	// Known says, with SessionEnded, Stale or Closed, that Receipt holds the
+	// With OK or Registered, the session is leased unless one of these is set.
+	Yielded bool   `format:"2"` // it ends whenever its slot is wanted
+	Ended   bool   `format:"2"` // it had no slot, and has ended with this answer
+	Stay    uint32 `format:"2"` // with Yielded: about how many milliseconds it will last if idle
+	// Roomy says that the cluster is far from forgetting any credential, so an old since is safe.
+	Roomy bool `format:"2"`
+
+	// Known says, with SessionEnded, Stale, Closed or Ended, that Receipt holds the
 	// session's outcome. Without it the outcome is unknown.
 	Known   bool
 	Receipt Receipt
 
-	First   uint64 // the Submit's First
+	// Replies are for the requests from First. With SessionEnded or Stale they are
+	// those that the receipt keeps, and otherwise the Submit's.
+	First   uint64
 	Replies []Reply
 }
 
@@ -52,13 +61,17 @@ const (
 	answerNonce
 	answerReceipt
 	answerTaken
+	answerYielded
+	answerEnded
+	answerRoomy
 )
 
 // Append appends the frame.
 func (a *Answer) Append(b []byte) []byte {
 	start, named := len(b), a.Nonce != Nonce{}
 	b = append(Begin(b, TypeAnswer), byte(a.Result),
-		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt)|Flag(a.Taken, answerTaken))
+		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt)|Flag(a.Taken, answerTaken)|
+			Flag(a.Yielded, answerYielded)|Flag(a.Ended, answerEnded)|Flag(a.Roomy, answerRoomy))
 	b = le.AppendUint64(le.AppendUint64(b, a.Session), a.Commit)
 	b = le.AppendUint64(le.AppendUint32(b, a.RetryAfter), a.Next)
 	if named {
@@ -67,6 +80,9 @@ func (a *Answer) Append(b []byte) []byte {
 	if r := &a.Receipt; a.Known {
 		b = le.AppendUint64(le.AppendUint64(b, r.Session), r.Through)
 		b = le.AppendUint64(le.AppendUint16(b, r.Refused), r.Digest)
+	}
+	if a.Yielded {
+		b = le.AppendUint32(b, a.Stay)
 	}
 	b = append(le.AppendUint64(b, a.First), byte(len(a.Replies)))
 	for _, r := range a.Replies {
@@ -81,6 +97,7 @@ func (a *Answer) Decode(body []byte) error {
 	result, flags := Result(c.U8()), c.U8()
 	*a = Answer{
 		Result: result, Pressure: flags&answerPressure != 0, Known: flags&answerReceipt != 0, Taken: flags&answerTaken != 0,
+		Yielded: flags&answerYielded != 0, Ended: flags&answerEnded != 0, Roomy: flags&answerRoomy != 0,
 		Session: c.U64(), Commit: c.U64(), RetryAfter: c.U32(), Next: c.U64(), Replies: a.Replies[:0],
 	}
 	if flags&answerNonce != 0 {
@@ -88,6 +105,9 @@ func (a *Answer) Decode(body []byte) error {
 	}
 	if a.Known {
 		a.Receipt = Receipt{Session: c.U64(), Through: c.U64(), Refused: c.U16(), Digest: c.U64()}
+	}
+	if a.Yielded {
+		a.Stay = c.U32()
 	}
 	a.First = c.U64()
 	count := int(c.U8())

@@ -23,6 +23,7 @@ const (
 	KindSubmit Kind = iota + 1
 	KindClose
 	KindPosition
+	KindBarrier // from format 2; it has no body
 
 	KindBroker Kind = 32
 )
@@ -78,6 +79,8 @@ func CheckCommands(commands []byte) (numbers int, err error) {
 			err = new(Close).Decode(cmd.Body)
 		case KindPosition:
 			err = new(Position).Decode(cmd.Body)
+		case KindBarrier:
+			err = new(NewCursor(cmd.Body)).Finish("barrier")
 		default:
 			err = fmt.Errorf("%w: an edge cannot send command kind %d", ErrMalformed, cmd.Kind)
 		}

@@ -48,12 +48,24 @@ func CheckTopic(topic []byte) error {
 	return nil
 }
 
+// Tenure is what a registration asks of its slot. A cluster in format 1 only leases.
+type Tenure uint8
+
+// The tenures.
+const (
+	Lease        Tenure = iota // keep it while the session is active
+	Yield                      // end the session whenever its slot is wanted
+	LeaseOrYield               // lease while slots are plentiful
+
+	tenureShift = 6 // it shares a byte with the window
+)
+
 // A Submit carries consecutive writes of one session. With Session 0 it is a
 // registration, and its writes run only in that nonce's session. With a
 // session and no writes it is a keep-alive.
 //
 //	| session 8 | registration, if session is 0 | first 8 | count 1 | writes |
-//	registration: | nonce 16 | since 8 | window 1 | finished 16 |
+//	registration: | nonce 16 | since 8 | window + 64 * tenure 1 | finished 16 |
 //	write:        | checksum 8 | payload length 4 | topic length 1 | topic | payload |
 type Submit struct {
 	Session uint64
@@ -61,7 +73,8 @@ type Submit struct {
 	Nonce    Nonce
 	Since    uint64
 	Window   uint8
-	Finished Nonce // the previous session's nonce, if the client is done with it
+	Tenure   Tenure `format:"2"`
+	Finished Nonce  // the nonce of the last session that ran anything, if the client is done with it
 
 	First  uint64 // request number of Writes[0]; 0 without writes
 	Writes []Write
@@ -77,7 +90,7 @@ func (s *Submit) AppendBody(b []byte) []byte {
 	b = le.AppendUint64(b, s.Session)
 	if s.Session == 0 {
 		b = append(b, s.Nonce[:]...)
-		b = append(le.AppendUint64(b, s.Since), s.Window)
+		b = append(le.AppendUint64(b, s.Since), s.Window|uint8(s.Tenure)<<tenureShift)
 		b = append(b, s.Finished[:]...)
 	}
 	b = append(le.AppendUint64(b, s.First), byte(len(s.Writes)))
@@ -95,6 +108,7 @@ func (s *Submit) Decode(body []byte) error {
 	*s = Submit{Session: c.U64(), Writes: s.Writes[:0]}
 	if s.Session == 0 {
 		s.Nonce, s.Since, s.Window, s.Finished = c.ID(), c.U64(), c.U8(), c.ID()
+		s.Window, s.Tenure = s.Window&(1<<tenureShift-1), Tenure(s.Window>>tenureShift)
 	}
 	s.First = c.U64()
 	count := int(c.U8())
@@ -119,6 +133,8 @@ func (s *Submit) Decode(body []byte) error {
 		return fmt.Errorf("%w: the nonce is zero", ErrMalformed)
 	case s.Window == 0 || s.Window > MaxWindow:
 		return fmt.Errorf("%w: window %d is not from 1 to %d", ErrMalformed, s.Window, MaxWindow)
+	case s.Tenure > LeaseOrYield:
+		return fmt.Errorf("%w: tenure %d is unknown", ErrMalformed, s.Tenure)
 	case s.Since == 0 && count > 0:
 		return fmt.Errorf("%w: a registration with since 0 cannot carry writes", ErrMalformed)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -27,7 +28,8 @@ type Broker struct {
 
 	// Scratch for Apply and Peek.
 	walk    walker
-	replies [wire.MaxWindow]wire.Reply
+	decided [wire.MaxWindow]session.Answer
+	answers answer.Writer
 	verdict verdictWriter
 	ahead   lookahead
 
@@ -151,6 +153,8 @@ func (b *Broker) command(part *Part) {
 		b.submit(out)
 	case kind == wire.KindClose:
 		b.close(out)
+	case kind == wire.KindBarrier && b.format >= wire.Format2:
+		b.barrier(out)
 	case kind == wire.KindPosition:
 		b.position(out)
 	case kind >= wire.KindBroker:

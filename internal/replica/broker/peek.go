@@ -2,31 +2,28 @@ package broker
 
 import (
 	"math"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/session"
 )
 
 // Probe answers a batch of registrations from applied state, and changes
-// nothing. One that needs no free slot (a retry, a takeover, an outdated nonce)
-// gets the mark of no answer, and should be submitted at once. Any other is
+// nothing. One that needs no free slot (a retry, a takeover, an outdated nonce,
+// one that may yield) gets the mark of no answer, and should be submitted at once. Any other is
 // told to retry later.
 func (b *Broker) Probe(dst, commands []byte) []byte {
 	w := &b.walk
 	for w.over(commands, 1, math.MaxUint64); w.next(); {
-		if !w.wellFormed || w.submit.Session != 0 {
-			dst = wire.AppendNoAnswer(dst)
-			continue
+		o := answer.Outcome{Commit: b.commit}
+		if w.wellFormed && w.submit.Session == 0 {
+			o.Admission = b.table.PeekRegister(session.Commit(b.commit), w.registration())
 		}
-		a := b.newAnswer(b.commit)
-		switch admission := b.table.PeekRegister(session.Commit(b.commit), w.registration()); admission.Decision {
-		case session.Opened:
-			retryLater(&a, spread(&a.Nonce))
-			dst = a.Append(dst)
-		case session.Busy, session.Full:
-			admit(&a, admission)
-			dst = a.Append(dst)
+		switch decision := o.Admission.Decision; {
+		case decision == session.Opened && w.submit.Tenure == wire.Lease:
+			dst = answer.Later(dst, &w.command.Key, &w.submit, b.commit)
+		case decision == session.Busy || decision == session.Full:
+			dst = b.answers.Submit(dst, b.table, &w.command.Key, &w.submit, &o)
 		default:
 			dst = wire.AppendNoAnswer(dst)
 		}
@@ -42,15 +39,17 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 	for w.over(commands, 1, math.MaxUint64); w.next(); {
 		var c wire.Close
 		var p wire.Position
-		switch kind := w.command.Kind; {
+		switch kind, key := w.command.Kind, &w.command.Key; {
 		case w.wellFormed:
 			dst = b.peekSubmit(dst)
 		case kind == wire.KindClose && c.Decode(w.command.Body) == nil && !c.Quiet:
-			a := wire.Answer{Result: wire.Closed, Session: c.Session, Commit: b.commit}
 			if c.Session > b.commit || b.isLive(c.Session) {
-				retryLater(&a, b.backoff())
+				dst = answer.Later(dst, key, &wire.Submit{Session: c.Session}, b.commit)
+			} else {
+				dst = answer.Closed(dst, b.table, key, c.Session, b.commit)
 			}
-			dst = b.appendAnswer(dst, &a)
+		case kind == wire.KindBarrier:
+			dst = answer.Later(dst, key, &wire.Submit{}, b.commit)
 		case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:
 			dst = (&wire.Positioned{ID: p.ID, Result: wire.RetryLater}).Append(dst)
 		default:
@@ -64,33 +63,22 @@ func (b *Broker) isLive(id uint64) bool {
 	return b.table.Expected(b.walk.command.Key, session.ID(id)) != 0
 }
 
-func (b *Broker) backoff() time.Duration { return spread(&b.walk.command.Key) }
-
 func (b *Broker) peekSubmit(dst []byte) []byte {
 	w, applied := &b.walk, session.Commit(b.commit)
-	a := b.newAnswer(b.commit)
-	switch {
-	case a.Session == 0:
-		admission := b.table.PeekRegister(applied, w.registration())
-		if admission.Decision == session.Resumed || admission.Decision == session.Outdated {
-			admit(&a, admission)
-		} else {
-			retryLater(&a, b.backoff())
-		}
-	case a.Session > b.commit:
-		// It may have been registered in a view that this replica has not seen.
-		retryLater(&a, b.backoff())
-	case !b.isLive(a.Session):
-		a.Result = wire.SessionEnded
+	o, id := answer.Outcome{Commit: b.commit, Requests: b.decided[:0]}, w.submit.Session
+	// A session above the commit number may have been registered in a view that this replica has not seen.
+	undecided := id > b.commit
+	if id == 0 {
+		o.Admission = b.table.PeekRegister(applied, w.registration())
+		id, undecided = uint64(o.Admission.Session), o.Admission.Decision != session.Resumed && o.Admission.Decision != session.Outdated
 	}
-	if live(a.Result) {
+	if undecided {
+		return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
+	}
+	if o.Ended = !b.isLive(id); !o.Ended {
 		for i := range w.submit.Writes {
-			r := reply(b.table.Peek(applied, w.request(a.Session, i)))
-			if r.Result == wire.RetryLater {
-				a.RetryAfter = milliseconds(b.backoff())
-			}
-			a.Replies = append(a.Replies, r)
+			o.Requests = append(o.Requests, b.table.Peek(applied, w.request(id, i)))
 		}
 	}
-	return b.appendAnswer(dst, &a)
+	return b.answers.Submit(dst, b.table, &w.command.Key, &w.submit, &o)
 }

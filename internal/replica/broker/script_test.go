@@ -116,6 +116,10 @@ func (s *script) run() string {
 		s.now += s.duration(s.args[1])
 		s.commitEntry(nil)
 		return ""
+	case "format":
+		s.head.Format = uint8(s.number(s.args[1]))
+		s.commitEntry(nil)
+		return ""
 	case "peek", "probe":
 		s.args = s.args[1:]
 		before, look := checkpoint(s, s.Broker), s.Peek
@@ -160,6 +164,8 @@ func (s *script) command() []byte {
 	switch verb := s.args[0]; verb {
 	case "limits", "initial-limits":
 		return s.configure(verb == "initial-limits")
+	case "barrier":
+		return wire.Barrier(s.Format()).Append(nil)
 	case "settle":
 		return s.verdicts()
 	case "disown":
@@ -197,6 +203,7 @@ func (s *script) clientCommand(verb, name, label string) *wire.Command {
 		submit = wire.Submit{
 			Nonce: nonce(label), Since: s.since[label], Finished: nonce(s.options["finished"]),
 			Window: uint8(s.number(cmp.Or(s.options["window"], "1"))),
+			Tenure: map[string]wire.Tenure{"yield": wire.Yield, "either": wire.LeaseOrYield}[s.options["tenure"]],
 		}
 	case "write", "keepalive", "close":
 		if submit.Session = s.sessions[label]; submit.Session == 0 {
@@ -255,13 +262,18 @@ func (s *script) describe(answers []byte) string {
 		s.Fatalf("bad answer %x", frame)
 	}
 	text := fmt.Sprintf("%v session=%d", a.Result, a.Session)
-	switch {
-	case a.Result == wire.Registered:
+	if a.Result == wire.Registered {
 		s.sessions[strings.TrimRight(string(a.Nonce[:]), "\x00")] = a.Session
+	}
+	switch {
+	case a.Yielded:
+		text += " yielded"
+	case a.Ended:
+		text += fmt.Sprintf(" ended through=%d", a.Receipt.Through)
 	case a.Result == wire.RetryLater && a.RetryAfter == 0:
 		s.Fatal("retry_later without a time")
 	case a.Known:
-		text += fmt.Sprintf(" through=%d refusals=%b", a.Receipt.Through, a.Receipt.Refused)
+		text += fmt.Sprintf(" through=%d refusals=%b first=%d", a.Receipt.Through, a.Receipt.Refused, a.First)
 	case a.Result == wire.SessionEnded || a.Result == wire.Stale:
 		text += " unknown"
 	}
