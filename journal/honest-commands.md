@@ -73,6 +73,8 @@ three ways, so an edit not yet deployed survives too. The same search found that
 - A named position moved before the file that held its records was synced. What a pipe's reader has done cannot be known,
   so `consume --name N | head` still passes records that `head` dropped.
 - `+` in a query is a space to form encoders and a plus to people with curl. Either guess stores some topic wrongly, so it is refused.
+  Refusing every one was a mistake: the promise check, an ordinary form-encoding client, broke three rules with it. An encoder gives
+  itself away by escaping slashes, so in such a value `+` is still a space.
 
 ## Files as people save them
 

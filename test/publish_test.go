@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -164,5 +165,7 @@ func TestAPlusInATopicIsNeverStoredAsASpace(t *testing.T) {
 	write := fmt.Sprintf("/v1/sessions/%d/requests/1?topic=", g.session)
 	c.expectCode(g.credential, http.MethodPut, write+"a/+44", http.StatusBadRequest)
 	c.expectCode(g.credential, http.MethodPut, write+"a/%2B44", http.StatusOK)
-	c.command(argv("topics"), "a/+44")
+	formEncoded := fmt.Sprintf("/v1/sessions/%d/requests/2?topic=%s", g.session, url.QueryEscape("b/hall 4+"))
+	c.expectCode(g.credential, http.MethodPut, formEncoded, http.StatusOK)
+	c.command(argv("topics"), "a/+44", "b/hall 4+")
 }

@@ -108,9 +108,17 @@ func (c *call) charge() {
 // extendWriteDeadline must come before each piece of a response.
 func (c *call) extendWriteDeadline() { _ = c.tls.SetWriteDeadline(time.Now().Add(c.door.Patience)) }
 
+// formEncoded reports whether a parameter's slashes are escaped. An encoder that
+// escapes those escapes a plus too, so a bare + from it is a space.
+func formEncoded(pair string) bool {
+	return !strings.Contains(pair, "/") && strings.Contains(strings.ToUpper(pair), "%2F")
+}
+
 func parseQuery(raw string, known []string) (url.Values, error) {
-	if strings.Contains(raw, "+") {
-		return nil, errors.New("a + in the query could mean a plus or a space: write %2B or %20")
+	for pair := range strings.SplitSeq(raw, "&") {
+		if strings.Contains(pair, "+") && !formEncoded(pair) {
+			return nil, errors.New("a + in the query could mean a plus or a space: write %2B or %20")
+		}
 	}
 	query, err := url.ParseQuery(raw)
 	if err != nil {
