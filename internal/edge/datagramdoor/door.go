@@ -54,11 +54,15 @@ func New(h *hub.Hub, cluster [16]byte) *Door {
 
 func random(b []byte) { rand.Read(b) }
 
-// Counts must be called with the hub locked.
-func (d *Door) Counts() datagrams.Counts { return d.desk.Counts }
+// Status describes a door.
+type Status struct {
+	Listening bool `json:"listening"`
+	Keys      int  `json:"keys"` // for tickets
+	datagrams.Counts
+}
 
-// Listening reports whether Listen has succeeded.
-func (d *Door) Listening() bool { return len(d.sockets) > 0 }
+// Status must be called with the hub locked.
+func (d *Door) Status() Status { return Status{len(d.sockets) > 0, d.ring.Load().Len(), d.desk.Counts} }
 
 // Run serves until ctx ends, and closes the sockets.
 func (d *Door) Run(ctx context.Context) {

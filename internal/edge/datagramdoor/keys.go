@@ -42,7 +42,7 @@ func (d *Door) merge(theirs *seal.Ring) {
 func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
 	state := conn.ConnectionState()
 	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
-	if err != nil || !d.Listening() {
+	if err != nil || len(d.sockets) == 0 {
 		return new(wire.Ticket)
 	}
 	return d.desk.Ticket(d.ring.Load(), d.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))

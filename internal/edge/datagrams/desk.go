@@ -30,12 +30,12 @@ var terms = &edge.Terms{
 
 // Counts are what a Desk has done.
 type Counts struct {
-	Datagrams   uint64 `json:"datagrams"`           // all that arrived
-	Forged      uint64 `json:"datagrams_forged"`    // or damaged, or not of this protocol
-	DeadTickets uint64 `json:"dead_tickets"`        // datagrams that were given the hint
-	Stale       uint64 `json:"datagrams_stale"`     // were given only the time
-	Duplicates  uint64 `json:"datagrams_duplicate"` // were dropped
-	Held        uint64 `json:"datagrams_held"`
+	Received    uint64 `json:"received"`
+	Forged      uint64 `json:"forged"`       // or damaged, or not of this protocol
+	DeadTickets uint64 `json:"dead_tickets"` // were given the hint
+	Stale       uint64 `json:"stale"`        // were given only the time
+	Duplicates  uint64 `json:"duplicates"`   // were dropped
+	Held        uint64 `json:"held"`
 	Tickets     uint64 `json:"tickets"` // issued
 }
 
@@ -74,7 +74,7 @@ func (k *asker) Answer(m wire.Message) {
 
 // Receive takes an opened datagram. unix is the cluster's time, in seconds.
 func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
-	d.Datagrams++
+	d.Received++
 	switch {
 	case errors.Is(a.unopened, seal.ErrDeadTicket):
 		d.DeadTickets++

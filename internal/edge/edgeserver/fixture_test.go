@@ -112,7 +112,7 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 		switch reply = reply[:0]; {
 		case frame.Type() == wire.TypeBatch && batch.Decode(frame.Body()) == nil:
 			reply = c.answer(reply, &batch)
-		case frame.Type() == wire.TypePing:
+		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeTicketKeys:
 		case frame.Type() == wire.TypeRead && read.Decode(frame.Body()) == nil:
 			stopStates()
 			reply = c.read(&read)

@@ -18,6 +18,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/datagramdoor"
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
@@ -60,11 +61,12 @@ type Options struct {
 
 // A server is a running edge.
 type server struct {
-	config   config.Edge
-	hub      *hub.Hub
-	acceptor *accept.Acceptor
-	links    *links.Links
-	relay    *reading.Relay
+	config    config.Edge
+	hub       *hub.Hub
+	acceptor  *accept.Acceptor
+	links     *links.Links
+	relay     *reading.Relay
+	datagrams *datagramdoor.Door
 }
 
 // Run serves until ctx ends.
@@ -85,9 +87,13 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		return err
 	}
 	defer func() { _ = https.Close() }()
-	streams, err := streamdoor.New(ctx, s.hub, s.relay)
+	streams, err := streamdoor.New(ctx, s.hub, s.relay, s.datagrams.Ticket)
 	if err != nil {
 		return err
+	}
+	// Another program may have had the UDP port since before edges used it.
+	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {
+		s.hub.Log.Error("this edge serves TLS alone", "error", err)
 	}
 	calls := httpsdoor.Door{
 		Hub: s.hub, Relay: s.relay, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: len(cfg.Replicas),
@@ -109,6 +115,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	start(s.links.Run)
 	start(s.tick)
+	start(s.datagrams.Run)
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, streams.Admit) })
 	group.Go(streams.Run)
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
@@ -146,8 +153,10 @@ func newServer(cfg config.Edge, options Options) (*server, error) {
 		Seed: rand.Uint64(), //nolint:gosec // For jitter.
 	}, options.Logger)
 	l := links.New(h, cfg.Replicas, cfg.Credential, options.Dial)
+	datagrams := datagramdoor.New(h, cfg.Cluster)
+	l.Keys = datagrams
 	return &server{
-		config: cfg, hub: h, links: l, relay: reading.NewRelay(h, l, reserved*2/3),
+		config: cfg, hub: h, links: l, datagrams: datagrams, relay: reading.NewRelay(h, l, reserved*2/3),
 		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Sparse),
 	}, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/datagramdoor"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/telemetry"
@@ -20,13 +21,14 @@ type Status struct {
 	NotReady string `json:"not_ready,omitempty"` // why
 	edge.Stats
 	accept.Counts
+	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
 }
 
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	now := s.hub.Lock()
-	status.Stats = s.hub.Core.Stats(now)
+	status.Stats, status.Datagrams = s.hub.Core.Stats(now), s.datagrams.Status()
 	err := s.hub.Core.Uplink.Ready(now)
 	s.hub.Unlock()
 	if status.Ready = err == nil; err != nil {
@@ -90,6 +92,14 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_connections_refused_total", "Sockets refused at the limit.", s.RefusedSockets),
 		telemetry.Counter("edge_connections_displaced_total", "Sockets closed at the limit because their credential or address held the most.", s.DisplacedSockets),
 		telemetry.Counter("edge_uploads_refused_total", "Large requests refused or cut off while arriving, for lack of memory.", s.RefusedUploads),
+		telemetry.Flag("edge_datagrams_ready", "Whether the edge has its UDP port and ticket keys.", s.Datagrams.Listening && s.Datagrams.Keys > 0),
+		telemetry.Counter("edge_datagrams_total", "Datagrams received.", s.Datagrams.Received),
+		telemetry.Counter("edge_datagrams_forged_total", "Datagrams that no holder of a ticket sealed.", s.Datagrams.Forged),
+		telemetry.Counter("edge_datagrams_dead_ticket_total", "Datagrams whose ticket has ended, or has an unknown key.", s.Datagrams.DeadTickets),
+		telemetry.Counter("edge_datagrams_stale_total", "Datagrams with the wrong time, or meant for another edge.", s.Datagrams.Stale),
+		telemetry.Counter("edge_datagrams_duplicate_total", "Copies of datagrams that were already taken.", s.Datagrams.Duplicates),
+		telemetry.Counter("edge_datagrams_held_total", "Times that a gateway was told that its datagram awaits the primary.", s.Datagrams.Held),
+		telemetry.Counter("edge_tickets_total", "Tickets issued.", s.Datagrams.Tickets),
 		telemetry.Counter("edge_handshakes_full_total", "Full TLS handshakes.", s.FullHandshakes),
 		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),
 		telemetry.Counter("edge_handshakes_failed_total", "TLS handshakes that failed, stalled ones included.", s.FailedHandshakes),

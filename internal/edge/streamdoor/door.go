@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Door serves the connections that it is given.
@@ -20,6 +21,7 @@ type Door struct {
 	hub    *hub.Hub
 	relay  *reading.Relay
 	poller *poller
+	ticket Ticketer
 
 	outlets    [OutletCount]outlet
 	bulkOutlet outlet
@@ -30,14 +32,17 @@ type Door struct {
 	staged     []*outlet // have been given frames since the hub was locked
 }
 
+// A Ticketer answers a gateway that asks for a ticket. It is called with the hub locked.
+type Ticketer func(*edge.Identity, *tls.Conn) *wire.Ticket
+
 // New returns a door that lasts until ctx ends. The caller calls Run, and at last Close.
-func New(ctx context.Context, h *hub.Hub, relay *reading.Relay) (*Door, error) {
+func New(ctx context.Context, h *hub.Hub, relay *reading.Relay, ticket Ticketer) (*Door, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
 	return &Door{
-		ctx: ctx, hub: h, relay: relay, poller: poller,
+		ctx: ctx, hub: h, relay: relay, poller: poller, ticket: ticket,
 		bulkOutlet: outlet{bulk: true}, streams: make(map[*stream]struct{}),
 	}, nil
 }

@@ -88,6 +88,8 @@ func (in *intake) flush() {
 		out := h.Core.Receive(now, st.conn, &in.requests[i], st)
 		if st.pause += out.Pause; out.Read != nil {
 			st.serve(out.Read)
+		} else if out.Ticket {
+			st.Answer(st.door.ticket(&st.identity, st.tls))
 		}
 	}
 	h.Unlock()

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -17,9 +16,8 @@ var errRevoked = errors.New("the certificate is revoked")
 // revocations keeps revoked nodes and operators out. It indexes the node's
 // list under a lock of its own, since that list may be long.
 type revocations struct {
-	list       atomic.Pointer[[]broker.Revocation]
-	changed    chan struct{}
-	ticketKeys seal.Ring // guarded by the node's lock
+	list    atomic.Pointer[[]broker.Revocation]
+	changed chan struct{}
 
 	mu       sync.Mutex
 	indexed  int

@@ -25,6 +25,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
@@ -63,6 +64,7 @@ type server struct {
 	pool        *pool
 	peers       []peer
 	revocations revocations
+	ticketKeys  seal.Ring // guarded by mu
 	links       atomic.Int64
 	dropped     atomic.Uint64 // messages that found a peer's queue full
 	warnings    *rate.Limiter
@@ -163,6 +165,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	}
 	s.running.Go(func() { s.tick(ctx) })
 	s.running.Go(func() { s.narrate(ctx) })
+	s.running.Go(func() { s.eraseKeys(ctx) })
 	s.running.Go(func() { s.revocations.enforce(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })

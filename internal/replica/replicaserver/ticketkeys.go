@@ -1,7 +1,9 @@
 package replicaserver
 
 import (
+	"context"
 	"crypto/rand"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -25,12 +27,19 @@ func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
 			return
 		}
 		clock := s.node.Clock()
-		ring, told := s.revocations.ticketKeys.InEpoch(s.revocations.edgeEpoch()).Merge(uint32(clock.Unix()), theirs), int64(0)
+		ring, told := s.ticketKeys.InEpoch(s.revocations.edgeEpoch()).Merge(uint32(clock.Unix()), theirs), int64(0)
 		if s.node.Status().IsPrimary && s.node.Format() >= wire.Format2 {
 			ring, told = ring.Draw(uint32(clock.Unix()), func(b []byte) { rand.Read(b) }), clock.UnixMilli()
 		}
-		s.revocations.ticketKeys = *ring
+		s.ticketKeys = *ring
 		s.post(out, ring.Append(nil, told)) // if the link is that far behind, it is about to be closed
 	})
 	return err
+}
+
+// eraseKeys drops the keys whose tickets have ended, even if no edge is linked.
+func (s *server) eraseKeys(ctx context.Context) {
+	every(ctx, time.Minute, func() {
+		s.enter(func() { s.ticketKeys = *s.ticketKeys.Merge(uint32(s.node.Clock().Unix()), new(seal.Ring)) })
+	})
 }
