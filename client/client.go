@@ -35,7 +35,7 @@ type Client struct {
 	mu      sync.Mutex
 	core    *gateway.Core
 	edges   edges
-	conn    *connection   // nil between a failure and the next dial
+	conns   []*connection // one in use, and any being dialled
 	changed chan struct{} // closed when something that await may test has changed
 	alarm   alarm
 
@@ -58,6 +58,7 @@ type Client struct {
 
 	closing    bool  // it takes no more writes
 	cause      error // why it is stopping
+	rejection  error // why writes were last failed unsent while it went on
 	killed     bool
 	saveFailed bool
 	stopped    bool
@@ -83,7 +84,9 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.core, err = gateway.New(gateway.Config{Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64}, c.saved.session, writes)
+	c.core, err = gateway.New(gateway.Config{
+		Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64, Edges: len(cfg.Edges), Memory: c.saved.route,
+	}, c.saved.session, writes)
 	if err != nil {
 		return nil, err
 	}
@@ -94,14 +97,20 @@ func New(cfg Config) (*Client, error) {
 }
 
 // Dial is [New], and then waits until an edge has greeted the client. A gateway
-// that must store writes while its link is down uses New.
+// that must store writes while its link is down uses New. Dial returns
+// [ErrRejected] once every edge has refused the credential for some seconds.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c, err := New(cfg)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
-	err = c.await(ctx, func() bool { return c.edges.greeted })
+	c.core.Confirm(c.now())
+	c.kick()
+	err = c.await(ctx, func() bool { return c.edges.greeted || errors.Is(c.edges.trouble, ErrRejected) })
+	if err == nil && !c.edges.greeted {
+		err = c.edges.trouble
+	}
 	c.mu.Unlock()
 	if err != nil {
 		c.Kill()
@@ -170,7 +179,7 @@ func (c *Client) LinkUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cause == nil {
-		c.hangUp()
+		c.hangUpAll()
 		c.core.LinkUp(c.now())
 		c.kick()
 	}
@@ -253,8 +262,8 @@ func (c *Client) stopAndWait() {
 func (c *Client) stop(cause error) {
 	if c.cause == nil {
 		c.cause, c.closing = cause, true
-		c.core.Disconnected(c.now())
-		c.hangUp()
+		c.core.Halt(c.now())
+		c.hangUpAll()
 		c.kick()
 	}
 }

@@ -3,19 +3,24 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/gateway/route"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 var errSilent = errors.New("no answer in time")
 
 // A connection is one dial of a Client, and its [Receiver]. What it reports
-// once it is no longer the client's current one is ignored.
+// once it has ended is ignored.
 type connection struct {
 	client *Client
+	edge   int
 	cancel context.CancelFunc // of the dial; nil once that is over
 	sender Conn               // nil until then
+	heard  bool               // it has brought a frame
+	ended  bool
 }
 
 // Frame implements [Receiver].
@@ -23,10 +28,11 @@ func (n *connection) Frame(frame []byte) {
 	c := n.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn != n {
+	if n.ended {
 		return
 	}
-	if err := c.core.Receive(c.now(), frame); err != nil {
+	n.heard = true
+	if err := c.core.Receive(c.now(), n.edge, frame); err != nil {
 		c.connectionFailed(n, err)
 	} else if c.core.Connected() {
 		c.edges.succeeded()
@@ -42,7 +48,7 @@ func (n *connection) Closed(err error) {
 	c := n.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn == n {
+	if !n.ended {
 		c.connectionFailed(n, err)
 		c.pumpHere(true)
 	}
@@ -57,57 +63,114 @@ func (n *connection) dial(ctx context.Context, transport Transport, addr string)
 	c := n.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn != n {
+	if n.ended {
 		go closeConn(sender)
 		return
 	}
 	n.cancel()
 	n.sender, n.cancel = sender, nil
-	c.core.Opened(c.now())
+	c.core.Opened(c.now(), n.edge)
 	c.pumpHere(true)
 }
 
-// tendConnection hangs up or dials if it is time to.
-func (c *Client) tendConnection(now time.Duration) {
-	if c.cause != nil {
-		return
+// connectionTo returns the client's connection to an edge, or nil.
+func (c *Client) connectionTo(edge int) *connection {
+	for _, n := range c.conns {
+		if n.edge == edge {
+			return n
+		}
 	}
-	switch c.core.Link(now) {
-	case gateway.Stay:
-	case gateway.HangUp:
-		c.connectionFailed(c.conn, errSilent)
-	case gateway.Dial:
-		ctx, cancel := context.WithCancel(context.Background())
-		c.conn = &connection{client: c, cancel: cancel}
-		go c.conn.dial(ctx, c.edges.transport, c.edges.next())
+	return nil
+}
+
+// tendConnections hangs up and dials as the core says.
+func (c *Client) tendConnections(now time.Duration) {
+	for c.cause == nil {
+		switch action, edge := c.core.Link(now); action {
+		case route.Stay:
+			return
+		case route.HangUp:
+			c.hangUp(c.connectionTo(edge))
+			c.edgeFailed(edge, errSilent)
+		case route.Release:
+			c.hangUp(c.connectionTo(edge))
+		case route.Dial:
+			ctx, cancel := context.WithCancel(context.Background())
+			n := &connection{client: c, edge: edge, cancel: cancel}
+			c.conns = append(c.conns, n)
+			go n.dial(ctx, c.edges.transport, c.edges.addrs[edge])
+		}
 	}
 }
 
+// greetedEarly reports that a connection has been greeted before its Dial has
+// returned, so that it cannot be sent on yet. Its return pumps again.
+func (c *Client) greetedEarly() bool {
+	return slices.ContainsFunc(c.conns, func(n *connection) bool { return n.heard && n.sender == nil })
+}
+
 func (c *Client) connectionFailed(n *connection, err error) {
-	if c.conn != n {
+	if n.ended {
 		return
 	}
 	if err == nil {
 		err = errors.New("the connection was closed")
 	}
-	c.hangUp()
-	c.core.Disconnected(c.now())
-	if err := c.edges.failed(err); err != nil {
-		c.stop(err)
+	c.hangUp(n)
+	c.core.Disconnected(c.now(), n.edge)
+	c.edgeFailed(n.edge, err)
+}
+
+// edgeFailed stops the client only if an edge has barred its credential. While
+// the edges merely do not accept it, it goes on trying, and fails the writes
+// that no outbox keeps.
+func (c *Client) edgeFailed(edge int, err error) {
+	switch rejection := c.edges.failedAt(edge, err); {
+	case rejection == nil:
+	case barred(err):
+		c.stop(rejection)
+	case c.outbox == nil:
+		c.core.Reject()
+		c.rejection = rejection
+		c.kick()
 	}
 	c.broadcast()
 }
 
-func (c *Client) hangUp() {
-	switch n := c.conn; {
-	case n == nil:
-	case n.sender == nil:
+func (c *Client) hangUp(n *connection) {
+	if n.ended = true; n.sender == nil {
 		n.cancel()
-	default:
+	} else {
 		go closeConn(n.sender)
 	}
-	c.conn = nil
+	c.conns = slices.DeleteFunc(c.conns, func(other *connection) bool { return other == n })
+}
+
+func (c *Client) hangUpAll() {
+	for len(c.conns) > 0 {
+		c.hangUp(c.conns[0])
+	}
 }
 
 // closeConn drops the error: nothing more is expected of the connection.
 func closeConn(conn Conn) { _ = conn.Close() }
+
+// send sends whole frames. The caller holds the lock, which send lets go.
+func (n *connection) send(frames []byte) {
+	c := n.client
+	if n.ended {
+		return
+	}
+	c.mu.Unlock()
+	var err error
+	for len(frames) > 0 && err == nil {
+		var frame wire.Frame
+		if frame, frames, err = wire.Split(frames, wire.MaxClientFrame); err == nil {
+			err = n.sender.Send(frame)
+		}
+	}
+	c.mu.Lock()
+	if err != nil {
+		c.connectionFailed(n, err)
+	}
+}

@@ -2,25 +2,36 @@ package client
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// edges takes a list of edges in turn, and judges when to stop trying them. Each
-// client has its own order, so a lost edge's clients spread over all the others.
+// mismatchGrace is how long every edge must have refused a client before that is
+// reported as a rejection. The operator may be in the middle of a change.
+const mismatchGrace = 4 * time.Second
+
+// edges is a list of edges, and judges what their failures mean.
 type edges struct {
-	transport  Transport
-	addrs      []string
-	order      []int // of addrs
-	current    int   // in order
-	greeted    bool  // by any edge, ever
-	mismatches int   // handshakes in a row that failed on a certificate or version
-	trouble    error // why the last connection failed, if none has been greeted since
+	transport Transport
+	addrs     []string
+	greeted   bool  // by any edge, ever
+	trouble   error // why the last connection failed, if none has been greeted since
+
+	mismatches    map[int]bool // the edges whose last handshake failed on a certificate or version
+	mismatchSince time.Time
+
+	// A consumer takes the edges in turn. Each has its own order, so a lost
+	// edge's consumers spread over all the others.
+	order   []int // of addrs
+	current int   // in order
 }
 
 func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transport) (edges, error) {
@@ -41,45 +52,65 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &TLSTransport{Config: cred.TLSConfig()}
 	}
-	return edges{transport: transport, addrs: addrs, order: rand.Perm(len(addrs))}, nil
+	return edges{transport: transport, addrs: addrs}, nil
 }
 
 func (e *edges) next() string {
+	if e.order == nil {
+		e.order = rand.Perm(len(e.addrs))
+	}
 	e.current = (e.current + 1) % len(e.order)
 	return e.addr()
 }
 
 func (e *edges) addr() string { return e.addrs[e.order[e.current]] }
 
-func (e *edges) succeeded() { e.greeted, e.trouble = true, nil }
+func (e *edges) succeeded() { e.greeted, e.trouble, e.mismatches = true, nil, nil }
 
-// failed notes why the current connection ended. It returns an error if there
-// is no point in trying again: an edge has refused the credential, or every
-// edge has failed its handshake and none was ever reached. Once one has been,
-// a failed handshake is more likely the operator's passing mistake.
-func (e *edges) failed(err error) error {
-	e.trouble = fmt.Errorf("edge %s: %w", e.addr(), err)
-	if e.mismatches++; !mismatched(err) {
-		e.mismatches = 0
+// failed is failedAt for the edge that next returned.
+func (e *edges) failed(err error) error { return e.failedAt(e.order[e.current], err) }
+
+// failedAt notes why a connection ended. It returns [ErrRejected] if an edge has
+// barred the credential, or if every edge has refused the handshake for a while
+// and none was ever reached. Once one has been, that is more likely the
+// operator's passing mistake.
+func (e *edges) failedAt(edge int, err error) error {
+	e.trouble = fmt.Errorf("edge %s: %w", e.addrs[edge], err)
+	switch {
+	case !mismatched(err):
+		delete(e.mismatches, edge)
+	case len(e.mismatches) == 0:
+		e.mismatches, e.mismatchSince = map[int]bool{edge: true}, time.Now()
+	default:
+		e.mismatches[edge] = true
 	}
-	refusal, _ := errors.AsType[*wire.Error](err)
-	barred := refusal != nil && (refusal.Code == wire.CodeForbidden || refusal.Code == wire.CodeRevoked)
-	if barred || !e.greeted && e.mismatches >= len(e.addrs) {
-		return fmt.Errorf("%w: %w", ErrRejected, e.trouble)
+	if barred(err) || !e.greeted && len(e.mismatches) == len(e.addrs) && time.Since(e.mismatchSince) >= mismatchGrace {
+		e.trouble = fmt.Errorf("%w: %w", ErrRejected, e.trouble)
+		return e.trouble
 	}
 	return nil
 }
 
-// mismatched reports whether the peer is not an edge of this client's cluster
-// and protocol version, or takes the client for no member of its own.
+// barred reports whether an edge has refused the credential for good.
+func barred(err error) bool {
+	refusal, _ := errors.AsType[*wire.Error](err)
+	return refusal != nil && (refusal.Code == wire.CodeForbidden || refusal.Code == wire.CodeRevoked)
+}
+
+// mismatched reports whether the peer is a Harrowgate node, but not an edge of
+// this client's cluster and protocol version, or does not accept its certificate.
+// A carrier's portal is no such node, and a wrong clock is the client's own.
 func mismatched(err error) bool {
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		return refusal.Code == wire.CodeVersion
 	}
-	if op, ok := errors.AsType[*net.OpError](err); ok {
-		return op.Op == "remote error" // how crypto/tls reports the peer's alert
+	if op, ok := errors.AsType[*net.OpError](err); ok { // how crypto/tls reports the peer's alert
+		return op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate")
 	}
-	_, foreign := errors.AsType[*tls.CertificateVerificationError](err)
-	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
-	return foreign || notTLS || errors.Is(err, wire.ErrVersion) || errors.Is(err, pki.ErrWrongRole)
+	if failure, ok := errors.AsType[*tls.CertificateVerificationError](err); ok && len(failure.UnverifiedCertificates) > 0 {
+		invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+		_, foreign := pki.IdentityOf(failure.UnverifiedCertificates[0])
+		return foreign == nil && (!isInvalid || invalid.Reason != x509.Expired)
+	}
+	return errors.Is(err, wire.ErrVersion) || errors.Is(err, pki.ErrWrongRole)
 }

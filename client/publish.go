@@ -238,7 +238,7 @@ func (c *Client) resultOf(o *gateway.Outcome) (Result, error) {
 		return Result{}, &Error{Outcome: MayHaveRun, Err: ErrUnknown}
 	}
 	if o.Status == gateway.Unsent && c.outbox == nil {
-		return Result{}, &Error{Outcome: DidNotRun, Err: c.cause}
+		return Result{}, &Error{Outcome: DidNotRun, Err: cmp.Or(c.cause, c.rejection)}
 	}
 	return Result{}, &Error{Outcome: MayHaveRun, Err: c.cause}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // maxInlineBytes is the most queued data with which a caller or the reader
@@ -79,10 +78,8 @@ func (c *Client) step() (again bool) {
 		return true
 	}
 	now := c.now()
-	c.tendConnection(now)
-	conn := c.conn
-	if c.core.Connected() && conn.sender == nil {
-		return false // greeted before Dial returned, which pumps again
+	if c.tendConnections(now); c.greetedEarly() {
+		return false
 	}
 	buf := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buf)
@@ -90,34 +87,26 @@ func (c *Client) step() (again bool) {
 	*buf = effects.Frames
 	c.setAlarm(now, min(c.core.Deadline(), c.backlog.deadline()))
 
+	var conns [len(effects.Sends)]*connection // as they are now: saving lets go of the lock
+	for i, send := range &effects.Sends {
+		if len(send.Frames) > 0 && !send.Path.Datagram {
+			conns[i] = c.connectionTo(send.Path.Edge)
+		}
+	}
 	saving := c.outbox != nil && !c.saveFailed && (effects.Save || len(c.unsaved) > 0 || c.backlog.changed())
 	if saving {
 		c.save(effects.Remove)
 	}
-	if len(effects.Frames) > 0 && c.conn == conn {
-		c.send(conn, effects.Frames)
-		return true
-	}
-	if !saving && c.cause != nil {
-		c.finish()
-	}
-	return saving
-}
-
-func (c *Client) send(conn *connection, frames []byte) {
-	sender := conn.sender
-	c.mu.Unlock()
-	var err error
-	for len(frames) > 0 && err == nil {
-		var frame wire.Frame
-		if frame, frames, err = wire.Split(frames, wire.MaxClientFrame); err == nil {
-			err = sender.Send(frame)
+	for i, conn := range &conns {
+		if conn != nil {
+			conn.send(effects.Sends[i].Frames)
 		}
 	}
-	c.mu.Lock()
-	if err != nil {
-		c.connectionFailed(conn, err)
+	again = saving || len(effects.Frames) > 0 || c.core.HasFinished()
+	if !again && c.cause != nil {
+		c.finish()
 	}
+	return again
 }
 
 // finish fails the writes that a stopping client still holds.
@@ -178,6 +167,6 @@ func (c *Client) ring() {
 	}
 	// Only hanging up can free a pump that is blocked on a dead connection.
 	now := c.now()
-	c.tendConnection(now)
+	c.tendConnections(now)
 	c.setAlarm(now, max(c.core.Deadline(), now+busyRecheck))
 }

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/gateway/route"
 )
 
 // saved is what a client keeps in [Change.State].
@@ -18,6 +20,7 @@ import (
 type saved struct {
 	session gateway.State
 	owner   string // the name of the credential that the session belongs to, if known
+	route   route.Memory
 	ticket  []byte // what datagrams need, if anything
 }
 
@@ -28,6 +31,8 @@ const (
 	sessionSection = 1
 	ownerSection   = 2
 	ticketSection  = 3
+	routeSection   = 4 // | round trip in microseconds 4 | edge 2 | blocked 1 |
+	routeSize      = 7
 )
 
 func (s *saved) encode() []byte {
@@ -38,6 +43,12 @@ func (s *saved) encode() []byte {
 	section(sessionSection, s.session.Append(make([]byte, 0, 128)))
 	section(ownerSection, []byte(s.owner))
 	section(ticketSection, s.ticket)
+	var m [routeSize]byte
+	binary.LittleEndian.PutUint32(m[:], uint32(s.route.Trip.Microseconds()))
+	if binary.LittleEndian.PutUint16(m[4:], uint16(s.route.Edge)); s.route.Blocked {
+		m[6] = 1
+	}
+	section(routeSection, m[:])
 	return b
 }
 
@@ -66,6 +77,10 @@ func (s *saved) decode(b []byte) (err error) {
 	}
 	if s.owner == "" {
 		s.owner = owner
+	}
+	if m := sections[routeSection]; len(m) == routeSize {
+		trip := time.Duration(binary.LittleEndian.Uint32(m)) * time.Microsecond
+		s.route = route.Memory{Trip: trip, Edge: int(binary.LittleEndian.Uint16(m[4:])), Blocked: m[6] != 0}
 	}
 	s.ticket = sections[ticketSection]
 	return nil
@@ -112,7 +127,7 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 // are queued during one sync share the next. The caller holds the lock.
 func (c *Client) save(remove int) {
 	before := c.saved.session
-	c.saved.session = c.core.State()
+	c.saved.session, c.saved.route = c.core.State(), c.core.Memory()
 	var err error
 	if c.backlog != nil {
 		err = c.saveBacklog(remove, !c.saved.session.StakesMoreThan(&before))

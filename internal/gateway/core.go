@@ -1,11 +1,12 @@
 // Package gateway is the logic of a publishing client, without I/O: when to
-// connect, register, send, repeat and close, and what each answer proves.
+// register, send, repeat and close, and what each answer proves. Its router
+// (package route) says which way each frame goes.
 //
 // Its host reports what happens through Add, Receive, Disconnected and LinkUp.
 // After each of those, and at Deadline, it does the following, in this order:
 //
 //  1. It takes Finished and reports each outcome, which may Add more writes.
-//  2. It calls Link, and hangs up or dials as told.
+//  2. It calls Link, and hangs up or dials as told, until it is told to stay.
 //  3. It calls Poll, saves durably what that asks, and only then sends its frames.
 //
 // Time is a duration since any fixed moment, and never goes back.
@@ -17,16 +18,20 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Never is the deadline of a core that waits for nothing.
-const Never = time.Duration(math.MaxInt64)
+const Never = route.Never
 
 // Config describes a Core.
 type Config struct {
-	Window int           // 1 to wire.MaxWindow
-	Random func() uint64 // for nonces and jitter
+	Window    int           // 1 to wire.MaxWindow
+	Random    func() uint64 // for nonces and jitter
+	Edges     int           // how many the host knows; 0 means 1
+	Datagrams bool          // the host can use a ticket, so the core asks for one
+	Memory    route.Memory
 }
 
 // Stats counts what a core has done.
@@ -49,7 +54,27 @@ type Effects struct {
 	// Frames: every write added so far, less the Remove oldest, and State.
 	Save   bool
 	Remove int
-	Frames []byte // whole frames, back to back
+	Frames []byte  // the buffer given to Poll, with all that Sends holds
+	Sends  [4]Send // in order; most are empty
+}
+
+// A Send is whole frames, back to back, for one path. On a datagram path each
+// fits a datagram of its own.
+type Send struct {
+	Path   route.Path
+	Frames []byte
+}
+
+// Each yields the frames to send, with their paths.
+func (e *Effects) Each(yield func(route.Path, wire.Frame) bool) {
+	for _, send := range &e.Sends {
+		for frames := send.Frames; len(frames) > 0; {
+			var frame wire.Frame
+			if frame, frames, _ = wire.Split(frames, wire.MaxClientFrame); !yield(send.Path, frame) {
+				return
+			}
+		}
+	}
 }
 
 // A Core publishes under one credential. It is not safe for concurrent use.
@@ -57,8 +82,9 @@ type Core struct {
 	cfg   Config
 	state State
 	visit visit
-	link  link
-	pace  pacer
+	route route.Router
+	path  route.Path // on which requests last went
+	lease time.Duration
 	stats Stats
 
 	replies []wire.Reply // scratch space, as large as this gateway's answers
@@ -79,7 +105,7 @@ type Core struct {
 
 // New returns a core that carries on from a saved state and its writes, oldest
 // first. A new client has the zero State and no writes. The core is
-// disconnected and asks to dial at once.
+// disconnected and asks to dial at once, unless it is first given a ticket.
 func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if cfg.Window < 1 || cfg.Window > wire.MaxWindow {
 		return nil, fmt.Errorf("window %d is not from 1 to %d", cfg.Window, wire.MaxWindow)
@@ -87,7 +113,11 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if saved.Numbered > len(writes) {
 		return nil, fmt.Errorf("the saved state has %d writes in flight, but only %d were saved", saved.Numbered, len(writes))
 	}
-	c := &Core{cfg: cfg, state: saved, link: link{lease: defaultLease}}
+	if cfg.Edges < 0 || cfg.Edges > math.MaxUint16 {
+		return nil, fmt.Errorf("%d edges are not from 1 to %d", cfg.Edges, math.MaxUint16)
+	}
+	c := &Core{cfg: cfg, state: saved, lease: defaultLease}
+	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
 	if saved.Commit == 0 {
 		c.wary = 1 // a greeting may come from an edge that lags
 	}
@@ -195,26 +225,32 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 		return Effects{Frames: buf}
 	}
 	start := len(buf)
-	if c.link.phase == up {
+	c.tend(now)
+	path, moved, ok := c.route.Pick()
+	if c.path = path; ok {
+		if moved {
+			c.repeat(now)
+		}
 		buf = c.endTurn(now, buf)
 		c.beginTurn()
 		buf = c.transmit(now, buf)
 		buf = c.keepAlive(now, buf)
 		buf = c.sayGoodbye(now, buf)
-		buf = c.ping(now, buf)
 	}
-	c.stats.BytesSent += uint64(len(buf) - start)
-	effects := Effects{Save: c.dirty, Remove: c.remove, Frames: buf}
+	effects := Effects{Save: c.dirty, Remove: c.remove, Frames: buf, Sends: [4]Send{{path, buf[start:]}}}
+	c.route.Update(now, c.need())
+	c.probe(now, &effects)
+	c.stats.BytesSent += uint64(len(effects.Frames) - start)
 	c.dirty, c.remove = false, 0
 	return effects
 }
 
 // Deadline returns when Link and Poll next have something to do unprompted.
 func (c *Core) Deadline() time.Duration {
-	if c.link.phase != up {
-		return c.link.until
+	if !c.route.HasPath() {
+		return c.route.Deadline()
 	}
-	return min(c.pingAt(), c.hangUpAt(), c.resendAt(), c.idleAt(), c.goodbyeAt())
+	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt())
 }
 
 // jitter returns a random duration below d.

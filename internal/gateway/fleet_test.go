@@ -19,6 +19,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(300) {
 		receipts := []int{0, 1, 100}[seed%3]
 		w := newWorld(t, seed, func(l *broker.Limits) { l.Sessions, l.Receipts, l.Lease = 2, receipts, 2*time.Second })
+		w.edges, w.tickets = make([]fakeEdge, 1+seed%4), seed%5 < 2
 		var fleet []*device
 		for i := range 4 {
 			d := w.device(fmt.Sprint("gw", i), 10*time.Millisecond)
@@ -102,7 +103,6 @@ func (d *device) audit(written []string, allKnown bool, seen map[Status]int) err
 // BenchmarkFleet reports waits on a fake clock, for 3,000 gateways that each
 // write every 2 s, with a slot for every 4.6 of them. The cluster takes no time.
 func BenchmarkFleet(b *testing.B) {
-	const ms = time.Millisecond
 	for _, link := range []struct {
 		rttMin, rttMax time.Duration
 		loss           float64

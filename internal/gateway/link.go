@@ -3,188 +3,156 @@ package gateway
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
-	minRedial = 50 * time.Millisecond
-	maxRedial = 5 * time.Second
-	// dialTimeout bounds a dial. It doubles while dials time out, to suit a very
-	// slow link.
-	dialTimeout    = 10 * time.Second
-	maxDialTimeout = handshakeTrips * maxTrip
-	maxDoublings   = 3
-	// After a connection has gone silent, the next edge may have been lost with
-	// it. So quickDials get only quickDial, or as long as the link needs.
-	quickDials = 8
-	quickDial  = 2 * time.Second
-	// minGreetingWait is the least wait for a greeting on an open connection.
-	// It doubles while greetings fail to come, to suit a busy edge.
-	minGreetingWait = 600 * time.Millisecond
-	// A handshake that took over maxHandshakeShare times as long as its last
-	// step was waiting at the edge, and not for the link.
-	maxHandshakeShare = 4 * handshakeTrips
-	// minPatience is the least silence after which a connection counts as dead.
-	// The last two thirds of it are filled with pings.
-	minPatience = 5 * time.Second
-	maxPatience = 4 * maxTrip
-	pingSteps   = 6
-	// slowestByte is how long a byte may take on a link that is not dead.
-	slowestByte = 100 * time.Microsecond
-	// stallFactor times the patience is how long an edge may answer pings but
-	// no request. It may be cut off from the replicas.
-	stallFactor = 4
-	// idlePing is the quiet time after which a ping checks the connection,
-	// refreshes any NAT's memory of it, and fetches a recent commit number.
-	idlePing = 30 * time.Second
-
 	defaultLease = 30 * time.Second
+	// With more than bulkQueue writes queued, a stream is worth its handshake.
+	bulkQueue = 16 * wire.MaxWindow
 )
 
-type phase uint8
-
-const (
-	down    phase = iota // until the next dial
-	dialing              // until the greeting
-	up
-)
-
-// A link is the state of the connection.
-type link struct {
-	phase    phase
-	until    time.Duration // the end of the down or dialing phase
-	began    time.Duration // the start of the dialing or up phase
-	opened   time.Duration // when the dial succeeded, or Never
-	failures int           // connections in a row that were of no use
-	lease    time.Duration
-
-	// Each sort of timeout lengthens only its own next wait.
-	slowDials, lostGreetings int // since the last greeting
-	silences                 int // of greeted connections, since the last answer
-
-	heard     time.Duration // the last frame
-	waiting   bool          // something sent since then expects an answer
-	waitStart time.Duration
-	pings     int // sent since waitStart
-
-	stalled    bool // a request was sent after the last Answer
-	stallStart time.Duration
+// A Ticket describes the host's means to send datagrams.
+type Ticket struct {
+	route.Ticket
+	Cluster [16]byte // and Lease, from the greeting under which it was got
+	Lease   time.Duration
 }
 
-// expect notes that a frame that will be answered is being sent.
-func (l *link) expect(now time.Duration) {
-	if !l.waiting {
-		l.waiting, l.waitStart, l.pings = true, now, 0
-	}
+// Link returns the next thing to do about a connection, and its edge. The host
+// calls it until it says [route.Stay].
+func (c *Core) Link(now time.Duration) (route.Action, int) {
+	c.tend(now)
+	return c.route.Link(now)
 }
 
-// A LinkAction is what the host must do about the connection.
-type LinkAction uint8
+// Opened reports that a dial has succeeded. A host need not call it.
+func (c *Core) Opened(now time.Duration, edge int) { c.route.Opened(now, edge) }
 
-// The link actions. After HangUp the host reports nothing more from the old
-// connection. After Dial it does the same, and dials the next edge.
-const (
-	Stay LinkAction = iota
-	HangUp
-	Dial
-)
+// Disconnected reports that a connection or a dial has failed.
+func (c *Core) Disconnected(now time.Duration, edge int) { c.route.Disconnected(now, edge) }
 
-// Link returns what to do about the connection now.
-func (c *Core) Link(now time.Duration) LinkAction {
-	l := &c.link
-	switch {
-	case l.phase == down && now >= l.until:
-		l.phase, l.began, l.opened = dialing, now, Never
-		l.until = now + c.dialWait()
-		return Dial
-	case l.phase == dialing && now >= l.until && l.opened == Never:
-		l.slowDials++
-	case l.phase == dialing && now >= l.until:
-		l.lostGreetings++
-	case l.phase == up && now >= c.hangUpAt():
-		l.silences++
-	default:
-		return Stay
-	}
-	c.Disconnected(now)
-	return HangUp
+// LinkUp reports that the network is back, and that the host has hung up every connection.
+func (c *Core) LinkUp(now time.Duration) { c.route.LinkUp(now) }
+
+// Halt reports that the host has hung up for good, so that nothing more is numbered.
+func (c *Core) Halt(now time.Duration) {
+	c.route.LinkUp(now)
+	c.route.DropTicket()
 }
 
-func (c *Core) dialWait() time.Duration {
-	slow := c.link.slowDials
-	if c.link.silences > 0 {
-		if slow < quickDials {
-			return min(max(quickDial, 2*handshakeTrips*c.pace.base()), maxDialTimeout)
-		}
-		slow -= quickDials
-	}
-	return min(doubled(dialTimeout, slow), maxDialTimeout)
-}
-
-func doubled(d time.Duration, times int) time.Duration { return d << min(times, maxDoublings) }
-
-// Opened reports that the dial has succeeded. The greeting is then one round
-// trip away, and the dial took at least two. A host need not call it.
-func (c *Core) Opened(now time.Duration) {
-	if l := &c.link; l.phase == dialing {
-		beyondLeast := max(0, now-l.began-minGreetingWait)
-		l.opened, l.until = now, now+min(doubled(minGreetingWait, l.lostGreetings)+beyondLeast, maxTrip)
+// Reject finishes every write as Unsent, unless any has a number. A host that
+// saves writes must not use it.
+func (c *Core) Reject() {
+	for c.state.Numbered == 0 && c.queue.len() > 0 {
+		c.finished = append(c.finished, Finished{Write: c.queue.at(0).Write, Outcome: Outcome{Status: Unsent}})
+		c.queue.pop()
 	}
 }
 
-// Connected reports whether an edge has greeted the current connection.
-func (c *Core) Connected() bool { return c.link.phase == up }
+// Connected reports whether an edge has greeted the client, or it has a ticket.
+func (c *Core) Connected() bool { return c.route.Connected() }
 
-// Disconnected reports that the connection or the dial has failed.
-func (c *Core) Disconnected(now time.Duration) {
-	l := &c.link
-	if l.phase == down {
-		return
+// Confirm asks for a frame from some edge, even with a ticket and nothing to send.
+func (c *Core) Confirm(now time.Duration) { c.route.Confirm(now) }
+
+// Memory returns what to pass as Config.Memory after a reboot.
+func (c *Core) Memory() route.Memory { return c.route.Memory() }
+
+// SetTicket reports that the host can send datagrams. A ticket of another
+// cluster than the state's is ignored.
+func (c *Core) SetTicket(now time.Duration, t Ticket) {
+	if t.Cluster == c.state.Cluster {
+		c.setLease(t.Lease)
+		c.route.SetTicket(now, t.Ticket)
 	}
-	if l.phase == up && now-l.began > maxRedial {
-		l.failures = 0
-	}
-	wait := min(minRedial<<min(l.failures, 10), maxRedial)
-	l.phase, l.until = down, now+wait/4+c.jitter(wait*3/4)
-	l.failures++
 }
 
-// LinkUp reports that the network is back, so that any connection is dead.
-func (c *Core) LinkUp(now time.Duration) {
-	l := &c.link
-	l.phase, l.until = down, now
-	l.failures, l.slowDials, l.lostGreetings, l.silences = 0, 0, 0, 0
+// DoubtTicket reports an unsealed hint that the ticket is dead.
+func (c *Core) DoubtTicket(now time.Duration) { c.route.DoubtTicket(now) }
+
+// Resend reports that an edge did not take a datagram, for a reason that has been put right.
+func (c *Core) Resend(now time.Duration, edge int) {
+	if c.path == (route.Path{Edge: edge, Datagram: true}) && !c.visit.paused {
+		c.repeat(now)
+	}
 }
 
-func (c *Core) greeted(now time.Duration, g *wire.Greeting) {
-	l := &c.link
-	if l.phase != dialing {
-		return
+// Unreachable reports that a datagram to an edge could not be sent, or bounced.
+func (c *Core) Unreachable(now time.Duration, edge int) {
+	if c.route.Unreachable(now, edge) {
+		c.repeat(now)
 	}
-	c.stats.Connects++
-	handshake := now - l.began
-	if l.opened != Never {
-		handshake = min(handshake, maxHandshakeShare*(now-l.opened))
-	}
-	c.pace.guess(handshake)
-	l.phase, l.began, l.stalled, l.slowDials, l.lostGreetings = up, now, false, 0, 0
-	if g.Lease > 0 {
-		l.lease = time.Duration(g.Lease) * time.Millisecond
-	}
-	if g.Cluster != c.state.Cluster {
-		c.changeCluster(g.Cluster)
-	}
-	c.sawCommit(now, g.Commit)
+}
+
+// repeat has whatever is unanswered sent again.
+func (c *Core) repeat(now time.Duration) {
 	c.visit.retry(now)
 	c.goodbye = request{}
 }
 
-// ponged takes a ping's round trip only as news that the link has slowed: it
-// leaves out the time to commit.
-func (c *Core) ponged(now time.Duration, p *wire.Pong) {
-	c.sawCommit(now, p.Commit)
-	if sent := time.Duration(p.Token); sent >= c.link.began && now-sent > c.pace.mean {
-		c.pace.sample(now - sent)
+// tend tells the router what there is to send, and what is overdue.
+func (c *Core) tend(now time.Duration) {
+	c.route.Update(now, c.need())
+	writesLate := !c.visit.retrying && now >= c.resendAt()
+	if writesLate {
+		c.stats.Retransmits++
+	}
+	if writesLate || c.goodbye.sends > 0 && now >= c.goodbyeAt() {
+		c.route.Overdue(now)
+		c.repeat(now)
+	}
+}
+
+func (c *Core) need() route.Need {
+	a := &c.state.Attempt
+	n := route.Need{Awaiting: c.awaiting() || c.open != 0 && c.goodbye.sends > 0, Bytes: c.visit.bytes}
+	if limit := c.route.MaxFrame(); limit > 0 {
+		for i := range min(max(a.Numbered, 1), c.queue.len()) {
+			n.Largest = max(n.Largest, submitOverhead+c.queue.at(i).Size())
+		}
+		n.Bulk = c.queue.len() > bulkQueue || a.Numbered < c.queue.len() && submitOverhead+c.queue.at(a.Numbered).Size() > limit
+	}
+	return n
+}
+
+// probe appends the router's own frames, each for its own path.
+func (c *Core) probe(now time.Duration, e *Effects) {
+	add := func(i int, path route.Path, frames []byte) {
+		e.Sends[i], e.Frames = Send{path, frames[len(e.Frames):]}, frames
+		c.stats.FramesSent++
+	}
+	ping := wire.Ping{Token: uint64(now)}
+	if path, ok := c.route.Ping(now); ok {
+		add(1, path, ping.Append(e.Frames))
+	}
+	if path, ok := c.route.AskTicket(now); ok {
+		add(2, path, wire.AppendEmpty(e.Frames, wire.TypeAskTicket))
+	}
+	if path, ok := c.route.Probe(now); ok {
+		add(3, path, ping.Append(e.Frames))
+	}
+}
+
+func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
+	if !c.route.Dialling(edge) {
+		return
+	}
+	if c.stats.Connects++; !c.route.Greeted(now, edge, g.Format >= wire.Format2) {
+		return
+	}
+	c.setLease(time.Duration(g.Lease) * time.Millisecond)
+	if g.Cluster != c.state.Cluster {
+		c.changeCluster(g.Cluster)
+		c.route.DropTicket()
+	}
+	c.sawCommit(now, g.Commit)
+}
+
+func (c *Core) setLease(lease time.Duration) {
+	if lease > 0 {
+		c.lease = lease
 	}
 }
 
@@ -192,40 +160,4 @@ func (c *Core) sawCommit(now time.Duration, commit uint64) {
 	if commit > 0 {
 		c.state.Commit, c.commitAt = max(c.state.Commit, commit), now
 	}
-}
-
-func (c *Core) patience() time.Duration {
-	return min(doubled(max(minPatience, pingSteps*c.pace.base()), c.link.silences), maxPatience) +
-		time.Duration(c.visit.bytes)*slowestByte
-}
-
-func (c *Core) hangUpAt() time.Duration {
-	at, l := Never, &c.link
-	if l.waiting {
-		at = l.waitStart + c.patience()
-	}
-	if l.stalled && c.awaiting() {
-		at = min(at, l.stallStart+stallFactor*c.patience())
-	}
-	return at
-}
-
-func (c *Core) pingAt() time.Duration {
-	l := &c.link
-	if !l.waiting {
-		return l.heard + idlePing
-	}
-	return l.waitStart + c.patience()/pingSteps*time.Duration(l.pings+2)
-}
-
-func (c *Core) ping(now time.Duration, buf []byte) []byte {
-	if now < c.pingAt() {
-		return buf
-	}
-	if c.link.waiting {
-		c.link.pings++
-	}
-	c.link.expect(now)
-	c.stats.FramesSent++
-	return (&wire.Ping{Token: uint64(now)}).Append(buf)
 }

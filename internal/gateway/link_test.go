@@ -3,6 +3,16 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/gateway/route"
+)
+
+// The timers that docs/protocol.md gives.
+const (
+	minSlack    = 150 * time.Millisecond
+	minPatience = 5 * time.Second
+	dialTimeout = 10 * time.Second
+	idlePing    = 30 * time.Second
 )
 
 func (d *device) writeInTurn(n int, gap time.Duration) {
@@ -46,7 +56,7 @@ func TestTimersFollowALinkThatSlowsAndRecovers(t *testing.T) {
 
 	d.rttMin, d.rttMax = time.Millisecond, time.Millisecond
 	d.writeInTurn(60, time.Second)
-	if timeout := d.core.pace.timeout(); timeout > 2*minSlack {
+	if timeout := d.core.route.RepeatAt(0); timeout > 2*minSlack {
 		t.Errorf("the timeout is still %v", timeout)
 	}
 }
@@ -71,11 +81,11 @@ func TestSlowClusterDoesNotCostTheConnection(t *testing.T) {
 	d := w.connected("gw")
 	d.dropSubmits = true
 	d.write("1")
-	w.run(3 * minPatience)
+	w.run(29 * time.Second)
 	if d.dials != 1 {
 		t.Errorf("%d dials while the edge answered pings", d.dials)
 	}
-	w.run(2 * minPatience)
+	w.run(32 * time.Second)
 	if d.dials != 2 {
 		t.Errorf("%d dials, want a second once the edge had been of no use for long", d.dials)
 	}
@@ -83,23 +93,23 @@ func TestSlowClusterDoesNotCostTheConnection(t *testing.T) {
 
 func TestRedialsBackOffUntilTheLinkIsUp(t *testing.T) {
 	w := newWorld(t, 1, nil)
-	c, err := New(Config{Window: 1, Random: w.random.Uint64}, State{}, nil)
+	c, err := New(Config{Window: 1, Edges: 1, Random: w.random.Uint64}, State{}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	dials := 0
 	for ; w.now < time.Minute; w.now = c.Deadline() {
-		if c.Link(w.now) != Dial {
+		if action, _ := c.Link(w.now); action != route.Dial {
 			t.Fatal("no dial at the deadline")
 		}
 		dials++
-		c.Disconnected(w.now)
+		c.Disconnected(w.now, 0)
 	}
 	if dials < 12 || dials > 35 {
 		t.Errorf("%d dials in a minute", dials)
 	}
 	c.LinkUp(time.Minute)
-	if c.Link(time.Minute) != Dial {
+	if action, _ := c.Link(time.Minute); action != route.Dial {
 		t.Error("no dial when the link came up")
 	}
 }
@@ -175,7 +185,7 @@ func TestSuspensionIsNotTakenForARoundTrip(t *testing.T) {
 	d.write("1")
 	w.run(instant)
 	w.now, w.events, d.in.loss = w.now+time.Hour, nil, 0
-	if err := d.core.Receive(w.now, w.cluster.Handle(w.now, "gw", d.sent[0])); err != nil {
+	if err := d.core.Receive(w.now, 0, w.cluster.Handle(w.now, "gw", d.sent[0])); err != nil {
 		t.Fatal(err)
 	}
 	d.out.loss = 1
@@ -183,19 +193,4 @@ func TestSuspensionIsNotTakenForARoundTrip(t *testing.T) {
 	d.out.loss = 0
 	w.run(time.Second)
 	d.wantOutcomes(Acknowledged, Acknowledged)
-}
-
-func TestEdgesLostTogetherAreGivenUpQuickly(t *testing.T) {
-	w := newWorld(t, 1, nil)
-	c := w.connected("gw").core
-	var waits []time.Duration
-	for now := w.now; len(waits) < quickDials+1; now = c.Deadline() {
-		if c.Link(now) == Dial {
-			waits = append(waits, c.Deadline()-now)
-		}
-		c.Poll(now, nil)
-	}
-	if waits[0] != quickDial || waits[quickDials-1] != quickDial || waits[quickDials] != dialTimeout {
-		t.Errorf("dials after a silence were given %v", waits)
-	}
 }

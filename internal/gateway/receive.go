@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,9 +16,19 @@ const (
 	maxOwnPause = time.Second
 )
 
-// Receive takes one frame from the current connection. After an error the host
-// must hang up and call Disconnected. An edge's refusal is a *wire.Error.
-func (c *Core) Receive(now time.Duration, frame []byte) error {
+// Receive takes one frame from an edge's connection. After an error the host
+// must hang that up and call Disconnected. An edge's refusal is a *wire.Error.
+func (c *Core) Receive(now time.Duration, edge int, frame []byte) error {
+	return c.receive(now, route.Path{Edge: edge}, 0, frame)
+}
+
+// ReceiveDatagram takes the frame of a genuine reply to the datagram that was
+// sent to an edge at sentAt.
+func (c *Core) ReceiveDatagram(now time.Duration, edge int, sentAt time.Duration, frame []byte) error {
+	return c.receive(now, route.Path{Edge: edge, Datagram: true}, sentAt, frame)
+}
+
+func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration, frame []byte) error {
 	f, rest, err := wire.Split(frame, wire.MaxFrame)
 	if err != nil {
 		return err
@@ -27,27 +38,33 @@ func (c *Core) Receive(now time.Duration, frame []byte) error {
 	}
 	c.stats.FramesReceived++
 	c.stats.BytesReceived += uint64(len(f))
-	c.link.heard, c.link.waiting = now, false
+	// Otherwise it is not known that the state's cluster is speaking.
+	trusted := c.route.Uses(from)
 
 	switch f.Type() {
 	case wire.TypeAnswer:
 		a := wire.Answer{Replies: c.replies}
-		// Before the greeting it is not known which cluster is speaking.
-		if err = a.Decode(f.Body()); err == nil && c.link.phase == up {
+		if err = a.Decode(f.Body()); err == nil && trusted {
+			c.route.Heard(now, from, route.Answer, sentAt)
 			c.answered(now, &a)
 		}
 		c.replies = a.Replies
 	case wire.TypeGreeting:
 		var g wire.Greeting
-		if err = g.Decode(f.Body()); err == nil {
-			c.greeted(now, &g)
+		if err = g.Decode(f.Body()); err == nil && !from.Datagram {
+			c.greeted(now, from.Edge, &g)
 		}
 	case wire.TypePong:
 		var p wire.Pong
-		if err = p.Decode(f.Body()); err == nil && c.link.phase == up {
-			c.link.silences = min(c.link.silences, 1)
-			c.ponged(now, &p)
+		if err = p.Decode(f.Body()); err == nil && trusted {
+			c.route.Heard(now, from, route.Pong, time.Duration(p.Token))
+			c.sawCommit(now, p.Commit)
 		}
+	case wire.TypeHeld:
+		if trusted {
+			c.route.Heard(now, from, route.Held, sentAt)
+		}
+	case wire.TypeTicket: // the host's to read
 	case wire.TypeError:
 		refusal := new(wire.Error)
 		if err = refusal.Decode(f.Body()); err == nil {
@@ -60,7 +77,6 @@ func (c *Core) Receive(now time.Duration, frame []byte) error {
 }
 
 func (c *Core) answered(now time.Duration, m *wire.Answer) {
-	c.link.stalled, c.link.failures, c.link.silences = false, 0, 0
 	c.sawCommit(now, m.Commit)
 	if m.Result == wire.Closed && m.Session == c.open {
 		c.open = 0
@@ -93,14 +109,14 @@ func (c *Core) live(now time.Duration, m *wire.Answer) {
 		c.state.Commit = max(c.state.Commit, m.Session)
 		c.stats.Registrations++
 		if v.bare.sends == 1 && len(m.Replies) == 0 {
-			c.pace.sample(now - v.bare.sentAt)
+			c.route.Sample(now - v.bare.sentAt)
 		}
 		// An edge that had no room for the writes has submitted none of them.
 		if v.paused || v.bare.sends == 0 && len(m.Replies) == 0 {
 			v.retry(now)
 		}
 	}
-	v.activeAt, v.trustUntil = now, now+c.link.lease
+	v.activeAt, v.trustUntil = now, now+c.lease
 	if m.Pressure && !v.pressure {
 		v.turnStart, v.turnLast = now, a.Done+turnWrites
 	}
@@ -137,7 +153,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 		}
 	}
 	if timed != nil {
-		c.pace.sample(now - timed.sentAt)
+		c.route.Sample(now - timed.sentAt)
 	}
 	if c.finishAnswered() {
 		v.refusals = 0
@@ -148,7 +164,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	case gap && !v.retrying:
 		// The gap may answer a copy older than the last repeat, so allow that
 		// repeat one round trip.
-		v.retry(max(now, v.repeatedAt+max(c.pace.mean, minPause)))
+		v.retry(max(now, v.repeatedAt+max(c.route.Trip(), minPause)))
 	}
 }
 

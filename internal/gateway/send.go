@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -10,8 +11,6 @@ const (
 	// maxBytesInFlight stops the numbering of further writes. It bounds what a
 	// repeat costs, and what an edge holds for one gateway.
 	maxBytesInFlight = 1 << 20
-	// byteTime is added to the timeout for each byte in flight.
-	byteTime = 2 * time.Microsecond
 	// submitOverhead is the most that a Submit frame takes beside its writes.
 	submitOverhead = wire.HeaderSize + 58
 )
@@ -35,8 +34,7 @@ func (c *Core) resendAt() time.Duration {
 	if c.state.Numbered > 0 {
 		oldest = c.queue.at(0).request
 	}
-	timeout := c.pace.timeout()
-	return oldest.sentAt + timeout + timeout/2048*time.Duration(v.timerNoise) + time.Duration(v.bytes)*byteTime
+	return c.route.RepeatAt(oldest.sentAt)
 }
 
 // transmit numbers what the window allows and sends it, in one frame with
@@ -46,22 +44,18 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	if !a.active() {
 		return buf
 	}
-	if !c.awaiting() {
+	asked := a.Numbered > 0 || v.bare.sends > 0
+	if !c.awaiting() || !asked && !v.paused {
 		v.retrying, v.paused = false, false
 	}
-	asked := a.Numbered > 0 || v.bare.sends > 0
-	repeat := asked && now >= c.resendAt()
+	repeat := asked && v.retrying && now >= v.retryAt
 	if v.paused && !repeat {
 		return buf
 	}
 	from := a.Numbered
 	if repeat {
 		from = 0
-		if !v.retrying {
-			c.pace.timedOut()
-			c.stats.Retransmits++
-		}
-		v.retrying, v.paused, v.repeatedAt, v.timerNoise = false, false, now, uint8(c.cfg.Random())
+		v.retrying, v.paused, v.repeatedAt = false, false, now
 	}
 	c.number(now)
 	if from < a.Numbered {
@@ -78,10 +72,21 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 func (c *Core) number(now time.Duration) {
 	v, a := &c.visit, &c.state.Attempt
 	for a.Numbered < min(int(a.Window), c.queue.len()) && v.bytes < maxBytesInFlight && !c.turnOver(now) {
-		v.bytes += c.queue.at(a.Numbered).Size()
+		size := c.queue.at(a.Numbered).Size()
+		if limit := c.maxFrame(); c.path.Datagram && (submitOverhead+size > limit || v.bytes+size > route.MaxDatagrams*(limit-submitOverhead)) {
+			break
+		}
+		v.bytes += size
 		a.Numbered++
 		c.dirty = true
 	}
+}
+
+func (c *Core) maxFrame() int {
+	if c.path.Datagram {
+		return c.route.MaxFrame()
+	}
+	return wire.MaxClientFrame
 }
 
 // sendWrites sends the numbered writes from index from through the last
@@ -95,7 +100,7 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	for i := from; i < end; i++ {
 		e := c.queue.at(i)
 		e.sent(now)
-		if size += e.Size(); size > wire.MaxClientFrame {
+		if size += e.Size(); size > c.maxFrame() {
 			buf = c.submit(now, buf, from, i)
 			from, size = i, submitOverhead+e.Size()
 		}
@@ -117,10 +122,12 @@ func (c *Core) submit(now time.Duration, buf []byte, from, end int) []byte {
 	if end > from {
 		m.First = s.Done + 1 + uint64(from)
 	}
-	c.link.expect(now)
-	if !c.link.stalled {
-		c.link.stalled, c.link.stallStart = true, now
-	}
+	return c.sent(now, buf, m.Append(buf), end-from)
+}
+
+// sent notes the request by which frames is longer than buf, and returns frames.
+func (c *Core) sent(now time.Duration, buf, frames []byte, writes int) []byte {
+	c.route.Sent(now, len(frames)-len(buf), writes, c.visit.bytes)
 	c.stats.FramesSent++
-	return m.Append(buf)
+	return frames
 }

@@ -49,7 +49,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(ended.Append(granted.Append(nil)))
 	f.Add((&wire.Pong{Token: 1 << 63}).Append((&wire.Error{Code: wire.CodeBusy}).Append(nil)))
 	f.Fuzz(func(t *testing.T, frames []byte) {
-		c, _ := New(Config{Window: 2, Random: func() uint64 { return 1 }}, State{Commit: 5}, make([]Write, 3))
+		c, _ := New(Config{Window: 2, Edges: 1, Random: func() uint64 { return 1 }}, State{Commit: 5}, make([]Write, 3))
 		c.Link(0)
 		finished := 0
 		frames = append((&wire.Greeting{Commit: 5}).Append(nil), frames...)
@@ -58,7 +58,7 @@ func FuzzReceive(f *testing.F) {
 			if frame == nil {
 				frame, rest = frames, nil
 			}
-			_ = c.Receive(now, frame)
+			_ = c.Receive(now, 0, frame)
 			frames, finished = rest, finished+len(c.Finished(nil))
 			c.Poll(now, nil)
 		}

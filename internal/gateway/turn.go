@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -14,7 +15,7 @@ const (
 	turnTime   = 250 * time.Millisecond
 	// maxSinceAge is how old a commit number may be for writes to ride on it.
 	// If the cluster has forgotten that far back, their outcome is unknown.
-	maxSinceAge = 2 * idlePing
+	maxSinceAge = 2 * route.IdlePing
 	// waryRegistrations are made without writes after such a lapse.
 	waryRegistrations = 64
 	// idleShare divides the lease into the idle time after which a session is
@@ -38,8 +39,7 @@ type visit struct {
 	turnLast  uint64 // the last request number of the turn
 
 	repeatedAt time.Duration
-	timerNoise uint8 // this much of 1/2048 of the timeout is added to it
-	retrying   bool  // repeat at retryAt instead of at the timeout
+	retrying   bool // repeat at retryAt instead of at the timeout
 	retryAt    time.Duration
 	paused     bool // told to retry later: send nothing until retryAt
 	refusals   int  // retry-later answers in a row
@@ -101,7 +101,7 @@ func (c *Core) idleAt() time.Duration {
 	if c.state.Session == 0 || c.state.Numbered > 0 {
 		return Never
 	}
-	return c.visit.activeAt + c.link.lease/idleShare
+	return c.visit.activeAt + c.lease/idleShare
 }
 
 // keepAlive renews a held session. Any other is closed instead, which costs
@@ -122,7 +122,7 @@ func (c *Core) goodbyeAt() time.Duration {
 	case c.goodbye.sends == 0:
 		return 0
 	}
-	return c.goodbye.sentAt + c.pace.timeout()
+	return c.route.RepeatAt(c.goodbye.sentAt)
 }
 
 // sayGoodbye has the last close confirmed: the next client with this
@@ -131,11 +131,6 @@ func (c *Core) sayGoodbye(now time.Duration, buf []byte) []byte {
 	if now < c.goodbyeAt() {
 		return buf
 	}
-	if c.goodbye.sends > 0 {
-		c.pace.timedOut()
-	}
 	c.goodbye.sent(now)
-	c.link.expect(now)
-	c.stats.FramesSent++
-	return (&wire.Close{Session: c.open}).Append(buf)
+	return c.sent(now, buf, (&wire.Close{Session: c.open}).Append(buf), 0)
 }

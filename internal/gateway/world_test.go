@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -21,6 +22,21 @@ type world struct {
 	cluster *gatewaytest.Cluster
 	events  events
 	order   int
+
+	edges      []fakeEdge
+	tickets    bool          // devices ask for tickets, and use datagrams
+	commitTime time.Duration // that every answer takes
+	submits    int           // that reached the cluster
+	handshakes int
+}
+
+// A fakeEdge is how an edge misbehaves.
+type fakeEdge struct {
+	dead    bool          // it says nothing
+	mute    bool          // it greets, and says nothing more
+	refuses bool          // it hangs up after each handshake
+	delay   time.Duration // of what it sends
+	loss    float64       // of the same
 }
 
 type event struct {
@@ -44,7 +60,7 @@ func (e *events) Pop() any {
 }
 
 func newWorld(t testing.TB, seed uint64, limits func(*broker.Limits)) *world {
-	return &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: gatewaytest.New(limits)}
+	return &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: gatewaytest.New(limits), edges: make([]fakeEdge, 1)}
 }
 
 func slots(n int) func(*broker.Limits) { return func(l *broker.Limits) { l.Sessions = n } }
@@ -95,11 +111,15 @@ type device struct {
 	tamper         func(*wire.Answer)
 	onFinish       func(Finished)
 
-	conn, dials int // conn is 0 while there is none
-	deadConn    int // this connection drops everything
-	alarm       time.Duration
+	conns       map[int]int // by edge: the number of the dial
+	conn, dials int         // conn is the latest, or 0 once that has been hung up
+	carrier
+	deadConn int // this connection drops everything
+	alarm    time.Duration
 
 	saved    []byte
+	memory   route.Memory
+	ticket   Ticket
 	stored   []Write
 	unsaved  []Write
 	sent     []wire.Frame
@@ -125,12 +145,14 @@ func (w *world) connected(name string) *device {
 func (d *device) reboot() {
 	state, err := DecodeState(d.saved)
 	if err == nil {
-		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64}, state, d.stored)
+		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory}, state, d.stored)
 	}
 	if err != nil {
 		d.t.Fatal(err)
 	}
-	d.conn = 0
+	if d.conn, d.conns = 0, map[int]int{}; d.ticket.End > 0 {
+		d.core.SetTicket(d.now, d.ticket)
+	}
 	d.step()
 }
 
@@ -162,22 +184,23 @@ func (d *device) step() {
 			d.onFinish(f)
 		}
 	}
-	switch d.core.Link(d.now) {
-	case HangUp:
-		d.conn = 0
-	case Dial:
-		d.dial()
-	case Stay:
+	for action, edge := d.core.Link(d.now); action != route.Stay; action, edge = d.core.Link(d.now) {
+		if conn, exists := d.conns[edge]; exists == (action == route.Dial) {
+			d.t.Fatalf("%s: action %d at edge %d, with the connections %v", d.name, action, edge, d.conns)
+		} else if delete(d.conns, edge); !exists {
+			d.dial(edge)
+		} else if conn == d.conn {
+			d.conn = 0
+		}
 	}
 	effects := d.core.Poll(d.now, nil)
 	if effects.Save || len(d.unsaved) > 0 {
 		state := d.core.State()
 		d.stored, d.unsaved, d.saved = append(d.stored, d.unsaved...)[effects.Remove:], nil, state.Append(nil)
+		d.memory = d.core.Memory()
 	}
-	for frames := effects.Frames; len(frames) > 0; {
-		var frame wire.Frame
-		frame, frames, _ = wire.Split(frames, wire.MaxFrame)
-		d.send(frame)
+	for path, frame := range effects.Each {
+		d.sendOn(path, frame)
 	}
 	if at := d.core.Deadline(); at <= d.now {
 		d.t.Fatalf("%s: at %v the deadline is %v, so its host would spin", d.name, d.now, at)
@@ -191,70 +214,8 @@ func (d *device) step() {
 	}
 }
 
-func (d *device) dial() {
-	d.dials++
-	d.conn = d.dials
-	conn := d.conn
-	d.after(d.edgeDelay+d.between(d.rttMin, d.rttMax)*5/2, func() {
-		if conn == d.conn {
-			d.core.Opened(d.now)
-			d.step()
-			greeting := d.greeting
-			if greeting == nil {
-				greeting = d.cluster.Greeting()
-			}
-			d.answer(conn, d.in, greeting)
-		}
-	})
-}
-
-func (d *device) carry(conn int, p path, deliver func()) {
-	if conn == d.deadConn || d.random.Float64() < p.loss {
-		return
-	}
-	for again := true; again; again = d.random.Float64() < p.duplicate {
-		delay := d.between(d.rttMin, d.rttMax) / 2
-		if d.random.Float64() < p.late {
-			delay += d.between(0, 2*time.Second)
-		}
-		d.after(delay, deliver)
-	}
-}
-
-func (d *device) send(frame wire.Frame) {
-	d.sent = append(d.sent, frame)
-	if d.dropSubmits && frame.Type() == wire.TypeSubmit {
-		return
-	}
-	conn := d.conn
-	d.carry(conn, d.out, func() {
-		answer := d.cluster.Handle(d.now, d.name, frame)
-		if answer == nil {
-			return
-		}
-		if answer.Type() == wire.TypeAnswer && d.tamper != nil {
-			var a wire.Answer
-			_ = a.Decode(answer.Body())
-			d.tamper(&a)
-			answer = a.Append(nil)
-		}
-		d.answer(conn, d.in, answer)
-	})
-}
-
-func (d *device) answer(conn int, p path, frame []byte) {
-	d.carry(conn, p, func() {
-		if conn != d.conn {
-			return
-		}
-		if err := d.core.Receive(d.now, frame); err != nil {
-			d.t.Fatal(err)
-		}
-		d.step()
-	})
-}
-
 func (d *device) linkUp() {
+	d.conn, d.conns = 0, map[int]int{}
 	d.core.LinkUp(d.now)
 	d.step()
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -25,11 +26,12 @@ type device struct {
 	outbox []gateway.Write // saved, oldest first
 	added  []gateway.Write // not saved yet
 
-	proc *process
-	core *gateway.Core
-	conn *connection
-	wake time.Duration // when the next timer fires
-	old  []wire.Frame  // some frames that it has sent
+	proc   *process
+	core   *gateway.Core
+	conns  []*connection // by edge
+	memory route.Memory  // saved
+	wake   time.Duration // when the next timer fires
+	old    []wire.Frame  // some frames that it has sent
 }
 
 func (w *World) addDevice(cred *credential) *device {
@@ -41,9 +43,9 @@ func (w *World) addDevice(cred *credential) *device {
 
 func (d *device) boot() {
 	w := d.w
-	d.proc, d.conn, d.added, d.wake = w.spawn(), nil, nil, gateway.Never
+	d.proc, d.conns, d.added, d.wake = w.spawn(), make([]*connection, len(w.edges)), nil, gateway.Never
 	var err error
-	d.core, err = gateway.New(gateway.Config{Window: d.window, Random: w.rand.Uint64}, d.saved, slices.Clone(d.outbox))
+	d.core, err = gateway.New(gateway.Config{Window: d.window, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory}, d.saved, slices.Clone(d.outbox))
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}
@@ -80,16 +82,18 @@ func (d *device) write(topic string) *write {
 // powerOff cuts the power with no goodbye.
 func (d *device) powerOff() {
 	d.proc.dead = true
-	d.hangUp()
+	for edge := range d.conns {
+		d.hangUp(edge)
+	}
 	s := d.core.Stats()
 	d.w.count("client: session lost", s.SessionsLost)
 	d.w.count("client: retransmit", s.Retransmits)
 }
 
-func (d *device) hangUp() {
-	if d.conn != nil {
-		d.conn.hangUp()
-		d.conn = nil
+func (d *device) hangUp(edge int) {
+	if d.conns[edge] != nil {
+		d.conns[edge].hangUp()
+		d.conns[edge] = nil
 	}
 }
 
@@ -100,13 +104,10 @@ func (d *device) drive() {
 		for _, f := range d.core.Finished(nil) {
 			d.w.oracle.finished(f.Ref.(*write), f.Outcome) //nolint:forcetypeassert // Set by write.
 		}
-		switch d.core.Link(now) {
-		case gateway.HangUp:
-			d.hangUp()
-		case gateway.Dial:
-			d.hangUp()
-			d.dial()
-		case gateway.Stay:
+		for action, edge := d.core.Link(now); action != route.Stay; action, edge = d.core.Link(now) {
+			if d.hangUp(edge); action == route.Dial {
+				d.dial(edge)
+			}
 		}
 		d.perform(d.core.Poll(now, nil))
 	}
@@ -127,30 +128,31 @@ func (d *device) perform(effects gateway.Effects) {
 			queued.Ref.(*write).saved = true //nolint:forcetypeassert // Set by write.
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
-		d.saved = d.core.State()
+		d.saved, d.memory = d.core.State(), d.core.Memory()
 	}
-	d.w.eachFrame(effects.Frames, func(f wire.Frame) {
-		if d.conn != nil {
-			d.conn.send(f)
-		}
+	for path, f := range effects.Each {
+		d.conns[path.Edge].send(f)
 		if len(d.old) < 16 {
 			d.old = append(d.old, f)
 		} else {
 			d.old[d.w.rand.IntN(len(d.old))] = f
 		}
-	})
+	}
 }
 
-func (d *device) dial() {
+func (d *device) dial(to int) {
+	if slices.ContainsFunc(d.conns, func(c *connection) bool { return c != nil }) {
+		d.w.count("client: tried another edge", 1)
+	}
 	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority}
-	d.conn = d.w.connect(d.proc, id, func(f wire.Frame) {
-		if err := d.core.Receive(d.proc.Now(), f); err != nil {
+	d.conns[to] = d.w.connectTo(d.w.edges[to], d.proc, id, func(f wire.Frame) {
+		if err := d.core.Receive(d.proc.Now(), to, f); err != nil {
 			d.w.failf("device %d refused a frame: %v", d.id, err)
 		}
 		d.drive()
 	}, func() {
-		d.conn = nil
-		d.core.Disconnected(d.proc.Now())
+		d.conns[to] = nil
+		d.core.Disconnected(d.proc.Now(), to)
 		d.drive()
 	})
 }

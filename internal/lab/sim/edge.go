@@ -110,7 +110,10 @@ type connection struct {
 
 // connect dials any edge.
 func (w *World) connect(client *process, id edge.Identity, receive func(wire.Frame), closed func()) *connection {
-	e := pick(w.rand, w.edges...)
+	return w.connectTo(pick(w.rand, w.edges...), client, id, receive, closed)
+}
+
+func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receive func(wire.Frame), closed func()) *connection {
 	c := &connection{w: w, edge: e, server: e.proc, client: client, receive: receive, closed: closed, name: id.Name}
 	if e.proc.dead {
 		c.reset()

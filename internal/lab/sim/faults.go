@@ -285,9 +285,10 @@ func (w *World) clone() {
 
 // replayFrame delivers a frame again, long after it was sent.
 func (w *World) replayFrame() {
-	if d := pick(w.rand, w.devices...); d.conn != nil {
+	d := pick(w.rand, w.devices...)
+	if i := slices.IndexFunc(d.conns, func(c *connection) bool { return c != nil }); i >= 0 {
 		for range min(3, len(d.old)) {
-			d.conn.send(pick(w.rand, d.old...))
+			d.conns[i].send(pick(w.rand, d.old...))
 		}
 	}
 }

@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway/route"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	heldAfter     = 50 * time.Millisecond
+	fakeMaxFrame  = 1050
+	fakeTicketFor = 48 * time.Hour
+	datagramConn  = -1
+)
+
+// A carrier is what a device's link does beside delaying and losing frames.
+type carrier struct {
+	blocksUDP    bool
+	maxDatagram  int           // if set, larger ones are lost
+	byteTime     time.Duration // of what a stream uploads
+	reports      bool          // the edge reports the progress of an upload
+	uploadedAt   map[int]time.Duration
+	datagramsOut int
+}
+
+func (d *device) dial(edge int) {
+	d.dials++
+	d.conn, d.conns[edge] = d.dials, d.dials
+	if d.uploadedAt == nil {
+		d.uploadedAt = map[int]time.Duration{}
+	}
+	conn, e := d.conn, &d.edges[edge]
+	d.after(d.edgeDelay+2*e.delay+d.between(d.rttMin, d.rttMax)*5/2, func() {
+		if conn != d.conns[edge] || e.dead {
+			return
+		}
+		d.handshakes++
+		d.core.Opened(d.now, edge)
+		if e.refuses {
+			delete(d.conns, edge)
+			d.core.Disconnected(d.now, edge)
+		}
+		if d.step(); e.refuses {
+			return
+		}
+		greeting := d.greeting
+		if greeting == nil {
+			greeting = d.cluster.Greeting()
+		}
+		d.answer(edge, conn, 0, greeting)
+	})
+}
+
+func (d *device) carry(conn int, p path, delay time.Duration, deliver func()) {
+	if conn == d.deadConn || d.random.Float64() < p.loss {
+		return
+	}
+	for again := true; again; again = d.random.Float64() < p.duplicate {
+		delay := delay + d.between(d.rttMin, d.rttMax)/2
+		if d.random.Float64() < p.late {
+			delay += d.between(0, 2*time.Second)
+		}
+		d.after(delay, deliver)
+	}
+}
+
+// send sends a frame to the first edge.
+func (d *device) send(frame wire.Frame) { d.sendOn(route.Path{}, frame) }
+
+func (d *device) sendOn(to route.Path, frame wire.Frame) {
+	d.sent = append(d.sent, frame)
+	conn, sentAt := d.conns[to.Edge], d.now
+	var upload time.Duration
+	switch {
+	case to.Datagram && len(frame) > fakeMaxFrame, !to.Datagram && conn == 0:
+		d.t.Fatalf("%s sent %d bytes on %+v, with the connections %v", d.name, len(frame), to, d.conns)
+	case to.Datagram:
+		if conn, d.datagramsOut = datagramConn, d.datagramsOut+1; d.blocksUDP || d.maxDatagram > 0 && len(frame) > d.maxDatagram {
+			return
+		}
+	case d.byteTime > 0:
+		upload = d.upload(to.Edge, conn, len(frame))
+	}
+	d.carry(conn, d.out, upload, func() {
+		if e := d.edges[to.Edge]; !e.dead && !e.mute && (upload == 0 || conn == d.conns[to.Edge]) {
+			d.serve(to.Edge, conn, sentAt, frame)
+		}
+	})
+}
+
+// upload returns how long it takes until a frame has left, behind those before it.
+func (d *device) upload(edge, conn, size int) time.Duration {
+	start := max(d.now, d.uploadedAt[conn]) - d.now
+	for done := 16 << 10; d.reports && done < size; done += 16 << 10 {
+		d.after(start+time.Duration(done)*d.byteTime, func() {
+			if !d.edges[edge].dead {
+				d.answer(edge, conn, 0, new(wire.Pong).Append(nil))
+			}
+		})
+	}
+	took := start + time.Duration(size)*d.byteTime
+	d.uploadedAt[conn] = d.now + took
+	return took
+}
+
+func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
+	switch frame.Type() {
+	case wire.TypeAskTicket:
+		d.answer(edge, conn, sentAt, new(wire.Ticket).Append(nil))
+		return
+	case wire.TypePing:
+		d.answer(edge, conn, sentAt, d.cluster.Handle(d.now, d.name, frame))
+		return
+	default:
+	}
+	dropped := d.dropSubmits && frame.Type() == wire.TypeSubmit
+	if conn == datagramConn && (dropped || d.commitTime > heldAfter) {
+		d.after(heldAfter, func() { d.answer(edge, conn, sentAt, wire.AppendEmpty(nil, wire.TypeHeld)) })
+	}
+	if dropped {
+		return
+	}
+	d.submits++
+	answer := d.cluster.Handle(d.now, d.name, frame)
+	if answer == nil {
+		return
+	}
+	if d.tamper != nil {
+		var a wire.Answer
+		_ = a.Decode(answer.Body())
+		d.tamper(&a)
+		answer = a.Append(nil)
+	}
+	if d.commitTime == 0 {
+		d.answer(edge, conn, sentAt, answer)
+	} else {
+		d.after(d.commitTime, func() { d.answer(edge, conn, sentAt, answer) })
+	}
+}
+
+func (d *device) answer(edge, conn int, sentAt time.Duration, frame wire.Frame) {
+	e, core := d.edges[edge], d.core
+	if e.loss > 0 && d.random.Float64() < e.loss {
+		return
+	}
+	d.carry(conn, d.in, e.delay, func() {
+		var err error
+		switch {
+		case conn == datagramConn && core == d.core:
+			err = d.core.ReceiveDatagram(d.now, edge, sentAt, frame)
+		case conn != d.conns[edge]:
+			return
+		case frame.Type() == wire.TypeTicket:
+			d.ticket = Ticket{Cluster: d.cluster.ID, Ticket: route.Ticket{
+				Renew: d.now + fakeTicketFor/2, End: d.now + fakeTicketFor, MaxFrame: fakeMaxFrame,
+			}}
+			d.core.SetTicket(d.now, d.ticket)
+		default:
+			err = d.core.Receive(d.now, edge, frame)
+		}
+		if err != nil {
+			d.t.Fatal(err)
+		}
+		d.step()
+	})
+}

@@ -1,0 +1,280 @@
+package route
+
+import "time"
+
+const (
+	// MaxDatagrams is about how many datagrams a window may take.
+	MaxDatagrams = 4
+	// After maxMisses silent timeouts in a row, a stream is dialled as well.
+	maxMisses = 4
+	// leastHeldWait is the least wait before repeating what an edge holds.
+	leastHeldWait = 750 * time.Millisecond
+	// maxProbeWait is the longest wait between tries of datagrams that are blocked, or for a ticket.
+	maxProbeWait = 10 * time.Minute
+	// leastRenewal is how old a ticket must be before an unsealed hint can have it replaced.
+	leastRenewal = 10 * time.Second
+
+	// Every path carries a frame of safeFrame bytes in one packet. If larger ones
+	// are lost twice over while pings pass, they go by stream for narrowFor.
+	safeFrame = 360
+	narrowFor = time.Hour
+
+	// A gateway that sends bulkWrites in a second is better off with a stream,
+	// which it uses for bulkFor and keeps for keepFor.
+	bulkWrites = 256
+	bulkFor    = 2 * time.Second
+	keepFor    = 30 * time.Second
+
+	// Another edge is pinged after every scoutAnswers answers and scoutEvery, so that
+	// a fleet spreads back over edges that have returned. While the round trip is
+	// above suspectTrip the first pings come sooner: the edge may be the cause.
+	scoutAnswers = 256
+	scoutEvery   = time.Minute
+	suspectTrip  = 700 * time.Millisecond
+)
+
+// A Ticket is what the router needs to know of the host's ticket.
+type Ticket struct {
+	Renew, End time.Duration
+	MaxFrame   int // the largest frame that fits a datagram
+}
+
+type datagrams struct {
+	enabled  bool
+	ticket   Ticket
+	ticketAt time.Duration
+
+	waiting    bool          // nothing has been heard since a request was sent
+	quietSince time.Duration // the first such request
+	triedAt    time.Duration // the first to the present edge
+	heldAt     time.Duration // when an edge last said Held
+	held       bool          // that is the last thing heard
+	misses     uint8         // silent timeouts in a row
+	confirming bool          // Confirm awaits its pong
+
+	blocked bool // not known to work, so a stream is kept and preferred
+	probes  uint8
+	probeAt time.Duration
+
+	large       bool  // a frame above safeFrame has been sent in this silence
+	largeMisses uint8 // such silences in a row that ended on a stream
+	narrowUntil time.Duration
+
+	writes               int // in the second from countedAt
+	countedAt            time.Duration
+	bulkUntil, keepUntil time.Duration
+
+	answers, scouts int
+	scoutedAt       time.Duration
+	scout           int // the edge last pinged, or none
+	better          int // the edge for the next window, or none
+}
+
+// SetTicket notes that the host has a ticket.
+func (r *Router) SetTicket(now time.Duration, t Ticket) {
+	d := &r.datagrams
+	if r.now = now; r.stream.up() && !r.hasTicket() {
+		d.blocked = true
+	}
+	d.ticket, d.ticketAt, d.probes, d.probeAt = t, now, 0, now
+	// An edge whose tickets are soon due for renewal is not asked without pause.
+	r.stream.asks, r.stream.askAt = 0, now+time.Second
+}
+
+// DropTicket notes that the ticket is of no more use.
+func (r *Router) DropTicket() { r.datagrams.ticket = Ticket{} }
+
+// DoubtTicket notes a hint, which anybody could have sent, that the ticket is dead.
+func (r *Router) DoubtTicket(now time.Duration) {
+	d := &r.datagrams
+	d.ticket.Renew = min(d.ticket.Renew, max(now, d.ticketAt+leastRenewal))
+}
+
+func (r *Router) hasTicket() bool { return r.now < r.datagrams.ticket.End }
+
+// MaxFrame returns the size of the largest frame to send as a datagram.
+func (r *Router) MaxFrame() int {
+	d := &r.datagrams
+	if r.now < d.narrowUntil {
+		return min(safeFrame, d.ticket.MaxFrame)
+	}
+	return d.ticket.MaxFrame
+}
+
+func (r *Router) fits() bool {
+	return r.need.Largest <= r.MaxFrame() && r.need.Bytes <= MaxDatagrams*r.MaxFrame()
+}
+
+// streamWantedAt returns from when the gateway should have a stream.
+func (r *Router) streamWantedAt() time.Duration {
+	d := &r.datagrams
+	if !r.hasTicket() || d.blocked || d.misses >= maxMisses || r.now < d.bulkUntil {
+		return 0
+	}
+	return min(d.ticket.Renew, d.ticket.End)
+}
+
+// streamGained takes a greeting while datagrams go unanswered as a sign that they are blocked.
+func (r *Router) streamGained(now time.Duration) {
+	d := &r.datagrams
+	d.confirming = false
+	if !d.waiting || d.misses == 0 && now < d.ticket.Renew {
+		return
+	}
+	if d.large && !d.blocked {
+		if d.largeMisses++; d.largeMisses == 2 {
+			d.largeMisses, d.narrowUntil = 0, now+narrowFor
+		}
+	}
+	d.blocked, d.waiting, d.misses, d.probes, d.probeAt = true, false, 0, 0, now
+	r.dialer.silences = saturate(r.dialer.silences)
+}
+
+func (d *datagrams) preferStream(now time.Duration) {
+	d.bulkUntil, d.keepUntil = now+bulkFor, now+keepFor
+}
+
+func (d *datagrams) count(now time.Duration, writes int) {
+	if now-d.countedAt > time.Second {
+		d.countedAt, d.writes = now, 0
+	}
+	if d.writes += writes; d.writes >= bulkWrites {
+		d.preferStream(now)
+	}
+}
+
+func (d *datagrams) sent(now time.Duration, size int) {
+	if !d.waiting {
+		d.waiting, d.quietSince, d.triedAt, d.large = true, now, now, false
+	}
+	d.large = d.large || size > safeFrame
+}
+
+func (r *Router) datagramOverdue(now time.Duration) {
+	d := &r.datagrams
+	switch {
+	case d.waiting && now-d.triedAt >= r.pace.datagramBase():
+		d.misses = saturate(d.misses)
+	case now >= r.stallAt:
+		r.stalled()
+	default:
+		return
+	}
+	r.edges.failed(r.edges.home)
+	d.triedAt, d.held, d.better = now, false, none
+}
+
+// Unreachable notes that a datagram could not be sent to an edge, or bounced. It
+// reports whether to repeat at once, which is so only for the first few in a row.
+func (r *Router) Unreachable(now time.Duration, edge int) bool {
+	d := &r.datagrams
+	if r.path != (Path{Edge: edge, Datagram: true}) || edge != r.edges.home || !d.waiting || d.misses >= maxMisses {
+		return false
+	}
+	r.edges.failed(edge)
+	d.misses, d.triedAt = d.misses+1, now
+	return true
+}
+
+func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt time.Duration) {
+	d, trip := &r.datagrams, now-sentAt
+	r.edges.answered(edge)
+	switch {
+	case d.blocked, edge == r.edges.home:
+	case reply == Pong && edge == d.scout:
+		r.scouted(edge, trip)
+		return
+	case !d.waiting || sentAt < d.quietSince:
+		return // from an edge that has been left
+	}
+	// After Held, an answer's time is the cluster's and says nothing of the link.
+	if reply == Answer && sentAt >= d.heldAt || reply == Held || !r.pace.measured {
+		backoff := r.pace.backoff
+		if r.pace.sample(trip); reply == Held {
+			r.pace.backoff, d.heldAt = backoff, now
+		}
+	}
+	if reply == Answer {
+		if d.answers, r.pace.backoff = d.answers+1, 0; d.large {
+			d.largeMisses = 0
+		}
+	}
+	r.edges.home = edge
+	d.waiting, d.held, d.misses, d.blocked, d.confirming = false, reply == Held, 0, false, false
+}
+
+func (r *Router) scouted(edge int, trip time.Duration) {
+	d := &r.datagrams
+	switch d.scout = none; {
+	case 2*trip+minSlack < r.pace.mean:
+		r.edges.home, r.pace = edge, pacer{}
+		r.pace.sample(trip)
+		d.waiting = false
+	case trip <= r.pace.mean+r.pace.deviation:
+		d.better = edge
+	}
+}
+
+// Confirm asks for some frame from an edge, although there may be nothing to send.
+func (r *Router) Confirm(now time.Duration) { r.datagrams.confirming, r.datagrams.probeAt = true, now }
+
+func (r *Router) probeAt() time.Duration {
+	d := &r.datagrams
+	if r.hasTicket() && (d.blocked && r.stream.up() || d.confirming && r.path.Datagram) {
+		return d.probeAt
+	}
+	return Never
+}
+
+// Probe reports whether to send a ping as a datagram now: to see whether
+// datagrams get through, or whether another edge is as good.
+func (r *Router) Probe(now time.Duration) (Path, bool) {
+	d, e := &r.datagrams, &r.edges
+	edge := e.home
+	switch {
+	case now < r.probeAt():
+		if !r.scoutDue(now) {
+			return Path{}, false
+		}
+		edge = (e.home + 1 + int(r.random()%uint64(len(e.order)-1))) % len(e.order)
+		d.scout, d.scouts, d.scoutedAt, d.answers = edge, d.scouts+1, now, 0
+	case r.stream.up():
+		if d.probes > 1 { // only the stream's edge may lack them
+			edge = int(e.order[int(r.random()%uint64(len(e.order)))])
+		}
+		d.probes, d.probeAt = saturate(d.probes), now+min(r.pace.datagramBase()<<d.probes, maxProbeWait)
+	default:
+		if d.waiting {
+			r.Overdue(now)
+		}
+		d.sent(now, 0)
+		edge, d.probeAt = e.home, now+r.pace.timeout(true)
+	}
+	return Path{Edge: edge, Datagram: true}, true
+}
+
+func (r *Router) scoutDue(now time.Duration) bool {
+	d := &r.datagrams
+	if !r.path.Datagram || d.waiting && d.misses > 0 || len(r.edges.order) == 1 {
+		return false
+	}
+	return d.answers >= scoutAnswers && now-d.scoutedAt >= scoutEvery ||
+		r.pace.mean > suspectTrip && d.scouts < 4 && d.answers >= 1<<(2*d.scouts)
+}
+
+func (r *Router) askAt() time.Duration {
+	if s := &r.stream; s.up() && s.tickets && r.datagrams.enabled {
+		return max(s.askAt, min(r.datagrams.ticket.Renew, r.datagrams.ticket.End))
+	}
+	return Never
+}
+
+// AskTicket reports whether to ask for a ticket on the stream now.
+func (r *Router) AskTicket(now time.Duration) (Path, bool) {
+	s := &r.stream
+	if now < r.askAt() {
+		return Path{}, false
+	}
+	s.asks, s.askAt = saturate(s.asks), now+min(r.pace.base()<<s.asks, maxProbeWait)
+	return Path{Edge: s.edge}, true
+}

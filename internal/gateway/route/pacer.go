@@ -1,0 +1,90 @@
+package route
+
+import "time"
+
+const (
+	// minSlack is the least time that an answer may be late before its request
+	// is repeated. It rides out a batch, a checkpoint or a quick failover, and
+	// keeps an overloaded cluster from being sent everything twice.
+	minSlack = 150 * time.Millisecond
+	// A datagram needs less, since its edge says "held" after 50 ms.
+	minDatagramSlack = 120 * time.Millisecond
+	// unknownTimeout is the timeout before anything is known of the link.
+	unknownTimeout = time.Second
+	// maxBackedOff caps the backed-off timeout of a fast link.
+	maxBackedOff = 3 * time.Second
+	// maxBackoffSteps is more than it takes to reach that cap.
+	maxBackoffSteps = 10
+	// On a link slower than slowTrip, a datagram is repeated slowRepeats times
+	// before its timeout grows. Those repeats are still over a round trip apart.
+	slowTrip    = time.Second
+	slowRepeats = 2
+	// maxTrip is the longest round trip that is believed. A longer one more
+	// likely spans a suspension of the device.
+	maxTrip = 15 * time.Second
+	// byteTime is added to a stream's timeout for each byte in flight.
+	byteTime = 2 * time.Microsecond
+)
+
+// A pacer estimates the round trip as TCP does (RFC 6298).
+type pacer struct {
+	mean, deviation time.Duration
+	measured        bool  // by a request, and not just guessed
+	backoff         uint8 // timeouts since the last sample
+	noise           uint8 // this many 2048ths of a timeout are added to it
+}
+
+// guess starts the estimate anew, unless the trip agrees with what was measured.
+func (p *pacer) guess(trip time.Duration) {
+	p.backoff = 0
+	if trip <= maxTrip && (!p.measured || trip > p.base()) {
+		*p = pacer{mean: max(trip, 1), deviation: trip / 2}
+	}
+}
+
+func (p *pacer) sample(trip time.Duration) {
+	if trip > maxTrip {
+		return
+	}
+	if !p.measured {
+		*p = pacer{mean: max(trip, 1), deviation: trip / 2, measured: true}
+		return
+	}
+	p.deviation += ((trip - p.mean).Abs() - p.deviation) / 4
+	p.mean += (trip - p.mean) / 8
+	p.backoff = 0
+}
+
+func (p *pacer) timedOut(noise uint8) { p.backoff, p.noise = min(p.backoff+1, maxBackoffSteps), noise }
+
+// base is how long an answer on a stream may take without being late.
+func (p *pacer) base() time.Duration { return p.mean + max(4*p.deviation, p.mean/2, minSlack) }
+
+// datagramBase is the same for a datagram. Every reply to one is a sample, so a
+// repeat that comes too soon does not blind the estimate, and can be risked.
+func (p *pacer) datagramBase() time.Duration {
+	if p.mean == 0 {
+		return unknownTimeout
+	}
+	return p.mean + max(min(4*p.deviation, p.mean), p.mean/4, minDatagramSlack)
+}
+
+func (p *pacer) timeout(datagram bool) time.Duration {
+	base, q := p.base(), *p
+	if datagram {
+		if base = p.datagramBase(); p.mean > slowTrip {
+			q.backoff -= min(q.backoff, slowRepeats)
+		}
+	}
+	return q.grown(base, max(maxBackedOff, 2*base))
+}
+
+// grown adds half to a wait for each timeout. Doubling would make the rare
+// second and third loss in a row dominate the worst wait.
+func (p *pacer) grown(wait, limit time.Duration) time.Duration {
+	for range p.backoff {
+		wait += wait / 2
+	}
+	wait = min(wait, limit)
+	return wait + wait/2048*time.Duration(p.noise)
+}
