@@ -246,6 +246,9 @@ func (r *Router) Disconnected(now time.Duration, edge int) {
 	case i != none && d.dials[i].opened != Never && (s.up() || r.hasTicket() && r.fits()):
 		d.remove(i)
 		r.edges.failed(edge)
+		if !s.up() {
+			d.refusals = max(d.refusals, 2) // datagrams are trying the edges already
+		}
 		wait := refusalWaits[min(int(d.refusals), len(refusalWaits)-1)]
 		d.refusals, d.next = saturate(d.refusals), now+wait/4+r.jitter(wait*5/4)
 		return
