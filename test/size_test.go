@@ -33,3 +33,18 @@ func TestPeersInAFileChangeNoQuorum(t *testing.T) {
 	}
 	c.expectRecords("meter", "reading")
 }
+
+// An edge that lists three replicas of five would be lost whenever one of the others led.
+func TestEdgeAndOperatorWithAShortListAreRefused(t *testing.T) {
+	c := start(t, local.Options{})
+	edge, err := config.LoadEdge(c.Edges[0].Dir)
+	c.must(err, c.Edges[0].Stop())
+	edge.Replicas = edge.Replicas[:3]
+	c.must(edge.Save())
+	expectRefusal(t, c.Edges[0].Command, "node.toml", "lists 3", "its cluster has 5")
+
+	folder := c.Config
+	folder.Replicas = folder.Replicas[:3]
+	c.must(folder.Save())
+	expectRefusal(t, []string{c.Edges[0].Command[0], "status", "--dir", folder.Dir}, "cluster.toml lists 3 replicas, and the cluster has 5")
+}

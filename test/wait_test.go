@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -55,12 +56,13 @@ func TestWaitFailsForANormalReplicaThatIsNotWholeOrLags(t *testing.T) {
 	c := start(t, local.Options{Edges: 1})
 	_, backups := c.roles()
 	r := backups[0]
-	c.must(r.Kill())
-	var listener net.Listener
-	c.eventually("its port is free", func() (err error) {
-		listener, err = net.Listen("tcp", c.Config.Replicas[r.Index].Admin)
-		return err
-	})
+	// The replica runs on, so that the primary counts it, and the operator asks its double.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err)
+	folder := c.Config
+	folder.Replicas = slices.Clone(folder.Replicas)
+	folder.Replicas[r.Index].Admin = listener.Addr().String()
+	c.must(folder.Save())
 	d := &double{c: c, index: r.Index}
 	d.flaw.Store(new(func(*admin.Status) {}))
 	credential := c.issue(r.Name, pki.RoleReplica)

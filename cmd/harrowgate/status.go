@@ -51,8 +51,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the view, each node's state, the session table and the log",
 		Long: `Show the view, each node's state, the session table and the log.
 
-It works while nodes are down or frozen, and says what a stalled cluster waits
-for. It exits non-zero if there is no primary.
+It works while nodes are down or frozen. It says how many more replicas can fail
+without a stall, and what a stalled cluster waits for. It exits non-zero if there
+is no primary.
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
 stores a new entry within a second, and every edge is ready.`,
@@ -122,6 +123,9 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 		} else if r.Status.Status == admin.Normal {
 			normal++
 		}
+		if r.Degraded {
+			warnings = append(warnings, fmt.Sprintf("writes would stall if they needed %s: %s", pki.ReplicaName(r.Index), r.Describe()))
+		}
 		if r.Error == "" && r.Log.Budget < largest {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
 				pki.ReplicaName(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
@@ -130,7 +134,7 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", pki.ReplicaName(r.Index)))
 		}
 	}
-	if o.Primary != nil && normal <= len(o.Replicas)/2+1 {
+	if o.Primary != nil && (normal <= len(o.Replicas)/2+1 || o.Margin != nil && *o.Margin <= 0) {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
 	}
 	if o.Primary != nil && len(o.edgesDown()) == len(o.Edges) {
@@ -144,6 +148,9 @@ func (s clusterStatus) write(w io.Writer) {
 		fmt.Fprintf(w, "Cluster %v has NO PRIMARY (view %d): %s.\n", s.Cluster, s.View, s.Problem)
 	} else {
 		fmt.Fprintf(w, "Cluster %v: view %d, primary replica %d.\n", s.Cluster, s.View, *s.Primary)
+	}
+	if s.Margin != nil {
+		fmt.Fprintf(w, "Margin: %s.\n", s.describeMargin())
 	}
 	fmt.Fprintln(w)
 	s.writeReplicas(w)
@@ -161,6 +168,16 @@ func (s clusterStatus) write(w io.Writer) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}
+}
+
+func (s clusterStatus) describeMargin() string {
+	text := fmt.Sprintf("%d more of the replicas can fail without a stall", max(0, *s.Margin))
+	for _, r := range s.Replicas {
+		if r.Trouble != "" {
+			text += fmt.Sprintf("; replica %d does not count, since %s", r.Index, r.Describe())
+		}
+	}
+	return text
 }
 
 // mostAdvanced is the replica whose state is shown as the cluster's.
@@ -181,6 +198,8 @@ func (s clusterStatus) writeReplicas(w io.Writer) {
 		var note string // without a primary, the first line has said it all
 		if s.Primary != nil && *s.Primary == r.Index {
 			note = "primary"
+		} else if r.Degraded {
+			note = cmp.Or(r.Waiting, "degraded")
 		} else if s.Primary != nil {
 			note = r.Waiting
 		}

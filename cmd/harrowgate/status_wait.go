@@ -102,6 +102,8 @@ func (s clusterStatus) unsound(except []string) (err error) {
 			err = errors.Join(err, fmt.Errorf("the disk of %s is not whole", name))
 		case r.Stalled():
 			err = errors.Join(err, errors.New(describeStall(r)))
+		case r.Trouble != "":
+			err = errors.Join(err, fmt.Errorf("%s is not in step: %s", name, r.Describe()))
 		}
 	}
 	if down := slices.DeleteFunc(s.edgesDown(), func(name string) bool { return slices.Contains(except, name) }); len(down) > 0 {

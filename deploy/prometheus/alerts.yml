@@ -10,14 +10,12 @@ groups:
           summary: The cluster has no primary, and acknowledges nothing.
           runbook: Lost quorum
       - alert: HarrowgateNoSpareReplica
-        expr: >-
-          count(harrowgate_replica_normal == 1 unless harrowgate_replica_writing_seconds > 2)
-          <= floor(count(up{job="harrowgate-replica"}) / 2) + 1
-        for: 1m
+        expr: harrowgate_peer_in_step == 0 and on(instance) (harrowgate_margin <= 0 and harrowgate_replica_primary == 1)
+        for: 30s
         labels: {severity: page}
         annotations:
-          summary: One more replica down would stop the cluster.
-          runbook: Dead disk or machine
+          summary: "One more replica down would stall writes. Replica {{ $labels.replica }} is down or not in step."
+          runbook: Slow or stalled replica
       - alert: HarrowgateNoEdge
         expr: absent(harrowgate_edge_ready == 1) and on() harrowgate_replica_primary == 1
         for: 20s

@@ -17,6 +17,8 @@ tests:
       - &commit {series: 'harrowgate_replica_commit{instance="r0"}', values: 1000+1000x30}
       - {series: 'harrowgate_replica_commit{instance="r1"}', values: 100+1000x30}
       - {series: 'harrowgate_replica_writing_seconds{instance="r1"}', values: 0.02x30}
+      - {series: 'harrowgate_margin{instance="r0"}', values: 1x30}
+      - {series: 'harrowgate_peer_in_step{instance="r0", replica="1"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
   - name: every edge is down
@@ -28,7 +30,8 @@ tests:
         exp_samples: [{labels: '{alertname="HarrowgateNoEdge"}', value: 1}]
   - name: a backup's sync hangs
     interval: 10s
-    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready, {series: 'harrowgate_replica_writing_seconds{instance="r1"}', values: 0+10x30}]
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready, {series: 'harrowgate_replica_writing_seconds{instance="r1"}', values: 0+10x30},
+      {series: 'harrowgate_margin{instance="r0"}', values: 0x30}, {series: 'harrowgate_peer_in_step{instance="r0", replica="1"}', values: 0x30}]
     promql_expr_test:
       - expr: *pages
         eval_time: 20s

@@ -124,6 +124,9 @@ func (n *Node) tell(e *Edge) {
 		Format: r.format, View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
 	}
+	if r.serving && e.speaks >= wire.Format2 {
+		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load()) //nolint:gosec // 3 or 5.
+	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.
 	if r.primary && !r.full {

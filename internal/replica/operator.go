@@ -82,6 +82,10 @@ type Status struct {
 	Edges       int
 	QueuedBytes int
 	Work        Counts
+
+	// Margin and Standings are from [vsr.Replica.Margin].
+	Margin    int
+	Standings []vsr.Standing
 }
 
 // Status describes the node, without waiting for any lane.
@@ -91,6 +95,7 @@ func (n *Node) Status() Status {
 		Status: n.vsr.Status(), Serving: r.serving, IsPrimary: r.primary, Number: n.applied.commit, Digest: n.applied.digest,
 		DiskUsed: n.budget.used, DiskFull: n.budget.full, Room: n.budget.Room, Edges: len(n.edges.list), Work: n.counts,
 	}
+	s.Margin, s.Standings = n.vsr.Margin()
 	if n.term != nil {
 		s.QueuedBytes = n.term.queuedBytes
 	}

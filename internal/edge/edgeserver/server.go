@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
 	}
-	start(s.links.Run)
+	group.Go(func() error { return s.links.Run(ctx) })
 	start(s.tick)
 	start(s.datagrams.Run)
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, streams.Admit) })

@@ -5,13 +5,16 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -64,13 +67,14 @@ func New(h *hub.Hub, addresses []string, credential *pki.Credential, dial Dialer
 // Count returns the number of replicas.
 func (s *Links) Count() int { return len(s.addresses) }
 
-// Run keeps a link to each replica, for batches and its state, until ctx ends.
-func (s *Links) Run(ctx context.Context) {
-	var running sync.WaitGroup
+// Run keeps a link to each replica, for batches and its state, until ctx ends or
+// the edge proves to be configured for another size of cluster.
+func (s *Links) Run(ctx context.Context) error {
+	running, ctx := errgroup.WithContext(ctx)
 	for index := range s.addresses {
-		running.Go(func() { (&link{Links: s, index: index, keysDue: make(chan struct{}, 1)}).run(ctx) })
+		running.Go(func() error { return (&link{Links: s, index: index, keysDue: make(chan struct{}, 1)}).run(ctx) })
 	}
-	running.Wait()
+	return running.Wait()
 }
 
 // A link is the connection to one replica.
@@ -113,7 +117,7 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 	return s.hub.Core.CheckRevoked(id)
 }
 
-func (l *link) run(ctx context.Context) {
+func (l *link) run(ctx context.Context) error {
 	pause, complained := minRedial, false
 	for {
 		conn, err := l.Dial(ctx, l.index)
@@ -123,16 +127,16 @@ func (l *link) run(ctx context.Context) {
 				pause, complained = minRedial, false
 			}
 		}
-		if ctx.Err() != nil {
-			return
+		if errors.Is(err, uplink.ErrWrongSize) {
+			return err
 		}
-		if !complained {
+		if !complained && ctx.Err() == nil {
 			complained = true
 			l.hub.Log.Warn("no link to a replica; retrying", "replica", l.index, "error", err)
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-time.After(pause):
 			pause = min(2*pause, maxRedial)
 		}

@@ -1,6 +1,10 @@
 package uplink
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/balance"
+)
 
 // Serves reports whether a replica answers reads. A host gives up on a read
 // whose replica no longer does.
@@ -14,19 +18,19 @@ func (u *Uplink) Primary(now time.Duration) (index int, ok bool) {
 	return index, index != NoReplica && u.Serves(now, index)
 }
 
-// Backup returns a current backup for a read, or else what Primary does. Readers
-// with different turns are spread over the backups.
+// Backup returns a current backup for a read, or else what Primary does. The backups'
+// loads decide, and where they are close the reader's turn, so that readers who come
+// together are spread and each keeps its choice.
 func (u *Uplink) Backup(now time.Duration, turn uint64) (index int, ok bool) {
+	const closeLoads = 4
 	cl := &u.cluster
-	// The backups just before the primary relay no entries, so they come first.
-	count := len(cl.replicas)
-	half := max(1, count/2)
-	shift := int(turn % uint64(half)) //nolint:gosec // Below a length.
-	for i := range count {
-		index = (cl.primary + 2*count - 1 - i/half*half - (i+shift)%half) % count
-		if r := &cl.replicas[index]; r.serves(now) && !r.Primary && r.Commit >= cl.olderCommit {
-			return index, true
-		}
+	index = balance.Pick(len(cl.replicas), 0, func(i int) (balance.Load, int, bool) {
+		r := &cl.replicas[i]
+		bias := int((turn + uint64(i)) % closeLoads) //nolint:gosec // Small.
+		return balance.Load(r.Load), bias, r.serves(now) && !r.Primary && r.Commit >= cl.olderCommit
+	})
+	if index < 0 {
+		return u.Primary(now)
 	}
-	return u.Primary(now)
+	return index, true
 }

@@ -1,11 +1,15 @@
 package uplink
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+// ErrWrongSize stops an edge that could not reach every primary.
+var ErrWrongSize = errors.New("this edge's node.toml has the wrong number of replicas")
 
 // NoReplica stands for the primary while there is none.
 const NoReplica = -1

@@ -69,6 +69,9 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 		if err := m.Decode(frame.Body()); err != nil {
 			return err
 		}
+		if listed := len(u.cluster.replicas); m.Replicas != 0 && int(m.Replicas) != listed {
+			return fmt.Errorf("%w: it lists %d, and its cluster has %d", ErrWrongSize, listed, m.Replicas)
+		}
 		u.state(now, from, &m)
 	case wire.TypeRevoked:
 		var m wire.Revoked

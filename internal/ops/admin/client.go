@@ -62,6 +62,9 @@ func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
 	if err == nil && status.Index != index {
 		return Status{}, fmt.Errorf("%s is replica %d, not replica %d", c.replicas.addresses[index], status.Index, index)
 	}
+	if listed := len(c.replicas.addresses); err == nil && status.Status == Normal && status.Standings != nil && len(status.Standings) != listed {
+		return Status{}, fmt.Errorf("%s lists %d replicas, and the cluster has %d", config.ClusterFile, listed, len(status.Standings))
+	}
 	return status, err
 }
 

@@ -31,7 +31,7 @@ func ready(s Status) error {
 // Metrics lists a replica's metrics.
 func Metrics(s Status) []telemetry.Metric {
 	gauge, counter, flag := telemetry.Gauge[int64], telemetry.Counter, telemetry.Flag
-	return []telemetry.Metric{
+	return append([]telemetry.Metric{
 		flag("replica_normal", "Whether the replica is serving.", s.Status == Normal),
 		flag("replica_primary", "Whether the replica is the primary.", s.IsPrimary),
 		flag("replica_whole", "Whether its disk lacks nothing that it should hold.", s.Whole),
@@ -64,5 +64,5 @@ func Metrics(s Status) []telemetry.Metric {
 		counter("peer_messages_dropped_total", "Messages that found a peer's queue full.", s.Counters.MessagesDropped),
 		counter("repairs_total", "Stretches of log fetched from peers to fill holes.", s.Counters.Repairs),
 		counter("transfers_total", "Checkpoints fetched from peers.", s.Counters.Transfers),
-	}
+	}, marginMetrics(s)...)
 }

@@ -11,16 +11,19 @@ import (
 // An Overview is the cluster as its replicas describe it.
 type Overview struct {
 	// Primary is nil unless a majority of the replicas is normal in its view.
-	Primary  *int      `json:"primary"`
-	View     uint64    `json:"view"`
+	Primary *int   `json:"primary"`
+	View    uint64 `json:"view"`
+	// Margin is how many more replicas can fail before writes stall, by the primary's word.
+	Margin   *int      `json:"margin"`
 	Replicas []Replica `json:"replicas"`
 }
 
 // Replica is a replica's status, or why it gave none.
 type Replica struct {
 	Status
-	Lag   uint64 `json:"lag"` // commit numbers behind the most advanced replica
-	Error string `json:"error,omitempty"`
+	Lag      uint64 `json:"lag"` // commit numbers behind the most advanced replica
+	Error    string `json:"error,omitempty"`
+	Standing        // by the primary's word
 
 	err error
 }
@@ -44,7 +47,10 @@ func summarize(replicas []Replica) Overview {
 			replicas[i].Lag = commit - r.Commit
 		}
 		if r.IsPrimary && r.Status.Status == Normal && normalIn[r.View] >= o.majority() {
-			o.Primary, o.View = &i, r.View
+			o.Primary, o.View, o.Margin = &i, r.View, r.Margin
+			for peer := range min(len(r.Standings), len(replicas)) {
+				replicas[peer].Standing = r.Standings[peer]
+			}
 		}
 	}
 	return o

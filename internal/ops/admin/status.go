@@ -38,6 +38,12 @@ type Status struct {
 	// WritingMS is how long the present write to its log has taken so far.
 	WritingMS int64 `json:"writing_ms"`
 
+	// Margin is how many more replicas can fail before writes stall, and Standings says
+	// of each replica whether it counts. They are what this replica sees; the primary
+	// sees best. A replica too old to say leaves them out.
+	Margin    *int       `json:"margin,omitempty"`
+	Standings []Standing `json:"standings,omitempty"`
+
 	Sessions     int    `json:"sessions"`
 	SessionBytes int64  `json:"session_bytes"`
 	Receipts     int    `json:"receipts"` // credentials remembered
@@ -119,4 +125,9 @@ type Counters struct {
 	MessagesDropped uint64 `json:"messages_dropped"` // found a peer's queue full
 	Repairs         uint64 `json:"repairs"`          // stretches of log fetched to fill holes
 	Transfers       uint64 `json:"transfers"`        // checkpoints fetched from peers
+
+	LateEntries uint64 `json:"late_entries"` // requests for entries that were late
+	Detours     uint64 `json:"detours"`      // times that it passed over a backup that relayed slowly
+	GaveWay     uint64 `json:"gave_way"`     // times that it resigned as a slow primary
+	BulkHeldMS  uint64 `json:"bulk_held_ms"` // for which bulk traffic was told to wait for a backup
 }

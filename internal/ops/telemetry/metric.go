@@ -14,6 +14,8 @@ type Metric struct {
 	Name  string // without Prefix
 	Help  string
 	Value float64
+	// Labels tell apart the readings that share a name.
+	Labels map[string]string
 
 	kind prometheus.ValueType
 }
@@ -48,7 +50,7 @@ func newCollector(own *pki.Credential, read func() ([]Metric, error)) prometheus
 			Flag("healthy", "Whether the node described itself in time.", err == nil),
 			Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", own.Expires.Unix()))
 		for _, m := range metrics {
-			out <- prometheus.MustNewConstMetric(prometheus.NewDesc(Prefix+m.Name, m.Help, nil, nil), m.kind, m.Value)
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc(Prefix+m.Name, m.Help, nil, m.Labels), m.kind, m.Value)
 		}
 		out <- prometheus.MustNewConstMetric(info, prometheus.GaugeValue, 1)
 	})

@@ -90,7 +90,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
@@ -103,13 +103,21 @@ type State struct {
 	Primary         bool   // it takes batches for View
 	Pressure        bool   // slots are scarce
 	Full            bool   // the disk budget is nearly used up
+
+	// These are sent only by a replica that serves, to an edge that speaks format 2.
+	Replicas uint8 `format:"2"` // the cluster's size
+	Load     uint8 `format:"2"` // a balance.Load
 }
 
 // Append appends the frame.
 func (m *State) Append(b []byte) []byte {
 	out := le.AppendUint64(le.AppendUint64(Begin(b, TypeState), m.View), m.Commit)
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
-	return End(append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4), len(b))
+	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
+	if m.Replicas != 0 {
+		out = append(out, m.Replicas, m.Load)
+	}
+	return End(out, len(b))
 }
 
 // Decode reads a body.
@@ -119,6 +127,9 @@ func (m *State) Decode(body []byte) error {
 	flags := c.U8()
 	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	m.Format = Format(flags >> 4)
+	if c.Len() > 0 {
+		m.Replicas, m.Load = c.U8(), c.U8()
+	}
 	return c.Finish("state")
 }
 

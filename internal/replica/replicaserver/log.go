@@ -19,6 +19,14 @@ func (s *server) narrate(ctx context.Context) {
 			s.log.Info("state changed", "state", now.State, "view", now.View, "primary", now.Primary,
 				"commit", now.Number, "reason", now.Reason)
 		}
+		if now.SlowResignations != last.SlowResignations {
+			s.log.Warn("gave way as a slow primary", "cause", now.WasSlow)
+		}
+		for i := range min(len(now.Standings), len(last.Standings)) {
+			if degraded := now.Standings[i].Degraded; now.IsPrimary && degraded && !last.Standings[i].Degraded {
+				s.warn("a replica is degraded: it lags", "replica", i, "margin", now.Margin)
+			}
+		}
 		if now.Transfers != last.Transfers {
 			s.log.Info("installed a peer's checkpoint", "op", now.Checkpoint)
 		}

@@ -35,6 +35,8 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Refusals: table.Counts.Deferred, Evictions: table.Counts.Evicted, ViewChanges: node.Work.Views,
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			Repairs: node.Repairs, Transfers: node.Transfers,
+			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.SlowResignations,
+			BulkHeldMS: uint64(node.BulkHeld.Milliseconds()), //nolint:gosec // It only rises.
 		},
 	}
 	if stats.Full && !node.DiskFull {
@@ -42,6 +44,14 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	}
 	if !node.Room.Beyond {
 		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
+	}
+	s.Margin = &node.Margin
+	for _, own := range node.Standings {
+		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded}
+		if own.Degraded && own.CatchUp >= 0 {
+			standing.CatchUpMS = new(own.CatchUp.Milliseconds())
+		}
+		s.Standings = append(s.Standings, standing)
 	}
 	if node.Digest != 0 {
 		s.Digest = fmt.Sprintf("%016x", node.Digest)

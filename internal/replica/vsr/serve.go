@@ -24,7 +24,7 @@ func (r *Replica) load(i int) balance.Load {
 	switch {
 	case i == r.cfg.primaryOf(r.meta.View):
 		return balance.Primary
-	case r.paces[i].degraded:
+	case r.paces[i].degraded || i == r.cfg.Index && r.repair.from != 0:
 		return balance.Lagging
 	}
 	return balance.Backup(r.cfg.Replicas-1-r.turn(i), readers)

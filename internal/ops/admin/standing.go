@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/telemetry"
+)
+
+// A Standing says whether a replica could take a failed one's place at once.
+type Standing struct {
+	// LagMS is the age of the oldest committed entry that it has yet to sync and apply.
+	LagMS int64 `json:"lag_ms"`
+	// Trouble is why it could not, and empty if it is in step.
+	Trouble string `json:"trouble,omitempty"`
+	// Degraded says that it runs and has rejoined, but lags. CatchUpMS is then how long
+	// it needs at its present pace, and nil if it is not gaining.
+	Degraded  bool   `json:"degraded"`
+	CatchUpMS *int64 `json:"catch_up_ms,omitempty"`
+}
+
+// Describe says in a phrase what is wrong, or nothing.
+func (s Standing) Describe() string {
+	rounded := func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Round(time.Second / 10) }
+	switch {
+	case !s.Degraded:
+		return s.Trouble
+	case s.CatchUpMS == nil:
+		return fmt.Sprintf("it is degraded, %v behind and not catching up", rounded(s.LagMS))
+	}
+	return fmt.Sprintf("it is degraded, %v behind and in step in about %v", rounded(s.LagMS), rounded(*s.CatchUpMS))
+}
+
+func marginMetrics(s Status) (metrics []telemetry.Metric) {
+	if s.Margin != nil {
+		metrics = append(metrics, telemetry.Gauge("margin", "How many more replicas can fail before writes stall. Read it at the primary.", *s.Margin))
+	}
+	for i, standing := range s.Standings {
+		for _, m := range []telemetry.Metric{
+			telemetry.Flag("peer_in_step", "Whether a replica counts towards the margin.", standing.Trouble == ""),
+			telemetry.Gauge("peer_lag_seconds", "Age of the oldest committed entry that a replica has yet to sync and apply.", float64(standing.LagMS)/1000),
+		} {
+			m.Labels = map[string]string{"replica": strconv.Itoa(i)}
+			metrics = append(metrics, m)
+		}
+	}
+	return append(metrics,
+		telemetry.Counter("late_entries_total", "Requests for entries that were late.", s.Counters.LateEntries),
+		telemetry.Counter("detours_total", "Times that the primary passed over a backup that relayed slowly.", s.Counters.Detours),
+		telemetry.Counter("gave_way_total", "Times that the replica resigned as a slow primary.", s.Counters.GaveWay),
+		telemetry.Counter("bulk_held_milliseconds_total", "Time for which bulk traffic was told to wait for a backup.", s.Counters.BulkHeldMS))
+}
