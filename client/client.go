@@ -25,7 +25,7 @@ const (
 )
 
 // A Client publishes under one credential. It is safe for concurrent use.
-// While idle it holds one goroutine, which reads its connection.
+// It holds one goroutine for each socket that it has open, and no other.
 type Client struct {
 	outbox    Outbox
 	saved     saved // what goes into the outbox beside the writes
@@ -38,6 +38,8 @@ type Client struct {
 	conns   []*connection // one in use, and any being dialled
 	changed chan struct{} // closed when something that await may test has changed
 	alarm   alarm
+
+	datagrams datagrams
 
 	pumping bool // a goroutine is in pump, which it leaves only with nothing to do
 	spare   []gateway.Finished
@@ -84,14 +86,17 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.datagrams.transport, _ = c.edges.transport.(DatagramTransport)
 	c.core, err = gateway.New(gateway.Config{
 		Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64, Edges: len(cfg.Edges), Memory: c.saved.route,
+		Datagrams: c.datagrams.transport != nil,
 	}, c.saved.session, writes)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.restoreTicket(cfg.Credential)
 	c.kick()
 	return c, nil
 }
@@ -264,6 +269,7 @@ func (c *Client) stop(cause error) {
 		c.cause, c.closing = cause, true
 		c.core.Halt(c.now())
 		c.hangUpAll()
+		c.datagrams.tend(gateway.Never)
 		c.kick()
 	}
 }

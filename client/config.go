@@ -20,6 +20,6 @@ type Config struct {
 	// lost it gets the zero Write and [ErrOutboxDamaged]. Without Recovered
 	// nobody would hear of that loss, so New refuses such an outbox.
 	Recovered func(Write, Result, error)
-	// Transport replaces the default [TLSTransport].
+	// Transport replaces the default [UDPTransport].
 	Transport Transport
 }

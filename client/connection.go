@@ -34,6 +34,8 @@ func (n *connection) Frame(frame []byte) {
 	n.heard = true
 	if err := c.core.Receive(c.now(), n.edge, frame); err != nil {
 		c.connectionFailed(n, err)
+	} else if wire.Frame(frame).Type() == wire.TypeTicket {
+		n.takeTicket(frame)
 	} else if c.core.Connected() {
 		c.edges.succeeded()
 	}

@@ -50,7 +50,7 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 				return edges{}, fmt.Errorf("an edge is host:port: %w", err)
 			}
 		}
-		transport = &TLSTransport{Config: cred.TLSConfig()}
+		transport = &UDPTransport{TLSTransport: TLSTransport{Config: cred.TLSConfig()}}
 	}
 	return edges{transport: transport, addrs: addrs}, nil
 }

@@ -85,9 +85,12 @@ func (c *Client) step() (again bool) {
 	defer frameBuffers.Put(buf)
 	effects := c.core.Poll(now, (*buf)[:0])
 	*buf = effects.Frames
-	c.setAlarm(now, min(c.core.Deadline(), c.backlog.deadline()))
+	c.datagrams.tend(now)
+	c.setAlarm(now, min(c.core.Deadline(), c.backlog.deadline(), c.datagrams.deadline()))
 
-	var conns [len(effects.Sends)]*connection // as they are now: saving lets go of the lock
+	// These are taken as they are now: saving lets go of the lock.
+	var conns [len(effects.Sends)]*connection
+	sender := c.datagrams.Sender()
 	for i, send := range &effects.Sends {
 		if len(send.Frames) > 0 && !send.Path.Datagram {
 			conns[i] = c.connectionTo(send.Path.Edge)
@@ -98,8 +101,10 @@ func (c *Client) step() (again bool) {
 		c.save(effects.Remove)
 	}
 	for i, conn := range &conns {
-		if conn != nil {
-			conn.send(effects.Sends[i].Frames)
+		if send := &effects.Sends[i]; conn != nil {
+			conn.send(send.Frames)
+		} else if send.Path.Datagram && len(send.Frames) > 0 {
+			c.sendDatagrams(sender, send.Path.Edge, send.Frames)
 		}
 	}
 	again = saving || len(effects.Frames) > 0 || c.core.HasFinished()

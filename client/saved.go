@@ -128,6 +128,7 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 func (c *Client) save(remove int) {
 	before := c.saved.session
 	c.saved.session, c.saved.route = c.core.State(), c.core.Memory()
+	c.saved.ticket = c.datagrams.AppendSaved(c.saved.ticket[:0:0])
 	var err error
 	if c.backlog != nil {
 		err = c.saveBacklog(remove, !c.saved.session.StakesMoreThan(&before))

@@ -3,7 +3,7 @@ package client
 import "context"
 
 // A Transport carries whole frames between a client and an edge. The default
-// is a [TLSTransport]; another can wrap it to delay, drop or count frames.
+// is a [UDPTransport]; another can wrap it to delay, drop or count frames.
 type Transport interface {
 	// Dial connects to the edge at addr. ctx bounds the dial alone. The
 	// connection may call r before Dial returns.

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"crypto/rand"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// socketIdle is how long a socket is kept after its last datagram, which is as
+// long as a reply to that would be believed.
+const socketIdle = seal.Window * time.Second
+
+// datagrams is a client's means to send them. Its methods, and the client's in
+// this file, are called with the client's lock held unless they say otherwise.
+type datagrams struct {
+	gateway.Sealed
+	transport DatagramTransport // nil if the client has no such thing
+	socket    DatagramConn      // nil while it is not needed
+	usedAt    time.Duration
+}
+
+func fillRandom(b []byte) { rand.Read(b) }
+
+func (c *Client) clock() seal.Clock {
+	now := time.Now()
+	return seal.Clock{Now: now.Sub(c.born), Unix: uint32(now.Unix())}
+}
+
+// restoreTicket follows the making of the core.
+func (c *Client) restoreTicket(cred *Credential) {
+	d := &c.datagrams
+	if d.Core, d.Random = c.core, fillRandom; cred != nil {
+		d.Issued = cred.inner.Issued
+	}
+	if d.transport != nil {
+		d.Restore(c.clock(), c.saved.ticket)
+	}
+}
+
+// takeTicket takes a Ticket frame.
+func (n *connection) takeTicket(frame wire.Frame) {
+	if exporter, able := n.sender.(KeyExporter); able {
+		if keys, err := exporter.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize); err == nil {
+			n.client.datagrams.TakeTicket(n.client.clock(), n.edge, frame, (*seal.Keys)(keys))
+		}
+	}
+}
+
+// receiveDatagram is the socket's function, and so takes the lock itself.
+func (c *Client) receiveDatagram(datagram []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cause != nil {
+		return
+	}
+	if c.datagrams.Receive(c.clock(), datagram) != nil {
+		c.edges.succeeded()
+	}
+	if !c.core.HasFinished() {
+		c.broadcast() // otherwise reporting does it
+	}
+	c.pumpHere(true)
+}
+
+// sendDatagrams sends each frame in a datagram of its own, and lets go of the lock meanwhile.
+func (c *Client) sendDatagrams(sender *seal.Sender, edge int, frames []byte) {
+	d, addr := &c.datagrams, c.edges.addrs[edge]
+	buf := frameBuffers.Get().(*[]byte)
+	defer frameBuffers.Put(buf)
+	var err error
+	for len(frames) > 0 && err == nil && c.cause == nil {
+		if d.socket == nil {
+			if d.socket, err = d.transport.OpenDatagrams(addr, c.receiveDatagram); err != nil {
+				break
+			}
+		}
+		var frame wire.Frame
+		frame, frames, _ = wire.Split(frames, wire.MaxClientFrame) // the core made them
+		socket, clock := d.socket, c.clock()
+		*buf, d.usedAt = sender.Seal((*buf)[:0], clock, edge, frame), clock.Now
+		c.mu.Unlock()
+		err = socket.SendTo(addr, *buf)
+		c.mu.Lock()
+	}
+	if err != nil {
+		c.core.Unreachable(c.now(), edge)
+	}
+}
+
+// deadline returns when to call tend.
+func (d *datagrams) deadline() time.Duration {
+	if d.socket == nil {
+		return gateway.Never
+	}
+	return d.usedAt + socketIdle
+}
+
+// tend closes a socket that is idle, so that an idle client holds nothing.
+func (d *datagrams) tend(now time.Duration) {
+	if d.socket != nil && now >= d.deadline() {
+		go func(socket DatagramConn) { _ = socket.Close() }(d.socket) // nothing more is expected of it
+		d.socket = nil
+	}
+}
