@@ -119,7 +119,7 @@ func TestActionsOnGateways(t *testing.T) {
 		"2 kill backup1; length = inf",
 	), Options{Shards: 3, Replicas: 3})
 	expectAllAcknowledged(t, r)
-	if r.Groups["g"].ReturnFirstAck == nil || r.Clients.Connections < 3*24 {
+	if r.Groups["g"].ReturnFirstAck == nil || r.Clients.Connections < 24 || r.Clients.Datagrams == 0 || r.Clients.Retransmits == 0 {
 		t.Errorf("%+v", r.Clients)
 	}
 }
