@@ -53,6 +53,9 @@ func TestReplaceKeepsSettingsChangedOnTheHosts(t *testing.T) {
 		t.Errorf("the replacement has a budget of %v", got)
 	}
 	moved.command(argv("replace 2 --host 127.0.0.2"))
+	if copied, err := config.LoadEdge(filepath.Join(moved.Dir, "edge-0")); err != nil || copied.Listen != edge.Listen {
+		t.Errorf("copying edge-0 to its host would give it %+v, %v", copied.Listen, err)
+	}
 	for _, name := range argv("replica-0 replica-1 replica-2") {
 		if r := folder(moved, name); r.DiskBudget != config.GiB || config.Host(r.Peers[2]) != "127.0.0.2" || name != "replica-2" && r.Listen.Metrics != "" {
 			t.Errorf("copying %s to its host would give it %+v", name, r)

@@ -105,8 +105,8 @@ func runningSettings(s clusterStatus, but int) (running config.Running, unasked 
 		}
 	}
 	for _, e := range s.Edges {
-		if e.Status != nil && e.listen != (config.EdgeAddresses{}) {
-			running.Edges[e.Index] = e.listen
+		if e.Status != nil && e.Listen != (config.EdgeAddresses{}) {
+			running.Edges[e.Index] = e.Listen
 		} else {
 			unasked = append(unasked, pki.EdgeName(e.Index))
 		}

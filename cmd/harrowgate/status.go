@@ -41,8 +41,6 @@ type edgeStatus struct {
 	Index int `json:"index"`
 	*edgeserver.Status
 	Error string `json:"error,omitempty"`
-
-	listen config.EdgeAddresses
 }
 
 func newStatusCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/datagramdoor"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/edge/upload"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 )
 
@@ -19,6 +20,9 @@ type Status struct {
 	Name     string `json:"name"`
 	Ready    bool   `json:"ready"`
 	NotReady string `json:"not_ready,omitempty"` // why
+
+	Listen config.EdgeAddresses `json:"listen,omitzero"` // from its node.toml
+
 	edge.Stats
 	accept.Counts
 	Datagrams datagramdoor.Status `json:"datagrams"`
@@ -26,7 +30,7 @@ type Status struct {
 }
 
 func (s *server) status() Status {
-	status := Status{Name: s.config.Credential.Name, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
+	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	now := s.hub.Lock()
 	status.Stats, status.Datagrams = s.hub.Core.Stats(now), s.datagrams.Status()
 	err := s.hub.Core.Uplink.Ready(now)
