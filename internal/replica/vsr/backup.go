@@ -62,8 +62,13 @@ func (r *Replica) onPrepare(m *Prepare) {
 		b.streaming = true
 		b.resent = max(0, b.resent-int64(e.Size()/resendShare))
 		r.entryBytes += (int64(e.Size()) - r.entryBytes) / 16
+		if b.head = max(b.head, e.Op); b.far {
+			r.accept(e) // kept for later, it would take the room of what is fetched
+		} else {
+			r.receive(e)
+		}
 		// Entries take different ways, so one may only be early. A roster ends a view or a run.
-		if r.receive(e); e.Kind == KindRoster {
+		if e.Kind == KindRoster {
 			b.overdue = max(b.overdue, e.Op)
 		}
 	}

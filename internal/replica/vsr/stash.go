@@ -15,6 +15,8 @@ func opSpan(from, through Op) span { return span{uint64(from), uint64(through) +
 type stash[T any] struct {
 	runs  []run[T] // with a gap between any two
 	bytes int64
+	// overflowed says that an item was dropped for want of room, and none has been made since.
+	overflowed bool
 }
 
 // A run is consecutive items.
@@ -60,7 +62,7 @@ func (s *stash[T]) first() *item[T] {
 
 func (s *stash[T]) dropFirst() {
 	r := &s.runs[0]
-	s.bytes -= int64(r.items[0].size)
+	s.bytes, s.overflowed = s.bytes-int64(r.items[0].size), false
 	r.items[0] = item[T]{}
 	if r.items = r.items[1:]; len(r.items) == 0 {
 		s.runs = slices.Delete(s.runs, 0, 1)
@@ -84,7 +86,7 @@ func (s *stash[T]) shrink(limit int64) {
 	for s.bytes > limit && s.bytes > int64(s.first().size) {
 		r := &s.runs[len(s.runs)-1]
 		last := len(r.items) - 1
-		s.bytes -= int64(r.items[last].size)
+		s.bytes, s.overflowed = s.bytes-int64(r.items[last].size), true
 		if r.items = slices.Delete(r.items, last, last+1); last == 0 {
 			s.runs = s.runs[:len(s.runs)-1]
 		}

@@ -74,8 +74,8 @@ func (w *window[T]) pull(r *Replica, want *want) {
 		if want.due != nil {
 			gap.end = min(gap.end, want.due(gap, waited))
 		}
-		crowded := gap.from > want.from && w.bytes+int64((len(w.asked)+1)*w.pieceBytes) > want.room
-		if gap.from >= gap.end || crowded {
+		crowded := w.overflowed || w.bytes+int64((len(w.asked)+1)*w.pieceBytes) > want.room
+		if gap.from >= gap.end || crowded && gap.from > want.from {
 			return
 		}
 		to := w.source(r, want, gap.from)
