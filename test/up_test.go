@@ -137,7 +137,8 @@ func TestNodesRefuseBadSurroundingsAndHarmNobody(t *testing.T) {
 	r, neighbour, edge := backups[0], backups[1], c.Edges[1]
 
 	expectRefusal(t, r.Command, "in use")
-	expectRefusal(t, []string{r.Command[0], local.InjectedCommand, "--dir", r.Dir}, "not made for drills")
+	expectRefusal(t, []string{r.Command[0], local.InjectedPrefix + "replica", "--dir", r.Dir}, "not made for drills")
+	expectRefusal(t, []string{r.Command[0], local.InjectedPrefix + "edge", "--dir", c.Edges[0].Dir}, "not made for drills")
 	c.must(r.Stop(), edge.Stop())
 	for addr, command := range map[string][]string{r.Peer: r.Command, c.Gateways()[1]: edge.Command} {
 		busy, err := net.Listen("tcp", addr)

@@ -9,9 +9,14 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-func init() { register(newEdgeCommand) }
+func init() {
+	register(func() *cobra.Command {
+		return newEdgeCommandWith(func(config.Edge, *edgeserver.Options) error { return nil })
+	})
+}
 
-func newEdgeCommand() *cobra.Command {
+// newEdgeCommandWith lets adjust change the server's options before it starts.
+func newEdgeCommandWith(adjust func(config.Edge, *edgeserver.Options) error) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "edge --dir D",
 		Short: "Run an edge",
@@ -27,6 +32,10 @@ be stopped at any time: its clients move to another.`,
 		if err != nil {
 			return err
 		}
-		return edgeserver.Run(cmd.Context(), edge, edgeserver.Options{Logger: log.With("node", edge.Credential.Name), MaxConnections: int(*most)})
+		options := edgeserver.Options{Logger: log.With("node", edge.Credential.Name), MaxConnections: int(*most)}
+		if err := adjust(edge, &options); err != nil {
+			return err
+		}
+		return edgeserver.Run(cmd.Context(), edge, options)
 	})
 }

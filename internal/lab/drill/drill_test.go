@@ -104,7 +104,8 @@ func TestActionsOnTheCluster(t *testing.T) {
 func TestSlowedReplicasLag(t *testing.T) {
 	t.Parallel()
 	r := run(t, plan(t, 7, "0 surge g; length = 7; factor = 5",
-		"1 cap replica3; rate = 20000; length = 4", "1 slow_disk replica4; rate = 20000; length = 4", "5.5 slow edge0; factor = 0.5; length = 1"), Options{})
+		"1 cap replica3; rate = 20000; length = 4", "1 slow_disk replica4; rate = 20000; length = 4", "5.5 slow edge0; factor = 0.5; length = 1",
+		"5.5 cap edge1; rate = 50000; length = 1"), Options{})
 	expectAllAcknowledged(t, r)
 	if lag := r.Timeline[4].Lag; lag[3] < 1000 {
 		t.Errorf("lags in the fifth second: %v", lag)

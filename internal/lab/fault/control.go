@@ -1,4 +1,4 @@
-// Package fault injects network and disk faults into a real replica process,
+// Package fault injects network and disk faults into a real replica or edge process,
 // without root. The process harness sends Settings over a pair of inherited
 // pipes, so nothing listens for them, and only a cluster made for drills may run
 // a replica that reads them.
@@ -17,7 +17,7 @@ const (
 	AcksFD   = 4
 )
 
-// Settings is every fault that is in force at one replica.
+// Settings is every fault that is in force at one node.
 type Settings struct {
 	CutTo       []string // peer addresses that cannot hear this replica
 	CutFrom     []string // peer addresses that this replica cannot hear

@@ -24,8 +24,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-// InjectedCommand is the hidden subcommand that runs a replica under fault injection.
-const InjectedCommand = "drill-replica"
+// InjectedPrefix begins the hidden subcommands that run a replica or an edge under fault injection.
+const InjectedPrefix = "drill-"
 
 // Options describes a cluster. All but Binary may be left zero.
 type Options struct {
@@ -201,18 +201,17 @@ func addresses(replicas []config.ReplicaAddresses, edges []config.EdgeAddresses)
 
 func (c *Cluster) addNodes() {
 	node := func(name, subcommand, dir string) *Node {
+		if c.options.Faults {
+			subcommand = InjectedPrefix + subcommand
+		}
 		return &Node{
 			Name: name, Dir: dir, Log: filepath.Join(c.Dir, "logs", name+".log"),
 			Command: []string{c.options.Binary, subcommand, "--dir", dir},
-			cluster: c, injected: subcommand == InjectedCommand,
+			cluster: c, injected: c.options.Faults,
 		}
 	}
-	subcommand := "replica"
-	if c.options.Faults {
-		subcommand = InjectedCommand
-	}
 	for i, a := range c.Config.Replicas {
-		n := node(pki.ReplicaName(i), subcommand, c.Config.ReplicaDir(i))
+		n := node(pki.ReplicaName(i), "replica", c.Config.ReplicaDir(i))
 		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
 	}
 	for i := range c.Config.Edges {
