@@ -58,8 +58,8 @@ func TestPassingErrorsAreOutlasted(t *testing.T) {
 	}
 	results := make(chan error)
 	cases := map[string]*TLSTransport{
-		"clock":           transport("clock", "", 2*mismatchGrace),
-		"portal":          transport("portal", portal, 2*mismatchGrace),
+		"clock":           transport("clock", "", mismatchGrace*3/2),
+		"portal":          transport("portal", portal, mismatchGrace*3/2),
 		"another cluster": transport("another", foreign, mismatchGrace/4),
 	}
 	for name, transport := range cases {
@@ -74,7 +74,7 @@ func TestPassingErrorsAreOutlasted(t *testing.T) {
 	}
 
 	// A rejection that lasts fails writes, but does not stop the client.
-	c, err := New(Config{Edges: cluster.Gateways(), Transport: transport("patient", foreign, 3*mismatchGrace)})
+	c, err := New(Config{Edges: cluster.Gateways(), Transport: transport("patient", foreign, 2*mismatchGrace+time.Second)})
 	check(t, err)
 	defer c.Kill()
 	_, err = c.Publish(localtest.Context(t), "t", nil)

@@ -1,28 +1,30 @@
 """The blocking interface, safe to share between threads."""
 
+import functools
 import os
 import time
+import weakref
 from collections.abc import Sequence
 from types import TracebackType
 from typing import Self
 
-from . import wire
+from . import process, wire
 from .connection import load_credential
 from .driver import Driver
 from .outcomes import Ack, DidNotRunError, MayHaveRunError, WriteError
-from .publisher import Entry, Publisher
+from .publisher import Entry
 
 MAX_UNFINISHED = 256
-_GOODBYE_SECONDS = 2.0
+_HASTY_SECONDS = 2.0
 
 
 class Pending:
     """A write that Client.submit has accepted."""
 
-    __slots__ = ("_driver", "_entry", "_publisher")
+    __slots__ = ("_driver", "_entry")
 
-    def __init__(self, entry: Entry, publisher: Publisher, driver: Driver) -> None:
-        self._entry, self._publisher, self._driver = entry, publisher, driver
+    def __init__(self, entry: Entry, driver: Driver) -> None:
+        self._entry, self._driver = entry, driver
 
     def done(self) -> bool:
         """Tell whether result would return or raise at once."""
@@ -34,17 +36,17 @@ class Pending:
         At the timeout, a write that cannot have run is withdrawn: DidNotRunError. Any other stays
         in flight: MayHaveRunError, and calling this again may yet give its outcome.
         """
-        entry = self._entry
+        entry, publisher = self._entry, self._driver.publisher
         with self._driver.changed:
             if not self._driver.changed.wait_for(self.done, timeout):
                 cause = f"timed out: {self._driver.obstacle()}"
-                if not self._publisher.give_up(entry, cause):
-                    self._publisher.report(entry)
+                if not publisher.give_up(entry, cause):
+                    publisher.report(entry)
                     raise MayHaveRunError(cause)
                 self._driver.changed.notify_all()
             assert entry.outcome is not None
             if isinstance(entry.outcome, WriteError):
-                self._publisher.report(entry)
+                publisher.report(entry)
                 raise entry.outcome
         return entry.outcome
 
@@ -53,7 +55,8 @@ class Client:
     """Publishes under one gateway credential. Writes run at most once, in the order submitted.
 
     edges are binary listeners as "host:port", credential is a PEM file, and window is how many
-    writes may be in flight. It connects at the first write.
+    writes may be in flight. It connects at the first write. If the program ends without close, its
+    writes are finished first. In the child of a fork it starts anew, with none of the parent's writes.
     """
 
     def __init__(
@@ -63,8 +66,23 @@ class Client:
             raise ValueError('edges must be a list of at least one "host:port"')
         if not 1 <= window <= wire.MAX_WINDOW:
             raise ValueError(f"the window is {window}; it must be 1 to {wire.MAX_WINDOW}")
-        self._publisher = Publisher(window)
-        self._driver = Driver(self._publisher, edges, load_credential(credential))
+        self._start = functools.partial(Driver, window, list(edges), load_credential(credential))
+        self._closed = False
+        self._driver = self._own(self._start())
+
+    def _own(self, driver: Driver) -> Driver:
+        process.watch(driver)
+        weakref.finalize(self, driver.disown).atexit = False  # type: ignore[misc]
+        return driver
+
+    def _live_driver(self) -> Driver:
+        if self._driver.inherited:
+            with (
+                self._driver.changed
+            ):  # Of two threads that come here together, the second finds a new driver.
+                if self._driver.inherited and not self._closed:
+                    self._driver = self._own(self._start())
+        return self._driver
 
     def publish(self, topic: str, payload: bytes, timeout: float | None = 30) -> Ack:
         """Append one record to a topic and wait for it. See Pending.result for the errors."""
@@ -78,37 +96,34 @@ class Client:
             entry = Entry(wire.write(topic, payload))
         except ValueError as error:
             raise DidNotRunError(str(error)) from None
-        publisher, driver = self._publisher, self._driver
+        driver = self._live_driver()
+        publisher = driver.publisher
         with driver.changed:
             if not driver.changed.wait_for(lambda: len(publisher) < MAX_UNFINISHED, timeout):
                 raise DidNotRunError(f"timed out with a full queue: {driver.obstacle()}")
-            if driver.stopped or publisher.leaving:
+            if driver.stopped or self._closed:
                 raise DidNotRunError(driver.stopped or "the client is closing")
             publisher.waiting.append(entry)
             driver.wake()
-        return Pending(entry, publisher, driver)
+        process.finish_if_ending(driver)
+        return Pending(entry, driver)
 
     def close(self, timeout: float | None = 30) -> None:
         """Wait for the unfinished writes, and give the session's slot back.
 
         Raise WriteError if any write has failed, or is cut off now, and no result call has said so.
         """
-        publisher, driver = self._publisher, self._driver
+        driver = self._driver
         with driver.changed:
-            cause = "the client was closed"
+            self._closed = True
             try:
-                publisher.leaving = True
-                driver.wake()
-                if driver.changed.wait_for(lambda: not len(publisher), timeout):
-                    goodbye = _GOODBYE_SECONDS if timeout is None else min(timeout, _GOODBYE_SECONDS)
-                    driver.changed.wait_for(lambda: driver.stopped or not publisher.has_work(), goodbye)
-                else:
-                    cause += f": {driver.obstacle()}"
+                driver.drain(timeout)
             finally:
-                driver.stop(cause)
-            if publisher.unreported > 0:
-                count, publisher.unreported = publisher.unreported, 0
-                raise WriteError(f"{count} failed unnoticed; the last write to fail {publisher.last_error}")
+                driver.stop(driver.explain("the client was closed"))
+            failures = driver.take_failures()
+        process.forget(driver)
+        if failures:
+            raise WriteError(failures)
 
     def __enter__(self) -> Self:
         return self
@@ -116,10 +131,10 @@ class Client:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        if error is None:
+        if error is None or isinstance(error, SystemExit | GeneratorExit):  # Their notes are never shown.
             self.close()
             return
         try:
-            self.close(_GOODBYE_SECONDS)
+            self.close(_HASTY_SECONDS)
         except WriteError as also:
             error.add_note(str(also))

@@ -1,12 +1,15 @@
 """One mutual-TLS connection to an edge."""
 
+import errno
 import os
+import random
 import re
+import selectors
 import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
 from . import wire
@@ -47,25 +50,75 @@ def parse_address(edge: str) -> tuple[str, int]:
 
 
 class Connection:
-    """Blocks until it is greeted, and never after that."""
+    """Given a timeout, it blocks until it is greeted; given None, call advance. It never blocks later."""
 
-    def __init__(self, address: tuple[str, int], context: ssl.SSLContext, timeout: float) -> None:
+    socket: socket.socket
+    greeting: wire.Greeting
+
+    def __init__(self, address: tuple[str, int], context: ssl.SSLContext, timeout: float | None) -> None:
         self._incoming = bytearray()
         self.outgoing: deque[memoryview] = deque()
-        started = time.monotonic()
-        with socket.create_connection(address, timeout) as plain:
-            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.socket = context.wrap_socket(plain, server_hostname=_SERVER_NAME)
+        self.opened = False  # The handshake is over, and the greeting is due.
+        self._steps = self._dial(address, context)
+        self.awaited = next(self._steps)  # The selector event that advance waits for, or 0 once greeted.
+        if timeout is not None:
+            self._block(time.monotonic() + timeout)
+
+    def advance(self) -> bool:
+        """Go on with the dial, without waiting, and tell whether it is greeted. It may replace socket."""
+        self.awaited = next(self._steps, 0)
+        return not self.awaited
+
+    def _block(self, until: float) -> None:
         try:
-            greeting = next(self.receive())
-            if not isinstance(greeting, wire.Greeting):
-                raise wire.ProtocolError("a first frame that is not a greeting")
+            while self.awaited:
+                with selectors.DefaultSelector() as selector:
+                    selector.register(self.socket, self.awaited)
+                    if not selector.select(until - time.monotonic()):
+                        raise TimeoutError("no greeting in time")
+                self.advance()
         except BaseException:
             self.socket.close()
             raise
+
+    def _dial(self, address: tuple[str, int], context: ssl.SSLContext) -> Generator[int, None, None]:
+        yield from self._connect(address)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = secure = context.wrap_socket(
+            self.socket, server_hostname=_SERVER_NAME, do_handshake_on_connect=False
+        )
+        while not self.opened:
+            try:
+                secure.do_handshake()
+                self.opened = True
+            except ssl.SSLWantReadError:
+                yield selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                yield selectors.EVENT_WRITE
+        while (greeting := next(self.receive(), None)) is None:
+            yield selectors.EVENT_READ
+        if not isinstance(greeting, wire.Greeting):
+            raise wire.ProtocolError("a first frame that is not a greeting")
         self.greeting = greeting
-        self.round_trip = (time.monotonic() - started) / 3
-        self.socket.setblocking(False)
+
+    def _connect(self, address: tuple[str, int]) -> Generator[int, None, None]:
+        places = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+        random.shuffle(places)  # One that swallows packets then spoils only some dials.
+        failure = OSError("the name has no address")
+        for family, kind, protocol, _, place in places:
+            try:
+                self.socket = socket.socket(family, kind, protocol)
+            except OSError as error:
+                failure = error
+                continue
+            self.socket.setblocking(False)
+            if (code := self.socket.connect_ex(place)) in (0, errno.EINPROGRESS, errno.EWOULDBLOCK):
+                yield selectors.EVENT_WRITE
+                if not (code := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                    return
+            self.socket.close()
+            failure = OSError(code, os.strerror(code))
+        raise failure
 
     def receive(self) -> Iterator[wire.Frame]:
         """Yield the frames that have arrived."""

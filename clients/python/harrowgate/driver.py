@@ -1,158 +1,240 @@
-"""The thread that keeps a Publisher connected to some edge."""
+"""The thread that carries a Publisher's frames, to the edges that a Router chooses."""
 
-import itertools
-import random
+import contextlib
+import math
 import selectors
 import socket
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from . import wire
 from .connection import Connection, EdgeError, parse_address
+from .outcomes import MayHaveRunError
 from .publisher import Publisher
-from .timers import Backoff
+from .route import Router
 
-_IDLE_PING_SECONDS = 30.0
-_PINGS = 4
+_GOODBYE_SECONDS = 2.0
+# Writes fail once every edge has refused the client for so long. A change may be under way.
+_REJECTION_SECONDS = 4.0
 _UNKNOWN_VERSION = 3
 _FATAL_CODES = (1, 2, 4, 5)
+_WRONG_TIME = (9, 10)  # OpenSSL's "not yet valid" and "has expired", which a wrong clock gives.
+_FAILURES = (OSError, UnicodeError, EdgeError, wire.ProtocolError)
 
 
 class Driver:
-    """Hold `changed` to use the publisher or any method here. It is notified as writes finish."""
+    """Hold `changed` to use the publisher or any method here but disown. It is notified as writes finish."""
 
-    def __init__(self, publisher: Publisher, edges: Sequence[str], context: ssl.SSLContext) -> None:
+    def __init__(self, window: int, edges: Sequence[str], context: ssl.SSLContext) -> None:
         self.changed = threading.Condition()
+        self.publisher = publisher = Publisher(window)
         self.stopped = ""  # The cause, once nothing more will be sent.
-        self._publisher = publisher
-        self._edges = {edge: parse_address(edge) for edge in random.sample(edges, len(edges))}
+        self.inherited = False  # It is a copy that a fork made, and has no thread.
+        self._addresses = {edge: parse_address(edge) for edge in edges}
         self._context = context
+        self._router = Router(list(self._addresses), lambda: publisher.round_trip.base())
+        self._connections: dict[str, Connection] = {}
         self._last_failure = ""
-        self._rejected_by: set[str] = set()
-        self._redial = Backoff(0.05, 5)
-        self._patience = Backoff(5, 60)
-        self._woken = False
+        self._greeted = self._disowned = self._woken = False
+        self._rejected_since: dict[str, float] = {}
         self._bell, self._ear = socket.socketpair()
+        self._bell.setblocking(False)
+        self._ear.setblocking(False)
         threading.Thread(target=self._run, name="harrowgate", daemon=True).start()
 
     def obstacle(self) -> str:
         """Say what has been holding writes up."""
-        return self._last_failure or self._publisher.obstacle or "no answer from the cluster yet"
+        return self._last_failure or self.publisher.obstacle or "no answer from the cluster yet"
+
+    def explain(self, cause: str) -> str:
+        """Add the obstacle to a cause for stopping, if writes are left."""
+        return f"{cause}: {self.obstacle()}" if len(self.publisher) else cause
 
     def wake(self) -> None:
         """Have the thread look at the publisher again."""
-        if not self._woken and not self.stopped:
+        if not self._woken:
+            self._ring()  # First, so that an interrupt between these lines cannot leave the thread asleep.
             self._woken = True
-            self._bell.send(b"\0")
-            self.changed.notify_all()
+
+    def disown(self) -> None:
+        """Finish the writes and then stop. The garbage collector may call this anywhere."""
+        self._disowned = True
+        self._ring()
+
+    def drain(self, timeout: float | None) -> None:
+        """Wait for the unfinished writes, and then briefly until the session's slot is given back."""
+        publisher = self.publisher
+        publisher.leaving = True
+        self._ring()
+        if self.changed.wait_for(lambda: not len(publisher), timeout):
+            goodbye = _GOODBYE_SECONDS if timeout is None else min(timeout, _GOODBYE_SECONDS)
+            self.changed.wait_for(lambda: self.stopped or not publisher.has_work(), goodbye)
 
     def stop(self, cause: str) -> None:
         if not self.stopped:
-            self.wake()
+            self.publisher.stop(cause)
             self.stopped = cause
-            self._publisher.stop(cause)
+            self._ring()
             self.changed.notify_all()
 
+    def take_failures(self) -> str:
+        """Describe the failed writes that nobody has been told of, if there are any."""
+        publisher = self.publisher
+        count, publisher.unreported = publisher.unreported, 0
+        return f"{count} failed unnoticed; the last write to fail {publisher.last_error}" if count > 0 else ""
+
+    def forked(self) -> None:
+        """In the child of a fork, leave the writes and the connections to the parent."""
+        self.changed, self.inherited = threading.Condition(), True
+        self._close_sockets()
+        cause = "it was submitted before a fork, and only the parent process learns its outcome"
+        waiting = list(self.publisher.waiting)
+        with self.changed:
+            self.stop(cause)
+        for entry in waiting:
+            entry.outcome = MayHaveRunError(cause)
+        self.publisher.unreported, self.stopped = 0, "the client was closed"
+
+    def _ring(self) -> None:
+        with contextlib.suppress(OSError):  # It is ringing already, or the thread has ended.
+            self._bell.send(b"\0")
+
+    def _close_sockets(self) -> None:
+        for each in [self._bell, self._ear, *(c.socket for c in self._connections.values())]:
+            each.close()
+
     def _run(self) -> None:
+        cause = "the client's thread failed"
         try:
-            for edge in itertools.cycle(self._edges):
-                with self.changed:
-                    self._hush()
-                    self.changed.wait_for(lambda: self.stopped or self._publisher.has_work())
-                    if self.stopped:
-                        return
-                try:
-                    connection = Connection(self._edges[edge], self._context, self._patience.current)
-                    with connection.socket:
-                        self._serve(connection)
-                except (OSError, EdgeError, wire.ProtocolError) as error:
-                    with self.changed:
-                        self._failed(edge, error)
-                        self.changed.wait_for(lambda: self.stopped, random.uniform(0, self._redial.next()))
+            ready: set[str] = set()
+            while (until := self._step(ready)) is not None:
+                ready = self._wait(until)
+            cause = "the client was dropped"
         finally:
             with self.changed:
-                self.stop("the client's thread failed")
-                self._bell.close()
-                self._ear.close()
+                self.stop(cause)
+                self._close_sockets()
 
-    def _hush(self) -> None:
-        if self._woken:
-            self._ear.recv(1)
-            self._woken = False
+    def _wait(self, until: float) -> set[str]:
+        """Return the edges whose sockets are ready."""
+        # Unlike epoll, poll has no state in the kernel for the child of a fork to share.
+        with getattr(selectors, "PollSelector", selectors.SelectSelector)() as selector:
+            selector.register(self._ear, selectors.EVENT_READ, "")
+            for edge, c in self._connections.items():
+                writable = selectors.EVENT_WRITE if c.outgoing else 0
+                selector.register(c.socket, c.awaited or selectors.EVENT_READ | writable, edge)
+            return {key.data for key, _ in selector.select(min(until - time.monotonic(), 3600))}
 
-    def _failed(self, edge: str, error: Exception) -> None:
-        self._last_failure = f"edge {edge}: {error}"
-        self.changed.notify_all()  # Answers may have come just before the failure.
-        if isinstance(error, TimeoutError):
-            self._patience.next()  # The link may be slow and not dead.
-        if _is_rejection(error):
-            self._rejected_by.add(edge)
-        fatal = isinstance(error, EdgeError) and error.code in _FATAL_CODES
-        if fatal or len(self._rejected_by) == len(self._edges):
-            self.stop(self._last_failure)
-
-    def _serve(self, connection: Connection) -> None:
-        """Exchange frames until the client stops or the connection fails."""
-        publisher = self._publisher
-        quiet_since, pings = time.monotonic(), 0
+    def _step(self, ready: set[str]) -> float | None:
+        """Do what is due. Return when more will be, or None to end."""
+        publisher, router = self.publisher, self._router
         with self.changed:
-            self._last_failure = ""
-            self._rejected_by.clear()
-            publisher.connected(connection.greeting, connection.round_trip, quiet_since)
-        with selectors.DefaultSelector() as selector:
-            selector.register(self._ear, selectors.EVENT_READ)
-            selector.register(connection.socket, selectors.EVENT_READ)
-            while True:
-                with self.changed:
-                    if self.stopped:
-                        return
-                    self._hush()
-                    now, was_busy = time.monotonic(), publisher.awaits_answer()
-                    if self._receive(connection, now):
-                        quiet_since, pings = now, 0
-                    # Polling only with an empty backlog keeps it to one window.
-                    connection.flush()
-                    if not connection.outgoing:
-                        connection.outgoing.extend(map(memoryview, publisher.poll(now)))
-                        connection.flush()
-                    patience = min(max(self._patience.current, 6 * publisher.round_trip.base()), 60)
-                    busy = publisher.awaits_answer()
-                    poll_at = publisher.deadline()
-                    self.changed.notify_all()
+            self._woken = False
+            if "" in ready:
+                self._ear.recv(4096)
+            publisher.leaving |= self._disowned
+            if self.stopped:
+                return None
+            now = time.monotonic()
+            for edge in ready - {""}:
+                self._guarded(self._receive, edge, now)
+            router.update(awaiting=publisher.awaits_answer())
+            for edge in router.expired(now):
+                self._failed(edge, TimeoutError("no answer in time"), now)
+            if router.edge and not self.stopped:
+                self._guarded(self._send, router.edge, now)
+            self.changed.notify_all()
+            if self._disowned and not publisher.has_work():
+                return None
+            if not publisher.has_work() and not self._connections:
+                return math.inf
+            edge_to_dial = router.dial(now)
+            until = min(router.deadline(), self._poll_at())
+        if edge_to_dial:
+            self._dial(edge_to_dial)
+            return now
+        return until
 
-                if busy and not was_busy and not pings:
-                    quiet_since = now  # Silence counts from the first request after a lull.
-                interval = patience / (_PINGS + 1) if busy or pings else _IDLE_PING_SECONDS
-                if now >= quiet_since + interval:
-                    if pings == _PINGS:
-                        raise TimeoutError(f"no frame for {patience:.0f} s")
-                    connection.outgoing.append(memoryview(wire.ping(pings)))
-                    quiet_since, pings = now, pings + 1
-                    continue
-                until = (
-                    quiet_since + interval if connection.outgoing else min(quiet_since + interval, poll_at)
-                )
-                writable = selectors.EVENT_WRITE if connection.outgoing else 0
-                selector.modify(connection.socket, selectors.EVENT_READ | writable)
-                selector.select(until - time.monotonic())
+    def _dial(self, edge: str) -> None:
+        """Start a dial without the lock, since looking a name up may block."""
+        try:
+            self._connections[edge] = Connection(self._addresses[edge], self._context, None)
+        except _FAILURES as error:
+            with self.changed:
+                self._router.failed(edge, time.monotonic())
+                self._failed(edge, error, time.monotonic())
 
-    def _receive(self, connection: Connection, now: float) -> bool:
-        heard = False
-        for frame in connection.receive():
-            heard = True
-            if isinstance(frame, wire.Answer):
-                self._publisher.answered(frame, now)
-                self._redial.reset()
-                self._patience.reset()
-            elif isinstance(frame, wire.Pong):
-                self._publisher.saw(frame.commit, now)
-        return heard
+    def _guarded(self, act: Callable[[str, float], None], edge: str, now: float) -> None:
+        if connection := self._connections.get(edge):
+            try:
+                act(edge, now)
+            except _FAILURES as error:
+                self._router.failed(edge, now, after_handshake=connection.opened)
+                self._failed(edge, error, now)
+
+    def _receive(self, edge: str, now: float) -> None:
+        connection, publisher, router = self._connections[edge], self.publisher, self._router
+        if connection.awaited:
+            if not connection.advance():
+                return
+            if (trip := router.greeted(edge, now)) is not None:
+                publisher.connected(connection.greeting, trip, now)
+            self._greeted, self._last_failure = True, ""
+            for unwanted in [e for e in self._connections if not router.wants(e)]:
+                self._connections.pop(unwanted).socket.close()
+        if edge == router.edge:
+            for frame in connection.receive():
+                self._last_failure = ""
+                if isinstance(frame, wire.Answer):
+                    router.heard(now, pong=None)
+                    publisher.answered(frame, now)
+                elif isinstance(frame, wire.Pong):
+                    router.heard(now, pong=frame.token)
+                    publisher.saw(frame.commit, now)
+
+    def _send(self, edge: str, now: float) -> None:
+        connection, publisher, router = self._connections[edge], self.publisher, self._router
+        # Polling only with an empty backlog keeps it to one window.
+        connection.flush()
+        if not connection.outgoing and not publisher.deadline() <= now < self._poll_at():
+            frames = publisher.poll(now)
+            connection.outgoing.extend(map(memoryview, frames))
+            if frames and publisher.awaits_answer():
+                router.sent(sum(map(len, frames)), now)
+            router.update(awaiting=publisher.awaits_answer())
+        if token := router.ping(now):
+            connection.outgoing.append(memoryview(wire.ping(token)))
+        connection.flush()
+
+    def _poll_at(self) -> float:
+        if not (edge := self._router.edge) or self._connections[edge].outgoing:
+            return math.inf
+        if self.publisher.awaits_answer():
+            return max(self.publisher.deadline(), self._router.may_repeat_at())
+        return self.publisher.deadline()
+
+    def _failed(self, edge: str, error: Exception, now: float) -> None:
+        if connection := self._connections.pop(edge, None):
+            connection.socket.close()
+        self._last_failure = cause = f"edge {edge}: {error}"
+        if isinstance(error, EdgeError) and error.code in _FATAL_CODES:
+            self.stop(cause)
+        if not _is_rejection(error) or self._greeted:
+            self._rejected_since.pop(edge, None)
+            return
+        self._rejected_since.setdefault(edge, now)
+        since = self._rejected_since.values()
+        if len(since) == len(self._addresses) and now - min(since) >= _REJECTION_SECONDS:
+            self.publisher.stop(cause)  # Nothing was sent. The next write has the edges tried again.
+            self.changed.notify_all()
 
 
 def _is_rejection(error: Exception) -> bool:
-    """Tell whether dialling this edge again would fail in the same way."""
+    """Tell whether the peer seems to be an edge that will not have this client, or of another cluster."""
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return error.verify_code not in _WRONG_TIME
     if isinstance(error, ssl.SSLError):
         return any(word in str(error) for word in ("CERTIFICATE", "UNKNOWN_CA"))
     if isinstance(error, EdgeError):

@@ -4,6 +4,7 @@ import contextlib
 import select
 import socket
 import threading
+import time
 from typing import Self
 
 from harrowgate.connection import parse_address
@@ -14,8 +15,9 @@ class Link:
 
     def __init__(self, edge: str) -> None:
         self.lose_requests = self.lose_answers = False
-        self.connections = 0
-        self._edge = parse_address(edge)
+        self.connections = self.uploaded = 0
+        self.bytes_a_second = 0  # If set, of what the client sends.
+        self.edge = parse_address(edge)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._cut = self._closed = False
         self._thread = threading.Thread(target=self._run)
@@ -42,7 +44,7 @@ class Link:
                     self._cut = self.lose_requests = self.lose_answers = False
                 with (
                     self._listener.accept()[0] as client,
-                    socket.create_connection(self._edge) as edge,
+                    socket.create_connection(self.edge) as edge,
                     contextlib.suppress(ConnectionError),
                 ):
                     self._relay(client, edge)
@@ -50,10 +52,12 @@ class Link:
     def _relay(self, client: socket.socket, edge: socket.socket) -> None:
         while not (self._cut or self._closed):
             for source in select.select([client, edge], [], [], 0.02)[0]:
-                if not (data := source.recv(65_536)):
+                if not (data := source.recv(self.bytes_a_second // 10 or 65_536)):
                     return
                 if source is edge:
                     if not self.lose_answers:
                         client.sendall(data)
                 elif not self.lose_requests:
                     edge.sendall(data)
+                    self.uploaded += len(data)
+                    time.sleep(len(data) / self.bytes_a_second if self.bytes_a_second else 0)

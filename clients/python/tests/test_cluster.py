@@ -198,6 +198,29 @@ class HealthyTest(ClusterCase):
                 self.assertRaisesRegex(DidNotRunError, f"run: edge .*{cause}", client.publish, "never", b"")
         self.assertEqual(self.cluster.records("never"), [])
 
+    def test_a_passing_certificate_error_is_outlasted(self) -> None:
+        other = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        link = self.enterContext(Link(other.edges[0]))
+        with Client([link.address], self.cluster.credential("patient")) as client:
+            self.assertRaisesRegex(DidNotRunError, "run: edge .*verify failed", client.publish, "never", b"")
+            link.edge = parse_address(self.cluster.edges[0])
+            pending = [client.submit("patient", b"1")]
+            self.assert_stored("patient", [b"1"], pending)
+        link = self.enterContext(Link(other.edges[0]))
+        with Client([link.address], self.cluster.credential("unaware")) as client:
+            pending = [client.submit("unaware", b"1")]
+            wait_until(lambda: link.connections > 1)
+            link.edge = parse_address(self.cluster.edges[0])
+            self.assert_stored("unaware", [b"1"], pending)
+
+    def test_a_write_that_takes_long_to_upload_is_sent_once(self) -> None:
+        link = self.enterContext(Link(self.cluster.edges[0]))
+        link.bytes_a_second, payload = 3000, random.randbytes(40_000)
+        with Client([link.address], self.cluster.credential("slow")) as client:
+            self.assert_stored("slow", [payload], [client.submit("slow", payload)])
+        self.assertEqual(link.connections, 1)
+        self.assertLess(link.uploaded, 45_000)
+
     def test_a_credential_saved_with_a_bom_and_crlf(self) -> None:
         path = self.cluster.credential("notepad")
         path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().replace(b"\n", b"\r\n"))

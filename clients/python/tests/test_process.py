@@ -1,0 +1,129 @@
+"""Whole programs that end, fork or are signalled with writes unfinished."""
+
+import itertools
+import signal
+import socket
+import subprocess
+import sys
+import textwrap
+import unittest
+from pathlib import Path
+
+from .cluster import Cluster
+
+PROLOGUE = """
+import atexit, gc, multiprocessing, os, signal, sys, threading, time
+atexit.register(lambda: last_hook())
+def last_hook(): pass
+import harrowgate
+def connect(): return harrowgate.Client(sys.argv[3:], sys.argv[1])
+def submit(client, first=0, count=200):
+    return [client.submit(sys.argv[2], b"%d" % i) for i in range(first, first + count)]
+"""
+NUMBERS = itertools.count()
+
+
+class ProcessTest(unittest.TestCase):
+    cluster: Cluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(Cluster("--replicas", "3"))
+
+    def check(
+        self, code: str, status: int = 0, stored: int = 200, says: str = "", *, up: bool = True
+    ) -> None:
+        name = f"program{next(NUMBERS)}"
+        topic, edges = name + "/", self.cluster.edges
+        credential = self.cluster.credential(name, "--topics", topic)
+        with socket.socket() as unheard:
+            unheard.bind(("127.0.0.1", 0))
+            if not up:
+                edges = [f"127.0.0.1:{unheard.getsockname()[1]}"]
+            run = subprocess.run(
+                [sys.executable, "-c", PROLOGUE + textwrap.dedent(code), credential, topic, *edges],
+                cwd=Path(__file__).parents[1],
+                capture_output=True,
+                text=True,
+                timeout=120,
+            )
+        self.assertEqual(run.returncode, status, run.stderr)
+        self.assertRegex(run.stderr, says or "^$")
+        payloads = [r.payload for r in self.cluster.records(topic)]
+        self.assertTrue(payloads == [b"%d" % i for i in range(stored)], f"{len(payloads)} records")
+
+    def test_ends_without_close(self) -> None:
+        self.check("client = connect(); submit(client)")
+        self.check("client = connect(); submit(client); sys.exit(3)", 3)
+        self.check("client = connect(); submit(client); 1 / 0", 1, says="ZeroDivisionError")
+
+    def test_a_dropped_client_finishes_and_ends_its_thread(self) -> None:
+        self.check("""
+            submit(connect())
+            while threading.active_count() > 1: time.sleep(0.01)
+            os._exit(0)""")
+
+    def test_writes_from_a_thread_and_a_hook_that_outlast_the_program(self) -> None:
+        self.check("""
+            client = connect()
+            def late(): threading.main_thread().join(); submit(client, 0, 190)
+            def last_hook(): submit(client, 190, 10)
+            threading.Thread(target=late).start()""")
+
+    def test_a_write_that_fails_unnoticed_fails_the_program(self) -> None:
+        self.check(
+            "client = connect(); submit(client); client.submit('x', b'')", 120, says="1 failed .* right"
+        )
+        hasty = "harrowgate.process.EXIT_SECONDS = 0.3\n"
+        self.check(hasty + "submit(connect())", 120, 0, "200 failed .* did not run: .* refused", up=False)
+        self.check("with connect() as c: c.submit('x', b''); sys.exit(0)", 1, 0, "1 failed")
+
+    def test_signals(self) -> None:
+        for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
+            code = f"client = connect(); submit(client); os.kill(os.getpid(), {number}); time.sleep(60)"
+            self.check(code, -number, says="KeyboardInterrupt" if number == signal.SIGINT else "")
+        hasty = "harrowgate.process.SIGNAL_SECONDS = 0.3; c = connect(); submit(c); signal.raise_signal(15)"
+        self.check(hasty, -15, 0, "200 failed .* SIGTERM", up=False)
+
+    def test_the_programs_own_handler_is_left_alone(self) -> None:
+        self.check(
+            """
+            signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
+            with connect() as client: submit(client); signal.raise_signal(signal.SIGTERM)""",
+            7,
+        )
+        self.check("""
+            with connect() as client: submit(client)
+            assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL""")
+
+    def test_a_child_leaves_the_parents_writes_alone(self) -> None:
+        self.check(
+            """
+            with connect() as client:
+                for first in range(0, 200, 20):
+                    pending = submit(client, first, 20)
+                    if not (child := os.fork()):
+                        try: pending[-1].result()
+                        except harrowgate.MayHaveRunError: pass
+                        sys.exit(0)
+                    assert os.waitpid(child, 0)[1] == 0""",
+            says="^$|fork",
+        )
+
+    def test_a_child_carries_on_with_the_client(self) -> None:
+        self.check(
+            """
+            client = connect()
+            if child := os.fork(): sys.exit(os.waitpid(child, 0)[1])
+            submit(client)""",
+            says="^$|fork",
+        )
+
+    def test_a_worker_of_multiprocessing(self) -> None:
+        work = """
+            client = connect()
+            def work(): submit(client); {}
+            worker = multiprocessing.get_context("fork").Process(target=work)
+            worker.start(); worker.join(); sys.exit(worker.exitcode != 0)"""
+        self.check(work.format("pass"), says="^$|fork")
+        self.check(work.format("client.submit('x', b'')"), 1, says="1 failed")
