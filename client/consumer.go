@@ -1,31 +1,40 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
+	"log/slog"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"sync"
-	"sync/atomic"
+	"time"
 
+	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// prefetch is how many batches may wait for Next.
-const prefetch = 2
+// The defaults of [ConsumerConfig.KeepAlive], and its limits.
+const (
+	DefaultKeepAlive        = 2 * time.Second
+	DefaultGatewayKeepAlive = 3 * time.Minute
+	MinKeepAlive            = 100 * time.Millisecond
+	MaxKeepAlive            = 25 * time.Minute
+)
 
 // Errors that end a [Consumer], for errors.Is. So do [ErrRejected] and [ErrClosed].
 var (
-	ErrTruncated    = errors.New("records that were not yet read have been dropped")
-	ErrOtherCluster = errors.New("the position belongs to another cluster")
+	ErrTruncated    = consumer.ErrTruncated
+	ErrOtherCluster = consumer.ErrOtherCluster
 )
 
 // ConsumerConfig describes a [Consumer]. Edges and Credential are required.
 type ConsumerConfig struct {
-	Edges      []string
+	Edges []string
+	// Credential is a consumer's, or that of a gateway with the right to follow Prefix.
 	Credential *Credential
 	// Prefix selects the topics that begin with it.
 	Prefix string
@@ -37,8 +46,19 @@ type ConsumerConfig struct {
 	After uint64
 	// Cluster, if set, is the [Batch.Cluster] that came with After.
 	Cluster string
+	// Since, if set, passes over the records whose time is earlier.
+	Since time.Time
 	// Replica, if set, is the index of the only replica to read from.
 	Replica *int
+	// KeepAlive is the longest that an idle connection stays silent. It sets what
+	// an idle consumer costs in data, and how soon it notices a link that has died
+	// without a word. Records come at once, whatever it is. The default is
+	// [DefaultKeepAlive], or [DefaultGatewayKeepAlive] with a gateway's credential.
+	KeepAlive time.Duration
+	// OnTrouble is told why, when no edge has served the consumer for five seconds,
+	// and then once a minute. It gets nil when that is over. The consumer goes
+	// on trying meanwhile. The default writes to [slog.Default].
+	OnTrouble func(error)
 	// Transport replaces the default [TLSTransport].
 	Transport Transport
 }
@@ -52,6 +72,11 @@ type Record struct {
 	Session    uint64
 	Request    uint64
 	Payload    []byte
+	// Time is when the cluster logged it, to the millisecond. It never falls from
+	// one record to the next. It is zero for a record from before cluster format 2.
+	Time time.Time
+	// Tag is the [Write.Tag].
+	Tag uint64
 }
 
 // A Batch is a run of records in commit order. Its slices, payloads included,
@@ -63,29 +88,32 @@ type Batch struct {
 	Through uint64
 	// Cluster identifies the cluster in which Through has its meaning.
 	Cluster string
-	// CaughtUp reports that the replica had applied nothing beyond Through.
+	// CaughtUp reports that Through is the end of the log, as a quorum has just
+	// confirmed. Every write acknowledged before the first Next is at or below it.
 	CaughtUp bool
+	// Hint is advice for a person, if the prefix has matched nothing and looks mistaken.
+	Hint string
 }
 
 // A Consumer follows a topic prefix in commit order. It reads ahead, and
 // reconnects by itself. Calls of Next must not overlap; the other methods may
 // be called at any time.
 type Consumer struct {
-	cfg     ConsumerConfig
-	ctx     context.Context // ends at Close
-	cancel  context.CancelCauseFunc
-	fetcher sync.WaitGroup
-	start   sync.Once
-	fetched chan fetched // closed when fetching has ended, with err
-	err     error
-	reads   exchange
+	cfg  ConsumerConfig
+	born time.Time
 
-	opened      atomic.Bool // the named position has been made or found
-	positionsMu sync.Mutex
-	positions   exchange // on a connection of its own, so that a long poll delays no Commit
+	mu      sync.Mutex
+	core    *consumer.Core
+	changed chan struct{} // closed when the core may have a batch or a finished operation; nil if nobody waits
+	frames  []*[]byte     // behind the core's batches
+	closed  bool
+	consumerLink
 
+	// Next's own.
 	frame   *[]byte // behind the last batch
 	records []Record
+	hint    string // until it has been given, or a record has come
+	broken  error
 }
 
 // NewConsumer returns a consumer. It connects at the first call of Next.
@@ -97,64 +125,118 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		return nil, fmt.Errorf("a position's name has at most %d bytes, not %d", wire.MaxName, len(cfg.Name))
 	case cfg.Replica != nil && (*cfg.Replica < 0 || *cfg.Replica >= math.MaxUint8):
 		return nil, fmt.Errorf("there is no replica %d", *cfg.Replica)
+	case cfg.KeepAlive != 0 && (cfg.KeepAlive < MinKeepAlive || cfg.KeepAlive > MaxKeepAlive):
+		return nil, fmt.Errorf("a keep-alive is from %v to %v, not %v", MinKeepAlive, MaxKeepAlive, cfg.KeepAlive)
 	}
-	edges, err := newEdges(cfg.Edges, cfg.Credential, pki.RoleConsumer, cfg.Transport)
+	role, keepAlive := pki.RoleConsumer, DefaultKeepAlive
+	if cred := cfg.Credential; cred != nil && len(cred.inner.Follow) > 0 {
+		role, keepAlive = pki.RoleGateway, DefaultGatewayKeepAlive
+	}
+	edges, err := newEdges(cfg.Edges, cfg.Credential, role, cfg.Transport)
 	if err != nil {
 		return nil, err
 	}
-	c := &Consumer{cfg: cfg, fetched: make(chan fetched, prefetch)}
-	c.reads.edges, c.positions.edges = edges, edges
+	config := consumer.Config{
+		Prefix: cfg.Prefix, Name: cfg.Name, After: cfg.After, Since: wire.Since(cfg.Since),
+		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), Rejected: ErrRejected, Random: rand.Uint64,
+	}
+	if cfg.Replica != nil {
+		config.Replica = uint8(*cfg.Replica + 1)
+	}
 	if cfg.Cluster != "" {
 		id, err := hex.DecodeString(cfg.Cluster)
 		if err != nil || len(id) != 16 {
 			return nil, fmt.Errorf("cluster %q is not 32 hex digits", cfg.Cluster)
 		}
-		c.reads.cluster, c.positions.cluster = (*[16]byte)(id), (*[16]byte)(id)
+		config.Cluster = (*[16]byte)(id)
 	}
-	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	if cfg.OnTrouble == nil {
+		cfg.OnTrouble = func(err error) {
+			if err != nil {
+				slog.Warn("harrowgate: the consumer is not being served, and goes on trying", "prefix", cfg.Prefix, "error", err)
+			}
+		}
+	}
+	c := &Consumer{cfg: cfg, born: time.Now(), core: consumer.New(config), hint: wire.WildcardHint(cfg.Prefix)}
+	c.edges = edges
 	return c, nil
 }
 
 // Next returns the next batch. A batch may be empty: the first one that catches
-// up is returned promptly, and later ones at least every few seconds. If ctx
+// up is returned promptly, and later ones at least once in each KeepAlive. If ctx
 // ends, nothing is skipped and Next can be called again. Other errors are final.
 func (c *Consumer) Next(ctx context.Context) (Batch, error) {
-	c.start.Do(func() {
-		c.fetcher.Go(func() {
-			defer close(c.fetched)
-			defer c.reads.hangUp()
-			c.err = c.fetch()
-		})
-	})
 	if c.frame != nil {
-		frameCopies.Put(c.frame)
+		recycle(c.frame)
 		c.frame = nil
 	}
-	select {
-	case <-ctx.Done():
-		return Batch{}, c.reads.explain(ctx.Err())
-	case <-c.ctx.Done():
-		return Batch{}, context.Cause(c.ctx)
-	case f, ok := <-c.fetched:
-		if c.ctx.Err() != nil {
-			return Batch{}, context.Cause(c.ctx)
+	if c.broken != nil {
+		return Batch{}, c.broken
+	}
+	var taken consumer.Batch
+	var cluster [16]byte
+	err := c.await(ctx, c.core.Start, func() (ok bool, err error) {
+		if taken, ok, err = c.core.Take(c.now()); ok {
+			c.frame, c.frames[0], c.frames, cluster = c.frames[0], nil, c.frames[1:], c.core.Cluster()
+			c.drive()
 		}
-		if !ok {
-			return Batch{}, c.err
+		return ok, err
+	})
+	if err != nil {
+		return Batch{}, err
+	}
+	if c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery); c.broken != nil {
+		return Batch{}, c.broken
+	}
+	batch := Batch{Records: c.records, Through: taken.Through, Cluster: hex.EncodeToString(cluster[:]), CaughtUp: taken.CaughtUp}
+	if len(batch.Records) > 0 {
+		c.hint = ""
+	} else if batch.CaughtUp {
+		batch.Hint, c.hint = c.hint, ""
+	}
+	return batch, nil
+}
+
+// await calls begin, and then done after each change until it returns true or an
+// error. Both run with the consumer locked.
+func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, error)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if begin(); !c.closed {
+		c.drive()
+	}
+	for {
+		switch {
+		case c.closed:
+			return ErrClosed
+		case ctx.Err() != nil:
+			return explain(ctx.Err(), c.edges.trouble)
 		}
-		c.frame = f.frame
-		var err error
-		if c.records, err = decodeRecords(c.records[:0], &f.head); err != nil {
-			c.cancel(err)
-			return Batch{}, err
+		if ok, err := done(); ok || err != nil {
+			return err
 		}
-		f.batch.Records = c.records
-		return f.batch, nil
+		if c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed := c.changed
+		c.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		c.mu.Lock()
+	}
+}
+
+func (c *Consumer) broadcast() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
 	}
 }
 
 // decodeRecords allocates once: all topics and names share one string.
-func decodeRecords(records []Record, m *wire.Records) ([]Record, error) {
+func decodeRecords(records []Record, m *wire.Delivery) ([]Record, error) {
 	var names strings.Builder
 	names.Grow(min(int(m.Count)*32, len(m.Data)))
 	intern := func(b []byte) string {
@@ -162,14 +244,19 @@ func decodeRecords(records []Record, m *wire.Records) ([]Record, error) {
 		return names.String()[names.Len()-len(b):]
 	}
 	var r wire.Record
+	var stamp int64
+	var at time.Time
 	for data := m.Data; len(data) > 0; {
 		var err error
-		if data, err = r.Next(data); err != nil {
+		if data, err = r.NextStamped(data); err != nil {
 			return nil, err
 		}
+		if r.Time != stamp {
+			stamp, at = r.Time, time.Unix(0, r.Time)
+		}
 		records = append(records, Record{
-			Commit: r.Commit, Topic: intern(r.Topic), Offset: r.Offset,
-			Credential: intern(r.Credential), Session: r.Session, Request: r.Request, Payload: r.Payload,
+			Commit: r.Commit, Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
+			Session: r.Session, Request: r.Request, Payload: r.Payload, Time: at, Tag: r.Tag,
 		})
 	}
 	if len(records) != int(m.Count) {
@@ -180,11 +267,14 @@ func decodeRecords(records []Record, m *wire.Records) ([]Record, error) {
 
 // Close disconnects. It leaves a named position where it was last committed.
 func (c *Consumer) Close() error {
-	c.cancel(ErrClosed)
-	c.start.Do(func() {})
-	c.fetcher.Wait()
-	c.positionsMu.Lock()
-	defer c.positionsMu.Unlock()
-	c.positions.hangUp()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.hangUp()
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.broadcast()
 	return nil
 }
+

@@ -95,7 +95,7 @@ func TestCatchingUpSkipsAndRepeatsNothingThoughAnAnswerIsLost(t *testing.T) {
 				}
 			}
 		})
-		if next != records || len(f.conns) != 3 || open != 1 {
+		if next != records || f.followed < 20 || len(f.conns) != 2 || open != 1 {
 			t.Errorf("%d records over %d connections, of which %d are still open", next, len(f.conns), open)
 		}
 	})
@@ -155,9 +155,9 @@ func TestConsumerErrors(t *testing.T) {
 }
 
 func FuzzDecodeRecords(f *testing.F) {
-	f.Add((&wire.Record{Topic: []byte("t"), Payload: []byte("p")}).Append(nil), uint32(1))
+	f.Add((&wire.Record{Topic: []byte("t"), Payload: []byte("p")}).AppendStamped(nil), uint32(1))
 	f.Fuzz(func(t *testing.T, data []byte, count uint32) {
-		if records, err := decodeRecords(nil, &wire.Records{Count: count, Data: data}); err == nil && len(records) != int(count) {
+		if records, err := decodeRecords(nil, &wire.Delivery{Count: count, Data: data}); err == nil && len(records) != int(count) {
 			t.Errorf("%d records, and %d announced", len(records), count)
 		}
 	})
@@ -171,6 +171,50 @@ func TestConsumerThatNoEdgeUnderstandsFails(t *testing.T) {
 		defer cancel()
 		if _, err := f.consumer(ConsumerConfig{}).Next(ctx); !errors.Is(err, ErrRejected) || !strings.Contains(err.Error(), "frame type 12") {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAConsumerThatReachesNoEdgeSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		f.set(faults{down: map[string]bool{"edge": true}})
+		reports := make(chan error, 10)
+		c := f.consumer(ConsumerConfig{OnTrouble: func(err error) { reports <- err }})
+		time.AfterFunc(30*time.Second, func() { f.set(faults{}) })
+		catchUp(t, c)
+		if err := <-reports; err == nil || !strings.Contains(err.Error(), "edge edge: connection refused") {
+			t.Errorf("the first report is %v", err)
+		}
+		if err := <-reports; err != nil {
+			t.Errorf("after the edge's return: %v", err)
+		}
+	})
+}
+
+func TestCaughtUpDoesNotOutliveAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		publisher, c := f.client(Config{}), f.consumer(ConsumerConfig{})
+		catchUp(t, c)
+		time.Sleep(time.Minute) // in which it reads ahead, and finds nothing
+		_, err := publisher.Publish(t.Context(), "t", []byte("late"))
+		check(t, err)
+		if got, _ := catchUp(t, c); !slices.Equal(got, []string{"late"}) {
+			t.Errorf("it has caught up with %q", got)
+		}
+	})
+}
+
+func TestAWildcardThatMatchesNothingGetsAHint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		_, err := f.client(Config{}).Publish(t.Context(), "odd/#1", nil)
+		check(t, err)
+		for prefix, want := range map[string]string{"a/+/b": `try "a/"`, "#": `try ""`, "a/b*": `try "a/b"`, "a/+44": "", "odd/#": ""} {
+			if _, last := catchUp(t, f.consumer(ConsumerConfig{Prefix: prefix})); !strings.HasSuffix(last.Hint, want) || want == "" && last.Hint != "" {
+				t.Errorf("the hint for %q is %q", prefix, last.Hint)
+			}
 		}
 	})
 }

@@ -116,6 +116,9 @@ type fakeConn struct {
 	receiver Receiver
 	closed   chan struct{}
 	once     sync.Once
+
+	fetch   wire.Fetch // that the next answer is to; its ID is 0 if none is owed
+	allowed uint64
 }
 
 func (c *fakeConn) Send(frame []byte) error {
@@ -131,8 +134,7 @@ func (c *fakeConn) Send(frame []byte) error {
 		c.submits = append(c.submits, len(submit.Writes))
 	}
 	answer := c.cluster.Handle(time.Since(c.born), "gw", frame)
-	if answer != nil && !c.loseAnswers {
-		answers := c.follow(frame, answer)
+	if answers := c.follow(frame, answer); len(answers) > 0 && !c.loseAnswers {
 		time.AfterFunc(fakeTrip, func() {
 			for _, answer := range answers {
 				c.receiver.Frame(answer)
@@ -143,16 +145,31 @@ func (c *fakeConn) Send(frame []byte) error {
 }
 
 // follow returns a frame's answer, and those that an edge would send after it.
-func (c *fakeConn) follow(frame, answer wire.Frame) []wire.Frame {
-	answers := []wire.Frame{answer}
-	var read wire.Read
-	var records wire.Records
-	for frame.Type() == wire.TypeFollow && read.Decode(frame.Body()) == nil && records.Decode(answer.Body()) == nil && records.More() {
-		read.ID, read.After = records.ID+1, records.Through
-		answer = c.cluster.Handle(time.Since(c.born), "gw", read.Append(nil))
+func (c *fakeConn) follow(frame, answer wire.Frame) (answers []wire.Frame) {
+	var more wire.Continue
+	owe := func() {
+		var m wire.Delivery
+		if check(c.t, m.Decode(answer.Body())); m.More() {
+			c.fetch.ID, c.fetch.After = m.ID+1, m.Through
+		} else {
+			c.fetch.ID = 0
+		}
+	}
+	switch {
+	case frame.Type() == wire.TypeFetch && c.fetch.Decode(frame.Body()) == nil:
+		answers, c.allowed = append(answers, answer), c.fetch.ID+uint64(c.fetch.Ahead)
+		owe()
+	case frame.Type() == wire.TypeContinue && more.Decode(frame.Body()) == nil:
+		c.allowed = max(c.allowed, more.ID)
+	case answer != nil:
+		answers = append(answers, answer)
+	}
+	for c.fetch.ID != 0 && c.fetch.ID <= c.allowed {
+		answer = c.cluster.Handle(time.Since(c.born), "gw", c.fetch.Append(nil))
 		if c.followed++; c.followed != c.loseFollowed {
 			answers = append(answers, answer)
 		}
+		owe()
 	}
 	return answers
 }

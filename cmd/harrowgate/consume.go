@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/recordline"
 )
 
 func init() { register(newConsumeCommand) }
@@ -22,6 +23,7 @@ type follower struct {
 	access
 	cfg            client.ConsumerConfig
 	credentialFile string
+	since string
 	replica        int
 	limit          uint64
 	follow         bool
@@ -47,17 +49,20 @@ The cluster may drop what a position has passed. A terminal keeps no copy, so
 printing to one leaves the position where it is, unless --discard.`,
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
+  harrowgate consume alarms/ --dir demo --since 2h
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: arguments(0, 1, "at most one topic prefix"),
 		RunE: f.run,
 	}
 	f.addFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.credentialFile, "credential", "", `a consumer's PEM file (default: one named "consume", issued from --dir)`)
+	flags.StringVar(&f.credentialFile, "credential", "", `the PEM file of a consumer, or of a gateway that may follow PREFIX (default: one named "consume", issued from --dir)`)
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, and print nothing")
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal")
 	flags.Uint64Var(&f.cfg.After, "after", 0, "start after this commit number")
+	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
+	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle connection stays silent (default 2s, or 3m for a gateway)")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
 	flags.BoolVarP(&f.follow, "follow", "f", false, "keep waiting for new records")
 	flags.IntVar(&f.replica, "replica", 0, "read only from the replica with this index")
@@ -74,6 +79,18 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if cmd.Flags().Changed("limit") && f.limit == 0 {
 		return errors.New("--limit is 0; for no limit, leave it out")
+	}
+	if f.since != "" {
+		if f.cfg.Since, err = recordline.ParseSince(f.since, time.Now()); err != nil {
+			return fmt.Errorf("--since: %w", err)
+		}
+	}
+	f.cfg.OnTrouble = func(err error) {
+		if err == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: reading again")
+		} else {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: still trying:", err)
+		}
 	}
 	if f.cfg.Edges, err = f.addresses(); err != nil {
 		return err
@@ -135,6 +152,9 @@ func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed 
 			}
 			return err
 		}
+		if batch.Hint != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", batch.Hint)
+		}
 		records, through := batch.Records, batch.Through
 		full := f.limit > 0 && count+uint64(len(records)) >= f.limit
 		if full {
@@ -156,21 +176,14 @@ func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed 
 
 // next gives up after the timeout, unless it follows a cluster that it has reached.
 func (f *follower) next(cmd *cobra.Command, consumer *client.Consumer, reached bool) (client.Batch, error) {
-	const longPoll = 3 * time.Second // an idle cluster answers within this
-	for {
-		wait := f.timeout
-		if reached {
-			wait += longPoll
-		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), wait)
-		batch, err := consumer.Next(ctx)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) {
-			return batch, err
-		}
-		if !f.follow || !reached {
-			return batch, fmt.Errorf("no answer in %v: %w", wait, err)
-		}
-		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: still trying:", err)
+	if f.follow && reached {
+		return consumer.Next(cmd.Context())
 	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+	defer cancel()
+	batch, err := consumer.Next(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("no answer in %v, so there may be more records: %w", f.timeout, err)
+	}
+	return batch, err
 }

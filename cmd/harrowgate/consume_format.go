@@ -15,7 +15,8 @@ type recordFormat func(b []byte, r *client.Record) []byte
 
 func chooseFormat(asJSON bool, out io.Writer) recordFormat {
 	if asJSON {
-		return appendRecordJSON
+		var lines recordline.Writer[string]
+		return func(b []byte, r *client.Record) []byte { return lines.Append(b, (*recordline.Record[string])(r)) }
 	}
 	if isTerminal(out) {
 		return appendPayloadForTerminal
@@ -32,8 +33,4 @@ func appendPayloadForTerminal(b []byte, r *client.Record) []byte {
 		return appendPayload(b, r)
 	}
 	return append(strconv.AppendQuote(b, text), '\n')
-}
-
-func appendRecordJSON(b []byte, r *client.Record) []byte {
-	return (*recordline.Record[string])(r).Append(b)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"testing"
+	"time"
 )
 
 func FuzzLinesAreWhatEncodingJSONWrites(f *testing.F) {
@@ -18,13 +19,15 @@ func FuzzLinesAreWhatEncodingJSONWrites(f *testing.F) {
 			Credential string `json:"credential"`
 			Session    uint64 `json:"session"`
 			Request    uint64 `json:"request"`
+			Time string `json:"time"`
+			Tag uint64 `json:"tag,omitempty"`
 			Payload    []byte `json:"payload"`
-		}{math.MaxUint64, topic, 0, topic + "!", 2, 3, append([]byte{}, payload...)})
+		}{math.MaxUint64, topic, 0, topic + "!", 2, 3, "2027-01-06T05:00:00.250Z", uint64(len(payload)), append([]byte{}, payload...)})
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := Record[[]byte]{math.MaxUint64, []byte(topic), 0, []byte(topic + "!"), 2, 3, payload}
-		if got := r.Append(nil); string(got) != string(want)+"\n" {
+		r := Record[[]byte]{math.MaxUint64, []byte(topic), 0, []byte(topic + "!"), 2, 3, payload, time.Date(2027, 1, 6, 6, 0, 0, 250e6, time.FixedZone("", 3600)), uint64(len(payload))}
+		if got := new(Writer[[]byte]).Append(nil, &r); string(got) != string(want)+"\n" {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	})

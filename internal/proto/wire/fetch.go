@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 )
 
 // Frames that carry records with their times and tags. Fetch and Delivery also
@@ -246,4 +247,9 @@ func WildcardHint(prefix string) string {
 		at += len(level) + 1
 	}
 	return ""
+}
+
+// Since returns the Fetch.Since for a time. A zero time, like any before 1970, is no bound.
+func Since(t time.Time) int64 {
+	return int64(max(0, t.Sub(time.Unix(0, 0)))) // unlike UnixNano, Sub saturates
 }
