@@ -277,4 +277,3 @@ func (c *Consumer) Close() error {
 	c.broadcast()
 	return nil
 }
-

@@ -23,7 +23,7 @@ type follower struct {
 	access
 	cfg            client.ConsumerConfig
 	credentialFile string
-	since string
+	since          string
 	replica        int
 	limit          uint64
 	follow         bool

@@ -43,7 +43,7 @@ old certificate works until it expires or is revoked. Topics, priority and
 lifetime stay as they were, unless given. The cluster need not be running.`,
 		Example: `  harrowgate credential issue gw-17 --dir grid --role gateway --out gw-17.pem
   harrowgate credential issue billing --dir grid --role consumer --topics meters/ --out billing.pem
-  harrowgate credential issue --list fleet.csv --dir grid --role gateway --topics 'meters/{name}/' --out fleet`,
+  harrowgate credential issue --list fleet.csv --dir grid --role gateway --topics 'meters/{name}/' --follow 'commands/{name}/' --out fleet`,
 		Args: arguments(0, 1, "one name, or --list for many"),
 	}
 	is := &issuer{rights: newRights(cmd.Flags())}
@@ -83,13 +83,14 @@ type issuedCredential struct {
 	Name     string    `json:"name"`
 	Role     pki.Role  `json:"role"`
 	Topics   []string  `json:"topics"`
+	Follow   []string  `json:"follow,omitempty"`
 	Priority bool      `json:"priority"`
 	Expires  time.Time `json:"expires"`
 	File     string    `json:"file"`
 }
 
 func describeIssued(c *pki.Credential, file string) issuedCredential {
-	return issuedCredential{c.Name, c.Role, orEmpty(c.Topics), c.Priority, c.Expires, file}
+	return issuedCredential{c.Name, c.Role, orEmpty(c.Topics), c.Follow, c.Priority, c.Expires, file}
 }
 
 func describeTopics(prefixes []string) string {
@@ -97,6 +98,13 @@ func describeTopics(prefixes []string) string {
 		return "every topic"
 	}
 	return fmt.Sprintf("topics that begin with %q", prefixes)
+}
+
+func describeFollow(prefixes []string) string {
+	if len(prefixes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", and to read those that begin with %q", prefixes)
 }
 
 func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
@@ -123,7 +131,7 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 		priority = " with priority"
 	}
 	return is.printf(describeIssued(c, is.out), "Wrote %s: %s %s%s, for %s, valid until %s.",
-		is.out, c.Role, quote(c.Name), priority, describeTopics(c.Topics), c.Expires.Format(time.DateOnly))
+		is.out, c.Role, quote(c.Name), priority, describeTopics(c.Topics)+describeFollow(c.Follow), c.Expires.Format(time.DateOnly))
 }
 
 // checkReplaceable lets --out replace only what can be issued again, and returns
@@ -183,7 +191,7 @@ func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	first, last := list.Names[0], list.Names[len(list.Names)-1]
 	result := map[string]any{"issued": len(grants), "rotated": rotated, "first": first, "last": last, "dir": is.out, "ignored_columns": orEmpty(list.Ignored)}
 	return is.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %d %s credentials to %s, from %s to %s, for %s.\n", len(grants), is.rights.role, is.out, quote(first), quote(last), topics)
+		fmt.Fprintf(w, "Wrote %d %s credentials to %s, from %s to %s, for %s.\n", len(grants), is.rights.role, is.out, quote(first), quote(last), topics+describeFollow(is.rights.follow))
 		if len(list.Ignored) > 0 {
 			fmt.Fprintf(w, "The list's other columns were not used: %q\n", list.Ignored)
 		}

@@ -24,6 +24,8 @@ type rights struct {
 	role      string
 	topics    []string
 	allTopics bool
+	follow    []string
+	noFollow  bool
 	priority  bool
 	lifetime  config.Duration
 }
@@ -33,6 +35,8 @@ func newRights(flags *pflag.FlagSet) *rights {
 	flags.StringVar(&r.role, "role", "", "gateway (writes), consumer (reads) or admin")
 	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before, or every topic for a new name)")
 	flags.BoolVar(&r.allTopics, "all-topics", false, "allow every topic, whatever the name had before")
+	flags.StringSliceVar(&r.follow, "follow", nil, "topic `prefixes` that a gateway may also read, with {name} as in --topics (default as before, or none)")
+	flags.BoolVar(&r.noFollow, "no-follow", false, "let a gateway read nothing, whatever the name had before")
 	flags.BoolVar(&r.priority, "priority", false, "admit it first when the session table is full")
 	flags.Var(&r.lifetime, "lifetime", "how long the certificate is valid")
 	return r
@@ -41,6 +45,9 @@ func newRights(flags *pflag.FlagSet) *rights {
 func (r *rights) check() error {
 	if !slices.Contains([]pki.Role{pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin}, pki.Role(r.role)) {
 		return fmt.Errorf("--role is %q; give gateway, consumer or admin", r.role)
+	}
+	if r.noFollow && len(r.follow) > 0 {
+		return fmt.Errorf("give either --follow %s or --no-follow", shellWords(strings.Join(r.follow, ",")))
 	}
 	if r.allTopics && len(r.topics) > 0 {
 		return fmt.Errorf("give either --topics %s or --all-topics", shellWords(strings.Join(r.topics, ",")))
@@ -98,11 +105,12 @@ func (r *rights) last(grants []config.Grant) (last *config.Grant) {
 
 func (r *rights) grant(name string, last *config.Grant) config.Grant {
 	g := config.Grant{Name: name, Role: pki.Role(r.role), Priority: r.priority, Lifetime: r.lifetime}
-	for _, prefix := range r.topics {
-		g.Topics = append(g.Topics, strings.ReplaceAll(strings.TrimSpace(prefix), "{name}", name))
-	}
+	g.Topics, g.Follow = prefixesFor(name, r.topics), prefixesFor(name, r.follow)
 	if last == nil {
 		return g
+	}
+	if !r.noFollow && len(r.follow) == 0 {
+		g.Follow = last.Follow
 	}
 	if !r.topicsGiven() {
 		g.Topics = last.Topics
@@ -114,6 +122,13 @@ func (r *rights) grant(name string, last *config.Grant) config.Grant {
 		g.Lifetime = last.Lifetime
 	}
 	return g
+}
+
+func prefixesFor(name string, patterns []string) (prefixes []string) {
+	for _, pattern := range patterns {
+		prefixes = append(prefixes, strings.ReplaceAll(strings.TrimSpace(pattern), "{name}", name))
+	}
+	return prefixes
 }
 
 // checkNew asks the cluster whether names that an incomplete register lacks are new.
@@ -137,5 +152,5 @@ func (r *rights) checkNew(ctx context.Context, op *operator, names []string) err
 }
 
 func identityOf(g config.Grant) pki.Identity {
-	return pki.Identity{Name: g.Name, Role: g.Role, Topics: g.Topics, Priority: g.Priority}
+	return pki.Identity{Name: g.Name, Role: g.Role, Topics: g.Topics, Follow: g.Follow, Priority: g.Priority}
 }

@@ -30,6 +30,7 @@ type Grant struct {
 	Name     string   `json:"-"`
 	Role     pki.Role `json:"role"`
 	Topics   []string `json:"topics"` // none means every topic
+	Follow   []string `json:"follow,omitempty"`
 	Priority bool     `json:"priority"`
 	Issued   uint64   `json:"issued"` // Unix nanoseconds
 	Lifetime Duration `json:"lifetime"`
@@ -39,7 +40,7 @@ type Grant struct {
 func GrantOf(c *pki.Credential) Grant {
 	// A certificate's end is cut to a whole second.
 	lifetime := c.Expires.Sub(time.Unix(0, int64(c.Issued)).Truncate(time.Second))
-	return Grant{c.Name, c.Role, c.Topics, c.Priority, c.Issued, Duration{max(lifetime, time.Second)}}
+	return Grant{c.Name, c.Role, c.Topics, c.Follow, c.Priority, c.Issued, Duration{max(lifetime, time.Second)}}
 }
 
 // Expired reports whether the certificate has ended.

@@ -57,6 +57,7 @@ type Identity struct {
 	Name     string
 	Role     Role
 	Topics   []string // allowed topic prefixes; none means every topic
+	Follow   []string // the prefixes that a gateway may read; none means none
 	Priority bool     // admitted ahead of others when the session table is full
 	Issued   uint64   // Unix nanoseconds; revocation is by name and this time
 }
@@ -117,10 +118,14 @@ func (id Identity) Validate() error {
 	if reservedName.MatchString(id.Name) && !strings.HasPrefix(id.Name, string(id.Role)) {
 		return fmt.Errorf("name %q is reserved for the cluster's own use", id.Name)
 	}
-	if len(id.Topics) > MaxTopics {
-		return fmt.Errorf("%d topic prefixes; the most is %d", len(id.Topics), MaxTopics)
+	if len(id.Follow) > 0 && id.Role != RoleGateway {
+		return fmt.Errorf("only a gateway has prefixes to follow; a %s reads its topics", id.Role)
 	}
-	for _, prefix := range id.Topics {
+	prefixes := slices.Concat(id.Topics, id.Follow)
+	if len(prefixes) > MaxTopics {
+		return fmt.Errorf("%d topic prefixes; the most is %d", len(prefixes), MaxTopics)
+	}
+	for _, prefix := range prefixes {
 		if prefix == "" || len(prefix) > MaxTopicLen {
 			return fmt.Errorf("topic prefix %.40q must have 1 to %d bytes", prefix, MaxTopicLen)
 		}
@@ -130,14 +135,14 @@ func (id Identity) Validate() error {
 
 // The name is the certificate's common name. The rest is its one URI:
 //
-//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...
+//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...
 const (
 	uriScheme  = "harrowgate"
 	uriVersion = "v1"
 )
 
 func (id Identity) uri() *url.URL {
-	query := url.Values{"issued": {strconv.FormatUint(id.Issued, 10)}, "topic": id.Topics}
+	query := url.Values{"issued": {strconv.FormatUint(id.Issued, 10)}, "topic": id.Topics, "follow": id.Follow}
 	if id.Priority {
 		query.Set("priority", "1")
 	}
@@ -185,6 +190,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		Name:     cert.Subject.CommonName,
 		Role:     role,
 		Topics:   query["topic"],
+		Follow:   query["follow"],
 		Priority: query.Get("priority") == "1",
 		Issued:   issued,
 	}

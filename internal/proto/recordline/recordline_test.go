@@ -19,8 +19,8 @@ func FuzzLinesAreWhatEncodingJSONWrites(f *testing.F) {
 			Credential string `json:"credential"`
 			Session    uint64 `json:"session"`
 			Request    uint64 `json:"request"`
-			Time string `json:"time"`
-			Tag uint64 `json:"tag,omitempty"`
+			Time       string `json:"time"`
+			Tag        uint64 `json:"tag,omitempty"`
 			Payload    []byte `json:"payload"`
 		}{math.MaxUint64, topic, 0, topic + "!", 2, 3, "2027-01-06T05:00:00.250Z", uint64(len(payload)), append([]byte{}, payload...)})
 		if err != nil {
