@@ -1,116 +1,127 @@
-// Package reading serves the reads that an edge's core has permitted, from the
-// replicas. The doors use only Relay.Read.
+// Package reading runs an edge's read side, package reads, on real links. It has
+// a lock of its own, so that handing out records never delays a write.
 package reading
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
+	"corvale.example/harrowgate/internal/edge/reads"
 )
 
-const (
-	// maxReadBytes is about the most that one read brings.
-	maxReadBytes = 1 << 20
-	// maxFollowBytes replaces it for a follower that is behind, and took its last
-	// answer within quickDelivery. A replica is asked once a round trip, so this
-	// much must outlast one.
-	maxFollowBytes = 3 << 20
-	quickDelivery  = 250 * time.Millisecond
-	// MaxFollowers bounds the followers whose reads overlap, each of which holds
-	// up to three answers. Others take one read after another.
-	MaxFollowers = 16
-	// MaxWait is the longest that a read waits for a record.
-	MaxWait = 30 * time.Second
-	// readTimeout is how long a replica may take beyond a read's wait.
-	readTimeout = 10 * time.Second
-	// readCheck is how often a waiting read looks whether its replica still serves.
-	readCheck = 250 * time.Millisecond
-	// maxIdleReadLinks bounds the unused connections kept to one replica.
-	maxIdleReadLinks = 16
-)
-
-var (
-	errNoReplica = errors.New("no replica that could answer it is serving")
-	errAbandoned = errors.New("the replica stopped serving, or took too long")
-)
-
-// A Relay passes reads to replicas, each on a connection that carries nothing
-// else meanwhile. So records never queue in front of a write's answer.
+// A Relay serves the readers of all an edge's doors. Its methods must not be
+// called with the hub locked.
 type Relay struct {
-	hub   *hub.Hub
-	links *links.Links
-	// fetching has a token for each read that is at a replica.
-	fetching chan struct{}
-	// following has one for each follower whose reads overlap.
-	following chan struct{}
-	buffers   spare.Buffers // for answers
+	ctx     context.Context //nolint:containedctx // The relay's lifetime, for the links that its core starts.
+	hub     *hub.Hub
+	dialer  *links.Links
+	started time.Time
+	buffers spare.Buffers
 
-	mu   sync.Mutex
-	idle [][]*tls.Conn // by replica
+	barrierDue chan struct{}
+
+	mu    sync.Mutex
+	core  *reads.Core
+	links map[reads.Link]*link
 }
 
-// NewRelay returns a relay that uses at most so many open files.
-func NewRelay(h *hub.Hub, l *links.Links, files int) *Relay {
-	replicas := l.Count()
-	return &Relay{
-		hub: h, links: l,
-		fetching:  make(chan struct{}, max(files-replicas*maxIdleReadLinks, files/2)),
-		following: make(chan struct{}, min(MaxFollowers, files/32)),
-		idle:      make([][]*tls.Conn, replicas),
-	}
+// NewRelay returns a relay that lasts until ctx ends. The caller calls Run.
+func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64) *Relay {
+	r := &Relay{ctx: ctx, hub: h, dialer: dialer, started: time.Now(), barrierDue: make(chan struct{}, 1), links: map[reads.Link]*link{}}
+	r.core = reads.New(reads.Config{Replicas: dialer.Count(), Seed: seed}, host{r})
+	return r
 }
 
-// watch returns a context that ends after timeout, or when the replica stops
-// serving.
-func (r *Relay) watch(ctx context.Context, index int, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	r.hub.Workers.Go(func() {
-		for serves := true; serves; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(readCheck):
-			}
-			serves = r.hub.Core.Uplink.Serves(r.hub.Lock(), index)
+// Run passes between the two cores what the read side needs of the other.
+func (r *Relay) Run(ctx context.Context) {
+	ticker := time.NewTicker(edge.TickInterval)
+	defer ticker.Stop()
+	confirmed := make(chan uint64, 1) // there is one barrier at a time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.barrierDue:
+			r.hub.Core.Barrier(r.hub.Lock(), func(commit uint64) { confirmed <- commit })
 			r.hub.Unlock()
+		case commit := <-confirmed:
+			r.core.Confirmed(r.lock(), commit)
+			r.mu.Unlock()
+		case <-ticker.C:
+			cluster := r.hub.Core.Cluster(r.hub.Lock())
+			r.hub.Unlock()
+			r.core.Tick(r.lock(), cluster)
+			r.mu.Unlock()
 		}
-		cancel()
-	})
-	return ctx, cancel
-}
-
-func (r *Relay) takeIdle(index int) *tls.Conn {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	idle := r.idle[index]
-	if len(idle) == 0 {
-		return nil
-	}
-	r.idle[index] = idle[:len(idle)-1]
-	return idle[len(idle)-1]
-}
-
-func (r *Relay) putIdle(index int, link *tls.Conn) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.idle[index]) < maxIdleReadLinks {
-		r.idle[index] = append(r.idle[index], link)
-	} else {
-		_ = link.NetConn().Close()
 	}
 }
 
-// Close must follow the last read.
-func (r *Relay) Close() {
-	for index := range r.idle {
-		for link := r.takeIdle(index); link != nil; link = r.takeIdle(index) {
-			_ = link.NetConn().Close()
-		}
+func (r *Relay) lock() time.Duration {
+	r.mu.Lock()
+	return time.Since(r.started)
+}
+
+// Ask is reads.Core.Ask.
+func (r *Relay) Ask(client *reads.Client, request *reads.Request) bool {
+	defer r.mu.Unlock()
+	return r.core.Ask(r.lock(), client, request)
+}
+
+// Continue is reads.Core.Continue.
+func (r *Relay) Continue(client *reads.Client, id uint64) {
+	defer r.mu.Unlock()
+	r.core.Continue(r.lock(), client, id)
+}
+
+// Taken is reads.Core.Taken. Nothing may refer to the answer's bytes afterwards.
+func (r *Relay) Taken(a *reads.Answer) {
+	if buffer := a.Buffer; cap(buffer) >= largeFrame {
+		r.buffers.Put(&buffer)
+	}
+	defer r.mu.Unlock()
+	r.core.Taken(r.lock(), a)
+}
+
+// Close is reads.Core.Close.
+func (r *Relay) Close(client *reads.Client) {
+	defer r.mu.Unlock()
+	r.core.Close(r.lock(), client)
+}
+
+// Stats is reads.Core.Stats.
+func (r *Relay) Stats() reads.Stats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Stats()
+}
+
+// host implements reads.Host. The relay is locked.
+type host struct{ relay *Relay }
+
+func (h host) Barrier() { nowait.Send(h.relay.barrierDue) }
+
+func (h host) Send(id reads.Link, frames []byte) {
+	r := h.relay
+	l := r.links[id]
+	if l == nil {
+		ctx, cancel := context.WithCancel(r.ctx) //nolint:gosec // Close cancels it.
+		l = &link{relay: r, id: id, cancel: cancel, due: make(chan struct{}, 1)}
+		r.links[id] = l
+		r.hub.Workers.Go(func() { l.run(ctx) })
+	}
+	l.unsent = append(l.unsent, frames...)
+	nowait.Send(l.due)
+}
+
+func (h host) Close(id reads.Link) {
+	if l := h.relay.links[id]; l != nil {
+		l.cancel()
+		delete(h.relay.links, id)
 	}
 }

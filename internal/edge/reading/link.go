@@ -1,0 +1,89 @@
+package reading
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+
+	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// largeFrame is the size from which a scan's memory is used again.
+const largeFrame = 512 << 10
+
+var errNotUpgraded = errors.New("the replica is of an earlier release, and cannot serve this edge's readers")
+
+// A link is a connection to a replica that carries only reads, so that records
+// never queue in front of a write's answer.
+type link struct {
+	relay  *Relay
+	id     reads.Link
+	cancel context.CancelFunc
+	due    chan struct{}
+	unsent []byte // guarded by the relay
+}
+
+func (l *link) run(ctx context.Context) {
+	r := l.relay
+	conn, err := r.dialer.Dial(ctx, l.id.Replica)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+		if err = errNotUpgraded; wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol) >= wire.Format2 {
+			r.hub.Workers.Go(func() { l.write(ctx, conn) })
+			err = l.read(conn)
+		}
+	}
+	if ctx.Err() == nil {
+		r.hub.Sparse.Warn("reads must go to another replica", "replica", l.id.Replica, "error", err)
+		r.core.Down(r.lock(), l.id)
+		r.mu.Unlock()
+	}
+}
+
+func (l *link) write(ctx context.Context, conn *tls.Conn) {
+	for frames := []byte(nil); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.due:
+		}
+		l.relay.mu.Lock()
+		frames, l.unsent = l.unsent, frames[:0]
+		l.relay.mu.Unlock()
+		if _, err := conn.Write(frames); err != nil {
+			_ = conn.NetConn().Close() // and read reports it
+			return
+		}
+	}
+}
+
+func (l *link) read(conn *tls.Conn) error {
+	r, in := l.relay, bufio.NewReader(conn)
+	for {
+		header, err := in.Peek(wire.HeaderSize)
+		if err != nil {
+			return err
+		}
+		size, err := wire.FrameSize(header, wire.MaxFrame)
+		if err != nil {
+			return err
+		}
+		var frame []byte
+		if size >= largeFrame && !l.id.Feed {
+			frame = spare.Grow(*r.buffers.Get(), size)[:size]
+		} else {
+			frame = make([]byte, size)
+		}
+		if _, err := io.ReadFull(in, frame); err != nil {
+			return err
+		}
+		err = r.core.Frame(r.lock(), l.id, frame)
+		if r.mu.Unlock(); err != nil {
+			return err
+		}
+	}
+}
