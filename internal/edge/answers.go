@@ -12,6 +12,8 @@ type downlink struct{ *Core }
 func (c downlink) Answered(now time.Duration, ticket any, body []byte, m wire.Message) {
 	answer, _ := m.(*wire.Answer)
 	switch ticket := ticket.(type) {
+	case barrier:
+		ticket.answered(answer)
 	case *probe:
 		if answer != nil && answer.Result != wire.RetryLater {
 			answer = nil
@@ -32,9 +34,6 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	case *wire.Answer:
 		c.stats.Applied += cred.account.refund(m)
 		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
-		if cmd.barrier {
-			cred.account.requests.refund(commandCost) // its read pays for it
-		}
 		c.sequencer.learn(now, cred, m)
 	case *wire.Positioned:
 		if m.Result == wire.OK {

@@ -96,19 +96,18 @@ func TestAConsumerStaysWithinItsTopics(t *testing.T) {
 	}
 }
 
-func TestAConnectionHasFewReadsAtOnce(t *testing.T) {
+func TestAGatewayReadsOnlyWhatItMayFollow(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	c := w.open(Identity{Name: "c", Role: Consumer}, StreamTerms)
-	for range maxConnReads + 1 {
-		c.send((&wire.Read{}).Append(nil))
+	c := w.open(Identity{Name: "g", Role: Gateway, Follow: []string{"commands/g/"}}, StreamTerms)
+	for _, prefix := range []string{"", "meters/g/", "commands/", "commands/h/"} {
+		c.send((&wire.Fetch{Prefix: []byte(prefix)}).Append(nil))
+		var refusal wire.Delivery
+		if err := refusal.Decode(c.frames[len(c.frames)-1].Body()); err != nil || refusal.Result != wire.Forbidden || len(c.reads) > 0 {
+			t.Fatalf("a read of %q got %v, %v", prefix, refusal.Result, err)
+		}
 	}
-	var refusal wire.Records
-	if err := refusal.Decode(c.frames[0].Body()); err != nil || refusal.Result != wire.RetryLater || len(c.reads) != maxConnReads {
-		t.Fatalf("%d reads relayed, then %v, %v", len(c.reads), refusal.Result, err)
-	}
-	w.core.ReadDone(c.conn, true)
-	if c.send((&wire.Read{}).Append(nil)); len(c.reads) != maxConnReads+1 {
-		t.Fatal("a finished read did not make room")
+	if c.send((&wire.Fetch{Prefix: []byte("commands/g/valve")}).Append(nil)); len(c.reads) != 1 {
+		t.Fatal("it may not read its own prefix")
 	}
 }
 

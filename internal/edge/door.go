@@ -3,12 +3,13 @@ package edge
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // An Asker takes the answers to a request. A door passes one with each request.
 type Asker interface {
-	// Answer takes a *wire.Answer, *wire.Positioned, *wire.Pong or *wire.Records.
+	// Answer takes a *wire.Answer, *wire.Positioned, *wire.Pong, or the refusal of a read.
 	// It must not keep the message, block, or call the Core.
 	Answer(m wire.Message)
 }
@@ -30,9 +31,10 @@ type Outcome struct {
 	Repeat bool
 	// Ticket says that a gateway asks for a ticket, which only TLS can give it.
 	Ticket bool
-	// Read is a read that is permitted. The door serves it, and calls ReadDone
-	// when the client has taken the answer.
-	Read *wire.Read
+	// Read is a read that is permitted, and Continue the ID of a wire.Continue.
+	// The door passes them to package reads.
+	Continue uint64
+	Read     *reads.Request
 }
 
 // Terms are what a door's clients can do and may have. They are all that the

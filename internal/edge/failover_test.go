@@ -156,58 +156,21 @@ func TestAnEdgeWithoutAPrimaryLetsItsGatewaysGo(t *testing.T) {
 	}
 }
 
-func TestReadsGoToACurrentBackup(t *testing.T) {
-	w := newWorld(t, 100, Config{})
-	w.registered("g")
-	w.pass(2 * uplink.MaxReadLag)
-	reader := w.open(Identity{Name: "reader", Role: Consumer}, StreamTerms)
-	caller := w.open(Identity{Name: "reader", Role: Consumer}, CallTerms)
-	choose := func(c *client, read wire.Read, want int) {
-		t.Helper()
-		got, ok := w.core.ReadFrom(w.now, c.conn, &read)
-		if !ok {
-			got = uplink.NoReplica
-		}
-		if got != want {
-			t.Fatalf("replica %d was chosen, want %d", got, want)
-		}
-	}
-	w.fromReplica(1, (&wire.State{Serving: true, Commit: 1}).Append(nil))
-	w.fromReplica(2, (&wire.State{Commit: w.core.Uplink.Commit()}).Append(nil))
-	choose(reader, wire.Read{}, 0)
-	w.fromReplica(3, (&wire.State{Serving: true, Commit: w.core.Uplink.Commit()}).Append(nil))
-	choose(reader, wire.Read{}, 3)
-	choose(caller, wire.Read{}, 0)
-	choose(reader, wire.Read{Replica: 2}, 1)
-	choose(reader, wire.Read{Replica: 3}, uplink.NoReplica)
-	w.pass(uplink.SilentAfter)
-	choose(reader, wire.Read{}, 0)
-}
-
 func TestOnlyTheLogPassesABarrier(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	c := w.open(Identity{Name: "c", Role: Consumer}, CallTerms)
+	var got []uint64
 	ask := func() wire.Batch {
-		var r Request
-		if err := r.SetBarrier(&c.conn.identity); err != nil {
-			t.Fatal(err)
-		}
-		w.core.Receive(w.now, c.conn, &r, c)
+		w.core.Barrier(w.now, func(commit uint64) { got = append(got, commit) })
 		return w.take()[0]
 	}
 
 	batch := ask()
 	fromState := wire.Answers{ID: batch.ID, Frames: w.primary.Broker.Peek(nil, batch.Commands)}
 	w.fromReplica(0, fromState.Append(nil))
-	c.expect("retry_later")
-
-	for range 5000 { // and a busy reader is not throttled for them
-		_, before := w.primary.Broker.Applied()
-		batch = ask()
-		w.fromReplica(0, w.commit(batch))
-		if a := c.answers()[0]; a.Result != wire.Closed || a.Commit < before || !batch.Control {
-			t.Fatalf("got %+v after commit %d", a, before)
-		}
+	_, before := w.primary.Broker.Applied()
+	batch = ask()
+	if w.fromReplica(0, w.commit(batch)); len(got) != 2 || got[0] != 0 || got[1] <= before || !batch.Control {
+		t.Fatalf("got %v after commit %d", got, before)
 	}
 	w.requireIdle()
 }

@@ -25,9 +25,6 @@ func FuzzClientFrame(f *testing.F) {
 			for frame, rest, _ := wire.Split(data, wire.MaxClientFrame); frame != nil; frame, rest, _ = wire.Split(rest, wire.MaxClientFrame) {
 				c.send(frame)
 			}
-			for i := range c.reads {
-				w.core.ReadFrom(w.now, c.conn, &c.reads[i])
-			}
 			w.settle()
 			w.core.Closed(w.now, c.conn)
 		}

@@ -17,6 +17,7 @@ type Identity struct {
 	Name     string
 	Role     Role
 	Topics   []string // the prefixes allowed; none means every topic
+	Follow   []string // the prefixes that a gateway may read
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
 	// Speaks is the newest format that the client understands, from its handshake.
@@ -25,18 +26,31 @@ type Identity struct {
 
 // covers reports whether the identity has the right to every topic that begins
 // with prefix. A topic is a prefix of itself.
-func (id *Identity) covers(prefix []byte) bool {
-	for _, allowed := range id.Topics {
+func (id *Identity) covers(prefix []byte) bool { return within(prefix, id.Topics) }
+
+// coversReading is covers for a read. The identity must have passed mayRead.
+func (id *Identity) coversReading(prefix []byte) bool { return within(prefix, id.Readable()) }
+
+// Readable returns the prefixes that an identity that may read is limited to, if any.
+func (id *Identity) Readable() []string {
+	if id.Role == Gateway {
+		return id.Follow
+	}
+	return id.Topics
+}
+
+func within(prefix []byte, limits []string) bool {
+	for _, allowed := range limits {
 		if len(prefix) >= len(allowed) && string(prefix[:len(allowed)]) == allowed {
 			return true
 		}
 	}
-	return len(id.Topics) == 0
+	return len(limits) == 0
 }
 
 func (id *Identity) mayRead() error {
-	if id.Role == Gateway {
-		return forbidden("only a consumer may read records and keep positions, and %q has the role %s", id.Name, id.Role)
+	if id.Role == Gateway && len(id.Follow) == 0 {
+		return forbidden("%q has the role gateway and no prefix to follow, so it may not read records or keep positions; issue it with --follow", id.Name)
 	}
 	return nil
 }

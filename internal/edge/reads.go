@@ -4,58 +4,61 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A read counts until its client has taken the answer. Beyond these limits it
-// gets retry_later, so a stalled consumer holds a bounded amount of memory.
-const (
-	maxConnReads       = 4
-	maxCredentialReads = 128
-)
+// This file is all that package reads, which serves readers, needs of the Core.
 
 // read returns a read that is permitted, or else answers it.
-func (c *Core) read(conn *Conn, r *Request, asker Asker) *wire.Read {
-	refusal := wire.Records{ID: r.read.ID, Through: r.read.After}
+func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 	switch {
 	case r.forbidden:
-		refusal.Result = wire.Forbidden
+		asker.Answer(r.read.Refusal(wire.Forbidden))
 	case int(r.read.Replica) > c.config.Replicas:
-		refusal.Result = wire.Invalid
-	case conn.reads >= maxConnReads || conn.credential.reads >= maxCredentialReads:
-		refusal.Result = wire.RetryLater
+		asker.Answer(r.read.Refusal(wire.Invalid))
 	default:
 		conn.reads++
-		conn.credential.reads++
 		c.stats.Reads++
 		permitted := r.read
 		permitted.Prefix = slices.Clone(permitted.Prefix)
 		return &permitted
 	}
-	asker.Answer(&refusal)
 	return nil
 }
 
-// ReadFrom chooses the replica for a read: the one that it names; the primary if
-// it must include a recent commit number; and otherwise a current backup.
-func (c *Core) ReadFrom(now time.Duration, conn *Conn, read *wire.Read) (index int, ok bool) {
-	switch {
-	case read.Replica != 0:
-		index = int(read.Replica) - 1
-		return index, c.Uplink.Serves(now, index)
-	case !conn.terms.Pipelined:
-		return c.Uplink.Primary(now) // its barrier has only just been applied there
-	default:
-		return c.Uplink.Backup(now, conn.id+c.config.Seed)
-	}
+// ReadsServed gives a credential back what it paid to ask for so many answers
+// that had records, or left more to search.
+func (c *Core) ReadsServed(conn *Conn, answers int) {
+	conn.credential.account.requests.refund(time.Duration(answers) * chatterCost)
 }
 
-// ReadDone ends a read that Receive permitted. useful says that it found
-// records, or left more to search.
-func (c *Core) ReadDone(conn *Conn, useful bool) {
-	conn.reads--
-	conn.credential.reads--
-	if useful {
-		conn.credential.account.requests.refund(chatterCost)
+// Cluster returns the edge's picture of the replicas, for reads.Core.Tick.
+func (c *Core) Cluster(now time.Duration) reads.Cluster {
+	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.config.Replicas), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
+	for i := range cluster.Replicas {
+		if s, serves := c.Uplink.Serving(now, i); serves {
+			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load}
+		}
+	}
+	return cluster
+}
+
+// A barrier is the ticket of one, and takes its commit number.
+type barrier func(commit uint64)
+
+// Barrier passes a [wire.Barrier] through the log, and then calls done with its
+// commit number, or with 0 if the cluster had no room for it. done must neither
+// block nor call the Core.
+func (c *Core) Barrier(now time.Duration, done func(commit uint64)) {
+	c.Uplink.Add(now, uplink.ControlLane, wire.Barrier(c.Uplink.Format()), barrier(done))
+}
+
+func (done barrier) answered(a *wire.Answer) {
+	if a == nil || a.Result == wire.RetryLater {
+		done(0)
+	} else {
+		done(a.Commit)
 	}
 }

@@ -2,8 +2,8 @@ package edge
 
 import (
 	"fmt"
-	"math"
 
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -39,7 +39,7 @@ type Request struct {
 	forbidden bool   // a read or position outside the credential's topics
 	body      []byte // of a command, as the log takes it
 	submit    wire.Submit
-	read      wire.Read
+	read      reads.Request
 }
 
 // Quiet reports that the request will get no answer.
@@ -71,9 +71,19 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		var m wire.Position
 		err = m.Decode(r.body)
 		r.notePosition(id, &m)
+	case wire.TypeContinue:
+		var m wire.Continue
+		err = m.Decode(r.body)
+		r.id = m.ID
+	case wire.TypeFetch:
+		var m wire.Fetch
+		err = m.Decode(r.body)
+		r.noteRead(id, reads.Request{Fetch: m})
 	default:
-		err = r.read.Decode(r.body)
-		r.read.Follow, r.forbidden = r.frameType == wire.TypeFollow, !id.covers(r.read.Prefix)
+		var m wire.Read
+		err = m.Decode(r.body)
+		m.Follow = r.frameType == wire.TypeFollow
+		r.noteRead(id, reads.Request{Fetch: m.Fetch(), Plain: true})
 	}
 	return err
 }
@@ -105,28 +115,11 @@ func (r *Request) SetPosition(id *Identity, m *wire.Position) error {
 	return err
 }
 
-// SetRead makes r a read.
-func (r *Request) SetRead(id *Identity, m *wire.Read) error {
-	err := r.begin(id, wire.TypeRead, nil)
-	r.read, r.forbidden = *m, !id.covers(m.Prefix)
+// SetFetch makes r a read.
+func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
+	err := r.begin(id, wire.TypeFetch, nil)
+	r.noteRead(id, reads.Request{Fetch: *m})
 	return err
-}
-
-// barrierSession is closed by a barrier. No session will ever have this number,
-// so the close changes nothing; and a replica that answers from its own state
-// cannot know that, so only the log answers it with Closed.
-const barrierSession = math.MaxUint64
-
-var barrierBody = wire.Frame((&wire.Close{Session: barrierSession}).Append(nil)).Body()
-
-// SetBarrier makes r a request that passes through the log and does nothing. If
-// its Answer is Closed, that answer's Commit is at or above every write that was
-// acknowledged, at any edge, before the request was made. No replica's own word
-// can promise that: it may have been deposed.
-func (r *Request) SetBarrier(id *Identity) error {
-	r.summary = summary{kind: wire.KindClose, session: barrierSession, barrier: true}
-	r.frameType, r.body, r.forbidden = wire.TypeClose, barrierBody, false
-	return id.mayRead()
 }
 
 // begin starts r afresh, and checks that the sender's role allows its type.
@@ -137,7 +130,7 @@ func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 		return nil
 	case wire.TypeSubmit, wire.TypeClose, wire.TypeAskTicket:
 		return id.mayWrite()
-	case wire.TypeRead, wire.TypeFollow, wire.TypePosition:
+	case wire.TypeRead, wire.TypeFollow, wire.TypeFetch, wire.TypeContinue, wire.TypePosition:
 		return id.mayRead()
 	default:
 		return fmt.Errorf("%w: a client cannot send frame type %d", wire.ErrMalformed, t)
@@ -157,6 +150,10 @@ func (r *Request) noteSubmit(id *Identity) {
 	}
 }
 
+func (r *Request) noteRead(id *Identity, read reads.Request) {
+	r.read, r.forbidden = read, !id.coversReading(read.Prefix)
+}
+
 func (r *Request) noteClose(m *wire.Close) {
 	r.summary = summary{kind: wire.KindClose, session: m.Session, quiet: m.Quiet}
 }
@@ -164,5 +161,5 @@ func (r *Request) noteClose(m *wire.Close) {
 func (r *Request) notePosition(id *Identity, m *wire.Position) {
 	r.summary = summary{kind: wire.KindPosition, id: m.ID}
 	// A deletion names no prefix; the cluster allows it only to the owner.
-	r.forbidden = m.Op != wire.PositionDelete && !id.covers(m.Prefix)
+	r.forbidden = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix)
 }

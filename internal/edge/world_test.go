@@ -109,7 +109,7 @@ type client struct {
 	conn   *Conn
 	asker  Asker // the client itself, also in a copy of it
 	frames []wire.Frame
-	reads  []wire.Read
+	reads  []wire.Fetch
 	reason *wire.Error
 
 	nonce   wire.Nonce
@@ -157,7 +157,7 @@ func (c *client) redraw() {
 func (c *client) send(frame []byte) time.Duration {
 	out := c.w.core.Frame(c.w.now, c.conn, frame, c.asker)
 	if out.Read != nil {
-		c.reads = append(c.reads, *out.Read)
+		c.reads = append(c.reads, out.Read.Fetch)
 	}
 	return out.Pause
 }

@@ -124,6 +124,7 @@ func (l *linkReads) watch(m *wire.Watch) error {
 // rather than on each entry, makes them cost writers nothing.
 func (n *Node) pollReads() {
 	n.reads.ahead.expire(n.host.Now())
+	n.vsr.SetReaders(n.reads.running[far] + min(len(n.reads.ready[far]), maxPasses[far]))
 	waiting := n.reads.waiting
 	n.reads.waiting = waiting[:0] // advanceRead puts back at most the read that it is given
 	for _, r := range waiting {

@@ -13,10 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/prefixes"
 	"corvale.example/harrowgate/internal/edge/edgetest"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // patience bounds every wait in these tests. None depends on being quick.
@@ -49,7 +51,8 @@ type cluster struct {
 	primary *edgetest.Primary
 	view    uint64
 	mute    bool   // commit batches, but answer none
-	cutRead uint64 // the link of a read with this id ends in the middle of its answer
+	cutRead uint64 // the link of the fetch with this number ends in the middle of its answer
+	fetches uint64
 }
 
 func newCluster(t testing.TB, slots int) *cluster {
@@ -102,22 +105,35 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 	reader := bufio.NewReaderSize(conn, 64<<10)
 	var frame wire.Frame
 	var reply []byte
+	var watched prefixes.Set
 	var err error
 	for err == nil {
 		if frame, err = wire.ReadFrame(reader, frame, wire.MaxFrame); err != nil {
 			return
 		}
 		var batch wire.Batch
-		var read wire.Read
+		var read logread.Query
+		var tail wire.Tail
+		var watch wire.Watch
 		switch reply = reply[:0]; {
 		case frame.Type() == wire.TypeBatch && batch.Decode(frame.Body()) == nil:
 			reply = c.answer(reply, &batch)
 		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeTicketKeys:
-		case frame.Type() == wire.TypeRead && read.Decode(frame.Body()) == nil:
+		case frame.Type() == wire.TypeWatch && watch.Decode(frame.Body()) == nil:
+			if stopStates(); watch.Remove {
+				watched.Delete(string(watch.Prefix))
+			} else {
+				watched.Put(string(watch.Prefix), struct{}{})
+			}
+		case frame.Type() == wire.TypeTail && tail.Decode(frame.Body()) == nil:
+			read.ID, read.After, read.Set = tail.ID, tail.After, &watched
+			time.Sleep(2 * time.Millisecond)
+			reply = c.read(&read)
+		case frame.Type() == wire.TypeFetch && read.Decode(frame.Body()) == nil:
 			stopStates()
 			reply = c.read(&read)
 			var cut bool
-			if c.locked(func() { cut = c.cutRead != 0 && c.cutRead == read.ID }); cut {
+			if c.locked(func() { c.fetches++; cut = c.fetches == c.cutRead }); cut {
 				_, _ = conn.Write(reply[:len(reply)-1])
 				return
 			}
@@ -140,11 +156,10 @@ func (c *cluster) answer(dst []byte, batch *wire.Batch) []byte {
 	return dst
 }
 
-func (c *cluster) read(read *wire.Read) []byte {
+func (c *cluster) read(read *logread.Query) []byte {
 	for deadline := time.Now().Add(time.Duration(read.Wait) * time.Millisecond); ; time.Sleep(time.Millisecond) {
-		frame, head, _ := c.primary.Read(read)
-		if head.Count > 0 || !time.Now().Before(deadline) {
-			return frame
+		if _ = c.primary.Serve(read); read.Answer.Count > 0 || !time.Now().Before(deadline) {
+			return read.Frame
 		}
 	}
 }

@@ -73,7 +73,7 @@ type server struct {
 func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	defer runtime.KeepAlive(make([]byte, ballast))
 	group, ctx := errgroup.WithContext(ctx)
-	s, err := newServer(cfg, options)
+	s, err := newServer(ctx, cfg, options)
 	if err != nil {
 		return err
 	}
@@ -115,6 +115,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	group.Go(func() error { return s.links.Run(ctx) })
 	start(s.tick)
+	start(s.relay.Run)
 	start(s.datagrams.Run)
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, streams.Admit) })
 	group.Go(streams.Run)
@@ -123,11 +124,10 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	err = group.Wait()
 	streams.Close()
 	s.hub.Workers.Wait()
-	s.relay.Close()
 	return err
 }
 
-func newServer(cfg config.Edge, options Options) (*server, error) {
+func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, fmt.Errorf("read the open-file limit: %w", err)
@@ -156,7 +156,7 @@ func newServer(cfg config.Edge, options Options) (*server, error) {
 	datagrams := datagramdoor.New(h, cfg.Cluster)
 	l.Keys = datagrams
 	return &server{
-		config: cfg, hub: h, links: l, datagrams: datagrams, relay: reading.NewRelay(h, l, reserved*2/3),
+		config: cfg, hub: h, links: l, datagrams: datagrams, relay: reading.NewRelay(ctx, h, l, rand.Uint64()),
 		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Sparse),
 	}, nil
 }

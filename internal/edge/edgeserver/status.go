@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/datagramdoor"
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -25,12 +26,13 @@ type Status struct {
 
 	edge.Stats
 	accept.Counts
+	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
 }
 
 func (s *server) status() Status {
-	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
+	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Reading: s.relay.Stats(), Usage: s.hub.Uploads.Usage()}
 	now := s.hub.Lock()
 	status.Stats, status.Datagrams = s.hub.Core.Stats(now), s.datagrams.Status()
 	err := s.hub.Core.Uplink.Ready(now)
@@ -82,7 +84,14 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Gauge("edge_credits", "New registrations that the edge may have in flight.", s.Credits),
 		telemetry.Counter("edge_requests_total", "Submits, closes and positions received.", s.Requests),
 		telemetry.Counter("edge_writes_applied_total", "Writes acknowledged as applied.", s.Applied),
-		telemetry.Counter("edge_reads_total", "Reads relayed.", s.Reads),
+		telemetry.Counter("edge_reads_total", "Reads permitted.", s.Reads),
+		telemetry.Gauge("edge_readers", "Reads that await an answer, listeners included.", s.Reading.Readers),
+		telemetry.Gauge("edge_watched_prefixes", "Prefixes for which the edge follows the end of the log.", s.Reading.Watched),
+		telemetry.Gauge("edge_read_bytes", "Memory for scans, and for answers that readers have yet to take.", s.Reading.HeldBytes),
+		telemetry.Counter("edge_scans_total", "Reads sent to a replica for readers that were behind.", s.Reading.Scans),
+		telemetry.Counter("edge_feed_bytes_total", "Records received by following the end of the log.", s.Reading.FeedBytes),
+		telemetry.Counter("edge_barriers_total", "Barriers passed through the log to show that readers have caught up.", s.Reading.Barriers),
+		telemetry.Counter("edge_readers_dropped_total", "Connections closed for not taking their records while others needed the memory.", s.Reading.Dropped),
 		telemetry.Counter("edge_batches_total", "Batches sent to a primary.", s.Batches),
 		telemetry.Counter("edge_batches_resubmitted_total", "Batches left unanswered by a lost primary or link.", s.Resubmitted),
 		telemetry.Counter("edge_retries_dropped_total", "Retries of requests that were still in flight.", s.RetriesDropped),

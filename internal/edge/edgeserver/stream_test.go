@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -296,9 +295,9 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 	for n := range uint64(written) {
 		g.publish(n+1, make([]byte, n<<12))
 	}
-	// More than may overlap their reads, and all slow to begin with.
+	// All are slow to begin with.
 	var followers []*peer
-	for i := range reading.MaxFollowers + 2 {
+	for i := range 18 {
 		p := e.connect(e.credential("c", pki.RoleConsumer))
 		_ = p.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10)
 		p.send((&wire.Read{ID: 7, Follow: true, Limit: uint32(i % 2 * 3)}).Append(nil))
@@ -327,7 +326,7 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 	}
 }
 
-func TestAnAnswerCutShortEndsAFollowWithoutAGap(t *testing.T) {
+func TestAnAnswerCutShortLeavesNoGapInAFollow(t *testing.T) {
 	e := startEdge(t)
 	g := e.gateway("g")
 	for n := range uint64(10) {
@@ -338,18 +337,20 @@ func TestAnAnswerCutShortEndsAFollowWithoutAGap(t *testing.T) {
 	p := e.connect(e.credential("c", pki.RoleConsumer))
 	p.send((&wire.Read{ID: 1, Follow: true, Limit: 1}).Append(nil))
 	var records wire.Records
-	var through uint64
-	for id := uint64(1); id < cut; id++ {
-		if p.receive(wire.TypeRecords, &records); records.ID != id || records.Count != 1 {
-			t.Fatalf("answer %d is %+v", id, records)
+	var r wire.Record
+	for offset := range uint64(10) {
+		if p.receive(wire.TypeRecords, &records); records.ID != offset+1 || records.Count != 1 {
+			t.Fatalf("answer %d is %+v", offset+1, records)
 		}
-		through = records.Through
+		if must(r.Next(records.Data)); r.Offset != offset {
+			t.Fatalf("offset %d came in place of %d", r.Offset, offset)
+		}
 	}
-	if p.receive(wire.TypeRecords, &records); records.ID != cut || records.Result != wire.RetryLater || records.Through != through {
-		t.Fatalf("after commit number %d came %+v", through, records)
-	}
-	p.send((&wire.Ping{}).Append(nil))
-	p.receive(wire.TypePong, new(wire.Pong)) // and none of the reads that were under way
+	e.locked(func() {
+		if e.fetches <= 10 {
+			t.Errorf("no answer was cut short in %d", e.fetches)
+		}
+	})
 }
 
 func TestABusyPortIsNamed(t *testing.T) {

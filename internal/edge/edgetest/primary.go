@@ -7,11 +7,12 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A Primary is the real state machine over a log in memory, which commits each
-// batch at once. Only Read may run beside other calls.
+// batch at once. Only Serve may run beside other calls.
 type Primary struct {
 	Broker *broker.Broker
 	// Now is the log time of the next entry.
@@ -97,10 +98,8 @@ func (p *Primary) Revoked() wire.Revoked {
 	return m
 }
 
-// Read returns the Records frame that answers a read now.
-func (p *Primary) Read(read *wire.Read) ([]byte, wire.Records, error) {
-	return p.Broker.NewReader(&p.log).Read(nil, read)
-}
+// Serve answers a query from what has been applied.
+func (p *Primary) Serve(q *logread.Query) error { return p.Broker.NewReader(&p.log).Serve(q) }
 
 type memoryLog struct {
 	mu      sync.Mutex

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -45,7 +46,7 @@ func (c *caller) Answer(m wire.Message) {
 		m = &kept
 	case *wire.Positioned:
 		m = new(*own)
-	case *wire.Records:
+	case *wire.Delivery:
 		m = new(*own) // a refusal, without data
 	}
 	select {
@@ -95,7 +96,7 @@ func (c *caller) end() {
 
 // ask gives the core the request that set makes of m, and waits for its answer,
 // which is of type A. A read that is permitted has no answer: it is returned instead.
-func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m M) (answer *A, read *wire.Read, err error) {
+func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m M) (answer *A, read *reads.Request, err error) {
 	if c.err != nil {
 		return nil, nil, c.err
 	}
@@ -139,17 +140,4 @@ func (c *caller) await(ctx context.Context) wire.Message {
 	default:
 		return nil
 	}
-}
-
-// barrier returns a commit number at or above every write acknowledged so far.
-func (c *call) barrier() (uint64, error) {
-	set := func(r *edge.Request, id *edge.Identity, _ struct{}) error { return r.SetBarrier(id) }
-	a, _, err := ask[wire.Answer](c, set, struct{}{})
-	if err != nil {
-		return 0, err
-	}
-	if a.Result != wire.Closed {
-		return 0, &wire.Error{Code: wire.CodeBusy, Text: "the cluster has no room to confirm that this read is current"}
-	}
-	return a.Commit, nil
 }

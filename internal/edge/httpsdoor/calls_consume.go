@@ -1,8 +1,6 @@
 package httpsdoor
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -10,7 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
-	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/recordline"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -18,27 +16,40 @@ import (
 // A listing answers GET /v1/records, with as many reads as that takes.
 type listing struct {
 	*call
-	read  wire.Read
-	left  uint64 // records still wanted
-	head  uint64 // where the log ended when the first read was answered
-	lines []byte // a buffer; nil until the response has begun
+	fetch   wire.Fetch
+	reads   *reads.Client
+	pending chan *reads.Answer
+
+	after  uint64 // as the call gave it
+	wait   uint32 // until it has been used
+	left   uint64 // records still wanted
+	head   uint64 // where the log ended when the first read was answered
+	served int    // answers with records
+	writer recordline.Writer[[]byte]
+	lines  []byte // a buffer; nil until the response has begun
 }
 
 func (c *call) records() error {
-	l := listing{call: c, left: c.queryNumber("limit", 1, math.MaxUint64), read: wire.Read{
-		Prefix: c.prefix(),
-		After:  c.queryNumber("after", 0, math.MaxUint64),
-		Wait:   uint32(c.queryNumber("wait", 0, uint64(reading.MaxWait/time.Second)) * 1000), //nolint:gosec // Bounded.
-	}}
+	l := listing{
+		call: c, pending: make(chan *reads.Answer, 1), left: c.queryNumber("limit", 1, math.MaxUint64),
+		after: c.queryNumber("after", 0, math.MaxUint64),
+		wait:  uint32(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second)) * 1000), //nolint:gosec // Bounded.
+	}
+	l.fetch = wire.Fetch{Prefix: c.prefix(), After: l.after, Since: c.since()}
 	if l.left == 0 {
-		l.left = math.MaxUint64
+		l.left, l.fetch.Ahead = math.MaxUint64, wire.Unasked
 	}
 	if c.query.Has("replica") {
-		l.read.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1) //nolint:gosec // Bounded.
+		l.fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1) //nolint:gosec // Bounded.
 	}
-	if err := l.checkPosition(); err != nil {
-		return err
+	// Another cluster's position would skip records.
+	if cluster := c.door.Cluster; c.query.Has("cluster") && c.query.Get("cluster") != cluster {
+		c.complain("this is cluster %s, where a position of cluster %.40q has no meaning", cluster, c.query.Get("cluster"))
 	}
+	c.w.Header().Set("Harrowgate-Cluster", c.door.Cluster)
+
+	l.reads = reads.NewClient(&l)
+	defer l.close()
 	for {
 		done, err := l.next()
 		switch {
@@ -51,70 +62,121 @@ func (c *call) records() error {
 	}
 }
 
-// checkPosition refuses another cluster's position, which would skip records,
-// and makes the reads include all that has been acknowledged.
-func (l *listing) checkPosition() (err error) {
-	cluster := l.door.Cluster
-	if l.query.Has("cluster") && l.query.Get("cluster") != cluster {
-		l.complain("this is cluster %s, where a position of cluster %.40q has no meaning", cluster, l.query.Get("cluster"))
+func (c *call) since() int64 {
+	if !c.query.Has("since") {
+		return 0
 	}
-	if l.err != nil {
-		return l.err
+	t, err := recordline.ParseSince(c.query.Get("since"), time.Now())
+	if err != nil {
+		c.complain("since: %w", err)
 	}
-	l.w.Header().Set("Harrowgate-Cluster", cluster)
-	if l.read.AtLeast, err = l.barrier(); err == nil && l.read.After > l.read.AtLeast {
-		return fmt.Errorf("after is %d, and this cluster has reached only %d", l.read.After, l.read.AtLeast)
-	}
-	return err
+	return wire.Since(t)
 }
 
-// next relays one read. Without a limit it follows, so that reads overlap.
+// Deliver implements reads.Sink.
+func (l *listing) Deliver(a *reads.Answer) { l.pending <- a }
+
+// Drop implements reads.Sink.
+func (l *listing) Drop() {
+	l.door.Hub.Workers.Go(func() {
+		l.door.Hub.Sparse.Warn("closed a connection", "credential", l.identity.Name, "reason", reads.WhyDropped)
+		l.hangUp()
+	})
+}
+
+func (l *listing) close() {
+	l.door.Relay.Close(l.reads)
+	if len(l.pending) > 0 {
+		l.door.Relay.Taken(<-l.pending)
+	}
+	if h := l.door.Hub; l.served > 0 && l.conn != nil {
+		h.Lock()
+		h.Core.ReadsServed(l.conn, l.served)
+		h.Unlock()
+	}
+}
+
+// next makes one request, and writes its answers. The first includes every
+// write that was acknowledged before the call.
 func (l *listing) next() (done bool, err error) {
-	l.read.Limit = uint32(min(l.left, math.MaxUint32)) //nolint:gosec // Bounded.
-	refusal, read, err := ask[wire.Records](l.call, (*edge.Request).SetRead, &l.read)
+	if l.fetch.ID += 1 << 32; l.fetch.Ahead == 0 {
+		l.fetch.Limit = uint32(min(l.left, math.MaxUint32)) //nolint:gosec // Bounded.
+	}
+	refusal, read, err := ask[wire.Delivery](l.call, (*edge.Request).SetFetch, &l.fetch)
 	if err != nil {
 		return false, err
 	}
-	if read != nil {
-		ctx, stop := context.WithCancel(l.r.Context())
-		defer stop()
-		read.Follow = !l.query.Has("limit")
-		l.door.Relay.Read(ctx, l.conn, read, func(_ wire.Frame, records *wire.Records) {
-			if done, err = l.take(records); done || err != nil {
-				stop()
-			}
-		})
-		return done, cmp.Or(err, l.r.Context().Err())
+	if read == nil {
+		return true, l.refuse(refusal)
 	}
-	return l.take(refusal)
+	read.Fresh = l.head == 0
+	l.door.Relay.Ask(l.reads, read)
+	for more := true; more && !done && err == nil; {
+		select {
+		case <-l.r.Context().Done():
+			return false, l.r.Context().Err()
+		case a := <-l.pending:
+			done, err = l.take(a)
+			more = a.More() && l.fetch.Ahead != 0 && l.fetch.Wait <= read.Wait
+			l.door.Relay.Taken(a)
+		}
+	}
+	return done, err
 }
 
-func (l *listing) take(m *wire.Records) (done bool, err error) {
-	if m.Result != wire.OK {
-		return true, l.refuse(m)
+func (l *listing) take(a *reads.Answer) (done bool, err error) {
+	l.extendWriteDeadline()
+	switch {
+	case a.Result != wire.OK:
+		return true, l.refuse(&a.Delivery)
+	case l.after > a.Head:
+		return true, fmt.Errorf("after is %d, and this cluster has reached only %d", l.after, a.Head)
+	case l.head == 0:
+		l.head = a.Head
 	}
-	if l.head == 0 {
-		l.head = m.Head
-	}
-	l.left -= min(l.left, uint64(m.Count))
-	done = l.left == 0 || m.Through >= l.head || m.Through <= l.read.After
-	l.read.After = m.Through
-	if m.Count == 0 && !done {
+	l.fetch.After, l.left = a.Through, l.left-min(l.left, uint64(a.Count))
+	done = l.left == 0 || a.Through >= l.head
+	switch {
+	case a.Count > 0:
+		l.fetch.Wait = 0
+		l.served++
+	case !done || l.lines != nil:
+		return done, nil
+	case l.wait > 0:
+		l.fetch.Wait, l.wait = l.wait, 0
 		return false, nil
 	}
-	l.read.Wait = 0
 	if l.lines == nil {
-		header := l.w.Header()
-		header.Set("Content-Type", "application/x-ndjson")
-		header["X-Content-Type-Options"] = noSniff
-		header.Set("Harrowgate-Through", strconv.FormatUint(m.Through, 10))
-		l.lines = make([]byte, 0, min(2*len(m.Data), 2*linesPiece))
+		l.begin(a)
 	}
-	l.extendWriteDeadline()
-	return done, l.writeLines(m.Data)
+	for _, data := range a.Records() {
+		if err := l.writeLines(data); err != nil {
+			return true, err
+		}
+	}
+	_, err = l.w.Write(l.lines)
+	l.lines = l.lines[:0]
+	return done, err
 }
 
-func (l *listing) refuse(m *wire.Records) error {
+// begin sets the headers. Harrowgate-Through passes no line of the response, so
+// it is a safe place to go on from however little of that arrives.
+func (l *listing) begin(a *reads.Answer) {
+	header, through := l.w.Header(), a.Through
+	if a.Count > 0 {
+		var first wire.Record
+		_, _ = first.NextStamped(a.Records()[0]) // writeLines meets any error
+		through = max(first.Commit, 1) - 1
+	} else if hint := wire.WildcardHint(string(l.fetch.Prefix)); hint != "" {
+		header.Set("Harrowgate-Hint", hint)
+	}
+	header.Set("Content-Type", "application/x-ndjson")
+	header["X-Content-Type-Options"] = noSniff
+	header.Set("Harrowgate-Through", strconv.FormatUint(through, 10))
+	l.lines = []byte{}
+}
+
+func (l *listing) refuse(m *wire.Delivery) error {
 	if l.lines != nil {
 		return fmt.Errorf("a later read was answered %v", m.Result)
 	}
@@ -123,7 +185,9 @@ func (l *listing) refuse(m *wire.Records) error {
 	case wire.Truncated:
 		r.Floor, r.Error = m.Floor, "records after this position are no longer retained"
 	case wire.Forbidden:
-		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Topics)
+		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
+	case wire.RetryLater:
+		r.Error = "this edge cannot confirm that its records are current; try again, or try another edge"
 	default:
 	}
 	l.answer(m.Result, &r)
@@ -136,14 +200,18 @@ const linesPiece = 64 << 10
 func (l *listing) writeLines(data []byte) (err error) {
 	var r wire.Record
 	for len(data) > 0 && err == nil {
-		if data, err = r.Next(data); err != nil {
+		if data, err = r.NextStamped(data); err != nil {
 			return err
 		}
 		line := recordline.Record[[]byte]{
 			Commit: r.Commit, Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
-			Session: r.Session, Request: r.Request, Payload: r.Payload,
+			Session: r.Session, Request: r.Request, Payload: r.Payload, Tag: r.Tag,
 		}
-		if l.lines = line.Append(l.lines); len(l.lines) >= linesPiece || len(data) == 0 {
+		if r.Time != 0 {
+			line.Time = time.Unix(0, r.Time)
+		}
+		if l.lines = l.writer.Append(l.lines, &line); len(l.lines) >= linesPiece {
+			l.extendWriteDeadline()
 			_, err = l.w.Write(l.lines)
 			l.lines = l.lines[:0]
 		}

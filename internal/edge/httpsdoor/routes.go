@@ -39,7 +39,7 @@ var allRoutes = []route{
 	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic"}, (*call).write},
 	{http.MethodPost, "/v1/sessions/{session}/keep-alive", nil, (*call).keepAlive},
 	{http.MethodDelete, "/v1/sessions/{session}", nil, (*call).closeSession},
-	{http.MethodGet, "/v1/records", []string{"prefix", "after", "limit", "wait", "replica", "cluster"}, (*call).records},
+	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster"}, (*call).records},
 	{http.MethodPost, "/v1/positions/{name...}", []string{"prefix", "commit"}, (*call).openPosition},
 	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit"}, (*call).advancePosition},
 	{http.MethodDelete, "/v1/positions/{name...}", nil, (*call).deletePosition},

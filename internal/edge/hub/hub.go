@@ -90,7 +90,7 @@ func Identify(conn *tls.Conn) (edge.Identity, error) {
 	state := conn.ConnectionState()
 	id, err := pki.PeerIdentity(state)
 	return edge.Identity{
-		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Priority: id.Priority, Issued: id.Issued,
+		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued,
 		Speaks: wire.FormatSpoken(state.NegotiatedProtocol),
 	}, err
 }

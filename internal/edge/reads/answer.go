@@ -21,6 +21,9 @@ const (
 	dropAfter = 2 * time.Second
 )
 
+// WhyDropped is the reason behind Sink.Drop.
+const WhyDropped = "it does not read its records, and other readers need the memory"
+
 // An Answer is a frame for a client.
 type Answer struct {
 	// Delivery is its head. Data is not set: see Records.

@@ -136,6 +136,14 @@ type Request struct {
 	Fresh bool
 }
 
+// Refusal returns the answer that refuses the request.
+func (r *Request) Refusal(result wire.Result) wire.Message {
+	if r.Plain {
+		return &wire.Records{ID: r.ID, Result: result, Through: r.After}
+	}
+	return &wire.Delivery{ID: r.ID, Result: result, Through: r.After}
+}
+
 // Ask starts a read. It returns false if the client has too many already.
 func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
 	defer c.begin(now)()
@@ -143,7 +151,7 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
 		return true
 	}
 	if !request.Plain {
-		if !request.Fresh && request.ID <= client.fetchID && client.fetchID != 0 {
+		if request.ID <= client.fetchID && client.fetchID != 0 {
 			return true // a late copy
 		}
 		client.fetchID = request.ID
@@ -233,11 +241,11 @@ func (c *Core) fail(link Link) {
 // calls it many times a second.
 func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	defer c.begin(now)()
-	newlyCutOff := cluster.CutOff && !c.replicas.CutOff
+	wasCutOff := c.replicas.CutOff
 	c.replicas.observe(now, cluster)
 	c.watchFeed()
 	c.watchScans()
-	if newlyCutOff {
+	if c.replicas.CutOff && !wasCutOff {
 		c.stepAll(slices.Clone(c.timers))
 	}
 	for len(c.timers) > 0 && c.timers[0].due <= now {

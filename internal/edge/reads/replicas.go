@@ -1,12 +1,18 @@
 package reads
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/balance"
+)
 
 const (
 	// maxLag is about how far behind a backup may be and still get reads.
 	maxLag = 100 * time.Millisecond
 	// shunTime is how long a replica that has failed a read gets no more, while others can take them.
 	shunTime = time.Second
+	// cutOffTime is how long an edge must have been cut off before its readers are told.
+	cutOffTime = 500 * time.Millisecond
 )
 
 // A Cluster is what an edge knows of the replicas.
@@ -21,13 +27,15 @@ type Cluster struct {
 type Replica struct {
 	Serves, Primary bool
 	Commit          uint64
+	Load            uint8 // a balance.Load
 }
 
 // replicas decides where reads go.
 type replicas struct {
 	Cluster
-	shunned []time.Duration // until when
-	turn    int
+	shunned  []time.Duration // until when
+	turn     int
+	cutOffAt time.Duration // since when the edge has been cut off; 0 while it is not
 
 	// Commit as it was at the last two multiples of maxLag.
 	older, recent uint64
@@ -35,6 +43,12 @@ type replicas struct {
 }
 
 func (s *replicas) observe(now time.Duration, cluster Cluster) {
+	if !cluster.CutOff {
+		s.cutOffAt = 0
+	} else if s.cutOffAt == 0 {
+		s.cutOffAt = now
+	}
+	cluster.CutOff = cluster.CutOff && now-s.cutOffAt >= cutOffTime
 	if s.Cluster = cluster; now >= s.nextMark {
 		s.older, s.recent, s.nextMark = s.recent, cluster.Commit, now+maxLag
 	}
@@ -67,16 +81,18 @@ func (s *replicas) rank(now time.Duration, index int) int {
 	return currentBackup
 }
 
-// choose returns one of the best replicas: last if that is one, and otherwise
-// the one to which this edge has given the least load.
-func (s *replicas) choose(now time.Duration, last int, load []int) (index int, ok bool) {
+// choose returns one of the best replicas: last if that is one, so that a feed
+// or a convoy stays where it is, and otherwise the least loaded.
+func (s *replicas) choose(now time.Duration, last int, mine []int) (index int, ok bool) {
 	best := unfit
-	s.turn++
-	for n := range s.Replicas {
-		i := (s.turn + n) % len(s.Replicas)
-		if rank := s.rank(now, i); rank < best || rank == best && index != last && (i == last || load[i] < load[index]) {
-			best, index = rank, i
-		}
+	for i := range s.Replicas {
+		best = min(best, s.rank(now, i))
 	}
-	return index, best != unfit
+	if best == unfit || last >= 0 && s.rank(now, last) == best {
+		return last, best != unfit
+	}
+	s.turn = (s.turn + 1) % len(s.Replicas)
+	return balance.Pick(len(s.Replicas), s.turn, func(i int) (balance.Load, int, bool) {
+		return balance.Load(s.Replicas[i].Load), mine[i], s.rank(now, i) == best
+	}), true
 }

@@ -17,7 +17,7 @@ import (
 
 // A Door serves the connections that it is given.
 type Door struct {
-	ctx    context.Context //nolint:containedctx // The door's lifetime, for the reads that clients start.
+	ctx    context.Context //nolint:containedctx // The door's lifetime.
 	hub    *hub.Hub
 	relay  *reading.Relay
 	poller *poller
@@ -83,7 +83,7 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	}
 	d.streams[st] = struct{}{}
 	st.outlet = &d.bulkOutlet
-	if identity.Role == edge.Gateway {
+	if identity.Role == edge.Gateway { // even one that listens, since its records are few
 		st.outlet = &d.outlets[d.nextOutlet]
 		d.nextOutlet = (d.nextOutlet + 1) % len(d.outlets)
 	}

@@ -25,6 +25,7 @@ type intake struct {
 	count    int
 	streams  [requestsPerLock]*stream
 	requests [requestsPerLock]edge.Request
+	reads    []readCall
 	uploads  []*upload.Upload // hold the bytes of some of the requests
 }
 
@@ -86,13 +87,17 @@ func (in *intake) flush() {
 	now := h.Lock()
 	for i, st := range in.streams[:in.count] {
 		out := h.Core.Receive(now, st.conn, &in.requests[i], st)
-		if st.pause += out.Pause; out.Read != nil {
-			st.serve(out.Read)
+		if st.pause += out.Pause; out.Read != nil || out.Continue != 0 {
+			in.reads = append(in.reads, st.noteRead(&out))
 		} else if out.Ticket {
 			st.Answer(st.door.ticket(&st.identity, st.tls))
 		}
 	}
 	h.Unlock()
+	for _, call := range in.reads {
+		call.run()
+	}
+	in.reads = slices.Delete(in.reads, 0, len(in.reads))
 	clear(in.streams[:in.count])
 	in.count = 0
 }

@@ -1,7 +1,6 @@
 package streamdoor
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"sync/atomic"
@@ -9,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -38,9 +38,8 @@ type stream struct {
 	refused atomic.Bool
 	ended   atomic.Bool
 
-	// Guarded by the hub, and made at the first read.
-	reads       context.Context //nolint:containedctx // The stream's lifetime.
-	cancelReads context.CancelFunc
+	reads  *reads.Client // made at the first read, with the hub locked
+	served atomic.Int32  // useful answers since then, or since the last read
 }
 
 // takePause returns how long the reader should leave the stream alone.
@@ -75,9 +74,6 @@ func (st *stream) Answer(m wire.Message) { st.stage(m, false) }
 func (st *stream) Close(reason *wire.Error) {
 	st.refused.Store(true)
 	st.accepted.Dismiss()
-	if st.cancelReads != nil {
-		st.cancelReads()
-	}
 	st.stage(reason, true)
 	st.door.hub.Workers.Go(func() {
 		st.door.hub.Sparse.Warn("closed a connection", "credential", st.identity.Name, "reason", reason.Text)
@@ -90,25 +86,6 @@ func (st *stream) stage(m wire.Message, last bool) {
 			d.hub.Flush(d)
 		}
 	}
-}
-
-// serve answers a read that the core has permitted. The caller holds the core.
-func (st *stream) serve(read *wire.Read) {
-	h := st.door.hub
-	if st.reads == nil {
-		st.reads, st.cancelReads = context.WithCancel(st.door.ctx) //nolint:gosec // end cancels it.
-	}
-	h.Workers.Go(func() {
-		st.door.relay.Read(st.reads, st.conn, read, func(frame wire.Frame, _ *wire.Records) {
-			if st.refused.Load() {
-				return
-			}
-			err := st.socket.writeLarge(len(frame), func() error { _, err := st.tls.Write(frame); return err })
-			if err != nil {
-				st.end()
-			}
-		})
-	})
 }
 
 // write is called by the stream's outlet.
@@ -138,10 +115,10 @@ func (st *stream) end() {
 	if st.conn != nil {
 		h.Core.Closed(now, st.conn)
 	}
-	if st.cancelReads != nil {
-		st.cancelReads()
+	reader := st.reads
+	if h.Unlock(); reader != nil {
+		st.door.relay.Close(reader)
 	}
-	h.Unlock()
 	st.door.poller.remove(st)
 	st.partial.drop()
 	_ = st.accepted.Close()

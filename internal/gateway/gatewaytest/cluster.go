@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -78,12 +79,14 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 		must(m.Decode(cmd.Body))
 		_, commit := c.Broker.Applied()
 		return (&wire.Pong{Token: m.Token, Commit: commit}).Append(nil)
-	case wire.TypeRead, wire.TypeFollow:
-		var m wire.Read
-		must(m.Decode(cmd.Body))
-		answer, _, err := c.Broker.NewReader(&c.log).Read(nil, &m)
-		must(err)
-		return answer
+	case wire.TypeFetch:
+		var q logread.Query
+		must(q.Decode(cmd.Body))
+		must(c.Broker.NewReader(&c.log).Serve(&q))
+		q.Answer.CaughtUp = q.Answer.Through >= q.Answer.Head
+		return q.Answer.Seal(q.Frame)
+	case wire.TypeContinue:
+		return nil
 	case wire.TypeSubmit:
 		cmd.Kind, cmd.Denied = wire.KindSubmit, denied(frame)
 	case wire.TypeClose:
