@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,6 +23,8 @@ type Record struct {
 	Session    uint64
 	Request    uint64
 	Payload    []byte
+	Time       time.Time
+	Tag        uint64
 }
 
 // Extend adds r to the end of a sequence.
