@@ -50,17 +50,8 @@ credential's name, and another name is refused.
 
 ## The store
 
-| option | for | against |
-|---|---|---|
-| **bbolt** | Atomic commits, a file lock and space reuse, all long in use. | Two syncs a commit. No checksum on data pages. |
-| an append-only file of our own | One sync. | Compaction, and telling a torn tail from damage, written again for the least observable machines in the system. |
-
-Only bbolt was built. A commit of 16 writes of 256 bytes took 0.75 ms (`BenchmarkFileOutbox`, on a shared
-machine), which is small beside a gateway's round trip. Everything since the last commit goes into the
-next, so a visit costs two commits however many writes it carries.
-
-bbolt needed three additions: a checksum on each value, a sync of the directory when the file is made, and
-a guard that turns its panic on a damaged page into an error.
+[The outbox file](outbox-file.md) has that choice. Everything since the last commit goes into the next, so a visit costs
+two commits however many writes it carries.
 
 An outcome is reported before the write is removed. A crash between the two reports it again; the other
 order would lose it.

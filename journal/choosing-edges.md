@@ -1,0 +1,55 @@
+# Choosing edges
+
+## The problem
+
+A gateway kept its edge for as long as that sent anything, and for 5 s after. With one edge machine of 18 given a second of delay and 5% loss,
+the fleet's p99 was 26 s; with one dead, 5.5 s. Any request may be sent again by any way, so nothing but the client's own logic tied it there.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| A second connection, kept open | A move costs no handshake. | Twice the edges' sockets and memory, and twice the idle pings on a metered link. |
+| Dial another edge when an answer is late | Simple and quickest. | In a failover every waiting gateway shakes hands, and logs its window twice. |
+| **Dial when a ping is late too** | An edge answers pings itself, so a slow cluster moves nobody. | One more timeout before the dial. |
+
+Only the last was built. Datagrams get the same signal without asking: the edge says `Held` after 50 ms.
+
+One `route.Router` holds the estimate, the back-off and the edges' strikes for both transports. Two would each back off alone, and
+a fallback would start from nothing in the middle of an overload.
+
+## On a fake clock
+
+`go test ./internal/gateway -run 'Edges|Cluster|Datagram' -v`: the real core and broker, 1,000 gateways that write every 2 s to 18 edges over
+40-120 ms links. p99 of the 10 s after the fault. These links lose whole frames, which flatters TCP.
+
+| fault | streams | datagrams |
+|---|---|---|
+| one edge dead | 741 ms, 53 handshakes | 256 ms, none |
+| one edge with 1 s of delay and 5% loss | 750 ms | 261 ms |
+| four so | 1.1 s | 0.6 s |
+| six dead | 1.5 s | 0.6 s |
+| 80 ms links that lose 2% each way | | 298 ms |
+
+A stream cannot do better than two timeouts, a handshake and a round trip.
+
+| no primary for two minutes; handshakes a gateway | streams | datagrams |
+|---|---|---|
+| edges answer pings | 1.2, none in the first 25 s | 0 |
+| edges hear no majority, go silent and refuse to greet | 5.2 | 3.3 |
+| edges of the first release, which go silent and greet | 6.0 | |
+
+## Slow uploads
+
+A 250 kB write on a 3 kB/s link was cut for ever: the client allowed 30 s, and meanwhile queued copies of it behind the first. A timer
+long enough for that link would leave a fast gateway at a dead edge for minutes. So the edge sends a pong each second while a frame
+is arriving, and a large window is repeated only after a pong shows that the edge has read it all.
+
+## Wrong guesses
+
+- **An answer's time is the round trip.** With datagrams, answers that had been held for 3 s made the link look slow, a ping to another edge
+  looked twenty times quicker, and every gateway moved. Answers that follow `Held` are now left out of the estimate.
+- **A dial that fails is cheap.** An edge that is cut off finishes the handshake before it refuses, so the ordinary redial, at most 5 s apart,
+  would be a standing storm. Refusals have their own back-off, and the silent connection is kept meanwhile: it hears of the recovery first.
+- **Every edge failing its handshake means a wrong credential.** It also means a clock that is not yet set, or a portal.
+  Only a Harrowgate node's refusal counts now, after 4 s, and the client goes on trying.
