@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -71,20 +72,26 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		return nil // the edge sends it again when it hears of the next view
 	case b.Probe:
 		return n.peek(from, b, (*broker.Broker).Probe)
-	case !n.hasQueueRoom(from) || !n.hasDiskRoom(b.Control):
+	case !n.hasQueueRoom(from, b) || !n.hasDiskRoom(b.Control):
 		n.counts.Shed++
 		return n.peek(from, b, (*broker.Broker).Peek)
 	}
-	n.enqueue(sender{edge: from, id: b.ID, numbers: r.numbers, control: b.Control}, b.Commands)
+	from.waited, from.batched = time.Duration(b.Waited)*time.Millisecond, n.host.Now()
+	n.take(sender{edge: from, id: b.ID, numbers: r.numbers, control: b.Control}, b)
 	n.propose()
 	return nil
 }
 
 // hasQueueRoom always has room for an edge with nothing queued, so that a few
-// busy edges cannot shut out the rest.
-func (n *Node) hasQueueRoom(e *Edge) bool {
-	limit := n.config.EdgeQueueBytes
-	return e.queuedBytes == 0 || e.queuedBytes < limit && n.term.queuedBytes < 4*limit
+// busy edges cannot shut out the rest. Bulk cannot use up the others' room.
+func (n *Node) hasQueueRoom(e *Edge, b *wire.Batch) bool {
+	limit, shares := n.config.EdgeQueueBytes, 4
+	if b.Bulk {
+		shares = 3
+	} else if b.Priority || b.Control {
+		shares = 5
+	}
+	return e.queuedBytes == 0 || e.queuedBytes < limit && n.term.queuedBytes < shares*limit
 }
 
 // Backlogged reports that the host should read no more from the link for now.

@@ -20,15 +20,18 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
-	reads       linkReads
+	// waited is the Waited of its last batch, which came at batched.
+	waited, batched time.Duration
+	reads           linkReads
 }
 
 // edges are the links that are told the node's state.
 type edges struct {
-	list []*Edge
-	told role
-	due  time.Duration
-	turn int // shifts the credits that do not divide evenly
+	list       []*Edge
+	told       role
+	due        time.Duration
+	leaderless bool // as of the last announcement
+	turn       int  // shifts the credits that do not divide evenly
 }
 
 // A role is the part of the state that edges must hear of at once.
@@ -100,6 +103,8 @@ func (n *Node) announceRegularly() {
 func (n *Node) announce() {
 	s := &n.edges
 	s.told, s.due, s.turn = n.role(), n.host.Now()+stateEvery, s.turn+1
+	s.leaderless = n.term == nil && n.vsr.Status().Primary < 0
+	n.vsr.SetWaiting(n.waiting())
 	for _, e := range s.list {
 		n.tell(e)
 	}
@@ -126,6 +131,7 @@ func (n *Node) tell(e *Edge) {
 	}
 	if r.serving && e.speaks >= wire.Format2 {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load()) //nolint:gosec // 3 or 5.
+		m.Leaderless = n.edges.leaderless
 	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.

@@ -1,16 +1,19 @@
 package replica
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // A proposal is the commands of one entry, and who waits for their answers.
 type proposal struct {
-	buf     []byte // room for the header, then the commands; nil once proposed
-	numbers int
-	senders []sender
-	parts   []broker.Part // one for each sender
+	buf      []byte // room for the header, then the commands; nil once proposed
+	numbers  int
+	proposed time.Duration
+	senders  []sender
+	parts    []broker.Part // one for each sender
 }
 
 // A sender is an edge's batch, an operator's change, or neither.
@@ -41,6 +44,10 @@ func (p *proposal) beginAnswers() []broker.Part {
 // deliver sends the answers of an applied proposal. They are right even if the
 // view has ended since.
 func (n *Node) deliver(p *proposal) {
+	if t := n.term; t != nil {
+		now := n.host.Now()
+		t.intake.window.Passed(now, now-p.proposed)
+	}
 	for i, s := range p.senders {
 		switch {
 		case s.edge != nil:

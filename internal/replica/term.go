@@ -31,7 +31,8 @@ const (
 type term struct {
 	view         vsr.View
 	queue        []*proposal // only the last still takes commands
-	queuedBytes  int
+	intake       intake
+	queuedBytes  int // in the intake too
 	controlBytes int // of those, in control batches
 	spare        []byte
 	changes      []*change // unfinished
@@ -59,6 +60,9 @@ func (n *Node) followView() {
 		for _, p := range t.queue {
 			t.dequeued(p)
 		}
+		for _, b := range slices.Concat(t.intake.light, t.intake.bulk) {
+			b.edge.queuedBytes -= b.size
+		}
 		for _, c := range t.changes {
 			c.finish(0, ErrNotPrimary)
 		}
@@ -67,6 +71,7 @@ func (n *Node) followView() {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: n.Format(), heldBack: now}
+		n.term.intake = newIntake()
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
@@ -86,13 +91,21 @@ func (n *Node) enqueue(s sender, commands []byte) {
 	p := t.queue[len(t.queue)-1]
 	s.size = len(commands)
 	p.buf, p.numbers, p.senders = append(p.buf, commands...), p.numbers+s.numbers, append(p.senders, s)
-	t.queuedBytes += s.size
+	n.countQueued(&s, s.size)
+}
+
+func (n *Node) countQueued(s *sender, bytes int) {
+	n.term.countQueued(s, bytes)
+	n.budget.unwritten += int64(bytes)
+}
+
+func (t *term) countQueued(s *sender, bytes int) {
+	t.queuedBytes += bytes
 	if s.control {
-		t.controlBytes += s.size
+		t.controlBytes += bytes
 	}
-	n.budget.unwritten += int64(s.size)
 	if s.edge != nil {
-		s.edge.queuedBytes += s.size
+		s.edge.queuedBytes += bytes
 	}
 }
 
@@ -104,13 +117,7 @@ func (t *term) newProposal() *proposal {
 
 func (t *term) dequeued(p *proposal) {
 	for _, s := range p.senders {
-		t.queuedBytes -= s.size
-		if s.control {
-			t.controlBytes -= s.size
-		}
-		if s.edge != nil {
-			s.edge.queuedBytes -= s.size
-		}
+		t.countQueued(&s, -s.size)
 	}
 }
 
@@ -121,6 +128,7 @@ func (n *Node) propose() {
 		return
 	}
 	now := n.host.Now()
+	n.admitWaiting(now)
 	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) && !n.overdrawn(now) {
 		p := t.queue[0]
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
@@ -134,7 +142,7 @@ func (n *Node) propose() {
 
 // ripe reports whether the first proposal has waited enough for more commands.
 func (t *term) ripe(uncommitted int, now time.Duration) bool {
-	return len(t.queue) > 1 || uncommitted < eagerEntries || uncommitted < largeEntries && t.queuedBytes >= largeBytes ||
+	return len(t.queue) > 1 || uncommitted < eagerEntries || uncommitted < largeEntries && len(t.queue[0].buf) >= largeBytes ||
 		now-t.proposed >= gatherTime
 }
 
@@ -152,7 +160,7 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		p.numbers++
 	}
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
-	t.lastBytes = 0
+	t.lastBytes, p.proposed = 0, now
 	if !slices.ContainsFunc(p.senders, func(s sender) bool { return !s.control }) {
 		t.lastBytes = len(buf)
 	}

@@ -35,7 +35,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 	if i < 0 {
 		return nil // answered by an earlier primary
 	}
-	b := u.batches.list[i]
+	b := u.batches.numbered[i]
 	if err := u.decodeAnswers(m.Frames, len(b.items)); err != nil {
 		return err
 	}
@@ -52,7 +52,10 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		}
 		u.clients.Answered(now, it.ticket, b.frame[it.body:it.end], message)
 	}
-	u.stats.AnswerTimes.add(now-b.began, len(b.items))
+	u.stats.AnswerTimes.add(now-b.oldest, len(b.items))
+	if i < u.batches.sent {
+		u.timeTrip(now, b)
+	}
 	u.batches.retire(i)
 	u.clients.BatchAnswered(now)
 	return nil

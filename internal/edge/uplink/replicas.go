@@ -18,8 +18,10 @@ const (
 	// SilentAfter is how long without a State makes a replica unfit for reads,
 	// and the edge unready if it is the primary.
 	SilentAfter = 500 * time.Millisecond
-	// StrandedAfter is how long an edge goes without a primary before it stops
-	// answering gateways' pings. It is far longer than a failover.
+	// doubtAfter is how long an edge goes without a primary before it asks
+	// whether that is its own fault. It is longer than a failover.
+	doubtAfter = time.Second
+	// StrandedAfter is how long it waits when it cannot tell.
 	StrandedAfter = 5 * time.Second
 	// MaxReadLag is about how far behind a backup may be and still get reads.
 	MaxReadLag = 500 * time.Millisecond
@@ -30,7 +32,9 @@ const (
 type replica struct {
 	wire.State
 	heard time.Duration
-	up    bool
+	// leaderless is when it last had no working primary, or else was first heard.
+	leaderless time.Duration
+	up         bool
 }
 
 func (r *replica) serves(now time.Duration) bool { return r.Serving && now-r.heard < SilentAfter }
@@ -62,7 +66,11 @@ func (u *Uplink) Tick(now time.Duration) {
 
 func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 	cl := &u.cluster
-	cl.replicas[from] = replica{State: *m, heard: now, up: true}
+	r := &cl.replicas[from]
+	if !r.up || m.Leaderless || !m.Serving {
+		r.leaderless = now
+	}
+	r.State, r.heard, r.up = *m, now, true
 	cl.format = max(cl.format, m.Format)
 	if m.Serving && m.Commit >= cl.commit {
 		cl.commit, cl.lease = m.Commit, m.Lease
@@ -104,24 +112,67 @@ func (u *Uplink) Lease() uint32 { return u.cluster.lease }
 // Full reports whether the cluster's disk budget is nearly used up.
 func (u *Uplink) Full() bool { return u.cluster.full }
 
+// An Outlook says whether clients would be better off at another edge.
+type Outlook uint8
+
+// The outlooks.
+const (
+	// AsGood: this edge hears the primary, or a majority says that there is none.
+	AsGood Outlook = iota + 1
+	// Worse: replicas follow a primary that this edge does not hear.
+	Worse
+	// Unsure: it hears only a minority. The others may be down, or out of its reach.
+	Unsure
+	// Alone is Unsure, with no replica heard.
+	Alone
+)
+
+// Outlook also returns how long no primary has been heard.
+func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
+	cl := &u.cluster
+	if silence = now - cl.primaryHeard; silence <= doubtAfter {
+		return AsGood, silence
+	}
+	for i := range cl.replicas {
+		// The wait lets a new primary begin to speak.
+		if r := &cl.replicas[i]; r.isHeard(now) && now-r.leaderless > doubtAfter {
+			return Worse, silence
+		}
+	}
+	switch heard := cl.heard(now); {
+	case heard > len(cl.replicas)/2:
+		return AsGood, silence
+	case heard > 0:
+		return Unsure, silence
+	default:
+		return Alone, silence
+	}
+}
+
 // Stranded reports whether gateways should look for another edge.
-func (u *Uplink) Stranded(now time.Duration) bool { return now-u.cluster.primaryHeard > StrandedAfter }
+func (u *Uplink) Stranded(now time.Duration) bool {
+	outlook, silence := u.Outlook(now)
+	return outlook == Worse || outlook != AsGood && silence > StrandedAfter
+}
 
 // InTouch reports whether a gateway does as well to wait here as at another edge:
-// this one hears from a primary, or from a majority that will soon have one.
+// this one hears from a primary, or from a majority that has none.
 func (u *Uplink) InTouch(now time.Duration) bool {
 	cl := &u.cluster
-	return now-cl.primaryHeard < SilentAfter || !u.Stranded(now) && cl.heard(now) > len(cl.replicas)/2
+	outlook, silence := u.Outlook(now)
+	return silence < SilentAfter || outlook == AsGood && cl.heard(now) > len(cl.replicas)/2
 }
 
 func (cl *cluster) heard(now time.Duration) (replicas int) {
 	for i := range cl.replicas {
-		if r := &cl.replicas[i]; r.up && now-r.heard < SilentAfter {
+		if cl.replicas[i].isHeard(now) {
 			replicas++
 		}
 	}
 	return replicas
 }
+
+func (r *replica) isHeard(now time.Duration) bool { return r.up && now-r.heard < SilentAfter }
 
 // Ready returns an error unless the edge hears from a primary.
 func (u *Uplink) Ready(now time.Duration) error {

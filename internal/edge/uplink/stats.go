@@ -8,6 +8,7 @@ type Stats struct {
 	View    uint64
 	Links   int // replicas heard from
 
+	BulkWindow  int // bytes
 	FlyingBytes int // sent to the primary, and not answered
 	Batches     uint64
 	Resubmitted uint64 // batches
@@ -17,6 +18,7 @@ type Stats struct {
 // Stats returns the uplink's state and counts.
 func (u *Uplink) Stats() Stats {
 	s := u.stats
+	s.BulkWindow = u.bulk.Size()
 	s.Primary, s.View, s.FlyingBytes = u.cluster.primary, u.cluster.view, u.batches.flyingBytes
 	for i := range u.cluster.replicas {
 		if u.cluster.replicas[i].up {
@@ -26,8 +28,8 @@ func (u *Uplink) Stats() Stats {
 	return s
 }
 
-// A Histogram counts commands by how long their batch took, from its first
-// command to the primary's answer.
+// A Histogram counts commands by how long their batch took, from the arrival of its
+// oldest command to the primary's answer.
 type Histogram struct {
 	// Counts[i] took at most Bound(i), and more than Bound(i-1).
 	Counts  [16]uint64

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/window"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -39,8 +40,10 @@ type Config struct {
 // An Uplink is one edge's way to the replicas.
 type Uplink struct {
 	clients Clients
+	now     time.Duration // the latest time given
 	cluster cluster
 	batches batches
+	bulk    window.Window
 	answers []answer // scratch space
 	stats   Stats
 }
@@ -48,7 +51,7 @@ type Uplink struct {
 // New returns an uplink that has not heard from any replica.
 func New(config Config, clients Clients) *Uplink {
 	return &Uplink{
-		clients: clients,
+		clients: clients, bulk: bulkWindow,
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
 	}
@@ -57,6 +60,7 @@ func New(config Config, clients Clients) *Uplink {
 // Frame takes a frame from a replica's link. After an error the host closes the
 // link and calls Down.
 func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
+	u.now = now
 	switch frame.Type() {
 	case wire.TypeAnswers:
 		var m wire.Answers

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -34,22 +35,6 @@ const (
 	// stallSamples is how many kept uploads a newcomer looks at for a stalled one.
 	stallSamples = 8
 )
-
-// buffers are reused, by size, so that a crowd of uploads leaves no garbage.
-var buffers [wire.MaxClientFrame/sizeStep + 2]sync.Pool
-
-// sizeStep is how finely uploads are sized.
-const sizeStep = 8 << 10
-
-func roundUp(size int) int { return (size + sizeStep - 1) / sizeStep * sizeStep }
-
-func newBuffer(size int) *[]byte {
-	if b, ok := buffers[size/sizeStep].Get().(*[]byte); ok {
-		*b = (*b)[:0]
-		return b
-	}
-	return new(make([]byte, 0, size))
-}
 
 var errNoRoom = &wire.Error{Code: wire.CodeBusy, Text: "this edge has no room for more unfinished uploads; this one did not run"}
 
@@ -80,7 +65,7 @@ type Upload struct {
 	place *list.Element
 
 	mu    sync.Mutex
-	data  *[]byte // from buffers, at the first Write
+	data  *[]byte // taken at the first Write, and reused so that a crowd leaves no garbage
 	ended bool
 	until time.Time
 }
@@ -91,7 +76,7 @@ type Upload struct {
 // The caller must call End, and must hold no lock that a pushedOut takes.
 func (r *Room) Begin(credential string, priority bool, size int, pushedOut func(*wire.Error)) (*Upload, *wire.Error) {
 	now := time.Now()
-	u := &Upload{room: r, credential: credential, size: roundUp(size), pushedOut: pushedOut, until: now.Add(slack)}
+	u := &Upload{room: r, credential: credential, size: spare.Capacity(size), pushedOut: pushedOut, until: now.Add(slack)}
 	r.mu.Lock()
 	losers, refusal := r.admit(now, u, priority)
 	if r.refused += uint64(len(losers)); refusal != nil {
@@ -164,7 +149,7 @@ func (r *Room) end(u *Upload) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.ended = true; u.data != nil {
-		buffers[u.size/sizeStep].Put(u.data)
+		spare.Return(u.data)
 		u.data = nil
 	}
 }
@@ -183,7 +168,7 @@ func (u *Upload) Write(p []byte) (int, error) {
 		return 0, errNoRoom
 	}
 	if u.data == nil {
-		u.data = newBuffer(u.size)
+		u.data = spare.Sized(u.size)
 	}
 	*u.data = append(*u.data, p...)
 	now := time.Now()

@@ -1,6 +1,9 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"math/bits"
+)
 
 // MaxBatch bounds the commands of one Batch, in bytes.
 const MaxBatch = 512 << 10
@@ -12,7 +15,8 @@ const BatchHeadSize = HeaderSize + 17
 // the primary of View drops it, and the edge sends it again when it learns of
 // a newer view or reconnects.
 //
-//	| id 8 | view 8 | flags 1: probe 1, control 2 | commands |
+//	| id 8 | view 8 | flags 1 | commands |
+//	flags: probe 1, control 2, priority 4, bulk 8, and in the high four bits the length in bits of Waited
 //
 // To build one in place, reserve BatchHeadSize bytes, append each Command, and
 // call Seal.
@@ -22,11 +26,18 @@ type Batch struct {
 	Probe    bool // answer from applied state, and log nothing
 	Control  bool // only positions and closes: logged even when the disk is nearly full
 	Commands []byte
+
+	// A replica of format 1 ignores these.
+	Priority bool `format:"2"` // it may pass other batches
+	Bulk     bool `format:"2"` // it may wait for other batches, and for backups that lag
+	// Waited is how many milliseconds the edge's oldest unanswered command has
+	// waited. It arrives rounded down to a power of two, and at most as 16,384.
+	Waited uint32 `format:"2"`
 }
 
 func (m *Batch) appendHead(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(Begin(b, TypeBatch), m.ID), m.View)
-	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2))
+	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2)|Flag(m.Priority, 4)|Flag(m.Bulk, 8)|byte(min(bits.Len32(m.Waited), 15))<<4)
 }
 
 // Append appends the frame.
@@ -42,7 +53,10 @@ func (m *Batch) Seal(frame []byte) Frame {
 func (m *Batch) Decode(body []byte) error {
 	c := NewCursor(body)
 	id, view, flags := c.U64(), c.U64(), c.U8()
-	*m = Batch{ID: id, View: view, Probe: flags&1 != 0, Control: flags&2 != 0, Commands: c.Rest()}
+	*m = Batch{
+		ID: id, View: view, Probe: flags&1 != 0, Control: flags&2 != 0, Commands: c.Rest(),
+		Priority: flags&4 != 0, Bulk: flags&8 != 0, Waited: 1 << (flags >> 4) >> 1,
+	}
 	if len(m.Commands) > MaxBatch {
 		return fmt.Errorf("%w: a batch of %d bytes, and the limit is %d", ErrTooLarge, len(m.Commands), MaxBatch)
 	}
@@ -90,7 +104,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | leaderless 1] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
@@ -105,8 +119,9 @@ type State struct {
 	Full            bool   // the disk budget is nearly used up
 
 	// These are sent only by a replica that serves, to an edge that speaks format 2.
-	Replicas uint8 `format:"2"` // the cluster's size
-	Load     uint8 `format:"2"` // a balance.Load
+	Replicas   uint8 `format:"2"` // the cluster's size
+	Load       uint8 `format:"2"` // a balance.Load
+	Leaderless bool  `format:"2"` // it knows of no working primary
 }
 
 // Append appends the frame.
@@ -115,7 +130,7 @@ func (m *State) Append(b []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
-		out = append(out, m.Replicas, m.Load)
+		out = append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1))
 	}
 	return End(out, len(b))
 }
@@ -128,7 +143,7 @@ func (m *State) Decode(body []byte) error {
 	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	m.Format = Format(flags >> 4)
 	if c.Len() > 0 {
-		m.Replicas, m.Load = c.U8(), c.U8()
+		m.Replicas, m.Load, m.Leaderless = c.U8(), c.U8(), c.U8()&1 != 0
 	}
 	return c.Finish("state")
 }

@@ -1,0 +1,121 @@
+package uplink
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/window"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// maxOutbound is about the most that one call of AppendOutbound adds.
+	maxOutbound = 1 << 20
+	// maxFlyingBytes is about the most that the primary is sent before it
+	// answers: less than it will keep for one link. The last eighth is for the
+	// urgent lanes.
+	maxFlyingBytes = 12 << 20
+	// lightBytes may be sent beyond twice the bulk window. What exceeds that
+	// waits here, where an urgent batch can pass it, and not in the link.
+	lightBytes = 2 << 20
+
+	// After sending less than AmpleBytes, a link rests for half the time that its
+	// oldest batch has waited, if that comes to MinRest, and at most for maxRest.
+	AmpleBytes = 16 << 10
+	MinRest    = 2500 * time.Microsecond
+	maxRest    = 8 * time.Millisecond
+)
+
+// bulkWindow allows for more delay than the primary's own window, so that the
+// primary always has some bulk waiting.
+var bulkWindow = window.Window{Floor: 256 << 10, Ceiling: 8 << 20, Slack: 20 * time.Millisecond}
+
+// HasBulkRoom reports whether another command may be added to BulkLane now. The
+// lane takes about as much as keeps the primary busy, so the rest of a backlog
+// waits with the caller, who can share it out. Room returns when a batch is answered.
+func (u *Uplink) HasBulkRoom() bool { return u.bulk.Admits(u.batches.bulkBytes) }
+
+// BulkTime returns about how long so many bytes of a backlog take to pass.
+func (u *Uplink) BulkTime(bytes int) time.Duration { return u.bulk.Duration(bytes) }
+
+// Due returns the replica that AppendOutbound has frames for, if any.
+func (u *Uplink) Due() (replica int, ok bool) {
+	s := &u.batches
+	due := s.sent < len(s.numbered) || u.urgentDue() || u.ordinaryDue()
+	return u.cluster.primary, due && u.cluster.primary != NoReplica
+}
+
+func (u *Uplink) urgentDue() bool {
+	s := &u.batches
+	return (len(s.urgent) > 0 || s.isOpen(PriorityLane, ProbeLane)) && s.flyingBytes < maxFlyingBytes
+}
+
+func (u *Uplink) ordinaryDue() bool {
+	s := &u.batches
+	return (len(s.ordinary) > 0 || s.isOpen(LightLane, BulkLane)) &&
+		s.flyingBytes < min(2*u.bulk.Size()+lightBytes, maxFlyingBytes-maxFlyingBytes/8)
+}
+
+// AppendOutbound appends the Batch frames that are due on a replica's link. The
+// host calls it when that link can take more, so batches grow while it is busy.
+func (u *Uplink) AppendOutbound(frames []byte, replica int) []byte {
+	if replica != u.cluster.primary {
+		return frames
+	}
+	s, now := &u.batches, u.now
+	for start := len(frames); len(frames)-start < maxOutbound; s.sent++ {
+		switch {
+		case s.sent < len(s.numbered):
+		case u.urgentDue():
+			s.close(ProbeLane)
+			s.number(&s.urgent)
+		case u.ordinaryDue():
+			if len(s.ordinary) == 0 {
+				s.close(BulkLane)
+			}
+			s.number(&s.ordinary)
+		default:
+			return frames
+		}
+		b := s.numbered[s.sent]
+		if b == nil {
+			continue
+		}
+		head := wire.Batch{
+			ID: s.firstID + uint64(s.sent), View: u.cluster.view, //nolint:gosec // An index.
+			Probe: b.lane == ProbeLane, Control: b.lane == ControlLane, Priority: b.lane == PriorityLane, Bulk: b.lane == BulkLane,
+			Waited: uint32(max(0, now-min(b.oldest, s.numbered[0].oldest)).Milliseconds()), //nolint:gosec // Under 49 days.
+		}
+		frames, b.sent = append(frames, head.Seal(b.frame)...), now
+		s.flying++
+		s.flyingBytes += b.size()
+		u.stats.Batches++
+	}
+	return frames
+}
+
+// timeTrip learns from the answer to a batch that the present primary was sent.
+func (u *Uplink) timeTrip(now time.Duration, b *batch) {
+	switch {
+	case b.lane == ProbeLane || u.cluster.full: // not by way of the log
+	case b.lane == BulkLane:
+		u.bulk.Passed(now, now-b.sent)
+	default:
+		u.bulk.Overtook(now - b.sent)
+	}
+}
+
+// Rest returns how long a host should leave the primary's link alone after
+// sending so many bytes. Dozens of edges that each sent all they had, as soon as
+// they had it, would slow the primary with packets more than with requests.
+func (u *Uplink) Rest(now time.Duration, sent int) time.Duration {
+	s := &u.batches
+	if sent == 0 || sent >= AmpleBytes || len(s.numbered) == 0 {
+		return 0
+	}
+	waited := now - s.numbered[0].oldest
+	// An edge that fills ample batches within MinRest would only hold its clients up.
+	if waited/2 < MinRest || s.flyingBytes >= AmpleBytes*int(waited/MinRest) {
+		return 0
+	}
+	return min(waited/2, maxRest)
+}

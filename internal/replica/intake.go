@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/window"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// bulkTurn is how often a bulk batch may pass light ones that came after it.
+const bulkTurn = 50 * time.Millisecond
+
+// An intake keeps the primary's pipeline short. Whatever has entered the pipeline
+// delays every later write, so batches wait here, in three classes:
+//
+//   - priority and control batches do not wait;
+//   - light ones enter while the pipeline holds less than twice the window;
+//   - bulk ones enter while it holds less than the window, and no backup lags.
+//
+// No batch passes an earlier one of its own class or of a more urgent one, so a
+// gateway's writes keep their order. The edges send little bulk before it is
+// answered, which leaves most of a backlog with them, to be shared out by gateway.
+type intake struct {
+	window      window.Window
+	light, bulk []waitingBatch
+	bytes       int           // of those
+	bulkEntered time.Duration // last
+	arrivals    uint64
+}
+
+type waitingBatch struct {
+	sender
+	commands []byte
+	arrival  uint64 // its place among all
+}
+
+func newIntake() intake {
+	return intake{window: window.Window{Floor: 2 << 20, Ceiling: 12 << 20, Slack: 8 * time.Millisecond}}
+}
+
+// take accepts an edge's batch for the log.
+func (n *Node) take(s sender, b *wire.Batch) {
+	in, queue := &n.term.intake, &n.term.intake.light
+	if b.Bulk {
+		queue = &in.bulk
+	}
+	if b.Priority || b.Control || len(in.light)+len(*queue) == 0 && n.hasPipelineRoom(b.Bulk) {
+		n.enqueue(s, b.Commands)
+		return
+	}
+	s.size = len(b.Commands)
+	in.arrivals++
+	in.bytes += s.size
+	n.countQueued(&s, s.size)
+	*queue = append(*queue, waitingBatch{sender: s, commands: bytes.Clone(b.Commands), arrival: in.arrivals})
+}
+
+func (n *Node) hasPipelineRoom(bulk bool) bool {
+	in := &n.term.intake
+	inside := int(n.budget.unwritten) - in.bytes
+	if bulk {
+		return n.vsr.BulkMayFlow() && in.window.Admits(inside)
+	}
+	return in.window.Admits(inside / 2)
+}
+
+// admitWaiting moves batches from the intake to the queue of entries.
+func (n *Node) admitWaiting(now time.Duration) {
+	for in := &n.term.intake; len(in.light)+len(in.bulk) > 0; {
+		var queue *[]waitingBatch
+		switch {
+		case !n.hasPipelineRoom(false):
+			return
+		case len(in.light) == 0 && n.hasPipelineRoom(true), in.bulkOverdue(now) && n.vsr.BulkMayFlow():
+			queue, in.bulkEntered = &in.bulk, now
+		case len(in.light) > 0:
+			queue = &in.light
+		default:
+			return
+		}
+		b := (*queue)[0]
+		(*queue)[0], *queue = waitingBatch{}, (*queue)[1:]
+		in.bytes -= b.size
+		// An edge whose link has ended sends the batch again.
+		if n.countQueued(&b.sender, -b.size); b.edge.send != nil {
+			n.enqueue(b.sender, b.commands)
+		}
+	}
+}
+
+// bulkOverdue keeps light batches from shutting out bulk altogether.
+func (in *intake) bulkOverdue(now time.Duration) bool {
+	return len(in.bulk) > 0 && now >= in.bulkEntered+bulkTurn && (len(in.light) == 0 || in.bulk[0].arrival < in.light[0].arrival)
+}
+
+// waiting returns how long writes wait to reach the primary, at the median edge
+// of those that are sending. It is 0 when they wait for something else.
+func (n *Node) waiting() time.Duration {
+	const recent = time.Second
+	if n.term == nil || n.term.full || n.applied.Pressure {
+		return 0
+	}
+	var waits []time.Duration
+	now := n.host.Now()
+	for _, e := range n.edges.list {
+		if e.batched > 0 && now-e.batched < recent {
+			waits = append(waits, e.waited)
+		}
+	}
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
+}
