@@ -26,6 +26,7 @@ type device struct {
 	outbox []gateway.Write // saved, oldest first
 	added  []gateway.Write // not saved yet
 
+	radio
 	proc   *process
 	core   *gateway.Core
 	conns  []*connection // by edge
@@ -45,10 +46,11 @@ func (d *device) boot() {
 	w := d.w
 	d.proc, d.conns, d.added, d.wake = w.spawn(), make([]*connection, len(w.edges)), nil, gateway.Never
 	var err error
-	d.core, err = gateway.New(gateway.Config{Window: d.window, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory}, d.saved, slices.Clone(d.outbox))
+	d.core, err = gateway.New(gateway.Config{Window: d.window, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, slices.Clone(d.outbox))
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}
+	d.bootRadio(0)
 	if w.plan.WriteEvery > 0 {
 		d.proc.after(w.upTo(w.plan.WriteEvery), d.tick)
 	}
@@ -128,10 +130,14 @@ func (d *device) perform(effects gateway.Effects) {
 			queued.Ref.(*write).saved = true //nolint:forcetypeassert // Set by write.
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
-		d.saved, d.memory = d.core.State(), d.core.Memory()
+		d.saved, d.memory, d.ticket = d.core.State(), d.core.Memory(), d.sealed.AppendSaved(nil)
 	}
 	for path, f := range effects.Each {
-		d.conns[path.Edge].send(f)
+		if path.Datagram {
+			d.sendDatagram(path.Edge, f)
+		} else {
+			d.conns[path.Edge].send(f)
+		}
 		if len(d.old) < 16 {
 			d.old = append(d.old, f)
 		} else {
@@ -144,10 +150,13 @@ func (d *device) dial(to int) {
 	if slices.ContainsFunc(d.conns, func(c *connection) bool { return c != nil }) {
 		d.w.count("client: tried another edge", 1)
 	}
-	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority}
+	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority, Speaks: wire.LatestFormat}
 	d.conns[to] = d.w.connectTo(d.w.edges[to], d.proc, id, func(f wire.Frame) {
 		if err := d.core.Receive(d.proc.Now(), to, f); err != nil {
 			d.w.failf("device %d refused a frame: %v", d.id, err)
+		}
+		if f.Type() == wire.TypeTicket {
+			d.sealed.TakeTicket(d.clock(), to, f, &d.conns[to].keys)
 		}
 		d.drive()
 	}, func() {

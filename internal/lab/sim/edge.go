@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -16,6 +17,7 @@ type edgeHost struct {
 	core  *edge.Core
 	links []*link
 	conns []*connection
+	desk  desk
 }
 
 func newEdge(w *World) *edgeHost {
@@ -31,6 +33,7 @@ func (e *edgeHost) start() {
 		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(),
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
 	})
+	e.openDesk()
 	e.proc.every(25*ms, func() {
 		for i, l := range e.links {
 			if l == nil {
@@ -56,6 +59,7 @@ func (e *edgeHost) dial(i int) {
 }
 
 func (e *edgeHost) flush() {
+	defer e.sendReplies()
 	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
 		e.w.eachFrame(e.core.Uplink.AppendOutbound(nil, i), e.links[i].send)
 	}
@@ -75,6 +79,7 @@ func (e *edgeHost) crash() {
 }
 
 func (e *edgeHost) tally() {
+	e.tallyDesk()
 	s := e.core.Stats(e.proc.Now())
 	e.w.count("edge: batch resubmitted", s.Resubmitted)
 	e.w.count("edge: early arrival held", s.Held)
@@ -96,16 +101,18 @@ func (w *World) eachFrame(frames []byte, f func(wire.Frame)) {
 // A connection joins a client to an edge. Its messages are lost, repeated and
 // reordered, and those under way still arrive after the client has gone.
 type connection struct {
-	w       *World
-	edge    *edgeHost
-	server  *process
-	conn    *edge.Conn
-	client  *process
-	receive func(wire.Frame)
-	closed  func()
-	name    string
-	hungUp  bool // by the client
-	ended   bool // by the edge
+	w        *World
+	edge     *edgeHost
+	server   *process
+	conn     *edge.Conn
+	client   *process
+	receive  func(wire.Frame)
+	closed   func()
+	name     string
+	identity edge.Identity
+	keys     seal.Keys // as its TLS would export them
+	hungUp   bool      // by the client
+	ended    bool      // by the edge
 }
 
 // connect dials any edge.
@@ -114,7 +121,7 @@ func (w *World) connect(client *process, id edge.Identity, receive func(wire.Fra
 }
 
 func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receive func(wire.Frame), closed func()) *connection {
-	c := &connection{w: w, edge: e, server: e.proc, client: client, receive: receive, closed: closed, name: id.Name}
+	c := &connection{w: w, edge: e, server: e.proc, client: client, receive: receive, closed: closed, name: id.Name, identity: id}
 	if e.proc.dead {
 		c.reset()
 		return c
@@ -135,7 +142,9 @@ func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receiv
 func (c *connection) send(f wire.Frame) {
 	c.w.transmit(&c.w.plan.Clients, c.server, func() {
 		if c.conn != nil && !c.ended {
-			c.edge.core.Frame(c.server.Now(), c.conn, f, c)
+			if c.edge.core.Frame(c.server.Now(), c.conn, f, c).Ticket {
+				c.giveTicket()
+			}
 			c.edge.flush()
 		}
 	})

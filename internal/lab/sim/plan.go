@@ -25,6 +25,10 @@ type plan struct {
 	// Terse replicas send and are sent messages of version 1, as during an upgrade.
 	Terse [vsr.MaxReplicas]bool
 
+	// ClockRate is how many seconds of the cluster's time pass in one, as datagrams
+	// see it. With 0 the gateways use none.
+	ClockRate int
+
 	Peers, Clients weather
 	Disk           time.Duration // typical time of a lane's job
 
@@ -79,6 +83,7 @@ func drawPlan(r *rand.Rand) plan {
 	for range pick(r, 0, 0, 0, 1, 3) {
 		p.Terse[r.IntN(p.Replicas)] = true
 	}
+	p.ClockRate = pick(r, 0, 0, 1, 20)
 	share := pick(r, 0.2, 0.5, 0.9)
 	for _, f := range faults {
 		if r.Float64() < share {

@@ -18,6 +18,7 @@ func TestSeeds(t *testing.T) {
 		"cold start", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
 		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
+		"datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
 		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",
 	}

@@ -35,6 +35,7 @@ type World struct {
 
 	healed    bool
 	network   network
+	air       air
 	machines  []*machine
 	edges     []*edgeHost
 	devices   []*device
@@ -70,6 +71,7 @@ func (w *World) start() {
 	for _, m := range w.machines {
 		m.start()
 	}
+	w.startAir()
 	for range w.plan.Edges {
 		w.edges = append(w.edges, newEdge(w))
 	}

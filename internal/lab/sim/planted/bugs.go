@@ -146,4 +146,20 @@ var bugs = []bug{
 		"the client resends under a new session without proof", "internal/gateway/receipt.go",
 		"e.outcome.Status = Unknown", "e.request = request{}",
 	},
+	{
+		"an edge forgets the datagrams that it has taken", "internal/proto/seal/guard.go",
+		"[r.Echo]; seen {", "[r.Echo]; seen && false {",
+	},
+	{
+		"an edge takes a datagram that was meant for another", "internal/proto/seal/guard.go",
+		" || r.Edge != 0 && r.Edge != g.mark {", " {",
+	},
+	{
+		"an edge takes a datagram that was withheld", "internal/proto/seal/guard.go",
+		"r.Time < g.floor || ", "",
+	},
+	{
+		"a gateway believes a replayed reply", "internal/proto/seal/sender.go",
+		"	w.seen |= 1 << count\n", "",
+	},
 }
