@@ -43,7 +43,7 @@ processor time of servers and generator together.** W3 uses 18 of them, which is
 
 ## The floor
 
-`go run ./bench/socketfloor` moves a request and an answer over each of 2,000 loopback connections on one thread, with no TLS and nobody to wake.
+`go run ./bench/socketfloor`, which was removed after `0f406fd`, moves a request and an answer over each of 2,000 loopback connections on one thread, with no TLS and nobody to wake.
 
 | the server's side, µs | send | read |
 |---|---|---|

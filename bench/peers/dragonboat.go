@@ -18,8 +18,8 @@ import (
 )
 
 // dragonboat is a library with no client protocol, so the load runs inside one
-// of the servers. The harness only steers it, over net/rpc.
-type dragonboatPeer struct{ sessions bool }
+// of the servers, unless tls is set. The harness steers it over net/rpc.
+type dragonboatPeer struct{ sessions, tls bool }
 
 const shard = 1
 
@@ -188,6 +188,9 @@ func (p *dragonboatPeer) leader() (leader int, err error) {
 
 // prepare puts the whole load in servers[0]: the leader, or in a failover a follower.
 func (p *dragonboatPeer) prepare(w workload, servers []int) (func() (result, error), error) {
+	if p.tls {
+		return p.prepareTLS(w, servers[0])
+	}
 	return func() (result, error) {
 		var o Outcome
 		err := callNode(servers[0], "Run", true, &o)

@@ -235,7 +235,7 @@ func (p *harrowgatePeer) addNotes(notes map[string]float64) {
 	maps.Copy(notes, p.notes)
 	for _, c := range p.clients {
 		stats := c.Stats()
-		notes["reconnections"] += float64(stats.Connects - 1)
+		notes["reconnections"] += float64(max(stats.Connects, 1) - 1)
 		notes["further registrations"] += float64(stats.Registrations - 1)
 		notes["retry-later answers"] += float64(stats.Refusals)
 	}

@@ -22,14 +22,17 @@ type peer interface {
 }
 
 var peers = map[string]peer{
-	"harrowgate":         harrowgate,
-	"nats-always":        &natsPeer{streams: 1, syncAlways: true},
-	"nats-default":       &natsPeer{streams: 1},
-	"nats8-always":       &natsPeer{streams: 8, syncAlways: true},
-	"nats8-default":      &natsPeer{streams: 8},
-	"dragonboat-session": &dragonboatPeer{sessions: true},
-	"dragonboat-noop":    &dragonboatPeer{},
-	"etcd":               &etcdPeer{},
+	"harrowgate":             harrowgate,
+	"harrowgate-https":       httpsPeer{harrowgate},
+	"nats-always":            &natsPeer{streams: 1, syncAlways: true},
+	"nats-default":           &natsPeer{streams: 1},
+	"nats8-always":           &natsPeer{streams: 8, syncAlways: true},
+	"nats8-default":          &natsPeer{streams: 8},
+	"dragonboat-session":     &dragonboatPeer{sessions: true},
+	"dragonboat-noop":        &dragonboatPeer{},
+	"dragonboat-session-tls": &dragonboatPeer{sessions: true, tls: true},
+	"dragonboat-noop-tls":    &dragonboatPeer{tls: true},
+	"etcd":                   &etcdPeer{},
 }
 
 // A record is one run, written as one line of JSON.

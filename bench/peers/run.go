@@ -21,6 +21,7 @@ func run(args []string) error {
 	loadName := fs.String("workload", "", fmt.Sprint(slices.Sorted(maps.Keys(workloads))))
 	window := fs.Duration("window", 10*time.Second, "measured time, after the warm-up")
 	conns := fs.Int("connections", 0, "connections, in place of the workload's")
+	depth := fs.Int("depth", 0, "writes in flight on each connection, in place of the workload's")
 	payload := fs.Uint("payload", 256, "bytes of each write")
 	env := fs.String("server-env", "", "the servers' environment, such as 'GOMAXPROCS=8 GOGC=400'")
 	logs := fs.Bool("logs", false, "copy the servers' logs to standard error")
@@ -35,7 +36,7 @@ func run(args []string) error {
 		return errors.New("unknown -peer or -workload; see peers run -h")
 	}
 	w.Window, w.Conns = *window, cmp.Or(*conns, w.Conns)
-	w.Payload = int(*payload)
+	w.Depth, w.Payload = cmp.Or(*depth, w.Depth), int(*payload)
 	c, err := newCluster(strings.Fields(*env), *logs)
 	if err != nil {
 		return err

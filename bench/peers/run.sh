@@ -25,6 +25,8 @@ for _ in $(seq "${ROUNDS:-3}"); do
 	runs nats8-always '' W1 W2 W3-50k W3-150k
 	runs etcd 'GOMAXPROCS=8 GOGC=200' W1 W2 W3-50k W3-150k W4
 	runs dragonboat-noop '' W1 W2 W3-150k
+	runs dragonboat-session-tls '' W1 W2 W3-150k
+	runs dragonboat-noop-tls '' W1 W2 W3-150k
 	runs nats8-default '' W1 W2 W3-150k
 	runs harrowgate '' leader-killed leader-frozen handover backup-killed backup-frozen backup-rebuilt catch-up overload lone
 done

@@ -41,19 +41,17 @@ printed() { cmp "$work/out" "$work/$1"; }
 counted() { [[ $(wc -l <"$work/out") == "$1" ]] || { echo "expected $1 lines" >&2 && return 1; }; }
 
 writes() {
-	go build -o "$work/edgeload" ./bench/edgeload
 	go build -C bench/peers -o "$work/peers" .
-	bare() { echo "$1: $("$work/edgeload" -binary "$hg" -edges 2 -duration 2s "${@:2}" | tail -1 | cut -d';' -f1)"; }
 	library() {
 		"$work/peers" run -peer harrowgate -harrowgate "$hg" -window 2s "${@:2}" >"$work/out"
 		grep -qE '"Acked":([0-9]+),.*"Stored":\1,' "$work/out"
 		echo "$1: $(grep -oE '"(PerSec|P50|P99)":[0-9.]+' "$work/out" | xargs)"
 	}
-	bare "HTTPS, 16 B" -https -connections 500 -payload 16
-	bare "HTTPS, 256 KiB" -https -connections 16 -payload 262144
-	bare "HTTPS, alone" -https -connections 1
-	bare "16 B" -depth 16 -payload 16
-	bare "256 KiB" -connections 16 -depth 2 -payload 262144
+	library "HTTPS, 16 B" -peer harrowgate-https -workload W1 -connections 500 -payload 16
+	library "HTTPS, 256 KiB" -peer harrowgate-https -workload W1 -connections 16 -payload 262144
+	library "HTTPS, alone" -peer harrowgate-https -workload lone
+	library "16 B" -workload W2 -payload 16
+	library "256 KiB" -workload W1 -connections 16 -depth 2 -payload 262144
 	library "one topic" -workload W2
 	library "100,000 topics" -workload W2 -topics 100000
 	library "alone" -workload lone
