@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/edge/quicdoor"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 type pacedTransport struct {
 	client.UDPTransport
 	shard *Shard
+	quic  *quicdoor.Transport
 }
 
 func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
@@ -37,5 +39,8 @@ func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receive
 			<-t.shard.dials
 		}
 	}()
+	if t.quic != nil {
+		return t.quic.Dial(ctx, addr, r)
+	}
 	return t.UDPTransport.Dial(ctx, addr, r)
 }

@@ -5,6 +5,7 @@ package fleet
 import (
 	"context"
 	"crypto/tls"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/edge/quicdoor"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
@@ -61,7 +63,11 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 }
 
 func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
-	l.Attach(&pacedTransport{shard: shard, UDPTransport: client.UDPTransport{
+	var trial *quicdoor.Transport
+	if os.Getenv(quicdoor.Trial) == "quic" {
+		trial = quicdoor.NewTransport(credential)
+	}
+	l.Attach(&pacedTransport{shard: shard, quic: trial, UDPTransport: client.UDPTransport{
 		TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
 	}})
 }
@@ -70,6 +76,9 @@ func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
 func (shard *Shard) connect(l *link.Link, credential *tls.Config, config client.Config) *client.Client {
 	shard.attach(l, credential)
 	config.Edges, config.Transport = shard.edges, l
+	if os.Getenv(quicdoor.Trial) != "" {
+		config.Transport = struct{ client.Transport }{l} // without datagrams
+	}
 	c, err := client.New(config)
 	if err != nil {
 		shard.fail(err)
