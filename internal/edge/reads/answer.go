@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -105,6 +106,11 @@ func (c *Core) Taken(now time.Duration, a *Answer) {
 	c.held -= a.bytes
 	a.client.answer = nil
 	c.stepAll(slices.Clone(a.client.readers))
+}
+
+// answerBytes returns the size at which a reader's answer is full.
+func (c *Core) answerBytes(r *reader) int {
+	return int(min(cmp.Or(r.MaxBytes, usualAnswer), uint32(c.config.AnswerBytes)))
 }
 
 // share returns how large an answer may be, so that all who need room can have some.

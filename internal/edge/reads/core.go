@@ -11,6 +11,7 @@
 package reads
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 	"fmt"
@@ -59,16 +60,18 @@ type Config struct {
 	Seed     uint64
 	// FeedBytes of recent records are kept for readers between two requests. 0 means 32 MiB.
 	FeedBytes int
-	// StripeBytes is about the size of the answers for a reader that is far behind. 0 means 2 MiB.
-	StripeBytes int
+	// AnswerBytes is about the size of an answer, and half that of one to a reader
+	// that is far behind. 0 means 1 MiB, which is the most.
+	AnswerBytes int
 }
 
-// Stats describe a Core. The last four are totals since it started.
+// Stats describe a Core. The last five are totals since it started.
 type Stats struct {
 	Readers   int    `json:"readers"`          // unanswered reads
 	Watched   int    `json:"watched_prefixes"` // that the edge follows
 	HeldBytes int    `json:"read_bytes"`       // for scans and answers not yet taken
 	Scans     uint64 `json:"scans"`
+	ReadAhead uint64 `json:"scans_ahead"`
 	FeedBytes uint64 `json:"feed_bytes"`
 	Barriers  uint64 `json:"barriers"`
 	Dropped   uint64 `json:"readers_dropped"`
@@ -97,12 +100,7 @@ type Core struct {
 
 // New returns a core that knows of no replica until Tick.
 func New(config Config, host Host) *Core {
-	if config.FeedBytes == 0 {
-		config.FeedBytes = 32 << 20
-	}
-	if config.StripeBytes == 0 {
-		config.StripeBytes = 2 << 20
-	}
+	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
 	c := &Core{config: config, host: host}
 	c.replicas.shunned = make([]time.Duration, config.Replicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))

@@ -58,7 +58,7 @@ func (c *Core) scan(r *reader, wait bool) {
 		size = usualAnswer
 	}
 	size = max(smallAnswer, min(cmp.Or(size, 4*smallAnswer), usualAnswer, c.share()))
-	m := wire.Fetch{After: r.After, MaxBytes: min(uint32(size), cmp.Or(r.MaxBytes, usualAnswer))}
+	m := wire.Fetch{After: r.After, MaxBytes: uint32(min(size, c.answerBytes(r)))}
 	if m.Room = uint32(size + min(size/2, wire.MaxClientFrame)); r.cramped {
 		m.Room += wire.MaxClientFrame
 	}
@@ -161,12 +161,13 @@ func (c *Core) takePiece(r *reader) {
 // readAhead keeps the next stretches of the log on their way to a reader that
 // takes large answers. It judges their length by the piece that it has just had.
 func (c *Core) readAhead(r *reader, last *piece) {
-	size, found := c.config.StripeBytes, len(last.answer.Data)
+	size, found := 2*c.config.AnswerBytes, len(last.answer.Data)
 	ask := func(after, until uint64) *piece {
 		m := wire.Fetch{After: after, Until: until, AtLeast: until, MaxBytes: uint32(size + size/4)}
 		if m.Room = m.MaxBytes + wire.MaxClientFrame; len(c.queued) > 0 || c.held+int(m.Room) > wire.MaxFetchRoom*2/3 {
 			return nil
 		}
+		c.stats.ReadAhead++
 		return c.askPiece(r, &m, -1)
 	}
 	if len(r.pieces) > 0 && r.After < last.until {

@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -138,7 +137,7 @@ func (c *Core) takeFromFeed(r *reader) bool {
 		return false
 	}
 
-	a, size := &Answer{}, min(int(min(cmp.Or(r.MaxBytes, usualAnswer), usualAnswer)), c.share())
+	a, size := &Answer{}, min(c.answerBytes(r), c.share())
 	for ; len(records) > 0 && a.bytes < size && a.bytes+len(records[0].bytes) <= room && (a.Count < r.Limit || r.Limit == 0); records = records[1:] {
 		a.add(records[0].bytes)
 		r.After = records[0].commit

@@ -17,10 +17,11 @@ type Operation struct {
 	Done bool
 	Err  error
 
-	id     uint64 // 0 while it is not sent
-	sentAt time.Duration
-	places bool       // its answer is where reading starts
-	serves *Operation // it opens the position for this one
+	id          uint64 // 0 while it is not sent
+	sentAt      time.Duration
+	places      bool       // its answer is where reading starts
+	unlessMoved error      // ends the reading if that is no further on
+	serves      *Operation // it opens the position for this one
 }
 
 // Operate queues an operation.
@@ -60,6 +61,10 @@ func (c *Core) positioned(body []byte) error {
 	switch m.Result {
 	case wire.OK:
 		c.succeeded(c.now - op.sentAt)
+		if op.unlessMoved != nil && m.Commit <= c.position {
+			c.finish(op.unlessMoved)
+			break
+		}
 		if c.opened = true; op.places && c.config.After == 0 {
 			c.position = m.Commit
 		}

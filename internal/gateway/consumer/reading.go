@@ -19,6 +19,7 @@ const (
 // A Batch is one answer.
 type Batch struct {
 	wire.Delivery
+	After   uint64 // the position that it follows
 	arrived time.Duration
 }
 
@@ -98,7 +99,7 @@ func (c *Core) delivered(body []byte) (kept bool, err error) {
 		c.atEnd = false
 		c.refused(m.Elsewhere)
 	case m.Result == wire.Truncated:
-		c.stopReading(fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, c.position, m.Floor))
+		c.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, c.position, m.Floor))
 	case m.Result == wire.Invalid && c.config.Replica != 0:
 		c.stopReading(fmt.Errorf("the cluster has no replica %d", c.config.Replica-1))
 	case m.Result != wire.OK:
@@ -117,12 +118,23 @@ func (c *Core) accept(m *wire.Delivery) {
 	if m.Count > 0 {
 		c.since = 0 // times never fall
 	}
-	c.position, c.atEnd = max(c.position, m.Through), m.CaughtUp
-	m.Through = c.position
-	c.batches = append(c.batches, Batch{*m, c.now})
+	m.Through = max(c.position, m.Through)
+	c.batches = append(c.batches, Batch{*m, c.position, c.now})
+	c.position, c.atEnd = m.Through, m.CaughtUp
 	if m.More() {
 		c.expected, c.deliveryDue = m.ID+1, c.now+c.patience()
 	}
+}
+
+// truncated ends the reading, unless it goes by the named position and that has
+// moved on: an earlier run's last Commit may take effect after this run has begun.
+func (c *Core) truncated(err error) {
+	if c.config.Name == "" || c.config.After != 0 {
+		c.stopReading(err)
+		return
+	}
+	c.placed = false
+	c.operations = append(c.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
 }
 
 func (c *Core) stopReading(err error) {

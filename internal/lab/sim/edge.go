@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -17,7 +18,10 @@ type edgeHost struct {
 	core  *edge.Core
 	links []*link
 	conns []*connection
-	desk  desk
+	reads *readSide
+	// strandedWith, if set, is the only replica that it can reach.
+	strandedWith *machine
+	desk         desk
 }
 
 func newEdge(w *World) *edgeHost {
@@ -34,6 +38,7 @@ func (e *edgeHost) start() {
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
 	})
 	e.openDesk()
+	e.reads = newReadSide(e)
 	e.proc.every(25*ms, func() {
 		for i, l := range e.links {
 			if l == nil {
@@ -41,12 +46,13 @@ func (e *edgeHost) start() {
 			}
 		}
 		e.core.Tick(e.proc.Now())
+		e.reads.tick()
 		e.flush()
 	})
 }
 
 func (e *edgeHost) dial(i int) {
-	e.links[i] = e.w.machines[i].accept(e.proc, func(f wire.Frame) {
+	e.links[i] = e.accept(i, func(f wire.Frame) {
 		if err := e.core.Uplink.Frame(e.proc.Now(), i, f); err != nil {
 			e.w.failf("an edge refused a frame from replica %d: %v", i, err)
 		}
@@ -73,12 +79,14 @@ func (e *edgeHost) crash() {
 			l.sever()
 		}
 	}
+	e.reads.sever(func(reads.Link) bool { return true })
 	for _, c := range e.conns {
 		c.reset()
 	}
 }
 
 func (e *edgeHost) tally() {
+	e.reads.tally()
 	e.tallyDesk()
 	s := e.core.Stats(e.proc.Now())
 	e.w.count("edge: batch resubmitted", s.Resubmitted)
@@ -111,6 +119,7 @@ type connection struct {
 	name     string
 	identity edge.Identity
 	keys     seal.Keys // as its TLS would export them
+	sink     *sink     // nil until it reads
 	hungUp   bool      // by the client
 	ended    bool      // by the edge
 }
@@ -142,7 +151,8 @@ func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receiv
 func (c *connection) send(f wire.Frame) {
 	c.w.transmit(&c.w.plan.Clients, c.server, func() {
 		if c.conn != nil && !c.ended {
-			if c.edge.core.Frame(c.server.Now(), c.conn, f, c).Ticket {
+			out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
+			if c.read(out); out.Ticket {
 				c.giveTicket()
 			}
 			c.edge.flush()

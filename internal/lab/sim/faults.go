@@ -54,6 +54,12 @@ var faults = []struct {
 			pick(w.rand, m.links...).sever()
 		}
 	}},
+	{"stranded edge", (*World).strandEdge},
+	{"consumer restart", func(w *World) {
+		if len(w.consumers) > 0 {
+			pick(w.rand, w.consumers...).restart()
+		}
+	}},
 	{"edge crash", (*World).crashEdge},
 	{"edge pause", func(w *World) { w.pause(pick(w.rand, w.edges...).proc) }},
 	{"gateway reboot", (*World).reboot},

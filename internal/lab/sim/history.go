@@ -103,6 +103,7 @@ func (o *oracle) addRecord(wr *write, s *sessionHistory, request uint64, reply w
 	}
 	wr.commit, wr.offset, wr.session, wr.request = reply.Commit, reply.Offset, s.number, request
 	o.records, o.lastWrite[wr.device.id] = append(o.records, wr), wr.index
+	wr.at = o.w.now
 	o.offsets[topic]++
 }
 

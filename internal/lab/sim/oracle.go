@@ -46,6 +46,7 @@ type write struct {
 
 	// Where it took effect; commit is 0 if it has not.
 	commit, offset, session, request uint64
+	at                               time.Duration
 
 	told bool // the client has reported its outcome
 	not  bool // and said that it did not run

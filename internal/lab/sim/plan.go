@@ -57,7 +57,7 @@ func drawWeather(r *rand.Rand, delay time.Duration) weather {
 
 func drawPlan(r *rand.Rand) plan {
 	p := plan{
-		Replicas: pick(r, 5, 5, 5, 3), Edges: pick(r, 1, 2), Gateways: 2 + r.IntN(7), Consumers: r.IntN(3),
+		Replicas: pick(r, 5, 5, 5, 3), Edges: pick(r, 1, 2), Gateways: 2 + r.IntN(7), Consumers: pick(r, 0, 1, 2, 4),
 		Limits: broker.Limits{
 			Sessions: pick(r, 1, 2, 3, 4, 16), Lease: pick(r, 150*ms, 400*ms, time.Second, 2*time.Second),
 			Receipts: pick(r, 0, 1, 3, 64, 64), Topics: pick(r, 3, 64), KeepBytes: pick[int64](r, 0, 0, 4096),

@@ -19,6 +19,7 @@ func TestSeeds(t *testing.T) {
 		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
 		"datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
+		"edge: scan", "edge: stretch read ahead", "edge: fed", "consumer: caught up", "consumer: left an edge", "consumer: truncated",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
 		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",
 	}

@@ -39,7 +39,8 @@ type World struct {
 	machines  []*machine
 	edges     []*edgeHost
 	devices   []*device
-	consumers []*consumer
+	consumers []*follower
+	prober    *prober // nil if there is no consumer
 	oracle    *oracle
 }
 
@@ -79,7 +80,10 @@ func (w *World) start() {
 		w.addDevice(w.oracle.addCredential(i))
 	}
 	for i := range w.plan.Consumers {
-		w.consumers = append(w.consumers, newConsumer(w, i))
+		w.consumers = append(w.consumers, newFollower(w, i))
+	}
+	if w.plan.Consumers > 0 {
+		w.prober = newProber(w)
 	}
 }
 
@@ -163,6 +167,9 @@ func (w *World) finish() {
 			if what := d.lacking(); what != "" {
 				return what
 			}
+		}
+		if w.prober != nil && w.prober.lacking() != "" {
+			return w.prober.lacking()
 		}
 		for _, c := range w.consumers {
 			if what := c.lacking(); what != "" {

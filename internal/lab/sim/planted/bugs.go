@@ -139,6 +139,39 @@ var bugs = []bug{
 		"e.Uint(uint64(h.commit))\n		e.Uint(h.value)", "e.Uint(0)\n		e.Uint(0)",
 	},
 	{
+		"a replica's own word says that a reader has caught up", "internal/edge/reads/proof.go",
+		"r.After >= c.endOfLog(r) && c.proved(r)", "r.After >= c.endOfLog(r)",
+	},
+	{
+		"a barrier's proof never ages", "internal/edge/reads/proof.go",
+		"return counts && age <= MaxStale", "return counts",
+	},
+	{
+		"a new connection relies on an earlier barrier", "internal/edge/reads/core.go",
+		"client.barrier = c.proof.asked + 1", "client.barrier = max(1, c.proof.number)",
+	},
+	{
+		"a reader has caught up short of the barrier", "internal/edge/reads/proof.go",
+		"max(r.head, r.AtLeast, c.proof.commit)", "max(r.head, r.AtLeast)",
+	},
+	{
+		"a stale replica shows that a position is another cluster's", "internal/gateway/consumer/reading.go",
+		"case m.Result == wire.RetryLater:\n",
+		"case m.Head != 0 && m.Head < c.config.After:\n		c.stopReading(ErrOtherCluster)\n	case m.Result == wire.RetryLater:\n",
+	},
+	{
+		"the feed serves a reader from before it watched the prefix", "internal/edge/reads/subscription.go",
+		"!s.active || r.After < s.since {", "!s.active || r.After == 0 {",
+	},
+	{
+		"the rest of a stretch is passed over", "internal/edge/reads/scan.go",
+		"len(r.pieces) > 0 && r.After < last.until {", "false {",
+	},
+	{
+		"a consumer passes over a lost answer", "internal/gateway/consumer/reading.go",
+		"if m.ID != c.expected {", "if m.ID>>32 != c.expected>>32 {",
+	},
+	{
 		"a duplicate is shown to a consumer", "internal/replica/broker/decode.go",
 		"reader.seek(r.Commit) {", "reader.seek(r.Commit) || reader.commit > r.Commit {",
 	},

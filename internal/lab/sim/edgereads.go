@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A readSide runs the read side of one run of an edge, and is its host.
+type readSide struct {
+	e     *edgeHost
+	proc  *process
+	core  *reads.Core
+	links []*readLink
+}
+
+type readLink struct {
+	id reads.Link
+	*link
+}
+
+func newReadSide(e *edgeHost) *readSide {
+	w := e.w
+	s := &readSide{e: e, proc: e.proc}
+	s.core = reads.New(reads.Config{
+		Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), FeedBytes: pick(w.rand, 0, 0, 500), AnswerBytes: pick(w.rand, 0, 150, 600),
+	}, s)
+	return s
+}
+
+func (s *readSide) tick() { s.core.Tick(s.proc.Now(), s.e.core.Cluster(s.proc.Now())) }
+
+// Barrier implements reads.Host.
+func (s *readSide) Barrier() {
+	s.proc.after(0, func() {
+		s.e.core.Barrier(s.proc.Now(), func(commit uint64) {
+			s.proc.after(0, func() { s.core.Confirmed(s.proc.Now(), commit) })
+		})
+		s.e.flush()
+	})
+}
+
+// Send implements reads.Host.
+func (s *readSide) Send(id reads.Link, frames []byte) {
+	w := s.e.w
+	i := slices.IndexFunc(s.links, func(l *readLink) bool { return l.id == id })
+	if i < 0 {
+		down := func() { s.core.Down(s.proc.Now(), id) }
+		l := s.e.accept(id.Replica, func(f wire.Frame) {
+			if err := s.core.Frame(s.proc.Now(), id, slices.Clone(f)); err != nil {
+				w.failf("an edge refused records from replica %d: %v", id.Replica, err)
+			}
+		}, down)
+		if i, s.links = len(s.links), append(s.links, &readLink{id, l}); l == nil {
+			s.proc.after(w.upTo(50*ms), down)
+		}
+	}
+	if l := s.links[i].link; l != nil {
+		w.eachFrame(slices.Clone(frames), l.send)
+	}
+}
+
+// Close implements reads.Host.
+func (s *readSide) Close(id reads.Link) {
+	s.sever(func(l reads.Link) bool { return l == id })
+	s.links = slices.DeleteFunc(s.links, func(l *readLink) bool { return l.id == id })
+}
+
+func (s *readSide) sever(which func(reads.Link) bool) {
+	for _, l := range s.links {
+		if l.link != nil && which(l.id) {
+			l.sever()
+		}
+	}
+}
+
+func (s *readSide) tally() {
+	stats := s.core.Stats()
+	s.e.w.count("edge: scan", stats.Scans)
+	s.e.w.count("edge: stretch read ahead", stats.ReadAhead)
+	s.e.w.count("edge: fed", min(1, stats.FeedBytes))
+}
+
+// A sink is a connection as the read side sees it.
+type sink struct {
+	*connection
+	side   *readSide
+	client *reads.Client
+}
+
+// read passes on what the edge's core has permitted.
+func (c *connection) read(out edge.Outcome) {
+	if out.Read == nil && out.Continue == 0 {
+		return
+	}
+	if c.sink == nil {
+		c.sink = &sink{connection: c, side: c.edge.reads}
+		c.sink.client = reads.NewClient(c.sink)
+	}
+	if s := c.sink; out.Read == nil {
+		s.side.core.Continue(c.server.Now(), s.client, out.Continue)
+	} else if !s.side.core.Ask(c.server.Now(), s.client, out.Read) {
+		c.Answer(out.Read.Refusal(wire.RetryLater))
+	}
+}
+
+// Deliver implements reads.Sink.
+func (s *sink) Deliver(a *reads.Answer) {
+	w, delay := s.w, s.w.upTo(ms)
+	if !w.healed && w.chance(0.02) {
+		delay = w.while()
+	}
+	s.server.after(delay, func() {
+		if frame := a.Frame(); s.ended {
+			s.side.core.Close(s.server.Now(), s.client)
+		} else {
+			w.transmit(&w.plan.Clients, s.connection.client, func() {
+				if !s.hungUp {
+					s.receive(frame)
+				}
+			})
+		}
+		s.side.core.Taken(s.server.Now(), a)
+	})
+}
+
+// Drop implements reads.Sink.
+func (s *sink) Drop() { s.reset() }
+
+// accept links the edge to a replica, unless that is down or out of its reach.
+func (e *edgeHost) accept(replica int, receive func(wire.Frame), closed func()) *link {
+	if e.strandedWith != nil && e.strandedWith.index != replica && !e.w.healed {
+		return nil
+	}
+	return e.w.machines[replica].accept(e.proc, receive, closed)
+}
+
+// strandEdge cuts an edge and one replica off from all the rest.
+func (w *World) strandEdge() {
+	e, m := pick(w.rand, w.edges...), w.victim()
+	e.strand(m)
+	w.self.after(2*w.while(), func() {
+		e.strandedWith = nil
+		w.isolate()
+	})
+}
+
+func (e *edgeHost) strand(m *machine) {
+	e.w.isolate(m.index)
+	e.strandedWith = m
+	for i, l := range e.links {
+		if l != nil && i != m.index {
+			l.sever()
+		}
+	}
+	e.reads.sever(func(l reads.Link) bool { return l.Replica != m.index })
+}

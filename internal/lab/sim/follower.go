@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A follower is an application on the client's real consumer logic. It keeps its
+// position across restarts, and most keep a named one too.
+type follower struct {
+	w        *World
+	identity edge.Identity
+	config   consumer.Config
+	position uint64 // it has every record through here
+	named    uint64 // as the cluster last confirmed
+	lastTime int64
+
+	// Of its present run.
+	proc      *process
+	core      *consumer.Core
+	conn      *connection
+	wake      time.Duration
+	started   time.Duration
+	asked     map[uint64]time.Duration // when each fetch was sent
+	commit    *consumer.Operation
+	busyUntil time.Duration // it takes no batch before then
+	caughtUp  bool
+}
+
+// newFollower gives the first every topic, so that retention can make room.
+func newFollower(w *World, i int) *follower {
+	f := &follower{w: w, identity: edge.Identity{Name: fmt.Sprint("consumer", i), Role: edge.Consumer}}
+	f.config = consumer.Config{
+		Prefix: []string{"", "a/", "a/0", "b/"}[i%4], KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second),
+		MaxBytes: pick[uint32](w.rand, 0, 0, 1, 600), Edges: len(w.edges), Rejected: errors.New("rejected"), Random: w.rand.Uint64,
+	}
+	if i < 2 {
+		f.config.Name = f.identity.Name
+	}
+	if i > 0 && w.chance(0.2) {
+		f.config.Replica = uint8(1 + w.rand.IntN(w.plan.Replicas))
+	}
+	f.start()
+	return f
+}
+
+func (f *follower) start() {
+	w, config := f.w, f.config
+	if config.After = f.position; config.Name != "" && w.chance(0.3) {
+		config.After = 0 // and it goes on from the named position
+	}
+	f.proc, f.core, f.conn, f.commit = w.spawn(), consumer.New(config), nil, nil
+	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
+	f.core.Start()
+	f.proc.every(pick(w.rand, 50*ms, 150*ms, 500*ms), f.tick)
+	f.proc.after(0, f.drive)
+}
+
+func (f *follower) restart() {
+	f.proc.dead = true
+	f.hangUp()
+	f.start()
+}
+
+func (f *follower) hangUp() {
+	if f.conn != nil {
+		f.conn.hangUp()
+		f.conn = nil
+	}
+}
+
+func (f *follower) tick() {
+	if op := f.commit; op != nil && op.Done {
+		if op.Err != nil {
+			f.w.failf("%s cannot store position %d: %v", f.identity.Name, op.Commit, op.Err)
+		}
+		f.named, f.commit = max(f.named, op.Commit), nil
+	}
+	if f.config.Name != "" && f.commit == nil && f.position > f.named {
+		f.commit = &consumer.Operation{Op: wire.PositionAdvance, Commit: f.position}
+		f.core.Operate(f.commit)
+	}
+	if !f.w.healed && f.w.chance(0.05) {
+		f.busyUntil = f.w.now + f.w.while()
+	}
+	f.drive()
+}
+
+// drive takes what has come, and then does the host's duty.
+func (f *follower) drive() {
+	w, now := f.w, f.proc.Now()
+	for w.now >= f.busyUntil {
+		batch, ok, err := f.core.Take(now)
+		if errors.Is(err, consumer.ErrTruncated) && f.config.Name == "" {
+			w.count("consumer: truncated", 1)
+			f.position, f.lastTime = 0, 0
+			f.restart()
+			return
+		}
+		if err != nil {
+			w.failf("%s, which has read through %d, was told: %v", f.identity.Name, f.position, err)
+		}
+		if !ok {
+			break
+		}
+		f.take(&batch)
+	}
+
+	effects, deadline := f.core.Poll(now)
+	if effects.HangUp != nil {
+		w.count("consumer: left an edge", 1)
+		f.hangUp()
+	}
+	if effects.Dial {
+		f.conn = w.connect(f.proc, f.identity, f.receive, func() {
+			f.conn = nil
+			f.core.Closed(f.proc.Now())
+			f.drive()
+		})
+	}
+	for _, frame := range effects.Frames {
+		var m wire.Fetch
+		if frame := wire.Frame(frame); frame.Type() == wire.TypeFetch && m.Decode(frame.Body()) == nil {
+			f.asked[m.ID>>32] = w.now
+		}
+		f.conn.send(frame)
+	}
+	if deadline < f.wake {
+		f.wake = deadline
+		f.proc.after(max(deadline-now, ms), func() {
+			if f.wake == deadline {
+				f.wake = consumer.Never
+				f.drive()
+			}
+		})
+	}
+}
+
+func (f *follower) receive(frame wire.Frame) {
+	f.core.Receive(f.proc.Now(), frame)
+	f.drive()
+}
+
+// take checks a batch against the history.
+func (f *follower) take(b *consumer.Batch) {
+	w, name := f.w, f.identity.Name
+	if b.After > max(f.position, w.oracle.reference.Floor(), 1) {
+		w.failf("%s has read through %d, and was next given what follows %d", name, f.position, b.After)
+	}
+	var m wire.Records
+	if err := m.Decode(wire.Frame(b.AppendRecords(nil)).Body()); err != nil {
+		w.failf("%s got a broken batch: %v", name, err)
+	}
+	var r wire.Record
+	for data := b.Data; len(data) > 0; {
+		data, _ = r.NextStamped(data)
+		if r.Commit > f.position && r.Time < f.lastTime {
+			w.failf("record %d has time %d, after one with time %d", r.Commit, r.Time, f.lastTime)
+		}
+		f.lastTime, m.Floor = max(f.lastTime, r.Time), min(m.Floor, r.Commit-1)
+	}
+	w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m)
+
+	if b.CaughtUp {
+		w.count("consumer: caught up", 1)
+		f.caughtUp = true
+		if want := w.oracle.recordsBefore(max(f.started, f.asked[b.ID>>32]-reads.MaxStale)); b.Through < want {
+			w.failf("%s was told that it had caught up at %d, long after record %d was committed", name, b.Through, want)
+		}
+	}
+	f.position = max(f.position, b.Through)
+}
+
+// recordsBefore returns the last record that was committed before a time.
+func (o *oracle) recordsBefore(at time.Duration) uint64 {
+	if n := sort.Search(len(o.records), func(i int) bool { return o.records[i].at >= at }); n > 0 {
+		return o.records[n-1].commit
+	}
+	return 0
+}
+
+func (f *follower) lacking() string {
+	if want := f.w.oracle.lastRecord(); !f.caughtUp || f.position < want {
+		return fmt.Sprintf("%s has read through %d of %d, and has caught up: %v", f.identity.Name, f.position, want, f.caughtUp)
+	}
+	return ""
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A prober reads everything from one replica after another, with no edge between.
+type prober struct {
+	w        *World
+	position uint64 // it has every record through here
+	readers  []*reader
+}
+
+func newProber(w *World) *prober {
+	p := &prober{w: w}
+	for _, m := range w.machines {
+		p.readers = append(p.readers, &reader{w: w, machine: m})
+	}
+	w.self.every(pick(w.rand, 50*ms, 150*ms, 500*ms), p.read)
+	return p
+}
+
+func (p *prober) read() {
+	after := p.position
+	from := pick(p.w.rand, p.readers...)
+	if from.waiting() && (p.w.healed || p.w.chance(0.7)) {
+		return
+	}
+	from.read(pick(p.w.rand, "", "a/"), after, func(r *wire.Records) {
+		switch {
+		case after != p.position:
+		case r.Result == wire.OK:
+			p.position = r.Through
+			if r.Through > after && r.Through < r.Head {
+				p.read()
+			}
+		case r.Result == wire.Truncated:
+			p.position = 0
+		}
+	})
+}
+
+func (p *prober) lacking() string {
+	for _, r := range p.readers {
+		if r.waiting() && !r.calm {
+			return fmt.Sprintf("replica %d has not answered a read", r.machine.index)
+		}
+	}
+	return ""
+}
+
+// A reader reads one replica as an edge of format 1 does, and shows the oracle every answer.
+type reader struct {
+	w       *World
+	machine *machine
+	link    *link
+	request wire.Read
+	then    func(*wire.Records) // nil once answered
+	calm    bool                // the request was made after the faults ended
+}
+
+// waiting reports whether the replica owes an answer.
+func (r *reader) waiting() bool { return r.then != nil && r.link != nil && !r.link.broken }
+
+// read asks, and forgets any earlier question.
+func (r *reader) read(prefix string, after uint64, then func(*wire.Records)) {
+	r.request = wire.Read{
+		ID: r.request.ID + 1, After: after, Prefix: []byte(prefix),
+		Limit: pick[uint32](r.w.rand, 0, 0, 1, 7), MaxBytes: pick[uint32](r.w.rand, 0, 0, 600),
+		Wait: pick[uint32](r.w.rand, 0, 0, 30, 400),
+	}
+	r.calm = r.w.healed
+	if r.waiting() {
+		r.link.sever() // such an edge has one read on a link
+	}
+	if r.link == nil || r.link.broken {
+		r.link = r.machine.accept(r.w.self, r.receive, func() {})
+	}
+	if r.then = then; r.link != nil {
+		r.link.send(r.request.Append(nil))
+	}
+}
+
+func (r *reader) receive(f wire.Frame) {
+	var m wire.Records
+	if f.Type() != wire.TypeRecords || m.Decode(f.Body()) != nil || m.ID != r.request.ID {
+		return
+	}
+	r.w.oracle.read(r.machine.index, &r.request, &m)
+	then := r.then
+	r.then = nil
+	then(&m)
+}
+
+// auditReplica reads everything that a replica retains.
+func (w *World) auditReplica(m *machine) {
+	r, position, asked := &reader{w: w, machine: m}, uint64(0), w.now-healLimit
+	var next func(*wire.Records)
+	next = func(records *wire.Records) {
+		if records.Result == wire.Truncated {
+			position = 0
+		}
+		if records.Result == wire.OK && records.Through > position {
+			position, asked = records.Through, w.now
+			r.read("", position, next)
+		}
+	}
+	w.await(healLimit, func() string {
+		if position >= w.oracle.lastRecord() {
+			return ""
+		}
+		if w.now-asked > 200*ms && !r.waiting() {
+			asked = w.now
+			r.read("", position, next)
+		}
+		return fmt.Sprintf("replica %d can be read only through %d", m.index, position)
+	})
+}
