@@ -26,6 +26,7 @@ type command struct {
 	// body is borrowed unless the command waits, and nil while the uplink has it.
 	body    []byte
 	size    int
+	heard   uint64        // what the uplink had heard when it arrived
 	arrived time.Duration // when it began to wait
 	waiting bool          // as an early arrival, or a registration without a credit
 	slots   uint32        // of the credential's inFlight
@@ -74,7 +75,7 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 	}
 	cred := conn.credential
 	*cmd = command{
-		summary: r.summary, conn: conn, asker: asker, body: r.body,
+		summary: r.summary, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
 	}
 	cred.pending++
@@ -159,7 +160,7 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 	if cmd.kind == wire.KindPosition || cmd.barrier || cmd.kind == wire.KindClose && cs.uplink.Full() {
 		lane = uplink.ControlLane
 	}
-	m := cmd.conn.sign(wire.Command{Kind: cmd.kind, Denied: cmd.denied, Body: cmd.body})
+	m := cmd.conn.sign(wire.Command{Kind: cmd.kind, Denied: cmd.denied, Heard: cmd.heard, Body: cmd.body})
 	cs.uplink.Add(now, lane, &m, cmd)
 	cmd.body = nil
 }

@@ -33,6 +33,7 @@ type Conn struct {
 // sign adds to a command what the edge knows of its sender.
 func (conn *Conn) sign(m wire.Command) wire.Command {
 	m.Key, m.Name, m.Priority = conn.credential.key, conn.credential.name, conn.identity.Priority
+	m.Gateway = conn.identity.Role == Gateway
 	return m
 }
 

@@ -13,10 +13,13 @@ const stateEvery = 20 * time.Millisecond
 // An Edge is one link from an edge. It is told the node's state until its
 // first read, and from then on gets only records.
 type Edge struct {
-	send        func(frame []byte) // nil once disconnected
-	speaks      wire.Format        // the newest format that the edge understands
-	place       int                // in edges.list
-	revocations int                // how many it has been sent
+	send   func(frame []byte) // nil once disconnected
+	speaks wire.Format        // the newest format that the edge understands
+	place  int                // in edges.list
+
+	pinged      bool
+	revocations uint64 // it has those through this commit number
+	behind      bool   // it lacks too many to be sent at once
 
 	queuedBytes int
 	peekBytes   int
@@ -39,14 +42,14 @@ type role struct {
 	view                   uint64
 	format                 wire.Format
 	serving, primary, full bool
-	revocations            int
+	news                   uint64
 }
 
 func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
 	return role{
 		view: uint64(view), format: n.Format(), serving: n.vsr.Serving(), primary: n.term != nil && n.applied.Configured,
-		full: n.term != nil && n.term.full, revocations: len(n.applied.revocations),
+		full: n.term != nil && n.term.full, news: n.applied.news,
 	}
 }
 
@@ -116,13 +119,8 @@ func (n *Node) tell(e *Edge) {
 		return // the silence makes it connect again, and then it is refused
 	}
 	a := &n.applied
-	for chunk := range slices.Chunk(a.revocations[min(e.revocations, len(a.revocations)):], wire.MaxRevocations) {
-		m := wire.Revoked{List: make([]wire.Revocation, len(chunk))}
-		for i := range chunk {
-			m.List[i] = chunk[i].Revocation
-		}
-		e.revocations += len(chunk)
-		e.send(m.Append(nil))
+	if !n.informed(e) {
+		return
 	}
 	r := n.role()
 	m := wire.State{

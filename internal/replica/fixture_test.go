@@ -132,6 +132,7 @@ func (c *cluster) connect(n *Node) *link {
 			c.t.Fatal(err)
 		}
 	})
+	n.Ping(l.edge, 0)
 	return l
 }
 
@@ -167,7 +168,7 @@ func (l *link) frame(frame []byte) {
 // send sends a client's frame as a batch of its own, and returns the batch's id.
 func (l *link) send(batch wire.Batch, kind wire.Kind, name string, frame wire.Frame) uint64 {
 	l.lastID++
-	command := wire.Command{Kind: kind, Key: wire.KeyOf(name), Name: []byte(name), Body: frame.Body()}
+	command := wire.Command{Kind: kind, Key: wire.KeyOf(name), Name: []byte(name), Body: frame.Body(), Heard: l.state.Commit}
 	batch.ID, batch.View, batch.Commands = l.lastID, l.state.View, command.Append(nil)
 	l.frame(batch.Append(nil))
 	return batch.ID

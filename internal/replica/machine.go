@@ -19,11 +19,12 @@ type machine struct {
 // applied is the broker's state after a job on the apply lane, as the node sees it.
 type applied struct {
 	broker.Admission
-	op          vsr.Op
-	commit      uint64
-	floor       uint64
-	revocations []broker.Revocation
-	answered    []*proposal // by that job
+	op                vsr.Op
+	commit            uint64
+	floor             uint64
+	revocations       broker.Revocations
+	news, edgeRevoked uint64
+	answered          []*proposal // by that job
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
 	digest uint64
@@ -33,7 +34,8 @@ func (m *machine) report() applied {
 	op, commit := m.broker.Applied()
 	a := applied{
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(),
-		revocations: m.broker.Revocations(), answered: m.answered, digest: m.digest,
+		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
+		answered: m.answered, digest: m.digest,
 	}
 	m.answered = nil
 	return a

@@ -122,6 +122,7 @@ func (n *Node) Tick() {
 	n.raiseFormat()
 	n.pollReads()
 	n.settle()
+	n.catchUpEdges()
 	n.announceRegularly()
 }
 
@@ -182,6 +183,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 // absorb takes in the broker's new state, and delivers the answers behind it.
 func (n *Node) absorb(report applied) {
 	n.applied, n.applied.answered = report, nil
+	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {
 		n.deliver(p)
 	}

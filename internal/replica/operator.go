@@ -63,10 +63,6 @@ func (n *Node) Handover(to int) error {
 	return n.vsr.Handover(to)
 }
 
-// Revocations returns every applied revocation, in commit order. The list only
-// grows, and any goroutine may read it.
-func (n *Node) Revocations() []broker.Revocation { return n.applied.revocations }
-
 // Status describes a node.
 type Status struct {
 	vsr.Status
@@ -75,6 +71,11 @@ type Status struct {
 	// Number is the highest commit number applied. Replicas at the same Number
 	// have the same Digest; it is 0 before the first commit.
 	Number, Digest uint64
+
+	// FormatAwaits lists the replicas that keep the cluster from a newer format,
+	// and OldEdgeLinks counts the links of edges that do.
+	FormatAwaits []int
+	OldEdgeLinks int
 
 	DiskUsed    int64
 	DiskFull    bool // this replica's own
@@ -96,6 +97,7 @@ func (n *Node) Status() Status {
 		DiskUsed: n.budget.used, DiskFull: n.budget.full, Room: n.budget.Room, Edges: len(n.edges.list), Work: n.counts,
 	}
 	s.Margin, s.Standings = n.vsr.Margin()
+	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
 	if n.term != nil {
 		s.QueuedBytes = n.term.queuedBytes
 	}

@@ -87,19 +87,21 @@ func (c *cluster) locked(f func()) {
 	f()
 }
 
+func (c *cluster) state(index int) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	revoked, state := c.primary.Revoked(), c.primary.State(c.view)
+	state.Primary = index == int(c.view%3)
+	return state.Append(revoked.Append(nil))
+}
+
 func (c *cluster) serveLink(conn net.Conn, index int) {
 	defer conn.Close()
 	states, stopStates := context.WithCancel(context.Background())
 	defer stopStates()
 	go func() {
 		for ; states.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			var frames []byte
-			c.locked(func() {
-				revoked, state := c.primary.Revoked(), c.primary.State(c.view)
-				state.Primary = index == int(c.view%3)
-				frames = state.Append(revoked.Append(nil))
-			})
-			_, _ = conn.Write(frames)
+			_, _ = conn.Write(c.state(index))
 		}
 	}()
 	reader := bufio.NewReaderSize(conn, 64<<10)
@@ -117,7 +119,9 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 		var watch wire.Watch
 		switch reply = reply[:0]; {
 		case frame.Type() == wire.TypeBatch && batch.Decode(frame.Body()) == nil:
-			reply = c.answer(reply, &batch)
+			if reply = c.answer(reply, &batch); batch.Control {
+				reply = append(c.state(index), reply...) // as a replica does when positions come and go
+			}
 		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeTicketKeys:
 		case frame.Type() == wire.TypeWatch && watch.Decode(frame.Body()) == nil:
 			if stopStates(); watch.Remove {

@@ -43,7 +43,8 @@ func (p *Primary) Control(command []byte) { p.commit(command, 1, nil) }
 func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	header := vsr.Header{
 		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat),
-		Last: p.last.Last + uint64(numbers), Numbers: uint32(numbers), //nolint:gosec // A count.
+		Clock: uint64(time.Now().UnixMilli()),                          //nolint:gosec // After 1970.
+		Last:  p.last.Last + uint64(numbers), Numbers: uint32(numbers), //nolint:gosec // A count.
 	}
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
 	entry := vsr.Seal(header, p.buffer)

@@ -193,11 +193,18 @@ func (l *link) read(conn *tls.Conn) error {
 	return err
 }
 
+// appendPing also tells the replica which revocations it need not send.
+func (l *link) appendPing(frames []byte) []byte {
+	l.hub.Lock()
+	defer l.hub.Unlock()
+	return (&wire.Ping{Token: l.hub.Core.Uplink.Heard()}).Append(frames)
+}
+
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
 	var rest time.Duration
-	for frames := new(wire.Ping).Append(nil); ; {
+	for frames := l.appendPing(nil); ; {
 		if len(frames) > 0 {
 			if _, err := conn.Write(frames); err != nil {
 				return err
@@ -208,7 +215,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = l.appendKeys(new(wire.Ping).Append(frames[:0]), conn), 0
+			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
 		case <-l.keysDue:
 			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):

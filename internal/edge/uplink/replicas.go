@@ -47,10 +47,11 @@ type cluster struct {
 	// primaryHeard is when any primary last sent its State.
 	primaryHeard time.Duration
 
-	format wire.Format // the highest heard of
-	commit uint64      // the highest heard of
-	lease  uint32
-	full   bool
+	format   wire.Format // the highest heard of
+	commit   uint64      // the highest heard of
+	informed uint64      // see Heard
+	lease    uint32
+	full     bool
 
 	// commit as it was at the last two multiples of MaxReadLag.
 	olderCommit, recentCommit uint64
@@ -71,7 +72,9 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		r.leaderless = now
 	}
 	r.State, r.heard, r.up = *m, now, true
-	cl.format = max(cl.format, m.Format)
+	if cl.format = max(cl.format, m.Format); m.Format >= wire.Format2 {
+		cl.informed = max(cl.informed, m.Commit)
+	}
 	if m.Serving && m.Commit >= cl.commit {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}
@@ -81,6 +84,10 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		u.clients.PrimaryHeard(now, m)
 	}
 }
+
+// Heard returns a commit number through which the edge knows every revocation,
+// since a replica sends them before each State. It is 0 in format 1.
+func (u *Uplink) Heard() uint64 { return u.cluster.informed }
 
 // followPrimary turns to the replica that claims the highest view. A deposed
 // primary that has yet to find out is not followed again.

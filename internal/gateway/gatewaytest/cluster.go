@@ -73,6 +73,7 @@ func (c *Cluster) Greeting() []byte {
 // It panics at a frame that an edge would refuse.
 func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.Frame {
 	cmd := wire.Command{Key: wire.KeyOf(name), Name: []byte(name), Body: frame.Body()}
+	_, cmd.Heard = c.Broker.Applied()
 	switch frame.Type() {
 	case wire.TypePing:
 		var m wire.Ping

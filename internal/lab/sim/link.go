@@ -37,6 +37,7 @@ func (m *machine) accept(client *process, receive func(wire.Frame), closed func(
 				})
 			}
 		})
+		l.node.Ping(l.edge, 0)
 	})
 	return l
 }

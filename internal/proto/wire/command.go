@@ -2,7 +2,9 @@ package wire
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // A Key identifies a credential in the client table.
@@ -29,34 +31,73 @@ const (
 )
 
 // A Command is one message in the log, with what the edge knows of its sender.
-// An entry's body is commands, back to back.
+// An entry's body is commands, back to back, in either of two layouts. The second
+// is used if Heard is set, which it may be from format 2 on. Its fourth byte is never zero.
 //
 //	| body length 4 | kind 1 | flags 1: priority 1 | denied 2 | key 16 | name length 1 | name | body |
+//
+//	| body length 3 | kind 1 | flags 1: priority 1, gateway 2, denied 4 | denied 2, if flagged |
+//	| heard, a varint | key 16 | name length 1 | name | body |
 type Command struct {
 	Kind     Kind
 	Priority bool   // the credential may use the slots kept for control traffic
+	Gateway  bool   // the credential is a gateway's; only with Heard
 	Denied   uint16 // bit i: the credential has no right to the topic of write i
-	Key      Key
-	Name     []byte
-	Body     []byte
+	// Heard is a commit number. When the command reached its edge, that edge had
+	// checked it against every revocation through here, and nothing that was
+	// committed later can have been known to its sender. 0 means not said.
+	Heard uint64
+	Key   Key
+	Name  []byte
+	Body  []byte
 }
 
+const (
+	commandPriority = 1 << iota
+	commandGateway
+	commandDenied
+)
+
 // Size returns the bytes that Append adds.
-func (m *Command) Size() int { return 25 + len(m.Name) + len(m.Body) }
+func (m *Command) Size() int {
+	size := 25 + len(m.Name) + len(m.Body)
+	if m.Heard != 0 {
+		size += (bits.Len64(m.Heard)+6)/7 - 3 + int(Flag(m.Denied != 0, 2))
+	}
+	return size
+}
 
 // Append appends the command.
 func (m *Command) Append(b []byte) []byte {
-	b = append(le.AppendUint32(b, uint32(len(m.Body))), byte(m.Kind), Flag(m.Priority, 1))
-	b = append(le.AppendUint16(b, m.Denied), m.Key[:]...)
-	return append(AppendText(b, m.Name), m.Body...)
+	if m.Heard == 0 {
+		b = append(le.AppendUint32(b, uint32(len(m.Body))), byte(m.Kind), Flag(m.Priority, commandPriority))
+		b = le.AppendUint16(b, m.Denied)
+	} else {
+		b = le.AppendUint32(b, uint32(len(m.Body))|uint32(m.Kind)<<24)
+		b = append(b, Flag(m.Priority, commandPriority)|Flag(m.Gateway, commandGateway)|Flag(m.Denied != 0, commandDenied))
+		if m.Denied != 0 {
+			b = le.AppendUint16(b, m.Denied)
+		}
+		b = binary.AppendUvarint(b, m.Heard)
+	}
+	return append(AppendText(append(b, m.Key[:]...), m.Name), m.Body...)
 }
 
 // Next reads the first command of commands and returns what follows it.
 func (m *Command) Next(commands []byte) (rest []byte, err error) {
 	c := NewCursor(commands)
 	size := c.U32()
-	m.Kind, m.Priority, m.Denied, m.Key = Kind(c.U8()), c.U8()&1 != 0, c.U16(), c.ID()
-	m.Name, m.Body = c.Text(), c.Bytes(int(size))
+	if m.Kind = Kind(size >> 24); m.Kind == 0 {
+		m.Kind, m.Priority, m.Gateway, m.Denied, m.Heard = Kind(c.U8()), c.U8()&commandPriority != 0, false, c.U16(), 0
+	} else {
+		flags := c.U8()
+		m.Priority, m.Gateway, m.Denied = flags&commandPriority != 0, flags&commandGateway != 0, 0
+		if flags&commandDenied != 0 {
+			m.Denied = c.U16()
+		}
+		m.Heard = c.Varint()
+	}
+	m.Key, m.Name, m.Body = c.ID(), c.Text(), c.Bytes(int(size&(1<<24-1)))
 	return c.Rest(), c.Finish("command")
 }
 

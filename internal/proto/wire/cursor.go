@@ -1,6 +1,9 @@
 package wire
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 // A Cursor reads fields from the front of a buffer. Past the end it returns
 // zeros and remembers, so a decoder checks once, with Finish.
@@ -46,6 +49,17 @@ func (c *Cursor) U32() uint32 { return le.Uint32(c.fixed(4)) }
 
 // U64 reads eight bytes.
 func (c *Cursor) U64() uint64 { return le.Uint64(c.fixed(8)) }
+
+// Varint reads an unsigned LEB128 number.
+func (c *Cursor) Varint() uint64 {
+	v, n := binary.Uvarint(c.b)
+	if n <= 0 {
+		c.b, c.short = nil, true
+		return 0
+	}
+	c.b = c.b[n:]
+	return v
+}
 
 // ID reads sixteen bytes.
 func (c *Cursor) ID() [16]byte { return [16]byte(c.fixed(16)) }

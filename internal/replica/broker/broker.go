@@ -26,6 +26,8 @@ type Broker struct {
 	state
 	err error
 
+	clock time.Time // of the entry being applied; see vsr.Header.Clock
+
 	// Scratch for Apply and Peek.
 	walk    walker
 	decided [wire.MaxWindow]session.Answer
@@ -46,6 +48,7 @@ type state struct {
 	consumers   consumers
 	retention   retention
 	revocations revocations
+	changes     changes
 }
 
 // header is the replicated state of fixed size.
@@ -105,6 +108,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	elapsed := max(0, e.Time-b.time)
 	b.op, b.time = e.Op, b.time+elapsed
 	b.table.Advance(b.time)
+	b.clock = time.UnixMilli(int64(e.Clock))
 	if b.format < wire.Format2 && wire.Format(e.Format) >= wire.Format2 {
 		b.enterFormat2()
 	}
@@ -149,6 +153,8 @@ func (b *Broker) command(part *Part) {
 		out = &part.Answers
 	}
 	switch kind := w.command.Kind; {
+	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.uncheckedRevocation():
+		b.putOff(out)
 	case kind == wire.KindSubmit && w.wellFormed:
 		b.submit(out)
 	case kind == wire.KindClose:

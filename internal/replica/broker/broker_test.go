@@ -149,10 +149,10 @@ func TestAnswersGoToTheirParts(t *testing.T) {
 
 func TestOneConsumerTooManyIsRefused(t *testing.T) {
 	p := newPrimary()
-	for i := range MaxConsumers + 1 {
+	for i := range MaxOwnedConsumers + 1 {
 		var a wire.Positioned
 		err := a.Decode(wire.Frame(p.commitEntry(position(wire.PositionOpen, fmt.Sprint(i), "", 0)).Answers).Body())
-		if err != nil || (a.Result == wire.Refused) != (i == MaxConsumers) {
+		if err != nil || (a.Result == wire.Refused) != (i == MaxOwnedConsumers) {
 			t.Fatalf("consumer %d: %+v, %v", i, a, err)
 		}
 	}
@@ -209,10 +209,10 @@ func TestOperatorsSeeCredentialsAndConsumers(t *testing.T) {
 	if got := p.Inspect("stolen"); got.RevokedBefore != 1234 || got.Live != nil || got.Remembered || got.Horizon == 0 {
 		t.Errorf("%+v", got)
 	}
-	if got := p.Revocations(); len(got) != 1 || got[0].Name != "stolen" || got[0].Key != wire.KeyOf("stolen") {
+	if got := p.Revocations(); len(got) != 1 || got[0].Key != wire.KeyOf("stolen") {
 		t.Errorf("%+v", got)
 	}
-	got := p.Consumers()
+	got := p.Consumers()()
 	if len(got) != 1 || got[0].Name != "billing" || got[0].Owner != "reader" || got[0].Position+got[0].Lag != p.lastRecord || got[0].LagBytes == 0 {
 		t.Errorf("%+v", got)
 	}
@@ -263,7 +263,7 @@ func FuzzLoad(f *testing.F) {
 		traffic.head = vsr.Header{Op: b.op, Last: b.commit, Time: b.time}
 		traffic.fill(&primary{Broker: b}, 4, 2)
 		b.Stats()
-		b.Consumers()
+		b.Consumers()()
 		restart(t, b)
 	})
 }

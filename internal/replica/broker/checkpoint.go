@@ -24,9 +24,10 @@ import (
 //	| topics | consumers | revocations | floor | marks | sweep | pending | client table |
 //	| sections, from format 2 on |
 //
-//	topic:      | name | records | first | last |
-//	consumer:   | name | prefix | owner | position | updated |
-//	revocation: | key 16 | issued before | name |
+//	topic:      | name | records | first | last | maker 8, from format 2 on |
+//	consumer:   | name | prefix | owner | position | updated | created and gateway, from format 2 on |
+//	revocation: | key 16 | issued before | name, or from format 2 on its commit |
+//	            from format 2 on, the list follows the last revocation of an edge
 //	mark:       | commit | last record | bytes | time |
 //	sweep:      | through | topic | through | topic | visited |
 //	pending:    | settled | items (op, verdicts) | voided (first, last, settled) |
@@ -38,8 +39,8 @@ type Snapshot struct {
 	table       *session.Snapshot
 	names       names
 	topics      flat.View[topic]
-	consumers   []consumer
-	revocations []Revocation
+	consumers   consumersView
+	revocations revocations
 	retention   retention
 	pending     pending
 	sections    []image
@@ -49,7 +50,7 @@ type Snapshot struct {
 func (b *Broker) Snapshot() *Snapshot {
 	s := &Snapshot{
 		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(),
-		consumers: slices.Clone(b.consumers.list), revocations: b.revocations.list, retention: b.retention,
+		consumers: b.consumers.freeze(), revocations: b.revocations, retention: b.retention,
 		pending: pending{items: slices.Clone(b.pending.items), settled: b.pending.settled, voided: b.pending.voided},
 	}
 	if b.format >= wire.Format2 {
@@ -64,6 +65,7 @@ func (s *Snapshot) Release() {
 		s.table.Release()
 	}
 	s.topics.Release()
+	s.consumers.Release()
 	for _, im := range s.sections {
 		if im.release != nil {
 			im.release()
@@ -83,25 +85,9 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.Uint(uint64(s.format))
 	s.encode(e)
 
-	e.Uint(uint64(len(s.names.spans)))
-	for i := range s.names.spans {
-		t := s.topics.At(flat.Ref(i + 1))
-		e.Bytes(s.names.of(flat.Ref(i + 1)))
-		e.Uints(t.records, t.first, t.last)
-	}
-	e.Uint(uint64(len(s.consumers)))
-	for _, c := range s.consumers {
-		e.Bytes([]byte(c.name))
-		e.Bytes([]byte(c.prefix))
-		e.Bytes([]byte(c.owner))
-		e.Uints(c.position, uint64(c.updated))
-	}
-	e.Uint(uint64(len(s.revocations)))
-	for _, r := range s.revocations {
-		e.Raw(r.Key[:])
-		e.Uint(r.IssuedBefore)
-		e.Bytes([]byte(r.Name))
-	}
+	encodeTopics(e, s.format, &s.names, &s.topics)
+	s.consumers.encode(e, s.format)
+	s.revocations.encode(e, s.format)
 	s.retention.encode(e)
 	s.pending.encode(e)
 
@@ -148,11 +134,9 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	}
 	b.format = wire.Format(format)
 	b.decode(d)
-	b.topics.decode(d)
-	b.consumers.decode(d)
-	for range d.List("revocations", MaxRevocations) {
-		b.revocations.add(Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, string(text(d))})
-	}
+	b.topics.decode(d, b.format)
+	b.consumers.decode(d, b.format)
+	b.revocations.decode(d, b.format)
 	b.retention.decode(d, uint64(b.topics.len()))
 	b.pending.decode(d, b.op)
 	if d.Err() != nil {
@@ -203,29 +187,6 @@ func (h *header) decode(d *flat.Decoder) {
 		d.Fail("%w", err)
 	}
 	h.bytes, h.lastRecord, h.malformed, h.mismatches = d.Uint(), d.Uint(), d.Uint(), d.Uint()
-}
-
-func (t *topics) decode(d *flat.Decoder) {
-	for range d.List("topics", MaxTopics) {
-		name := text(d)
-		ref, hash := t.find(name)
-		if ref != 0 {
-			d.Fail("topic %q appears twice", name)
-		}
-		*t.pool.Edit(t.add(name, hash)) = topic{records: d.Uint(), first: d.Uint(), last: d.Uint()}
-	}
-}
-
-func (c *consumers) decode(d *flat.Decoder) {
-	for i := range d.List("consumers", MaxConsumers) {
-		c.list = append(c.list, consumer{
-			name: string(text(d)), prefix: string(text(d)), owner: string(text(d)), position: d.Uint(), updated: time.Duration(bounded(d)),
-		})
-		if i > 0 && c.list[i].name <= c.list[i-1].name {
-			d.Fail("consumer %q is out of order", c.list[i].name)
-		}
-	}
-	c.reindex()
 }
 
 func (r *retention) encode(e *flat.Encoder) {

@@ -1,137 +1,185 @@
 package broker
 
 import (
+	"cmp"
+	"container/heap"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// MaxConsumers bounds the named positions. One more is refused.
-const MaxConsumers = 1024
+// A consumerName names a position. A gateway's names are its own, so that no
+// other credential can take them first; all other credentials share theirs.
+type consumerName struct {
+	gateway string // empty for a shared name
+	name    string
+}
 
-type consumers struct {
-	list []consumer // by name
-	// prefixes are those of list in order, less any that extends another.
-	prefixes []string
+func (a consumerName) compare(b consumerName) int {
+	return cmp.Or(strings.Compare(a.gateway, b.gateway), strings.Compare(a.name, b.name))
 }
 
 type consumer struct {
-	name, prefix string
-	owner        string // the credential that made it, and alone may use it
-	position     uint64
-	updated      time.Duration
+	consumerName
+	prefix   string
+	owner    string // the credential that made it, and alone may use it; empty in a free element
+	position uint64
+	updated  time.Duration
+	created  uint64 // a commit number; 0 if it was made in format 1
 }
 
-func (c *consumers) find(name []byte) (int, bool) {
-	i := sort.Search(len(c.list), func(i int) bool { return c.list[i].name >= string(name) })
-	return i, i < len(c.list) && c.list[i].name == string(name)
+// consumers holds the named positions. No operation's cost grows faster than the
+// logarithm of their number.
+type consumers struct {
+	pool   flat.Pool[consumer]
+	byName map[consumerName]flat.Ref
+	owned  map[string]int // how many each owner has
+
+	order []flat.Ref // a heap, slowest first
+	place []int32    // in order, of element i+1
+
+	prefixes map[string]int           // how many follow each
+	lengths  [wire.MaxTopic + 1]int32 // how many of those prefixes have each length
 }
 
-func (c *consumers) reindex() {
-	all := make([]string, len(c.list))
-	for i := range c.list {
-		all[i] = c.list[i].prefix
+func (c *consumers) len() int { return len(c.order) }
+
+func (c *consumers) add(v consumer) {
+	if c.byName == nil {
+		c.byName, c.owned, c.prefixes = map[consumerName]flat.Ref{}, map[string]int{}, map[string]int{}
 	}
-	slices.Sort(all)
-	c.prefixes = all[:0]
-	for _, p := range all {
-		if n := len(c.prefixes); n == 0 || !strings.HasPrefix(p, c.prefixes[n-1]) {
-			c.prefixes = append(c.prefixes, p)
-		}
+	ref := c.pool.Alloc()
+	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
+	if int(ref) > len(c.place) {
+		c.place = append(c.place, 0)
 	}
+	c.owned[v.owner]++
+	c.prefixes[v.prefix]++
+	c.lengths[len(v.prefix)]++
+	heap.Push(slowestFirst{c}, ref)
+}
+
+func (c *consumers) remove(ref flat.Ref) {
+	heap.Remove(slowestFirst{c}, int(c.place[ref-1]))
+	v := c.pool.Edit(ref)
+	delete(c.byName, v.consumerName)
+	uncount(c.owned, v.owner)
+	uncount(c.prefixes, v.prefix)
+	c.lengths[len(v.prefix)]--
+	*v = consumer{}
+	c.pool.Free(ref)
+}
+
+func uncount(counts map[string]int, key string) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+func (c *consumers) advance(ref flat.Ref, position uint64, now time.Duration) {
+	v := c.pool.Edit(ref)
+	v.position, v.updated = max(v.position, position), now
+	heap.Fix(slowestFirst{c}, int(c.place[ref-1]))
 }
 
 // covers reports whether any named consumer follows topic.
 func (c *consumers) covers(topic []byte) bool {
-	i := sort.Search(len(c.prefixes), func(i int) bool { return c.prefixes[i] > string(topic) })
-	return i > 0 && hasPrefix(topic, c.prefixes[i-1])
+	for length, count := range c.lengths[:len(topic)+1] {
+		if count > 0 && c.prefixes[string(topic[:length])] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // slowest returns the lowest position and its consumer's name.
 func (c *consumers) slowest() (position uint64, name string) {
-	position = math.MaxUint64
-	for i := range c.list {
-		if c.list[i].position < position {
-			position, name = c.list[i].position, c.list[i].name
+	if c.len() == 0 {
+		return math.MaxUint64, ""
+	}
+	v := c.pool.At(c.order[0])
+	return v.position, v.name
+}
+
+// slowestFirst implements heap.Interface.
+type slowestFirst struct{ *consumers }
+
+func (h slowestFirst) Len() int { return h.len() }
+
+func (h slowestFirst) Less(i, j int) bool {
+	a, b := h.pool.At(h.order[i]), h.pool.At(h.order[j])
+	return a.position < b.position || a.position == b.position && a.compare(b.consumerName) < 0
+}
+
+func (h slowestFirst) Swap(i, j int) {
+	h.order[i], h.order[j] = h.order[j], h.order[i]
+	h.place[h.order[i]-1], h.place[h.order[j]-1] = int32(i), int32(j)
+}
+
+func (h slowestFirst) Push(x any) {
+	ref := x.(flat.Ref)
+	h.place[ref-1], h.order = int32(len(h.order)), append(h.order, ref)
+}
+
+func (h slowestFirst) Pop() any {
+	h.order = h.order[:len(h.order)-1]
+	return nil
+}
+
+// A consumersView is an unchanging image of the positions.
+type consumersView struct {
+	flat.View[consumer]
+	elements int
+}
+
+func (c *consumers) freeze() consumersView { return consumersView{c.pool.Freeze(), len(c.place)} }
+
+// sorted returns the positions in order of name. They are valid until Release.
+func (v *consumersView) sorted() []*consumer {
+	var list []*consumer
+	for i := range v.elements {
+		if c := v.At(flat.Ref(i + 1)); c.name != "" {
+			list = append(list, c)
 		}
 	}
-	return position, name
+	slices.SortFunc(list, func(a, b *consumer) int { return a.compare(b.consumerName) })
+	return list
 }
 
-func (b *Broker) position(out *[]byte) {
-	var p wire.Position
-	if p.Decode(b.walk.command.Body) != nil {
-		b.skip(out)
-		return
-	}
-	a := wire.Positioned{ID: p.ID}
-	a.Result, a.Commit = b.movePosition(&p)
-	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), a.Commit)
-	if out != nil {
-		*out = a.Append(*out)
-	}
-}
-
-func (b *Broker) movePosition(p *wire.Position) (wire.Result, uint64) {
-	cmd := &b.walk.command
-	i, found := b.consumers.find(p.Name)
-	switch {
-	case cmd.Denied != 0 || found && b.consumers.list[i].owner != string(cmd.Name):
-		return wire.Forbidden, 0
-	case p.Op == wire.PositionDelete:
-		if found {
-			b.dropConsumer(i)
+func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
+	list := v.sorted()
+	e.Uint(uint64(len(list)))
+	for _, c := range list {
+		e.Bytes([]byte(c.name))
+		e.Bytes([]byte(c.prefix))
+		e.Bytes([]byte(c.owner))
+		e.Uints(c.position, uint64(c.updated))
+		if format >= wire.Format2 {
+			e.Uint(c.created)
+			e.Bool(c.gateway != "")
 		}
-		return wire.OK, 0
-	case p.Commit >= b.walk.at:
-		return wire.Invalid, 0
-	case !found && p.Op == wire.PositionOpen:
-		return b.addConsumer(i, p)
-	case !found:
-		return wire.NotFound, 0
 	}
-	c := &b.consumers.list[i]
-	if c.prefix != string(p.Prefix) {
-		return wire.Conflict, c.position
-	}
-	if p.Op == wire.PositionAdvance {
-		c.position, c.updated = max(c.position, p.Commit), b.time
-	}
-	return wire.OK, c.position
 }
 
-func (b *Broker) addConsumer(i int, p *wire.Position) (wire.Result, uint64) {
-	floor := &b.retention.floor
-	switch {
-	case floor.truncates(p.Commit):
-		return wire.Truncated, floor.commit
-	case len(b.consumers.list) == MaxConsumers:
-		return wire.Refused, 0
-	}
-	// A read after 0 starts wherever the log does, so a position of 0 would hide
-	// records lost to an age or size limit. Commit number 1 is never a record.
-	position := max(p.Commit, floor.commit, 1)
-	b.consumers.list = slices.Insert(b.consumers.list, i, consumer{
-		name: string(p.Name), prefix: string(p.Prefix), owner: string(b.walk.command.Name), position: position, updated: b.time,
-	})
-	b.consumers.reindex()
-	return wire.OK, position
-}
-
-func (b *Broker) dropConsumer(i int) {
-	gone := b.consumers.list[i]
-	b.fold(xxh3.HashString(gone.name), b.walk.at)
-	b.consumers.list = slices.Delete(b.consumers.list, i, i+1)
-	b.consumers.reindex()
-	if !b.consumers.covers([]byte(gone.prefix)) {
-		// Topics that the sweep took for covered may not be any longer.
-		b.retention.sweep = sweep{}
+func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
+	for range d.List("consumers", MaxConsumers) {
+		v := consumer{
+			consumerName: consumerName{name: string(text(d))}, prefix: string(text(d)), owner: string(text(d)),
+			position: d.Uint(), updated: time.Duration(bounded(d)),
+		}
+		if format >= wire.Format2 {
+			if v.created = d.Uint(); d.Bool() {
+				v.gateway = v.owner
+			}
+		}
+		if v.name == "" || c.byName[v.consumerName] != 0 {
+			d.Fail("consumer %q appears twice, or has no name", v.name)
+		}
+		c.add(v)
 	}
 }
 
@@ -148,17 +196,22 @@ type Consumer struct {
 	Truncated bool // an age or size limit released records beyond Position
 }
 
-// Consumers returns the named positions, by name.
-func (b *Broker) Consumers() []Consumer {
-	list := make([]Consumer, len(b.consumers.list))
-	for i, c := range b.consumers.list {
-		list[i] = Consumer{
-			Name: c.name, Prefix: c.prefix, Owner: c.owner, Position: c.position, Idle: b.time - c.updated,
-			Truncated: b.retention.floor.truncates(c.position),
+// Consumers captures the named positions. The capture is cheap, and any goroutine
+// may call its result, once, to list them: shared names in order, then gateways'.
+func (b *Broker) Consumers() func() []Consumer {
+	view, h, r := b.consumers.freeze(), b.header, b.retention
+	return func() (list []Consumer) {
+		defer view.Release()
+		for _, c := range view.sorted() {
+			v := Consumer{
+				Name: c.name, Prefix: c.prefix, Owner: c.owner, Position: c.position, Idle: h.time - c.updated,
+				Truncated: r.floor.truncates(c.position),
+			}
+			if c.position < h.lastRecord {
+				v.Lag, v.LagBytes = h.lastRecord-c.position, int64(h.bytes-r.before(c.position).bytes)
+			}
+			list = append(list, v)
 		}
-		if c.position < b.lastRecord {
-			list[i].Lag, list[i].LagBytes = b.lastRecord-c.position, int64(b.bytes-b.retention.before(c.position).bytes)
-		}
+		return list
 	}
-	return list
 }

@@ -16,15 +16,20 @@ const (
 	kindFull                                  // | full 1 |
 	kindRevoke                                // key and name; | issued before 8 |
 	kindEndSession                            // key; | session 8 |
-	kindDropConsumer                          // name
+	kindDropConsumer                          // name; | owner, from format 2 on |
 	kindDisown                                // empty
+
+	// From format 2 on.
+	kindDropTopics // | discard 1 | prefix |
 )
 
 // The reasons, beside an invalid limit, for which Part.Err is set.
 var (
 	ErrNoSession          = errors.New("the credential has no such live session")
 	ErrNoConsumer         = errors.New("no consumer has this name")
-	ErrTooManyRevocations = fmt.Errorf("the cluster already holds %d revocations, which is the limit", MaxRevocations)
+	ErrTooManyRevocations = errors.New("the cluster holds as many revocations as it may")
+	ErrFutureRevocation   = errors.New("the revocation is dated in the future, and would refuse certificates that are yet to be issued")
+	ErrOvertaken          = errors.New("the limits were changed again while this change was under way, so it was not made")
 	ErrVerdictsDiffer     = errors.New("the verdicts in the log differ from this replica's")
 )
 
@@ -69,9 +74,29 @@ func AppendEndSession(dst []byte, name string, id uint64) []byte {
 }
 
 // AppendDropConsumer appends the command that deletes a named position,
-// whoever owns it.
-func AppendDropConsumer(dst []byte, name string) []byte {
-	return named(kindDropConsumer, name, nil).Append(dst)
+// whoever owns it, unless it is a gateway's.
+func AppendDropConsumer(dst []byte, name string) []byte { return AppendDropOwned(dst, name, "") }
+
+// AppendDropOwned appends the command that deletes a named position of this owner.
+func AppendDropOwned(dst []byte, name, owner string) []byte {
+	return named(kindDropConsumer, name, []byte(owner)).Append(dst)
+}
+
+// AppendDropTopics appends the command that forgets the topics of a prefix that
+// have no retained records, or with discard all of them. It needs format 2.
+func AppendDropTopics(dst []byte, prefix string, discard bool) []byte {
+	return (&wire.Command{Kind: kindDropTopics, Body: append([]byte{wire.Flag(discard, 1)}, prefix...)}).Append(dst)
+}
+
+// Knowing returns an operator's commands with the commit number at which the
+// operator last saw the cluster. However late they run, they then undo nothing
+// that was done after it. It needs format 2.
+func Knowing(commit uint64, commands []byte) (marked []byte) {
+	for cmd := new(wire.Command); len(commands) > 0; marked = cmd.Append(marked) {
+		commands, _ = cmd.Next(commands)
+		cmd.Heard = commit
+	}
+	return marked
 }
 
 // AppendDisown appends the command that forgets every session and receipt, for
@@ -100,18 +125,18 @@ func (b *Broker) control() error {
 		if initial && b.configured {
 			return nil
 		}
-		return b.configure(b.limits.With(v.limits(), fields))
+		return b.changeLimits(b.limits.With(v.limits(), fields))
 	case cmd.Kind == kindFull && c.Len() == 1:
 		b.table.SetFrozen(c.U8() != 0)
 		return nil
 	case cmd.Kind == kindRevoke && c.Len() == 8:
-		return b.revoke(Revocation{wire.Revocation{Key: cmd.Key, IssuedBefore: c.U64()}, string(cmd.Name)})
+		return b.revoke(wire.Revocation{Key: cmd.Key, IssuedBefore: c.U64()}, cmd.Name)
 	case cmd.Kind == kindEndSession && c.Len() == 8:
 		id := session.ID(c.U64())
 		if id == 0 {
 			id = b.table.Live(cmd.Key)
 		}
-		if !b.table.End(session.Commit(at), cmd.Key, id) {
+		if b.unseen(uint64(id)) || !b.table.End(session.Commit(at), cmd.Key, id) {
 			return ErrNoSession
 		}
 		return nil
@@ -119,11 +144,9 @@ func (b *Broker) control() error {
 		b.table.Disown(session.Commit(at))
 		return nil
 	case cmd.Kind == kindDropConsumer:
-		i, found := b.consumers.find(cmd.Name)
-		if !found {
-			return ErrNoConsumer
-		}
-		b.dropConsumer(i)
+		return b.dropNamed(string(cmd.Name), string(cmd.Body))
+	case cmd.Kind == kindDropTopics && b.format >= wire.Format2 && c.Len() > 0:
+		b.dropTopics(string(cmd.Body[1:]), cmd.Body[0] != 0)
 		return nil
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()

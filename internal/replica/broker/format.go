@@ -18,6 +18,10 @@ func (b *Broker) Err() error { return b.err }
 // It carries the state of format 1 over to the new rules.
 func (b *Broker) enterFormat2() {
 	b.format = wire.Format2
+	b.settleRevocations()
+	if b.limits.Topics == defaultTopics1 {
+		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
+	}
 	b.table.Upgrade()
 	b.fold(uint64(b.format), b.commit)
 }

@@ -58,7 +58,10 @@ func (l *memoryLog) trim(floor uint64) {
 
 // seal makes the entry that follows previous.
 func seal(previous vsr.Header, now time.Duration, numbers int, body []byte) vsr.Entry {
-	h := vsr.Header{Op: previous.Op + 1, Kind: vsr.KindBatch, Format: previous.Format, Time: now, Numbers: uint32(numbers), Last: previous.Last + uint64(numbers)}
+	h := vsr.Header{
+		Op: previous.Op + 1, Kind: vsr.KindBatch, Format: previous.Format, Clock: previous.Clock,
+		Time: now, Numbers: uint32(numbers), Last: previous.Last + uint64(numbers),
+	}
 	return vsr.Seal(h, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(body)), body...))
 }
 

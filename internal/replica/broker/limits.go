@@ -12,12 +12,15 @@ import (
 // MaxTopics is the largest Limits.Topics.
 const MaxTopics = 1 << 24
 
+// defaultTopics1 was the default of Limits.Topics in format 1.
+const defaultTopics1 = 1 << 20
+
 // Limits are replicated state, changed by the command of AppendConfigure.
 type Limits struct {
 	Sessions int           // slots in the client table
 	Lease    time.Duration // how long a silent session is safe from eviction
 	Receipts int           // credentials whose ended sessions are remembered
-	Topics   int           // a write that would make one more is refused
+	Topics   int           // a write that would make one more is refused; see also FirstTopics
 
 	// KeepBytes of the newest log stay readable even when every named
 	// consumer has read them, unless the disk is full. It should be well below
@@ -32,7 +35,7 @@ type Limits struct {
 // DefaultLimits returns the limits before the first Configure command.
 func DefaultLimits() Limits {
 	l := session.DefaultLimits()
-	return Limits{Sessions: l.Slots, Lease: l.Lease, Receipts: l.Receipts, Topics: 1 << 20, KeepBytes: 1 << 30}
+	return Limits{Sessions: l.Slots, Lease: l.Lease, Receipts: l.Receipts, Topics: 1 << 21, KeepBytes: 1 << 30}
 }
 
 func (l Limits) table() session.Limits {

@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -43,7 +41,7 @@ func (b *Broker) prefetch() {
 			b.table.Expect(session.WillRequest, &w.command.Key)
 		}
 		for i := range w.submit.Writes {
-			a.topics = append(a.topics, xxh3.Hash(w.submit.Writes[i].Topic))
+			a.topics = append(a.topics, topicHash(w.submit.Writes[i].Topic))
 		}
 	}
 	b.table.Prefetch()

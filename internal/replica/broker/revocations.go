@@ -1,46 +1,197 @@
 package broker
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
+	"sort"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// MaxRevocations bounds the revocations that a cluster ever commits.
-const MaxRevocations = 1 << 20
+const (
+	// MaxRevokedNames bounds the names that have a revocation. A name may be revoked
+	// any number of times.
+	MaxRevokedNames = 1 << 24
+	// maxRevocations1 bounds the revocations of format 1, where each one counts.
+	maxRevocations1 = 1 << 20
 
-// A Revocation refuses the certificates of Name that were issued before a time.
+	// RevocationLead is how far a revocation's time may be ahead of the cluster's
+	// clock. One dated later would refuse certificates that are yet to be issued.
+	RevocationLead = time.Minute
+)
+
+// A Revocation refuses a name's certificates that were issued before a time.
 type Revocation struct {
 	wire.Revocation
-	Name string
+	// Commit is its commit number. One of format 1 has its place in the list
+	// instead, from 1, which is no higher.
+	Commit uint64
 }
 
-type revocations struct {
-	list   []Revocation // only ever appended to
-	latest map[wire.Key]uint64
+// InForce returns the time before which v refuses certificates. Format 1 let a
+// revocation be dated in the future. Such a one reaches only to now, and for a
+// replica it is void, since the cluster could not otherwise run to mend it.
+func (v *Revocation) InForce(now time.Time) uint64 {
+	switch {
+	case v.IssuedBefore <= uint64(now.Add(RevocationLead).UnixNano()):
+		return v.IssuedBefore
+	case slices.Contains(replicaKeys, v.Key):
+		return 0
+	}
+	return uint64(now.UnixNano())
 }
+
+var replicaKeys = func() (keys []wire.Key) {
+	for i := range vsr.MaxReplicas {
+		keys = append(keys, wire.KeyOf(fmt.Sprint("replica-", i)))
+	}
+	return keys
+}()
+
+var edgeName = regexp.MustCompile(`^edge-[0-9]+$`)
+
+type revocations struct {
+	// list is in commit order, and is never changed within its length. It may still
+	// hold revocations that later ones have replaced.
+	list  []Revocation
+	names []string // of each in list, in format 1, whose checkpoint holds them
+	// latest is written under Broker.mu.
+	latest map[wire.Key]revoked
+	newest uint64 // the last Commit in list
+	edge   uint64 // that of the last revocation of an edge in format 2
+
+	// Once half of list has been replaced, each addition copies a little of the rest
+	// to fresh, which in the end takes its place.
+	fresh  []Revocation
+	sifted int
+}
+
+type revoked struct{ before, commit uint64 }
 
 func (r *revocations) add(v Revocation) {
 	if r.latest == nil {
-		r.latest = make(map[wire.Key]uint64)
+		r.latest = make(map[wire.Key]revoked)
 	}
-	r.list, r.latest[v.Key] = append(r.list, v), v.IssuedBefore
+	r.list, r.latest[v.Key], r.newest = append(r.list, v), revoked{v.IssuedBefore, v.Commit}, v.Commit
 }
 
-func (b *Broker) revoke(v Revocation) error {
-	switch {
-	case v.IssuedBefore <= b.revocations.latest[v.Key]:
-	case len(b.revocations.list) == MaxRevocations:
+func (r *revocations) sift() {
+	if r.sifted == 0 && len(r.list) <= len(r.latest)*3/2 {
+		return
+	}
+	for end := min(r.sifted+8, len(r.list)); r.sifted < end; r.sifted++ {
+		if v := r.list[r.sifted]; r.latest[v.Key].commit == v.Commit {
+			r.fresh = append(r.fresh, v)
+		}
+	}
+	if r.sifted == len(r.list) {
+		r.list, r.fresh, r.sifted = r.fresh, nil, 0
+	}
+}
+
+func (b *Broker) revoke(v wire.Revocation, name []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := &b.revocations
+	switch before := r.latest[v.Key].before; {
+	case v.IssuedBefore <= before:
+		return nil
+	case b.format < wire.Format2:
+		if len(r.list) == maxRevocations1 {
+			return ErrTooManyRevocations
+		}
+		r.add(Revocation{v, r.newest + 1})
+		r.names = append(r.names, string(name))
+	case v.IssuedBefore > uint64(b.clock.Add(RevocationLead).UnixNano()):
+		return ErrFutureRevocation
+	case before == 0 && len(r.latest) == MaxRevokedNames:
 		return ErrTooManyRevocations
 	default:
-		b.revocations.add(v)
-		b.fold(flat.Hash(&v.Key), v.IssuedBefore)
+		r.add(Revocation{v, b.walk.at})
+		if r.sift(); edgeName.Match(name) {
+			r.edge = b.walk.at
+		}
 	}
+	b.fold(flat.Hash(&v.Key), v.IssuedBefore)
 	return nil
 }
 
-// Revocations returns every revocation in commit order, in constant time. A
-// later one for the same name has a later time. The list only grows, and the
-// slice is never changed, so it may be handed to any goroutine.
-func (b *Broker) Revocations() []Revocation { return slices.Clip(b.revocations.list) }
+// settleRevocations replaces each revocation of format 1 by what is in force of it.
+func (b *Broker) settleRevocations() {
+	var settled revocations
+	for _, v := range b.revocations.list {
+		if v.IssuedBefore = v.InForce(b.clock); v.IssuedBefore != 0 {
+			settled.add(v)
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.revocations = settled
+}
+
+// Revocations is the revocations in force at one moment, in commit order, and
+// perhaps some that later ones have replaced. Any goroutine may read it.
+type Revocations []Revocation
+
+// Revocations returns the revocations, in constant time.
+func (b *Broker) Revocations() Revocations { return slices.Clip(b.revocations.list) }
+
+// EdgeRevoked returns the commit number of the latest revocation of an edge in
+// format 2, or 0.
+func (b *Broker) EdgeRevoked() uint64 { return b.revocations.edge }
+
+// After returns those whose Commit is above a number.
+func (list Revocations) After(commit uint64) Revocations {
+	return list[sort.Search(len(list), func(i int) bool { return list[i].Commit > commit }):]
+}
+
+// RevokedBefore returns the time before which a name's certificates are refused,
+// or 0. Any goroutine may call it.
+func (b *Broker) RevokedBefore(key wire.Key, now time.Time) uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	v := Revocation{Revocation: wire.Revocation{Key: key, IssuedBefore: b.revocations.latest[key].before}}
+	return v.InForce(now)
+}
+
+// encode leaves out what has been replaced, so that its bytes do not depend on
+// how far sifting has come. It uses only list, names and edge.
+func (r *revocations) encode(e *flat.Encoder, format wire.Format) {
+	list := r.list
+	if format >= wire.Format2 {
+		last := make(map[wire.Key]uint64, len(list))
+		for _, v := range list {
+			last[v.Key] = v.Commit
+		}
+		list = slices.DeleteFunc(slices.Clone(list), func(v Revocation) bool { return last[v.Key] != v.Commit })
+		e.Uint(r.edge)
+	}
+	e.Uint(uint64(len(list)))
+	for i, v := range list {
+		e.Raw(v.Key[:])
+		if e.Uint(v.IssuedBefore); format >= wire.Format2 {
+			e.Uint(v.Commit)
+		} else {
+			e.Bytes([]byte(r.names[i]))
+		}
+	}
+}
+
+func (r *revocations) decode(d *flat.Decoder, format wire.Format) {
+	if format >= wire.Format2 {
+		r.edge = d.Uint()
+	}
+	for range d.List("revocations", MaxRevokedNames) {
+		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1}
+		if format < wire.Format2 {
+			r.names = append(r.names, string(text(d)))
+		} else if v.Commit = d.Uint(); v.Commit <= r.newest {
+			d.Fail("the revocation at commit %d is out of order", v.Commit)
+		}
+		r.add(v)
+	}
+}

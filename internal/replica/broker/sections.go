@@ -23,7 +23,9 @@ type image struct {
 
 // sections lists every section, in the checkpoint's order. What they load lives
 // in the state struct, which Replace swaps as a whole.
-var sections = []section{}
+var sections = []section{
+	changesSection,
+}
 
 func (b *Broker) captureSections() []image {
 	images := make([]image, len(sections))

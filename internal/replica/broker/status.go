@@ -60,7 +60,7 @@ func (b *Broker) Stats() Stats {
 	return Stats{
 		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
 		Full: b.table.Frozen(), Table: b.table.Stats(),
-		Topics: b.topics.len(), Consumers: len(b.consumers.list), Revocations: len(b.revocations.list),
+		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest),
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.malformed,
 		TopicBytes: b.topics.bytes(),
@@ -77,5 +77,5 @@ type Credential struct {
 // Inspect returns what is known of the credential called name.
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
-	return Credential{Record: b.table.Inspect(key), Commit: b.commit, RevokedBefore: b.revocations.latest[key]}
+	return Credential{Record: b.table.Inspect(key), Commit: b.commit, RevokedBefore: b.revocations.latest[key].before}
 }

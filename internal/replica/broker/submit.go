@@ -61,12 +61,10 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 	if w.command.Denied>>i&1 == 1 {
 		return wire.RefusedForbidden, true
 	}
-	ref, hash := b.topics.find(w.submit.Writes[i].Topic)
+	name := w.submit.Writes[i].Topic
+	ref := b.topicFor(name)
 	if ref == 0 {
-		if b.topics.len() >= b.limits.Topics {
-			return wire.RefusedTopicLimit, true
-		}
-		ref = b.topics.add(w.submit.Writes[i].Topic, hash)
+		return wire.RefusedTopicLimit, true
 	}
 	t := b.topics.pool.Edit(ref)
 	if t.last <= b.retention.floor.commit {
@@ -80,7 +78,7 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 		v.session = id
 	}
 	b.verdict.add(v)
-	b.fold(hash+offset, at)
+	b.fold(b.topicMark(ref, name)+offset, at)
 	return offset, false
 }
 

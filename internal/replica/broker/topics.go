@@ -2,24 +2,41 @@ package broker
 
 import (
 	"bytes"
+	"hash/maphash"
 	"iter"
 
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// topics numbers topics from 1 in order of first use. None is ever removed.
+// FirstTopics is how many topics a credential may make while any are left. Its
+// further ones come from half of Limits.Topics, and only while it holds fewer of
+// that half than remain. So no few credentials can use up a fleet's topics.
+const FirstTopics = 4
+
+// topicSeed keeps gateways from choosing names that collide. It differs from one
+// process to the next, so nothing replicated may depend on it.
+var topicSeed = maphash.MakeSeed()
+
+func topicHash(name []byte) uint64 { return maphash.Bytes(topicSeed, name) }
+
+// topics numbers topics from 1 in order of first use.
 type topics struct {
 	names names
 	pool  flat.Pool[topic]
 	index flat.Index
+
+	made    map[uint64]uint32 // how many each maker has
+	further int               // topics beyond their maker's FirstTopics
 }
 
 type topic struct {
 	records uint64 // ever written, and so the next offset
 	first   uint64 // no record between the floor and this commit number is the topic's
 	last    uint64 // the commit number of its latest record
+	maker   uint64 // a hash of the credential that first wrote to it; 0 in format 1
 }
 
 // names only grows, so a copy of it can be read while the original is added to.
@@ -35,23 +52,95 @@ func (n *names) of(ref flat.Ref) []byte {
 
 func (t *topics) len() int { return len(t.names.spans) }
 
-// find returns the topic with this name, or 0, and the name's hash.
-func (t *topics) find(name []byte) (flat.Ref, uint64) {
-	hash := xxh3.Hash(name)
-	return t.index.Find(hash, func(ref flat.Ref) bool { return bytes.Equal(t.names.of(ref), name) }), hash
+// find returns the topic with this name, or 0.
+func (t *topics) find(name []byte) flat.Ref {
+	return t.index.Find(topicHash(name), func(ref flat.Ref) bool { return bytes.Equal(t.names.of(ref), name) })
 }
 
-func (t *topics) add(name []byte, hash uint64) flat.Ref {
+func (t *topics) add(name []byte, v topic) flat.Ref {
 	ref := t.pool.Alloc()
-	*t.pool.Edit(ref) = topic{}
+	*t.pool.Edit(ref) = v
 	t.names.spans = append(t.names.spans, uint64(len(t.names.text))<<8|uint64(len(name)))
 	t.names.text = append(t.names.text, name...)
-	t.index.Add(hash, ref)
+	t.index.Add(topicHash(name), ref)
+	if v.maker != 0 {
+		if t.made == nil {
+			t.made = make(map[uint64]uint32)
+		}
+		if t.made[v.maker]++; t.made[v.maker] > FirstTopics {
+			t.further++
+		}
+	}
 	return ref
 }
 
+// topicFor returns the topic of the running command's write, or 0 if it is new
+// and there is no room for it.
+func (b *Broker) topicFor(name []byte) flat.Ref {
+	t := &b.topics
+	if ref := t.find(name); ref != 0 || t.len() >= b.limits.Topics {
+		return ref
+	}
+	if b.format < wire.Format2 {
+		return t.add(name, topic{})
+	}
+	maker := flat.Hash(&b.walk.command.Key) | 1
+	if further := int(t.made[maker]) - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further {
+		return 0
+	}
+	return t.add(name, topic{maker: maker})
+}
+
+// topicMark stands for a topic in the digest.
+func (b *Broker) topicMark(ref flat.Ref, name []byte) uint64 {
+	if b.format < wire.Format2 {
+		return xxh3.Hash(name)
+	}
+	return uint64(ref) << 40
+}
+
+// dropTopics forgets the topics that begin with prefix, but for those written to
+// since the operator looked and, unless discard is set, those with retained
+// records. It numbers the others afresh, so it takes time in proportion to them.
+func (b *Broker) dropTopics(prefix string, discard bool) {
+	var kept topics
+	for i := range b.topics.len() {
+		name, t := b.topics.names.of(flat.Ref(i+1)), b.topics.pool.At(flat.Ref(i+1))
+		if !hasPrefix(name, prefix) || b.unseen(t.last) || !discard && t.last > b.Floor() {
+			kept.add(name, *t)
+		}
+	}
+	b.topics, b.retention.sweep = kept, sweep{}
+	b.fold(uint64(kept.len()), b.walk.at)
+}
+
 func (t *topics) bytes() int64 {
-	return int64(cap(t.names.text)+8*cap(t.names.spans)) + t.pool.Bytes() + t.index.Bytes()
+	return int64(cap(t.names.text)+8*cap(t.names.spans)+24*len(t.made)) + t.pool.Bytes() + t.index.Bytes()
+}
+
+func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.View[topic]) {
+	e.Uint(uint64(len(names.spans)))
+	for i := range names.spans {
+		t := view.At(flat.Ref(i + 1))
+		e.Bytes(names.of(flat.Ref(i + 1)))
+		if e.Uints(t.records, t.first, t.last); format >= wire.Format2 {
+			e.Word(t.maker)
+		}
+	}
+}
+
+func (t *topics) decode(d *flat.Decoder, format wire.Format) {
+	for range d.List("topics", MaxTopics) {
+		name := text(d)
+		if t.find(name) != 0 {
+			d.Fail("topic %q appears twice", name)
+		}
+		v := topic{records: d.Uint(), first: d.Uint(), last: d.Uint()}
+		if format >= wire.Format2 {
+			v.maker = d.Word()
+		}
+		t.add(name, v)
+	}
 }
 
 // A Topic describes a topic to an operator.

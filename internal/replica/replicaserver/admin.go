@@ -93,16 +93,18 @@ func (b backend) Topics(_ context.Context, query admin.TopicQuery) ([]admin.Topi
 }
 
 func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
-	return served(b, func(state *broker.Broker) []admin.Consumer {
-		consumers := []admin.Consumer{}
-		for _, c := range state.Consumers() {
-			consumers = append(consumers, admin.Consumer{
-				Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag,
-				LagBytes: c.LagBytes, Owner: c.Owner, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
-			})
-		}
-		return consumers
-	})
+	list, err := served(b, (*broker.Broker).Consumers)
+	if err != nil {
+		return nil, err
+	}
+	consumers := []admin.Consumer{}
+	for _, c := range list() {
+		consumers = append(consumers, admin.Consumer{
+			Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag,
+			LagBytes: c.LagBytes, Owner: c.Owner, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
+		})
+	}
+	return consumers, nil
 }
 
 func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed, error) {

@@ -74,7 +74,10 @@ func (s *server) readLink(c *conn, out *outbox, edge *replica.Edge, relieved <-c
 			break
 		}
 		if frame.Type() == wire.TypePing {
-			pinged = true
+			var ping wire.Ping
+			if pinged, err = true, ping.Decode(frame.Body()); err == nil {
+				s.enter(func() { s.node.Ping(edge, ping.Token) })
+			}
 			continue
 		}
 		if frame.Type() == wire.TypeTicketKeys {

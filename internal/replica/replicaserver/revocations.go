@@ -4,68 +4,34 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica"
 )
 
 var errRevoked = errors.New("the certificate is revoked")
 
-// revocations keeps revoked nodes and operators out. It indexes the node's
-// list under a lock of its own, since that list may be long.
+// revocations keeps revoked nodes and operators out.
 type revocations struct {
-	list    atomic.Pointer[[]broker.Revocation]
+	node    *replica.Node
+	last    uint64 // the latest seen; guarded by the node's lock
 	changed chan struct{}
-
-	mu       sync.Mutex
-	indexed  int
-	lastEdge int // the place in the list of the latest revocation of an edge, from 1
-	latest   map[wire.Key]uint64
-	conns    sync.Map // of *conn, the authenticated ones
+	conns   sync.Map // of *conn, the authenticated ones
 }
 
-func (r *revocations) known() []broker.Revocation {
-	if list := r.list.Load(); list != nil {
-		return *list
-	}
-	return nil
-}
-
-func (r *revocations) publish(list []broker.Revocation) {
-	if len(list) > len(r.known()) {
-		r.list.Store(new(list))
+// watch is called with the node's lock held, after each event.
+func (r *revocations) watch() {
+	if last := r.node.LastRevocation(); last != r.last {
+		r.last = last
 		signal(r.changed)
 	}
 }
 
-func (r *revocations) revoked(id pki.Identity) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.index()
-	return id.Issued < r.latest[wire.KeyOf(id.Name)]
-}
+func (r *revocations) revoked(id pki.Identity) bool { return r.node.Revoked(id.Name, id.Issued) }
 
-// edgeEpoch rises with each revocation of an edge, alike on every replica.
-func (r *revocations) edgeEpoch() uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.index()
-	return uint64(r.lastEdge)
-}
-
-func (r *revocations) index() {
-	if r.latest == nil {
-		r.latest = make(map[wire.Key]uint64)
-	}
-	for _, v := range r.known()[r.indexed:] {
-		r.latest[v.Key] = v.IssuedBefore
-		if r.indexed++; pki.IsEdgeName(v.Name) {
-			r.lastEdge = r.indexed
-		}
-	}
-}
+// edgeEpoch rises with each revocation of an edge, alike on every replica. The
+// caller holds the node's lock.
+func (r *revocations) edgeEpoch() uint64 { return r.node.EdgeRevoked() }
 
 // enforce closes the connections that each new revocation covers.
 func (r *revocations) enforce(ctx context.Context) {
@@ -84,9 +50,9 @@ func (r *revocations) enforce(ctx context.Context) {
 }
 
 // hold runs serve on an authenticated connection, and closes it when serve
-// returns, its certificate is revoked or ctx ends.
+// returns, its certificate is revoked or expires, or ctx ends.
 func (s *server) hold(ctx context.Context, c *conn, serve func(context.Context, *conn) error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithDeadline(ctx, c.tls.ConnectionState().PeerCertificates[0].NotAfter)
 	defer cancel()
 	context.AfterFunc(ctx, c.close)
 	s.revocations.conns.Store(c, nil)

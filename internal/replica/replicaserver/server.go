@@ -104,6 +104,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.halt, s.halted = halt, life.Done()
 	s.node = replica.New(nodeConfig(cfg), s, disk, found)
+	s.revocations.node = s.node
 	s.start(life, l)
 	select {
 	case <-ctx.Done():
@@ -187,7 +188,7 @@ func (s *server) locked(event func(), stirred []*outbox) []*outbox {
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}
-	s.revocations.publish(s.node.Revocations())
+	s.revocations.watch()
 	stirred = append(stirred, s.stirred...)
 	for _, o := range stirred {
 		o.stirred = false

@@ -1,0 +1,109 @@
+package broker
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/answer"
+)
+
+// Any command may be delayed and repeated. So from format 2 on it says how much
+// of the log its sender knew of, in wire.Command.Heard, and it does not run if
+// something that bears on it has happened since.
+
+// changes holds the commit numbers of such events. They are 0 in format 1.
+type changes struct {
+	limits   uint64 // an operator last changed them
+	position uint64 // one was last made or deleted
+	// deletions says when a position was last deleted, by a hash of its name. Names
+	// that share an element can only cause each other a retry.
+	deletions [1024]uint64
+}
+
+func (c *changes) deletion(n consumerName) *uint64 {
+	return &c.deletions[flat.Mix(xxh3.HashString(n.gateway), xxh3.HashString(n.name))%uint64(len(c.deletions))]
+}
+
+// numbers lists the fields in the checkpoint's order.
+func (c *changes) numbers() []*uint64 {
+	list := []*uint64{&c.limits, &c.position}
+	for i := range c.deletions {
+		list = append(list, &c.deletions[i])
+	}
+	return list
+}
+
+var changesSection = section{
+	name: "changes",
+	capture: func(b *Broker) image {
+		c := b.changes
+		return image{write: func(e *flat.Encoder) {
+			for _, n := range c.numbers() {
+				e.Uint(*n)
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		for _, n := range b.changes.numbers() {
+			*n = d.AtMost("the commit number of a change", b.commit)
+		}
+	},
+}
+
+// News returns the commit number of the latest event that an edge must hear of
+// before its commands run again: a revocation, or a position made or deleted.
+func (b *Broker) News() uint64 { return max(b.changes.position, b.revocations.newest) }
+
+// unseen reports whether the operator whose command is running cannot have known
+// of the event with this commit number. Tools of format 1 do not say what they know.
+func (b *Broker) unseen(event uint64) bool {
+	heard := b.walk.command.Heard
+	return heard != 0 && event > heard
+}
+
+// changeLimits sets the limits, unless that would undo a later change.
+func (b *Broker) changeLimits(limits Limits) error {
+	switch {
+	case !b.unseen(b.changes.limits):
+	case limits == b.limits:
+		return nil // most likely a repeat
+	default:
+		return ErrOvertaken
+	}
+	err := b.configure(limits)
+	if err == nil && b.walk.command.Heard != 0 {
+		b.changes.limits = b.walk.at
+	}
+	return err
+}
+
+// uncheckedRevocation reports whether the running command's credential was
+// revoked later than its edge knew of. Only an edge can tell which certificate
+// sent it, so it does not run. If its sender is still welcome, it tries again.
+func (b *Broker) uncheckedRevocation() bool {
+	cmd, r := &b.walk.command, &b.revocations
+	return cmd.Heard < r.newest && b.format >= wire.Format2 && r.latest[cmd.Key].commit > cmd.Heard
+}
+
+// putOff answers a client's command with retry_later, and does not run it.
+func (b *Broker) putOff(out *[]byte) {
+	w := &b.walk
+	b.fold(flat.Hash(&w.command.Key), w.at)
+	b.verdict.needed = b.verdict.needed || w.wellFormed && len(w.submit.Writes) > 0
+	if out == nil {
+		return
+	}
+	var c wire.Close
+	var p wire.Position
+	switch kind := w.command.Kind; {
+	case w.wellFormed:
+		*out = answer.Later(*out, &w.command.Key, &w.submit, w.end())
+	case kind == wire.KindClose && c.Decode(w.command.Body) == nil && !c.Quiet:
+		*out = answer.Later(*out, &w.command.Key, &wire.Submit{Session: c.Session}, w.end())
+	case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:
+		*out = (&wire.Positioned{ID: p.ID, Result: wire.RetryLater}).Append(*out)
+	default:
+		noAnswer(out)
+	}
+}

@@ -1,0 +1,133 @@
+package broker
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// The limits on named positions. One more is refused.
+const (
+	MaxConsumers        = 1 << 22 // in all; the upper half is only for a credential's first
+	MaxOwnedConsumers   = 1024    // of one consumer or admin, and in all in format 1
+	MaxGatewayConsumers = 16      // of one gateway
+)
+
+func (b *Broker) position(out *[]byte) {
+	var p wire.Position
+	if p.Decode(b.walk.command.Body) != nil {
+		b.skip(out)
+		return
+	}
+	a := wire.Positioned{ID: p.ID}
+	a.Result, a.Commit = b.movePosition(&p)
+	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), a.Commit)
+	if out != nil {
+		*out = a.Append(*out)
+	}
+}
+
+func (b *Broker) movePosition(p *wire.Position) (wire.Result, uint64) {
+	cmd, name := &b.walk.command, consumerName{name: string(p.Name)}
+	if cmd.Gateway {
+		name.gateway = string(cmd.Name)
+	}
+	ref := b.consumers.byName[name]
+	var c consumer
+	if ref != 0 {
+		c = *b.consumers.pool.At(ref)
+	}
+	switch {
+	case cmd.Denied != 0 || ref != 0 && c.owner != string(cmd.Name):
+		return wire.Forbidden, 0
+	case p.Op == wire.PositionDelete && p.Commit != 0 && c.created > p.Commit:
+		return wire.OK, 0 // the position that was meant is gone
+	case p.Op != wire.PositionOpen && c.created > cmd.Heard:
+		return wire.RetryLater, 0 // it may have been meant for an earlier position of this name
+	case p.Op == wire.PositionDelete:
+		if b.noteDeletion(name); ref != 0 {
+			b.dropConsumer(ref)
+		}
+		return wire.OK, 0
+	case p.Commit >= b.walk.at:
+		return wire.Invalid, 0
+	case ref == 0 && p.Op == wire.PositionOpen:
+		return b.addConsumer(name, p)
+	case ref == 0:
+		return wire.NotFound, 0
+	case c.prefix != string(p.Prefix):
+		return wire.Conflict, c.position
+	case p.Op == wire.PositionAdvance:
+		b.consumers.advance(ref, p.Commit, b.time)
+		return wire.OK, max(c.position, p.Commit)
+	}
+	return wire.OK, c.position
+}
+
+func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, uint64) {
+	floor, cmd := &b.retention.floor, &b.walk.command
+	switch {
+	case *b.changes.deletion(name) > cmd.Heard:
+		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
+	case floor.truncates(p.Commit):
+		return wire.Truncated, floor.commit
+	case !b.hasPositionRoom(cmd):
+		return wire.Refused, 0
+	}
+	// A read after 0 starts wherever the log does, so a position of 0 would hide
+	// records lost to an age or size limit. Commit number 1 is never a record.
+	c := consumer{
+		consumerName: name, prefix: string(p.Prefix), owner: string(cmd.Name), position: max(p.Commit, floor.commit, 1), updated: b.time,
+	}
+	if b.format >= wire.Format2 {
+		c.created, b.changes.position = b.walk.at, b.walk.at
+	}
+	b.consumers.add(c)
+	return wire.OK, c.position
+}
+
+func (b *Broker) hasPositionRoom(cmd *wire.Command) bool {
+	all, owned, share := b.consumers.len(), b.consumers.owned[string(cmd.Name)], MaxOwnedConsumers
+	if b.format < wire.Format2 {
+		return all < MaxOwnedConsumers
+	}
+	if cmd.Gateway {
+		share = MaxGatewayConsumers
+	}
+	return owned == 0 && all < MaxConsumers || owned < share && all < MaxConsumers/2
+}
+
+func (b *Broker) noteDeletion(name consumerName) {
+	if b.format >= wire.Format2 {
+		*b.changes.deletion(name), b.changes.position = b.walk.at, b.walk.at
+	}
+}
+
+func (b *Broker) dropConsumer(ref flat.Ref) {
+	gone := *b.consumers.pool.At(ref)
+	b.fold(xxh3.HashString(gone.name), b.walk.at)
+	b.consumers.remove(ref)
+	b.noteDeletion(gone.consumerName)
+	if !b.consumers.covers([]byte(gone.prefix)) {
+		// Topics that the sweep took for covered may not be any longer.
+		b.retention.sweep = sweep{}
+	}
+}
+
+// dropNamed deletes the position that an operator names: a shared name, or with
+// an owner also a gateway's. It spares one that the operator cannot have seen.
+func (b *Broker) dropNamed(name, owner string) error {
+	ref := b.consumers.byName[consumerName{owner, name}]
+	if ref == 0 {
+		ref = b.consumers.byName[consumerName{name: name}]
+	}
+	if ref == 0 {
+		return ErrNoConsumer
+	}
+	if c := b.consumers.pool.At(ref); owner != "" && c.owner != owner || b.unseen(c.created) {
+		return ErrNoConsumer
+	}
+	b.dropConsumer(ref)
+	return nil
+}
