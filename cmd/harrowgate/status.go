@@ -31,6 +31,7 @@ var errNoPrimary = errors.New("the cluster has no primary")
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
 	admin.Overview
+	Format   int          `json:"format"`            // the cluster format
 	Problem  string       `json:"problem,omitempty"` // why there is no primary
 	Waiting  int          `json:"waiting_registrations"`
 	Edges    []edgeStatus `json:"edges"`
@@ -84,6 +85,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
 	s.Overview = op.client.Status(ctx)
 	wg.Wait()
+	s.Format = max(1, s.mostAdvanced().Format)
 	if s.Primary == nil {
 		s.Problem = s.Overview.Problem()
 	}
@@ -161,6 +163,7 @@ func (s clusterStatus) write(w io.Writer) {
 		fmt.Fprintf(w, "Receipts\t%d of %d credentials (%s)\n", r.Receipts, r.Limits.Receipts, config.Size(r.ReceiptBytes).Rounded())
 		fmt.Fprintf(w, "Topics\t%d, with %d named consumers\n", r.Topics, r.Consumers)
 		fmt.Fprintf(w, "Log\t%s\n", describeLog(r.Log))
+		fmt.Fprintf(w, "Format\t%s\n", describeFormat(r))
 		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", describeRetention(r.Retention), r.Log.Floor)
 	}
 	for _, warning := range s.Warnings {

@@ -5,42 +5,40 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"time"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
 )
 
-func init() {
-	register(newTopicsCommand)
-	register(newConsumersCommand)
-}
+func init() { register(newTopicsCommand) }
 
 func newTopicsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "topics [PREFIX]",
-		Short:   "List topics",
-		Example: "  harrowgate topics --dir grid\n  harrowgate topics meters/ --dir grid --json",
+		Use:   "topics [PREFIX]",
+		Short: "List topics, or delete them",
+		Long: `List topics, or delete them.
+
+--delete forgets the topics of a prefix that have no retained records, which
+makes room for others. With --discard it forgets the rest too, and their unread
+records no longer hold the log. A topic that is written again starts at offset 0.`,
+		Example: "  harrowgate topics --dir grid\n  harrowgate topics meters/ --dir grid --json\n  harrowgate topics junk/ --delete --dir grid",
 		Args:    arguments(0, 1, "at most one topic prefix"),
 	}
+	remove := cmd.Flags().Bool("delete", false, "forget the prefix's topics that have no retained records")
+	discard := cmd.Flags().Bool("discard", false, "with --delete, also those that have: unread records may then be dropped")
 	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
-		query := admin.TopicQuery{Limit: admin.MaxTopicPage}
-		if len(args) > 0 {
-			query.Prefix = args[0]
+		prefix := strings.Join(args, "")
+		if *remove && prefix == "" || *discard && !*remove {
+			return errors.New("--delete needs a prefix, and --discard needs --delete")
 		}
-		topics := []admin.Topic{}
-		for {
-			page, err := op.client.Topics(ctx, query)
-			if err != nil {
-				return err
-			}
-			if topics = append(topics, page...); len(page) < query.Limit {
-				break
-			}
-			query.After = page[len(page)-1].Name
+		topics, err := op.topics(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		if *remove {
+			return op.deleteTopics(ctx, admin.DeleteTopics{Prefix: prefix, Discard: *discard}, len(topics))
 		}
 		return op.print(map[string]any{"topics": topics}, func(w io.Writer) {
 			tableRow(w, "TOPIC", "RECORDS", "LAST COMMIT")
@@ -51,57 +49,32 @@ func newTopicsCommand() *cobra.Command {
 	})
 }
 
-func newConsumersCommand() *cobra.Command {
-	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything."
-	list := func(use string) *cobra.Command {
-		return onCluster(&cobra.Command{
-			Use:     use,
-			Short:   "List named consumers with their lag",
-			Long:    long,
-			Example: "  harrowgate consumers --dir grid\n  harrowgate consumers delete old-billing --dir grid",
-			Args:    cobra.NoArgs,
-		}, listConsumers)
-	}
-	cmd := list("consumers")
-	cmd.AddCommand(list("list"), onCluster(&cobra.Command{
-		Use:     "delete NAME",
-		Short:   "Delete a consumer's position, so that it no longer pins the log",
-		Example: "  harrowgate consumers delete old-billing --dir grid",
-		Args:    oneArgument("a consumer's name"),
-	}, deleteConsumer))
-	return cmd
-}
-
-func listConsumers(ctx context.Context, op *operator, _ []string) error {
-	consumers, err := op.client.Consumers(ctx)
-	if err != nil {
-		return err
-	}
-	return op.print(map[string]any{"consumers": orEmpty(consumers)}, func(w io.Writer) {
-		tableRow(w, "CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")
-		for _, c := range consumers {
-			var note string
-			if c.Truncated {
-				note = "retention dropped records that it had not read"
-			}
-			tableRow(w, quote(c.Name), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
-				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)
+func (op *operator) topics(ctx context.Context, prefix string) ([]admin.Topic, error) {
+	query, topics := admin.TopicQuery{Prefix: prefix, Limit: admin.MaxTopicPage}, []admin.Topic{}
+	for {
+		page, err := op.client.Topics(ctx, query)
+		if topics = append(topics, page...); err != nil || len(page) < query.Limit {
+			return topics, err
 		}
-	})
+		query.After = page[len(page)-1].Name
+	}
 }
 
-func deleteConsumer(ctx context.Context, op *operator, args []string) error {
-	consumers, err := op.client.Consumers(ctx)
-	if err != nil {
+func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics, found int) error {
+	if found == 0 {
+		return fmt.Errorf("no topic begins with %q", what.Prefix)
+	}
+	if _, err := op.client.Commit(ctx, admin.Change{DeleteTopics: &what}); err != nil {
 		return err
 	}
-	at := slices.IndexFunc(consumers, func(c admin.Consumer) bool { return c.Name == args[0] })
-	if at < 0 {
-		return fmt.Errorf("no consumer is named %q; \"harrowgate consumers\" lists them", args[0])
-	}
-	if _, err := op.client.Commit(ctx, admin.Change{DeleteConsumer: args[0]}); err != nil && !errors.Is(err, admin.ErrNotFound) {
+	left, err := op.topics(ctx, what.Prefix)
+	switch {
+	case err != nil:
 		return err
+	case len(left) > 0 && what.Discard:
+		return fmt.Errorf("%d topics are left, such as %q, which were written to meanwhile", len(left), left[0].Name)
+	case len(left) > 0:
+		return fmt.Errorf("%d of %d topics are left, such as %q, since they have retained records; --discard deletes them too", len(left), found, left[0].Name)
 	}
-	c := consumers[at]
-	return op.printf(map[string]any{"deleted": c}, "Deleted consumer %s, which had read %s through commit %d.", quote(c.Name), quote(c.Prefix), c.Position)
+	return op.printf(map[string]any{"deleted": found}, "Deleted the %d topics of %s.", found, quote(what.Prefix))
 }

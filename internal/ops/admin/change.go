@@ -7,19 +7,40 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+// ErrFormat1 refuses what a cluster cannot do until its upgrade is finished.
+var ErrFormat1 = fmt.Errorf("%w: this needs cluster format 2, and \"harrowgate status\" says what the cluster waits for", ErrInvalid)
 
 // MaxRevoke bounds the revocations in one [Change].
 const MaxRevoke = 1000
 
-// A Change is an operator's command. Exactly one field is set. Applying one
-// twice does no harm, so a client repeats it across a view change.
+// A Change is an operator's command. Exactly one of its first five fields is set.
+// With Since it is safe to delay and to repeat.
 type Change struct {
-	Configure      *Configure   `json:"configure,omitempty"`
-	Revoke         []Revocation `json:"revoke,omitempty"`
-	EndSession     *EndSession  `json:"end_session,omitempty"`
-	DeleteConsumer string       `json:"delete_consumer,omitempty"`
+	Configure      *Configure    `json:"configure,omitempty"`
+	Revoke         []Revocation  `json:"revoke,omitempty"`
+	EndSession     *EndSession   `json:"end_session,omitempty"`
+	DeleteConsumer string        `json:"delete_consumer,omitempty"`
+	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
+
+	// Owner narrows DeleteConsumer to one credential's position. A gateway's needs it.
+	Owner string `json:"owner,omitempty"`
+	// Since is a commit number that the operator has seen. The change undoes nothing
+	// that was committed after it. [Client.Commit] sets it.
+	Since uint64 `json:"since,omitempty"`
 }
+
+// DeleteTopics forgets the topics that begin with Prefix and have no retained
+// records, or with Discard all that begin with it.
+type DeleteTopics struct {
+	Prefix  string `json:"prefix"`
+	Discard bool   `json:"discard"`
+}
+
+// NeedsFormat2 reports whether a cluster in format 1 must refuse c.
+func (c Change) NeedsFormat2() bool { return c.DeleteTopics != nil || c.Owner != "" || c.Since != 0 }
 
 // Configure sets the fields of [Limits] and [Retention] that are not nil.
 type Configure struct {
@@ -91,6 +112,9 @@ func (c Change) Validate() error {
 	}
 	if c.DeleteConsumer != "" {
 		checks = append(checks, validateConsumer(c.DeleteConsumer))
+	}
+	if c.DeleteTopics != nil {
+		checks = append(checks, wire.CheckTopic([]byte(c.DeleteTopics.Prefix)))
 	}
 	if len(checks) != 1 {
 		return fmt.Errorf("%w: a change does one thing, not %d", ErrInvalid, len(checks))

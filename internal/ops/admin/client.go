@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -159,6 +160,15 @@ func final(err error) bool {
 func (c *Client) Commit(ctx context.Context, change Change) (Changed, error) {
 	if err := change.Validate(); err != nil {
 		return Changed{}, err
+	}
+	primary, err := c.Primary(ctx)
+	if err != nil {
+		return Changed{}, err
+	}
+	if change.Since == 0 && primary.Format >= int(wire.Format2) {
+		change.Since = primary.Commit
+	} else if change.NeedsFormat2() && primary.Format < int(wire.Format2) {
+		return Changed{}, ErrFormat1
 	}
 	return askPrimary[Changed](ctx, c, pathCommit, change)
 }

@@ -87,6 +87,9 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 		if err != nil || s.backend.Revoked(operator) {
 			return nil, fmt.Errorf("%w: this admin certificate is revoked", ErrForbidden)
 		}
+		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
+			return nil, fmt.Errorf("%w: this admin certificate has expired", ErrForbidden)
+		}
 		c := call[In]{by: operator.Name}
 		if r.Method == http.MethodPost {
 			if err := decodeRequest(http.MaxBytesReader(w, r.Body, maxRequestBytes), &c.body); err != nil {

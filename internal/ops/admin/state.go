@@ -66,8 +66,9 @@ type Consumer struct {
 	Position uint64 `json:"position"`
 	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic
 
-	LagBytes  int64  `json:"lag_bytes"` // about how much log that is
-	Owner     string `json:"owner"`     // the credential that made it
-	IdleMS    int64  `json:"idle_ms"`   // since it was made or last advanced
-	Truncated bool   `json:"truncated"` // an age or size limit released records beyond Position
+	LagBytes  int64  `json:"lag_bytes"`         // about how much log that is
+	Owner     string `json:"owner"`             // the credential that made it
+	Gateway   bool   `json:"gateway,omitempty"` // the owner is a gateway, whose names are its own
+	IdleMS    int64  `json:"idle_ms"`           // since it was made or last advanced
+	Truncated bool   `json:"truncated"`         // an age or size limit released records beyond Position
 }

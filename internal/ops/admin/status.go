@@ -29,6 +29,13 @@ type Status struct {
 	WaitingFor []int  `json:"waiting_for,omitempty"`
 	Waiting    string `json:"waiting,omitempty"`
 
+	// Format is the cluster format; 0 from a replica of format 1's release. While a
+	// newer one is held back, FormatAwaits lists the replicas that are older or away,
+	// and OldEdgeLinks counts its links from older edges.
+	Format       int   `json:"format"`
+	FormatAwaits []int `json:"format_awaits,omitempty"`
+	OldEdgeLinks int   `json:"old_edge_links,omitempty"`
+
 	Commit     uint64 `json:"commit"` // highest applied commit number
 	Digest     string `json:"digest"` // of the state at Commit, in hexadecimal; empty just after loading a checkpoint
 	Op         uint64 `json:"op"`     // last entry in the log

@@ -187,6 +187,7 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 type Consumer struct {
 	Name, Prefix string
 	Owner        string // the credential that made it
+	Gateway      bool   // the owner is a gateway
 	Position     uint64
 	Idle         time.Duration // since it was made or last advanced
 	// Lag is the commit numbers from Position to the latest record of any
@@ -204,7 +205,7 @@ func (b *Broker) Consumers() func() []Consumer {
 		defer view.Release()
 		for _, c := range view.sorted() {
 			v := Consumer{
-				Name: c.name, Prefix: c.prefix, Owner: c.owner, Position: c.position, Idle: h.time - c.updated,
+				Name: c.name, Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
 				Truncated: r.floor.truncates(c.position),
 			}
 			if c.position < h.lastRecord {

@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -101,7 +102,7 @@ func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
 	for _, c := range list() {
 		consumers = append(consumers, admin.Consumer{
 			Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag,
-			LagBytes: c.LagBytes, Owner: c.Owner, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
+			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
 		})
 	}
 	return consumers, nil
@@ -111,7 +112,14 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 	var commit uint64
 	outcome := make(chan error, 1)
 	commands, count := commandsOf(change)
+	if change.Since != 0 {
+		commands = broker.Knowing(change.Since, commands)
+	}
 	b.enter(func() {
+		if err := b.check(change); err != nil {
+			outcome <- err
+			return
+		}
 		b.node.Commit(commands, count, func(at uint64, err error) {
 			commit = at
 			outcome <- err
@@ -125,6 +133,23 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 	}
 }
 
+// check refuses a change before any of it is logged. The caller holds the node.
+func (b backend) check(change admin.Change) error {
+	if !b.node.Status().IsPrimary {
+		return replica.ErrNotPrimary
+	}
+	if change.NeedsFormat2() && b.node.Format() < wire.Format2 {
+		return admin.ErrFormat1
+	}
+	now := b.node.Clock()
+	for _, r := range change.Revoke {
+		if r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
+			return fmt.Errorf("%w: the cluster's time is %s; check this machine's clock", broker.ErrFutureRevocation, now.UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
 func commandsOf(change admin.Change) (commands []byte, count int) {
 	switch {
 	case change.Configure != nil:
@@ -133,7 +158,9 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 	case change.EndSession != nil:
 		return broker.AppendEndSession(nil, change.EndSession.Name, change.EndSession.Session), 1
 	case change.DeleteConsumer != "":
-		return broker.AppendDropConsumer(nil, change.DeleteConsumer), 1
+		return broker.AppendDropOwned(nil, change.DeleteConsumer, change.Owner), 1
+	case change.DeleteTopics != nil:
+		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}
 	for _, r := range change.Revoke {
 		commands = broker.AppendRevoke(commands, r.Name, r.IssuedBefore)

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+func init() { register(newConsumersCommand) }
+
+func newConsumersCommand() *cobra.Command {
+	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything."
+	list := func(use string) *cobra.Command {
+		return onCluster(&cobra.Command{
+			Use:     use,
+			Short:   "List named consumers with their lag",
+			Long:    long,
+			Example: "  harrowgate consumers --dir grid\n  harrowgate consumers delete old-billing --dir grid",
+			Args:    cobra.NoArgs,
+		}, listConsumers)
+	}
+	cmd := list("consumers")
+	cmd.AddCommand(list("list"), newDeleteConsumerCommand())
+	return cmd
+}
+
+func listConsumers(ctx context.Context, op *operator, _ []string) error {
+	consumers, err := op.client.Consumers(ctx)
+	if err != nil {
+		return err
+	}
+	return op.print(map[string]any{"consumers": orEmpty(consumers)}, func(w io.Writer) {
+		tableRow(w, "CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")
+		for _, c := range consumers {
+			var note string
+			if c.Truncated {
+				note = "retention dropped records that it had not read"
+			}
+			tableRow(w, quote(c.Name), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
+				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)
+		}
+	})
+}
+
+func newDeleteConsumerCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "delete {NAME [--owner CREDENTIAL] | --all --owner CREDENTIAL}",
+		Short: "Delete a consumer's position, so that it no longer pins the log",
+		Example: `  harrowgate consumers delete old-billing --dir grid
+  harrowgate consumers delete --all --owner stolen-reader --dir grid`,
+		Args: arguments(0, 1, "at most one consumer's name"),
+	}
+	owner := cmd.Flags().String("owner", "", "only a position of this `credential`")
+	all := cmd.Flags().Bool("all", false, "every position of the owner")
+	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+		if *all == (len(args) == 1) || *all && *owner == "" {
+			return errors.New("give a consumer's name, or --all with --owner")
+		}
+		consumers, err := op.client.Consumers(ctx)
+		if err != nil {
+			return err
+		}
+		consumers = slices.DeleteFunc(consumers, func(c admin.Consumer) bool {
+			return !*all && c.Name != args[0] || *owner != "" && c.Owner != *owner
+		})
+		switch {
+		case len(consumers) == 0 && *all:
+			return fmt.Errorf("%q owns no position; \"harrowgate consumers\" lists them", *owner)
+		case len(consumers) == 0:
+			return fmt.Errorf("no consumer is named %q; \"harrowgate consumers\" lists them", args[0])
+		case len(consumers) > 1 && *owner == "":
+			return fmt.Errorf("%d credentials have a position named %q; choose one with --owner", len(consumers), args[0])
+		}
+		for _, c := range consumers {
+			change := admin.Change{DeleteConsumer: c.Name}
+			if c.Gateway {
+				change.Owner = c.Owner
+			}
+			if _, err := op.client.Commit(ctx, change); err != nil && !errors.Is(err, admin.ErrNotFound) {
+				return err
+			}
+		}
+		if *all {
+			return op.printf(map[string]any{"deleted": consumers}, "Deleted the %d positions of %s.", len(consumers), quote(*owner))
+		}
+		c := consumers[0]
+		return op.printf(map[string]any{"deleted": c}, "Deleted consumer %s, which had read %s through commit %d.", quote(c.Name), quote(c.Prefix), c.Position)
+	})
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// describeFormat gives the cluster format, and who keeps the cluster from the latest.
+func describeFormat(r admin.Replica) string {
+	if r.Format >= int(wire.LatestFormat) {
+		return fmt.Sprint(r.Format)
+	}
+	var awaited []string
+	if r.Format == 0 {
+		awaited = append(awaited, pki.ReplicaName(r.Index))
+	}
+	for _, index := range r.FormatAwaits {
+		awaited = append(awaited, pki.ReplicaName(index))
+	}
+	if r.OldEdgeLinks > 0 {
+		awaited = append(awaited, "every connected edge")
+	}
+	when := "in a few seconds"
+	if len(awaited) > 0 {
+		when = "once this version runs on " + strings.Join(awaited, ", ")
+	}
+	return fmt.Sprintf("%d; format %d begins %s, and then there is no rolling back", max(1, r.Format), wire.LatestFormat, when)
+}
