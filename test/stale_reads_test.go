@@ -21,8 +21,9 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-// detour returns an address that leads to another until ctx ends.
-func (c *cluster) detour(ctx context.Context, to string) string {
+// detour returns an address that leads to another. Each connection lasts as long
+// as the context that open gives it.
+func (c *cluster) detour(open func() context.Context, to string) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
 	c.t.Cleanup(func() { l.Close() })
@@ -30,6 +31,7 @@ func (c *cluster) detour(ctx context.Context, to string) string {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
 			go func() {
 				defer near.Close()
+				ctx := open()
 				far, err := new(net.Dialer).DialContext(ctx, "tcp", to)
 				if err != nil {
 					return
@@ -43,20 +45,25 @@ func (c *cluster) detour(ctx context.Context, to string) string {
 	return l.Addr().String()
 }
 
-// strandable restarts edge 0, and returns the way to cut it off together with one backup.
-func (c *cluster) strandable() (strand func()) {
-	_, backups := c.roles()
-	ctx, cut := context.WithCancel(c.t.Context())
+// reroute restarts edge 0 with a detour to each replica but one, which may be -1.
+func (c *cluster) reroute(open func() context.Context, but int) {
 	file := filepath.Join(c.Config.EdgeDir(0), "node.toml")
 	text, err := os.ReadFile(file)
 	c.must(err)
 	for i, r := range c.Config.Replicas {
-		if i != backups[0].Index {
-			text = []byte(strings.ReplaceAll(string(text), r.Link, c.detour(ctx, r.Link)))
+		if i != but {
+			text = []byte(strings.ReplaceAll(string(text), r.Link, c.detour(open, r.Link)))
 		}
 	}
 	c.must(c.Edges[0].Kill(), os.WriteFile(file, text, 0o600), c.Edges[0].Start())
 	c.ready()
+}
+
+// strandable restarts edge 0, and returns the way to cut it off together with one backup.
+func (c *cluster) strandable() (strand func()) {
+	_, backups := c.roles()
+	ctx, cut := context.WithCancel(c.t.Context())
+	c.reroute(func() context.Context { return ctx }, backups[0].Index)
 	return func() {
 		cut()
 		c.cut(c.Partition, backups[0])

@@ -24,6 +24,7 @@ type Conn struct {
 	closer     Closer // nil for a visit
 	credential *credential
 	id         uint64
+	opened     time.Duration
 	heard      time.Duration
 	refused    diskRefusal
 	reads      int
@@ -76,7 +77,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		c.unconnected--
 	}
 	c.lastConn++
-	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now}
+	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, opened: now, heard: now}
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	c.limitConns(now, conn)
@@ -186,7 +187,7 @@ func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
 	}
 }
 
-// reap closes a credential's dead connections, and forgets it some time after its
+// reap closes a credential's dead and expired connections, and forgets it some time after its
 // last connection.
 func (c *Core) reap(now time.Duration, cred *credential) {
 	var latest *Conn
@@ -197,6 +198,14 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	}
 	for i := len(cred.conns) - 1; i >= 0; i-- {
 		conn := cred.conns[i]
+		if remaining := conn.identity.Remaining; remaining > 0 {
+			if now >= conn.opened+remaining {
+				// Its client may have a new one by now, and a handshake will tell.
+				c.disconnect(now, conn, &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("this certificate of %q has expired", cred.name)})
+				continue
+			}
+			c.timers.wake(cred, conn.opened+remaining)
+		}
 		timeout := conn.terms.Silence
 		if timeout == 0 {
 			continue

@@ -1,6 +1,10 @@
 package edge
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // Role is what a certificate lets its holder do.
 type Role string
@@ -20,6 +24,9 @@ type Identity struct {
 	Follow   []string // the prefixes that a gateway may read
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
+	// Remaining is how much longer the certificate is valid. A door that checks
+	// that with each request leaves it 0.
+	Remaining time.Duration
 	// Speaks is the newest format that the client understands, from its handshake.
 	Speaks wire.Format
 }

@@ -89,8 +89,11 @@ func (h *Hub) Due(replica int) <-chan struct{} { return h.due[replica] }
 func Identify(conn *tls.Conn) (edge.Identity, error) {
 	state := conn.ConnectionState()
 	id, err := pki.PeerIdentity(state)
+	if err != nil {
+		return edge.Identity{}, err
+	}
 	return edge.Identity{
 		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued,
-		Speaks: wire.FormatSpoken(state.NegotiatedProtocol),
-	}, err
+		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Remaining: max(1, time.Until(state.PeerCertificates[0].NotAfter)),
+	}, nil
 }

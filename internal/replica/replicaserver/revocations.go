@@ -3,7 +3,9 @@ package replicaserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica"
@@ -50,9 +52,10 @@ func (r *revocations) enforce(ctx context.Context) {
 }
 
 // hold runs serve on an authenticated connection, and closes it when serve
-// returns, its certificate is revoked or expires, or ctx ends.
+// returns, its certificate is revoked, either side's expires, or ctx ends.
 func (s *server) hold(ctx context.Context, c *conn, serve func(context.Context, *conn) error) error {
-	ctx, cancel := context.WithDeadline(ctx, c.tls.ConnectionState().PeerCertificates[0].NotAfter)
+	ends := []time.Time{s.config.Credential.Expires, c.tls.ConnectionState().PeerCertificates[0].NotAfter}
+	ctx, cancel := context.WithDeadline(ctx, slices.MinFunc(ends, time.Time.Compare))
 	defer cancel()
 	context.AfterFunc(ctx, c.close)
 	s.revocations.conns.Store(c, nil)

@@ -1,0 +1,183 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// positionCall makes one call about a position, and returns its code, or 0 if it timed out.
+func (c *cluster) positionCall(ctx context.Context, who *pki.Credential, edge int, method, path string) int {
+	c.t.Helper()
+	request, err := http.NewRequestWithContext(ctx, method, c.HTTP()[edge]+"/v1/positions/"+path, http.NoBody)
+	c.must(err)
+	response, err := (&http.Transport{TLSClientConfig: who.ClientTLS(pki.RoleEdge), DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func (c *cluster) positionSucceeds(who *pki.Credential, edge int, method, path string) {
+	c.t.Helper()
+	c.eventually(method+" "+path+" succeeds", func() error {
+		if code := c.positionCall(c.ctx(), who, edge, method, path); code != http.StatusOK {
+			return fmt.Errorf("it gave %d", code)
+		}
+		return nil
+	})
+}
+
+// severable restarts edge 0, and returns the ways to cut it off from every replica
+// and to heal that. Healing waits until all that it held has been through the log.
+func (c *cluster) severable() (cut, heal func()) {
+	var way atomic.Pointer[context.Context]
+	ctx, cancel := context.WithCancel(c.t.Context())
+	way.Store(&ctx)
+	c.reroute(func() context.Context { return *way.Load() }, -1)
+	return cancel, func() {
+		way.Store(new(c.t.Context()))
+		c.ready()
+		c.gatewayWith(c.issue("after-the-cut", pki.RoleGateway), 0).register(1).write(1, "", wire.Applied)
+	}
+}
+
+func TestLatePositionCommandsChangeNothing(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	cut, heal := c.severable()
+	reader := c.issue("reader", pki.RoleConsumer)
+	written := c.gateway("meter").register(1).write(1, "unread", wire.Applied)
+	c.positionSucceeds(reader, 1, http.MethodPost, "deleted")
+	c.positionSucceeds(reader, 1, http.MethodPost, "advanced")
+
+	cut()
+	for _, late := range [][2]string{
+		{http.MethodDelete, "deleted"}, {http.MethodPut, fmt.Sprint("advanced?commit=", written.Commit)}, {http.MethodPost, "abandoned"},
+	} {
+		ctx, cancel := context.WithTimeout(c.ctx(), time.Second)
+		if code := c.positionCall(ctx, reader, 0, late[0], late[1]); code == http.StatusOK {
+			t.Fatalf("an edge that is cut off answered %v", late)
+		}
+		cancel()
+	}
+	for _, name := range argv("deleted advanced abandoned") {
+		c.positionSucceeds(reader, 1, http.MethodDelete, name)
+	}
+	c.positionSucceeds(reader, 1, http.MethodPost, "deleted")
+	c.positionSucceeds(reader, 1, http.MethodPost, "advanced")
+	heal()
+
+	consumers, err := c.Admin.Consumers(c.ctx())
+	c.must(err)
+	var got []string
+	for _, p := range consumers {
+		got = append(got, fmt.Sprint(p.Name, " ", p.Position < written.Commit))
+	}
+	if want := "advanced true, deleted true"; strings.Join(got, ", ") != want {
+		t.Errorf("the positions, and whether each has yet to read the record, are %q; want %q", got, want)
+	}
+}
+
+func TestRevokedGatewayCannotWriteThroughAnEdgeThatIsCutOff(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	cut, heal := c.severable()
+	g := c.gatewayWith(c.issue("stolen", pki.RoleGateway), 0).register(1)
+	g.write(1, "honest", wire.Applied)
+
+	cut()
+	c.command(argv("credential revoke stolen"))
+	g.send(g.writes(2, "forged"))
+	time.Sleep(200 * time.Millisecond) // for the edge to take it
+	heal()
+	c.expectRecords("stolen", "honest")
+}
+
+func TestConnectionsEndWithTheirCertificates(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	brief := func(role pki.Role) *pki.Credential {
+		credential, err := c.Authority.IssueFor(5*time.Second, pki.Identity{Name: "brief-" + string(role), Role: role})
+		c.must(err)
+		return credential
+	}
+	g := c.gatewayWith(brief(pki.RoleGateway), 0)
+	operator := admin.NewClient(c.Config, brief(pki.RoleAdmin))
+	defer operator.Close()
+	reader := brief(pki.RoleConsumer)
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: reader.ClientTLS(pki.RoleEdge)}}
+	defer web.CloseIdleConnections()
+	read := func() error {
+		response, err := web.Get(c.HTTP()[0] + "/v1/records")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+			return errors.New(string(body))
+		}
+		return nil
+	}
+	_, err := operator.ReplicaStatus(c.ctx(), 0)
+	c.must(err, read())
+
+	var why wire.Error
+	c.must(g.receive(localtest.Patience, wire.TypeError, why.Decode))
+	if _, err := g.conn.Read(make([]byte, 1)); !strings.Contains(why.Text, "expired") || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the gateway was told %+v, and then its connection gave %v", why, err)
+	}
+	time.Sleep(time.Until(reader.Expires) + 100*time.Millisecond)
+	if _, err := operator.ReplicaStatus(c.ctx(), 0); err == nil {
+		t.Error("an expired admin certificate still works")
+	}
+	if read() == nil {
+		t.Error("an expired consumer still reads")
+	}
+}
+
+func TestRevocationDatedInTheFutureIsRefused(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	tomorrow := uint64(time.Now().Add(24 * time.Hour).UnixNano())
+	_, err := c.Admin.Commit(c.ctx(), admin.Change{Revoke: []admin.Revocation{{Name: "meter", IssuedBefore: tomorrow}, {Name: "replica-1", IssuedBefore: tomorrow}}})
+	if !errors.Is(err, admin.ErrInvalid) || !strings.Contains(err.Error(), "clock") {
+		t.Errorf("got %v, want a refusal that mentions the clock", err)
+	}
+	c.gateway("meter").register(1).write(1, "welcome", wire.Applied)
+	c.expectRecords("meter", "welcome")
+}
+
+func TestOperatorGivesBackPositionsAndTopics(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	greedy := c.issue("greedy", pki.RoleConsumer)
+	for _, name := range argv("a b c") {
+		c.positionSucceeds(greedy, 0, http.MethodPost, name)
+	}
+	c.positionSucceeds(c.issue("billing", pki.RoleConsumer), 0, http.MethodPost, "billing")
+	c.command(argv("consumers delete --all --owner greedy"))
+	var left struct{ Consumers []admin.Consumer }
+	c.must(json.Unmarshal([]byte(c.command(argv("consumers --json"))), &left))
+	if len(left.Consumers) != 1 || left.Consumers[0].Name != "billing" {
+		t.Errorf("these are left: %+v", left.Consumers)
+	}
+
+	c.gateway("junk").register(1).write(1, "unread", wire.Applied)
+	c.gateway("meter").register(1).write(1, "unread", wire.Applied)
+	expectRefusal(t, append([]string{localtest.Binary(t)}, argv("topics junk --delete --dir "+c.Dir)...), "retained records", "--discard")
+	c.command(argv("topics junk --delete --discard"))
+	if out := c.command(argv("topics")); strings.Contains(out, "junk") || !strings.Contains(out, "meter") {
+		t.Errorf("the topics are:\n%s", out)
+	}
+}
