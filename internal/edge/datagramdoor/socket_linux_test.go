@@ -1,0 +1,49 @@
+package datagramdoor
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/hub"
+)
+
+// A connected socket, like a firewall, takes replies only from the address that it
+// dialled. All of 127.0.0.0/8 is this machine, and the kernel would choose 127.0.0.1.
+func TestReplyLeavesFromTheAddressThatWasDialled(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	d := New(hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)), [16]byte{})
+	conn, err := net.ListenUDP("udp", nil)
+	must(err)
+	must(d.adopt(conn))
+	defer d.Close()
+	gateway, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 7), Port: conn.LocalAddr().(*net.UDPAddr).Port})
+	must(err)
+	defer func() { must(gateway.Close()) }()
+	_, err = gateway.Write([]byte("request"))
+	must(err)
+
+	s, in, out := d.sockets[0], newBatch(), newBatch()
+	_, err = s.receive(in)
+	must(err)
+	request, route := s.arrival(in, 0)
+	nowhere := route
+	nowhere.Gateway = (&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}).AddrPort() // port 0 cannot be sent to
+	out.address(0, request, nowhere)
+	out.address(1, request, route)
+	if s.transmit(out, 2) == nil {
+		t.Error("a datagram to port 0 was sent")
+	}
+	must(gateway.SetReadDeadline(time.Now().Add(time.Minute)))
+	buf := make([]byte, 16)
+	n, err := gateway.Read(buf)
+	if must(err); string(buf[:n]) != "request" {
+		t.Errorf("the reply is %q", buf[:n])
+	}
+}
