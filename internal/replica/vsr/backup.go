@@ -16,13 +16,13 @@ type backup struct {
 	beatHead  Op   // head at the primary's last beat
 	streaming bool // since that beat, a new entry has arrived
 
-	window  window[Entry] // holds new entries that came early, too
-	overdue Op            // no entry through here is still on its way
-	far     bool          // Beat.Far
-	skipped bool          // it has tried a checkpoint as a short cut
-	resent  int64         // bytes asked for because they were late, less the allowance for that
-	probe   Op            // was asked for, past an entry that the source has lost
-	probed  time.Duration
+	window   window[Entry] // holds new entries that came early, too
+	overdue  Op            // no entry through here is still on its way
+	far      bool          // Beat.Far
+	skipped  bool          // it has tried a checkpoint as a short cut
+	lateness time.Duration // added to its least patience with an entry that is late
+	probe    Op            // was asked for, past an entry that the source has lost
+	probed   time.Duration
 }
 
 // follow accepts the sender as the primary of a view that is not an old one.
@@ -60,7 +60,7 @@ func (r *Replica) onPrepare(m *Prepare) {
 	b := &r.backup
 	for _, e := range m.Entries {
 		b.streaming = true
-		b.resent = max(0, b.resent-int64(e.Size()/resendShare))
+		b.lateness = max(0, b.lateness-(r.cfg.Heartbeat/2+b.lateness)/(patienceStep*resendOneIn))
 		r.entryBytes += (int64(e.Size()) - r.entryBytes) / 16
 		if b.head = max(b.head, e.Op); b.far {
 			r.accept(e) // kept for later, it would take the room of what is fetched

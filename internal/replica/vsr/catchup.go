@@ -2,9 +2,13 @@ package vsr
 
 import "time"
 
-// resendShare is the part of a backup's new entries that it may ask for again just
-// because they are late. More would deepen the queue that made them late.
-const resendShare = 16
+// A backup grows more patient with each entry that it asks for because it is late, and
+// less with each that arrives, so that in the long run it asks for one in resendOneIn.
+// More would deepen the queue that made them late.
+const (
+	resendOneIn  = 128
+	patienceStep = 16 // a request adds this part
+)
 
 // catchUp takes in the entries that came early, and fetches those that a backup has
 // missed or that are late: from other backups while they have them.
@@ -46,11 +50,9 @@ func (r *Replica) catchUp() {
 // and fetching it too would double the load on a network that is already slow.
 func (r *Replica) due(gap span, waited time.Duration) uint64 {
 	b := &r.backup
-	patience := 2 * r.cfg.Heartbeat
-	if Op(gap.from) > b.commit { // then writes wait for it, and only the primary can send it
-		if patience = r.timeout() / 2; b.resent < int64(2*r.cfg.ChunkBytes) {
-			patience = r.cfg.Heartbeat / 2
-		}
+	patience := r.cfg.Heartbeat/2 + b.lateness
+	if Op(gap.from) <= b.commit {
+		patience *= 4 // no write waits for it
 	}
 	if waited >= patience {
 		return gap.end
@@ -70,8 +72,8 @@ func (r *Replica) reach(i int, p *peer) uint64 {
 
 func (r *Replica) requestEntries(piece span, bytes int) Message {
 	m := &Fetch{From: Op(piece.from), Through: Op(piece.end - 1), Bytes: int64(bytes)}
-	if b := &r.backup; m.From > max(b.commit, b.overdue) {
-		b.resent += int64(piece.end-piece.from) * r.entryBytes
+	if b := &r.backup; m.From > b.overdue {
+		b.lateness = min(b.lateness+(r.cfg.Heartbeat/2+b.lateness)/patienceStep, r.timeout())
 		r.counts.Resends++
 	}
 	return m

@@ -12,6 +12,10 @@ import (
 // so that an outage or a pause ages no lease by more than this.
 const maxTimeLead = time.Second
 
+// uncommittedShare is the part of the pipeline that may be on its way to a quorum. It
+// queues in the network, where the beats wait behind it.
+const uncommittedShare = 4
+
 // primary is the state of the replica that leads.
 type primary struct {
 	opening Op   // the view's first entry
@@ -25,7 +29,7 @@ type primary struct {
 	flowed  time.Duration // when a backup's log last grew, or none needed to
 
 	order, slow [MaxReplicas]int // room for audience
-	detours     detours
+	stripes     stripes
 	flow        flow
 	strain      strain
 
@@ -68,7 +72,7 @@ func (r *Replica) CanPropose() bool {
 		return false
 	}
 	return r.log.bytesAfter(min(r.applier.finished, r.writer.synced)) < r.cfg.PipelineBytes &&
-		r.InFlight() < r.cfg.PipelineEntries
+		r.log.bytesAfter(r.commit) < r.cfg.PipelineBytes/uncommittedShare && r.InFlight() < r.cfg.PipelineEntries
 }
 
 // InFlight returns how many entries are not yet committed.

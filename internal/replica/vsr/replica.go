@@ -109,6 +109,7 @@ func (r *Replica) Tick() {
 		r.watchQuorum()
 		r.watchStrain(elapsed)
 		r.paceBulk(elapsed)
+		r.primary.stripes.forgive(elapsed)
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()

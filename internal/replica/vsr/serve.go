@@ -53,7 +53,7 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 	through, bytes := r.commit, r.chunk(m.Bytes)
 	if !m.Repair && r.mode == leading {
 		through = r.log.head().Op
-		r.blameFor(m.From, from)
+		r.blameFor(m.From)
 	}
 	if m.Through != 0 {
 		through = min(through, m.Through)

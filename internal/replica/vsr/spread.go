@@ -1,20 +1,44 @@
 package vsr
 
-import "time"
-
-// A backup through which an entry came late passes nothing on for firstRest, and for
-// twice as long each time that this soon happens again, up to longestRest.
-const (
-	firstRest   = 50 * time.Millisecond
-	longestRest = 3200 * time.Millisecond
+import (
+	"cmp"
+	"slices"
+	"time"
 )
 
-// detours is what the primary knows of the backups that were slow to pass entries on.
-// Only one rests at a time: if several are slow, the cause is the load or the primary.
-type detours struct {
-	resting int
-	until   [MaxReplicas]time.Duration
-	length  [MaxReplicas]time.Duration
+const (
+	// stripeFor is how long the primary keeps to one copy after the log was last crowded.
+	// Going back to two whenever the queue had drained would fill it again.
+	stripeFor = 500 * time.Millisecond
+	// A backup through which an entry comes late keeps blameShare of its turns, but at
+	// least leastShare of a full share, and has them back within about forgiveAfter.
+	blameShare   = 0.7
+	leastShare   = 0.02
+	forgiveAfter = 3 * time.Second
+)
+
+// stripes is how the primary shares out the passing on of entries.
+type stripes struct {
+	until time.Duration
+	blame [MaxReplicas]average // 0 gives a full share, and 1 none
+	ahead [MaxReplicas]float64 // bytes that it has had beyond its share
+}
+
+// next returns the backup whose turn it is to pass on so many bytes.
+func (s *stripes) next(prompt []int, bytes int) int {
+	via := slices.MinFunc(prompt, func(a, b int) int { return cmp.Compare(s.ahead[a], s.ahead[b]) })
+	least := s.ahead[via]
+	for i := range s.ahead {
+		s.ahead[i] = max(0, s.ahead[i]-least)
+	}
+	s.ahead[via] = float64(bytes) / max(leastShare, float64(1-s.blame[via]))
+	return via
+}
+
+func (s *stripes) forgive(elapsed time.Duration) {
+	for i := range s.blame {
+		s.blame[i].add(0, elapsed, forgiveAfter)
+	}
 }
 
 // turn returns how many places after the primary a replica comes. The first backups
@@ -37,17 +61,20 @@ func (r *Replica) spread(s *slot) {
 		}
 		r.host.Send(to, m)
 	}
+	if r.log.bytesAfter(r.commit) > r.cfg.StripeBytes {
+		r.primary.stripes.until = r.now + stripeFor
+	}
 	switch {
 	case s.Kind == KindRoster:
 		r.broadcast(&Prepare{View: r.meta.View, Commit: r.commit, Entries: []Entry{s.Entry}})
-	case s.Size() < r.cfg.RelayBytes || prompt < half:
+	case prompt < half || s.Size() < r.cfg.RelayBytes:
 		for _, i := range order {
 			send(i)
 		}
-	case r.log.bytesAfter(r.commit) > r.cfg.StripeBytes:
+	case r.now < r.primary.stripes.until:
 		// Two copies are too many. Each backup in turn passes one entry to the rest,
 		// which uses every link. They ask the primary for one that comes late.
-		s.striped, s.via = true, order[int(s.Op)%prompt]
+		s.striped, s.via = true, r.primary.stripes.next(order[:prompt], s.Size())
 		send(s.via, order...)
 	default:
 		// A quorum hears from the primary itself, and passes it to the others.
@@ -62,38 +89,29 @@ func (r *Replica) spread(s *slot) {
 func (r *Replica) audience() (order []int, prompt int) {
 	p, n := &r.primary, r.cfg.Replicas
 	quick, slow := p.order[:0], p.slow[:0]
-	resting := -1
 	for step := 1; step < n; step++ {
 		i := (r.cfg.Index + step) % n
 		switch peer := &r.peers[i]; {
 		case !r.live(i) || peer.Far && peer.View == r.meta.View:
 		case !peer.Member || r.lag(p.acked[i]) > 2*r.cfg.Heartbeat:
 			slow = append(slow, i)
-		case i == p.detours.resting && r.now < p.detours.until[i]:
-			resting = i
 		default:
 			quick = append(quick, i)
 		}
 	}
-	if prompt = len(quick); resting >= 0 {
-		quick = append(quick, resting)
-		prompt = max(prompt, min(len(quick), n/2))
-	}
-	return append(quick, slow...), prompt
+	return append(quick, slow...), len(quick)
 }
 
-// blameFor rests the backup that should have passed on an entry for which another asks.
-func (r *Replica) blameFor(op Op, asker int) {
-	d := &r.primary.detours
-	if op <= r.commit || !r.log.holds(op) || r.now < d.until[d.resting] {
+// blameFor gives fewer turns to the backup that should have passed on an entry, once a
+// second backup asks for it. The first may only be slow itself.
+func (r *Replica) blameFor(op Op) {
+	if op <= r.commit || !r.log.holds(op) {
 		return
 	}
-	if s := r.log.at(op); s.striped && s.via != asker {
-		if r.now > d.until[s.via]+firstRest {
-			d.length[s.via] = 0
-		}
-		d.length[s.via] = min(max(2*d.length[s.via], firstRest), longestRest)
-		d.resting, d.until[s.via] = s.via, r.now+d.length[s.via]
+	s := r.log.at(op)
+	if s.asked++; s.striped && s.asked == r.cfg.Replicas/2 {
+		blame := &r.primary.stripes.blame[s.via]
+		*blame = 1 - (1-*blame)*blameShare
 		r.counts.Detours++
 	}
 }

@@ -20,7 +20,7 @@ type Counts struct {
 	CatchUps, Transfers, Repairs, Checkpoints                         uint64
 	// DamageRepairs are the Repairs that did not follow a received checkpoint.
 	DamageRepairs uint64
-	// Resends are requests for entries that were late, and Detours the backups rested for that.
+	// Resends are requests for entries that were late, and Detours the times that a backup lost turns for that.
 	Resends, Detours uint64
 	// SlowResignations are the times that it gave way as a slow primary.
 	SlowResignations uint64

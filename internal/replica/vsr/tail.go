@@ -20,6 +20,7 @@ type slot struct {
 	proposed time.Duration
 	striped  bool // it sent one copy, to via
 	via      int
+	asked    int // times that a backup has asked for it
 }
 
 func (t *tail) holds(op Op) bool { return op > t.base.Op && op <= t.head().Op }
