@@ -136,16 +136,13 @@ func (c *Client) Register(ctx context.Context) (session uint64, err error) {
 	if session := c.core.Register(); session != 0 {
 		return session, nil
 	}
-	before := c.core.Stats()
+	last, refusals := c.core.LastSession(), c.core.Stats().Refusals
 	c.kick()
-	err = c.await(ctx, func() bool {
-		now := c.core.Stats()
-		return now.Registrations > before.Registrations || now.Refusals > before.Refusals
-	})
+	err = c.await(ctx, func() bool { return c.core.LastSession() != last || c.core.Stats().Refusals > refusals })
 	switch {
 	case err != nil:
 		return 0, err
-	case c.core.Stats().Registrations == before.Registrations:
+	case c.core.LastSession() == last:
 		return 0, ErrBusy
 	}
 	return c.core.LastSession(), nil

@@ -78,7 +78,7 @@ func TestErrorsSayWhatBecameOfTheWrite(t *testing.T) {
 	})
 }
 
-func TestEndedSessionIsReportedAsReplyLostOrUnknown(t *testing.T) {
+func TestEndedSessionGivesTheOriginalReplyOrUnknown(t *testing.T) {
 	for _, receipts := range []int{0, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFake(t, func(l *broker.Limits) { l.Receipts = receipts })
@@ -91,7 +91,7 @@ func TestEndedSessionIsReportedAsReplyLostOrUnknown(t *testing.T) {
 			check(t, c.Flush(t.Context()))
 			if receipts == 0 {
 				wantError(t, j.errs[0], MayHaveRun, ErrUnknown)
-			} else if j.errs[0] != nil || !j.results[0].ReplyLost {
+			} else if r := f.cluster.Records()[0]; j.errs[0] != nil || j.results[0] != (Result{Commit: r.Commit, Offset: r.Offset, Session: r.Session, Request: 1}) {
 				t.Errorf("got %+v, %v", j.results[0], j.errs[0])
 			}
 			f.wantStored("1")
@@ -101,7 +101,7 @@ func TestEndedSessionIsReportedAsReplyLostOrUnknown(t *testing.T) {
 
 func TestBacklogFedFromCallbacksKeepsItsSessionAndSharesFrames(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFake(t, func(l *broker.Limits) { l.Sessions = 1 })
+		f := newFake(t, func(l *broker.Limits) { l.Sessions, l.Receipts = 1, 0 }) // so it gets a lease, under pressure
 		f.set(faults{down: map[string]bool{"edge": true}})
 		c, backlog := f.client(Config{MaxQueued: 8}), names(40)
 		var feed func(Result, error)

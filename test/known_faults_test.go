@@ -240,10 +240,13 @@ func TestEtcdEverythingExpiresTogether(t *testing.T) {
 	const slots, lease = 100, 4 * time.Second
 	c := start(t, local.Options{Sessions: slots, Lease: lease})
 	active := c.gateway("active").register(1)
-	for i := range slots - 1 {
+	for i := range slots - 2 {
 		c.gateway(fmt.Sprint("silent-", i)).register(1)
 		active.keepAlive()
 	}
+	priority, err := c.Authority.Issue(pki.Identity{Name: "silent-priority", Role: pki.RoleGateway, Priority: true})
+	c.must(err)
+	c.gatewayWith(priority, 0).register(1) // the last slot is kept for it
 	primary, backups := c.roles()
 	c.must(primary.Kill())
 	c.throughout(lease+time.Second, func() error { active.keepAlive(); return nil })

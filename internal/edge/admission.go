@@ -22,7 +22,8 @@ const (
 	priorityLead = 1 << 62
 )
 
-// admission shares the primary's credits among new registrations, oldest first.
+// admission shares the primary's credits among registrations that want a lease,
+// oldest first. One that may yield needs no credit.
 type admission struct {
 	commands *commands
 	timers   *credentialHeap
@@ -76,6 +77,10 @@ func (ad *admission) admit(now time.Duration, cmd *command) {
 	cred := cmd.conn.credential
 	a := &cred.applicant
 	if !cmd.registers() || cmd.nonce == a.admitted {
+		ad.forward(now, cmd)
+		return
+	}
+	if cmd.tenure != wire.Lease && len(a.waiters) == 0 && !cred.account.contested(now) {
 		ad.forward(now, cmd)
 		return
 	}
@@ -317,6 +322,9 @@ func (ad *admission) registrationAnswered(now time.Duration, cmd *command, answe
 		ad.stats.Contested++
 		cred.account.contest(now)
 		return false
+	}
+	if cmd.tenure != wire.Lease && !answer.Pressure {
+		return false // what it lacks is not a slot
 	}
 
 	// Other edges took the slots first. Wait for the primary's next word.

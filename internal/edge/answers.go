@@ -32,6 +32,9 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	cred := conn.credential
 	switch m := m.(type) {
 	case *wire.Answer:
+		if ended := m.Result == wire.Stale || m.Result == wire.SessionEnded; ended && conn.terms.Pipelined && conn.identity.Speaks < wire.Format2 {
+			m.First, m.Replies = cmd.first, m.Replies[:0] // it does not expect the replies that a receipt keeps
+		}
 		c.stats.Applied += cred.account.refund(m)
 		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
 		c.sequencer.learn(now, cred, m)

@@ -141,6 +141,9 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (out Outcome) {
 	cred := conn.credential
 	c.stats.Requests++
+	if r.tenure != wire.Lease && c.Uplink.Format() < wire.Format2 {
+		r.askForLease()
+	}
 	switch {
 	case r.forbidden:
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})

@@ -18,6 +18,7 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
+	tenure  wire.Tenure
 	barrier bool
 }
 
@@ -122,6 +123,13 @@ func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 	return err
 }
 
+// askForLease takes a registration's tenure out, for a cluster in format 1. The
+// table may always give a lease in place of what was asked.
+func (r *Request) askForLease() {
+	r.tenure, r.submit.Tenure = wire.Lease, wire.Lease
+	r.body = r.submit.AppendBody(nil)
+}
+
 // begin starts r afresh, and checks that the sender's role allows its type.
 func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 	r.summary, r.frameType, r.body, r.forbidden = summary{}, t, body, false
@@ -140,7 +148,7 @@ func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 func (r *Request) noteSubmit(id *Identity) {
 	m := &r.submit
 	r.summary = summary{
-		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since,
+		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since, tenure: m.Tenure,
 		first: m.First, writes: uint8(len(m.Writes)), //nolint:gosec // At most wire.MaxWindow.
 	}
 	for i := range m.Writes {

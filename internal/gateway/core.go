@@ -32,6 +32,7 @@ type Config struct {
 	Edges     int           // how many the host knows; 0 means 1
 	Datagrams bool          // the host can use a ticket, so the core asks for one
 	Memory    route.Memory
+	Lease     bool // never yield: keep each session until it is closed, and take turns
 }
 
 // Stats counts what a core has done.
@@ -94,13 +95,17 @@ type Core struct {
 	remove   int        // finished since the last save
 	dirty    bool       // state differs from the last save in a way that matters
 
+	forecast forecast
+	oldEdge  bool // the last greeting was of an edge from before format 2
+	vouched  bool // the last visit was granted, and yielded before it could write
+
 	commitAt time.Duration // when state.Commit was last known to be recent
 	wary     int           // registrations still to be made without writes
 	hold     bool          // Register wants a session, even with nothing to write
 	leaving  bool          // Leave was called
 	goodbye  request       // the close that Leave waits to have confirmed
 	granted  uint64
-	open     uint64 // a closed session whose close is unconfirmed, or 0
+	open     uint64 // a session that may still hold off the credential's next client, or 0
 }
 
 // New returns a core that carries on from a saved state and its writes, oldest
@@ -116,7 +121,10 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if cfg.Edges < 0 || cfg.Edges > math.MaxUint16 {
 		return nil, fmt.Errorf("%d edges are not from 1 to %d", cfg.Edges, math.MaxUint16)
 	}
-	c := &Core{cfg: cfg, state: saved, lease: defaultLease}
+	c := &Core{cfg: cfg, state: saved, lease: defaultLease, forecast: forecast{stay: Never}}
+	if c.visit.tenure = wire.Yield; cfg.Lease {
+		c.visit.tenure = wire.Lease
+	}
 	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
 	if saved.Commit == 0 {
 		c.wary = 1 // a greeting may come from an edge that lags
@@ -183,16 +191,16 @@ func (c *Core) Abandon() []Finished {
 	return out
 }
 
-// Register asks for a session and keeps it alive until others want its slot.
+// Register asks for a leased session and keeps it alive until others want its slot.
 // It returns the session's number if there already is one.
 func (c *Core) Register() (session uint64) {
-	if c.hold = true; c.visit.trustUntil == 0 {
-		return 0 // a session saved before a reboot is closed, not used
+	if c.hold = true; c.visit.trustUntil == 0 || c.state.Yielded {
+		return 0 // a session that has yielded, or was saved before a reboot, is given up
 	}
 	return c.state.Session
 }
 
-// LastSession returns the number of the session most recently granted.
+// LastSession returns the number of the session most recently leased.
 func (c *Core) LastSession() uint64 { return c.granted }
 
 // Deferred reports that the cluster's last word on the pending work was retry-later.

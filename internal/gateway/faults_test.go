@@ -50,6 +50,13 @@ func TestNoReceiptMeansUnknownAndNoResend(t *testing.T) {
 	w.wantStored(append(numbered("w", 16), "next")...)
 }
 
+// withoutKeptReplies makes an ending what it is in format 1.
+func withoutKeptReplies(a *wire.Answer) {
+	if a.Result == wire.Stale || a.Result == wire.SessionEnded {
+		a.Replies = nil
+	}
+}
+
 func TestReceiptTellsWhichWritesRan(t *testing.T) {
 	for _, knowsSession := range []bool{false, true} {
 		w := newWorld(t, 1, nil)
@@ -64,6 +71,7 @@ func TestReceiptTellsWhichWritesRan(t *testing.T) {
 		d.unheard("ran too")
 		d.write("never arrived")
 		w.cluster.EndSession(w.now, "gw")
+		d.tamper = withoutKeptReplies
 		d.heal()
 		d.wantOutcomes(ReplyLost, Refused, ReplyLost, Acknowledged)
 		w.wantStored("ran", "ran too", "never arrived")
@@ -98,7 +106,7 @@ func TestReceiptThatDisagreesProvesNothing(t *testing.T) {
 
 // Iggy 3753: newcomers push a live session out, and its retry runs again.
 func TestEvictedGatewayDoesNotRunItsWriteAgain(t *testing.T) {
-	w := newWorld(t, 1, slots(1))
+	w := leasing(t, slots(1))
 	a, b := w.connected("a"), w.connected("b")
 	a.unheard("a1")
 	b.write("b1")
@@ -110,7 +118,8 @@ func TestEvictedGatewayDoesNotRunItsWriteAgain(t *testing.T) {
 	w.run(20 * time.Second)
 	b.wantOutcomes(Acknowledged)
 	a.heal()
-	a.wantOutcomes(ReplyLost)
+	a.wantOutcomes(Acknowledged)
+	a.wantOriginalReplies()
 	w.wantStored("a1", "b1")
 }
 

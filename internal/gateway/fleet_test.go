@@ -20,11 +20,15 @@ func TestRandomFaults(t *testing.T) {
 		receipts := []int{0, 1, 100}[seed%3]
 		w := newWorld(t, seed, func(l *broker.Limits) { l.Sessions, l.Receipts, l.Lease = 2, receipts, 2*time.Second })
 		w.edges, w.tickets = make([]fakeEdge, 1+seed%4), seed%5 < 2
+		w.leases = seed%11 < 3
 		var fleet []*device
 		for i := range 4 {
 			d := w.device(fmt.Sprint("gw", i), 10*time.Millisecond)
 			d.window, d.rttMax = 1+w.random.IntN(wire.MaxWindow), 300*time.Millisecond
 			d.in, d.out = path{0.1, 0.1, 0.1}, path{0.1, 0.1, 0.1}
+			if seed%7 == 0 {
+				d.tamper = withoutKeptReplies
+			}
 			d.reboot()
 			fleet = append(fleet, d)
 		}
@@ -101,17 +105,25 @@ func (d *device) audit(written []string, allKnown bool, seen map[Status]int) err
 }
 
 // BenchmarkFleet reports waits on a fake clock, for 3,000 gateways that each
-// write every 2 s, with a slot for every 4.6 of them. The cluster takes no time.
+// write every 2 s, with a slot for every 4.6 or 15 of them. The cluster takes no time.
 func BenchmarkFleet(b *testing.B) {
-	for _, link := range []struct {
+	for _, c := range []struct {
 		rttMin, rttMax time.Duration
 		loss           float64
-	}{{40 * ms, 120 * ms, 0.001}, {200 * ms, 600 * ms, 0.01}, {40 * ms, 300 * ms, 0.05}} {
-		b.Run(fmt.Sprintf("%v-%v/loss=%v", link.rttMin, link.rttMax, link.loss), func(b *testing.B) {
-			for seed := uint64(0); b.Loop(); seed++ {
-				runFleet(b, newWorld(b, seed, slots(655)), link.rttMin, link.rttMax, link.loss)
-			}
-		})
+		slots          int
+	}{
+		{40 * ms, 120 * ms, 0.001, 655}, {200 * ms, 600 * ms, 0.01, 655}, {40 * ms, 300 * ms, 0.05, 655},
+		{2400 * ms, 3600 * ms, 0.01, 655}, {40 * ms, 120 * ms, 0.001, 200}, {200 * ms, 600 * ms, 0.01, 200},
+	} {
+		for _, leases := range []bool{true, false} {
+			b.Run(fmt.Sprintf("%v-%v/loss=%v/slots=%d/leases=%v", c.rttMin, c.rttMax, c.loss, c.slots, leases), func(b *testing.B) {
+				for seed := uint64(0); b.Loop(); seed++ {
+					w := newWorld(b, seed, slots(c.slots))
+					w.leases = leases
+					runFleet(b, w, c.rttMin, c.rttMax, c.loss)
+				}
+			})
+		}
 	}
 }
 
@@ -152,7 +164,7 @@ func runFleet(b *testing.B, w *world, rttMin, rttMax time.Duration, loss float64
 	b.ReportMetric(float64(waits[len(waits)*999/1000].Milliseconds()), "p99.9-ms")
 	b.ReportMetric(float64(waits[len(waits)-1].Milliseconds()), "max-ms")
 	b.ReportMetric(messages/writes, "messages/write")
-	b.ReportMetric(float64(w.cluster.Broker.Stats().Table.Counts.PeakSessions), "slots")
+	b.ReportMetric(float64(w.cluster.Broker.Stats().Commit)/writes, "numbers/write")
 }
 
 // BenchmarkReturn reports, on a fake clock, how long 2,000 gateways that come
@@ -160,13 +172,16 @@ func runFleet(b *testing.B, w *world, rttMin, rttMax time.Duration, loss float64
 // time. Their links take 200 to 600 ms and lose 1% of frames.
 func BenchmarkReturn(b *testing.B) {
 	for _, n := range []int{600, 400, 200} {
-		b.Run(fmt.Sprint("slots=", n), func(b *testing.B) { runReturn(b, n) })
+		for _, leases := range []bool{true, false} {
+			b.Run(fmt.Sprintf("slots=%d/leases=%v", n, leases), func(b *testing.B) { runReturn(b, n, leases) })
+		}
 	}
 }
 
-func runReturn(b *testing.B, tableSize int) {
+func runReturn(b *testing.B, tableSize int, leases bool) {
 	for seed := uint64(0); b.Loop(); seed++ {
 		w := newWorld(b, seed, slots(tableSize))
+		w.leases = leases
 		var first, last []time.Duration
 		for i := range 2000 {
 			w.after(w.between(0, 10*time.Second), func() {

@@ -143,6 +143,7 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 		return
 	}
 	c.setLease(time.Duration(g.Lease) * time.Millisecond)
+	c.oldEdge = g.Format == 0
 	if g.Cluster != c.state.Cluster {
 		c.changeCluster(g.Cluster)
 		c.route.DropTicket()

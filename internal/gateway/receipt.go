@@ -10,7 +10,8 @@ import (
 // to be numbered in the next session, only on proof that it did not run.
 func (c *Core) ended(m *wire.Answer) {
 	a := &c.state.Attempt
-	if a.Session != 0 || m.Known && m.Receipt.Through > 0 {
+	yielded := a.Yielded || a.Session == 0 && c.tenure() != wire.Lease
+	if !yielded && (a.Session != 0 || m.Known && m.Receipt.Through > 0) {
 		c.stats.SessionsLost++
 	}
 	if !m.Known && a.Session == 0 {
@@ -24,10 +25,13 @@ func (c *Core) ended(m *wire.Answer) {
 	ran := int(r.Through - a.Done)
 	for i := range a.Numbered {
 		e := c.queue.at(i)
+		kept := a.Done + 1 + uint64(i) - m.First // wraps for a request before First
 		switch {
 		case i >= ran:
 			e.request = request{}
 		case e.outcome.Status != 0:
+		case !m.Ended && kept < uint64(len(m.Replies)):
+			e.outcome = outcomeOf(m.Replies[kept])
 		case r.Refused>>(ran-1-i)&1 != 0:
 			e.outcome.Status = Refused
 		default:
@@ -36,6 +40,9 @@ func (c *Core) ended(m *wire.Answer) {
 	}
 	if a.Session == 0 {
 		a.Session = r.Session
+	}
+	if yielded && r.Through > 0 {
+		c.open, c.goodbye = a.Session, request{}
 	}
 	c.finishAnswered()
 	c.endAttempt()
@@ -78,6 +85,7 @@ func (c *Core) changeCluster(id [16]byte) {
 		c.giveUp()
 	}
 	c.state, c.open, c.wary = State{Cluster: id}, 0, max(c.wary, 1)
+	c.forecast, c.vouched = forecast{stay: Never}, false
 }
 
 func extendDigest(digest, checksum uint64) uint64 {

@@ -87,25 +87,31 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 		return
 	}
 	if (m.Result == wire.OK || m.Result == wire.Registered) && m.Session != 0 {
-		c.live(now, m)
+		if c.live(now, m); m.Ended {
+			c.ended(m)
+		}
 		return
 	}
-	if byNonce && a.Session != 0 {
+	if byNonce && a.Session != 0 && !m.Known {
 		return // a late copy of the registration; asking by number proves more
 	}
 	switch m.Result {
 	case wire.Stale, wire.SessionEnded, wire.Closed:
 		c.ended(m)
+	case wire.Gap:
+		c.fillGap(now)
 	default: // retry-later, or a since that this primary has yet to see committed
 		c.pause(now, m.RetryAfter)
 	}
 }
 
-// live takes an answer from a session that was in the table.
+// live takes an answer from a session that took the writes.
 func (c *Core) live(now time.Duration, m *wire.Answer) {
 	v, a := &c.visit, &c.state.Attempt
 	if a.Session == 0 {
-		a.Session, c.granted, c.open = m.Session, m.Session, 0
+		if a.Session, a.Yielded, c.open = m.Session, m.Yielded || m.Ended, 0; !a.Yielded {
+			c.granted = m.Session
+		}
 		c.state.Commit = max(c.state.Commit, m.Session)
 		c.stats.Registrations++
 		if v.bare.sends == 1 && len(m.Replies) == 0 {
@@ -116,6 +122,7 @@ func (c *Core) live(now time.Duration, m *wire.Answer) {
 			v.retry(now)
 		}
 	}
+	c.forecast.hear(m)
 	v.activeAt, v.trustUntil = now, now+c.lease
 	if m.Pressure && !v.pressure {
 		v.turnStart, v.turnLast = now, a.Done+turnWrites
@@ -138,10 +145,8 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 			timed = e
 		}
 		switch r.Result {
-		case wire.Applied, wire.Replayed, wire.AlreadyApplied:
-			e.outcome = Outcome{Status: Acknowledged, Commit: r.Commit, Offset: r.Offset}
-		case wire.Refused:
-			e.outcome = Outcome{Status: Refused, Reason: r.Offset}
+		case wire.Applied, wire.Replayed, wire.AlreadyApplied, wire.Refused:
+			e.outcome = outcomeOf(r)
 		case wire.Conflict, wire.Stale:
 			// Only a copy of this client's outbox can have used the number, and
 			// it may have run this very write under another.
@@ -161,9 +166,23 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	switch {
 	case busy:
 		c.pause(now, m.RetryAfter)
-	case gap && !v.retrying:
-		// The gap may answer a copy older than the last repeat, so allow that
-		// repeat one round trip.
+	case gap:
+		c.fillGap(now)
+	}
+}
+
+// outcomeOf returns the outcome that a final reply gives.
+func outcomeOf(r wire.Reply) Outcome {
+	if r.Result == wire.Refused {
+		return Outcome{Status: Refused, Reason: r.Offset}
+	}
+	return Outcome{Status: Acknowledged, Commit: r.Commit, Offset: r.Offset}
+}
+
+// fillGap repeats from the oldest write. The gap may answer a copy older than
+// the last repeat, so it allows that repeat one round trip.
+func (c *Core) fillGap(now time.Duration) {
+	if v := &c.visit; !v.retrying {
 		v.retry(max(now, v.repeatedAt+max(c.route.Trip(), minPause)))
 	}
 }

@@ -209,7 +209,7 @@ func TestEveryGatewayIsServedOnAwfulLinks(t *testing.T) {
 			q := f.measure(time.Hour)
 			p50, p99 := float64(q(0.5))/float64(trip), float64(q(0.99))/float64(trip)
 			t.Logf("at %v: p50 %.1f and p99 %.1f round trips", trip, p50, p99)
-			if p50 > 2.5 || p99 > 16 {
+			if p50 > 1.5 || p99 > 12 {
 				t.Errorf("at %v: p50 is %.1f round trips and p99 %.1f", trip, p50, p99)
 			}
 		}

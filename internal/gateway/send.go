@@ -116,12 +116,13 @@ func (c *Core) submit(now time.Duration, buf []byte, from, end int) []byte {
 	}
 	s := &c.state
 	m := wire.Submit{
-		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Finished: s.Finished,
+		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Tenure: c.tenure(), Finished: s.Finished,
 		Writes: writes[:end-from],
 	}
 	if end > from {
 		m.First = s.Done + 1 + uint64(from)
 	}
+	c.visit.used, c.visit.usedAt = true, now
 	return c.sent(now, buf, m.Append(buf), end-from)
 }
 

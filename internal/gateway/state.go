@@ -8,7 +8,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const stateVersion = 1
+const (
+	stateVersion = 1
+	yieldedBit   = 128
+)
 
 // StateSize is the size of an encoded State.
 const StateSize = 91
@@ -16,11 +19,11 @@ const StateSize = 91
 // State is what a client must remember through a reboot, beside its writes.
 //
 //	| version 1 | cluster 16 | commit 8 | finished 16 |
-//	| nonce 16 | since 8 | window 1 | session 8 | done 8 | digest 8 | numbered 1 |
+//	| nonce 16 | since 8 | window, plus 128 if yielded 1 | session 8 | done 8 | digest 8 | numbered 1 |
 type State struct {
 	Cluster  [16]byte   // the cluster to which all the rest belongs
 	Commit   uint64     // the highest commit number seen
-	Finished wire.Nonce // of the last session that the client closed
+	Finished wire.Nonce // of the last session that the client is done with
 	Attempt
 }
 
@@ -31,6 +34,7 @@ type Attempt struct {
 	Since    uint64
 	Window   uint8
 	Session  uint64 // 0 until an answer gives it
+	Yielded  bool   // that answer said that it has no lease
 	Done     uint64 // requests 1 to Done are finished
 	Digest   uint64 // of their checksums
 	Numbered int    // the oldest writes have numbers from Done+1, and may have been sent
@@ -43,7 +47,7 @@ func (s *State) Append(b []byte) []byte {
 	le := binary.LittleEndian
 	b = le.AppendUint64(append(append(b, stateVersion), s.Cluster[:]...), s.Commit)
 	b = le.AppendUint64(append(append(b, s.Finished[:]...), s.Nonce[:]...), s.Since)
-	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(append(b, s.Window), s.Session), s.Done), s.Digest)
+	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(append(b, s.Window|wire.Flag(s.Yielded, yieldedBit)), s.Session), s.Done), s.Digest)
 	return append(b, byte(s.Numbered))
 }
 
@@ -59,8 +63,9 @@ func DecodeState(b []byte) (State, error) {
 	s := State{Cluster: c.ID(), Commit: c.U64(), Finished: c.ID(), Attempt: Attempt{
 		Nonce: c.ID(), Since: c.U64(), Window: c.U8(), Session: c.U64(), Done: c.U64(), Digest: c.U64(), Numbered: int(c.U8()),
 	}}
+	s.Window, s.Yielded = s.Window&^yieldedBit, s.Window&yieldedBit != 0
 	valid := s.Attempt == Attempt{} ||
-		s.active() && s.Window >= 1 && s.Window <= wire.MaxWindow && s.Numbered <= int(s.Window)
+		s.active() && s.Window >= 1 && s.Window <= wire.MaxWindow && s.Numbered <= int(s.Window) && (s.Session != 0 || !s.Yielded)
 	if c.Finish("session state") != nil || !valid {
 		return State{}, errors.New("the session state is damaged")
 	}

@@ -34,6 +34,10 @@ type visit struct {
 	bare       request       // the registration without writes
 	bytes      int           // of the numbered writes
 
+	tenure wire.Tenure   // as asked
+	used   bool          // a submit has been sent
+	usedAt time.Duration // the last time
+
 	pressure  bool
 	turnStart time.Duration
 	turnLast  uint64 // the last request number of the turn
@@ -57,48 +61,61 @@ func (c *Core) beginTurn() {
 		binary.LittleEndian.PutUint64(a.Nonce[:], c.cfg.Random())
 		binary.LittleEndian.PutUint64(a.Nonce[8:], c.cfg.Random())
 	}
-	c.state.Attempt, c.visit, c.dirty = a, visit{}, true
-	if c.wary > 0 {
+	c.state.Attempt, c.visit, c.dirty = a, visit{tenure: c.chooseTenure()}, true
+	if c.wary > 0 && !c.vouched {
 		c.wary--
 	} else if a.Since > 0 {
-		c.visit.trustUntil = c.commitAt + maxSinceAge
+		c.visit.trustUntil = c.commitAt + c.forecast.sinceAge()
 	}
+	c.vouched = false
 }
 
 // turnOver reports that the session must take no more writes.
 func (c *Core) turnOver(now time.Duration) bool {
 	v, a := &c.visit, &c.state.Attempt
-	return v.spoiled || now >= v.trustUntil ||
+	return v.spoiled || now >= v.trustUntil || c.mayHaveYielded(now) ||
 		v.pressure && (a.Done+uint64(a.Numbered) >= v.turnLast || now >= v.turnStart+turnTime)
 }
 
-// endTurn closes a session that has nothing in flight and no reason to stay.
+// endTurn gives up a session that has nothing in flight and no reason to stay.
+// One that has yielded needs no close: the next registration names it as finished.
 func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 	a := &c.state.Attempt
 	if a.Session == 0 || a.Numbered > 0 {
 		return buf
 	}
 	stay := !c.turnOver(now)
-	if c.queue.len() == 0 {
+	switch {
+	case a.Yielded:
+		stay = !c.hold && (c.queue.len() > 0 && stay || c.queue.len() == 0 && !c.leaving)
+	case c.queue.len() == 0:
 		stay = stay && !c.visit.pressure && !c.leaving && (c.hold || now < c.idleAt())
 	}
 	if stay {
 		return buf
 	}
 	c.open, c.goodbye, c.hold = a.Session, request{}, c.hold && !c.visit.pressure
-	c.state.Finished = a.Nonce
+	yielded := a.Yielded
 	c.endAttempt()
-	if c.leaving && c.queue.len() == 0 {
-		return buf // sayGoodbye sends this close
+	if yielded || c.leaving && c.queue.len() == 0 {
+		return buf // sayGoodbye sends any close that is needed
 	}
 	c.stats.FramesSent++
 	return (&wire.Close{Session: c.open, Quiet: true}).Append(buf)
 }
 
-func (c *Core) endAttempt() { c.state.Attempt, c.visit, c.dirty = Attempt{}, visit{}, true }
+// endAttempt forgets the registration. Only one that is known to have opened a
+// session becomes Finished: until then the cluster may be waiting to hear that
+// of the one before.
+func (c *Core) endAttempt() {
+	if a := &c.state.Attempt; a.Session != 0 {
+		c.state.Finished, c.vouched = a.Nonce, a.Yielded && a.Done == 0
+	}
+	c.state.Attempt, c.visit, c.dirty = Attempt{}, visit{}, true
+}
 
 func (c *Core) idleAt() time.Duration {
-	if c.state.Session == 0 || c.state.Numbered > 0 {
+	if c.state.Session == 0 || c.state.Numbered > 0 || c.state.Yielded {
 		return Never
 	}
 	return c.visit.activeAt + c.lease/idleShare

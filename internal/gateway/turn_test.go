@@ -12,7 +12,7 @@ import (
 func (w *world) sessions() int { return w.cluster.Broker.Admission().Sessions }
 
 func TestVisitUnderPressureIsThreeMessagesAndOneRoundTrip(t *testing.T) {
-	w := newWorld(t, 1, slots(1))
+	w := leasing(t, slots(1))
 	d := w.connected("gw")
 	for visit := range 3 {
 		d.write(numbered(fmt.Sprint(visit, "-"), 5)...)
@@ -26,7 +26,7 @@ func TestVisitUnderPressureIsThreeMessagesAndOneRoundTrip(t *testing.T) {
 }
 
 func TestLostCloseIsMendedByTheNextRegistration(t *testing.T) {
-	w := newWorld(t, 1, slots(1))
+	w := leasing(t, slots(1))
 	d := w.connected("gw")
 	d.write("1")
 	d.out.loss = 1
@@ -38,7 +38,7 @@ func TestLostCloseIsMendedByTheNextRegistration(t *testing.T) {
 }
 
 func TestIdleSessionIsClosedAndAHeldOneKeptAlive(t *testing.T) {
-	w := newWorld(t, 1, nil)
+	w := leasing(t, nil)
 	idle, held := w.connected("idle"), w.connected("held")
 	idle.write("1")
 	held.core.Register()
@@ -73,7 +73,7 @@ func TestLeaveRepeatsItsCloseUntilConfirmed(t *testing.T) {
 }
 
 func TestBacklogGivesUpItsSlotInTurns(t *testing.T) {
-	w := newWorld(t, 1, slots(1))
+	w := leasing(t, slots(1))
 	d := w.connected("gw")
 	d.write(numbered("w", 640)...)
 	w.run(40 * d.rttMax) // sixteen writes in every round trip: turning over costs none

@@ -24,6 +24,7 @@ type world struct {
 	order   int
 
 	edges      []fakeEdge
+	leases     bool          // devices never yield
 	tickets    bool          // devices ask for tickets, and use datagrams
 	commitTime time.Duration // that every answer takes
 	submits    int           // that reached the cluster
@@ -61,6 +62,13 @@ func (e *events) Pop() any {
 
 func newWorld(t testing.TB, seed uint64, limits func(*broker.Limits)) *world {
 	return &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: gatewaytest.New(limits), edges: make([]fakeEdge, 1)}
+}
+
+// leasing returns a world whose devices never yield.
+func leasing(t testing.TB, limits func(*broker.Limits)) *world {
+	w := newWorld(t, 1, limits)
+	w.leases = true
+	return w
 }
 
 func slots(n int) func(*broker.Limits) { return func(l *broker.Limits) { l.Sessions = n } }
@@ -145,7 +153,7 @@ func (w *world) connected(name string) *device {
 func (d *device) reboot() {
 	state, err := DecodeState(d.saved)
 	if err == nil {
-		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory}, state, d.stored)
+		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory, Lease: d.leases}, state, d.stored)
 	}
 	if err != nil {
 		d.t.Fatal(err)

@@ -44,16 +44,20 @@ func (c *call) register() error {
 
 func (c *call) write() error {
 	m := wire.Submit{Session: c.session(), First: c.pathNumber("request", math.MaxInt64)}
+	c.addWrite(&m)
+	return c.submit(&m)
+}
+
+// addWrite gives m the write that the call carries.
+func (c *call) addWrite(m *wire.Submit) {
 	topic := []byte(c.query.Get("topic"))
 	if err := wire.CheckTopic(topic); err != nil {
 		c.complain("parameter topic: %w", err)
 	}
 	payload := c.body(wire.MaxPayload)
-	if c.err != nil {
-		return c.err
+	if c.err == nil {
+		m.Writes = []wire.Write{{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}}
 	}
-	m.Writes = []wire.Write{{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}}
-	return c.submit(&m)
 }
 
 func (c *call) keepAlive() error {
@@ -127,6 +131,11 @@ func describeEnding(a *wire.Answer) *Ending {
 	for i := wire.MaxWindow - 1; i >= 0; i-- {
 		if receipt.Refused>>i&1 != 0 {
 			e.Refused = append(e.Refused, receipt.Through-uint64(i))
+		}
+	}
+	for i, r := range a.Replies {
+		if r.Result == wire.AlreadyApplied {
+			e.Replies = append(e.Replies, keptReply{a.First + uint64(i), r.Commit, r.Offset})
 		}
 	}
 	return e

@@ -27,9 +27,17 @@ type response struct {
 // Ending is what an ended session did. Its first field is null if that is no
 // longer known.
 type Ending struct {
-	AppliedThrough *uint64  `json:"applied_through"`
-	Refused        []uint64 `json:"refused_requests,omitempty"`
-	Digest         string   `json:"digest,omitempty"`
+	AppliedThrough *uint64     `json:"applied_through"`
+	Refused        []uint64    `json:"refused_requests,omitempty"`
+	Digest         string      `json:"digest,omitempty"`
+	Replies        []keptReply `json:"replies,omitempty"`
+}
+
+// A keptReply is the original reply to one of an ended session's last writes.
+type keptReply struct {
+	Request uint64 `json:"request"`
+	Commit  uint64 `json:"commit"`
+	Offset  uint64 `json:"offset"`
 }
 
 var statusOf = map[wire.Result]int{

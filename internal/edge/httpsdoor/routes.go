@@ -35,6 +35,8 @@ type route struct {
 }
 
 var allRoutes = []route{
+	{http.MethodPut, "/v1/writes/{nonce}", []string{"topic", "since", "finished"}, (*call).writeOnce},
+	{http.MethodGet, "/v1/since", nil, (*call).firstSince},
 	{http.MethodPost, "/v1/sessions", nil, (*call).register},
 	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic"}, (*call).write},
 	{http.MethodPost, "/v1/sessions/{session}/keep-alive", nil, (*call).keepAlive},

@@ -34,6 +34,9 @@ func (o *oracle) answered(name string, f wire.Frame) {
 		if a.Known && (s == nil && a.Receipt.Through != 0 || s != nil && a.Receipt.Through != uint64(len(s.replies))) {
 			o.w.failf("P7: %s got a receipt through request %d that the log does not bear out", name, a.Receipt.Through)
 		}
+		if len(a.Replies) > 0 {
+			o.checkReplies(s, &a)
+		}
 	}
 }
 
@@ -65,6 +68,9 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 	case gateway.ReplyLost:
 		if wr.commit == 0 {
 			o.w.failf("P7: write %d was reported as applied, and is not", wr.index)
+		}
+		if !wr.device.cred.shared && o.w.plan.Limits.Receipts >= ampleReceipts && o.sessions[wr.session].keepsReplies {
+			o.w.failf("P2: the reply to write %d is lost, though there was room to keep it", wr.index)
 		}
 		o.w.count("write: known by receipt", 1)
 	case gateway.Refused:

@@ -20,6 +20,7 @@ type device struct {
 	id     int
 	cred   *credential
 	window int
+	leases bool // it never yields
 	gone   bool
 
 	saved  gateway.State
@@ -36,7 +37,7 @@ type device struct {
 }
 
 func (w *World) addDevice(cred *credential) *device {
-	d := &device{w: w, id: len(w.devices), cred: cred, window: pick(w.rand, 1, 2, 4, 16)}
+	d := &device{w: w, id: len(w.devices), cred: cred, window: pick(w.rand, 1, 2, 4, 16), leases: w.chance(w.plan.Leasing)}
 	w.devices = append(w.devices, d)
 	d.boot()
 	return d
@@ -46,7 +47,7 @@ func (d *device) boot() {
 	w := d.w
 	d.proc, d.conns, d.added, d.wake = w.spawn(), make([]*connection, len(w.edges)), nil, gateway.Never
 	var err error
-	d.core, err = gateway.New(gateway.Config{Window: d.window, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, slices.Clone(d.outbox))
+	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, slices.Clone(d.outbox))
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}

@@ -31,6 +31,9 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		case cred == nil || cmd.Kind >= wire.KindBroker:
 		case cmd.Kind == wire.KindClose && closing.Decode(cmd.Body) == nil:
 			gaveUp[cred] = gaveUp[cred] || cred.live != nil && cred.live.number == closing.Session
+			if cred.owed != nil && cred.owed.number == closing.Session {
+				cred.owed = nil
+			}
 		case submit.Decode(cmd.Body) != nil || frame == nil || answer.Decode(frame.Body()) != nil:
 			o.w.failf("op %d holds a submit or gives an answer that is malformed", e.Op)
 		case answer.Result == wire.OK || answer.Result == wire.Registered:
@@ -39,7 +42,11 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 			if s != before {
 				gaveUp[cred] = false
 			}
-			o.learnWrites(e, s, &submit, &answer)
+			if o.learnWrites(e, s, &submit, &answer); answer.Ended {
+				cred.live = nil
+			}
+		default:
+			o.learnRefusal(e, cred, &submit, &answer)
 		}
 	}
 	return gaveUp
@@ -54,10 +61,14 @@ func (o *oracle) learnSession(e vsr.Entry, cred *credential, submit *wire.Submit
 			o.w.failf("P3: op %d gives %s session %d, which no new registration made", e.Op, cred.name, answer.Session)
 		}
 		s = &sessionHistory{number: answer.Session, cred: cred, window: uint64(submit.Window)}
+		o.learnTenure(e, s, submit, answer)
 		o.sessions[s.number], cred.byNonce[submit.Nonce], cred.live = s, s, s
 	}
 	if s != cred.live || submit.Session != 0 && submit.Session != s.number || submit.Session == 0 && cred.byNonce[submit.Nonce] != s {
 		o.w.failf("P4: op %d runs a request of %s in session %d, which has ended or is not the one named", e.Op, cred.name, s.number)
+	}
+	if s.yielded != (answer.Yielded || answer.Ended) {
+		o.w.failf("P5: op %d changes whether session %d has a lease", e.Op, s.number)
 	}
 	s.active = e.Time
 	return s
@@ -65,7 +76,7 @@ func (o *oracle) learnSession(e vsr.Entry, cred *credential, submit *wire.Submit
 
 // learnWrites checks that requests run once (P2) and in order (P6).
 func (o *oracle) learnWrites(e vsr.Entry, s *sessionHistory, submit *wire.Submit, answer *wire.Answer) {
-	if len(answer.Replies) != len(submit.Writes) {
+	if n := len(answer.Replies); n != len(submit.Writes) && (n != 1 || !answer.Ended) {
 		o.w.failf("op %d answers %d writes with %d replies", e.Op, len(submit.Writes), len(answer.Replies))
 	}
 	for i, reply := range answer.Replies {
@@ -108,10 +119,12 @@ func (o *oracle) addRecord(wr *write, s *sessionHistory, request uint64, reply w
 }
 
 // checkEvictions checks that the table is within its limit, and that a session
-// left it only by its credential's or an operator's doing, or after its lease (P5).
+// left it only by its credential's or an operator's doing, after its lease, or
+// because it had yielded (P5).
 func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool, before *broker.Stats) {
 	after := o.reference.Stats()
 	ended := after.Table.Counts.EndedByOperator - before.Table.Counts.EndedByOperator
+	yields := after.Table.Counts.Yielded - before.Table.Counts.Yielded
 	limit, lease, live := max(before.Limits.Sessions, after.Limits.Sessions), min(before.Limits.Lease, after.Limits.Lease), 0
 	for _, c := range o.changes { // one entry may change a limit more than once
 		if bytes.Contains(e.Body(), c.command) {
@@ -127,6 +140,10 @@ func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool, before
 			live++
 		case gaveUp[cred]:
 			cred.live = nil
+		case s.yielded && yields > 0:
+			cred.live = nil
+			yields--
+			o.w.count("table: slot yielded", 1)
 		case e.Time-s.active < lease && ended > 0:
 			cred.live = nil
 			ended--

@@ -57,6 +57,7 @@ type credential struct {
 	priority bool
 	shared   bool // it has been cloned or reset
 	live     *sessionHistory
+	owed     *sessionHistory // its last session, if that yielded and has not been closed
 	byNonce  map[wire.Nonce]*sessionHistory
 }
 
@@ -67,6 +68,9 @@ type sessionHistory struct {
 	window  uint64
 	replies []wire.Reply // by request, from 1
 	active  time.Duration
+
+	yielded      bool
+	keepsReplies bool // it opened in format 2
 }
 
 func newOracle(w *World) *oracle {

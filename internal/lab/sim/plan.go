@@ -29,6 +29,10 @@ type plan struct {
 	// see it. With 0 the gateways use none.
 	ClockRate int
 
+	// Leasing is the share of gateways that never yield. Holders never give up a slot.
+	Leasing float64
+	Holders int
+
 	Peers, Clients weather
 	Disk           time.Duration // typical time of a lane's job
 
@@ -84,6 +88,9 @@ func drawPlan(r *rand.Rand) plan {
 		p.Terse[r.IntN(p.Replicas)] = true
 	}
 	p.ClockRate = pick(r, 0, 0, 1, 20)
+	if p.Leasing = pick(r, 0, 0, 0.5, 1); p.Leasing == 0 && p.Limits.Receipts >= ampleReceipts {
+		p.Holders = pick(r, 0, 1, 4)
+	}
 	share := pick(r, 0.2, 0.5, 0.9)
 	for _, f := range faults {
 		if r.Float64() < share {

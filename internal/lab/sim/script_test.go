@@ -14,7 +14,7 @@ import (
 // calmPlan is a cluster in which nothing goes wrong unprompted.
 func calmPlan() plan {
 	return plan{
-		Replicas: 5, Edges: 1, Gateways: 3,
+		Replicas: 5, Edges: 1, Gateways: 3, Leasing: 1,
 		Limits:      broker.Limits{Sessions: 16, Lease: 30 * time.Second, Receipts: 64, Topics: 64},
 		VSR:         vsr.Config{DigestEvery: 1, CheckpointBytes: 4096, TailBytes: 1024, ChunkBytes: 1024},
 		SegmentSize: 2048, CacheSize: -1, DiskBudget: 1 << 30,

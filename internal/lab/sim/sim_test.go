@@ -20,6 +20,8 @@ func TestSeeds(t *testing.T) {
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
 		"datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
 		"edge: scan", "edge: stretch read ahead", "edge: fed", "consumer: caught up", "consumer: left an edge", "consumer: truncated",
+		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
+		"table: replies from a protected receipt", "answer: gap",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
 		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",
 	}

@@ -79,6 +79,9 @@ func (w *World) start() {
 	for i := range w.plan.Gateways {
 		w.addDevice(w.oracle.addCredential(i))
 	}
+	for i := range w.plan.Holders {
+		w.addHolder(w.oracle.addCredential(w.plan.Gateways + i))
+	}
 	for i := range w.plan.Consumers {
 		w.consumers = append(w.consumers, newFollower(w, i))
 	}

@@ -64,7 +64,7 @@ func (t *tap) see(frame []byte) {
 func (t *tap) submitted(m *wire.Submit) {
 	now := t.shard.now()
 	if m.Session == 0 {
-		t.tenancy.Registering(now, m.Nonce)
+		t.tenancy.Registering(now, m.Nonce, m.Tenure != wire.Lease)
 	}
 	if len(m.Writes) > 0 {
 		t.tenancy.Sending(now, m.First+uint64(len(m.Writes))-1)
@@ -72,10 +72,14 @@ func (t *tap) submitted(m *wire.Submit) {
 }
 
 func (t *tap) answered(a *wire.Answer) {
+	session := a.Session
 	switch a.Result {
-	case wire.Registered:
-		t.tenancy.Granted(a.Nonce, a.Session)
+	case wire.Registered, wire.OK:
+		if !t.tenancy.Granted(a.Nonce, a.Session, a.Yielded || a.Ended) {
+			t.shard.meter.violation(audit.ActiveEvicted, "session %d of %s was denied the lease that it had, or had asked for", a.Session, t.shard.s.Name(t.id))
+		}
 	case wire.SessionEnded, wire.Stale:
+		session = a.Receipt.Session // whose kept replies follow
 		t.ended(a)
 	default:
 	}
@@ -84,7 +88,7 @@ func (t *tap) answered(a *wire.Answer) {
 			continue
 		}
 		t.shard.meter.committed(t.shard.now(), r.Commit)
-		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: a.First + uint64(i)}
+		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: session, Request: a.First + uint64(i)}
 		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
 			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
 		}

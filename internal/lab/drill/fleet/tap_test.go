@@ -19,6 +19,9 @@ func TestSessionEndedTooSoon(t *testing.T) {
 	register := &wire.Submit{Nonce: nonce, Since: 1, Window: 1}
 	write, ended := &wire.Submit{Session: 7, First: 1, Writes: one}, &wire.Answer{Result: wire.SessionEnded, Session: 7}
 	ran := &wire.Answer{Result: wire.OK, Session: 7, First: 1, Replies: []wire.Reply{{Result: wire.Applied}}}
+	offer, second := &wire.Submit{Nonce: wire.Nonce{2}, Window: 1, Tenure: wire.Yield}, &wire.Answer{Result: wire.SessionEnded, Session: 8}
+	leased := &wire.Answer{Result: wire.Registered, Session: 8, Nonce: offer.Nonce}
+	yielded := &wire.Answer{Result: wire.Registered, Session: 8, Nonce: offer.Nonce, Yielded: true}
 	rival := func(action scenario.Action, at float64) []scenario.Occurrence {
 		return []scenario.Occurrence{{Action: action, Begin: at}}
 	}
@@ -33,6 +36,10 @@ func TestSessionEndedTooSoon(t *testing.T) {
 		"a write renews":            {steps: []step{{20, write}, {21, ran}, {49, ended}}, checked: 1, evicted: 1},
 		"a lost write does not":     {steps: []step{{20, write}, {31, ended}}, checked: 1},
 		"the first copy counts":     {steps: []step{{5, write}, {20, write}, {21, ran}, {36, ended}}, checked: 1},
+		"it yielded":                {steps: []step{{2, offer}, {3, yielded}, {4, second}}},
+		"it was given a lease":      {steps: []step{{2, offer}, {3, leased}, {4, second}}, checked: 1, evicted: 1},
+		"it did not offer to yield": {steps: []step{{2, &wire.Submit{Nonce: offer.Nonce, Window: 1}}, {3, yielded}}, evicted: 1},
+		"its lease was taken back":  {steps: []step{{2, offer}, {3, leased}, {4, &wire.Answer{Result: wire.OK, Session: 8, Yielded: true}}}, evicted: 1},
 		"it closed":                 {steps: []step{{2, &wire.Close{Session: 7}}, {3, ended}}},
 		"it closed an older one":    {steps: []step{{2, &wire.Close{Session: 6}}, {3, ended}}, checked: 1, evicted: 1},
 		"it registered again":       {steps: []step{{2, &wire.Submit{Nonce: wire.Nonce{2}, Window: 1}}, {3, ended}}},

@@ -127,6 +127,38 @@ var bugs = []bug{
 		"return Receipt{Known: id > m.horizon}", "return Receipt{Known: true}",
 	},
 	{
+		"a session without a slot leaves no receipt", "session/yield.go",
+		"t.remember(&p.credential, &p.slot, displaced)", "p.ring = 0",
+	},
+	{
+		"a registration that yields waits for a slot", "session/yield.go",
+		"		return decidePassing(r, r.Requests), o\n", "		return t.decideLease(r, o)\n",
+	},
+	{
+		"a registration that asked for a lease yields", "session/register.go",
+		"if r.Tenure != Lease && t.upgraded", "if t.upgraded",
+	},
+	{
+		"a yielded session's receipt does not hold off its credential", "session/register.go",
+		"		idle = t.clock - m.lastUse\n", "",
+	},
+	{
+		"a protected receipt is forgotten", "session/protect.go",
+		"if r == 0 || t.clock-t.history.At(r).lastUse < t.limits.Lease {", "if r == 0 {",
+	},
+	{
+		"yield is honoured without room for its replies", "session/protect.go",
+		"if s.replies() == 1 || !m.protected && t.earlier", "if s.replies() == 1 || t.earlier",
+	},
+	{
+		"asking again does not renew a receipt's protection", "session/register.go",
+		"		t.askedAfter(&r.Credential, a.Receipt.Session)\n", "",
+	},
+	{
+		"the client takes a kept reply for the wrong request", "internal/gateway/receipt.go",
+		"kept := a.Done + 1 + uint64(i) - m.First", "kept := uint64(i)",
+	},
+	{
 		"two successors skip the same commit numbers", "internal/ops/salvage/gap.go",
 		" + random%gap.Spread;", ";",
 	},

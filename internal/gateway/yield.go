@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// slowTrip is a round trip beyond which a lease pays: with one, a write need
+	// not wait for the answer to the write before it.
+	slowTrip = time.Second
+	// roomySinceAge takes the place of maxSinceAge while the cluster says that it
+	// is far from forgetting any credential.
+	roomySinceAge = 6 * time.Hour
+)
+
+// A forecast is what the cluster last said of how long it keeps things.
+type forecast struct {
+	stay  time.Duration // of an idle session that has yielded; Never until it is heard
+	roomy bool
+}
+
+func (f *forecast) hear(m *wire.Answer) {
+	if f.roomy = m.Roomy; m.Yielded || m.Ended {
+		f.stay = time.Duration(m.Stay) * time.Millisecond
+	}
+}
+
+func (f *forecast) sinceAge() time.Duration {
+	if f.roomy {
+		return roomySinceAge
+	}
+	return maxSinceAge
+}
+
+// chooseTenure returns what a new registration asks for.
+func (c *Core) chooseTenure() wire.Tenure {
+	switch {
+	case c.hold || c.cfg.Lease:
+		return wire.Lease
+	case c.queue.len() > c.cfg.Window || c.route.Trip() > max(slowTrip, c.forecast.stay):
+		return wire.LeaseOrYield
+	default:
+		return wire.Yield
+	}
+}
+
+// tenure returns what the current registration asks on the current path. An edge
+// from before format 2 takes only leases.
+func (c *Core) tenure() wire.Tenure {
+	if !c.path.Datagram && c.oldEdge {
+		return wire.Lease
+	}
+	return c.visit.tenure
+}
+
+// mayHaveYielded reports that the session may well have lost its slot by the time
+// another write reaches it. That write would then cost a second round trip.
+//
+// Behind writes in flight it would otherwise wait for their answers, so it goes
+// for as long as the odds are good. With none in flight a new registration
+// costs no time at all, so the session has to be much more certain.
+func (c *Core) mayHaveYielded(now time.Duration) bool {
+	v, a := &c.visit, &c.state.Attempt
+	if !v.used || !a.Yielded && (a.Session != 0 || c.tenure() == wire.Lease) {
+		return false
+	}
+	if a.Numbered > 0 {
+		return now-v.usedAt >= c.forecast.stay/10*9
+	}
+	return now-v.usedAt >= c.forecast.stay/2
+}

@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// holdEverySlot returns a world whose one slot is leased and kept alive.
+func holdEverySlot(t *testing.T) *world {
+	w := newWorld(t, 1, slots(1))
+	holder := wire.Submit{Nonce: wire.Nonce{1}, Window: 1}
+	var keepAlive func()
+	keepAlive = func() {
+		w.cluster.Handle(w.now, "holder", holder.Append(nil))
+		w.after(time.Second, keepAlive)
+	}
+	keepAlive()
+	return w
+}
+
+func (d *device) tenures() (asked []wire.Tenure) {
+	for _, f := range d.sent {
+		var m wire.Submit
+		if f.Type() == wire.TypeSubmit && m.Decode(f.Body()) == nil && m.Session == 0 {
+			asked = append(asked, m.Tenure)
+		}
+	}
+	return asked
+}
+
+func TestAVisitIsTwoMessagesAndOneRoundTripWhoeverHasTheSlots(t *testing.T) {
+	for name, w := range map[string]*world{"others yield": newWorld(t, 1, slots(1)), "all are leased": holdEverySlot(t)} {
+		fleet := []*device{w.connected("a"), w.connected("b")}
+		for visit := range 6 {
+			d := fleet[visit%2]
+			d.write(numbered(fmt.Sprint(visit, "-"), 5)...)
+			w.run(d.rttMax)
+			d.wantOutcomes(times(5*(visit/2+1), Acknowledged)...)
+			w.run(time.Second)
+		}
+		if d := fleet[0]; d.messages() != 6 || d.core.Stats().SessionsLost != 0 {
+			t.Errorf("%s: %+v", name, d.core.Stats())
+		}
+	}
+}
+
+func TestWithSlotsToSpareAYieldedSessionIsUsedAgain(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	for i := range 5 {
+		d.write(fmt.Sprint(i))
+		w.run(2 * time.Second)
+	}
+	if d.wantOutcomes(times(5, Acknowledged)...); d.core.Stats().Registrations != 1 || d.messages() != 10 {
+		t.Errorf("%+v", d.core.Stats())
+	}
+}
+
+func TestALostAnswerEndsInTheOriginalReplies(t *testing.T) {
+	for _, w := range []*world{newWorld(t, 1, slots(1)), holdEverySlot(t)} {
+		d, other := w.connected("gw"), w.connected("other")
+		d.add("t", "1")
+		d.add(gatewaytest.DeniedPrefix, "2")
+		d.unheard("3")
+		other.write("takes the slot")
+		w.run(time.Second)
+		d.reboot()
+		d.write("4")
+		d.heal()
+		d.wantOutcomes(Acknowledged, Refused, Acknowledged, Acknowledged)
+		d.wantOriginalReplies()
+		if d.outcomes[1].Reason != wire.RefusedForbidden || d.core.Stats().Refusals != 0 {
+			t.Errorf("%+v after %+v", d.outcomes[1].Outcome, d.core.Stats())
+		}
+		w.wantStored("1", "3", "takes the slot", "4")
+	}
+}
+
+func TestANewClientIsServedWithoutASlot(t *testing.T) {
+	w := holdEverySlot(t)
+	d := w.connected("gw")
+	d.core.wary = waryRegistrations
+	d.write("1")
+	w.run(2 * d.rttMax)
+	d.wantOutcomes(Acknowledged)
+}
+
+func TestWithoutASlotAnOvertakingWriteOpensNothing(t *testing.T) {
+	w := holdEverySlot(t)
+	d := w.connected("gw")
+	d.out.loss = 1
+	d.write("1")
+	d.out.loss = 0
+	d.write("2")
+	w.run(3 * d.rttMax)
+	d.wantOutcomes(Acknowledged, Acknowledged)
+	if n := d.core.Stats().Registrations; n != 1 {
+		t.Errorf("%d sessions", n)
+	}
+}
+
+func TestAWriteThatRodeTooLateGoesOnAtOnce(t *testing.T) {
+	w := holdEverySlot(t)
+	d := w.connected("gw")
+	d.write("1")
+	w.run(d.rttMax / 4)
+	d.write("2")
+	w.run(2 * d.rttMax)
+	d.wantOutcomes(Acknowledged, Acknowledged)
+
+	// Now it knows that sessions do not stay, and waits for the next visit.
+	d.sent = nil
+	d.write("3")
+	w.run(d.rttMax / 4)
+	d.write("4")
+	w.run(2 * d.rttMax)
+	if d.wantOutcomes(times(4, Acknowledged)...); len(d.sent) != 2 {
+		t.Errorf("%d frames for two writes", len(d.sent))
+	}
+}
+
+func TestLeavingLetsTheNextClientInAtOnce(t *testing.T) {
+	for _, w := range []*world{newWorld(t, 1, nil), holdEverySlot(t)} {
+		d := w.connected("gw")
+		d.write("1")
+		d.core.Leave()
+		w.run(3 * d.rttMax)
+		next := w.connected("gw")
+		next.write("2")
+		w.run(2 * d.rttMax)
+		if next.wantOutcomes(Acknowledged); !d.core.Left() {
+			t.Error("it has not left")
+		}
+	}
+}
+
+func TestWhatARegistrationAsksFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*device)
+		want    wire.Tenure
+	}{
+		"a reading":   {func(d *device) { d.write("1") }, wire.Yield},
+		"a backlog":   {func(d *device) { d.write(numbered("w", 17)...) }, wire.LeaseOrYield},
+		"to hold one": {func(d *device) { d.core.Register(); d.step() }, wire.Lease},
+		"of an old edge": {func(d *device) {
+			d.greeting = (&wire.Greeting{Cluster: d.cluster.ID, Commit: 1}).Append(nil)
+			d.linkUp()
+			d.write("1")
+		}, wire.Lease},
+	} {
+		w := newWorld(t, 1, nil)
+		d := w.connected("gw")
+		c.prepare(d)
+		if w.run(time.Second); fmt.Sprint(d.tenures()) != fmt.Sprint([]wire.Tenure{c.want}) {
+			t.Errorf("%s: asked for %v, want %v", name, d.tenures(), c.want)
+		}
+	}
+}
+
+func TestRegisterTradesAYieldedSessionForALease(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.write("1")
+	w.run(time.Second)
+	if session := d.core.Register(); session != 0 || d.core.LastSession() != 0 {
+		t.Fatalf("session %d has no lease", session)
+	}
+	d.step()
+	w.run(time.Second)
+	if live := w.cluster.Broker.Inspect("gw").Live; live.Yielded || uint64(live.ID) != d.core.LastSession() {
+		t.Errorf("%+v", live)
+	}
+}
+
+func TestAnOldSinceCarriesWritesOnlyWhileTheClusterIsRoomy(t *testing.T) {
+	for receipts, frames := range map[int]int{1000: 1, 1: 2} {
+		w := newWorld(t, 1, func(l *broker.Limits) { l.Sessions, l.Receipts = 1, receipts })
+		w.connected("other").write("fills the one receipt")
+		w.run(time.Minute)
+		d := w.withTicket("gw")
+		d.timed("1")
+		w.run(5 * time.Minute)
+		d.sent = nil
+		if d.timed("2"); len(d.sent) != frames {
+			t.Errorf("with %d receipts it sent %d frames, want %d", receipts, len(d.sent), frames)
+		}
+	}
+}
