@@ -26,9 +26,9 @@ var ErrFlooded = errors.New("the edge has too many unanswered requests")
 
 // A Request is a checked frame from an edge.
 type Request struct {
-	read    readRequest
-	batch   wire.Batch
-	numbers int
+	read   readRequest
+	batch  wire.Batch
+	survey wire.Survey
 }
 
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
@@ -40,7 +40,7 @@ func (r *Request) Parse(frame wire.Frame) (err error) {
 	switch frame.Type() {
 	case wire.TypeBatch:
 		if err = r.batch.Decode(frame.Body()); err == nil {
-			r.numbers, err = wire.CheckCommands(r.batch.Commands)
+			r.survey, err = wire.SurveyCommands(r.batch.Commands)
 		}
 		return err
 	default:
@@ -72,12 +72,12 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		return nil // the edge sends it again when it hears of the next view
 	case b.Probe:
 		return n.peek(from, b, (*broker.Broker).Probe)
-	case !n.hasQueueRoom(from, b) || !n.hasDiskRoom(b.Control):
+	case !n.hasQueueRoom(from, b) || !n.hasDiskRoom(b.Control) || r.survey.Format > t.format:
 		n.counts.Shed++
 		return n.peek(from, b, (*broker.Broker).Peek)
 	}
 	from.waited, from.batched = time.Duration(b.Waited)*time.Millisecond, n.host.Now()
-	n.take(sender{edge: from, id: b.ID, numbers: r.numbers, control: b.Control}, b)
+	n.take(sender{edge: from, id: b.ID, numbers: r.survey.Numbers, control: b.Control, deadlines: r.survey.Deadlines}, b)
 	n.propose()
 	return nil
 }

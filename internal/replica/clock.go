@@ -47,3 +47,16 @@ func (n *Node) Clock() time.Time {
 	slices.Sort(offsets)
 	return time.Unix(0, int64(now+offsets[(len(offsets)-1)/2]))
 }
+
+func (n *Node) clockMillis() uint64 { return uint64(max(0, n.Clock().UnixMilli())) }
+
+// quorumSeen is how recently an entry must have been applied for the next one to
+// be expected to commit at once.
+const quorumSeen = 5 * time.Millisecond
+
+// mayStamp reports whether a proposal may be given its time now. Deadlines are
+// judged by that time, so it must not be set while the quorum may be gone: the
+// entry would then commit whenever the cluster came back, and still look punctual.
+func (t *term) mayStamp(p *proposal, now time.Duration) bool {
+	return now-t.delivered <= quorumSeen || !slices.ContainsFunc(p.senders, func(s sender) bool { return s.deadlines })
+}

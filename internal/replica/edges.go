@@ -131,13 +131,16 @@ func (n *Node) tell(e *Edge) {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load()) //nolint:gosec // 3 or 5.
 		m.Leaderless = n.edges.leaderless
 	}
+	if r.primary && r.format >= wire.Format2 {
+		m.Clock = n.clockMillis()
+	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.
 	if r.primary && !r.full {
 		reserved := min(a.Room.Reserved, a.Room.Available)
 		m.Credits, m.PriorityCredits = n.edges.share(e, a.Room.Available-reserved), n.edges.share(e, reserved)
 	}
-	e.send(m.Append(make([]byte, 0, 48)))
+	e.send(m.Append(make([]byte, 0, 64)))
 }
 
 // share divides slots among the edges, so that their credits add up to it.

@@ -24,6 +24,7 @@ type sender struct {
 
 	size, numbers int
 	control       bool
+	deadlines     bool // some of its writes have one
 }
 
 // answerBytes is about what one commit number adds to a batch's answers.
@@ -46,6 +47,7 @@ func (p *proposal) beginAnswers() []broker.Part {
 func (n *Node) deliver(p *proposal) {
 	if t := n.term; t != nil {
 		now := n.host.Now()
+		t.delivered = now
 		t.intake.window.Passed(now, now-p.proposed)
 	}
 	for i, s := range p.senders {

@@ -44,6 +44,7 @@ type term struct {
 	full     bool   // as last put in the queue
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
+	delivered           time.Duration // when one was last applied
 	lastBytes           int           // of the entry last proposed, if it held only control batches
 	fit                 time.Duration // when it last had no reason to give way
 }
@@ -131,6 +132,12 @@ func (n *Node) propose() {
 	n.admitWaiting(now)
 	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) && !n.overdrawn(now) {
 		p := t.queue[0]
+		if !t.mayStamp(p, now) {
+			if n.vsr.InFlight() == 0 {
+				n.seal(t.newProposal(), now)
+			}
+			break
+		}
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
 		t.dequeued(p)
 		n.seal(p, now)
@@ -166,7 +173,7 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 	}
 	n.counts.Entries++
 	if t.format >= wire.Format2 {
-		n.vsr.Mark(uint8(t.format), uint64(max(0, n.Clock().UnixMilli())))
+		n.vsr.Mark(uint8(t.format), n.clockMillis())
 	}
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

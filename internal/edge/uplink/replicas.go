@@ -50,6 +50,7 @@ type cluster struct {
 	format   wire.Format // the highest heard of
 	commit   uint64      // the highest heard of
 	informed uint64      // see Heard
+	origin   time.Time   // the cluster's time when the host's clock was 0
 	lease    uint32
 	full     bool
 
@@ -81,8 +82,20 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 	u.followPrimary()
 	if from == cl.primary {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
+		if m.Clock != 0 {
+			cl.origin = time.UnixMilli(int64(m.Clock)).Add(-now) //nolint:gosec // 48 bits.
+		}
 		u.clients.PrimaryHeard(now, m)
 	}
+}
+
+// Clock returns the cluster's time in Unix milliseconds, less its way here. It is
+// 0 until a primary in format 2 has been heard.
+func (u *Uplink) Clock(now time.Duration) uint64 {
+	if u.cluster.origin.IsZero() {
+		return 0
+	}
+	return uint64(u.cluster.origin.Add(now).UnixMilli()) //nolint:gosec // After 1970.
 }
 
 // Heard returns a commit number through which the edge knows every revocation,

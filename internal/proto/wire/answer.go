@@ -18,11 +18,19 @@ type Receipt struct {
 	Digest  uint64 // running digest of the checksums of requests 1 to Through
 }
 
+// A LastTag is the tag of a credential's latest record that has one.
+type LastTag struct {
+	Tag, Commit uint64 // both 0 if there is none
+	Forgotten   bool   // there may have been one
+}
+
 // An Answer answers one Submit or Close.
 //
 //	| result 1 | flags 1 | session 8 | commit 8 | retry after 4 | next 8 |
-//	| nonce 16, if flagged | receipt, if flagged | stay 4, if yielded | first 8 | count 1 | replies |
-//	flags:   pressure 1, nonce 2, receipt 4, taken 8, yielded 16, ended 32, roomy 64
+//	| nonce 16, if flagged | receipt, if flagged | stay 4, if yielded |
+//	| last tag, if flagged | first 8 | count 1 | replies |
+//	flags:   pressure 1, nonce 2, receipt 4, taken 8, yielded 16, ended 32, roomy 64, last tag 128
+//	last tag: | tag 8 | commit 8 | forgotten 1 |
 //	receipt: | session 8 | through 8 | refused 2 | digest 8 |
 //	reply:   | result 1 | commit 8 | offset 8 |
 type Answer struct {
@@ -50,6 +58,10 @@ type Answer struct {
 	Known   bool
 	Receipt Receipt
 
+	// HasLastTag is set in the answer to a registration that asked for LastTag and was granted.
+	HasLastTag bool    `format:"2"`
+	LastTag    LastTag `format:"2"`
+
 	// Replies are for the requests from First. With SessionEnded or Stale they are
 	// those that the receipt keeps, and otherwise the Submit's.
 	First   uint64
@@ -64,6 +76,7 @@ const (
 	answerYielded
 	answerEnded
 	answerRoomy
+	answerLastTag
 )
 
 // Append appends the frame.
@@ -71,7 +84,7 @@ func (a *Answer) Append(b []byte) []byte {
 	start, named := len(b), a.Nonce != Nonce{}
 	b = append(Begin(b, TypeAnswer), byte(a.Result),
 		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt)|Flag(a.Taken, answerTaken)|
-			Flag(a.Yielded, answerYielded)|Flag(a.Ended, answerEnded)|Flag(a.Roomy, answerRoomy))
+			Flag(a.Yielded, answerYielded)|Flag(a.Ended, answerEnded)|Flag(a.Roomy, answerRoomy)|Flag(a.HasLastTag, answerLastTag))
 	b = le.AppendUint64(le.AppendUint64(b, a.Session), a.Commit)
 	b = le.AppendUint64(le.AppendUint32(b, a.RetryAfter), a.Next)
 	if named {
@@ -83,6 +96,9 @@ func (a *Answer) Append(b []byte) []byte {
 	}
 	if a.Yielded {
 		b = le.AppendUint32(b, a.Stay)
+	}
+	if t := &a.LastTag; a.HasLastTag {
+		b = append(le.AppendUint64(le.AppendUint64(b, t.Tag), t.Commit), Flag(t.Forgotten, 1))
 	}
 	b = append(le.AppendUint64(b, a.First), byte(len(a.Replies)))
 	for _, r := range a.Replies {
@@ -108,6 +124,9 @@ func (a *Answer) Decode(body []byte) error {
 	}
 	if a.Yielded {
 		a.Stay = c.U32()
+	}
+	if a.HasLastTag = flags&answerLastTag != 0; a.HasLastTag {
+		a.LastTag = LastTag{Tag: c.U64(), Commit: c.U64(), Forgotten: c.U8() != 0}
 	}
 	a.First = c.U64()
 	count := int(c.U8())

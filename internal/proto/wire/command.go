@@ -104,18 +104,34 @@ func (m *Command) Next(commands []byte) (rest []byte, err error) {
 // CheckCommands checks the shape of an edge's commands and returns how many
 // commit numbers they use: Submit.Numbers for a submit, and one for any other.
 func CheckCommands(commands []byte) (numbers int, err error) {
+	s, err := SurveyCommands(commands)
+	return s.Numbers, err
+}
+
+// A Survey is what a primary must know of commands before it logs them.
+type Survey struct {
+	Numbers   int
+	Format    Format // the lowest that understands them all
+	Deadlines bool   // some write has one
+}
+
+// SurveyCommands is CheckCommands with more results.
+func SurveyCommands(commands []byte) (s Survey, err error) {
 	var cmd Command
 	var writes [MaxWindow]Write
 	submit := Submit{Writes: writes[:0]}
 	for len(commands) > 0 {
 		if commands, err = cmd.Next(commands); err != nil {
-			return 0, err
+			return Survey{}, err
 		}
 		used := 1
 		switch cmd.Kind {
 		case KindSubmit:
 			err = submit.Decode(cmd.Body)
-			used = submit.Numbers()
+			used, s.Format = submit.Numbers(), max(s.Format, submit.Format())
+			for i := range submit.Writes {
+				s.Deadlines = s.Deadlines || submit.Writes[i].Deadline != 0
+			}
 		case KindClose:
 			err = new(Close).Decode(cmd.Body)
 		case KindPosition:
@@ -126,9 +142,11 @@ func CheckCommands(commands []byte) (numbers int, err error) {
 			err = fmt.Errorf("%w: an edge cannot send command kind %d", ErrMalformed, cmd.Kind)
 		}
 		if err != nil {
-			return 0, err
+			return Survey{}, err
 		}
-		numbers += used
+		if s.Numbers += used; cmd.Heard != 0 || cmd.Kind > KindPosition {
+			s.Format = Format2
+		}
 	}
-	return numbers, nil
+	return s, nil
 }

@@ -51,21 +51,31 @@ func (m *Ping) Decode(body []byte) error {
 
 // A Pong answers a Ping.
 //
-//	| token 8 | commit 8 |
+//	| token 8 | commit 8 | [clock 8] |
 type Pong struct {
 	Token  uint64
 	Commit uint64 // a recent commit number
+	// Clock is the cluster's time in Unix milliseconds, or a little earlier. It is
+	// sent only from format 2 on, to a client that understands that.
+	Clock uint64 `format:"2"`
 }
 
 // Append appends the frame.
 func (m *Pong) Append(b []byte) []byte {
-	return End(le.AppendUint64(le.AppendUint64(Begin(b, TypePong), m.Token), m.Commit), len(b))
+	out := le.AppendUint64(le.AppendUint64(Begin(b, TypePong), m.Token), m.Commit)
+	if m.Clock != 0 {
+		out = le.AppendUint64(out, m.Clock)
+	}
+	return End(out, len(b))
 }
 
 // Decode reads a body.
 func (m *Pong) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Pong{Token: c.U64(), Commit: c.U64()}
+	if c.Len() > 0 {
+		m.Clock = c.U64()
+	}
 	return c.Finish("pong")
 }
 

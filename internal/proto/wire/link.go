@@ -104,7 +104,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | leaderless 1] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | leaderless 1 | clock 8] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
@@ -119,9 +119,10 @@ type State struct {
 	Full            bool   // the disk budget is nearly used up
 
 	// These are sent only by a replica that serves, to an edge that speaks format 2.
-	Replicas   uint8 `format:"2"` // the cluster's size
-	Load       uint8 `format:"2"` // a balance.Load
-	Leaderless bool  `format:"2"` // it knows of no working primary
+	Replicas   uint8  `format:"2"` // the cluster's size
+	Load       uint8  `format:"2"` // a balance.Load
+	Leaderless bool   `format:"2"` // it knows of no working primary
+	Clock      uint64 `format:"2"` // from the primary in format 2: the cluster's time, in Unix milliseconds
 }
 
 // Append appends the frame.
@@ -130,7 +131,7 @@ func (m *State) Append(b []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
-		out = append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1))
+		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)), m.Clock)
 	}
 	return End(out, len(b))
 }
@@ -143,7 +144,7 @@ func (m *State) Decode(body []byte) error {
 	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	m.Format = Format(flags >> 4)
 	if c.Len() > 0 {
-		m.Replicas, m.Load, m.Leaderless = c.U8(), c.U8(), c.U8()&1 != 0
+		m.Replicas, m.Load, m.Leaderless, m.Clock = c.U8(), c.U8(), c.U8()&1 != 0, c.U64()
 	}
 	return c.Finish("state")
 }

@@ -43,5 +43,6 @@ func (r Result) String() string {
 // Why a write was Refused. Its reply carries this in place of an offset.
 const (
 	RefusedForbidden  = 1 // the credential has no right to the topic
-	RefusedTopicLimit = 2 // the topic is new, and the cluster has as many as it allows
+	RefusedTopicLimit = 2 // the topic is new, and the cluster or the credential has as many as it may
+	RefusedLate       = 3 // it reached the log after its deadline
 )

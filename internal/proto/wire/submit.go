@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -15,10 +17,31 @@ type Nonce = [16]byte
 type Write struct {
 	Checksum       uint64
 	Topic, Payload []byte
+
+	// A cluster takes these from format 2 on. Each is left out if it is 0, and
+	// neither is in the checksum, so a repeat may differ in them.
+	Tag uint64 `format:"2"` // the application's mark, which goes into the record
+	// Deadline is a time on the cluster's clock, in Unix milliseconds. A write that
+	// reaches the log after it is refused.
+	Deadline uint64 `format:"2"`
+}
+
+// The bits beside a payload's length that say which optional fields follow it.
+const (
+	writeTag = 1 << iota
+	writeDeadline
+
+	writeShift = 30
+)
+
+func (w *Write) optional() uint8 {
+	return Flag(w.Tag != 0, writeTag) | Flag(w.Deadline != 0, writeDeadline)
 }
 
 // Size returns the bytes that the write takes in a Submit.
-func (w *Write) Size() int { return 13 + len(w.Topic) + len(w.Payload) }
+func (w *Write) Size() int {
+	return 13 + 8*bits.OnesCount8(w.optional()) + len(w.Topic) + len(w.Payload)
+}
 
 // Checksum identifies a write's content: the first eight bytes of
 // SHA-256(topic length 1 | topic | payload).
@@ -57,7 +80,9 @@ const (
 	Yield                      // end the session whenever its slot is wanted
 	LeaseOrYield               // lease while slots are plentiful
 
-	tenureShift = 6 // it shares a byte with the window
+	// The window shares its byte.
+	asksTagBit  = 32
+	tenureShift = 6
 )
 
 // A Submit carries consecutive writes of one session. With Session 0 it is a
@@ -65,8 +90,9 @@ const (
 // session and no writes it is a keep-alive.
 //
 //	| session 8 | registration, if session is 0 | first 8 | count 1 | writes |
-//	registration: | nonce 16 | since 8 | window + 64 * tenure 1 | finished 16 |
-//	write:        | checksum 8 | payload length 4 | topic length 1 | topic | payload |
+//	registration: | nonce 16 | since 8 | window + 32 * asks tag + 64 * tenure 1 | finished 16 |
+//	write:        | checksum 8 | payload length + 2^30 * has tag + 2^31 * has deadline 4 |
+//	              | [tag 8] | [deadline 8] | topic length 1 | topic | payload |
 type Submit struct {
 	Session uint64
 
@@ -74,6 +100,7 @@ type Submit struct {
 	Since    uint64
 	Window   uint8
 	Tenure   Tenure `format:"2"`
+	AsksTag  bool   `format:"2"` // the answer is to give the credential's last tag
 	Finished Nonce  // the nonce of the last session that ran anything, if the client is done with it
 
 	First  uint64 // request number of Writes[0]; 0 without writes
@@ -90,16 +117,30 @@ func (s *Submit) AppendBody(b []byte) []byte {
 	b = le.AppendUint64(b, s.Session)
 	if s.Session == 0 {
 		b = append(b, s.Nonce[:]...)
-		b = append(le.AppendUint64(b, s.Since), s.Window|uint8(s.Tenure)<<tenureShift)
+		b = append(le.AppendUint64(b, s.Since), s.windowByte())
 		b = append(b, s.Finished[:]...)
 	}
 	b = append(le.AppendUint64(b, s.First), byte(len(s.Writes)))
 	for i := range s.Writes {
 		w := &s.Writes[i]
-		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload)))
+		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload))|uint32(w.optional())<<writeShift)
+		if w.Tag != 0 {
+			b = le.AppendUint64(b, w.Tag)
+		}
+		if w.Deadline != 0 {
+			b = le.AppendUint64(b, w.Deadline)
+		}
 		b = append(AppendText(b, w.Topic), w.Payload...)
 	}
 	return b
+}
+
+func (s *Submit) windowByte() uint8 {
+	return s.Window | Flag(s.AsksTag, asksTagBit) | uint8(s.Tenure)<<tenureShift
+}
+
+func (s *Submit) setWindowByte(b uint8) {
+	s.Window, s.AsksTag, s.Tenure = b&(asksTagBit-1), b&asksTagBit != 0, Tenure(b>>tenureShift)
 }
 
 // Decode reads a body and checks its shape. Verify checks its content.
@@ -108,7 +149,7 @@ func (s *Submit) Decode(body []byte) error {
 	*s = Submit{Session: c.U64(), Writes: s.Writes[:0]}
 	if s.Session == 0 {
 		s.Nonce, s.Since, s.Window, s.Finished = c.ID(), c.U64(), c.U8(), c.ID()
-		s.Window, s.Tenure = s.Window&(1<<tenureShift-1), Tenure(s.Window>>tenureShift)
+		s.setWindowByte(s.Window)
 	}
 	s.First = c.U64()
 	count := int(c.U8())
@@ -116,16 +157,27 @@ func (s *Submit) Decode(body []byte) error {
 		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, count, MaxWindow)
 	}
 	for range count {
-		sum, size := c.U64(), c.U32()
-		if size > MaxPayload {
+		w, size := Write{Checksum: c.U64()}, c.U32()
+		if size>>writeShift&writeTag != 0 {
+			w.Tag = c.U64()
+		}
+		if size>>writeShift&writeDeadline != 0 {
+			w.Deadline = c.U64()
+		}
+		if size &= 1<<writeShift - 1; size > MaxPayload {
 			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
 		}
-		s.Writes = append(s.Writes, Write{Checksum: sum, Topic: c.Text(), Payload: c.Bytes(int(size))})
+		w.Topic, w.Payload = c.Text(), c.Bytes(int(size))
+		s.Writes = append(s.Writes, w)
 	}
 	if err := c.Finish("submit"); err != nil {
 		return err
 	}
-	switch {
+	return s.checkShape()
+}
+
+func (s *Submit) checkShape() error {
+	switch count := len(s.Writes); {
 	case count > 0 && (s.First == 0 || s.First > math.MaxInt64):
 		return fmt.Errorf("%w: request number %d is not from 1 to 2^63-1", ErrMalformed, s.First)
 	case s.Session != 0:
@@ -154,6 +206,14 @@ func (s *Submit) Verify() error {
 		}
 	}
 	return nil
+}
+
+// Format returns the lowest cluster format that understands the submit.
+func (s *Submit) Format() Format {
+	if s.Tenure != Lease || s.AsksTag || slices.ContainsFunc(s.Writes, func(w Write) bool { return w.optional() != 0 }) {
+		return Format2
+	}
+	return Format1
 }
 
 // Numbers returns how many commit numbers the submit uses: one for a
