@@ -83,7 +83,9 @@ func (d *device) sendOn(to route.Path, frame wire.Frame) {
 		upload = d.upload(to.Edge, conn, len(frame))
 	}
 	d.carry(conn, d.out, upload, func() {
-		if e := d.edges[to.Edge]; !e.dead && !e.mute && (upload == 0 || conn == d.conns[to.Edge]) {
+		if e := d.edges[to.Edge]; e.refuses && to.Datagram && frame.Type() == wire.TypeSubmit {
+			d.answer(to.Edge, conn, sentAt, wire.AppendEmpty(nil, wire.TypeCutOff))
+		} else if !e.dead && !e.mute && (upload == 0 || conn == d.conns[to.Edge]) {
 			d.serve(to.Edge, conn, sentAt, frame)
 		}
 	})

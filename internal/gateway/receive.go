@@ -64,6 +64,8 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		if trusted {
 			c.route.Heard(now, from, route.Held, sentAt)
 		}
+	case wire.TypeCutOff:
+		c.route.CutOff()
 	case wire.TypeTicket: // the host's to read
 	case wire.TypeError:
 		refusal := new(wire.Error)

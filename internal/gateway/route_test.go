@@ -182,7 +182,7 @@ func TestAClusterWithoutAPrimarySetsOffNoStorm(t *testing.T) {
 				f.run(95 * time.Second)
 				each := float64(f.handshakes-before) / 200
 				t.Logf("%d handshakes in 25 s, and %.1f a gateway in two minutes", early, each)
-				if each > c.most || early > 0 && !c.mute {
+				if each > c.most || early > 0 && !c.mute || each > 0 && tickets && c.refuses {
 					t.Errorf("%d handshakes in 25 s, and %.1f a gateway in two minutes", early, each)
 				}
 				set(false)

@@ -35,7 +35,7 @@ type world struct {
 type fakeEdge struct {
 	dead    bool          // it says nothing
 	mute    bool          // it greets, and says nothing more
-	refuses bool          // it hangs up after each handshake
+	refuses bool          // it is cut off, and hangs up after each handshake
 	delay   time.Duration // of what it sends
 	loss    float64       // of the same
 }

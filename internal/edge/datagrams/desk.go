@@ -111,6 +111,11 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		d.core.Fail(now, conn, a.unfit)
 		k.Answer(edge.Reason(a.unfit))
 		return true
+	case a.sealed.Frame.Type() == wire.TypeSubmit && !d.core.Uplink.InTouch(now):
+		// Its gateway will try one edge after another. If each kept a copy, all
+		// of those would reach the log when the cluster came back.
+		d.stage(k, word(wire.TypeCutOff))
+		return false
 	}
 	out := d.core.Receive(now, conn, &a.request, k)
 	switch {
@@ -123,15 +128,18 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 	return out.Pause > 0
 }
 
-type held struct{}
+// A word is a frame that has no body.
+type word wire.Type
 
-func (held) Append(b []byte) []byte { return wire.AppendEmpty(b, wire.TypeHeld) }
+func (w word) Append(b []byte) []byte { return wire.AppendEmpty(b, wire.Type(w)) }
 
 // hold asks a gateway to stay, unless another edge might serve it better.
 func (d *Desk) hold(now time.Duration, k *asker) {
 	if d.core.Uplink.InTouch(now) {
 		d.Held++
-		d.stage(k, held{})
+		d.stage(k, word(wire.TypeHeld))
+	} else {
+		d.stage(k, word(wire.TypeCutOff))
 	}
 }
 

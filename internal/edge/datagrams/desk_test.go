@@ -112,7 +112,7 @@ func (g gateway) expect(what, want string) {
 		r := g.sender.Open(seal.Clock{Now: g.now, Unix: g.unix()}, datagram)
 		name := map[seal.Kind]string{seal.Ignored: "ignored", seal.Again: "again", seal.Hint: "hint"}[r.Kind]
 		if r.Kind == seal.Answered {
-			name = map[wire.Type]string{wire.TypeAnswer: "answer", wire.TypeHeld: "held", wire.TypePong: "pong", wire.TypeError: "error"}[r.Frame.Type()]
+			name = map[wire.Type]string{wire.TypeAnswer: "answer", wire.TypeHeld: "held", wire.TypeCutOff: "cut off", wire.TypePong: "pong", wire.TypeError: "error"}[r.Frame.Type()]
 		}
 		got = append(got, name)
 	}
@@ -169,7 +169,7 @@ func TestEdgeSaysHeldOnlyWhileItIsInTouch(t *testing.T) {
 	g.pass(time.Second)
 	g.arrive(g.seal(write("meter", 1)))
 	g.pass(time.Second)
-	g.expect("cut off from the replicas", "")
+	g.expect("cut off from the replicas", "cut off")
 	g.cutOff = false
 	g.pass(edge.TickInterval)
 	g.commit()

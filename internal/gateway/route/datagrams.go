@@ -164,6 +164,10 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	d.triedAt, d.held, d.better = now, false, none
 }
 
+// CutOff notes that an edge is out of touch with the replicas. The window moves as
+// it does after silence, but no stream is dialled, since datagrams get through.
+func (r *Router) CutOff() { r.datagrams.misses = 0 }
+
 // Unreachable notes that a datagram could not be sent to an edge, or bounced. It
 // reports whether to repeat at once, which is so only for the first few in a row.
 func (r *Router) Unreachable(now time.Duration, edge int) bool {

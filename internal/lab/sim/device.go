@@ -26,6 +26,9 @@ type device struct {
 	saved  gateway.State
 	outbox []gateway.Write // saved, oldest first
 	added  []gateway.Write // not saved yet
+	// undo takes back the last save, if that was revocable. A file outbox writes
+	// such a save to one page only, so damage may do the same.
+	undo func()
 
 	radio
 	proc   *process
@@ -46,6 +49,11 @@ func (w *World) addDevice(cred *credential) *device {
 func (d *device) boot() {
 	w := d.w
 	d.proc, d.conns, d.added, d.wake = w.spawn(), make([]*connection, len(w.edges)), nil, gateway.Never
+	if d.undo != nil && w.chance(0.3) {
+		d.undo()
+		w.count("client: save undone", 1)
+	}
+	d.undo = nil
 	var err error
 	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, slices.Clone(d.outbox))
 	if err != nil {
@@ -127,6 +135,10 @@ func (d *device) drive() {
 
 func (d *device) perform(effects gateway.Effects) {
 	if effects.Save {
+		saved, outbox, next := d.saved, d.outbox, d.core.State()
+		if d.undo = nil; len(d.added) == 0 && !next.StakesMoreThan(&saved) {
+			d.undo = func() { d.saved, d.outbox = saved, outbox }
+		}
 		for _, queued := range d.added {
 			queued.Ref.(*write).saved = true //nolint:forcetypeassert // Set by write.
 		}

@@ -18,7 +18,7 @@ func TestSeeds(t *testing.T) {
 		"cold start", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
 		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
-		"datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
+		"client: save undone", "client: tried another edge", "datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
 		"edge: scan", "edge: stretch read ahead", "edge: fed", "consumer: caught up", "consumer: left an edge", "consumer: truncated",
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
 		"table: replies from a protected receipt", "answer: gap",

@@ -8,6 +8,9 @@ const (
 	// TypeAskTicket has no body, and is answered with a Ticket.
 	TypeAskTicket Type = 33
 	TypeTicket    Type = 34
+	// TypeCutOff has no body. It tells a gateway that the edge is out of touch with
+	// the replicas: another edge may do better, and another transport would not.
+	TypeCutOff Type = 35
 	// TypeTicketKeys passes both ways on a link. Its body is a seal.Ring.
 	TypeTicketKeys Type = 96
 )

@@ -208,6 +208,14 @@ var bugs = []bug{
 		"reader.seek(r.Commit) {", "reader.seek(r.Commit) || reader.commit > r.Commit {",
 	},
 	{
+		"a save that numbers a write may be undone", "internal/gateway/stake.go",
+		"return s.active() && (", "return false && (",
+	},
+	{
+		"a request that an edge said it held is never repeated", "internal/gateway/route/router.go",
+		"case r.path.Datagram && d.held && sentAt <= d.heldAt:", "case r.path.Datagram && d.held:\n\t\treturn Never\n\tcase false:",
+	},
+	{
 		"the client resends under a new session without proof", "internal/gateway/receipt.go",
 		"e.outcome.Status = Unknown", "e.request = request{}",
 	},
