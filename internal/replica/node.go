@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -33,6 +34,8 @@ type Disk interface {
 	// Reach returns, without waiting, about the op after the last that Read
 	// would return; 0 if from is not held.
 	Reach(from vsr.Op, maxBytes int) vsr.Op
+	// Folder returns where files that only save time may be kept.
+	Folder() vfs.FS
 	// Free returns how many more bytes the file system has room for.
 	Free() (int64, error)
 	// Checkpoints returns, without waiting, their part of Used.
@@ -106,6 +109,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
 	n.applied, n.reads.ahead.disk = n.machine.report(), disk
+	n.startIndexing()
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
 	n.view, _ = n.vsr.Leading()
 	return n

@@ -48,6 +48,7 @@ type reads struct {
 	running  [classes]int
 	scanners []*scanner
 	ahead    readAhead
+	indexing
 }
 
 // position returns where a read's pass would start.
@@ -158,7 +159,7 @@ func (n *Node) takeScanner() *scanner {
 	last := len(n.reads.scanners) - 1
 	if last < 0 {
 		s := &scanner{ahead: &n.reads.ahead}
-		s.reader = n.machine.broker.NewReader(s)
+		s.reader = logread.New(n.machine.broker.NewDecoder(), s, n.reads.index)
 		return s
 	}
 	s := n.reads.scanners[last]

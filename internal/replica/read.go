@@ -123,6 +123,7 @@ func (l *linkReads) watch(m *wire.Watch) error {
 // pollReads looks at the reads that wait for the log. Doing so on each Tick,
 // rather than on each entry, makes them cost writers nothing.
 func (n *Node) pollReads() {
+	n.advanceIndex()
 	n.reads.ahead.expire(n.host.Now())
 	n.vsr.SetReaders(n.reads.running[far] + min(len(n.reads.ready[far]), maxPasses[far]))
 	waiting := n.reads.waiting

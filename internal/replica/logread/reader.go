@@ -175,16 +175,14 @@ func (r *Reader) scan() error {
 		}
 		if next >= stretch.Until {
 			stretch = r.index.Find(next, r.sought)
-			budget -= stretch.Cost
+			r.window.cost += stretch.Cost
 		}
 		if stretch.Sparse {
 			i, _ := slices.BinarySearch(stretch.Ops, next)
 			if stretch.Ops = stretch.Ops[i:]; len(stretch.Ops) == 0 || stretch.Ops[0] > r.view.Op {
 				r.at, next = max(r.at, min(stretch.Last, r.view.Commit)), stretch.Until
+				budget, r.window.cost = budget-r.window.cost, 0
 				continue
-			}
-			if stretch.Ops[0] > next {
-				budget -= firstChunk
 			}
 			next = stretch.Ops[0]
 		}
@@ -202,7 +200,7 @@ func (r *Reader) scan() error {
 		for i := range records {
 			r.give(&records[i])
 		}
-		r.at, budget = e.Last, budget-int(e.Length)
+		r.at, budget, r.window.cost = e.Last, budget-r.window.cost, 0
 	}
 	return nil
 }

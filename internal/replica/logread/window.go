@@ -24,6 +24,7 @@ type window struct {
 
 	entries []vsr.Entry // consecutive and applied
 	chunk   int
+	cost    int // bytes read, until the Reader has counted them
 
 	decoded vsr.Op // entries up to this one have given what they hold to writes and carried
 	// writes[taken:] are wanted, and in commit order. Only their verdicts say
@@ -74,6 +75,9 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 		entries, err := w.read(op, w.chunk, applied)
 		if err != nil {
 			return vsr.Entry{}, err
+		}
+		for i := range entries {
+			w.cost += entries[i].Size()
 		}
 		w.entries = append(w.entries, entries...)
 	}

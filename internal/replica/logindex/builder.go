@@ -1,0 +1,241 @@
+package logindex
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// fanIn runs of one level are merged into one of the next, up to topLevel.
+	fanIn    = 8
+	topLevel = 3
+	// Runs from fileLevel up are files. A restart makes the smaller ones again.
+	fileLevel = 2
+	// FileUnits is how many runs of level 0 go into the smallest file.
+	FileUnits = fanIn * fanIn
+	// A run may be 1/maxShare of the size of its stretch of the log.
+	maxShare = 4
+)
+
+// A Builder keeps an Index in step with the log. One goroutine at a time may use it.
+type Builder struct {
+	index   *Index
+	decoder logread.Decoder
+	log     logread.Log
+	unit    int64
+	loaded  bool
+
+	// The run that is being gathered.
+	open   stretch
+	text   []byte
+	writes []write
+}
+
+// A write is a topic, in Builder.text, and the entry that names it.
+type write struct {
+	key        uint64 // orders it among others, but for ties
+	start, end uint32
+	op         vsr.Op
+}
+
+// NewBuilder returns a builder whose smallest runs describe unit bytes of log.
+func NewBuilder(index *Index, decoder logread.Decoder, log logread.Log, unit int64) *Builder {
+	return &Builder{index: index, decoder: decoder, log: log, unit: unit}
+}
+
+// Step does a bounded piece of work, and reports whether more may be left. It has
+// no errors: what cannot be done now is left for later, and scanned meanwhile.
+func (b *Builder) Step() (more bool) {
+	if !b.loaded {
+		b.load()
+	}
+	view := b.decoder.View()
+	retained := b.log.Locate(view.Floor + 1)
+	for _, r := range b.index.list() {
+		if r.until <= retained || r.damaged.Load() {
+			b.replace([]*run{r}, nil)
+		}
+	}
+	return b.mergeSome() || retained != 0 && b.gather(retained, view.Op)
+}
+
+// load takes over the files that describe this log, and removes the others.
+func (b *Builder) load() {
+	fs := b.index.fs
+	names, err := fs.List()
+	if b.loaded = err == nil; err != nil {
+		return
+	}
+	var runs []*run
+	for _, name := range names {
+		if !strings.HasPrefix(name, filePrefix) {
+			continue
+		}
+		if r, err := open(fs, name); err == nil && b.describesLog(r) {
+			runs = append(runs, r)
+		} else {
+			_ = fs.Remove(name) // or at the next start
+		}
+	}
+	// A crash may have left a merged run beside its parts.
+	slices.SortFunc(runs, func(a, b *run) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.until, a.until)) })
+	var end vsr.Op
+	for _, r := range runs {
+		if r.from < end {
+			_ = fs.Remove(r.name())
+		} else {
+			end = r.until
+			b.replace(nil, r)
+		}
+	}
+}
+
+func (b *Builder) describesLog(r *run) bool {
+	entries, err := b.log.Read(r.until-1, 1)
+	return err == nil && entries[0].Sum == r.sum
+}
+
+// replace takes runs out of the index, and puts one in unless it is nil.
+func (b *Builder) replace(old []*run, made *run) {
+	x := b.index
+	runs := slices.DeleteFunc(slices.Clone(x.list()), func(r *run) bool { return slices.Contains(old, r) })
+	if made != nil {
+		runs = slices.Insert(runs, search(runs, made.from), made)
+	}
+	x.mu.Lock()
+	x.runs = runs
+	x.mu.Unlock()
+	for _, r := range old {
+		if r.fileBytes > 0 {
+			_ = x.fs.Remove(r.name()) // or at the next start
+		}
+	}
+}
+
+// mergeSome merges the first runs that are due, if any.
+func (b *Builder) mergeSome() bool {
+	runs, start := b.index.list(), 0
+	for i, r := range runs {
+		if i > 0 && (r.level != runs[i-1].level || r.from != runs[i-1].until || r.unlisted != runs[i-1].unlisted) {
+			start = i
+		}
+		if parts := runs[start : i+1]; len(parts) == fanIn && r.level < topLevel {
+			if merged := merge(b.index.fs, parts); merged != nil {
+				b.finish(parts, merged)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// finish puts a new run in the place of its parts.
+func (b *Builder) finish(parts []*run, r *run) {
+	if r.unlisted = r.unlisted || int64(len(r.data)) > r.logBytes/maxShare; !r.unlisted && r.level >= fileLevel {
+		r.unlisted = r.save(b.index.fs) != nil // the disk may be full, and memory is no place for it
+	}
+	if r.unlisted {
+		r.pages, r.data = nil, nil
+	}
+	b.replace(parts, r)
+}
+
+// gather reads on in the first stretch of the log that no run describes.
+func (b *Builder) gather(from, applied vsr.Op) (more bool) {
+	end := applied + 1
+	if b.open.until > from {
+		from = min(from, b.open.from)
+	}
+	runs := b.index.list()
+	for _, r := range runs[search(runs, from):] {
+		if r.from > from {
+			end = min(end, r.from)
+			break
+		}
+		from = r.until
+	}
+	if from != b.open.from {
+		b.reset(from)
+	}
+	for b.open.until < end && b.open.logBytes < b.unit {
+		entries, err := b.log.Read(b.open.until, int(min(b.unit, 1<<20)))
+		if err != nil {
+			return false // replication mends the hole
+		}
+		for i := range entries[:min(vsr.Op(len(entries)), end-b.open.until)] {
+			b.note(&entries[i])
+		}
+	}
+	if b.open.logBytes >= b.unit || b.open.until == end && end <= applied {
+		b.seal()
+		return true
+	}
+	return false
+}
+
+func (b *Builder) reset(from vsr.Op) {
+	b.open, b.text, b.writes = stretch{from: from, until: from}, b.text[:0], b.writes[:0]
+}
+
+// note adds the next entry. Writes that did not become records are listed too.
+func (b *Builder) note(e *vsr.Entry) {
+	var previous []byte
+	b.decoder.Decode(nil, e, func(topic []byte) bool {
+		if previous == nil || !bytes.Equal(topic, previous) {
+			previous, b.text = topic, append(b.text, topic...)
+			b.writes = append(b.writes, write{start: uint32(len(b.text) - len(topic)), end: uint32(len(b.text)), op: e.Op})
+		}
+		return false
+	}, func(vsr.Op, []byte) {})
+	b.open.until, b.open.last, b.open.sum = e.Op+1, e.Last, e.Sum
+	b.open.logBytes += int64(e.Size())
+}
+
+func (b *Builder) topic(w write) []byte { return b.text[w.start:w.end] }
+
+// seal makes a run of what has been gathered.
+func (b *Builder) seal() {
+	b.sort()
+	w := writer{run: &run{stretch: b.open}}
+	var ops []vsr.Op
+	for i, write := range b.writes {
+		if ops = append(ops, write.op); i+1 == len(b.writes) || !bytes.Equal(b.topic(write), b.topic(b.writes[i+1])) {
+			w.add(b.topic(write), slices.Compact(ops))
+			ops = ops[:0]
+		}
+	}
+	b.finish(nil, w.run)
+	b.reset(b.open.until)
+}
+
+// sort orders the writes by topic and op. Most comparisons need only the eight
+// bytes after those that all the topics share.
+func (b *Builder) sort() {
+	if len(b.writes) == 0 {
+		return
+	}
+	first := b.topic(b.writes[0])
+	shared := len(first)
+	for _, w := range b.writes {
+		for topic := b.topic(w); !bytes.HasPrefix(topic, first[:shared]); {
+			shared--
+		}
+	}
+	for i := range b.writes {
+		var key [8]byte
+		copy(key[:], b.topic(b.writes[i])[shared:])
+		b.writes[i].key = binary.BigEndian.Uint64(key[:])
+	}
+	slices.SortFunc(b.writes, func(v, w write) int {
+		if v.key != w.key {
+			return cmp.Compare(v.key, w.key)
+		}
+		return cmp.Or(bytes.Compare(b.topic(v), b.topic(w)), cmp.Compare(v.op, w.op))
+	})
+}

@@ -1,0 +1,213 @@
+package logindex
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"sort"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// pageBytes is the size at which a page is full.
+const pageBytes = 4 << 10
+
+var errDamaged = errors.New("a page of the index is damaged")
+
+// A run lists the topics written in the entries from one op until another, in
+// order. It is cut into pages, and each page is items:
+//
+//	| shared 1 | rest length 1 | rest | ops length | ops |
+//
+// A topic is so many bytes of the one before it in the page, and then the rest.
+// Its ops are the distances from each to the next, starting at the run's first.
+// They and their length are LEB128 varints.
+type run struct {
+	stretch
+	pages []page
+	data  []byte // the pages, if it is not a file
+	// fileBytes is 0 unless it is a file.
+	fileBytes int64
+	damaged   atomic.Bool
+}
+
+// A stretch is the part of the log that a run describes.
+type stretch struct {
+	from, until vsr.Op
+	last        uint64 // commit number
+	sum         uint64 // of its last entry, which vouches for all before it
+	logBytes    int64
+	level       int // how many times it has been merged
+	// unlisted says that the run has no pages, because they would be too large.
+	unlisted bool
+}
+
+type page struct {
+	first       []byte // topic
+	offset, end int64
+	sum         uint64
+}
+
+// appendOps decodes an item's ops, until there are limit in all.
+func appendOps(ops []vsr.Op, op vsr.Op, encoded []byte, limit int) []vsr.Op {
+	for len(encoded) > 0 && len(ops) < limit {
+		distance, n := binary.Uvarint(encoded)
+		if n <= 0 {
+			break
+		}
+		op += vsr.Op(distance)
+		ops, encoded = append(ops, op), encoded[n:]
+	}
+	return ops
+}
+
+// A writer makes a run in memory, from topics in order.
+type writer struct {
+	run      *run
+	previous []byte
+	encoded  []byte
+}
+
+func (w *writer) add(topic []byte, ops []vsr.Op) {
+	r, shared := w.run, 0
+	if n := len(r.pages); n == 0 || int64(len(r.data))-r.pages[n-1].offset >= pageBytes {
+		r.pages = append(r.pages, page{first: bytes.Clone(topic), offset: int64(len(r.data))})
+	} else {
+		for shared < min(len(topic), len(w.previous)) && topic[shared] == w.previous[shared] {
+			shared++
+		}
+	}
+	w.previous, w.encoded = append(w.previous[:0], topic...), w.encoded[:0]
+	last := r.from
+	for _, op := range ops {
+		w.encoded, last = binary.AppendUvarint(w.encoded, uint64(op-last)), op
+	}
+	r.data = append(append(r.data, byte(shared), byte(len(topic)-shared)), topic[shared:]...)
+	r.data = append(binary.AppendUvarint(r.data, uint64(len(w.encoded))), w.encoded...)
+	r.pages[len(r.pages)-1].end = int64(len(r.data))
+}
+
+// A cursor goes forward through a run's items.
+type cursor struct {
+	fs   vfs.FS
+	run  *run
+	file vfs.File
+	err  error
+	read int // bytes so far
+
+	nextPage   int
+	buffer     []byte
+	rest       []byte // of the page
+	topic, ops []byte
+	valid      bool // it is at an item
+}
+
+func (c *cursor) close() {
+	if c.file != nil {
+		_ = c.file.Close() // only read
+	}
+}
+
+// seek moves on to the first topic that is not before target, if there is one.
+func (c *cursor) seek(target []byte) bool {
+	pages := c.run.pages
+	if i := sort.Search(len(pages), func(i int) bool { return bytes.Compare(pages[i].first, target) > 0 }) - 1; i >= c.nextPage {
+		c.nextPage, c.rest, c.valid = i, nil, false
+	}
+	for !c.valid || bytes.Compare(c.topic, target) < 0 {
+		if !c.next() {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cursor) next() bool {
+	c.valid = false
+	if c.err != nil || len(c.rest) == 0 && !c.loadPage() {
+		return false
+	}
+	// The page's checksum has passed, so these bytes are as add wrote them.
+	shared, end := c.rest[0], 2+int(c.rest[1])
+	c.topic = append(c.topic[:shared], c.rest[2:end]...)
+	size, n := binary.Uvarint(c.rest[end:])
+	c.ops, c.rest, c.valid = c.rest[end+n:][:size], c.rest[end+n:][size:], true
+	return true
+}
+
+func (c *cursor) loadPage() bool {
+	r := c.run
+	if c.nextPage == len(r.pages) {
+		return false
+	}
+	p := &r.pages[c.nextPage]
+	size := int(p.end - p.offset)
+	c.nextPage, c.read = c.nextPage+1, c.read+size
+	if r.fileBytes == 0 {
+		c.rest = r.data[p.offset:p.end]
+		return true
+	}
+	if c.file == nil {
+		if c.file, c.err = c.fs.Open(r.name(), 0); c.err != nil {
+			c.file = nil
+			return false
+		}
+	}
+	c.buffer = append(c.buffer[:0], make([]byte, size)...)
+	if _, err := c.file.ReadAt(c.buffer, p.offset); err != nil || xxh3.Hash(c.buffer) != p.sum {
+		c.err = cmp.Or(err, errDamaged)
+		return false
+	}
+	c.rest = c.buffer
+	return true
+}
+
+// merge returns one run in memory for several that follow each other, or nil
+// if one of them is damaged.
+func merge(fs vfs.FS, runs []*run) *run {
+	w := writer{run: &run{stretch: runs[len(runs)-1].stretch}}
+	w.run.from, w.run.level, w.run.logBytes = runs[0].from, runs[0].level+1, 0
+	cursors := make([]cursor, len(runs))
+	for i, r := range runs {
+		w.run.logBytes += r.logBytes
+		cursors[i] = cursor{fs: fs, run: r}
+		cursors[i].next()
+		defer cursors[i].close()
+	}
+	var least []*cursor
+	var ops []vsr.Op
+	for {
+		least = least[:0]
+		for i := range cursors {
+			c, order := &cursors[i], -1
+			if c.err != nil {
+				c.run.damaged.Store(true)
+				return nil
+			}
+			if c.valid && len(least) > 0 {
+				order = bytes.Compare(c.topic, least[0].topic)
+			}
+			if c.valid && order < 0 {
+				least = append(least[:0], c)
+			} else if order == 0 {
+				least = append(least, c)
+			}
+		}
+		if len(least) == 0 {
+			return w.run
+		}
+		ops = ops[:0]
+		for _, c := range least {
+			ops = appendOps(ops, c.run.from, c.ops, len(ops)+len(c.ops))
+		}
+		w.add(least[0].topic, ops)
+		for _, c := range least {
+			c.next()
+		}
+	}
+}
