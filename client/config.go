@@ -12,6 +12,10 @@ type Config struct {
 	// MaxQueued is the most unfinished writes the client holds; publishing
 	// waits while it is reached. The default is 4,096, or 65,536 with an Outbox.
 	MaxQueued int
+	// Lease makes the client keep each session's slot until it closes the session,
+	// and take turns when slots are scarce. By default a session yields its slot to
+	// whoever wants it, which saves a message a visit and never waits for a slot.
+	Lease bool
 	// Outbox, if set, stores every write before it is sent, and the client
 	// carries on with what it finds there.
 	Outbox Outbox

@@ -180,6 +180,10 @@ func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*
 		if cfg.Credential, err = p.credential(file, fmt.Sprintf("publish-%s-%d", run, i), pki.RoleGateway); err != nil {
 			return clients, err
 		}
+		if cfg.Outbox == nil {
+			// There is nowhere to keep a ticket, and a connection tells of a revocation even while the input is quiet.
+			cfg.Transport = &client.TLSTransport{Config: cfg.Credential.TLSConfig()}
+		}
 		name := cfg.Credential.Name()
 		if names[name] {
 			return clients, fmt.Errorf("credential %q is given twice, and has only one session", name)

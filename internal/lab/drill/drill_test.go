@@ -46,7 +46,15 @@ duplicate = 0.05
 // scenarioFile writes the small fleet with some events, each given as "at action target; key = value; ...".
 func scenarioFile(t *testing.T, duration int, events ...string) string {
 	t.Helper()
-	text := fmt.Sprintf("duration = %d\n%s", duration, smallFleet)
+	return fleetFile(t, smallFleet, duration, events...)
+}
+
+// leasingFleet has sessions that the table must not evict while they are active.
+const leasingFleet = smallFleet + "sessions = 'lease'\n"
+
+func fleetFile(t *testing.T, fleet string, duration int, events ...string) string {
+	t.Helper()
+	text := fmt.Sprintf("duration = %d\n%s", duration, fleet)
 	for _, event := range events {
 		head, keys, _ := strings.Cut(event, "; ")
 		f := strings.Fields(head)
@@ -178,7 +186,7 @@ func TestWriteDoubledInARealClusterIsCaught(t *testing.T) {
 func TestEvictingActiveSessionsInARealClusterIsCaught(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Replicas: 3, Sessions: 4})
-	p, err := NewPlan(scenarioFile(t, 5, "0 surge g; length = 5; factor = 4"), scenario.Overrides{TableCap: 4})
+	p, err := NewPlan(fleetFile(t, leasingFleet, 5, "0 surge g; length = 5; factor = 4"), scenario.Overrides{TableCap: 4})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -201,7 +209,7 @@ func TestEvictingActiveSessionsInARealClusterIsCaught(t *testing.T) {
 
 func TestEvictingSilentSessionsIsNoViolation(t *testing.T) {
 	t.Parallel()
-	p, err := NewPlan(scenarioFile(t, 7, "0 surge g; length = 4; factor = 20", "[1,3] outage g; length = 4; fraction = 0.6"), scenario.Overrides{TableCap: 12})
+	p, err := NewPlan(fleetFile(t, leasingFleet, 7, "0 surge g; length = 4; factor = 20", "[1,3] outage g; length = 4; fraction = 0.6"), scenario.Overrides{TableCap: 12})
 	if err != nil {
 		t.Fatal(err)
 	}

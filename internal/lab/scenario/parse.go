@@ -110,6 +110,7 @@ func (s *Scenario) parseGroup(t *table) Group {
 		Skew:     t.number("skew", 1, bounds{lo: 1, hi: 1e18}),
 		Command:  kind == "command",
 		Holder:   kind == "holder",
+		Lease:    t.text("sessions", "yield", "lease") == "lease",
 		Depth:    int(t.number("depth", 1, integers(1, maxCount))),
 		Link: Link{
 			RTT:       t.span("rtt", aTime),

@@ -38,6 +38,7 @@ type Group struct {
 	Skew     float64
 	Command  bool // kind = "command"
 	Holder   bool // kind = "holder"
+	Lease    bool // sessions = "lease"
 	Topics   []string
 	Payload  []Range
 	Depth    int

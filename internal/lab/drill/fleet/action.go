@@ -119,7 +119,7 @@ func (g *gateway) powerOn() {
 		g.stopHolder = g.hold()
 		return
 	}
-	config := client.Config{Window: min(g.group.Depth, wire.MaxWindow)}
+	config := client.Config{Window: min(g.group.Depth, wire.MaxWindow), Lease: g.group.Lease}
 	// Only a reboot reads an outbox, so the other gateways are spared its cost.
 	if slices.ContainsFunc(g.device.Occurrences, func(o scenario.Occurrence) bool { return o.Action == scenario.Reboot }) {
 		if g.outbox == nil {
