@@ -90,8 +90,8 @@ func (r *Replica) hasPrimary() bool {
 	return r.mode == leading || r.mode == following && !r.complaining()
 }
 
-// rank counts the replicas that should stand before this one: the able first,
-// then by newest log, then in turn after the last primary.
+// rank counts the replicas that should stand before this one: any that already
+// stand, then the able, then by newest log, then in turn after the last primary.
 func (r *Replica) rank(cold bool) (rank int) {
 	n, head, able := r.cfg.Replicas, r.log.head().Stamp(), r.able()
 	last := r.cfg.primaryOf(r.highestView())
@@ -104,7 +104,7 @@ func (r *Replica) rank(cold bool) (rank int) {
 		if !r.live(i) || p.Leading || !p.Member && !cold || able && !p.Able {
 			continue
 		}
-		if head.Before(p.Head) || head == p.Head && turn(i) < turn(r.cfg.Index) {
+		if p.Standing || head.Before(p.Head) || head == p.Head && turn(i) < turn(r.cfg.Index) {
 			rank++
 		}
 	}

@@ -1,0 +1,162 @@
+package vsr_test
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A cluster is five replicas on real stores in memory. Messages and disk work take no
+// time and happen in the order in which they were begun.
+type cluster struct {
+	t       *testing.T
+	now     time.Duration
+	members []*member
+	queue   []func()
+	trace   trace
+}
+
+// A member is one replica's host, across its runs.
+type member struct {
+	*cluster
+	index    int
+	fs, copy *vfs.Mem
+	replica  *vsr.Replica // nil while it is down
+	words    *words
+	runs     uint64
+	isolated bool
+	state    string // as last traced
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{t: t}
+	for i := range vsr.MaxReplicas {
+		m := &member{cluster: c, index: i, fs: vfs.NewMem(1)}
+		c.must(store.Format(m.fs, m.identity()))
+		c.members = append(c.members, m)
+	}
+	return c
+}
+
+func (c *cluster) must(err error) {
+	if c.t.Helper(); err != nil {
+		c.t.Fatalf("%v%v", c.trace, err)
+	}
+}
+
+func (c *cluster) drain() {
+	for ; len(c.queue) > 0; c.queue = c.queue[1:] {
+		c.queue[0]()
+	}
+}
+
+func (c *cluster) wait(d time.Duration) {
+	for end := c.now + d; c.now < end; c.drain() {
+		c.now += 5 * time.Millisecond
+		for _, m := range c.members {
+			m.later(func() { m.replica.Tick() })
+		}
+	}
+}
+
+func (c *cluster) primary() (primary *vsr.Replica) {
+	var newest vsr.View
+	for _, m := range c.members {
+		if m.replica == nil {
+			continue
+		}
+		if view, leads := m.replica.Leading(); leads && view > newest {
+			primary, newest = m.replica, view
+		}
+	}
+	return primary
+}
+
+func (m *member) name() string { return fmt.Sprint("r", m.index) }
+
+func (m *member) identity() store.Identity {
+	return store.Identity{Replica: m.index, Replicas: vsr.MaxReplicas}
+}
+
+func (m *member) start() {
+	disk, found, err := store.Open(m.fs, m.identity(), store.Options{SegmentSize: 64 << 10, CacheSize: -1})
+	m.must(err)
+	m.words, m.state = new(words), ""
+	m.replica = vsr.New(vsr.Config{Index: m.index, Replicas: vsr.MaxReplicas, TailBytes: 1}, m, disk, m.words, found)
+}
+
+// later queues an event for the present run of the replica, and traces what it changes.
+func (m *member) later(event func()) {
+	run := m.replica
+	m.queue = append(m.queue, func() {
+		if run == nil || run != m.replica {
+			return
+		}
+		event()
+		m.must(run.Err())
+		s := run.Status()
+		state := fmt.Sprintf("%s is %s in view %d", m.name(), s.State, s.View)
+		if s.Primary == m.index {
+			state += ", and leads"
+		} else if len(s.Waiting) > 0 {
+			return // it changes with each replica that is heard from
+		}
+		if state != m.state {
+			m.state = state
+			m.trace.add(line{at: m.now, text: state})
+		}
+	})
+}
+
+func (m *member) describe() string {
+	if m.replica == nil {
+		return m.name() + " is down"
+	}
+	s := m.replica.Status()
+	return strings.TrimSpace(fmt.Sprintf("%s %s view=%d head=%d commit=%d whole=%v applied=%q %s",
+		m.name(), s.State, s.View, s.Head, s.Commit, s.Whole, m.words.text, s.Reason))
+}
+
+func (m *member) Now() time.Duration { return m.now }
+
+func (m *member) Random() uint64 {
+	m.runs++
+	return uint64(10*m.index) + m.runs
+}
+
+func (m *member) Run(_ vsr.Lane, work, done func()) { m.later(func() { work(); done() }) }
+
+func (m *member) Send(to int, message vsr.Message) {
+	peer := m.members[to]
+	if peer.replica == nil || peer.isolated != m.isolated {
+		return
+	}
+	if text := describeMessage(message); text != "" {
+		m.trace.add(line{m.now, []string{m.name()}, []string{peer.name()}, text})
+	}
+	peer.later(func() { peer.replica.Step(m.index, message) })
+}
+
+// words is a state machine that keeps the entries' texts.
+type words struct{ text string }
+
+func (w *words) Apply(e vsr.Entry, _ any) {
+	if e.Kind == vsr.KindBatch {
+		w.text = strings.TrimSpace(w.text + " " + string(e.Body()))
+	}
+}
+
+func (w *words) Summary() (digest, floor uint64) { return uint64(len(w.text)), 0 }
+
+func (w *words) Snapshot() io.WriterTo { return strings.NewReader(w.text) }
+
+func (w *words) Load(r io.Reader) (install func(), err error) {
+	text, err := io.ReadAll(r)
+	return func() { w.text = string(text) }, err
+}
