@@ -162,6 +162,9 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	}
 	r.edges.failed(r.edges.home)
 	d.triedAt, d.held, d.better = now, false, none
+	if d.misses >= maxMisses && r.stream.up() {
+		r.streamGained(now) // it is left from earlier, so no greeting will come
+	}
 }
 
 // CutOff notes that an edge is out of touch with the replicas. The window moves as
