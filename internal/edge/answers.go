@@ -20,6 +20,7 @@ func (c downlink) Answered(now time.Duration, ticket any, body []byte, m wire.Me
 		}
 		c.admission.probed(now, ticket.credential, ticket.nonce, answer)
 	case *command:
+		ticket.returned()
 		if ticket.body = body; !c.admission.answered(now, ticket, answer) {
 			c.complete(now, ticket, m)
 		}
@@ -49,7 +50,10 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	c.commands.finish(cmd)
 }
 
-func (c downlink) BatchAnswered(now time.Duration) { c.admission.grant(now) }
+func (c downlink) BatchAnswered(now time.Duration) {
+	c.commands.drain()
+	c.admission.grant(now)
+}
 
 func (c downlink) PrimaryHeard(now time.Duration, state *wire.State) {
 	c.admission.primaryHeard(now, state)

@@ -8,14 +8,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const (
-	// One credential may have this much awaiting an answer: many times what an
-	// honest client's window and retries need.
-	maxCredentialCommands = 256
-	maxCredentialBytes    = 2 * wire.MaxWindow * wire.MaxClientFrame
-	// maxSpareCommands bounds the finished commands kept for reuse.
-	maxSpareCommands = 1 << 14
-)
+// maxSpareCommands bounds the finished commands kept for reuse.
+const maxSpareCommands = 1 << 14
 
 // A command is a request for the log, from the moment that the edge accepts it
 // until finish. It says where the answer goes and what the request has taken.
@@ -31,6 +25,9 @@ type command struct {
 	waiting bool          // as an early arrival, or a registration without a credit
 	slots   uint32        // of the credential's inFlight
 	credit  bool          // it uses one of the edge's credits for registrations
+	flowing bool          // it counts in its credential's flow
+	next    *command      // in the backlog
+	buffer  *[]byte       // holds the body there
 	// lostRaces is how often the table has turned this registration away in spite
 	// of a credit.
 	lostRaces uint8
@@ -49,21 +46,14 @@ type commands struct {
 	waitingBytes                     int
 	spare                            []*command
 
-	// Scratch space.
-	submit wire.Submit
-	answer wire.Answer
-	bare   []byte
-}
+	backlog backlog
+	booked  time.Duration // the latest time at which a bulk request was told to return
 
-// hasRoom reports whether a request fits in memory. The last eighth is kept for
-// what frees resources and for priority credentials.
-func (cs *commands) hasRoom(conn *Conn, r *Request) bool {
-	limit := cs.maxPendingBytes
-	if r.kind == wire.KindSubmit && !conn.identity.Priority {
-		limit -= limit / 8
-	}
-	cred := conn.credential
-	return cs.uplink.PendingBytes() < limit && cred.pending < maxCredentialCommands && cred.pendingBytes < maxCredentialBytes
+	// Scratch space.
+	trimmed []byte
+	submit  wire.Submit
+	answer  wire.Answer
+	bare    []byte
 }
 
 // accept makes a command, which borrows the request's body.
@@ -78,7 +68,9 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 		summary: r.summary, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
 	}
-	cred.pending++
+	if cred.pending++; r.writes > 0 {
+		cred.latest = cmd
+	}
 	cred.pendingBytes += cmd.size
 	return cmd
 }
@@ -88,7 +80,9 @@ func (cs *commands) finish(cmd *command) {
 	cs.stopWaiting(cmd)
 	cred := cmd.conn.credential
 	cred.inFlight.clear(cmd.slots)
-	cred.pending--
+	if cred.pending--; cred.latest == cmd {
+		cred.latest = nil
+	}
 	cred.pendingBytes -= cmd.size
 	if *cmd = (command{}); len(cs.spare) < maxSpareCommands {
 		cs.spare = append(cs.spare, cmd)
@@ -154,14 +148,10 @@ func (cs *commands) discardFrom(conn *Conn, waiting []*command) []*command {
 	})
 }
 
-// forward queues a command for the log.
-func (cs *commands) forward(now time.Duration, cmd *command) {
-	lane := uplink.LogLane
-	if cmd.kind == wire.KindPosition || cmd.barrier || cmd.kind == wire.KindClose && cs.uplink.Full() {
-		lane = uplink.ControlLane
-	}
+// send gives a command to the uplink.
+func (cs *commands) send(lane uplink.Lane, cmd *command) {
 	m := cmd.conn.sign(wire.Command{Kind: cmd.kind, Denied: cmd.denied, Heard: cmd.heard, Body: cmd.body})
-	cs.uplink.Add(now, lane, &m, cmd)
+	cs.uplink.Add(cmd.arrived, lane, &m, cmd)
 	cmd.body = nil
 }
 

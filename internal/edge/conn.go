@@ -19,16 +19,17 @@ const (
 
 // A Conn is one client's connection, or what stands for one at a door that has none.
 type Conn struct {
-	identity   Identity
-	terms      *Terms
-	closer     Closer // nil for a visit
-	credential *credential
-	id         uint64
-	opened     time.Duration
-	heard      time.Duration
-	refused    diskRefusal
-	reads      int
-	closed     bool
+	identity    Identity
+	terms       *Terms
+	closer      Closer // nil for a visit
+	credential  *credential
+	id          uint64
+	opened      time.Duration
+	heard       time.Duration
+	silentUntil time.Duration // see leaving.go
+	refused     diskRefusal
+	reads       int
+	closed      bool
 }
 
 // sign adds to a command what the edge knows of its sender.
@@ -49,6 +50,8 @@ type credential struct {
 	disconnected          time.Duration // when its last connection ended
 
 	inFlight  inFlight
+	latest    *command // its latest with writes, until that ends
+	flow      flow
 	order     order
 	applicant applicant
 	account   account
@@ -67,6 +70,10 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		return nil, &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
 	case identity.Issued < c.revoked[key]:
 		return nil, revokedError(identity.Name)
+	}
+
+	if refusal := c.checkWelcome(now, &identity, terms); refusal != nil {
+		return nil, refusal
 	}
 
 	cred := c.credentials[key]
@@ -142,6 +149,7 @@ func (c *Core) Closed(now time.Duration, conn *Conn) {
 	}
 	conn.closed, conn.closer = true, nil
 	c.stats.Connections--
+	c.scouts.closed(now, conn)
 	cred := conn.credential
 	cred.conns = slices.DeleteFunc(cred.conns, func(other *Conn) bool { return other == conn })
 	cred.order.held = c.commands.discardFrom(conn, cred.order.held)

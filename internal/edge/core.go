@@ -9,7 +9,7 @@
 // A door (door.go) makes a Request of what a client sent, and gives it to
 // Receive. A request for the log then passes these stages, one file each:
 //
-//	retries.go -> throttle.go -> order.go -> admission.go -> command.go -> uplink
+//	retries.go -> shed.go -> throttle.go -> order.go -> admission.go -> backlog.go -> uplink
 //
 // Its answer comes back through answers.go, to the Asker that the door named.
 //
@@ -28,9 +28,6 @@ import (
 
 // TickInterval is how often a host calls Tick.
 const TickInterval = 10 * time.Millisecond
-
-// overloadHint is the mean retry time given when there is no room.
-const overloadHint = 100 * time.Millisecond
 
 // Config describes a Core. A zero limit takes its default.
 type Config struct {
@@ -70,6 +67,7 @@ type Core struct {
 	revoked     map[wire.Key]uint64
 	lastConn    uint64
 
+	scouts    scouts
 	sequencer sequencer
 	admission admission
 	commands  commands
@@ -90,6 +88,7 @@ func New(config Config) *Core {
 	}, downlink{c})
 	c.commands = commands{
 		uplink:          c.Uplink,
+		backlog:         backlog{flows: credentialHeap{which: backlogHeap}},
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes),
 		maxWaitingBytes: cmp.Or(config.MaxWaitingBytes, DefaultMaxWaitingBytes),
 	}
@@ -120,8 +119,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	conn.heard = now
 	switch r.frameType {
 	case wire.TypePing:
-		// Silence sends a gateway to another edge, which may reach the primary.
-		if conn.identity.Role != Gateway || !c.Uplink.Stranded(now) {
+		if !c.silent(now, conn) {
 			asker.Answer(&wire.Pong{Token: r.id, Commit: c.Uplink.Commit()})
 		}
 	case wire.TypeAskTicket:
@@ -151,20 +149,34 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		c.stats.RetriesDropped++
 		c.admission.heardFromApplicant(now, cred, r)
 		out.Repeat = true
-	case !c.commands.hasRoom(conn, r) || c.Uplink.Full() && conn.refused.covers(now, &r.summary):
+	case cred.adopt(conn, r, asker):
+		c.stats.RetriesDropped++
+	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++
 		c.commands.retryLater(asker, &r.summary, c.jitter.around(overloadHint))
 	default:
-		if wait := cred.account.chargeCommand(now, &r.summary, cred.applicant.admitted); wait > 0 {
-			c.stats.Throttled++
-			c.commands.retryLater(asker, &r.summary, wait+c.jitter.around(throttledHint))
-			return Outcome{Pause: commandCost}
-		}
-		c.sequencer.take(now, c.commands.accept(conn, r, asker))
-		return out
+		return c.accept(now, conn, r, asker)
 	}
 	out.Pause = cred.account.chargeChatter(now)
 	return out
+}
+
+// accept makes a command of a new request, if there is room and its credential can pay.
+func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Outcome {
+	cred := conn.credential
+	c.commands.trim(conn, r)
+	if wait := c.commands.shed(now, conn, r); wait > 0 {
+		c.stats.Overloaded++
+		c.commands.retryLater(asker, &r.summary, wait-overloadHint+c.jitter.around(overloadHint))
+		return Outcome{Pause: cred.account.chargeChatter(now), Backlog: true}
+	}
+	if wait := cred.account.chargeCommand(now, &r.summary, cred.applicant.admitted); wait > 0 {
+		c.stats.Throttled++
+		c.commands.retryLater(asker, &r.summary, wait+c.jitter.around(throttledHint))
+		return Outcome{Pause: commandCost, Backlog: true}
+	}
+	c.sequencer.take(now, c.commands.accept(conn, r, asker))
+	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.flow.lane == uplink.BulkLane}
 }
 
 // Tick releases early arrivals whose predecessors never came, tells waiting

@@ -26,6 +26,12 @@ type Outcome struct {
 	// Pause is set when the credential is being throttled. The door should read
 	// nothing more from this connection for that long.
 	Pause time.Duration
+	// Rest is set when the credential has plenty waiting already. A door that
+	// can leave bytes with their sender may read nothing from it for that long.
+	Rest time.Duration
+	// Backlog says that the credential asks for much. A door that is busy should
+	// read its next request after those of others.
+	Backlog bool
 	// Repeat says that the request was dropped, because an earlier copy awaits
 	// its answer on the same connection.
 	Repeat bool

@@ -94,7 +94,7 @@ func TestADeposedPrimaryIsNotFollowedAgain(t *testing.T) {
 	w.core.Uplink.Down(1)
 	w.fromReplica(0, outdated.Append(nil))
 	g.submit(1)
-	if frames := w.core.Uplink.AppendOutbound(nil, 0); len(frames) > 0 {
+	if frames := w.core.Uplink.AppendOutbound(w.now, nil, 0); len(frames) > 0 {
 		t.Fatal("a batch went to the primary of an older view")
 	}
 }

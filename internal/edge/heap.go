@@ -9,6 +9,7 @@ import (
 const (
 	timerHeap = iota
 	queueHeap
+	backlogHeap
 	heapCount
 )
 
@@ -20,7 +21,7 @@ type heapPlace struct {
 
 func (p *heapPlace) present() bool { return p.position != 0 }
 
-// A credentialHeap orders credentials by a time, earliest first.
+// A credentialHeap orders credentials by a key, which is mostly a time, least first.
 type credentialHeap struct {
 	which   int
 	members []*credential

@@ -3,6 +3,7 @@ package edge
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -23,16 +24,48 @@ func (f *inFlight) covers(conn *Conn, r *Request) bool {
 	if r.kind != wire.KindSubmit {
 		return false
 	}
-	base := sessionPrint(conn, &r.summary)
 	if r.writes == 0 {
-		return f[writelessSlot] == base
+		return f[writelessSlot] == sessionPrint(conn, &r.summary)
 	}
+	return f.leading(conn, r) == int(r.writes)
+}
+
+// leading returns how many of r's first writes await their answers on conn.
+func (f *inFlight) leading(conn *Conn, r *Request) int {
+	base := sessionPrint(conn, &r.summary)
 	for i := range r.submit.Writes {
 		n := r.first + uint64(i)
 		if f[n%wire.MaxWindow] != mix(mix(base, n), r.submit.Writes[i].Checksum) {
-			return false
+			return i
 		}
 	}
+	return len(r.submit.Writes)
+}
+
+// trim takes from a request its first writes, if those await their answers on the
+// same connection. A registration that waits for a slot replaces its copies instead.
+func (cs *commands) trim(conn *Conn, r *Request) {
+	cred := conn.credential
+	if r.writes < 2 || cred.pending == 0 || len(cred.applicant.waiters) > 0 {
+		return
+	}
+	if n := cred.inFlight.leading(conn, r); n > 0 {
+		m := &r.submit
+		m.First, m.Writes = m.First+uint64(n), slices.Delete(m.Writes, 0, n) //nolint:gosec // At most wire.MaxWindow.
+		cs.trimmed = m.AppendBody(cs.trimmed[:0])
+		r.body, r.first, r.writes, r.denied = cs.trimmed, m.First, r.writes-uint8(n), r.denied>>n //nolint:gosec // The same.
+	}
+}
+
+// adopt reports whether r repeats the credential's latest command, whose
+// connection has ended. If so, that command's answer will go to r's asker.
+func (cred *credential) adopt(conn *Conn, r *Request, asker Asker) bool {
+	cmd := cred.latest
+	if cmd == nil || !cmd.conn.closed || cmd.summary != r.summary || cmd.conn.identity.Issued != conn.identity.Issued ||
+		cred.inFlight.leading(cmd.conn, r) < int(r.writes) {
+		return false
+	}
+	cmd.conn, cmd.asker, cmd.slots = conn, asker, cred.inFlight.mark(conn, r)
 	return true
 }
 

@@ -15,6 +15,9 @@ type Stats struct {
 
 	Connections       int   `json:"connections"`
 	PendingBytes      int   `json:"pending_bytes"`
+	BacklogBytes      int   `json:"backlog_bytes"` // of those, waiting for their share
+	Backlogs          int   `json:"backlogs"`      // credentials with such bytes
+	BulkWindow        int   `json:"bulk_window_bytes"`
 	WaitingBytes      int   `json:"waiting_bytes"`
 	Waiting           int   `json:"waiting"` // registrations in the queue
 	LongestWaitMillis int64 `json:"longest_wait_ms"`
@@ -27,6 +30,7 @@ type Stats struct {
 	Resubmitted    uint64 `json:"resubmitted"` // batches
 	RetriesDropped uint64 `json:"retries_dropped"`
 	Held           uint64 `json:"held"`
+	Backlogged     uint64 `json:"backlogged"`
 	Probes         uint64 `json:"probes"`
 	Queued         uint64 `json:"queued"`
 	Contested      uint64 `json:"contested"`
@@ -43,7 +47,9 @@ func (c *Core) Stats(now time.Duration) Stats {
 	s, up := c.stats, c.Uplink.Stats()
 	s.Primary, s.View, s.Commit, s.Links = up.Primary, up.View, c.Uplink.Commit(), up.Links
 	s.Batches, s.Resubmitted, s.AnswerTimes = up.Batches, up.Resubmitted, up.AnswerTimes
-	s.PendingBytes, s.WaitingBytes = c.Uplink.PendingBytes(), c.commands.waitingBytes
+	s.PendingBytes, s.WaitingBytes = c.commands.pendingBytes(), c.commands.waitingBytes
+	b := &c.commands.backlog
+	s.BacklogBytes, s.Backlogs, s.Backlogged, s.BulkWindow = b.bytes, b.flows.Len(), b.waited, up.BulkWindow
 	s.Waiting, s.Credits = c.admission.queue.Len(), c.admission.credits
 	if front := c.admission.queue.first(); front != nil {
 		s.LongestWaitMillis = (now - front.applicant.waitingSince).Milliseconds()

@@ -47,7 +47,7 @@ func (w *world) announce() {
 // take returns the batches that the edge sends the present primary.
 func (w *world) take() (batches []wire.Batch) {
 	w.t.Helper()
-	for frames := w.core.Uplink.AppendOutbound(nil, w.leader()); len(frames) > 0; {
+	for frames := w.core.Uplink.AppendOutbound(w.now, nil, w.leader()); len(frames) > 0; {
 		frame, rest, err := wire.Split(frames, wire.MaxFrame)
 		var batch wire.Batch
 		if err != nil || batch.Decode(frame.Body()) != nil || batch.View != w.view {
@@ -92,12 +92,12 @@ func (w *world) pass(d time.Duration) {
 func (w *world) requireIdle() {
 	w.t.Helper()
 	c := w.core
-	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().FlyingBytes != 0 || c.commands.waitingBytes != 0 ||
+	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().FlyingBytes != 0 || c.commands.waitingBytes != 0 || c.commands.backlog.bytes != 0 ||
 		c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}
 	for _, cred := range c.credentials {
-		if cred.pending != 0 || cred.pendingBytes != 0 || cred.inFlight != (inFlight{}) {
+		if cred.pending != 0 || cred.flow.unanswered != 0 || cred.latest != nil || cred.pendingBytes != 0 || cred.inFlight != (inFlight{}) {
 			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.inFlight)
 		}
 	}

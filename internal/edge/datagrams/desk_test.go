@@ -58,7 +58,7 @@ func (b *bench) pass(d time.Duration) {
 
 // commit has the primary answer all that the edge has for it.
 func (b *bench) commit() {
-	for frames := b.core.Uplink.AppendOutbound(nil, 0); len(frames) > 0; {
+	for frames := b.core.Uplink.AppendOutbound(b.now, nil, 0); len(frames) > 0; {
 		frame, rest, err := wire.Split(frames, wire.MaxFrame)
 		b.must(err)
 		var batch wire.Batch

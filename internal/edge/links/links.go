@@ -220,7 +220,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
-			frames = l.hub.Core.Uplink.AppendOutbound(frames[:0], l.index)
+			frames = l.hub.Core.Uplink.AppendOutbound(now, frames[:0], l.index)
 			rest = l.hub.Core.Uplink.Rest(now, len(frames))
 			l.hub.Unlock()
 		}

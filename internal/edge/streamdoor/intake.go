@@ -16,6 +16,9 @@ const requestsPerLock = 64
 // noteEvery is how often a client is told that its frame is still arriving.
 const noteEvery = time.Second
 
+// backlogMemory is how long a stream is read as a backlog after a request that was one.
+const backlogMemory = time.Second
+
 // stillArriving has a token that no client takes for the time of a ping of its own.
 var stillArriving = wire.Frame((&wire.Ping{Token: math.MaxInt64}).Append(nil))
 
@@ -87,7 +90,10 @@ func (in *intake) flush() {
 	now := h.Lock()
 	for i, st := range in.streams[:in.count] {
 		out := h.Core.Receive(now, st.conn, &in.requests[i], st)
-		if st.pause += out.Pause; out.Read != nil || out.Continue != 0 {
+		if out.Backlog || now-st.backlogAt > backlogMemory {
+			st.backlogged, st.backlogAt = out.Backlog, now
+		}
+		if st.pause = max(st.pause+out.Pause, out.Rest); out.Read != nil || out.Continue != 0 {
 			in.reads = append(in.reads, st.noteRead(&out))
 		} else if out.Ticket {
 			st.Answer(st.door.ticket(&st.identity, st.tls))

@@ -35,10 +35,11 @@ const (
 
 // A poller reads every stream. One goroutine waits for input and, under light
 // load, does all the reading too. When many streams are ready it shares them
-// with goroutines that last for that one turn.
+// with goroutines that last until none is left.
 type poller struct {
 	epoll   int
 	readers chan struct{} // a token for each of those goroutines
+	ready   ready
 
 	mu      sync.Mutex
 	streams map[int32]*stream // by descriptor
@@ -96,8 +97,13 @@ func (p *poller) run(ctx context.Context) error {
 	defer readers.Wait()
 	events := make([]unix.EpollEvent, eventsPerWait)
 	began := time.Now() // the latest turn
+	turn := make([]*stream, 0, 2*streamsPerReader)
 	for ctx.Err() == nil {
-		count, err := unix.EpollWait(p.epoll, events, int(stopCheck/time.Millisecond))
+		wait := stopCheck
+		if p.ready.len() > 0 {
+			wait = 0
+		}
+		count, err := unix.EpollWait(p.epoll, events, int(wait/time.Millisecond))
 		if errors.Is(err, unix.EINTR) {
 			continue
 		}
@@ -106,19 +112,21 @@ func (p *poller) run(ctx context.Context) error {
 		}
 		sinceLast := time.Since(began)
 		began = began.Add(sinceLast)
-		ready, open := p.claim(events[:count])
+		open := p.claim(events[:count])
 
-		for shares := (len(ready) + streamsPerReader/2) / streamsPerReader; shares > 1 && nowait.Send(p.readers); shares-- {
-			share := ready[:len(ready)/shares]
-			ready = ready[len(share):]
+		turn = p.ready.take(turn[:0])
+		for shares := (p.ready.len() + streamsPerReader - 1) / streamsPerReader; shares > 0 && nowait.Send(p.readers); shares-- {
+			share := p.ready.take(make([]*stream, 0, cap(turn)))
 			readers.Go(func() {
-				p.read(share)
+				for ; len(share) > 0; share = p.ready.take(share[:0]) {
+					p.read(share)
+				}
 				<-p.readers
 			})
 		}
-		p.read(ready)
+		p.read(turn)
 
-		if count < 2 {
+		if count < 2 || p.ready.len() > 0 {
 			continue
 		}
 		gather := min(sinceLast*gatherStreams/time.Duration(count), time.Duration(open)*gatherPerStream, maxGather)
@@ -131,9 +139,10 @@ func (p *poller) run(ctx context.Context) error {
 	return nil
 }
 
-// claim returns the streams that have input and no reader, and how many are open.
-func (p *poller) claim(events []unix.EpollEvent) (ready []*stream, open int) {
-	ready = make([]*stream, 0, len(events))
+// claim queues the streams that have input and no reader, and returns how many are open.
+func (p *poller) claim(events []unix.EpollEvent) (open int) {
+	p.ready.mu.Lock()
+	defer p.ready.mu.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, event := range events {
@@ -149,11 +158,11 @@ func (p *poller) claim(events []unix.EpollEvent) (ready []*stream, open int) {
 		}
 		// The first event counts as input: TLS may have read past the handshake.
 		if (event.Events != unix.EPOLLOUT || !st.polling.seen) && st.polling.take() {
-			ready = append(ready, st)
+			p.ready.add(st)
 		}
 		st.polling.seen = true
 	}
-	return ready, len(p.streams)
+	return len(p.streams)
 }
 
 func (s *polling) take() bool {

@@ -31,8 +31,10 @@ type stream struct {
 	conn     *edge.Conn // nil if the core refused it
 
 	// The reader's own.
-	partial partial
-	pause   time.Duration
+	partial    partial
+	pause      time.Duration
+	backlogged bool // as of backlogAt
+	backlogAt  time.Duration
 
 	polling polling
 	refused atomic.Bool

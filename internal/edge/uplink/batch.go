@@ -27,9 +27,6 @@ const (
 	laneCount
 )
 
-// LogLane is the lane of ordinary writes.
-const LogLane = LightLane
-
 // A batch is commands for the primary.
 type batch struct {
 	lane   Lane
@@ -68,7 +65,6 @@ type batches struct {
 // Clients.Answered gets the ticket back once, however many primaries it is sent to.
 func (u *Uplink) Add(arrived time.Duration, lane Lane, cmd *wire.Command, ticket any) {
 	s := &u.batches
-	u.now = max(u.now, arrived)
 	if b := s.open[lane]; b != nil && len(b.frame)+cmd.Size() > s.maxBytes {
 		if cap(b.frame) > 2*len(b.frame) {
 			b.frame = slices.Clone(b.frame) // it may wait long, and is charged by its length

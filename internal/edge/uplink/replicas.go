@@ -21,7 +21,7 @@ const (
 	// doubtAfter is how long an edge goes without a primary before it asks
 	// whether that is its own fault. It is longer than a failover.
 	doubtAfter = time.Second
-	// StrandedAfter is how long it waits when it cannot tell.
+	// StrandedAfter is how long an edge that is Alone keeps its clients of format 1.
 	StrandedAfter = 5 * time.Second
 	// MaxReadLag is about how far behind a backup may be and still get reads.
 	MaxReadLag = 500 * time.Millisecond
@@ -167,12 +167,6 @@ func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 	default:
 		return Alone, silence
 	}
-}
-
-// Stranded reports whether gateways should look for another edge.
-func (u *Uplink) Stranded(now time.Duration) bool {
-	outlook, silence := u.Outlook(now)
-	return outlook == Worse || outlook != AsGood && silence > StrandedAfter
 }
 
 // InTouch reports whether a gateway does as well to wait here as at another edge:

@@ -57,11 +57,11 @@ func (u *Uplink) ordinaryDue() bool {
 
 // AppendOutbound appends the Batch frames that are due on a replica's link. The
 // host calls it when that link can take more, so batches grow while it is busy.
-func (u *Uplink) AppendOutbound(frames []byte, replica int) []byte {
+func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) []byte {
 	if replica != u.cluster.primary {
 		return frames
 	}
-	s, now := &u.batches, u.now
+	s := &u.batches
 	for start := len(frames); len(frames)-start < maxOutbound; s.sent++ {
 		switch {
 		case s.sent < len(s.numbered):

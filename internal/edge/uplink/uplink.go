@@ -40,7 +40,6 @@ type Config struct {
 // An Uplink is one edge's way to the replicas.
 type Uplink struct {
 	clients Clients
-	now     time.Duration // the latest time given
 	cluster cluster
 	batches batches
 	bulk    window.Window
@@ -60,7 +59,6 @@ func New(config Config, clients Clients) *Uplink {
 // Frame takes a frame from a replica's link. After an error the host closes the
 // link and calls Down.
 func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
-	u.now = now
 	switch frame.Type() {
 	case wire.TypeAnswers:
 		var m wire.Answers

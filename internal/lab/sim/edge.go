@@ -67,7 +67,7 @@ func (e *edgeHost) dial(i int) {
 func (e *edgeHost) flush() {
 	defer e.sendReplies()
 	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
-		e.w.eachFrame(e.core.Uplink.AppendOutbound(nil, i), e.links[i].send)
+		e.w.eachFrame(e.core.Uplink.AppendOutbound(e.proc.Now(), nil, i), e.links[i].send)
 	}
 }
 
@@ -92,6 +92,7 @@ func (e *edgeHost) tally() {
 	e.w.count("edge: batch resubmitted", s.Resubmitted)
 	e.w.count("edge: early arrival held", s.Held)
 	e.w.count("edge: registration queued", s.Queued)
+	e.w.count("edge: waited in the backlog", s.Backlogged)
 	e.w.count("edge: overloaded", s.Overloaded)
 }
 

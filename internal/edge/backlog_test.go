@@ -1,0 +1,219 @@
+package edge
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An uploader keeps a window of equal writes in flight.
+type uploader struct {
+	*client
+	write          wire.Write
+	sent, applied  uint64
+	window, turned int // turned counts retry_later
+}
+
+func (w *world) uploaders(count, size, window int) (list []*uploader) {
+	for i := range count {
+		g := w.registered(fmt.Sprint("uploader-", size, "-", i))
+		list = append(list, &uploader{client: g, write: writeOf("t", strings.Repeat("x", size)), window: window})
+	}
+	return list
+}
+
+func (u *uploader) step() {
+	u.w.t.Helper()
+	for _, a := range u.answers() {
+		switch {
+		case a.Result == wire.RetryLater:
+			u.turned, u.sent = u.turned+1, min(u.sent, a.First-1)
+		case a.Replies[0].Result != wire.Applied || a.First != u.applied+1:
+			u.w.t.Fatalf("after %d writes came %+v", u.applied, a)
+		default:
+			u.applied++
+		}
+	}
+	for range u.window - int(u.sent-u.applied) {
+		u.sent++
+		u.submitWrites(u.sent, u.write)
+	}
+}
+
+// A slowPrimary answers one batch, in order, in the time that its bytes take at 50 MB/s.
+type slowPrimary struct {
+	*world
+	queue []wire.Batch
+}
+
+func (p *slowPrimary) step(uploaders ...*uploader) {
+	for _, u := range uploaders {
+		u.step()
+	}
+	p.announce()
+	if p.queue = append(p.queue, p.take()...); len(p.queue) > 0 {
+		p.now += time.Duration(len(p.queue[0].Commands)) * time.Second / 50e6
+		p.fromReplica(p.leader(), p.commit(p.queue[0]))
+		p.queue = p.queue[1:]
+	}
+}
+
+func newSlowPrimary(t *testing.T, config Config) *slowPrimary {
+	p := &slowPrimary{world: newWorld(t, 10000, config)}
+	p.primary.Forget = true
+	return p
+}
+
+func TestThoseWhoAskLittleDoNotWaitForBacklogs(t *testing.T) {
+	p := newSlowPrimary(t, Config{})
+	urgent := p.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
+	others := []*client{urgent, p.gateway("light"), p.gateway("over its allowance")}
+	uploaders := p.uploaders(20, 100_000, 16) // 640 ms of the primary's time
+	for range 100 {
+		p.step(uploaders...)
+	}
+	for i, g := range others {
+		began := p.now
+		g.submitWrites(1, writeOf("t", strings.Repeat("x", 100+i/2*5000)))
+		for len(g.frames) == 0 {
+			p.step(uploaders...)
+		}
+		if g.expect("1:applied"); p.now-began > 50*time.Millisecond {
+			t.Errorf("%s waited %v", g.conn.identity.Name, p.now-began)
+		}
+	}
+	if queued := p.core.Stats(p.now).BacklogBytes; queued < 25e6 {
+		t.Fatalf("the backlog had only %d bytes", queued)
+	}
+}
+
+func TestBacklogsGetEqualBytesWhateverTheirWrites(t *testing.T) {
+	p := newSlowPrimary(t, Config{})
+	uploaders := append(p.uploaders(8, 250_000, 16), p.uploaders(8, 20_000, 16)...)
+	uploaders = append(uploaders, p.uploaders(8, 100_000, 4)...)
+	for range 600 {
+		p.step(uploaders...)
+	}
+	var shares []int
+	total := 0
+	for _, u := range uploaders {
+		shares = append(shares, int(u.applied)*len(u.write.Payload))
+		total += shares[len(shares)-1]
+	}
+	for _, share := range shares {
+		if mean := total / len(shares); share < mean*85/100 || share > mean*115/100 {
+			t.Fatalf("the shares are %v", shares)
+		}
+	}
+}
+
+func TestAWriteNeverOvertakesItsGatewaysBacklog(t *testing.T) {
+	for _, priority := range []bool{false, true} {
+		w := newWorld(t, 100, Config{})
+		g := w.open(Identity{Name: "g", Role: Gateway, Priority: priority}, StreamTerms)
+		var want []string
+		for n := uint64(1); n <= 16; n++ {
+			size := wire.MaxPayload
+			if n == 1 || n > 12 {
+				size = 1
+				w.now += time.Minute // its allowance is whole again
+			}
+			g.submitWrites(n, writeOf("t", strings.Repeat("x", size)))
+			want = append(want, fmt.Sprint(n, ":applied"))
+		}
+		w.settle()
+		g.expect(strings.Join(want, " "))
+		w.requireIdle()
+	}
+}
+
+func TestPriorityPassesALightOverloadButNotForEver(t *testing.T) {
+	w := newWorld(t, 10000, Config{})
+	for i := range 5000 {
+		w.gateway(fmt.Sprint("g", i)).submitWrites(1, writeOf("t", strings.Repeat("x", 1000)))
+	}
+	for len(w.take()) > 0 { //nolint:revive // The link takes all that it may.
+	}
+	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
+	urgent.submit(1)
+	if batches := w.take(); len(batches) != 1 || !batches[0].Priority {
+		t.Fatalf("%d batches were sent, want one of priority", len(batches))
+	}
+	for n := range uint64(10) {
+		urgent.submitWrites(2+n, writeOf("t", strings.Repeat("x", wire.MaxPayload)))
+	}
+	if queued := w.core.Stats(w.now).BacklogBytes; queued < 5*wire.MaxPayload {
+		t.Fatalf("only %d bytes of a priority credential's upload count as a backlog", queued)
+	}
+}
+
+func TestAFullEdgeRefusesBacklogsFirstAndSpreadsTheirReturn(t *testing.T) {
+	p := newSlowPrimary(t, Config{MaxPendingBytes: 4 << 20})
+	light, modest, uploaders := p.registered("light"), p.registered("modest"), p.uploaders(100, 50_000, 4)
+	logged, longest := p.primary.Logged, uint32(0)
+	for _, u := range uploaders {
+		u.step()
+		for _, frame := range u.frames {
+			var a wire.Answer
+			if a.Decode(frame.Body()) == nil {
+				longest = max(longest, a.RetryAfter)
+			}
+		}
+	}
+	if longest < 200 {
+		t.Errorf("17 MB were refused, and all told to return within %d ms", longest)
+	}
+	light.submit(1)
+	modest.submitWrites(1, writeOf("t", strings.Repeat("x", 5000)))
+	light.expect("")
+	modest.expect("")
+
+	applied := 0
+	for range 200 {
+		p.step(uploaders...) // which fails at a gap
+	}
+	for _, u := range uploaders {
+		u.window = 0
+		u.step()
+		applied += int(u.applied)
+	}
+	light.expect("1:applied")
+	modest.expect("1:applied")
+	if n := p.primary.Logged - logged - 2; n != applied {
+		t.Errorf("%d commands were logged for %d writes", n, applied)
+	}
+}
+
+func TestOnlyTheNewWritesOfARepeatAreLogged(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	g := w.open(Identity{Name: "g", Role: Gateway, Topics: []string{"t"}}, StreamTerms)
+	g.submit(1, 2)
+	g.submitWrites(1, writeOf("t", "payload 1"), writeOf("t", "payload 2"), writeOf("t", "three"), writeOf("other", ""))
+	w.settle()
+	g.expect("1:applied 2:applied 3:applied 4:refused")
+	w.requireIdle()
+}
+
+func TestARepeatTakesOverFromACopyWhoseConnectionHasEnded(t *testing.T) {
+	for _, terms := range []*Terms{StreamTerms, CallTerms} {
+		w := newWorld(t, 100, Config{})
+		session, logged := w.registered("g").session, w.primary.Logged
+		var g *client
+		for range 5 {
+			if g != nil {
+				w.core.Closed(w.now, g.conn)
+			}
+			g = w.open(Identity{Name: "g", Role: Gateway}, terms)
+			g.session = session
+			g.submit(1)
+		}
+		w.settle()
+		if g.expect("1:applied"); w.primary.Logged != logged+1 {
+			t.Errorf("%d copies were logged", w.primary.Logged-logged)
+		}
+		w.requireIdle()
+	}
+}

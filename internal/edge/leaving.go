@@ -1,0 +1,77 @@
+package edge
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An edge sends a gateway elsewhere by being silent, and keeps it by answering its
+// pings. It should be silent only if another edge could do better, since a fleet
+// that moves in vain is a storm of handshakes at the worst time.
+//
+// An edge that hears only a minority of the replicas cannot know. So it is silent
+// to a few scouts, and to everybody once most of those have left: they leave
+// only for an edge that greets them, which one in the same doubt does not.
+const (
+	// scoutTime is how long a round of scouts is left in silence. It is long enough
+	// to find another edge, and too short for a client to hang up without one.
+	scoutTime = 3 * time.Second
+	maxScouts = 32 // in a round
+)
+
+type scouts struct {
+	until        time.Duration // the end of the round
+	chosen, left int
+	proven       bool // the last round found better edges
+}
+
+// silent reports whether to keep from a client that this edge is there.
+func (c *Core) silent(now time.Duration, conn *Conn) bool {
+	outlook, silence := c.Uplink.Outlook(now)
+	switch {
+	case conn.identity.Role != Gateway:
+		return false
+	case conn.terms.ConnectionCost == 0:
+		return outlook != uplink.AsGood // it moves at no cost
+	case outlook == uplink.AsGood:
+		c.scouts = scouts{}
+		return false
+	case outlook == uplink.Worse || c.scouts.proven && now < c.scouts.until:
+		return true
+	case conn.identity.Speaks < wire.Format2:
+		// It would hang up before it had found another edge, so it proves nothing.
+		return outlook == uplink.Alone && silence > uplink.StrandedAfter
+	}
+	s := &c.scouts
+	if now >= s.until {
+		*s = scouts{until: now + scoutTime}
+	}
+	// A scout of the last round sits this one out, or it would be silenced for good.
+	if now >= conn.silentUntil+scoutTime && s.chosen < maxScouts {
+		conn.silentUntil = s.until
+		s.chosen++
+	}
+	return now < conn.silentUntil
+}
+
+// closed notes the end of a connection.
+func (s *scouts) closed(now time.Duration, conn *Conn) {
+	if now >= conn.silentUntil || conn.silentUntil != s.until {
+		return
+	}
+	if s.left++; !s.proven && 2*s.left > s.chosen && s.left >= min(s.chosen, 3) {
+		s.proven, s.until = true, now+10*scoutTime
+	}
+}
+
+// checkWelcome refuses a gateway's new connection unless this edge is as good as any.
+func (c *Core) checkWelcome(now time.Duration, identity *Identity, terms *Terms) *wire.Error {
+	outlook, _ := c.Uplink.Outlook(now)
+	if outlook == uplink.AsGood || identity.Role != Gateway || terms.ConnectionCost == 0 ||
+		outlook != uplink.Worse && identity.Speaks < wire.Format2 {
+		return nil
+	}
+	return &wire.Error{Code: wire.CodeBusy, Text: c.Uplink.Ready(now).Error()}
+}

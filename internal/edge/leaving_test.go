@@ -1,0 +1,96 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An outage is an edge that has lost the primary, and hears some backups.
+type outage struct {
+	*world
+	fleet      []*client
+	backups    int
+	leaderless bool
+}
+
+func newOutage(t *testing.T, backups int, leaderless bool) *outage {
+	o := &outage{world: newWorld(t, 100, Config{}), backups: backups, leaderless: leaderless}
+	for i := range 1000 {
+		o.fleet = append(o.fleet, o.open(Identity{Name: fmt.Sprint("g", i), Role: Gateway, Speaks: wire.Format2}, StreamTerms))
+	}
+	o.core.Uplink.Down(0)
+	return o
+}
+
+// ping lets half a second pass, and returns the gateways whose pings then go unanswered.
+func (o *outage) ping() (unanswered []*client) {
+	for range 5 {
+		o.now += 100 * time.Millisecond
+		for i := range o.backups {
+			o.fromReplica(1+i, (&wire.State{Serving: true, Replicas: testReplicas, Leaderless: o.leaderless}).Append(nil))
+		}
+	}
+	for _, g := range o.fleet {
+		g.frames = nil
+		if g.send((&wire.Ping{}).Append(nil)); len(g.frames) == 0 && !g.conn.closed {
+			unanswered = append(unanswered, g)
+		}
+	}
+	return unanswered
+}
+
+func (o *outage) greets() bool {
+	_, refusal := o.core.Open(o.now, Identity{Name: "newcomer", Role: Gateway, Speaks: wire.Format2}, StreamTerms, new(client))
+	return refusal == nil
+}
+
+func TestGatewaysStayWhileAMajorityHasNoPrimary(t *testing.T) {
+	o := newOutage(t, 3, true)
+	for range 120 {
+		if n := len(o.ping()); n > 0 || !o.greets() {
+			t.Fatalf("%d gateways were sent away", n)
+		}
+	}
+}
+
+func TestGatewaysLeaveAnEdgeThatAloneCannotHearThePrimary(t *testing.T) {
+	o := newOutage(t, 4, false)
+	o.ping()
+	o.ping()
+	if n := len(o.ping()); n != len(o.fleet) || o.greets() {
+		t.Fatalf("%d gateways were sent away", n)
+	}
+	if o.announce(); len(o.ping()) > 0 || !o.greets() {
+		t.Fatal("gateways are still sent away, though the primary is heard again")
+	}
+}
+
+func TestWithAMinorityInReachOnlyScoutsLookElsewhere(t *testing.T) {
+	for _, backups := range []int{0, 2} {
+		o := newOutage(t, backups, true)
+		silences := make(map[*client]int)
+		for range 60 {
+			unanswered, next := o.ping(), make(map[*client]int)
+			for _, g := range unanswered {
+				if next[g] = silences[g] + 1; next[g] > 6 {
+					t.Fatal("a scout that found nothing better was left in silence for over 3 s")
+				}
+			}
+			if silences = next; len(unanswered) > maxScouts {
+				t.Fatalf("%d gateways were sent away", len(unanswered))
+			}
+		}
+		if o.greets() {
+			t.Fatal("the edge would take the scouts of others for proof that it is better")
+		}
+		for _, g := range o.ping() {
+			o.core.Closed(o.now, g.conn) // another edge has greeted it
+		}
+		if n := len(o.ping()); n != len(o.fleet)-maxScouts {
+			t.Fatalf("after the scouts had left, %d gateways were sent away", n)
+		}
+	}
+}
