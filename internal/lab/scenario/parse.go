@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -58,13 +57,18 @@ func Parse(text []byte) (*Scenario, error) {
 	for _, t := range top.tables("consumer") {
 		s.Consumers = append(s.Consumers, s.parseConsumer(t))
 	}
+	for _, t := range top.tables("listeners") {
+		s.Listeners = append(s.Listeners, s.parseListeners(t))
+	}
 	for _, t := range top.tables("event") {
 		s.Events = append(s.Events, s.parseEvent(t))
 	}
 	if len(s.Groups) > maxTables || len(s.Events) > maxTables {
 		top.fail("group", "a file holds at most %d groups and as many events", maxTables)
 	}
-	top.done()
+	if top.done(); err == nil {
+		err = s.shareTopics()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -126,18 +130,14 @@ func (s *Scenario) parseGroup(t *table) Group {
 		t.fail("spread", "%v is above the interval, %v", g.Spread, g.Interval)
 	}
 
-	topicSkew, total := t.number("topic_skew", 0, aFactor), 0.0
-	for i := range int(t.number("topics", 1, integers(1, maxTopics))) {
-		total += 1 / math.Pow(float64(i+1), topicSkew)
-		g.topicTotals = append(g.topicTotals, total)
-		g.Topics = append(g.Topics, g.Prefix()+strconv.Itoa(i))
-	}
+	g.topicSkew, g.topicsEach = t.number("topic_skew", 0, aFactor), int(t.number("topics", 1, integers(1, maxTopics)))
+	g.nameTopics()
 
 	rows := list[any](t, "payload", "[weight, min, max] rows")
 	if rows == nil {
 		rows = []any{[]any{1.0, int64(256), int64(256)}}
 	}
-	total = 0
+	total := 0.0
 	for _, v := range rows {
 		size := integers(IdentityBytes, maxPayload)
 		row := t.row("payload", v, aFactor, size, size)

@@ -19,6 +19,7 @@ type Scenario struct {
 	TableCap  int
 	Groups    []Group
 	Consumers []Consumer
+	Listeners []Listeners
 	Events    []Event
 }
 
@@ -27,23 +28,26 @@ type Range struct{ Lo, Hi float64 }
 
 // Group is a number of gateways that behave alike.
 type Group struct {
-	Name     string
-	Count    int
-	Start    Range
-	Backlog  Range
-	Periodic bool
-	Interval float64
-	Spread   float64
-	Burst    float64
-	Skew     float64
-	Command  bool // kind = "command"
-	Holder   bool // kind = "holder"
-	Lease    bool // sessions = "lease"
-	Topics   []string
-	Payload  []Range
-	Depth    int
-	Link     Link
+	Name      string
+	Count     int
+	Start     Range
+	Backlog   Range
+	Periodic  bool
+	Interval  float64
+	Spread    float64
+	Burst     float64
+	Skew      float64
+	Command   bool // kind = "command"
+	Holder    bool // kind = "holder"
+	Lease     bool // sessions = "lease"
+	Topics    []string
+	Payload   []Range
+	Depth     int
+	Link      Link
+	Listeners int // that share out its topics
 
+	topicsEach    int
+	topicSkew     float64
 	topicTotals   []float64 // running totals of the weights
 	payloadTotals []float64
 }
@@ -100,6 +104,10 @@ func (s *Scenario) With(o Overrides) (*Scenario, error) {
 	c.Consumers = slices.Clone(s.Consumers)
 	for i := range c.Consumers {
 		c.Consumers[i].Speed *= o.Scale
+	}
+	c.Listeners = slices.Clone(s.Listeners)
+	if err := c.shareTopics(); err != nil {
+		return nil, err
 	}
 	if o.Seed != nil {
 		c.Seed = *o.Seed

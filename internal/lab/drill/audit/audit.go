@@ -63,6 +63,7 @@ func Check(set *record.Set) record.Findings {
 	}
 	checkReplicas(&found, set.Observer)
 	checkConsumers(&found, set.Scenario, set.Observer)
+	checkListeners(&found, set)
 	if peak := set.Observer.Table.Peak; peak > set.Scenario.TableCap {
 		found.Add(OverCap, "%d sessions, with a cap of %d", peak, set.Scenario.TableCap)
 	}

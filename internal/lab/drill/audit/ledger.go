@@ -55,9 +55,11 @@ type Ledger struct {
 }
 
 type groupLedger struct {
-	sequence record.Sequence
-	gateways []gatewayLedger
-	offsets  []uint64 // by topic: the offset expected next, 0 before the first record
+	sequence  record.Sequence
+	gateways  []gatewayLedger
+	listeners []record.Sequence
+	last      uint64   // commit number
+	offsets   []uint64 // by topic: the offset expected next, 0 before the first record
 }
 
 type gatewayLedger struct {
@@ -70,6 +72,7 @@ func NewLedger(s *scenario.Scenario) *Ledger {
 	l := &Ledger{s: s, groups: make([]groupLedger, len(s.Groups)), clones: map[scenario.ID]*record.Stored{}}
 	for i, g := range s.Groups {
 		l.groups[i] = groupLedger{gateways: make([]gatewayLedger, g.Count), offsets: make([]uint64, len(g.Topics))}
+		l.groups[i].listeners = make([]record.Sequence, g.Listeners)
 	}
 	return l
 }
@@ -102,6 +105,9 @@ func (l *Ledger) Add(r *Record) {
 		l.found.Add(BadNumbering, "commit %d has offset %d in %q, where %d was next", r.Commit, r.Offset, r.Topic, want)
 	}
 	group.offsets[topic] = r.Offset + 1
+	if group.last = r.Commit; len(group.listeners) > 0 {
+		Extend(&group.listeners[l.s.Groups[id.Group()].ListenerOf(topic)], r)
+	}
 
 	gateway := &group.gateways[id.Index()]
 	if r.Session < gateway.session {
@@ -164,6 +170,13 @@ func (l *Ledger) mark(d *record.Stored, n uint64, r *Record) {
 func (l *Ledger) Close(o *record.Observer) {
 	for _, group := range l.groups {
 		o.Groups = append(o.Groups, group.sequence)
+		if len(l.s.Listeners) > 0 {
+			heard := record.Heard{Last: group.last}
+			for _, s := range group.listeners {
+				heard.Sum.Add(s)
+			}
+			o.Heard = append(o.Heard, heard)
+		}
 		for _, gateway := range group.gateways {
 			if len(gateway.stored.Marks) > 0 {
 				o.Stored = append(o.Stored, gateway.stored)

@@ -27,6 +27,7 @@ type Shard struct {
 	s        *scenario.Scenario
 	edges    []string
 	gateways []*gateway
+	audience *audience
 	meter    meter
 	dials    chan struct{} // see pacedTransport
 
@@ -51,7 +52,7 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 			group := &s.Groups[d.ID.Group()]
 			credential, err := authority.Issue(pki.Identity{
 				Name: string(audit.AppendCredential(nil, s, d.ID)), Role: pki.RoleGateway,
-				Topics: []string{group.Prefix()}, Priority: group.Command,
+				Topics: []string{group.Prefix()}, Follow: follows(s, d.ID), Priority: group.Command,
 			})
 			if err == nil {
 				g.tls = credential.ClientTLS(pki.RoleEdge)
@@ -59,7 +60,11 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 			return err
 		})
 	}
-	return shard, issuing.Wait()
+	err := issuing.Wait()
+	if err == nil {
+		shard.audience, err = newAudience(shard, index, of, authority)
+	}
+	return shard, err
 }
 
 func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
@@ -101,6 +106,10 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	for _, g := range shard.gateways {
 		g.rearm()
 	}
+	listening, stopListening := context.WithCancel(ctx)
+	if err := shard.audience.start(listening); err != nil {
+		shard.fail(err)
+	}
 	s := shard.s
 	err = link.Sleep(shard.ctx, scenario.Seconds(s.Duration)-shard.now())
 	for err == nil && (shard.scheduled.Load() > 0 || shard.unfinished.Load() > 0 && shard.now() < scenario.Seconds(s.Duration+s.Drain)) {
@@ -118,6 +127,8 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	}
 	shard.throwaways.Wait()
 	result := &shard.meter.result
+	result.Listeners = shard.audience.finish(ctx, stopListening)
+	result.Findings.Merge(shard.audience.found)
 	for _, g := range shard.gateways {
 		for _, l := range append(g.spareLinks, g.link) {
 			shard.meter.addTraffic(l.Close())
@@ -144,6 +155,9 @@ func Sockets(s *scenario.Scenario, index, of int) int {
 			}
 		}
 		total += 1 + most
+	}
+	for _, l := range s.Listeners {
+		total += l.Count/of + 1
 	}
 	return total
 }

@@ -44,6 +44,7 @@ type Shard struct {
 	Index, Of int
 	Groups    []Group
 	Devices   []Device
+	Listeners []Listeners `json:",omitempty"`
 	Frontier  Frontier
 	Acked     Instants `json:",omitempty"` // when acknowledgements arrived, in a record that has no Frontier
 	Seconds   []Second
@@ -137,7 +138,8 @@ type Observer struct {
 	Log        *Replica  `json:",omitempty"` // the observer's one reading, if it left Replicas and Rereads to witnesses
 	Away       []bool    `json:",omitempty"` // with Log: by replica, whether it was ever seen not serving
 	Consumers  []Consumer
-	OutOfOrder uint64 // pairs of one device's consecutive writes to one topic
+	Heard      []Heard `json:",omitempty"` // by group, if the scenario has listeners
+	OutOfOrder uint64  // pairs of one device's consecutive writes to one topic
 	Table      Table
 	Samples    []Sample
 	Lags       [][]time.Duration `json:",omitempty"` // by second and replica: the worst, or NotServing

@@ -39,16 +39,17 @@ type Report struct {
 	WorstLag []Millis `json:"worst_replica_lag_ms,omitempty"`
 	Unread   []int    `json:"replicas_unread,omitempty"`
 
-	Table     Table               `json:"table"`
-	Clients   Clients             `json:"clients"`
-	Groups    map[string]*Group   `json:"groups"`
-	Consumers map[string]Consumer `json:"consumers"`
-	Faults    []record.Fault      `json:"faults"`
-	Events    []record.Fault      `json:"events,omitempty"` // on gateways and consumers
-	Observed  []record.Change     `json:"observed"`
-	Processes []record.Process    `json:"processes,omitempty"`
-	Runner    Runner              `json:"runner"`
-	Timeline  []Second            `json:"timeline"`
+	Table     Table                `json:"table"`
+	Clients   Clients              `json:"clients"`
+	Groups    map[string]*Group    `json:"groups"`
+	Consumers map[string]Consumer  `json:"consumers"`
+	Listeners map[string]Listeners `json:"listeners,omitempty"`
+	Faults    []record.Fault       `json:"faults"`
+	Events    []record.Fault       `json:"events,omitempty"` // on gateways and consumers
+	Observed  []record.Change      `json:"observed"`
+	Processes []record.Process     `json:"processes,omitempty"`
+	Runner    Runner               `json:"runner"`
+	Timeline  []Second             `json:"timeline"`
 }
 
 // Writes counts how writes ended. ByReceipt is a part of Acknowledged.

@@ -1,0 +1,224 @@
+package fleet
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	// Listeners go on for listenAfter once their shard's writes have ended, since other shards' may not have.
+	listenAfter = 5 * time.Second
+	// commitEvery is the most often that a listener stores its position.
+	commitEvery = time.Second
+	// clockSlack is how far the cluster's clock may be behind the drill's.
+	clockSlack = 2 * time.Second
+	// tidyTime bounds each of the steps with which the listeners end.
+	tidyTime = 10 * time.Second
+)
+
+// An audience is a shard's share of the scenario's listeners. Their links add no
+// delay, so their lag is all the cluster's.
+type audience struct {
+	shard     *Shard
+	scout     *tls.Config // of a consumer that may read anything
+	listeners []*listener
+	running   sync.WaitGroup
+
+	mu      sync.Mutex
+	results []record.Listeners
+	found   record.Findings
+}
+
+type listener struct {
+	table, index int
+	tls          *tls.Config
+	consumer     *client.Consumer
+	heard        record.Sequence
+	current      atomic.Bool // its last batch had caught up
+}
+
+// follows returns the prefixes that a gateway has the right to follow.
+func follows(s *scenario.Scenario, id scenario.ID) []string {
+	for _, l := range s.Listeners {
+		if l.Gateways == id.Group() {
+			return []string{s.Groups[l.Source].ListenerPrefix(id.Index())}
+		}
+	}
+	return nil
+}
+
+// newAudience must follow the issuing of the gateways' credentials.
+func newAudience(shard *Shard, index, of int, authority *pki.Authority) (*audience, error) {
+	s := shard.s
+	a := &audience{shard: shard, results: make([]record.Listeners, len(s.Listeners))}
+	issue := func(name string) (*tls.Config, error) {
+		credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleConsumer})
+		if err != nil {
+			return nil, err
+		}
+		return credential.ClientTLS(pki.RoleEdge), nil
+	}
+	gateways := map[scenario.ID]*tls.Config{}
+	for _, g := range shard.gateways {
+		gateways[g.tally.Device.ID] = g.tls
+	}
+	var err error
+	for table, spec := range s.Listeners {
+		for i := index; i < spec.Count && err == nil; i += of {
+			l := &listener{table: table, index: i}
+			if a.listeners = append(a.listeners, l); spec.Gateways >= 0 {
+				l.tls = gateways[scenario.NewID(spec.Gateways, 0, i)]
+			} else {
+				l.tls, err = issue(fmt.Sprintf("drill-%s-%d", spec.Name, i))
+			}
+		}
+	}
+	if err == nil {
+		a.scout, err = issue(fmt.Sprint("drill-scout-", index))
+	}
+	return a, err
+}
+
+func (a *audience) connect(credential *tls.Config, config client.ConsumerConfig) (*client.Consumer, error) {
+	// The wrapper hides the datagrams, which a consumer does not use.
+	config.Edges, config.OnTrouble = a.shard.edges, func(error) {}
+	config.Transport = struct{ client.Transport }{&pacedTransport{shard: a.shard, UDPTransport: client.UDPTransport{
+		TLSTransport: client.TLSTransport{Config: credential, DialContext: a.shard.sockets.Dial},
+	}}}
+	return client.NewConsumer(config)
+}
+
+// positionAt returns the position before the first record that is not older than a time.
+func (a *audience) positionAt(ctx context.Context, at time.Time) (uint64, error) {
+	scout, err := a.connect(a.scout, client.ConsumerConfig{Since: at})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = scout.Close() }()
+	for {
+		switch batch, err := scout.Next(ctx); {
+		case err != nil || batch.CaughtUp && len(batch.Records) == 0:
+			return batch.Through, err
+		case len(batch.Records) > 0:
+			return batch.Records[0].Commit - 1, nil
+		}
+	}
+}
+
+// start has the listeners follow the run until ctx ends.
+func (a *audience) start(ctx context.Context) error {
+	if len(a.listeners) == 0 {
+		return nil
+	}
+	s := a.shard.s
+	after, err := a.positionAt(ctx, a.shard.clock.Start.Add(-clockSlack))
+	for i := 0; i < len(a.listeners) && err == nil; i++ {
+		l := a.listeners[i]
+		spec := &s.Listeners[l.table]
+		config := client.ConsumerConfig{Prefix: s.Groups[spec.Source].ListenerPrefix(l.index), Name: fmt.Sprintf("drill-%s-%d", spec.Name, l.index), After: after}
+		if spec.Gateways >= 0 {
+			config.KeepAlive = client.DefaultGatewayKeepAlive
+		}
+		if l.consumer, err = a.connect(l.tls, config); err == nil {
+			a.running.Go(func() { a.listen(ctx, l, spec) })
+		}
+	}
+	return err
+}
+
+func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Listeners) {
+	result, now := &a.results[l.table], a.shard.now
+	begin := spec.Start.Lo + (spec.Start.Hi-spec.Start.Lo)*float64(l.index)/float64(spec.Count)
+	pauseAt, pauseEnd := scenario.Seconds(spec.PauseAt), scenario.Seconds(spec.PauseAt+spec.PauseLength)
+	paused, behind, committed := spec.PauseLength == 0, false, -commitEvery
+	err := link.Sleep(ctx, scenario.Seconds(begin)-now())
+	for err == nil {
+		if !paused && now() >= pauseAt {
+			paused, behind = true, true
+			l.current.Store(false)
+			_ = link.Sleep(ctx, pauseEnd-now())
+		}
+		var batch client.Batch
+		if batch, err = l.consumer.Next(ctx); err != nil {
+			break
+		}
+		arrived := time.Now()
+		for i := range batch.Records {
+			audit.Extend(&l.heard, (*audit.Record)(&batch.Records[i]))
+		}
+		a.mu.Lock()
+		for i := 0; i < len(batch.Records) && !behind && now() >= scenario.Seconds(a.shard.s.Warmup); i++ {
+			result.Lag.Add(arrived.Sub(batch.Records[i].Time))
+		}
+		if behind && batch.CaughtUp {
+			result.CatchUp.Add(now() - pauseEnd)
+			behind = false
+		}
+		a.mu.Unlock()
+		l.current.Store(batch.CaughtUp)
+		if len(batch.Records) > 0 && now()-committed >= commitEvery {
+			committed, err = now(), l.consumer.Commit(ctx, batch.Through)
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if behind {
+		result.CatchUp.Add(record.Forever)
+	}
+	if result.Heard.Add(l.heard); ctx.Err() == nil {
+		a.found.Add(audit.ConsumerWrong, "listener %d of %s could not read: %v", l.index, spec.Name, err)
+	}
+}
+
+// finish lets the listeners reach the end of the log, calls stop, and deletes their positions.
+func (a *audience) finish(ctx context.Context, stop func()) []record.Listeners {
+	until := ^uint64(0)
+	if len(a.listeners) > 0 {
+		_ = link.Sleep(ctx, listenAfter)
+		asking, cancel := context.WithTimeout(ctx, tidyTime)
+		until, _ = a.positionAt(asking, time.Now().Add(time.Hour)) // 0 leaves the audit unfinished
+		cancel()
+		_ = link.Sleep(ctx, time.Second)
+	}
+	deadline := max(a.shard.now()+tidyTime, scenario.Seconds(a.shard.s.Duration+a.shard.s.Drain))
+	for _, l := range a.listeners {
+		for !l.current.Load() && until != 0 {
+			if link.Sleep(ctx, 20*time.Millisecond) != nil || a.shard.now() > deadline {
+				until = 0
+			}
+		}
+	}
+	stop()
+	a.running.Wait()
+
+	ctx, cancel := context.WithTimeout(ctx, tidyTime)
+	defer cancel()
+	var tidying errgroup.Group
+	tidying.SetLimit(maxDials * 4)
+	for _, l := range a.listeners {
+		if l.consumer != nil {
+			tidying.Go(func() error {
+				_ = l.consumer.DeletePosition(ctx) // one that is left holds only its own records
+				return l.consumer.Close()
+			})
+		}
+	}
+	_ = tidying.Wait() // Close cannot fail
+	for i := range a.results {
+		a.results[i].Until = until
+	}
+	return a.results
+}
