@@ -11,28 +11,25 @@ import (
 // An allowance is what a credential may send before it counts as having a backlog.
 // Its bytes are those of command.size: a 256-byte write has about 430.
 type allowance struct {
-	lane        uplink.Lane // for what is within it
-	burst, rate int         // bytes, and bytes a second
-	weight      int         // of the credential's backlog, against others
+	lane   uplink.Lane // for what is within it
+	bytes  int         // at once, and in each second
+	weight int         // of the credential's backlog, against others
 }
 
-var (
-	lightAllowance    = allowance{lane: uplink.LightLane, burst: 2 << 10, rate: 2 << 10, weight: 1}
-	priorityAllowance = allowance{lane: uplink.PriorityLane, burst: 1 << 20, rate: 1 << 20, weight: 16}
-)
+var priorityAllowance = allowance{lane: uplink.PriorityLane, bytes: 1 << 20, weight: 16}
 
 // maxOverdraft is how long a backlog that has ended still counts.
 const maxOverdraft = time.Second
 
 func (a *allowance) cost(bytes int) time.Duration {
-	return time.Duration(bytes) * time.Second / time.Duration(a.rate)
+	return time.Duration(bytes) * time.Second / time.Duration(a.bytes)
 }
 
-func (conn *Conn) allowance() *allowance {
-	if conn.identity.Priority {
+func (c *Core) allowanceOf(id *Identity) *allowance {
+	if id.Priority {
 		return &priorityAllowance
 	}
-	return &lightAllowance
+	return &c.light
 }
 
 // A flow is one credential's commands on their way to the log.
@@ -54,7 +51,7 @@ type flow struct {
 // laneFor returns the lane of a credential's next command.
 func (f *flow) laneFor(now time.Duration, a *allowance, size int) uplink.Lane {
 	lane := a.lane
-	if max(f.spent, now)+a.cost(size) > now+a.cost(a.burst) {
+	if max(f.spent, now)+a.cost(size) > now+time.Second {
 		lane = uplink.BulkLane
 	}
 	if f.unanswered > 0 {
@@ -82,7 +79,7 @@ type backlog struct {
 // together, and put small newcomers behind the rest of that herd.
 const ageing = 8
 
-func (cmd *command) service() service { return service(cmd.size / cmd.conn.allowance().weight) }
+func (cmd *command) service() service { return service(cmd.size / cmd.conn.allowance.weight) }
 
 // forward sends a command on to the log, by the lane that its credential has earned.
 func (cs *commands) forward(now time.Duration, cmd *command) {
@@ -91,10 +88,10 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 		cs.send(uplink.ControlLane, cmd)
 		return
 	}
-	cred, a, b := cmd.conn.credential, cmd.conn.allowance(), &cs.backlog
+	cred, a, b := cmd.conn.credential, cmd.conn.allowance, &cs.backlog
 	f := &cred.flow
 	f.lane = f.laneFor(now, a, cmd.size)
-	f.spent = min(max(f.spent, now)+a.cost(cmd.size), now+a.cost(a.burst)+maxOverdraft)
+	f.spent = min(max(f.spent, now)+a.cost(cmd.size), now+time.Second+maxOverdraft)
 	f.unanswered++
 	if cmd.flowing = true; f.lane != uplink.BulkLane || b.bytes == 0 && cs.uplink.HasBulkRoom() {
 		cs.send(f.lane, cmd)

@@ -23,6 +23,7 @@ type Conn struct {
 	terms       *Terms
 	closer      Closer // nil for a visit
 	credential  *credential
+	allowance   *allowance
 	id          uint64
 	opened      time.Duration
 	heard       time.Duration
@@ -85,6 +86,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 	}
 	c.lastConn++
 	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, opened: now, heard: now}
+	conn.allowance = c.allowanceOf(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	c.limitConns(now, conn)

@@ -43,6 +43,10 @@ type Config struct {
 	MaxWaitingBytes int
 	// MaxBatchBytes is the size at which a batch is full.
 	MaxBatchBytes int
+	// LightBytes is what a gateway may send in a second without having a backlog.
+	LightBytes int
+	// BulkBytes, if set, fixes the window for backlogs, which otherwise follows the primary's pace.
+	BulkBytes int
 }
 
 // The default limits.
@@ -50,6 +54,7 @@ const (
 	DefaultMaxPendingBytes = 64 << 20
 	DefaultMaxWaitingBytes = 32 << 20
 	DefaultMaxBatchBytes   = 256 << 10
+	DefaultLightBytes      = 2 << 10
 )
 
 // A Core is one edge.
@@ -58,6 +63,7 @@ type Core struct {
 	Uplink *uplink.Uplink
 
 	config Config
+	light  allowance
 	jitter jitter
 	stats  Stats
 
@@ -78,13 +84,14 @@ func New(config Config) *Core {
 	random := rand.New(rand.NewPCG(config.Seed, 0)) //nolint:gosec // Jitter, which a seed must reproduce.
 	c := &Core{
 		config: config, jitter: jitter{random},
+		light:       allowance{lane: uplink.LightLane, bytes: cmp.Or(config.LightBytes, DefaultLightBytes), weight: 1},
 		credentials: make(map[wire.Key]*credential),
 		timers:      credentialHeap{which: timerHeap},
 		revoked:     make(map[wire.Key]uint64),
 	}
 	c.Uplink = uplink.New(uplink.Config{
 		Replicas: config.Replicas, FirstID: random.Uint64() >> 1,
-		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes),
+		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes), BulkBytes: config.BulkBytes,
 	}, downlink{c})
 	c.commands = commands{
 		uplink:          c.Uplink,

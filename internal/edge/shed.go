@@ -42,7 +42,7 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 	}
 	lane := uplink.ControlLane
 	if r.kind == wire.KindSubmit {
-		lane = f.laneFor(now, conn.allowance(), size)
+		lane = f.laneFor(now, conn.allowance, size)
 	}
 	if cs.hasRoom(conn, lane, size) {
 		if r.writes > 0 {

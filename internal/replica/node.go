@@ -61,6 +61,9 @@ type Config struct {
 	// EdgeQueueBytes from one edge, and four times as much from all, may wait
 	// for the log. Further batches are answered without it. 16 MiB.
 	EdgeQueueBytes int
+	// IntakeBytes, if set, fixes the window of the primary's pipeline, which
+	// otherwise follows its pace.
+	IntakeBytes int
 
 	// Witness, if set, is shown each applied entry and the state's digest after it.
 	Witness func(e vsr.Entry, digest uint64)

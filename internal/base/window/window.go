@@ -45,6 +45,14 @@ type Window struct {
 	limited  bool
 }
 
+// FixedAt returns a window that always has the given size, or w if that is 0.
+func (w Window) FixedAt(size int) Window {
+	if size > 0 {
+		w.Floor, w.Ceiling = size, size
+	}
+	return w
+}
+
 // Size returns the bytes that may be in flight.
 func (w *Window) Size() int {
 	if w.dipping() {
@@ -69,9 +77,6 @@ func (w *Window) Admits(inFlight int) bool {
 func (w *Window) Duration(bytes int) time.Duration {
 	return time.Duration(float64(max(w.trip, w.empty+w.Slack)) * float64(bytes) / float64(w.Size()))
 }
-
-// Restart forgets the delays, for another pipeline.
-func (w *Window) Restart() { w.empty, w.quickest = 0, 0 }
 
 // Overtook takes the length of a trip that did not count against the window, and
 // may have passed some of its queue. Windows that share a pipeline need these:

@@ -35,6 +35,8 @@ type Config struct {
 	FirstID uint64
 	// MaxBatchBytes is the size at which a batch is full.
 	MaxBatchBytes int
+	// BulkBytes, if set, fixes the size of BulkLane's window.
+	BulkBytes int
 }
 
 // An Uplink is one edge's way to the replicas.
@@ -50,7 +52,7 @@ type Uplink struct {
 // New returns an uplink that has not heard from any replica.
 func New(config Config, clients Clients) *Uplink {
 	return &Uplink{
-		clients: clients, bulk: bulkWindow,
+		clients: clients, bulk: bulkWindow.FixedAt(config.BulkBytes),
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
 	}

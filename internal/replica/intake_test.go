@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// register sends a registration, whose session number will tell its place in the log.
+func (l *link) register(batch wire.Batch, name string) uint64 {
+	return l.send(batch, wire.KindSubmit, name, (&wire.Submit{Nonce: wire.KeyOf(name), Since: 1, Window: 1}).Append(nil))
+}
+
+func (l *link) logOrder(names map[uint64]string) string {
+	type place struct {
+		name    string
+		session uint64
+	}
+	var places []place
+	for id, name := range names {
+		var a wire.Answer
+		if l.outcome(id) != wire.Registered || a.Decode(l.answers[id].Body()) != nil {
+			l.t.Fatalf("%s got %v", name, l.outcome(id))
+		}
+		places = append(places, place{name, a.Session})
+	}
+	slices.SortFunc(places, func(a, b place) int { return cmp.Compare(a.session, b.session) })
+	var order []string
+	for _, p := range places {
+		order = append(order, p.name)
+	}
+	return strings.Join(order, " ")
+}
+
+func TestAFullPipelineTakesPriorityThenLightThenBulk(t *testing.T) {
+	c := newCluster(t, func(config *Config) { config.IntakeBytes = 1 })
+	l := c.connect(c.primary())
+	names := make(map[uint64]string)
+	for _, name := range strings.Fields("bulk1 bulk2 light1 bulk3 light2 priority") {
+		names[l.register(wire.Batch{Bulk: name[0] == 'b', Priority: name[0] == 'p'}, name)] = name
+	}
+	c.drain()
+	// Bulk has been idle for over bulkTurn, so one batch that came before the light ones passes them.
+	expect(t, "the order in the log", l.logOrder(names), "bulk1 priority bulk2 light1 light2 bulk3")
+	expect(t, "queued bytes", c.primary().Status().QueuedBytes, 0)
+}
+
+func TestBulkDoesNotUseUpTheRoomOfOthers(t *testing.T) {
+	c := newCluster(t, func(config *Config) { config.IntakeBytes, config.EdgeQueueBytes = 1, 1000 })
+	l := c.connect(c.primary())
+	l.register(wire.Batch{Bulk: true}, "first")
+	l.register(wire.Batch{Bulk: true}, "second")
+	for edge := range 10 {
+		other := c.connect(c.primary())
+		for i := range 10 {
+			other.register(wire.Batch{Bulk: true}, fmt.Sprint("g", edge, i))
+		}
+	}
+	bulk, light := l.register(wire.Batch{Bulk: true}, "bulk"), l.register(wire.Batch{}, "light")
+	c.drain()
+	expect(t, "the bulk batch", l.outcome(bulk), wire.RetryLater)
+	expect(t, "the light batch", l.outcome(light), wire.Registered)
+}
