@@ -57,35 +57,44 @@ type PacketConn interface {
 // readPause follows a read that fails although the socket is open.
 const readPause = 10 * time.Millisecond
 
-// OpenDatagrams implements [DatagramTransport]. The socket has one goroutine.
+// OpenDatagrams implements [DatagramTransport].
 func (t *UDPTransport) OpenDatagrams(addr string, receive func(datagram []byte)) (DatagramConn, error) {
-	var socket PacketConn
-	var err error
-	if t.Listen != nil {
-		socket, err = t.Listen(addr)
-	} else {
-		socket, err = net.ListenUDP("udp", nil)
+	if t.Listen == nil {
+		socket, err := openSocket(receive)
+		if err != nil {
+			return nil, err
+		}
+		return udpConn{socket}, nil
 	}
+	socket, err := t.Listen(addr)
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		// A reply proves itself, so it does not matter where it came from.
-		for buf := make([]byte, seal.MaxDatagram); ; {
-			switch n, err := socket.Read(buf); {
-			case err == nil:
-				receive(buf[:n])
-			case errors.Is(err, net.ErrClosed):
-				return
-			default:
-				time.Sleep(readPause)
-			}
-		}
-	}()
+	go readDatagrams(socket, receive)
 	return udpConn{socket}, nil
 }
 
-type udpConn struct{ PacketConn }
+// A datagramSocket is the sending half of a [PacketConn].
+type datagramSocket interface {
+	WriteToUDPAddrPort(b []byte, addr netip.AddrPort) (int, error)
+	Close() error
+}
+
+func readDatagrams(socket PacketConn, receive func(datagram []byte)) {
+	// A reply proves itself, so it does not matter where it came from.
+	for buf := make([]byte, seal.MaxDatagram); ; {
+		switch n, err := socket.Read(buf); {
+		case err == nil:
+			receive(buf[:n])
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			time.Sleep(readPause)
+		}
+	}
+}
+
+type udpConn struct{ datagramSocket }
 
 func (c udpConn) SendTo(addr string, datagram []byte) error {
 	if to, known := udpAddresses.known(addr); known {

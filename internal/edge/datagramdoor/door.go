@@ -22,8 +22,6 @@ const (
 	batchSize = 64
 	// inlineReplies is how many are not worth a goroutine.
 	inlineReplies = 4
-	// readBackoff is the pause after a read itself fails.
-	readBackoff = 20 * time.Millisecond
 )
 
 // A Door is an edge's UDP port.
@@ -67,8 +65,8 @@ func (d *Door) Status() Status { return Status{len(d.sockets) > 0, d.ring.Load()
 // Run serves until ctx ends, and closes the sockets.
 func (d *Door) Run(ctx context.Context) {
 	var readers sync.WaitGroup
-	for _, s := range d.sockets {
-		readers.Go(func() { d.read(s) })
+	if len(d.sockets) > 0 {
+		readers.Go(func() { d.read(ctx) })
 	}
 	ticks, erasures := time.NewTicker(edge.TickInterval), time.NewTicker(time.Minute)
 	defer ticks.Stop()
@@ -83,36 +81,10 @@ func (d *Door) Run(ctx context.Context) {
 			d.merge(new(seal.Ring))
 			d.hub.Unlock()
 		case <-ctx.Done():
-			d.Close()
 			readers.Wait()
+			d.Close()
 			return
 		}
-	}
-}
-
-func (d *Door) read(s *socket) {
-	in, arrivals := newBatch(), make([]datagrams.Arrival, batchSize)
-	for {
-		count, err := s.receive(in)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			d.hub.Sparse.Warn("cannot read a datagram", "error", err)
-			time.Sleep(readBackoff)
-			continue
-		}
-		ring, unix := d.ring.Load(), d.unix()
-		for i := range count {
-			datagram, route := s.arrival(in, i)
-			arrivals[i].Open(ring, unix, route, datagram)
-		}
-		now := d.hub.Lock()
-		unix = d.unix() // read under the lock, it never seems to have been set back
-		for i := range count {
-			d.desk.Receive(now, unix, &arrivals[i])
-		}
-		d.hub.Unlock()
 	}
 }
 
@@ -148,7 +120,7 @@ func (d *Door) send(p *datagrams.Parcel, from, to int) {
 		datagram, route := p.Append(out.buffer(i)[:0], from+i, unix, random)
 		out.address(i, datagram, route)
 	}
-	// All the sockets have the same port, and each takes one sender at a time.
+	// All the sockets have the same port, and senders that share one contend in the kernel.
 	s := d.sockets[int(d.turn.Add(1)%uint32(len(d.sockets)))]
 	if err := s.transmit(out, to-from); err != nil && !errors.Is(err, net.ErrClosed) {
 		d.hub.Sparse.Warn("cannot send a datagram", "error", err)

@@ -8,29 +8,33 @@ import (
 	"net/netip"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
 
+	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 const (
-	// The kernel shares the gateways among up to maxSockets sockets, each with a
-	// reader: one for every processorsPerSocket processors.
+	// The kernel shares the gateways among up to maxSockets sockets, each with its own
+	// buffer: one for every processorsPerSocket processors.
 	maxSockets          = 8
 	processorsPerSocket = 2
 	// socketBuffer holds a burst of some thousands of datagrams. Linux grants no
 	// more than net.core.rmem_max and wmem_max.
 	socketBuffer = 4 << 20
+	roomWait     = 20 * time.Millisecond
 	// controlSize is room for the address that a datagram was sent to.
 	controlSize = 64
 )
 
 // A socket is one of those that share the door's port.
 type socket struct {
+	*descriptor.Socket
 	batches *ipv4.PacketConn // its batches serve IPv6 too
 	// dialled reads from a datagram's control message the address that it was sent
 	// to. It is nil unless the socket listens on all addresses.
@@ -58,9 +62,16 @@ func (d *Door) Listen(ctx context.Context, address string) error {
 }
 
 func (d *Door) adopt(conn *net.UDPConn) error {
-	s := &socket{batches: ipv4.NewPacketConn(conn)}
-	d.sockets = append(d.sockets, s)
-	var err error
+	err := errors.Join(conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer))
+	raw, takeErr := descriptor.Take(conn)
+	if takeErr != nil {
+		return takeErr
+	}
+	taken := takenConn{conn, raw}
+	s := &socket{Socket: raw, batches: ipv4.NewPacketConn(taken)}
+	if d.sockets = append(d.sockets, s); err != nil {
+		return err
+	}
 	switch own := conn.LocalAddr().(*net.UDPAddr).IP; {
 	case !own.IsUnspecified():
 	case own.To4() != nil:
@@ -70,19 +81,27 @@ func (d *Door) adopt(conn *net.UDPConn) error {
 			return m.Dst
 		}
 	default:
-		err, s.dialled = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true), func(control []byte) net.IP {
+		err, s.dialled = ipv6.NewPacketConn(taken).SetControlMessage(ipv6.FlagDst, true), func(control []byte) net.IP {
 			var m ipv6.ControlMessage
 			_ = m.Parse(control) // likewise
 			return m.Dst
 		}
 	}
-	return errors.Join(err, conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer))
+	return err
 }
+
+// A takenConn has package ipv4 make its system calls on a socket that Go's poller does not watch.
+type takenConn struct {
+	*net.UDPConn // closed; it gives the address
+	raw          *descriptor.Socket
+}
+
+func (c takenConn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
 
 // Close closes the sockets.
 func (d *Door) Close() {
 	for _, s := range d.sockets {
-		_ = s.batches.Close() // a datagram socket has nothing to flush
+		_ = s.Close() // a datagram socket has nothing to flush
 	}
 }
 
@@ -125,9 +144,9 @@ func (b *batch) address(i int, datagram []byte, route datagrams.Route) {
 	}
 }
 
-// receive waits for at least one datagram.
-func (s *socket) receive(b *batch) (count int, err error) {
-	return s.batches.ReadBatch(b.messages[:], 0)
+// receive reads the datagrams that have arrived into b, from message first on. With none it returns unix.EAGAIN.
+func (s *socket) receive(b *batch, first int) (count int, err error) {
+	return s.batches.ReadBatch(b.messages[first:], 0)
 }
 
 func (s *socket) arrival(b *batch, i int) (datagram []byte, route datagrams.Route) {
@@ -145,10 +164,22 @@ func (s *socket) arrival(b *batch, i int) (datagram []byte, route datagrams.Rout
 func (s *socket) transmit(b *batch, count int) (lastErr error) {
 	for left := b.messages[:count]; len(left) > 0; {
 		sent, err := s.batches.WriteBatch(left, 0)
-		if err != nil {
+		switch {
+		case errors.Is(err, unix.EAGAIN) && s.awaitRoom():
+			sent = 0
+		case err != nil:
 			sent, lastErr = 1, err
 		}
 		left = left[sent:]
 	}
 	return lastErr
+}
+
+// awaitRoom reports whether a full buffer has drained in time for a reply to be of use.
+func (s *socket) awaitRoom() (room bool) {
+	_ = s.Control(func(fd uintptr) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(roomWait/time.Millisecond))
+		room = ready > 0
+	})
+	return room
 }

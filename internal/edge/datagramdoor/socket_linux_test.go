@@ -30,7 +30,7 @@ func TestReplyLeavesFromTheAddressThatWasDialled(t *testing.T) {
 	must(err)
 
 	s, in, out := d.sockets[0], newBatch(), newBatch()
-	_, err = s.receive(in)
+	_, err = s.receive(in, 0)
 	must(err)
 	request, route := s.arrival(in, 0)
 	nowhere := route

@@ -121,7 +121,9 @@ func (r *Router) Sent(now time.Duration, size, writes, inFlight int) {
 		stall := doubled(leastStall, r.stalls)
 		r.stallAt = now + stall + r.jitter(stall)
 	}
-	r.datagrams.count(now, writes)
+	if inFlight > r.datagrams.ticket.MaxFrame { // one datagram a round trip is cheaper than a stream at any rate
+		r.datagrams.count(now, writes)
+	}
 	if r.path.Datagram {
 		r.datagrams.sent(now, size)
 	} else {

@@ -1,0 +1,140 @@
+package datagramdoor
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/edge/datagrams"
+)
+
+const (
+	// A busy reader rests until about gatherCount datagrams should have come, since
+	// waking it costs more than several of them do. It does so only if at least a
+	// quarter as many come within maxGather, so a few gateways never wait for it.
+	gatherCount = 32
+	maxGather   = 400 * time.Microsecond
+	// shareCount is how many datagrams are worth another goroutine.
+	shareCount = 24
+	minRest    = 30 * time.Microsecond
+	// stopCheck is how often an idle reader looks whether the edge is stopping.
+	stopCheck = 100 * time.Millisecond
+	// readBackoff is the pause after a read itself fails.
+	readBackoff = 20 * time.Millisecond
+)
+
+// An intake is the datagrams of one turn at the core.
+type intake struct {
+	*batch
+	count    int
+	sockets  [batchSize]*socket // that each came from
+	arrivals [batchSize]datagrams.Arrival
+}
+
+// read takes the datagrams of all sockets until ctx ends. Under light load it
+// serves them too, and otherwise it shares them with goroutines that last one turn.
+func (d *Door) read(ctx context.Context) {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	spare := make(chan *intake, runtime.GOMAXPROCS(0))
+	for range cap(spare) {
+		spare <- nil // made when first needed
+	}
+	polled := make([]unix.PollFd, len(d.sockets))
+	for i, s := range d.sockets {
+		polled[i] = unix.PollFd{Fd: int32(s.FD()), Events: unix.POLLIN}
+	}
+	in := &intake{batch: newBatch()}
+	share := func() {
+		select {
+		case next := <-spare:
+			full := in
+			helpers.Go(func() { d.serve(full); spare <- full })
+			if in = next; in == nil {
+				in = &intake{batch: newBatch()}
+			}
+		default:
+			d.serve(in)
+		}
+	}
+	for pace := (pace{began: time.Now()}); ctx.Err() == nil; {
+		if ready, _ := unix.Poll(polled, int(stopCheck/time.Millisecond)); ready <= 0 {
+			continue
+		}
+		began, total, drained := time.Now(), 0, true
+		for i, s := range d.sockets {
+			if polled[i].Revents == 0 {
+				continue
+			}
+			if in.count >= shareCount {
+				share()
+			}
+			total += d.fill(in, s)
+			drained = drained && in.count < batchSize
+		}
+		if in.count >= shareCount {
+			share()
+		}
+		d.serve(in)
+		if rest := pace.turn(began, total) - time.Since(began); drained && rest >= minRest {
+			nap := unix.NsecToTimeval(rest.Nanoseconds()) // time.Sleep would round up to a millisecond
+			_, _ = unix.Select(0, nil, nil, nil, &nap)
+		}
+	}
+}
+
+// A pace is the recent rate of arrivals.
+type pace struct {
+	began        time.Time // the latest turn
+	time, number float64   // sums that fade
+}
+
+// turn takes a turn's count, and returns how long after its start the next should begin.
+func (p *pace) turn(began time.Time, count int) time.Duration {
+	const fading = 7.0 / 8
+	p.time, p.number, p.began = p.time*fading+float64(began.Sub(p.began)), p.number*fading+float64(count), began
+	if gather := p.time / p.number * float64(gatherCount); gather < 4*float64(maxGather) {
+		return min(time.Duration(gather), maxGather)
+	}
+	return 0
+}
+
+// fill adds what waits at a socket, as far as there is room, and returns how many that was.
+func (d *Door) fill(in *intake, s *socket) int {
+	count, err := s.receive(in.batch, in.count)
+	if err != nil {
+		if !errors.Is(err, unix.EAGAIN) {
+			d.hub.Sparse.Warn("cannot read a datagram", "error", err)
+			time.Sleep(readBackoff)
+		}
+		return 0
+	}
+	for range count {
+		in.sockets[in.count] = s
+		in.count++
+	}
+	return count
+}
+
+// serve hands an intake to the core, and empties it.
+func (d *Door) serve(in *intake) {
+	if in.count == 0 {
+		return
+	}
+	ring, unix := d.ring.Load(), d.unix()
+	for i := range in.count {
+		datagram, route := in.sockets[i].arrival(in.batch, i)
+		in.arrivals[i].Open(ring, unix, route, datagram)
+	}
+	now := d.hub.Lock()
+	unix = d.unix() // read under the lock, it never seems to have been set back
+	for i := range in.count {
+		d.desk.Receive(now, unix, &in.arrivals[i])
+	}
+	d.hub.Unlock()
+	in.count = 0
+}
