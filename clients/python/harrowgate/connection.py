@@ -34,6 +34,7 @@ def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
         raise ValueError(f"{path} is not a credential: it must hold a certificate, a key and an authority")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_alpn_protocols([wire.PROTOCOL])
     try:
         context.load_cert_chain(path)
         context.load_verify_locations(cadata=certificates[1].decode("ascii"))

@@ -9,14 +9,15 @@ from dataclasses import dataclass, field
 from . import receipts, wire
 from .outcomes import Ack, DidNotRunError, MayHaveRunError, Outcome, RefusedError, WriteError
 from .timers import Backoff, RoundTrip
-from .wire import Result
+from .wire import Result, Tenure
 
 TURN_WRITES = 64
 TURN_SECONDS = 0.25
 FRESH_SECONDS = 60.0
+SLOW_TRIP_SECONDS = 1.0
 
 _RELEASED = wire.Write(0, b"")
-_RAN = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED)
+_FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSED)
 _REFUSALS = {1: "the credential has no right to the topic", 2: "the cluster has too many topics"}
 
 
@@ -41,6 +42,8 @@ class _Session:
     digest: int = 0
     in_flight: deque[Entry] = field(default_factory=deque)
     sent: int = 0  # How many of in_flight have gone out since the last repeat.
+    yielded: bool = False  # It has no lease, and needs no close.
+    used_at: float | None = None  # When its last submit was sent.
     pressure: bool = False
     turn_ends_at: float = math.inf
     last_request: float = math.inf
@@ -63,6 +66,9 @@ class Publisher:
         self._seen_at = -math.inf
         self._unknown_at = -math.inf
         self._first = True  # No registration has been made with this cluster, and a greeting may lag.
+        self._vouched = False  # The last session was granted, and yielded before it could write.
+        self._may_yield = False  # The edge knows of tenures.
+        self._stay = math.inf  # How long an idle session that has yielded will last.
         self._finished = wire.NO_NONCE
         self._unconfirmed_close = 0
         self._session: _Session | None = None
@@ -77,14 +83,16 @@ class Publisher:
 
     def has_work(self) -> bool:
         """Tell whether there is anything to say to an edge."""
-        return bool(self.waiting or self._session or (self.leaving and self._unconfirmed_close))
+        if self._session and (self.leaving or self._session.in_flight or not self._session.yielded):
+            return True
+        return bool(self.waiting or (self.leaving and self._unconfirmed_close))
 
     def awaits_answer(self) -> bool:
         return self._repeat_at < math.inf
 
     def deadline(self) -> float:
         """Say when poll is next due, if nothing arrives first."""
-        if self._session and not self.awaits_answer():
+        if self._session and not self._session.yielded and not self.awaits_answer():
             return self._session.answered_at + self._lease / 3
         return self._repeat_at
 
@@ -92,8 +100,8 @@ class Publisher:
         if greeting.cluster != self._cluster:
             self._abandon("the edge now serves another cluster")
             self._cluster, self._seen, self._first = greeting.cluster, 0, True
-            self._finished, self._unconfirmed_close = wire.NO_NONCE, 0
-        self._lease = greeting.lease / 1000
+            self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
+        self._lease, self._may_yield = greeting.lease / 1000, greeting.format > 0
         self.round_trip = RoundTrip(round_trip)
         self.saw(greeting.commit, now)
         if not self._holding:
@@ -133,32 +141,47 @@ class Publisher:
             return []
         frames = []
         if (session := self._session) and self._should_close(session, now):
-            self._finished, self._unconfirmed_close = session.registration.nonce, session.number
+            self._unconfirmed_close = session.number
             self._forget()
-            frames.append(wire.close(session.number, quiet=True))
+            if not session.yielded:
+                frames.append(wire.close(session.number, quiet=True))
         if self.waiting and not self._session:
             registration = wire.Registration(
-                secrets.token_bytes(16), self._seen, self._window, self._finished
+                secrets.token_bytes(16), self._seen, self._window, self._finished, self._tenure()
             )
             fresh = now - self._seen_at < FRESH_SECONDS < now - self._unknown_at
-            self._session = _Session(registration, writes_may_ride=fresh and not self._first, answered_at=now)
-            self._first = False
+            ride = self._vouched or (fresh and not self._first)
+            self._session = _Session(registration, writes_may_ride=ride, answered_at=now)
+            self._first = self._vouched = False
         request = self._submit(self._session, now) if self._session else self._goodbye()
         if request and not self.awaits_answer():
             self._repeat_at = now + self.round_trip.timeout()
         return frames + request
+
+    def _tenure(self) -> Tenure:
+        slow = self.round_trip.mean > max(SLOW_TRIP_SECONDS, self._stay)
+        return Tenure.LEASE_OR_YIELD if slow or len(self.waiting) > self._window else Tenure.YIELD
+
+    def _may_have_yielded(self, session: _Session, now: float) -> bool:
+        """Tell whether another write might find the slot gone, and so need a second round trip."""
+        if session.used_at is None or not (session.yielded or (self._may_yield and not session.number)):
+            return False
+        return now - session.used_at >= self._stay * (0.9 if session.in_flight else 0.5)
 
     def _should_close(self, session: _Session, now: float) -> bool:
         if session.in_flight or not session.number:
             return False
         if self.waiting:
             return not self._may_number(session, now)
+        if session.yielded:
+            return self.leaving
         return session.pressure or self.leaving or now >= session.answered_at + self._lease / 3
 
     def _may_number(self, session: _Session, now: float) -> bool:
         return (
             (session.number != 0 or session.writes_may_ride)
             and len(session.in_flight) < self._window
+            and not self._may_have_yielded(session, now)
             and now < min(session.answered_at + self._lease, session.turn_ends_at)
             and session.done + len(session.in_flight) < session.last_request
         )
@@ -172,8 +195,11 @@ class Publisher:
         if not unsent and (session.number or self.awaits_answer()):
             return []
         first = session.done + session.sent + 1
-        session.sent = len(session.in_flight)
-        return list(wire.submit(session.number or session.registration, first, unsent))
+        session.sent, session.used_at = len(session.in_flight), now
+        asked = session.registration
+        if not self._may_yield:
+            asked = asked._replace(tenure=Tenure.LEASE)
+        return list(wire.submit(session.number or asked, first, unsent))
 
     def _goodbye(self) -> list[bytes]:
         if self.leaving and self._unconfirmed_close and not self.awaits_answer():
@@ -208,14 +234,22 @@ class Publisher:
         elif _concerns(answer, session):
             if answer.result in (Result.REGISTERED, Result.OK):
                 self._take_replies(session, answer, now)
+                if answer.ended and self._session:
+                    self._end(session, answer.receipt, {}, now)
             elif answer.result in (Result.STALE, Result.SESSION_ENDED):
-                self._end(session, answer.receipt, now)
+                kept = {n: _outcome(reply) for n, reply in enumerate(answer.replies, answer.first)}
+                self._end(session, answer.receipt, kept, now)
+            elif answer.result is Result.GAP:
+                self._fill_gap()
             elif answer.result in (Result.RETRY_LATER, Result.INVALID):
                 self._wait(answer, now)
 
     def _take_replies(self, session: _Session, answer: wire.Answer, now: float) -> None:
         granted = not session.number
         session.number, session.answered_at, session.pressure = answer.session, now, answer.pressure
+        session.yielded = answer.yielded or answer.ended
+        if session.yielded:
+            self._stay = answer.stay / 1000
         self._unconfirmed_close = 0  # A credential has one session, so the last one is over.
         if not answer.pressure:
             session.turn_ends_at = session.last_request = math.inf
@@ -239,7 +273,11 @@ class Publisher:
                 self._repeat_at = now + self.round_trip.timeout()
         if Result.RETRY_LATER in setbacks:
             self._wait(answer, now)
-        elif Result.GAP in setbacks and not self._holding:
+        elif Result.GAP in setbacks:
+            self._fill_gap()
+
+    def _fill_gap(self) -> None:
+        if not self._holding:
             self._hold(self._repeated_at + self.round_trip.mean)
 
     def _record(self, session: _Session, answer: wire.Answer, now: float) -> set[Result]:
@@ -249,10 +287,8 @@ class Publisher:
         for index, reply in enumerate(answer.replies, answer.first - session.done - 1):
             if not 0 <= index < len(session.in_flight) or (entry := session.in_flight[index]).reply:
                 continue
-            if reply.result in _RAN:
-                entry.reply, sent_at = Ack(reply.commit, reply.offset), entry.sent_once_at
-            elif reply.result is Result.REFUSED:
-                entry.reply = RefusedError(_REFUSALS.get(reply.offset, f"cause {reply.offset}"))
+            if reply.result in _FINAL:
+                entry.reply, sent_at = _outcome(reply), entry.sent_once_at
             else:
                 setbacks.add(reply.result)
         if sent_at is not None:
@@ -276,11 +312,17 @@ class Publisher:
             self.unreported += 1
             self.last_error = outcome
 
-    def _end(self, session: _Session, receipt: wire.Receipt | None, now: float) -> None:
+    def _end(
+        self, session: _Session, receipt: wire.Receipt | None, kept: dict[int, Outcome], now: float
+    ) -> None:
         if receipt is None:
             self._unknown_at = now
+        elif receipt.through and self._may_yield:
+            session.number = self._unconfirmed_close = (
+                receipt.session
+            )  # Its receipt holds off the next client.
         in_flight = [(entry.write.checksum, entry.reply) for entry in session.in_flight]
-        outcomes = receipts.settle(receipt, session.done, session.digest, in_flight)
+        outcomes = receipts.settle(receipt, session.done, session.digest, in_flight, kept)
         for entry, outcome in zip(session.in_flight, outcomes, strict=True):
             if outcome:
                 self._finish(entry, outcome)
@@ -289,17 +331,27 @@ class Publisher:
 
     def _abandon(self, cause: str) -> None:
         if self._session:
+            self._session.number = 0  # Whoever else has used it may want its replies: it is not finished.
             for entry in self._session.in_flight:
                 self._finish(entry, entry.reply or MayHaveRunError(cause))
         self._forget()
 
     def _forget(self) -> None:
+        if (session := self._session) and session.number:
+            self._finished = session.registration.nonce
+            self._vouched = session.yielded and not session.done
         self._session, self._holding, self._repeat_at = None, False, math.inf
+
+
+def _outcome(final: wire.Reply) -> Outcome:
+    if final.result is Result.REFUSED:
+        return RefusedError(_REFUSALS.get(final.offset, f"cause {final.offset}"))
+    return Ack(final.commit, final.offset)
 
 
 def _concerns(answer: wire.Answer, session: _Session) -> bool:
     if answer.nonce is None:
         return session.number != 0 and answer.session == session.number
     return answer.nonce == session.registration.nonce and (
-        session.number == 0 or answer.result is Result.REGISTERED
+        session.number == 0 or answer.result is Result.REGISTERED or answer.receipt is not None
     )

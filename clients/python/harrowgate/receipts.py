@@ -1,6 +1,6 @@
 """Decide, from an ended session's receipt, what became of the writes in flight."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import reduce
 
 from .outcomes import Ack, MayHaveRunError, Outcome, RefusedError
@@ -18,16 +18,22 @@ def extend(digest: int, checksum: int) -> int:
 
 
 def settle(
-    receipt: Receipt | None, done: int, digest: int, in_flight: Sequence[tuple[int, Outcome | None]]
+    receipt: Receipt | None,
+    done: int,
+    digest: int,
+    in_flight: Sequence[tuple[int, Outcome | None]],
+    kept: Mapping[int, Outcome] | None = None,
 ) -> list[Outcome | None]:
     """Give the outcome of each (checksum, final reply) numbered from done + 1.
 
+    kept has the replies that came with the receipt, by request number.
     None means that the write is proved not to have run, and belongs in the next session.
     """
     if receipt is None or not _trusted(receipt, done, digest, in_flight):
         cause = "the session ended, and the cluster has no receipt that accounts for this write"
         return [reply or MayHaveRunError(cause) for _, reply in in_flight]
-    return [reply or _outcome(receipt, n) for n, (_, reply) in enumerate(in_flight, done + 1)]
+    kept = kept or {}
+    return [reply or kept.get(n) or _outcome(receipt, n) for n, (_, reply) in enumerate(in_flight, done + 1)]
 
 
 def _trusted(

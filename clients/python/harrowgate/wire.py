@@ -8,6 +8,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 VERSION = 1
+PROTOCOL = "harrowgate/2"
 MAX_WINDOW = 16
 MAX_TOPIC = 255
 MAX_PAYLOAD = 262_144
@@ -16,7 +17,7 @@ MAX_FRAME_FROM_EDGE = 4_194_304
 NO_NONCE = bytes(16)
 
 _GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
-_PRESSURE, _NONCE, _KNOWN, _TAKEN = 1, 2, 4, 8
+_PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY = 1, 2, 4, 8, 16, 32, 64
 _HEADER = struct.Struct("<IBB")
 _CONTROL_BYTE = re.compile(rb"[\x00-\x1f\x7f]")
 
@@ -41,6 +42,12 @@ class Result(IntEnum):
     INVALID = 13
 
 
+class Tenure(IntEnum):
+    LEASE = 0
+    YIELD = 1
+    LEASE_OR_YIELD = 2
+
+
 class Write(NamedTuple):
     checksum: int
     encoded: bytes
@@ -51,12 +58,14 @@ class Registration(NamedTuple):
     since: int
     window: int
     finished: bytes
+    tenure: Tenure = Tenure.LEASE
 
 
 class Greeting(NamedTuple):
     cluster: bytes
     commit: int
     lease: int
+    format: int = 0  # 0 from an edge that did not choose PROTOCOL.
 
 
 class Receipt(NamedTuple):
@@ -84,6 +93,10 @@ class Answer(NamedTuple):
     receipt: Receipt | None
     first: int
     replies: list[Reply]
+    yielded: bool = False
+    ended: bool = False
+    stay: int = 0
+    roomy: bool = False
 
 
 class Pong(NamedTuple):
@@ -116,7 +129,10 @@ def write(topic: str, payload: bytes) -> Write:
 
 def submit(to: int | Registration, first: int, writes: Sequence[Write]) -> Iterator[bytes]:
     """Encode writes numbered from first, for a session or a registration, in as few frames as fit."""
-    head = struct.pack("<Q", to) if isinstance(to, int) else struct.pack("<Q16sQB16s", 0, *to)
+    if isinstance(to, int):
+        head = struct.pack("<Q", to)
+    else:
+        head = struct.pack("<Q16sQB16s", 0, to.nonce, to.since, to.window + 64 * to.tenure, to.finished)
     room = MAX_FRAME_TO_EDGE - _HEADER.size - len(head) - struct.calcsize("<QB")
 
     def frame(start: int, batch: list[bytes]) -> bytes:
@@ -169,7 +185,7 @@ def _decode(kind: int, body: bytes) -> Frame:
     if kind == _ANSWER:
         return _answer(body)
     if kind == _GREETING:
-        return Greeting(*struct.unpack("<16sQI", body))
+        return Greeting(*struct.unpack("<16sQI" if len(body) == 28 else "<16sQIB", body))
     if kind == _PONG:
         return Pong(*struct.unpack("<QQ", body))
     if kind == _ERROR:
@@ -179,11 +195,13 @@ def _decode(kind: int, body: bytes) -> Frame:
 
 def _answer(body: bytes) -> Answer:
     result, flags, session, commit, retry_after, expected = struct.unpack_from("<BBQQIQ", body)
-    at, nonce, receipt = 30, None, None
+    at, nonce, receipt, stay = 30, None, None, 0
     if flags & _NONCE:
         nonce, at = body[at : at + 16], at + 16
     if flags & _KNOWN:
         receipt, at = Receipt(*struct.unpack_from("<QQHQ", body, at)), at + 26
+    if flags & _YIELDED:
+        (stay,), at = struct.unpack_from("<I", body, at), at + 4
     first, count = struct.unpack_from("<QB", body, at)
     replies = [Reply(Result(r), c, o) for r, c, o in struct.iter_unpack("<BQQ", body[at + 9 :])]
     if len(replies) != count:
@@ -201,4 +219,8 @@ def _answer(body: bytes) -> Answer:
         receipt,
         first,
         replies,
+        bool(flags & _YIELDED),
+        bool(flags & _ENDED),
+        stay,
+        bool(flags & _ROOMY),
     )

@@ -120,12 +120,13 @@ class FaultTest(ClusterCase):
     def test_a_receipt_settles_an_ended_session(self) -> None:
         self.start()
         _, (ran, refused, ran_too, lost) = self.end_session_with_writes_in_flight()
-        self.assertEqual([ran.result(), ran_too.result()], [Ack(None, None)] * 2)
         self.assertRaises(RefusedError, refused.result)
         ack = lost.result()
         records = self.cluster.records("")
         self.assertEqual([r.payload for r in records], [b"answered", b"ran", b"ran too", b"lost"])
-        self.assertEqual(ack, Ack(records[3].commit, 3))
+        self.assertEqual(
+            [ran.result(), ran_too.result(), ack], [Ack(records[i].commit, i) for i in (1, 2, 3)]
+        )
         self.assertNotEqual(records[3].session, records[2].session)
 
     def test_without_a_receipt_nothing_is_sent_again(self) -> None:

@@ -29,14 +29,14 @@ def encode(kind: str, f: Any) -> bytes:
     if kind == "close":
         return wire.close(f["session"], quiet=f["quiet"])
     to = f["session"] or wire.Registration(
-        bytes.fromhex(f["nonce"]), f["since"], f["window"], bytes.fromhex(f["finished"])
+        bytes.fromhex(f["nonce"]), f["since"], f["window"], bytes.fromhex(f["finished"]), f.get("tenure", 0)
     )
     return b"".join(wire.submit(to, f["first"], [write(w) for w in f["writes"]]))
 
 
 def expected(kind: str, f: Any) -> wire.Frame:
     if kind == "greeting":
-        return wire.Greeting(bytes.fromhex(f["cluster"]), f["commit"], f["lease"])
+        return wire.Greeting(bytes.fromhex(f["cluster"]), f["commit"], f["lease"], f.get("format", 0))
     if kind == "pong":
         return wire.Pong(**f)
     if kind == "error":
