@@ -85,6 +85,7 @@ func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, err
 		return nil, err
 	}
 	c.queued, c.newest, c.stored = b.leftOver, uint64(b.leftOver), uint64(b.leftOver)
+	c.skews = skews{inherited: c.saved.skew, found: c.newest}
 	session, lost := &c.saved.session, 0
 	for i := range b.leftOver {
 		w, err := b.read(uint64(i + 1))
@@ -144,7 +145,7 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 	}
 	k.write, k.seq = w.onWire([]byte(w.Topic), w.Payload), b.next
 	b.next, b.held = b.next+1, b.held+k.size
-	return gateway.Write{Write: k.write, Ref: k}
+	return c.forCore(k, w.Deadline)
 }
 
 // feed moves writes on: from the file to the core, and from the new ones to the
@@ -214,11 +215,11 @@ func (c *Client) feedFresh() {
 		return
 	}
 	b.full, b.retryAt = b.file.explain("write", err), c.now()+fullDiskPause
-	for _, k := range b.fresh[:fit] {
+	for i, k := range b.fresh[:fit] {
 		b.newBytes -= k.size
 		switch {
 		case b.filed() == 0 && c.coreHasRoom():
-			c.core.Add(gateway.Write{Write: k.write, Ref: k})
+			c.core.Add(c.forCore(k, storedDeadline(content[i].Extra)))
 			b.next, b.held = b.next+1, b.held+k.size
 		case k.done == nil:
 			k.write = wire.Write{}

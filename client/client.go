@@ -55,6 +55,7 @@ type Client struct {
 	newest, reported    uint64 // sequence numbers: the last write queued, and the last reported
 	stored              uint64 // the last in the outbox
 	unsaved             []Write
+	skews               skews
 	lastTag             uint64
 	backlog             *backlog // only with a FileOutbox
 

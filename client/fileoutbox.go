@@ -75,7 +75,9 @@ func (o *FileOutbox) explain(verb string, err error) error {
 }
 
 func toStored(w Write) outbox.Write {
-	return outbox.Write{Tag: w.Tag, Topic: w.Topic, Payload: w.Payload}
+	return outbox.Write{Tag: w.Tag, Topic: w.Topic, Extra: appendDeadline(nil, w.Deadline), Payload: w.Payload}
 }
 
-func fromStored(w outbox.Write) Write { return Write{Tag: w.Tag, Topic: w.Topic, Payload: w.Payload} }
+func fromStored(w outbox.Write) Write {
+	return Write{Tag: w.Tag, Topic: w.Topic, Payload: w.Payload, Deadline: storedDeadline(w.Extra)}
+}

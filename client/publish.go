@@ -51,8 +51,8 @@ func newCall(w Write, done func(Result, error)) (*call, error) {
 }
 
 // onWire returns the write as it is sent, given lasting copies of its topic and payload.
-func (*Write) onWire(topic, payload []byte) wire.Write {
-	return wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}
+func (w *Write) onWire(topic, payload []byte) wire.Write {
+	return wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload, Tag: w.Tag}
 }
 
 func (k *call) release() {
@@ -67,7 +67,12 @@ func (k *call) release() {
 // outcome is DidNotRun. Otherwise it is MayHaveRun, and the client carries on
 // with the write, so do not publish it again.
 func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Result, error) {
-	k, err := c.enqueue(ctx, Write{Topic: topic, Payload: payload}, nil)
+	return c.PublishWrite(ctx, Write{Topic: topic, Payload: payload})
+}
+
+// PublishWrite is [Client.Publish] for a write with a tag or a deadline.
+func (c *Client) PublishWrite(ctx context.Context, w Write) (Result, error) {
+	k, err := c.enqueue(ctx, w, nil)
 	if err != nil {
 		return Result{}, err
 	}
@@ -150,6 +155,7 @@ func (c *Client) PublishAsync(ctx context.Context, w Write, done func(Result, er
 
 // enqueue hands a write to the core. Unless it fails, it returns with the lock.
 func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error)) (*call, error) {
+	w.Deadline = c.steady(w.Deadline)
 	k, err := newCall(w, done)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, &Error{Outcome: DidNotRun, Err: err}
@@ -162,15 +168,17 @@ func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error))
 		c.mu.Unlock()
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
+	if c.count(k); !w.Deadline.IsZero() {
+		c.skews.newest = k.seq
+	}
 	if c.backlog != nil {
-		c.count(k)
 		c.backlog.push(k, w)
 		return k, nil
 	}
-	c.core.Add(c.count(k))
+	c.core.Add(c.forCore(k, w.Deadline))
 	if c.outbox != nil {
 		k.buf = nil // the outbox may keep the payload
-		c.unsaved = append(c.unsaved, Write{Topic: w.Topic, Payload: k.write.Payload, Tag: w.Tag})
+		c.unsaved = append(c.unsaved, Write{Topic: w.Topic, Payload: k.write.Payload, Tag: w.Tag, Deadline: w.Deadline})
 	}
 	return k, nil
 }
@@ -180,13 +188,12 @@ func (c *Client) hasRoom() bool {
 		(c.backlog == nil || c.backlog.newBytes < maxNewBytes || c.reporting)
 }
 
-func (c *Client) count(k *call) gateway.Write {
+func (c *Client) count(k *call) {
 	c.newest++
 	k.seq = c.newest
 	c.queued++
 	k.size = k.write.Size()
 	c.queuedBytes += k.size
-	return gateway.Write{Write: k.write, Ref: k}
 }
 
 func (c *Client) uncount(k *call) {
@@ -248,7 +255,11 @@ func refusal(reason uint64) error {
 	case wire.RefusedForbidden:
 		return fmt.Errorf("%w: the credential has no right to the topic", ErrRefused)
 	case wire.RefusedTopicLimit:
-		return fmt.Errorf("%w: the topic is new, and the cluster has as many as it allows", ErrRefused)
+		return fmt.Errorf("%w: the topic is new, and the cluster or this credential has as many as it may", ErrRefused)
+	case wire.RefusedLate:
+		return ErrLate
+	case gateway.RefusedByFormat:
+		return fmt.Errorf("%w: %w", ErrRefused, ErrOldCluster)
 	}
 	return fmt.Errorf("%w by the broker, for a reason that is no longer held", ErrRefused)
 }

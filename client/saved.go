@@ -21,7 +21,8 @@ type saved struct {
 	session gateway.State
 	owner   string // the name of the credential that the session belongs to, if known
 	route   route.Memory
-	ticket  []byte // what datagrams need, if anything
+	skew    time.Duration // see deadline.go
+	ticket  []byte        // what datagrams need, if anything
 }
 
 const (
@@ -32,6 +33,7 @@ const (
 	ownerSection   = 2
 	ticketSection  = 3
 	routeSection   = 4 // | round trip in microseconds 4 | edge 2 | blocked 1 |
+	skewSection    = 5 // | nanoseconds 8 |; without it every deadline has passed
 	routeSize      = 7
 )
 
@@ -49,6 +51,9 @@ func (s *saved) encode() []byte {
 		m[6] = 1
 	}
 	section(routeSection, m[:])
+	if s.skew != noSkew {
+		section(skewSection, binary.LittleEndian.AppendUint64(nil, uint64(s.skew)))
+	}
 	return b
 }
 
@@ -82,7 +87,9 @@ func (s *saved) decode(b []byte) (err error) {
 		trip := time.Duration(binary.LittleEndian.Uint32(m)) * time.Microsecond
 		s.route = route.Memory{Trip: trip, Edge: int(binary.LittleEndian.Uint16(m[4:])), Blocked: m[6] != 0}
 	}
-	s.ticket = sections[ticketSection]
+	if s.ticket, s.skew = sections[ticketSection], noSkew; len(sections[skewSection]) == 8 {
+		s.skew = time.Duration(binary.LittleEndian.Uint64(sections[skewSection]))
+	}
 	return nil
 }
 
@@ -100,18 +107,20 @@ func (c *Client) load(recovered func(Write, Result, error)) ([]gateway.Write, er
 	if err != nil {
 		return nil, err
 	}
+	if err := c.saved.decode(content.State); err != nil {
+		return nil, fmt.Errorf("outbox: %w", err)
+	}
+	c.skews = skews{inherited: c.saved.skew, found: uint64(len(content.Writes))}
 	writes := make([]gateway.Write, len(content.Writes))
 	for i, w := range content.Writes {
 		k, err := newCall(w, recoveredCallback(recovered, w))
 		if err != nil {
 			return nil, fmt.Errorf("outbox: %w", err)
 		}
-		writes[i] = c.count(k)
+		c.count(k)
+		writes[i] = c.forCore(k, w.Deadline)
 	}
 	c.stored, c.lastTag = c.newest, content.LastTag
-	if err := c.saved.decode(content.State); err != nil {
-		return nil, fmt.Errorf("outbox: %w", err)
-	}
 	return writes, nil
 }
 
@@ -127,7 +136,7 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 // are queued during one sync share the next. The caller holds the lock.
 func (c *Client) save(remove int) {
 	before := c.saved.session
-	c.saved.session, c.saved.route = c.core.State(), c.core.Memory()
+	c.saved.session, c.saved.route, c.saved.skew = c.core.State(), c.core.Memory(), c.skew()
 	c.saved.ticket = c.datagrams.AppendSaved(c.saved.ticket[:0:0])
 	var err error
 	if c.backlog != nil {

@@ -1,13 +1,19 @@
 package client
 
+import "time"
+
 // A Write is one record to append to a topic.
 type Write struct {
 	Topic   string
 	Payload []byte
-	// Tag is the application's own mark, such as a line or reading number. It
-	// is never sent. The outbox keeps it with the write, and [Client.LastTag]
-	// reports the newest, so that an application can resume after a crash.
+	// Tag is the application's own mark, such as a batch or reading number, or 0.
+	// It goes into the record. To resume after a crash, [Client.LastTag] gives the
+	// newest in the outbox, and [Client.LastAppliedTag] the newest in the cluster.
 	Tag uint64
+	// Deadline, if set, is when the write must no longer run. It then ends with
+	// [ErrLate]. Only its distance from time.Now matters, so this machine's clock
+	// may be wrong. An [Outbox] must keep it.
+	Deadline time.Time
 }
 
 // A Result describes a write that took effect.

@@ -127,7 +127,11 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	switch r.frameType {
 	case wire.TypePing:
 		if !c.silent(now, conn) {
-			asker.Answer(&wire.Pong{Token: r.id, Commit: c.Uplink.Commit()})
+			m := wire.Pong{Token: r.id, Commit: c.Uplink.Commit()}
+			if conn.identity.Speaks >= wire.Format2 {
+				m.Clock = c.Uplink.Clock(now)
+			}
+			asker.Answer(&m)
 		}
 	case wire.TypeAskTicket:
 		out.Ticket = true
@@ -146,8 +150,11 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (out Outcome) {
 	cred := conn.credential
 	c.stats.Requests++
-	if r.tenure != wire.Lease && c.Uplink.Format() < wire.Format2 {
-		r.askForLease()
+	if c.Uplink.Format() < wire.Format2 && r.kind == wire.KindSubmit && r.submit.Format() >= wire.Format2 {
+		if err := r.downgrade(); err != nil {
+			c.Fail(now, conn, err)
+			return out
+		}
 	}
 	switch {
 	case r.forbidden:

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"errors"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -123,11 +124,22 @@ func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 	return err
 }
 
-// askForLease takes a registration's tenure out, for a cluster in format 1. The
-// table may always give a lease in place of what was asked.
-func (r *Request) askForLease() {
-	r.tenure, r.submit.Tenure = wire.Lease, wire.Lease
-	r.body = r.submit.AppendBody(nil)
+// ErrFormat1 refuses a deadline in a cluster whose upgrade is not finished.
+var ErrFormat1 = errors.New("deadlines need cluster format 2, and the cluster is in format 1")
+
+// downgrade takes out of a submit what a cluster in format 1 does not understand.
+// The table may always give a lease in place of what was asked, and a tag is
+// only a mark. A deadline cannot be done without.
+func (r *Request) downgrade() error {
+	m := &r.submit
+	r.tenure, m.Tenure, m.AsksTag = wire.Lease, wire.Lease, false
+	for i := range m.Writes {
+		if m.Writes[i].Tag = 0; m.Writes[i].Deadline != 0 {
+			return ErrFormat1
+		}
+	}
+	r.body = m.AppendBody(nil)
+	return nil
 }
 
 // begin starts r afresh, and checks that the sender's role allows its type.

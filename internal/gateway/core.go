@@ -88,6 +88,10 @@ type Core struct {
 	lease time.Duration
 	stats Stats
 
+	clock     clock
+	askingTag bool
+	lastTag   *wire.LastTag
+
 	replies []wire.Reply // scratch space, as large as this gateway's answers
 
 	queue    queue      // unfinished writes; the first state.Numbered have request numbers
@@ -242,6 +246,7 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 		buf = c.endTurn(now, buf)
 		c.beginTurn()
 		buf = c.transmit(now, buf)
+		buf = c.askClock(now, buf)
 		buf = c.keepAlive(now, buf)
 		buf = c.sayGoodbye(now, buf)
 	}
@@ -256,9 +261,9 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 // Deadline returns when Link and Poll next have something to do unprompted.
 func (c *Core) Deadline() time.Duration {
 	if !c.route.HasPath() {
-		return c.route.Deadline()
+		return min(c.route.Deadline(), c.expireAt())
 	}
-	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt())
+	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt(), c.expireAt(), c.askAgainAt())
 }
 
 // jitter returns a random duration below d.

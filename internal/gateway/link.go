@@ -23,6 +23,7 @@ type Ticket struct {
 // Link returns the next thing to do about a connection, and its edge. The host
 // calls it until it says [route.Stay].
 func (c *Core) Link(now time.Duration) (route.Action, int) {
+	c.expire(now)
 	c.tend(now)
 	return c.route.Link(now)
 }
@@ -89,7 +90,7 @@ func (c *Core) Unreachable(now time.Duration, edge int) {
 // repeat has whatever is unanswered sent again.
 func (c *Core) repeat(now time.Duration) {
 	c.visit.retry(now)
-	c.goodbye = request{}
+	c.goodbye, c.clock.ping = request{}, request{}
 }
 
 // tend tells the router what there is to send, and what is overdue.
@@ -99,7 +100,7 @@ func (c *Core) tend(now time.Duration) {
 	if writesLate {
 		c.stats.Retransmits++
 	}
-	if writesLate || c.goodbye.sends > 0 && now >= c.goodbyeAt() {
+	if writesLate || now >= c.askAgainAt() || c.goodbye.sends > 0 && now >= c.goodbyeAt() {
 		c.route.Overdue(now)
 		c.repeat(now)
 	}
@@ -107,7 +108,7 @@ func (c *Core) tend(now time.Duration) {
 
 func (c *Core) need() route.Need {
 	a := &c.state.Attempt
-	n := route.Need{Awaiting: c.awaiting() || c.open != 0 && c.goodbye.sends > 0, Bytes: c.visit.bytes}
+	n := route.Need{Awaiting: c.awaiting() || c.clock.ping.sends > 0 || c.open != 0 && c.goodbye.sends > 0, Bytes: c.visit.bytes}
 	if limit := c.route.MaxFrame(); limit > 0 {
 		for i := range min(max(a.Numbered, 1), c.queue.len()) {
 			n.Largest = max(n.Largest, submitOverhead+c.queue.at(i).Size())
@@ -146,6 +147,7 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 	c.oldEdge = g.Format == 0
 	if g.Cluster != c.state.Cluster {
 		c.changeCluster(g.Cluster)
+		c.clock = clock{}
 		c.route.DropTicket()
 	}
 	c.sawCommit(now, g.Commit)

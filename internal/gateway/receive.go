@@ -59,6 +59,7 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		if err = p.Decode(f.Body()); err == nil && trusted {
 			c.route.Heard(now, from, route.Pong, time.Duration(p.Token))
 			c.sawCommit(now, p.Commit)
+			c.readClock(now, &p)
 		}
 	case wire.TypeHeld:
 		if trusted {
@@ -88,6 +89,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 	if !a.active() || byNonce && m.Nonce != a.Nonce || !byNonce && (m.Session == 0 || m.Session != a.Session) {
 		return
 	}
+	c.takeTag(m)
 	if (m.Result == wire.OK || m.Result == wire.Registered) && m.Session != 0 {
 		if c.live(now, m); m.Ended {
 			c.ended(m)

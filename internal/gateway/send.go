@@ -72,6 +72,9 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 func (c *Core) number(now time.Duration) {
 	v, a := &c.visit, &c.state.Attempt
 	for a.Numbered < min(int(a.Window), c.queue.len()) && v.bytes < maxBytesInFlight && !c.turnOver(now) {
+		if !c.fixDeadline(now, &c.queue.at(a.Numbered).Write) {
+			break
+		}
 		size := c.queue.at(a.Numbered).Size()
 		if limit := c.maxFrame(); c.path.Datagram && (submitOverhead+size > limit || v.bytes+size > route.MaxDatagrams*(limit-submitOverhead)) {
 			break
@@ -112,12 +115,14 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 func (c *Core) submit(now time.Duration, buf []byte, from, end int) []byte {
 	var writes [wire.MaxWindow]wire.Write
 	for i := from; i < end; i++ {
-		writes[i-from] = c.queue.at(i).Write.Write
+		if writes[i-from] = c.queue.at(i).Write.Write; c.oldEdge {
+			writes[i-from].Tag = 0
+		}
 	}
 	s := &c.state
 	m := wire.Submit{
 		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Tenure: c.tenure(), Finished: s.Finished,
-		Writes: writes[:end-from],
+		AsksTag: c.askingTag && !c.oldEdge, Writes: writes[:end-from],
 	}
 	if end > from {
 		m.First = s.Done + 1 + uint64(from)

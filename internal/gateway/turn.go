@@ -53,7 +53,7 @@ func (v *visit) retry(at time.Duration) { v.retrying, v.retryAt, v.paused = true
 
 // beginTurn draws a nonce if there is work and no session.
 func (c *Core) beginTurn() {
-	if c.state.active() || c.queue.len() == 0 && !c.hold {
+	if c.state.active() || c.queue.len() == 0 && !c.hold && !c.askingTag {
 		return
 	}
 	a := Attempt{Since: c.state.Commit, Window: uint8(c.cfg.Window)}
@@ -73,7 +73,7 @@ func (c *Core) beginTurn() {
 // turnOver reports that the session must take no more writes.
 func (c *Core) turnOver(now time.Duration) bool {
 	v, a := &c.visit, &c.state.Attempt
-	return v.spoiled || now >= v.trustUntil || c.mayHaveYielded(now) ||
+	return v.spoiled || c.askingTag || now >= v.trustUntil || c.mayHaveYielded(now) ||
 		v.pressure && (a.Done+uint64(a.Numbered) >= v.turnLast || now >= v.turnStart+turnTime)
 }
 
@@ -91,7 +91,7 @@ func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 	case c.queue.len() == 0:
 		stay = stay && !c.visit.pressure && !c.leaving && (c.hold || now < c.idleAt())
 	}
-	if stay {
+	if stay && !c.askingTag {
 		return buf
 	}
 	c.open, c.goodbye, c.hold = a.Session, request{}, c.hold && !c.visit.pressure

@@ -11,6 +11,9 @@ import (
 // checksum set.
 type Write struct {
 	wire.Write
+	// Due, if not 0, is the host's time after which it must not run. The core turns
+	// it into a Deadline.
+	Due time.Duration
 	Ref any // the host's own, comparable; returned with the outcome
 }
 
@@ -32,7 +35,7 @@ type Outcome struct {
 	Status           Status
 	Session, Request uint64
 	Commit, Offset   uint64
-	Reason           uint64 // with Refused: one of wire's reasons, or 0 if only a receipt told
+	Reason           uint64 // with Refused: one of wire's reasons, RefusedByFormat, or 0 if only a receipt told
 }
 
 // Finished is a write with its outcome.

@@ -131,7 +131,7 @@ func (n *Node) tell(e *Edge) {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load()) //nolint:gosec // 3 or 5.
 		m.Leaderless = n.edges.leaderless
 	}
-	if r.primary && r.format >= wire.Format2 {
+	if r.format >= wire.Format2 {
 		m.Clock = n.clockMillis()
 	}
 	// A free slot is of no use while the disk is full. An edge would take each

@@ -32,7 +32,7 @@ func (c *call) register() error {
 		Finished string `json:"finished"`
 	}{Window: 1}
 	c.jsonBody(&body)
-	m := wire.Submit{Nonce: c.nonce("nonce", body.Nonce), Since: body.Since, Window: uint8(body.Window)} //nolint:gosec // Checked below.
+	m := wire.Submit{Nonce: c.nonce("nonce", body.Nonce), Since: body.Since, Window: uint8(body.Window), AsksTag: true} //nolint:gosec // Checked below.
 	if body.Window < 1 || body.Window > wire.MaxWindow {
 		c.complain("window is %d, not from 1 to %d", body.Window, wire.MaxWindow)
 	}
@@ -54,9 +54,10 @@ func (c *call) addWrite(m *wire.Submit) {
 	if err := wire.CheckTopic(topic); err != nil {
 		c.complain("parameter topic: %w", err)
 	}
+	tag, deadline := c.queryNumber("tag", 0, math.MaxUint64), c.deadline()
 	payload := c.body(wire.MaxPayload)
 	if c.err == nil {
-		m.Writes = []wire.Write{{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}}
+		m.Writes = []wire.Write{{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload, Tag: tag, Deadline: deadline}}
 	}
 }
 
@@ -84,7 +85,7 @@ func (c *call) submit(m *wire.Submit) error {
 
 // describe responds with the answer to a Submit or a Close.
 func (c *call) describe(a *wire.Answer) {
-	r := response{Session: a.Session, Pressure: a.Pressure}
+	r := response{Session: a.Session, Pressure: a.Pressure, LastTag: describeLastTag(a)}
 	result := a.Result
 	switch {
 	case len(a.Replies) > 0 && (result == wire.OK || result == wire.Registered):
@@ -105,16 +106,19 @@ func (c *call) describe(a *wire.Answer) {
 	c.answer(result, &r)
 }
 
+var refusals = map[uint64]string{
+	wire.RefusedForbidden:  "the credential has no right to this topic",
+	wire.RefusedTopicLimit: "the topic is new, and the cluster or this credential is at its limit of topics",
+	wire.RefusedLate:       "the write's deadline had passed",
+}
+
 func describeReply(a *wire.Answer, r *response) wire.Result {
 	reply := &a.Replies[0]
 	switch reply.Result {
 	case wire.Applied, wire.Replayed, wire.AlreadyApplied:
 		r.Commit, r.Offset = &reply.Commit, &reply.Offset
 	case wire.Refused:
-		r.Commit, r.Error = &reply.Commit, "the credential has no right to this topic"
-		if reply.Offset == wire.RefusedTopicLimit {
-			r.Error = "the topic is new, and the cluster is at its limit of topics"
-		}
+		r.Commit, r.Error, r.Late = &reply.Commit, refusals[reply.Offset], reply.Offset == wire.RefusedLate
 	case wire.Gap:
 		r.Expected = a.Next
 	default:

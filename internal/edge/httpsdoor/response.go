@@ -21,7 +21,10 @@ type response struct {
 	Floor      uint64  `json:"floor,omitempty"`
 	RetryAfter uint32  `json:"retry_after_ms,omitempty"`
 	Pressure   bool    `json:"pressure,omitempty"`
+	Late       bool    `json:"late,omitempty"`
+	Time       uint64  `json:"time_ms,omitempty"`
 	*Ending
+	*LastTag
 }
 
 // Ending is what an ended session did. Its first field is null if that is no

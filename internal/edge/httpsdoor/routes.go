@@ -35,10 +35,11 @@ type route struct {
 }
 
 var allRoutes = []route{
-	{http.MethodPut, "/v1/writes/{nonce}", []string{"topic", "since", "finished"}, (*call).writeOnce},
+	{http.MethodPut, "/v1/writes/{nonce}", []string{"topic", "since", "finished", "tag", "deadline", "timeout"}, (*call).writeOnce},
 	{http.MethodGet, "/v1/since", nil, (*call).firstSince},
+	{http.MethodGet, "/v1/time", nil, (*call).tellTime},
 	{http.MethodPost, "/v1/sessions", nil, (*call).register},
-	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic"}, (*call).write},
+	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic", "tag", "deadline", "timeout"}, (*call).write},
 	{http.MethodPost, "/v1/sessions/{session}/keep-alive", nil, (*call).keepAlive},
 	{http.MethodDelete, "/v1/sessions/{session}", nil, (*call).closeSession},
 	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster"}, (*call).records},

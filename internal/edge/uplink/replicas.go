@@ -80,17 +80,17 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}
 	u.followPrimary()
+	if m.Clock != 0 && (from == cl.primary || cl.origin.IsZero()) {
+		cl.origin = time.UnixMilli(int64(m.Clock)).Add(-now) //nolint:gosec // 48 bits.
+	}
 	if from == cl.primary {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
-		if m.Clock != 0 {
-			cl.origin = time.UnixMilli(int64(m.Clock)).Add(-now) //nolint:gosec // 48 bits.
-		}
 		u.clients.PrimaryHeard(now, m)
 	}
 }
 
 // Clock returns the cluster's time in Unix milliseconds, less its way here. It is
-// 0 until a primary in format 2 has been heard.
+// 0 until a serving replica in format 2 has been heard.
 func (u *Uplink) Clock(now time.Duration) uint64 {
 	if u.cluster.origin.IsZero() {
 		return 0

@@ -50,13 +50,16 @@ func New(adjust func(*broker.Limits)) *Cluster {
 func (c *Cluster) Commit(now time.Duration, commands []byte, numbers int) []byte {
 	op, last := c.Broker.Applied()
 	header := vsr.Header{Op: op + 1, Time: now, Last: last + uint64(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch}
-	header.Format = uint8(wire.LatestFormat)
+	header.Format, header.Clock = uint8(wire.LatestFormat), clock(now)
 	entry := vsr.Seal(header, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(commands)), commands...))
 	c.log = append(c.log, entry)
 	parts := []broker.Part{{Size: len(commands)}}
 	c.Broker.Apply(entry, parts)
 	return parts[0].Answers
 }
+
+// clock is the cluster's wall clock, which is decades from any test machine's.
+func clock(now time.Duration) uint64 { return uint64((1000*time.Hour + now).Milliseconds()) }
 
 // EndSession ends a credential's session, as an operator would.
 func (c *Cluster) EndSession(now time.Duration, name string) {
@@ -79,7 +82,7 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 		var m wire.Ping
 		must(m.Decode(cmd.Body))
 		_, commit := c.Broker.Applied()
-		return (&wire.Pong{Token: m.Token, Commit: commit}).Append(nil)
+		return (&wire.Pong{Token: m.Token, Commit: commit, Clock: clock(now)}).Append(nil)
 	case wire.TypeFetch:
 		var q logread.Query
 		must(q.Decode(cmd.Body))

@@ -1,0 +1,77 @@
+package httpsdoor
+
+import (
+	"strconv"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// clusterTime returns the cluster's time in Unix milliseconds. In format 1 there
+// is none, and it complains.
+func (c *call) clusterTime() uint64 {
+	h := c.door.Hub
+	now := h.Core.Uplink.Clock(h.Lock())
+	if h.Unlock(); now == 0 && c.refusal == nil {
+		c.complain("%w", edge.ErrFormat1)
+	}
+	return now
+}
+
+// deadline returns the earlier of the call's deadline and the end of its timeout,
+// or 0 if it has neither. Call it before reading the body, which may be slow.
+func (c *call) deadline() uint64 {
+	if !c.query.Has("deadline") && !c.query.Has("timeout") {
+		return 0
+	}
+	now := time.UnixMilli(int64(c.clusterTime())) //nolint:gosec // 48 bits.
+	at := now.AddDate(100, 0, 0)
+	if text := c.query.Get("deadline"); c.query.Has("deadline") {
+		var err error
+		// Unix seconds, a likely slip, would read as January 1970.
+		if millis, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil && millis > 1e11 {
+			at = time.UnixMilli(millis)
+		} else if at, err = time.Parse(time.RFC3339, text); err != nil {
+			c.complain("deadline is %.40q, neither Unix milliseconds nor a time such as 2031-05-01T12:00:00Z", text)
+		}
+	}
+	if text := c.query.Get("timeout"); c.query.Has("timeout") {
+		timeout, err := time.ParseDuration(text)
+		if err != nil || timeout <= 0 {
+			c.complain("timeout is %.40q, not a duration such as 2s or 500ms", text)
+		}
+		if end := now.Add(timeout); end.Before(at) {
+			at = end
+		}
+	}
+	return uint64(max(1, at.UnixMilli())) //nolint:gosec // Positive.
+}
+
+// tellTime answers with the time by which deadlines are judged.
+func (c *call) tellTime() error {
+	now := c.clusterTime()
+	if c.refusal != nil {
+		return c.refusal
+	}
+	if c.err == nil {
+		c.answer(wire.OK, &response{Time: now})
+	}
+	return c.err
+}
+
+// A LastTag is the tag of a credential's latest record that has one.
+type LastTag struct {
+	Tag    *uint64 `json:"last_tag"` // 0 if there is none, and null if that is not known
+	Commit uint64  `json:"last_tag_commit,omitempty"`
+}
+
+func describeLastTag(a *wire.Answer) *LastTag {
+	switch {
+	case !a.HasLastTag:
+		return nil
+	case a.LastTag.Forgotten:
+		return &LastTag{}
+	}
+	return &LastTag{&a.LastTag.Tag, a.LastTag.Commit}
+}

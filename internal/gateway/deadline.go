@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A deadline is judged on the cluster's clock, and a gateway's own may be wrong by
+// any amount. So the core takes a reading of the cluster's from a Pong, and counts
+// on from there. A reading is old by its way here, which only makes deadlines earlier.
+const (
+	// readingLife is how long a reading is used.
+	readingLife = 5 * time.Minute
+	// driftShare of a reading's age is taken off it, for a clock that runs fast.
+	driftShare = 5000
+
+	// Expired is a wire.Write.Deadline that has always passed.
+	Expired = 1
+)
+
+// RefusedByFormat is the Outcome.Reason for a write that had a deadline, when the
+// cluster was too old to keep to one.
+const RefusedByFormat = 1 << 32
+
+type clock struct {
+	known  bool
+	origin time.Duration // the cluster's time since 1970 when the host's was 0; 0 in format 1
+	readAt time.Duration
+	ping   request // that asks for a reading
+}
+
+func (k *clock) fresh(now time.Duration) bool {
+	if k.origin == 0 {
+		return k.known && now-k.readAt < time.Second // the cluster may be about to change format
+	}
+	return now-k.readAt < readingLife
+}
+
+func (k *clock) originAt(now time.Duration) time.Duration {
+	return k.origin - (now-k.readAt)/driftShare
+}
+
+func (k *clock) read(now time.Duration, millis uint64) {
+	var origin time.Duration
+	if millis != 0 {
+		origin = time.Duration(millis)*time.Millisecond - now
+	}
+	if origin != 0 && k.origin != 0 && k.fresh(now) {
+		origin = max(origin, k.originAt(now)) // this one may have been delayed for long
+	}
+	*k = clock{known: true, origin: origin, readAt: now}
+}
+
+// Origin returns the cluster's time since 1970 at the host's time 0, or a little
+// less, and whether that is known.
+func (c *Core) Origin() (time.Duration, bool) { return c.clock.origin, c.clock.origin != 0 }
+
+func (w *Write) timed() bool { return w.Due != 0 || w.Deadline != 0 }
+
+// fixDeadline reports whether a write may be numbered, and gives it its Deadline.
+func (c *Core) fixDeadline(now time.Duration, w *Write) bool {
+	if !w.timed() {
+		return true
+	}
+	if !c.clock.fresh(now) || c.clock.origin == 0 {
+		return false
+	}
+	if w.Deadline == 0 {
+		w.Deadline = uint64(max(Expired, (c.clock.originAt(now) + w.Due).Milliseconds()))
+	}
+	return true
+}
+
+// expireAt returns when the oldest write is refused without being sent.
+func (c *Core) expireAt() time.Duration {
+	if c.state.Numbered > 0 || c.queue.len() == 0 {
+		return Never
+	}
+	switch w := c.queue.at(0); {
+	case w.Deadline == Expired:
+		return 0
+	case w.Due != 0:
+		return w.Due
+	}
+	return Never
+}
+
+// expire refuses the oldest writes while they cannot have run and never may.
+func (c *Core) expire(now time.Duration) {
+	for c.state.Numbered == 0 && c.queue.len() > 0 && c.queue.at(0).timed() {
+		outcome := Outcome{Status: Refused, Reason: wire.RefusedLate}
+		if now < c.expireAt() {
+			if outcome.Reason = RefusedByFormat; !c.inFormat1(now) {
+				return
+			}
+		}
+		c.finished, c.dirty = append(c.finished, Finished{Write: c.queue.at(0).Write, Outcome: outcome}), true
+		c.queue.pop()
+	}
+}
+
+func (c *Core) inFormat1(now time.Duration) bool { return c.clock.origin == 0 && c.clock.fresh(now) }
+
+func (c *Core) wantsClock(now time.Duration) bool {
+	next := c.state.Numbered
+	return (c.askingTag || next < c.queue.len() && c.queue.at(next).timed()) && !c.clock.fresh(now)
+}
+
+// askAgainAt returns when the ping for a reading is overdue.
+func (c *Core) askAgainAt() time.Duration {
+	if c.clock.ping.sends == 0 {
+		return Never
+	}
+	return c.route.RepeatAt(c.clock.ping.sentAt)
+}
+
+func (c *Core) askClock(now time.Duration, buf []byte) []byte {
+	if !c.wantsClock(now) {
+		c.clock.ping = request{}
+		return buf
+	}
+	if c.clock.ping.sends > 0 {
+		return buf
+	}
+	c.clock.ping.sent(now)
+	c.stats.FramesSent++
+	return (&wire.Ping{Token: uint64(now)}).Append(buf)
+}
