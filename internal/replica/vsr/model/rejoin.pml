@@ -1,0 +1,303 @@
+/*
+ * The rules by which replicas rejoin, elect a primary and start cold, on disks that
+ * may come back empty or old. scripts/check-model runs it; docs/replication.md has the
+ * rules in prose.
+ *
+ * The property: a committed entry is in the log of every later view's primary, and no
+ * view has two primaries. It is checked when a view opens and when an entry commits.
+ *
+ * Entries form a tree, and a log is named by its last entry. Invitations, votes and
+ * entries stay in the network for ever, so each may be lost, late or repeated. There
+ * are no timers: anyone may stand at any moment, warm or cold. Left out are checkpoints,
+ * holes, and writes that are not yet synced; the simulator has those.
+ */
+
+#ifndef N
+#define N 3           /* replicas */
+#endif
+#ifndef ENTRIES
+#define ENTRIES 4     /* made in all, the first one included; at most 7 */
+#endif
+#ifndef CANDIDACIES
+#define CANDIDACIES 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
+#ifndef MISTAKE
+#define MISTAKE 0
+#endif
+
+/* Each of these must make the check fail. */
+#define TRUST_THE_DISK          1
+#define COLD_START_ON_A_QUORUM  2
+#define COUNT_EMPTY_DISKS       3
+#define JOIN_BEFORE_THE_COMMIT  4
+#define IGNORE_A_NEWER_LOG      5
+#define VOTE_BEFORE_REJOINING   6
+#define INVITE_ANY_RUN          7
+
+#define QUORUM (N / 2 + 1)
+#define NONE   255
+
+/* Entries are numbered from 1 as they are made, and 0 is the empty log. */
+byte made = 1;
+byte viewOf[ENTRIES + 1];
+byte chain[ENTRIES + 1];      /* bit e: entry e is this one or before it */
+byte runs[(ENTRIES + 1) * N]; /* the roster: each replica's run, */
+byte since[(ENTRIES + 1) * N];/* and the entry that admitted it */
+byte opens, cold, committed;  /* bit e: it opens a view; on every vote; is committed */
+byte counted;                 /* bit e: its own view committed it */
+
+#define bitOf(e)       (1 << (e))
+#define holds(log, e)  ((chain[log] & bitOf(e)) != 0)
+#define before(a, b)   (viewOf[a] < viewOf[b] || viewOf[a] == viewOf[b] && (a) < (b))
+
+/* On a replica's disk. */
+byte view[N], head[N];
+bool whole[N];
+
+/* In its memory. */
+byte boot[N];                 /* counts its runs */
+bool member[N], leading[N];
+byte standing[N];             /* its candidacy, or NONE */
+byte acked[N * N];            /* by primary and backup */
+
+/* A disk is bad from when it loses synced data until its replica has rejoined. */
+byte emptied, aged;
+byte restarts;
+
+/* Invitations, and the votes that answer them. */
+byte candidacies;
+byte invitedView[CANDIDACIES];
+bool invitedCold[CANDIDACIES];
+byte invitedRun[CANDIDACIES * N];
+byte voteHead[CANDIDACIES * N]; /* NONE until it is cast */
+bool voteWhole[CANDIDACIES * N];
+
+/* Scratch, which is zero between steps. */
+byte i, j, k, e, t, c, count, voters;
+
+inline stepDown(r) {
+	if
+	:: standing[r] != NONE -> for (k : 0 .. N - 1) { voteHead[standing[r] * N + k] = NONE; voteWhole[standing[r] * N + k] = false };
+	:: else
+	fi;
+	leading[r] = false; standing[r] = NONE;
+	for (k : 0 .. N - 1) { acked[r * N + k] = 0 };
+}
+
+inline join(r) {
+	member[r] = true; whole[r] = true;
+	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r)
+}
+
+/* The primary r adds an entry, which begins with the roster of the one before. */
+inline append(r) {
+	made++;
+	viewOf[made] = view[r]; chain[made] = chain[head[r]] | bitOf(made);
+	for (k : 0 .. N - 1) { runs[made * N + k] = runs[head[r] * N + k]; since[made * N + k] = since[head[r] * N + k] };
+	head[r] = made; acked[r * N + r] = made
+}
+
+inline admit(r, itsRun) { runs[made * N + r] = itsRun; since[made * N + r] = made }
+
+inline members(set) {
+	count = 0;
+	for (k : 0 .. N - 1) { count = count + ((set) >> k & 1) };
+}
+
+inline vote(r) {
+	view[r] = invitedView[c];
+	if
+	:: standing[view[r] % N] == c -> voteHead[c * N + r] = head[r]; voteWhole[c * N + r] = whole[r]
+	:: else /* nobody is left to count it */
+	fi
+}
+
+/* The primary j commits entry e as soon as a quorum has it, which asks the most of later views. */
+inline commit() {
+	count = 0;
+	for (k : 0 .. N - 1) { count = count + (acked[j * N + k] >= e) };
+	if
+	:: count >= QUORUM ->
+		committed = committed | chain[e]; counted = counted | bitOf(e);
+		for (k : 1 .. made) { assert(!(opens & bitOf(k)) || viewOf[k] <= view[j] || holds(k, e)) };
+	:: else
+	fi
+}
+
+/* Replica i takes the log of the primary that made entry t, as far as entry e. */
+inline follow() {
+	view[i] = viewOf[t];
+	stepDown(i);
+	if
+	:: !holds(head[i], e) -> head[i] = e
+	:: else
+	fi;
+	j = since[head[i] * N + i];
+	if
+	:: viewOf[e] == view[i] && runs[head[i] * N + i] == boot[i] ->
+		if
+		:: ((committed | cold) & bitOf(j)) || MISTAKE == JOIN_BEFORE_THE_COMMIT -> join(i)
+		:: else
+		fi
+	:: viewOf[e] == view[i] && runs[head[i] * N + i] != boot[i] && member[i] ->
+		member[i] = false; boot[i]++ /* the cold start that admitted it did not last */
+	:: else
+	fi;
+	j = view[i] % N;
+	if
+	:: member[i] && leading[j] && view[j] == view[i] && runs[head[j] * N + i] == boot[i] && viewOf[e] == view[i] && acked[j * N + i] < e ->
+		acked[j * N + i] = e;
+		commit()
+	:: else
+	fi
+}
+
+/* The candidate i counts its own vote and those of the voters. */
+inline tally() {
+	c = standing[i]; count = 0; t = 0;
+	for (j : 0 .. N - 1) { t = t + ((voters >> j & 1) && !voteWhole[c * N + j]) };
+	for (j : 0 .. N - 1) {
+		e = (voters >> j & 1);
+		if
+		:: e && before(head[i], voteHead[c * N + j]) && MISTAKE != IGNORE_A_NEWER_LOG -> e = false
+		:: else
+		fi;
+		/* A vote is void if another shows that a later run of its replica has been admitted. */
+		if
+		:: e && !invitedCold[c] ->
+			e = 0;
+			for (k : 0 .. N - 1) {
+				if
+				:: (voters >> k & 1) && before(since[e * N + j], since[voteHead[c * N + k] * N + j]) -> e = voteHead[c * N + k]
+				:: else
+				fi
+			};
+			e = (runs[e * N + j] == invitedRun[c * N + j] || MISTAKE == VOTE_BEFORE_REJOINING)
+		:: else
+		fi;
+		count = count + e;
+		if
+		:: j == i && !e -> count = 0; break
+		:: else
+		fi
+	};
+	if
+	:: !invitedCold[c] -> e = (count >= QUORUM)
+	:: else -> e = (count >= (MISTAKE == COLD_START_ON_A_QUORUM -> QUORUM : N) && (t < QUORUM || MISTAKE == COUNT_EMPTY_DISKS))
+	fi
+}
+
+inline openView() {
+	for (k : 1 .. made) {
+		assert(viewOf[k] != view[i]);
+		assert(!(counted & bitOf(k)) || viewOf[k] > view[i] || holds(head[i], k))
+	};
+	stepDown(i); leading[i] = true;
+	append(i);
+	opens = opens | bitOf(made);
+	if
+	:: invitedCold[c] ->
+		cold = cold | bitOf(made);
+		for (k : 0 .. N - 1) { admit(k, invitedRun[c * N + k]) };
+		join(i)
+	:: else
+	fi
+}
+
+/* Replica i starts again: on its own disk, an empty one, or an old copy. A minority of
+   disks may be bad in any way. More may be, if all of those are empty. */
+inline restart() {
+	restarts++;
+	stepDown(i);
+	if
+	:: MISTAKE != TRUST_THE_DISK -> boot[i]++; member[i] = false
+	:: else
+	fi;
+	members(emptied | aged | bitOf(i));
+	if
+	:: skip
+	:: count < QUORUM || aged == 0 -> emptied = emptied | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; member[i] = false
+	:: count < QUORUM ->
+		select (e : 1 .. made); /* any log at all, which is more than an old copy could hold */
+		aged = aged | bitOf(i); head[i] = e; view[i] = viewOf[e]; whole[i] = true
+	fi
+}
+
+active proctype cluster() {
+	/* The cluster has started cold, and all hold the entry that opened view 1. */
+	d_step {
+		viewOf[1] = 1; chain[1] = bitOf(1); opens = bitOf(1); cold = bitOf(1); committed = bitOf(1); counted = bitOf(1);
+		for (k : 0 .. N - 1) {
+			view[k] = 1; head[k] = 1; boot[k] = 1; standing[k] = NONE;
+			admit(k, 1); join(k)
+		};
+		for (k : 0 .. CANDIDACIES * N - 1) { voteHead[k] = NONE };
+		leading[1] = true; k = 0
+	};
+	do
+	:: atomic {
+		select (i : 0 .. N - 1);
+		/* Once the last entry is made, only following can still break the property. */
+		if
+		/* The primary takes a write, */
+		:: leading[i] && made < ENTRIES -> d_step { append(i); skip }
+		/* or admits a run that has asked to rejoin. */
+		:: leading[i] && made < ENTRIES ->
+			select (j : 0 .. N - 1);
+			if
+			:: runs[head[i] * N + j] != boot[j] -> d_step { append(i); admit(j, boot[j]); acked[i * N + j] = 0 }
+			:: else
+			fi
+		/* A replica follows a primary, whether or not that still leads. */
+		:: select (t : 1 .. made); select (e : 1 .. t);
+			if
+			:: viewOf[t] >= view[i] && viewOf[t] % N != i && holds(t, e) -> d_step { follow(); skip }
+			:: else
+			fi
+		/* A replica stands in its next view, and invites the present run of each. */
+		:: candidacies < CANDIDACIES && made < ENTRIES ->
+			c = candidacies; candidacies++;
+			if
+			:: invitedCold[c] = true
+			:: member[i]
+			fi;
+			invitedView[c] = view[i] + 1 + (i + N - (view[i] + 1) % N) % N;
+			if
+			:: c > 0 && invitedView[c - 1] >= invitedView[c] -> invitedView[c] = invitedView[c] + N /* it has heard of the last */
+			:: skip
+			fi;
+			d_step {
+				for (k : 0 .. N - 1) { invitedRun[c * N + k] = boot[k] };
+				stepDown(i); standing[i] = c; vote(i); skip
+			};
+		:: candidacies > 0 && made < ENTRIES ->
+			select (c : 0 .. candidacies - 1);
+			if
+			:: invitedView[c] > view[i] && invitedView[c] % N != i && voteHead[c * N + i] == NONE &&
+			   (invitedRun[c * N + i] == boot[i] || MISTAKE == INVITE_ANY_RUN) &&
+			   (invitedCold[c] || member[i] || MISTAKE == VOTE_BEFORE_REJOINING) ->
+				d_step { stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
+			:: else
+			fi
+		/* A candidate counts whichever votes have reached it. */
+		:: standing[i] != NONE && made < ENTRIES ->
+			for (j : 0 .. N - 1) {
+				if
+				:: voteHead[standing[i] * N + j] != NONE -> voters = voters | bitOf(j)
+				:: j != i
+				fi
+			};
+			skip; d_step { tally(); skip }
+			if
+			:: e -> d_step { openView(); skip }
+			:: else
+			fi
+		:: restarts < RESTARTS && made < ENTRIES -> restart()
+		fi;
+		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
+	};
+	od
+}
