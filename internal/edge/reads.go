@@ -22,7 +22,7 @@ func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 		conn.reads++
 		c.stats.Reads++
 		permitted := r.read
-		permitted.Prefix = slices.Clone(permitted.Prefix)
+		permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
 		return &permitted
 	}
 	return nil

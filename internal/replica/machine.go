@@ -22,6 +22,7 @@ type applied struct {
 	op                vsr.Op
 	commit            uint64
 	floor             uint64
+	keeping           broker.Keeping
 	revocations       broker.Revocations
 	news, edgeRevoked uint64
 	answered          []*proposal // by that job
@@ -33,7 +34,7 @@ type applied struct {
 func (m *machine) report() applied {
 	op, commit := m.broker.Applied()
 	a := applied{
-		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(),
+		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
 		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
 		answered: m.answered, digest: m.digest,
 	}

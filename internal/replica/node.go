@@ -103,6 +103,8 @@ type Counts struct {
 	Views   uint64 // entered, whether or not they came to have a primary
 	Entries uint64 // proposed
 	Shed    uint64 // batches answered without the log, for want of queue or disk
+	// KeptCopied is the bytes of kept records that it has put in the log, the first time or again.
+	KeptCopied uint64
 }
 
 // New returns a node that starts from what its disk held. Check Err.
@@ -126,6 +128,7 @@ func (n *Node) Tick() {
 	n.vsr.Tick()
 	n.watchDisk()
 	n.giveWay()
+	n.keep()
 	n.raiseFormat()
 	n.pollReads()
 	n.settle()

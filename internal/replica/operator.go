@@ -32,6 +32,10 @@ func (c *change) finish(commit uint64, err error) {
 // done once, perhaps at once, with a commit number at or after theirs. done
 // must neither wait nor call the node.
 func (n *Node) Commit(commands []byte, count int, done func(commit uint64, err error)) {
+	n.commit(sender{numbers: count}, commands, done)
+}
+
+func (n *Node) commit(s sender, commands []byte, done func(commit uint64, err error)) {
 	t := n.term
 	if t == nil {
 		done(0, ErrNotPrimary)
@@ -42,9 +46,9 @@ func (n *Node) Commit(commands []byte, count int, done func(commit uint64, err e
 		done(0, ErrBusy)
 		return
 	}
-	c := &change{done}
-	t.changes = append(t.changes, c)
-	n.enqueue(sender{change: c, numbers: count}, commands)
+	s.change = &change{done}
+	t.changes = append(t.changes, s.change)
+	n.enqueue(s, commands)
 	n.propose()
 }
 
@@ -80,6 +84,7 @@ type Status struct {
 	DiskUsed    int64
 	DiskFull    bool // this replica's own
 	Room        Room
+	KeptFull    bool // unread records hold the log, and this primary has no room to keep them
 	Edges       int
 	QueuedBytes int
 	Work        Counts
@@ -99,7 +104,7 @@ func (n *Node) Status() Status {
 	s.Margin, s.Standings = n.vsr.Margin()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
 	if n.term != nil {
-		s.QueuedBytes = n.term.queuedBytes
+		s.QueuedBytes, s.KeptFull = n.term.queuedBytes, n.term.keeper.blocked
 	}
 	return s
 }

@@ -26,7 +26,7 @@ var maxPasses = [classes]int{feeds: 1, near: 1, far: 3}
 
 // SpawnedJobs is the most jobs that a Node has with Host.Spawn at a time. A
 // host that runs them all at once keeps the classes of reads apart.
-const SpawnedJobs = 5 + maxLoading + 1
+const SpawnedJobs = 5 + maxLoading + 3
 
 const (
 	// A read is near if nearHops reads of the log, each of four full

@@ -162,9 +162,10 @@ func (n *Node) passed(r *read) {
 		n.reads.waiting = append(n.reads.waiting, r)
 	case a.Result == wire.OK && a.Through == r.After && !a.Full && a.Through < min(a.Head, cmp.Or(r.Until, a.Head)):
 		n.queueRead(r) // the pass ended before it came to this one
-	case a.Result != wire.OK || a.Count > 0 || a.Full || now >= r.deadline || r.kind == wire.TypeTail:
+	case a.Result != wire.OK || a.Count > 0 || a.Full || a.Released && a.Through > r.After || now >= r.deadline || r.kind == wire.TypeTail:
 		n.finishRead(r)
 	default:
+		r.Onward = false
 		r.After, r.caughtUp = a.Through, a.Through >= a.Head || r.Until != 0 && a.Through >= r.Until
 		if r.caughtUp {
 			n.reads.waiting = append(n.reads.waiting, r)

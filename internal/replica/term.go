@@ -40,6 +40,8 @@ type term struct {
 	format   wire.Format   // of the next entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
+	keeper keeper
+
 	verdicts vsr.Op // the log carries those of entries through here
 	full     bool   // as last put in the queue
 

@@ -76,6 +76,9 @@ func (c *Core) answer(r *reader, a *Answer) {
 	if a.Count > 0 {
 		r.Since = 0 // times never fall
 	}
+	if a.Released, a.Onward, r.released = r.released, r.Onward, false; r.Onward {
+		c.bookmarks.add(c.now, &r.Fetch)
+	}
 	r.told, r.deadline = r.After, c.now
 	c.deliver(r, a)
 }

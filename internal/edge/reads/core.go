@@ -84,11 +84,12 @@ type Core struct {
 	now    time.Duration
 	stats  Stats
 
-	replicas replicas
-	proof    proof
-	feed     feed
-	scans    scans
-	lastID   uint64 // of a link or a request on one
+	replicas  replicas
+	proof     proof
+	feed      feed
+	scans     scans
+	bookmarks bookmarks
+	lastID    uint64 // of a link or a request on one
 
 	timers  timers    // every reader
 	blocked []*reader // await a barrier, or the feed's reaching one
@@ -167,6 +168,7 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
 		c.proof.wanted = true
 	}
 	r := newReader(now, client, request)
+	r.Onward = r.Onward || c.bookmarks.has(now, &r.Fetch)
 	client.readers = append(client.readers, r)
 	heap.Push(&c.timers, r)
 	c.step(r)

@@ -31,6 +31,8 @@ type reader struct {
 	head       uint64        // where its latest source said that the log ends
 	floor      uint64        // and where it begins
 	sourced    bool          // it has had such a source
+	released   bool          // its next answer says wire.Delivery.Released
+	doubted    bool          // a replica has said truncated, so only a current one may serve it
 	deadline   time.Duration // the end of its wait
 	stalled    time.Duration // since when it has waited for its client; never while it does not
 	needsProof time.Duration // since when; never until then

@@ -71,6 +71,9 @@ func (c *Core) scan(r *reader, wait bool) {
 			m.AtLeast = max(m.AtLeast, r.subscription.since)
 		}
 	}
+	if r.doubted {
+		m.AtLeast = max(m.AtLeast, c.proof.commit)
+	}
 	if len(c.queued) > 0 && !r.admitted || c.held+int(m.Room) > wire.MaxFetchRoom {
 		c.enqueue(r)
 	} else if p := c.askPiece(r, &m, r.replica); p != nil {
@@ -98,6 +101,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	}
 	c.lastID++
 	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
+	m.Onward, m.Reader = r.Onward, r.Reader
 	p := &piece{reader: r, after: m.After, until: m.Until, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p
 	c.held += p.bytes
@@ -132,6 +136,11 @@ func (c *Core) takePiece(r *reader) {
 		c.dropPieces(r)
 		r.After = 0
 		return
+	case m.Result == wire.Truncated && !r.doubted:
+		// The replica may have yet to apply the making of this reader's named position.
+		c.dropPieces(r)
+		r.doubted, r.Fresh, r.client.barrier = true, true, c.proof.asked+1
+		return
 	case m.Result == wire.RetryLater:
 		c.replicas.shun(c.now, p.replica)
 		c.dropPieces(r)
@@ -143,6 +152,7 @@ func (c *Core) takePiece(r *reader) {
 		return
 	}
 	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), max(r.floor, m.Floor), true
+	r.Onward, r.released, r.doubted = m.Onward, r.released || m.Released, false
 	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
 	if m.Full {
 		r.size *= 2
@@ -178,7 +188,7 @@ func (c *Core) readAhead(r *reader, last *piece) {
 		}
 		r.pieces = slices.Insert(r.pieces, 0, rest)
 	}
-	if r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found < size/8 || last.until == 0 && !last.answer.Full {
+	if r.Onward || r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found < size/8 || last.until == 0 && !last.answer.Full {
 		return
 	}
 	span := max(1, (r.After-last.after)*uint64(size)/uint64(found))

@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"bytes"
-	"sort"
-
 	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -83,43 +80,6 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 			o.w.failf("P7: the outcome of write %d is unknown, though no receipt can have been dropped", wr.index)
 		}
 		o.w.count("write: unknown", 1)
-	}
-}
-
-// read checks that a replica returned exactly the records that took effect.
-func (o *oracle) read(replica int, request *wire.Read, m *wire.Records) {
-	o.w.count("read: "+m.Result.String(), 1)
-	if m.Result != wire.OK {
-		return
-	}
-	after := request.After
-	if after == 0 {
-		after = m.Floor
-	}
-	if _, commit := o.reference.Applied(); m.Through > max(commit, after) {
-		o.w.failf("replica %d says that it was read through %d, and only %d is committed", replica, m.Through, commit)
-	}
-	data := m.Data
-	for _, wr := range o.records[sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > after }):] {
-		if wr.commit > m.Through {
-			break
-		}
-		if !bytes.HasPrefix(wr.Topic, request.Prefix) {
-			continue
-		}
-		want := wire.Record{
-			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,
-			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload,
-		}
-		var found bool
-		if data, found = bytes.CutPrefix(data, want.Append(nil)); !found {
-			var got wire.Record
-			_, _ = got.Next(data) // nothing shows as a zero record
-			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
-		}
-	}
-	if len(data) > 0 {
-		o.w.failf("replica %d showed a consumer a record after %d that did not take effect", replica, after)
 	}
 }
 

@@ -151,8 +151,11 @@ func (f *follower) receive(frame wire.Frame) {
 // take checks a batch against the history.
 func (f *follower) take(b *consumer.Batch) {
 	w, name := f.w, f.identity.Name
-	if b.After > max(f.position, w.oracle.reference.Floor(), 1) {
-		w.failf("%s has read through %d, and was next given what follows %d", name, f.position, b.After)
+	if b.After > f.position {
+		if f.position > 0 {
+			w.failf("%s has read through %d, and was next given what follows %d", name, f.position, b.After)
+		}
+		w.oracle.requireRead(name, f.config.Prefix, 0, b.After)
 	}
 	var m wire.Records
 	if err := m.Decode(wire.Frame(b.AppendRecords(nil)).Body()); err != nil {
@@ -164,9 +167,11 @@ func (f *follower) take(b *consumer.Batch) {
 		if r.Commit > f.position && r.Time < f.lastTime {
 			w.failf("record %d has time %d, after one with time %d", r.Commit, r.Time, f.lastTime)
 		}
-		f.lastTime, m.Floor = max(f.lastTime, r.Time), min(m.Floor, r.Commit-1)
+		f.lastTime = max(f.lastTime, r.Time)
 	}
-	w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m)
+	if w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m, b.Released) && f.position > 0 {
+		w.count("consumer: went on past released records", 1)
+	}
 
 	if b.CaughtUp {
 		w.count("consumer: caught up", 1)

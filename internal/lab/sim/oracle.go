@@ -17,8 +17,10 @@ import (
 type oracle struct {
 	w         *World
 	reference *broker.Broker
-	log       []committed // by op, from 1
-	records   []*write    // in commit order
+	log       []committed     // by op, from 1
+	records   []*write        // in commit order
+	unread    []*write        // those of them that may not be released
+	positions map[string]bool // the named ones
 	offsets   map[string]uint64
 
 	credentials []*credential
@@ -48,6 +50,7 @@ type write struct {
 	commit, offset, session, request uint64
 	at                               time.Duration
 
+	read bool // so the cluster may release it
 	told bool // the client has reported its outcome
 	not  bool // and said that it did not run
 }
@@ -150,10 +153,12 @@ func (o *oracle) extend(e vsr.Entry) {
 	}
 	o.reference.Apply(e, parts)
 	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.Last})
+	known := len(o.records)
 	var gaveUp map[*credential]bool
 	if parts != nil {
 		gaveUp = o.learn(e, parts[0].Answers)
 	}
 	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
 	o.checkEvictions(e, gaveUp, &before)
+	o.learnPositions(known)
 }

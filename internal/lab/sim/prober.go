@@ -88,7 +88,7 @@ func (r *reader) receive(f wire.Frame) {
 	if f.Type() != wire.TypeRecords || m.Decode(f.Body()) != nil || m.ID != r.request.ID {
 		return
 	}
-	r.w.oracle.read(r.machine.index, &r.request, &m)
+	r.w.oracle.read(r.machine.index, &r.request, &m, r.request.After == 0)
 	then := r.then
 	r.then = nil
 	then(&m)

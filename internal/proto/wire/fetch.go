@@ -27,7 +27,7 @@ const Unasked = math.MaxUint8
 // A Fetch asks for the records of a topic prefix, in commit order.
 //
 //	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
-//	| ahead 1 | replica 1 | prefix length 1 | prefix |
+//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2 | reader 8, if flagged | prefix length 1 | prefix |
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
 	After    uint64 // records above this commit number; 0 starts at the oldest retained record
@@ -42,7 +42,10 @@ type Fetch struct {
 	// while the last one has More. Each Continue allows further ones.
 	Ahead   uint8
 	Replica uint8 // 0 for any replica, otherwise its index + 1
-	Prefix  []byte
+	// Onward goes on with a read from 0: see Delivery.Onward.
+	Onward bool
+	Reader uint64 // the ReaderOf the credential that asks. Only a replica heeds it
+	Prefix []byte
 }
 
 // Append appends the frame.
@@ -54,16 +57,27 @@ func (m *Fetch) Append(b []byte) []byte {
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
 		out = le.AppendUint32(out, v)
 	}
-	return End(AppendText(append(out, m.Ahead, m.Replica), m.Prefix), len(b))
+	if out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)); m.Reader != 0 {
+		out = le.AppendUint64(out, m.Reader)
+	}
+	return End(AppendText(out, m.Prefix), len(b))
 }
+
+// ReaderOf returns a credential's short name in a Fetch.
+func ReaderOf(key Key) uint64 { return le.Uint64(key[:]) }
 
 // Decode reads a body.
 func (m *Fetch) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Fetch{
 		ID: c.U64(), After: c.U64(), Until: c.U64(), AtLeast: c.U64(), Since: int64(c.U64()),
-		Limit: c.U32(), MaxBytes: c.U32(), Room: c.U32(), Wait: c.U32(), Ahead: c.U8(), Replica: c.U8(), Prefix: c.Text(),
+		Limit: c.U32(), MaxBytes: c.U32(), Room: c.U32(), Wait: c.U32(), Ahead: c.U8(), Replica: c.U8(),
 	}
+	flags := c.U8()
+	if m.Onward = flags&1 != 0; flags&2 != 0 {
+		m.Reader = c.U64()
+	}
+	m.Prefix = c.Text()
 	return c.Finish("fetch")
 }
 
@@ -97,7 +111,8 @@ const DeliveryHeadSize = HeaderSize + 38
 
 // A Delivery answers a Fetch or a Tail.
 //
-//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4 | through 8 | floor 8 | head 8 | count 4 | records |
+//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16 |
+//	| through 8 | floor 8 | head 8 | count 4 | records |
 //
 // To build one in place, reserve DeliveryHeadSize bytes, add each record with
 // Record.AppendStamped, and call Seal.
@@ -111,11 +126,17 @@ type Delivery struct {
 	Full bool
 	// Elsewhere comes with RetryLater from an edge that is cut off, so that another may do better.
 	Elsewhere bool
-	Through   uint64 // every matching record up to here is included: the next After
-	Floor     uint64 // records at or below this commit number may be gone
-	Head      uint64 // the highest commit number that the sender knows of
-	Count     uint32
-	Data      []byte // the records; read them with Record.NextStamped
+	// Released tells a reader that began at the oldest retained record that some
+	// records of its prefix had been released by then.
+	Released bool
+	// Onward says that some of those lie above Through, between kept records.
+	// The next Fetch says Onward too, so that it is not truncated for them.
+	Onward  bool
+	Through uint64 // every matching record up to here is included: the next After
+	Floor   uint64 // records at or below this commit number may be gone
+	Head    uint64 // the highest commit number that the sender knows of
+	Count   uint32
+	Data    []byte // the records; read them with Record.NextStamped
 }
 
 // More reports whether an edge has more to say after this answer.
@@ -123,7 +144,7 @@ func (m *Delivery) More() bool { return m.Result == OK && !m.CaughtUp }
 
 func (m *Delivery) appendHead(b []byte) []byte {
 	b = le.AppendUint64(Begin(b, TypeDelivery), m.ID)
-	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4))
+	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16))
 	return le.AppendUint32(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, m.Through), m.Floor), m.Head), m.Count)
 }
 
@@ -142,6 +163,7 @@ func (m *Delivery) Decode(body []byte) error {
 	id, result, flags := c.U64(), Result(c.U8()), c.U8()
 	*m = Delivery{
 		ID: id, Result: result, CaughtUp: flags&1 != 0, Full: flags&2 != 0, Elsewhere: flags&4 != 0,
+		Released: flags&8 != 0, Onward: flags&16 != 0,
 		Through: c.U64(), Floor: c.U64(), Head: c.U64(), Count: c.U32(), Data: c.Rest(),
 	}
 	return c.Finish("delivery")

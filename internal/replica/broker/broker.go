@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -47,6 +48,7 @@ type state struct {
 	topics      topics
 	consumers   consumers
 	retention   retention
+	release     release
 	revocations revocations
 	changes     changes
 }
@@ -71,6 +73,11 @@ type visible struct {
 	op     vsr.Op
 	commit uint64
 	floor  mark
+
+	// From format 2 on.
+	gone    uint64
+	ledger  *ledger
+	parcels []logread.Parcel
 }
 
 // New returns the state before the first entry.
@@ -190,7 +197,10 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
-	b.visible = visible{op: b.op, commit: b.commit, floor: b.retention.floor}
+	b.visible = visible{
+		op: b.op, commit: b.commit, floor: b.retention.floor,
+		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels,
+	}
 }
 
 // Applied returns the last entry applied and the highest commit number used.

@@ -25,7 +25,7 @@ import (
 //	| sections, from format 2 on |
 //
 //	topic:      | name | records | first | last | maker 8, from format 2 on |
-//	consumer:   | name | prefix | owner | position | updated | created and gateway, from format 2 on |
+//	consumer:   | name | prefix | owner | position | updated | created, waived and gateway, from format 2 on |
 //	revocation: | key 16 | issued before | name, or from format 2 on its commit |
 //	            from format 2 on, the list follows the last revocation of an edge
 //	mark:       | commit | last record | bytes | time |
@@ -189,23 +189,35 @@ func (h *header) decode(d *flat.Decoder) {
 	h.bytes, h.lastRecord, h.malformed, h.mismatches = d.Uint(), d.Uint(), d.Uint(), d.Uint()
 }
 
-func (r *retention) encode(e *flat.Encoder) {
-	put := func(m mark) { e.Uints(m.commit, m.lastRecord, m.bytes, uint64(m.time)) }
-	put(r.floor)
-	e.Uint(uint64(len(r.marks)))
-	for _, m := range r.marks {
-		put(m)
+func (m *mark) encode(e *flat.Encoder) { e.Uints(m.commit, m.lastRecord, m.bytes, uint64(m.time)) }
+
+func decodeMark(d *flat.Decoder) mark {
+	return mark{d.Uint(), d.Uint(), d.Uint(), time.Duration(bounded(d))}
+}
+
+func encodeMarks(e *flat.Encoder, marks []mark) {
+	e.Uint(uint64(len(marks)))
+	for i := range marks {
+		marks[i].encode(e)
 	}
+}
+
+func decodeMarks(d *flat.Decoder) (marks []mark) {
+	for range d.List("marks", math.MaxInt32) {
+		marks = append(marks, decodeMark(d))
+	}
+	return marks
+}
+
+func (r *retention) encode(e *flat.Encoder) {
+	r.floor.encode(e)
+	encodeMarks(e, r.marks)
 	s := &r.sweep
 	e.Uints(s.done.through, uint64(s.done.topic), s.current.through, uint64(s.current.topic), uint64(s.visited))
 }
 
 func (r *retention) decode(d *flat.Decoder, topics uint64) {
-	get := func() mark { return mark{d.Uint(), d.Uint(), d.Uint(), time.Duration(bounded(d))} }
-	r.floor = get()
-	for range d.List("marks", math.MaxInt32) {
-		r.marks = append(r.marks, get())
-	}
+	r.floor, r.marks = decodeMark(d), decodeMarks(d)
 	topic := func() flat.Ref { return flat.Ref(d.AtMost("a topic number", topics)) }
 	r.sweep = sweep{done: finding{d.Uint(), topic()}, current: finding{d.Uint(), topic()}, visited: int(topic())}
 }

@@ -3,7 +3,7 @@ package broker
 import (
 	"cmp"
 	"container/heap"
-	"math"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +30,7 @@ type consumer struct {
 	position uint64
 	updated  time.Duration
 	created  uint64 // a commit number; 0 if it was made in format 1
+	waived   uint64 // see waiver
 }
 
 // consumers holds the named positions. No operation's cost grows faster than the
@@ -39,18 +40,17 @@ type consumers struct {
 	byName map[consumerName]flat.Ref
 	owned  map[string]int // how many each owner has
 
-	order []flat.Ref // a heap, slowest first
-	place []int32    // in order, of element i+1
-
-	prefixes map[string]int           // how many follow each
-	lengths  [wire.MaxTopic + 1]int32 // how many of those prefixes have each length
+	// followers has a heap, slowest first, of the positions of each prefix.
+	followers map[string][]flat.Ref
+	place     []int32                  // in its heap, of element i+1
+	lengths   [wire.MaxTopic + 1]int32 // how many positions have a prefix of each length
 }
 
-func (c *consumers) len() int { return len(c.order) }
+func (c *consumers) len() int { return len(c.byName) }
 
-func (c *consumers) add(v consumer) {
+func (c *consumers) add(v consumer) flat.Ref {
 	if c.byName == nil {
-		c.byName, c.owned, c.prefixes = map[consumerName]flat.Ref{}, map[string]int{}, map[string]int{}
+		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
 	}
 	ref := c.pool.Alloc()
 	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
@@ -58,17 +58,22 @@ func (c *consumers) add(v consumer) {
 		c.place = append(c.place, 0)
 	}
 	c.owned[v.owner]++
-	c.prefixes[v.prefix]++
 	c.lengths[len(v.prefix)]++
-	heap.Push(slowestFirst{c}, ref)
+	h := c.heapOf(v.prefix)
+	heap.Push(h, ref)
+	c.followers[v.prefix] = h.order
+	return ref
 }
 
 func (c *consumers) remove(ref flat.Ref) {
-	heap.Remove(slowestFirst{c}, int(c.place[ref-1]))
 	v := c.pool.Edit(ref)
+	h := c.heapOf(v.prefix)
+	heap.Remove(h, int(c.place[ref-1]))
+	if c.followers[v.prefix] = h.order; len(h.order) == 0 {
+		delete(c.followers, v.prefix)
+	}
 	delete(c.byName, v.consumerName)
 	uncount(c.owned, v.owner)
-	uncount(c.prefixes, v.prefix)
 	c.lengths[len(v.prefix)]--
 	*v = consumer{}
 	c.pool.Free(ref)
@@ -83,49 +88,73 @@ func uncount(counts map[string]int, key string) {
 func (c *consumers) advance(ref flat.Ref, position uint64, now time.Duration) {
 	v := c.pool.Edit(ref)
 	v.position, v.updated = max(v.position, position), now
-	heap.Fix(slowestFirst{c}, int(c.place[ref-1]))
+	heap.Fix(c.heapOf(v.prefix), int(c.place[ref-1]))
 }
 
-// covers reports whether any named consumer follows topic.
-func (c *consumers) covers(topic []byte) bool {
-	for length, count := range c.lengths[:len(topic)+1] {
-		if count > 0 && c.prefixes[string(topic[:length])] > 0 {
-			return true
+// all gives the positions, in an order that differs between replicas.
+func (c *consumers) all() iter.Seq2[flat.Ref, *consumer] {
+	return func(yield func(flat.Ref, *consumer) bool) {
+		for i := range c.place {
+			if v := c.pool.At(flat.Ref(i + 1)); v.name != "" && !yield(flat.Ref(i+1), v) {
+				return
+			}
 		}
 	}
-	return false
 }
 
-// slowest returns the lowest position and its consumer's name.
-func (c *consumers) slowest() (position uint64, name string) {
-	if c.len() == 0 {
-		return math.MaxUint64, ""
+// behind reports whether c is slower than other, which may be nil.
+func (c *consumer) behind(other *consumer) bool {
+	return other == nil || c.position < other.position || c.position == other.position && c.compare(other.consumerName) < 0
+}
+
+// slowestOf returns the lowest position that follows a topic, or nil if none does.
+func (c *consumers) slowestOf(topic []byte) (slowest *consumer) {
+	for length, count := range c.lengths[:len(topic)+1] {
+		if count == 0 {
+			continue
+		}
+		if order := c.followers[string(topic[:length])]; order != nil && c.pool.At(order[0]).behind(slowest) {
+			slowest = c.pool.At(order[0])
+		}
 	}
-	v := c.pool.At(c.order[0])
-	return v.position, v.name
+	return slowest
+}
+
+// slowest returns the lowest position of all, or nil. It is for format 1, which has few.
+func (c *consumers) slowest() (slowest *consumer) {
+	for _, v := range c.all() {
+		if v.behind(slowest) {
+			slowest = v
+		}
+	}
+	return slowest
 }
 
 // slowestFirst implements heap.Interface.
-type slowestFirst struct{ *consumers }
-
-func (h slowestFirst) Len() int { return h.len() }
-
-func (h slowestFirst) Less(i, j int) bool {
-	a, b := h.pool.At(h.order[i]), h.pool.At(h.order[j])
-	return a.position < b.position || a.position == b.position && a.compare(b.consumerName) < 0
+type slowestFirst struct {
+	*consumers
+	order []flat.Ref
 }
 
-func (h slowestFirst) Swap(i, j int) {
+func (c *consumers) heapOf(prefix string) *slowestFirst { return &slowestFirst{c, c.followers[prefix]} }
+
+func (h *slowestFirst) Len() int { return len(h.order) }
+
+func (h *slowestFirst) Less(i, j int) bool {
+	return h.pool.At(h.order[i]).behind(h.pool.At(h.order[j]))
+}
+
+func (h *slowestFirst) Swap(i, j int) {
 	h.order[i], h.order[j] = h.order[j], h.order[i]
 	h.place[h.order[i]-1], h.place[h.order[j]-1] = int32(i), int32(j)
 }
 
-func (h slowestFirst) Push(x any) {
+func (h *slowestFirst) Push(x any) {
 	ref := x.(flat.Ref)
 	h.place[ref-1], h.order = int32(len(h.order)), append(h.order, ref)
 }
 
-func (h slowestFirst) Pop() any {
+func (h *slowestFirst) Pop() any {
 	h.order = h.order[:len(h.order)-1]
 	return nil
 }
@@ -159,7 +188,7 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		e.Bytes([]byte(c.owner))
 		e.Uints(c.position, uint64(c.updated))
 		if format >= wire.Format2 {
-			e.Uint(c.created)
+			e.Uints(c.created, c.waived)
 			e.Bool(c.gateway != "")
 		}
 	}
@@ -172,7 +201,7 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 			position: d.Uint(), updated: time.Duration(bounded(d)),
 		}
 		if format >= wire.Format2 {
-			if v.created = d.Uint(); d.Bool() {
+			if v.created, v.waived = d.Uint(), d.Uint(); d.Bool() {
 				v.gateway = v.owner
 			}
 		}
@@ -200,13 +229,13 @@ type Consumer struct {
 // Consumers captures the named positions. The capture is cheap, and any goroutine
 // may call its result, once, to list them: shared names in order, then gateways'.
 func (b *Broker) Consumers() func() []Consumer {
-	view, h, r := b.consumers.freeze(), b.header, b.retention
+	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
 	return func() (list []Consumer) {
 		defer view.Release()
 		for _, c := range view.sorted() {
 			v := Consumer{
 				Name: c.name, Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
-				Truncated: r.floor.truncates(c.position),
+				Truncated: truncated(c),
 			}
 			if c.position < h.lastRecord {
 				v.Lag, v.LagBytes = h.lastRecord-c.position, int64(h.bytes-r.before(c.position).bytes)

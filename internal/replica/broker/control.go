@@ -148,6 +148,8 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindDropTopics && b.format >= wire.Format2 && c.Len() > 0:
 		b.dropTopics(string(cmd.Body[1:]), cmd.Body[0] != 0)
 		return nil
+	case cmd.Kind == kindKeep && b.format >= wire.Format2 && c.Len() >= keepHeadSize:
+		return b.keep(cmd.Body)
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

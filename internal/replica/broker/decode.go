@@ -33,7 +33,11 @@ func (d *Decoder) View() logread.View {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
 	v := &d.broker.visible
-	return logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord}
+	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels}
+	if v.ledger != nil {
+		view.Ledger = v.ledger
+	}
+	return view
 }
 
 // Time implements logread.Decoder. Entries of format 1 have time 0.

@@ -19,6 +19,7 @@ func (b *Broker) Err() error { return b.err }
 func (b *Broker) enterFormat2() {
 	b.format = wire.Format2
 	b.settleRevocations()
+	b.beginReleasing()
 	if b.limits.Topics == defaultTopics1 {
 		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
 	}

@@ -59,31 +59,28 @@ func (b *Broker) movePosition(p *wire.Position) (wire.Result, uint64) {
 	case c.prefix != string(p.Prefix):
 		return wire.Conflict, c.position
 	case p.Op == wire.PositionAdvance:
-		b.consumers.advance(ref, p.Commit, b.time)
+		b.advanceConsumer(ref, p.Commit)
 		return wire.OK, max(c.position, p.Commit)
 	}
 	return wire.OK, c.position
 }
 
 func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, uint64) {
-	floor, cmd := &b.retention.floor, &b.walk.command
+	cmd := &b.walk.command
+	position, waived, whole := b.place(p.Prefix, p.Commit)
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
-	case floor.truncates(p.Commit):
-		return wire.Truncated, floor.commit
+	case !whole:
+		return wire.Truncated, b.gone()
 	case !b.hasPositionRoom(cmd):
 		return wire.Refused, 0
 	}
-	// A read after 0 starts wherever the log does, so a position of 0 would hide
-	// records lost to an age or size limit. Commit number 1 is never a record.
-	c := consumer{
-		consumerName: name, prefix: string(p.Prefix), owner: string(cmd.Name), position: max(p.Commit, floor.commit, 1), updated: b.time,
-	}
+	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(cmd.Name), position: position, updated: b.time}
 	if b.format >= wire.Format2 {
 		c.created, b.changes.position = b.walk.at, b.walk.at
 	}
-	b.consumers.add(c)
+	b.waive(b.consumers.add(c), waived)
 	return wire.OK, c.position
 }
 
@@ -107,9 +104,10 @@ func (b *Broker) noteDeletion(name consumerName) {
 func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.pool.At(ref)
 	b.fold(xxh3.HashString(gone.name), b.walk.at)
+	b.waive(ref, 0)
 	b.consumers.remove(ref)
 	b.noteDeletion(gone.consumerName)
-	if !b.consumers.covers([]byte(gone.prefix)) {
+	if b.format < wire.Format2 && b.consumers.slowestOf([]byte(gone.prefix)) == nil {
 		// Topics that the sweep took for covered may not be any longer.
 		b.retention.sweep = sweep{}
 	}

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// retention moves the floor from mark to mark. It needs no command: every
-// replica reaches the same floor at the same entry.
+// retention moves the floor from mark to mark. Every replica reaches the same
+// floor at the same entry. The rules of format 1, in which any position holds
+// the whole log after it, are here, and those of format 2 in release.go.
 type retention struct {
 	floor mark
 	marks []mark // above the floor, oldest first
@@ -35,7 +37,8 @@ const (
 	minMarkTime  = 100 * time.Millisecond
 )
 
-// A sweep looks for the oldest record that no named consumer covers. It visits
+// A sweep looks for the oldest record that holds the log: in format 1 one that
+// no named consumer covers, and later one that is unread and not kept. It visits
 // a few topics with each entry, so neither a write nor a change of consumers
 // has to look at them all.
 type sweep struct {
@@ -44,7 +47,7 @@ type sweep struct {
 	visited int // topics, in the current pass
 }
 
-// A finding says that every retained record up to through is covered.
+// A finding says that no record up to through holds the log.
 type finding struct {
 	through uint64
 	topic   flat.Ref // has the record that ends the run; 0 if the pass's start does
@@ -66,8 +69,12 @@ func (b *Broker) retain(elapsed time.Duration) {
 			b.time-last.time >= max(minMarkTime, (b.time-r.floor.time)/marksPerLog)) {
 		r.marks = append(r.marks, mark{b.commit, b.lastRecord, b.bytes, b.time})
 	}
-	b.sweepTopics(int(min(sweepMost, sweepLeast+elapsed/sweepEvery)))
-
+	share := int(min(sweepMost, sweepLeast+elapsed/sweepEvery))
+	if b.format >= wire.Format2 {
+		b.releaseTopics(share)
+		return
+	}
+	b.sweepTopics(share)
 	for len(r.marks) > 0 && (b.overLimit(&r.marks[0]) || b.finishedWith(&r.marks[0])) {
 		r.floor, r.marks = r.marks[0], r.marks[1:]
 	}
@@ -86,8 +93,8 @@ func (b *Broker) finishedWith(m *mark) bool {
 	if m.commit > b.retention.sweep.done.through || !b.table.Frozen() && b.bytes-m.bytes < uint64(b.limits.KeepBytes) {
 		return false
 	}
-	slowest, _ := b.consumers.slowest()
-	return m.commit <= slowest
+	slowest := b.consumers.slowest()
+	return slowest == nil || m.commit <= slowest.position
 }
 
 func (b *Broker) sweepTopics(n int) {
@@ -99,7 +106,7 @@ func (b *Broker) sweepTopics(n int) {
 		s.visited++
 		ref := flat.Ref(s.visited)
 		t := b.topics.pool.At(ref)
-		if t.last > floor && t.first <= s.current.through && !b.consumers.covers(b.topics.names.of(ref)) {
+		if t.last > floor && t.first <= s.current.through && b.consumers.slowestOf(b.topics.names.of(ref)) == nil {
 			s.current = finding{through: t.first - 1, topic: ref}
 		}
 	}
@@ -116,10 +123,10 @@ func (r *retention) before(commit uint64) mark {
 	return r.floor
 }
 
-// Floor returns the commit number at or below which nothing will be read again.
+// Floor returns the commit number at or below which no entry will be read again.
 func (b *Broker) Floor() uint64 { return b.retention.floor.commit }
 
-// A Pin says what stops the floor from rising beyond Commit. At most one of
+// A Pin says what holds the log from Commit on. At most one of
 // Consumer and Topic is set; neither is if nothing pins the log.
 type Pin struct {
 	Commit   uint64
@@ -130,10 +137,16 @@ type Pin struct {
 func (b *Broker) pin() Pin {
 	pin := Pin{Commit: b.commit}
 	if f := b.retention.sweep.done; f.topic != 0 {
-		pin = Pin{Commit: f.through, Topic: string(b.topics.names.of(f.topic))}
+		topic := b.topics.names.of(f.topic)
+		pin = Pin{Commit: f.through, Topic: string(topic)}
+		if c := b.consumers.slowestOf(topic); c != nil && b.format >= wire.Format2 {
+			pin = Pin{Commit: f.through, Consumer: c.name}
+		}
 	}
-	if position, name := b.consumers.slowest(); position < pin.Commit {
-		pin = Pin{Commit: position, Consumer: name}
+	if b.format < wire.Format2 {
+		if c := b.consumers.slowest(); c != nil && c.position < pin.Commit {
+			pin = Pin{Commit: c.position, Consumer: c.name}
+		}
 	}
 	pin.Commit = max(pin.Commit, b.Floor())
 	return pin

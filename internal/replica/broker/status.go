@@ -43,10 +43,11 @@ type Stats struct {
 	Consumers   int
 	Revocations int
 
-	Floor         uint64
-	RetainedBytes int64         // of entries above the floor
-	RetainedAge   time.Duration // of the floor
-	Pin           Pin
+	Floor                  uint64
+	RetainedBytes          int64         // of entries above the floor
+	RetainedAge            time.Duration // of the floor
+	Pin                    Pin
+	KeptRecords, KeptBytes int64 // in parcels
 
 	PendingBytes int    // verdicts that the log does not carry yet
 	Mismatches   uint64 // verdicts commands that differed from this replica's verdicts
@@ -62,8 +63,9 @@ func (b *Broker) Stats() Stats {
 		Full: b.table.Frozen(), Table: b.table.Stats(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest),
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
+		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,
 		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.malformed,
-		TopicBytes: b.topics.bytes(),
+		TopicBytes: b.topics.bytes() + b.release.ledger.bytes(),
 	}
 }
 

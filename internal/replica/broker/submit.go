@@ -67,9 +67,7 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 		return wire.RefusedTopicLimit, true
 	}
 	t := b.topics.pool.Edit(ref)
-	if t.last <= b.retention.floor.commit {
-		t.first = at
-	}
+	b.noteRecord(ref, t, at)
 	offset := t.records
 	t.records, t.last, b.lastRecord = offset+1, at, at
 

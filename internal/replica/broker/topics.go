@@ -34,7 +34,7 @@ type topics struct {
 
 type topic struct {
 	records uint64 // ever written, and so the next offset
-	first   uint64 // no record between the floor and this commit number is the topic's
+	first   uint64 // it has no retained record below this commit number
 	last    uint64 // the commit number of its latest record
 	maker   uint64 // a hash of the credential that first wrote to it; 0 in format 1
 }
@@ -103,15 +103,18 @@ func (b *Broker) topicMark(ref flat.Ref, name []byte) uint64 {
 // since the operator looked and, unless discard is set, those with retained
 // records. It numbers the others afresh, so it takes time in proportion to them.
 func (b *Broker) dropTopics(prefix string, discard bool) {
-	var kept topics
+	var left topics
+	var was []flat.Ref
 	for i := range b.topics.len() {
 		name, t := b.topics.names.of(flat.Ref(i+1)), b.topics.pool.At(flat.Ref(i+1))
-		if !hasPrefix(name, prefix) || b.unseen(t.last) || !discard && t.last > b.Floor() {
-			kept.add(name, *t)
+		if !hasPrefix(name, prefix) || b.unseen(t.last) || !discard && (t.last > b.Floor() || !t.empty()) {
+			left.add(name, *t)
+			was = append(was, flat.Ref(i+1))
 		}
 	}
-	b.topics, b.retention.sweep = kept, sweep{}
-	b.fold(uint64(kept.len()), b.walk.at)
+	b.renumber(prefix, &left, was)
+	b.topics, b.retention.sweep = left, sweep{}
+	b.fold(uint64(left.len()), b.walk.at)
 }
 
 func (t *topics) bytes() int64 {

@@ -42,6 +42,8 @@ func (w *world) restart() {
 	w.builder = NewBuilder(w.index, w, w, w.unit)
 }
 
+func (w *world) Parcel(*vsr.Entry, uint64) ([]byte, bool) { return nil, false }
+
 func (w *world) build() {
 	for w.builder.Step() {
 	}

@@ -29,18 +29,31 @@ type Query struct {
 	end         uint64 // the last commit number to look at
 	limit, room int    // on len(Frame)
 	done        bool
+
+	// For one that starts among released records.
+	ledger Ledger
+	sift   uint64 // through here it passes over those that the log or a parcel still has
+	newest uint64 // no later kept record is of its prefix
 }
 
 func (q *Query) begin(v *View) {
 	q.Frame = slices.Grow(q.Frame[:0], wire.DeliveryHeadSize)[:wire.DeliveryHeadSize]
-	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: v.Floor, Head: v.Commit}
+	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: max(v.Floor, v.Gone), Head: v.Commit}
 	q.end, q.done = min(cmp.Or(q.Until, v.Commit), v.Commit), false
 	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
 	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame))
-	// Position 0 stands for the oldest record that is retained.
-	if q.After != 0 && q.After < v.Released {
+	switch q.sift = 0; {
+	case v.Ledger != nil && q.Set == nil && q.After <= v.Gone:
+		q.judge(v)
+	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained
 		q.refuse(wire.Truncated)
 	}
+}
+
+// seal completes the frame.
+func (q *Query) seal(v *View) {
+	q.Answer.Onward = q.Answer.Onward && q.Answer.Through < v.Floor
+	q.Answer.Seal(q.Frame)
 }
 
 func (q *Query) refuse(result wire.Result) {
@@ -50,7 +63,8 @@ func (q *Query) refuse(result wire.Result) {
 // take adds a record of a matching topic, if it is one of those asked for.
 func (q *Query) take(r *wire.Record) {
 	a := &q.Answer
-	if q.done || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since {
+	if q.done || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since ||
+		r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {
 		return
 	}
 	if len(q.Frame)+r.StampedSize() > q.room {

@@ -23,6 +23,7 @@ type Reader struct {
 	window window
 
 	view     View
+	unpacked unpacked
 	open     []*Query // by position; the first is not done
 	at       uint64   // every query that is not done has been served through here
 	only     *Query   // if the pass has just one query, and that has a prefix
@@ -57,7 +58,11 @@ func (r *Reader) Read(dst []byte, request *wire.Read) ([]byte, wire.Records, err
 func (r *Reader) Serve(queries ...*Query) (err error) {
 	r.view = r.window.decoder.View()
 	for _, q := range queries {
-		if q.begin(&r.view); !q.done && q.Since > 0 {
+		q.begin(&r.view)
+	}
+	err = r.serveKept(queries)
+	for _, q := range queries {
+		if !q.done && q.Since > 0 && q.Answer.Count == 0 {
 			if failed := r.seek(q); failed != nil {
 				q.refuse(wire.RetryLater)
 				err = failed
@@ -82,11 +87,15 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 		}
 	}
 	for _, q := range queries {
-		q.Answer.Seal(q.Frame)
+		q.seal(&r.view)
 	}
+	r.reset()
+	return err
+}
+
+func (r *Reader) reset() {
 	r.window.reset()
 	*r = Reader{index: r.index, window: r.window}
-	return err
 }
 
 // plan prepares to match topics against the open queries.

@@ -12,7 +12,7 @@ func (r *Reader) seek(q *Query) error {
 			return err
 		}
 		if old {
-			a.Through = min(last, q.end)
+			a.Through, a.Released = min(last, q.end), false // what was released is older still
 		} else {
 			high = max(first, 1) - 1
 		}

@@ -23,6 +23,12 @@ type View struct {
 	Floor  uint64 // entries at or below this commit number may be gone
 	// Released is the highest record at or below the floor.
 	Released uint64
+
+	// From format 2 on records are released by topic, and those that remain
+	// below the floor are kept.
+	Gone    uint64 // no record above this commit number has been released; at least Floor
+	Ledger  Ledger
+	Parcels []Parcel // in order of their records
 }
 
 // A Decoder is all that a Reader knows of the state machine and of what it puts
@@ -37,6 +43,9 @@ type Decoder interface {
 	// the verdicts that it carries for earlier entries. The writes lack what
 	// Judge adds. Their bytes stay valid.
 	Decode(writes []wire.Record, e *vsr.Entry, want func(topic []byte) bool, carried func(op vsr.Op, verdicts []byte)) []wire.Record
+	// Parcel returns the records of the parcel whose command has commit number at.
+	// Their bytes stay valid.
+	Parcel(e *vsr.Entry, at uint64) (records []byte, found bool)
 	// Pending returns an entry's verdicts, valid until the next call, if no
 	// entry carries them yet. Otherwise one of those through applied does.
 	Pending(op vsr.Op) (verdicts []byte, found bool, applied vsr.Op)

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"bytes"
+	"sort"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// The oracle has its own idea of what the cluster may release: a record that at
+// some moment was covered by named positions, all of which had passed it. Every
+// other record must be readable for good, wherever the cluster keeps it.
+
+// learnPositions follows an entry, before which there were so many records.
+func (o *oracle) learnPositions(records int) {
+	o.unread = append(o.unread, o.records[records:]...)
+	positions := o.reference.Consumers()()
+	known := map[string]bool{}
+	for _, c := range positions {
+		if known[c.Name] = true; !o.positions[c.Name] {
+			o.requireRead("the making of position "+c.Name, c.Prefix, 0, c.Position)
+		}
+	}
+	o.positions = known
+	unread := o.unread[:0]
+	for _, wr := range o.unread {
+		covered, passed := false, true
+		for _, c := range positions {
+			if bytes.HasPrefix(wr.Topic, []byte(c.Prefix)) {
+				covered, passed = true, passed && c.Position >= wr.commit
+			}
+		}
+		if wr.read = covered && passed; !wr.read {
+			unread = append(unread, wr)
+		}
+	}
+	o.unread = unread
+}
+
+// between returns the records of a prefix above one commit number and through another.
+func (o *oracle) between(prefix []byte, after, through uint64) (records []*write) {
+	for _, wr := range o.records[sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > after }):] {
+		if wr.commit <= through && bytes.HasPrefix(wr.Topic, prefix) {
+			records = append(records, wr)
+		}
+	}
+	return records
+}
+
+// requireRead fails if something has passed over a record that may not be released.
+func (o *oracle) requireRead(what, prefix string, after, through uint64) {
+	for _, wr := range o.between([]byte(prefix), after, through) {
+		if !wr.read {
+			o.w.failf("%s passed over record %d, which is unread", what, wr.commit)
+		}
+	}
+}
+
+// truncated checks that a reader who is told so has missed something.
+func (o *oracle) truncated(prefix []byte, after, floor uint64) {
+	for _, wr := range o.between(prefix, after, floor) {
+		if wr.read {
+			return
+		}
+	}
+	o.w.failf("a read of %q after %d was truncated at %d, and had missed nothing", prefix, after, floor)
+}
+
+// read checks that a replica returned exactly the records that took effect. A
+// reader that began at the oldest retained record may lack released ones, and
+// read reports whether it did.
+func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOldest bool) (lacked bool) {
+	o.w.count("read: "+m.Result.String(), 1)
+	if m.Result == wire.Truncated {
+		o.truncated(request.Prefix, request.After, m.Floor)
+	}
+	if m.Result != wire.OK {
+		return false
+	}
+	if _, commit := o.reference.Applied(); m.Through > max(commit, request.After) {
+		o.w.failf("replica %d says that it was read through %d, and only %d is committed", replica, m.Through, commit)
+	}
+	data := m.Data
+	for _, wr := range o.between(request.Prefix, request.After, m.Through) {
+		want := wire.Record{
+			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,
+			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload,
+		}
+		var found bool
+		switch data, found = bytes.CutPrefix(data, want.Append(nil)); {
+		case !found && fromOldest && wr.read && wr.commit <= m.Floor:
+			lacked = true
+		case !found:
+			var got wire.Record
+			_, _ = got.Next(data) // nothing shows as a zero record
+			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
+		case wr.commit <= o.reference.Floor():
+			o.w.count("read: a record below the floor", 1)
+		}
+	}
+	if len(data) > 0 {
+		o.w.failf("replica %d showed a consumer a record after %d that did not take effect", replica, request.After)
+	}
+	return lacked
+}

@@ -1,0 +1,180 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A keep command holds a copy of every record above one commit number, and
+// through another, that has not been released. It may hold released ones too, so
+// it is right however late it runs. The copies are a parcel. The floor stays below
+// a parcel's command until another has replaced it, so all that protects the log
+// protects them.
+//
+//	| after 8 | through 8 | records, each as wire.Record.AppendStamped gives it |
+const kindKeep = wire.KindBroker + 22
+
+const keepHeadSize = 16
+
+// ErrStaleKeep is why a keep command changed nothing.
+var ErrStaleKeep = errors.New("the stretch does not fit those that are kept")
+
+// kept lists the parcels.
+type kept struct {
+	// through is where the log is needed from: every record up to here has been
+	// released or is in a parcel.
+	through  uint64
+	parcels  []logread.Parcel // in order of their records; replaced, never changed
+	releases uint64           // counts the times when kept records may have been released
+
+	// Of all the parcels.
+	records, bytes int64
+	oldest         uint64 // the lowest commit number of their commands
+}
+
+// limit returns how far the floor may rise.
+func (k *kept) limit() uint64 {
+	if len(k.parcels) == 0 {
+		return k.through
+	}
+	return min(k.through, k.oldest-1)
+}
+
+func (k *kept) set(parcels []logread.Parcel) {
+	k.parcels, k.records, k.bytes, k.oldest = parcels, 0, 0, none
+	for i := range parcels {
+		p := &parcels[i]
+		k.records, k.bytes, k.oldest = k.records+int64(p.Count), k.bytes+int64(p.Bytes), min(k.oldest, p.At)
+	}
+}
+
+// dropBefore drops the parcels whose records are all below a commit number.
+func (k *kept) dropBefore(commit uint64) {
+	if i := k.search(commit - 1); i > 0 {
+		k.set(k.parcels[i:])
+	}
+}
+
+// search returns the place of the first parcel with a record above a commit number.
+func (k *kept) search(commit uint64) int {
+	return sort.Search(len(k.parcels), func(i int) bool { return k.parcels[i].Last > commit })
+}
+
+// AppendKeep appends the command that keeps a stretch's records. It needs format 2.
+func AppendKeep(dst []byte, s *logread.Remains) []byte {
+	body := append(le.AppendUint64(le.AppendUint64(nil, s.After), s.Through), s.Records...)
+	return (&wire.Command{Kind: kindKeep, Body: body}).Append(dst)
+}
+
+// keep runs a keep command.
+func (b *Broker) keep(body []byte) error {
+	k, after, through := &b.release.kept, le.Uint64(body), le.Uint64(body[8:])
+	first, end := k.search(after), k.search(through)
+	splits := func(i int, commit uint64) bool { return i < len(k.parcels) && k.parcels[i].First <= commit }
+	if after > k.through || through <= after || through > b.release.ledger.swept || splits(first, after) || splits(end, through) {
+		return ErrStaleKeep
+	}
+	p := logread.NewParcel(b.op, b.walk.at)
+	for r, data := new(wire.Record), body[keepHeadSize:]; len(data) > 0; {
+		rest, err := r.NextStamped(data)
+		if err != nil || r.Commit <= max(after, p.Last) || r.Commit > through {
+			b.malformed++
+			return fmt.Errorf("%w: a kept record is cut short or out of order", wire.ErrMalformed)
+		}
+		if p.Count++; p.Count == 1 {
+			p.First = r.Commit
+		}
+		p.Last, p.Time, p.Bytes, data = r.Commit, r.Time, p.Bytes+len(data)-len(rest), rest
+	}
+	if p.Count > 0 {
+		k.set(slices.Concat(k.parcels[:first], []logread.Parcel{p}, k.parcels[end:]))
+	} else if first < end {
+		k.set(slices.Concat(k.parcels[:first], k.parcels[end:]))
+	}
+	k.through = max(k.through, through)
+	b.fold(k.through, uint64(k.bytes))
+	return nil
+}
+
+// Parcel implements logread.Decoder.
+func (d *Decoder) Parcel(e *vsr.Entry, at uint64) (records []byte, found bool) {
+	for d.walk.start(e); d.walk.next(); {
+		if cmd := &d.walk.command; d.walk.at == at && cmd.Kind == kindKeep && len(cmd.Body) >= keepHeadSize {
+			return cmd.Body[keepHeadSize:], true
+		}
+	}
+	return nil, false
+}
+
+// Keeping is what the primary needs in order to keep records. Any goroutine may use it.
+type Keeping struct {
+	// Every record through Through has been released or is in a parcel, and a
+	// keep command may take that as far as Swept. Both are 0 in format 1.
+	Through, Swept uint64
+	Parcels        []logread.Parcel
+	Bytes          int64  // of their records
+	Oldest         uint64 // the lowest Parcel.At
+	// Releases changes whenever records in parcels may have been released.
+	Releases uint64
+
+	log   retention
+	bytes uint64
+}
+
+// Keeping returns the state that governs keeping, in a few nanoseconds.
+func (b *Broker) Keeping() Keeping {
+	k := &b.release.kept
+	if b.release.ledger == nil {
+		return Keeping{}
+	}
+	return Keeping{
+		Through: k.through, Swept: b.release.ledger.swept, Parcels: k.parcels, Bytes: k.bytes, Oldest: k.oldest, Releases: k.releases,
+		log: b.retention, bytes: b.bytes,
+	}
+}
+
+// Behind returns about how many bytes of retained log follow a commit number.
+func (k *Keeping) Behind(commit uint64) int64 { return int64(k.bytes - k.log.before(commit).bytes) }
+
+// Reaching returns a commit number that at least so many bytes of log follow,
+// or the floor if the log is shorter.
+func (k *Keeping) Reaching(bytes int64) uint64 {
+	marks := k.log.marks
+	if i := sort.Search(len(marks), func(i int) bool { return int64(k.bytes-marks[i].bytes) < bytes }); i > 0 {
+		return marks[i-1].commit
+	}
+	return k.log.floor.commit
+}
+
+// kept:   | through | releases | parcels |
+// parcel: | first | last | time | op | at | count | bytes |
+func (k *kept) encode(e *flat.Encoder) {
+	e.Uints(k.through, k.releases, uint64(len(k.parcels)))
+	for _, p := range k.parcels {
+		e.Uints(p.First, p.Last, uint64(p.Time), uint64(p.Op), p.At, uint64(p.Count), uint64(p.Bytes))
+	}
+}
+
+func (k *kept) decode(d *flat.Decoder) {
+	k.through, k.releases = d.Uint(), d.Uint()
+	var parcels []logread.Parcel
+	for i := range d.List("parcels", math.MaxInt32) {
+		first, last, at := d.Uint(), d.Uint(), int64(d.Uint())
+		p := logread.NewParcel(vsr.Op(d.Uint()), d.Uint())
+		p.First, p.Last, p.Time = first, last, at
+		p.Count, p.Bytes = int(d.AtMost("a parcel's records", vsr.MaxBody)), int(d.AtMost("a parcel's bytes", vsr.MaxBody))
+		if last < first || p.At <= last || i > 0 && first <= parcels[i-1].Last {
+			d.Fail("the parcel at commit %d is out of order", p.At)
+		}
+		parcels = append(parcels, p)
+	}
+	k.set(parcels)
+}

@@ -1,0 +1,269 @@
+package broker
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+	"sync"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+// A ledger says which records have been released, topic by topic, and answers
+// for a whole prefix in time proportional to its length. Only the goroutine
+// that applies changes it. Any may read it.
+//
+// It is a crit-bit tree of the topics that the sweep has reached, in which each
+// fork sums up the topics beneath it. Those it lacks have no record up to swept.
+type ledger struct {
+	mu     sync.Mutex
+	names  names
+	leaves flat.Pool[node] // by topic number
+	count  int             // of leaves, entered or not
+	forks  flat.Pool[node]
+	root   link
+
+	swept     uint64 // the horizon of the last whole pass of the sweep
+	cut       uint64 // the age and size limits have released every record up to here
+	forgotten []forgotten
+	waivers   map[waiverKey][]waiver
+}
+
+// A link is a fork's number, or a topic's with leafLink set. 0 is neither.
+type link uint32
+
+const leafLink link = 1 << 31
+
+type node struct {
+	extent
+	topic    flat.Ref // its own, or any beneath it; 0 in a leaf that has not been entered
+	parent   link
+	children [2]link
+	bit      int32 // the first in which the names beneath a fork differ: see bitOf
+}
+
+// An extent sums up the records of one topic or many, by commit number.
+type extent struct {
+	// The released records lie from began through released, which is 0 if there are none.
+	began, released uint64
+	// Those that remain, as far as the ledger has swept, lie from oldest through newest.
+	oldest, newest uint64
+}
+
+const none = math.MaxUint64
+
+var noRecords = extent{began: none, oldest: none}
+
+func (a extent) join(b extent) extent {
+	return extent{min(a.began, b.began), max(a.released, b.released), min(a.oldest, b.oldest), max(a.newest, b.newest)}
+}
+
+// A forgotten prefix had records released up to some number, and it is no longer
+// known of which topics: they were dropped, or that happened in format 1.
+type forgotten struct {
+	prefix   string
+	released uint64
+}
+
+// maxForgotten bounds those. Beyond it, the two oldest become their common prefix.
+const maxForgotten = 64
+
+// Each byte of a name counts as nine bits, of which the first says that it is there.
+const bitsPerByte = 9
+
+func symbol(name []byte, i int) uint {
+	if i >= len(name) {
+		return 0
+	}
+	return 1<<8 | uint(name[i])
+}
+
+func bitOf(name []byte, bit int32) int {
+	return int(symbol(name, int(bit/bitsPerByte)) >> (8 - bit%bitsPerByte) & 1)
+}
+
+func (l *ledger) at(to link) *node {
+	if to&leafLink != 0 {
+		return l.leaves.At(flat.Ref(to &^ leafLink))
+	}
+	return l.forks.At(flat.Ref(to))
+}
+
+func (l *ledger) edit(to link) *node {
+	if to&leafLink != 0 {
+		return l.leaves.Edit(flat.Ref(to &^ leafLink))
+	}
+	return l.forks.Edit(flat.Ref(to))
+}
+
+// descend follows a name down to a leaf, or to the first fork at or after a bit.
+func (l *ledger) descend(name []byte, bit int32) link {
+	to := l.root
+	for to != 0 && to&leafLink == 0 {
+		n := l.at(to)
+		if n.bit >= bit {
+			break
+		}
+		to = n.children[bitOf(name, n.bit)]
+	}
+	return to
+}
+
+// beneath returns the node that has just the topics of a prefix, or 0.
+func (l *ledger) beneath(prefix []byte) link {
+	to := l.descend(prefix, int32(len(prefix))*bitsPerByte)
+	if to == 0 || !hasPrefix(l.names.of(l.at(to).topic), string(prefix)) {
+		return 0
+	}
+	return to
+}
+
+// topic returns a topic's extent. It is for the goroutine that applies.
+func (l *ledger) topic(ref flat.Ref) (e extent, entered bool) {
+	if int(ref) > l.count || l.leaves.At(ref).topic == 0 {
+		return noRecords, false
+	}
+	return l.leaves.At(ref).extent, true
+}
+
+// set records a topic's extent.
+func (l *ledger) set(names *names, ref flat.Ref, e extent) {
+	old, entered := l.topic(ref)
+	if entered && e == old {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !entered {
+		l.names = *names
+		l.enter(ref)
+	}
+	for n := l.leaves.Edit(ref); ; {
+		if n.extent = e; n.parent == 0 {
+			return
+		}
+		n = l.edit(n.parent)
+		if e = l.at(n.children[0]).join(l.at(n.children[1]).extent); e == n.extent {
+			return
+		}
+	}
+}
+
+func (l *ledger) enter(ref flat.Ref) {
+	for ; l.count < int(ref); l.count++ {
+		*l.leaves.Edit(l.leaves.Alloc()) = node{}
+	}
+	leaf, name := link(ref)|leafLink, l.names.of(ref)
+	if *l.edit(leaf) = (node{extent: noRecords, topic: ref}); l.root == 0 {
+		l.root = leaf
+		return
+	}
+	nearest, i := l.names.of(l.at(l.descend(name, math.MaxInt32)).topic), 0
+	for symbol(name, i) == symbol(nearest, i) {
+		i++
+	}
+	bit := int32((i+1)*bitsPerByte - bits.Len(symbol(name, i)^symbol(nearest, i)))
+
+	fork, sibling := link(l.forks.Alloc()), l.descend(name, bit)
+	parent := l.at(sibling).parent
+	n := node{extent: l.at(sibling).extent, topic: ref, parent: parent, children: [2]link{sibling, sibling}, bit: bit}
+	n.children[bitOf(name, bit)] = leaf
+	*l.edit(fork), l.edit(leaf).parent, l.edit(sibling).parent = n, fork, fork
+	if parent == 0 {
+		l.root = fork
+	} else {
+		p := l.edit(parent)
+		p.children[bitOf(name, p.bit)] = fork
+	}
+}
+
+// passed records the end of a pass of the sweep.
+func (l *ledger) passed(horizon uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.swept = horizon
+}
+
+func (l *ledger) setCut(cut uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cut = cut
+}
+
+// forget is for a ledger that no other goroutine has seen.
+func (l *ledger) forget(prefix string, released uint64) {
+	if released == 0 {
+		return
+	}
+	l.forgotten = append(slices.Clone(l.forgotten), forgotten{prefix, released})
+	if len(l.forgotten) > maxForgotten {
+		a, b := l.forgotten[0], &l.forgotten[1]
+		for b.released = max(a.released, b.released); !strings.HasPrefix(a.prefix, b.prefix); {
+			b.prefix = b.prefix[:len(b.prefix)-1]
+		}
+		l.forgotten = l.forgotten[1:]
+	}
+}
+
+// prefix returns the extent of a prefix. Any record that oldest and newest miss
+// is after swept. The caller holds l.mu, or is the goroutine that applies.
+func (l *ledger) prefix(prefix []byte) extent {
+	e := noRecords
+	if to := l.beneath(prefix); to != 0 {
+		e = l.at(to).extent
+	}
+	for _, f := range l.forgotten {
+		if n := min(len(prefix), len(f.prefix)); string(prefix[:n]) == f.prefix[:n] {
+			e.began, e.released = 1, max(e.released, f.released)
+		}
+	}
+	return e
+}
+
+// Account implements logread.Ledger.
+func (l *ledger) Account(prefix []byte, reader, after uint64) logread.Account {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := l.prefix(prefix)
+	a := logread.Account{Began: e.began, Released: e.released, Oldest: e.oldest, Newest: e.newest}
+	for _, w := range l.waivers[waiverKey{reader, string(prefix)}] {
+		a.Waived = a.Waived || w.position <= after && !l.misses(e, after, w.through)
+	}
+	return a
+}
+
+// Released implements logread.Ledger.
+func (l *ledger) Released(topic []byte) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if to := l.descend(topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).topic)) == string(topic) {
+		return l.at(to).released
+	}
+	return l.swept
+}
+
+// Topics implements logread.Ledger.
+func (l *ledger) Topics(prefix []byte, most int) (topics [][]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for open := []link{l.beneath(prefix)}; len(open) > 0 && open[0] != 0; open = open[1:] {
+		switch n := l.at(open[0]); {
+		case len(topics)+len(open) > most:
+			return nil
+		case open[0]&leafLink != 0:
+			topics = append(topics, l.names.of(n.topic))
+		default:
+			open = append(open, n.children[:]...)
+		}
+	}
+	return topics
+}
+
+func (l *ledger) bytes() int64 {
+	if l == nil {
+		return 0
+	}
+	return l.leaves.Bytes() + l.forks.Bytes()
+}

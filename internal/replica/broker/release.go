@@ -1,0 +1,262 @@
+package broker
+
+import (
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+// From format 2 on records are released topic by topic. A pass of the sweep
+// releases what is older than its horizon and has been read by every named
+// consumer that covers it, and whatever is older than its cut. That is final, so
+// nothing that happens later can make a released record wanted again.
+//
+// The log can then go up to the oldest record that remains. If few remain in an
+// old stretch, the primary copies them to the end of the log: see kept.go.
+type release struct {
+	ledger   *ledger // nil in format 1
+	horizon  mark    // of the pass that is under way
+	cut      mark    // likewise; at or before horizon
+	past     []mark  // some from below the floor, for the age of kept records
+	silences silences
+	kept     kept
+}
+
+// The marks below the floor lie no further apart than a pastShare of their age.
+const pastShare = 32
+
+// beginReleasing takes over from the floor of format 1.
+func (b *Broker) beginReleasing() {
+	floor := b.retention.floor
+	l := &ledger{swept: floor.commit, cut: floor.commit}
+	l.forget("", floor.lastRecord)
+	b.release = release{ledger: l, horizon: floor, cut: floor, kept: kept{through: floor.commit}}
+	b.retention.sweep = sweep{}
+}
+
+// noteRecord is told of a record before its topic is.
+func (b *Broker) noteRecord(ref flat.Ref, t *topic, at uint64) {
+	switch s, since := &b.release.silences, (silence{t.last, at}); {
+	case b.release.ledger == nil:
+		if t.last <= b.retention.floor.commit {
+			t.first = at
+		}
+	case t.empty():
+		t.first = at
+	case s.long(since):
+		s.add(ref, since, b.release.kept.through)
+	}
+}
+
+// empty reports whether all of a topic's records have been released, from format 2 on.
+func (t *topic) empty() bool { return t.first > t.last || t.last == 0 }
+
+// releaseTopics takes the sweep n topics further, and raises the floor.
+func (b *Broker) releaseTopics(n int) {
+	s, r := &b.retention.sweep, &b.release
+	if s.visited == 0 {
+		s.current = finding{through: b.commit}
+		b.aim()
+	}
+	for ; n > 0 && s.visited < b.topics.len(); n-- {
+		s.visited++
+		if ref := flat.Ref(s.visited); !b.topics.pool.At(ref).empty() {
+			if unread := b.releaseTopic(ref); unread <= s.current.through {
+				s.current = finding{through: unread - 1, topic: ref}
+			}
+		}
+	}
+	if s.visited == b.topics.len() {
+		s.done, s.visited = s.current, 0
+		r.ledger.passed(r.horizon.commit)
+		r.silences.ease(b.time)
+		r.kept.through = max(r.kept.through, min(s.done.through, r.horizon.commit))
+		r.kept.dropBefore(r.ledger.prefix(nil).oldest)
+	}
+	for t := &b.retention; len(t.marks) > 0 && t.marks[0].commit <= r.kept.limit(); {
+		b.passFloor()
+		t.floor, t.marks = t.marks[0], t.marks[1:]
+	}
+}
+
+// aim sets the horizon and the cut of a new pass. Neither ever falls.
+func (b *Broker) aim() {
+	r, marks, limits := &b.release, b.retention.marks, &b.limits
+	raise := func(m *mark, list []mark, count int) {
+		if count > 0 && list[count-1].commit > m.commit {
+			*m = list[count-1]
+		}
+	}
+	if limits.MaxAge > 0 {
+		for _, list := range [][]mark{r.past, {b.retention.floor}, marks} {
+			raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return b.time-list[i].time < limits.MaxAge }))
+		}
+	}
+	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most {
+		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return b.bytes-marks[i].bytes <= most })))
+	}
+	if r.cut.commit != r.ledger.cut {
+		r.ledger.setCut(r.cut.commit)
+	}
+	raise(&r.horizon, []mark{r.cut}, 1)
+	raise(&r.horizon, marks, sort.Search(len(marks), func(i int) bool {
+		return !b.table.Frozen() && b.bytes-marks[i].bytes < uint64(limits.KeepBytes)
+	}))
+}
+
+// releaseTopic releases what it can of a topic that is not empty. It returns a
+// commit number at or before its oldest unread record that is not a kept one.
+func (b *Broker) releaseTopic(ref flat.Ref) (unread uint64) {
+	r, t := &b.release, *b.topics.pool.At(ref)
+	var read uint64
+	if slowest := b.consumers.slowestOf(b.topics.names.of(ref)); slowest != nil {
+		read = slowest.position
+	}
+	if t.first <= r.horizon.commit {
+		e, _ := r.ledger.topic(ref)
+		if through := max(min(read, r.horizon.commit), r.cut.commit); through >= t.first {
+			gap := r.silences.around(ref, through)
+			if r.silences.forget(ref, through); t.last <= through {
+				gap = silence{t.last, t.last + 1}
+			} else if through == r.cut.commit {
+				gap.from = min(gap.from, r.cut.lastRecord)
+			}
+			if t.first <= r.kept.through {
+				r.kept.releases++
+			}
+			e.began, e.released = min(e.began, t.first), max(e.released, min(gap.from, r.horizon.lastRecord))
+			t.first, b.topics.pool.Edit(ref).first = gap.to, gap.to
+		}
+		if e.oldest, e.newest = t.first, t.last; t.empty() {
+			e.oldest = none
+		}
+		r.ledger.set(&b.topics.names, ref, e)
+	}
+	unread = max(t.first, read+1)
+	if t.first <= r.kept.through {
+		unread = max(unread, r.silences.around(ref, r.kept.through).to)
+	}
+	if unread > t.last {
+		return none
+	}
+	return unread
+}
+
+// passFloor remembers the floor, which is about to rise, if records are kept.
+func (b *Broker) passFloor() {
+	r := &b.release
+	if len(r.kept.parcels) == 0 {
+		r.past = nil
+		return
+	}
+	if r.past = append(r.past, b.retention.floor); len(r.past)%pastShare != 0 {
+		return
+	}
+	var thinned []mark
+	for i, m := range r.past {
+		if m.commit >= r.kept.parcels[0].First && (len(thinned) == 0 || i == len(r.past)-1 ||
+			r.past[i+1].time-thinned[len(thinned)-1].time > (b.time-r.past[i+1].time)/pastShare) {
+			thinned = append(thinned, m)
+		}
+	}
+	r.past = thinned
+}
+
+// gone returns a commit number above which no record has been released.
+func (b *Broker) gone() uint64 {
+	if l := b.release.ledger; l != nil {
+		return max(b.Floor(), l.prefix(nil).released)
+	}
+	return b.Floor()
+}
+
+// renumber follows the dropping of some topics of a prefix. was gives the old
+// number of each topic that is left, and b.topics is still the old set.
+func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
+	r, old := &b.release, b.release.ledger
+	l := &ledger{swept: old.swept, cut: old.cut, forgotten: old.forgotten}
+	silent := silences{shift: r.silences.shift, eased: r.silences.eased}
+	var released uint64
+	for ref, next := flat.Ref(1), 0; int(ref) <= b.topics.len(); ref++ {
+		e, entered := old.topic(ref)
+		if next == len(was) || was[next] != ref {
+			last := b.topics.pool.At(ref).last
+			old.set(&b.topics.names, ref, extent{began: 1, released: last, oldest: none})
+			released = max(released, last)
+			continue
+		}
+		if next++; entered {
+			l.set(&left.names, flat.Ref(next), e)
+		}
+		for _, v := range r.silences.byTopic[ref] {
+			silent.add(flat.Ref(next), v, 0)
+		}
+	}
+	l.forget(prefix, released)
+	r.ledger, r.silences = l, silent
+	r.kept.releases++
+	// The new ledger is vaguer. A position that has missed nothing must not suffer for that.
+	for ref, c := range b.consumers.all() {
+		waived := c.waived
+		if vague := l.prefix([]byte(c.prefix)).released; vague > c.position && !old.misses(old.prefix([]byte(c.prefix)), c.position, waived) {
+			waived = vague
+		}
+		b.waive(ref, waived)
+	}
+}
+
+// The section's fields are varints. A leaf is 0 if its topic is not in the ledger.
+//
+//	| horizon | cut | past marks | swept | forgotten (prefix, released) | leaves | silences | kept |
+//
+//	leaf: | 1 | released | began + 1 | oldest + 1 |
+var releaseSection = section{name: "release", capture: captureRelease, load: loadRelease}
+
+func captureRelease(b *Broker) image {
+	r, l := b.release, b.release.ledger
+	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
+	swept, forgotten, count, leaves := l.swept, l.forgotten, l.count, l.leaves.Freeze()
+	return image{release: leaves.Release, write: func(e *flat.Encoder) {
+		r.horizon.encode(e)
+		r.cut.encode(e)
+		encodeMarks(e, r.past)
+		e.Uints(swept, uint64(len(forgotten)))
+		for _, f := range forgotten {
+			e.Bytes([]byte(f.prefix))
+			e.Uint(f.released)
+		}
+		e.Uint(uint64(count))
+		for i := range count {
+			n := leaves.At(flat.Ref(i + 1))
+			if e.Bool(n.topic != 0); n.topic != 0 {
+				e.Uints(n.released, n.began+1, n.oldest+1)
+			}
+		}
+		r.silences.encode(e)
+		r.kept.encode(e)
+	}}
+}
+
+func loadRelease(b *Broker, d *flat.Decoder) {
+	r := &b.release
+	r.horizon, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
+	l := &ledger{swept: d.AtMost("the swept commit number", b.commit), cut: r.cut.commit}
+	for range d.List("forgotten prefixes", maxForgotten) {
+		l.forget(string(text(d)), d.Uint())
+	}
+	for i := range d.List("leaves", uint64(b.topics.len())) {
+		if ref := flat.Ref(i + 1); d.Bool() {
+			l.set(&b.topics.names, ref, extent{released: d.Uint(), began: d.Uint() - 1, oldest: d.Uint() - 1, newest: b.topics.pool.At(ref).last})
+		}
+	}
+	r.ledger = l
+	r.silences.decode(d, uint64(b.topics.len()))
+	r.kept.decode(d)
+	for ref, c := range b.consumers.all() {
+		b.waive(ref, c.waived)
+	}
+}
+
+var _ logread.Ledger = (*ledger)(nil)

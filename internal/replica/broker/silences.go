@@ -1,0 +1,115 @@
+package broker
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
+
+// silences remembers the longest stretches between two retained records of one
+// topic. When a topic is released up to a point within one, the sweep knows just
+// which record went last and which is next. Elsewhere it must assume that there
+// are records on both sides of that point, right beside it.
+type silences struct {
+	byTopic map[flat.Ref][]silence // oldest first; elements never change
+	count   int
+	shift   uint // those shorter than 2<<shift commit numbers are not recorded
+	eased   time.Duration
+}
+
+// A silence lies between the records with these commit numbers.
+type silence struct{ from, to uint64 }
+
+const (
+	// With maxSilences, the least length doubles until a quarter of them have gone.
+	maxSilences = 1 << 14
+	// It halves every easeEvery.
+	easeEvery = 10 * time.Second
+	maxShift  = 60
+)
+
+func (s *silences) long(v silence) bool { return v.to-v.from >= 2<<s.shift }
+
+// add records a silence. Those between kept records, which end at or before kept,
+// are the first to go: nobody is searching the log for those records.
+func (s *silences) add(ref flat.Ref, v silence, kept uint64) {
+	if s.byTopic == nil {
+		s.byTopic = map[flat.Ref][]silence{}
+	}
+	s.byTopic[ref] = append(s.byTopic[ref], v)
+	if s.count++; s.count < maxSilences {
+		return
+	}
+	for s.count > maxSilences*3/4 && s.shift < maxShift {
+		s.shift++
+		for ref, list := range s.byTopic {
+			var long []silence
+			for _, v := range after(list, kept) {
+				if s.long(v) {
+					long = append(long, v)
+				}
+			}
+			s.replace(ref, list, long)
+		}
+	}
+}
+
+func (s *silences) replace(ref flat.Ref, old, list []silence) {
+	if s.count += len(list) - len(old); len(list) == 0 {
+		delete(s.byTopic, ref)
+	} else {
+		s.byTopic[ref] = list
+	}
+}
+
+func (s *silences) ease(now time.Duration) {
+	if now-s.eased >= easeEvery && s.shift > 0 {
+		s.shift, s.eased = s.shift-1, now
+	}
+}
+
+// around returns bounds on a topic's records on either side of a commit number:
+// none lies above from and below to.
+func (s *silences) around(ref flat.Ref, commit uint64) silence {
+	if list := after(s.byTopic[ref], commit); len(list) > 0 && list[0].from <= commit {
+		return list[0]
+	}
+	return silence{commit, commit + 1}
+}
+
+// forget drops the silences that end at or before a commit number.
+func (s *silences) forget(ref flat.Ref, commit uint64) {
+	if old := s.byTopic[ref]; len(old) > 0 && old[0].to <= commit {
+		s.replace(ref, old, after(old, commit))
+	}
+}
+
+func after(list []silence, commit uint64) []silence {
+	return list[sort.Search(len(list), func(i int) bool { return list[i].to > commit }):]
+}
+
+func (s *silences) clone() silences {
+	c := *s
+	c.byTopic = maps.Clone(s.byTopic)
+	return c
+}
+
+func (s *silences) encode(e *flat.Encoder) {
+	e.Uints(uint64(s.shift), uint64(s.eased), uint64(s.count))
+	for _, ref := range slices.Sorted(maps.Keys(s.byTopic)) {
+		for _, v := range s.byTopic[ref] {
+			e.Uints(uint64(ref), v.from, v.to-v.from)
+		}
+	}
+}
+
+func (s *silences) decode(d *flat.Decoder, topics uint64) {
+	s.shift, s.eased = uint(d.AtMost("a shift", maxShift)), time.Duration(bounded(d))
+	for range d.List("silences", maxSilences-1) {
+		ref, from := flat.Ref(d.AtMost("a topic number", topics)), bounded(d)
+		s.add(ref, silence{from, from + bounded(d)}, 0)
+	}
+}

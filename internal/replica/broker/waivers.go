@@ -1,0 +1,101 @@
+package broker
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A position that is made from 0 starts before the oldest record that remains of
+// its prefix. That may be a kept one, and later records of other topics may have
+// been released already. Its consumer has not missed those, so the position has a
+// waiver for them until it has passed them.
+//
+// A read does not name its position. It gets the waiver by its credential, its
+// prefix, and starting no earlier than the position.
+type waiver struct {
+	consumer          flat.Ref
+	position, through uint64
+}
+
+type waiverKey struct {
+	reader uint64 // see wire.ReaderOf
+	prefix string
+}
+
+// misses reports whether a record of e above after has been released, other than
+// those that a waiver covers.
+func (l *ledger) misses(e extent, after, waived uint64) bool {
+	return e.released > after && (e.released > waived || l.cut > after)
+}
+
+// fileWaiver brings the ledger up to date with a position.
+func (l *ledger) fileWaiver(ref flat.Ref, c *consumer) {
+	key := waiverKey{wire.ReaderOf(wire.KeyOf(c.owner)), c.prefix}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	list := slices.DeleteFunc(l.waivers[key], func(w waiver) bool { return w.consumer == ref })
+	if c.waived != 0 {
+		list = append(list, waiver{ref, c.position, c.waived})
+	}
+	if l.waivers == nil {
+		l.waivers = map[waiverKey][]waiver{}
+	}
+	if l.waivers[key] = list; len(list) == 0 {
+		delete(l.waivers, key)
+	}
+}
+
+// waive gives a position a waiver, or with 0 takes it away.
+func (b *Broker) waive(ref flat.Ref, through uint64) {
+	if b.consumers.pool.At(ref).waived|through != 0 {
+		c := b.consumers.pool.Edit(ref)
+		c.waived = through
+		b.release.ledger.fileWaiver(ref, c)
+	}
+}
+
+// advanceConsumer raises a position.
+func (b *Broker) advanceConsumer(ref flat.Ref, position uint64) {
+	b.consumers.advance(ref, position, b.time)
+	if c := b.consumers.pool.At(ref); c.position < c.waived {
+		b.waive(ref, c.waived)
+	} else {
+		b.waive(ref, 0)
+	}
+}
+
+// place returns where a new position starts, and its waiver. It reports false
+// if records of its prefix above after have been released.
+func (b *Broker) place(prefix []byte, after uint64) (position, waived uint64, ok bool) {
+	// A read after 0 starts wherever the log does, so a position of 0 would hide
+	// records lost to an age or size limit. Commit number 1 is never a record.
+	floor, l := &b.retention.floor, b.release.ledger
+	if l == nil {
+		return max(after, floor.commit, 1), 0, !floor.truncates(after)
+	}
+	e := l.prefix(prefix)
+	position = max(after, min(e.oldest-1, l.swept, max(floor.commit, e.released)), 1)
+	if after == 0 {
+		return position, e.released, true
+	}
+	return position, 0, after >= e.released
+}
+
+// truncation returns a test of whether a limit has released records that a
+// position had yet to read. Any goroutine may use it.
+func (b *Broker) truncation() func(*consumer) bool {
+	floor, l := b.retention.floor, b.release.ledger
+	if l == nil {
+		return func(c *consumer) bool { return floor.truncates(c.position) }
+	}
+	cut := l.cut
+	return func(c *consumer) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		// The ledger may be newer than the position, which only the limits can have passed.
+		e := l.prefix([]byte(c.prefix))
+		return cut > c.position && l.misses(e, c.position, c.waived)
+	}
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+// When unread records hold an old stretch of the log, the primary copies them to
+// its end, and the stretch is released. It does the same with the copies when they
+// have grown old in their turn. See broker.AppendKeep.
+const (
+	// Keeping begins where the log is longer than its budget over keepFromShare.
+	keepFromShare = 2
+	// Kept records may take the budget over keptShare. Further ones hold the log.
+	keptShare = 8
+
+	// One step copies about maxKeepStep bytes, and examines keepExamines times as many.
+	maxKeepStep  = 256 << 10
+	keepExamines = 16
+	// A reader takes a whole parcel from the disk, so parcels are as small as
+	// wantedParcels of them can be, but at least an eighth of a step.
+	wantedParcels = 4096
+
+	// keepPause follows a step that could do nothing.
+	keepPause = time.Second
+	// tidyPause follows a look for kept records that have been released.
+	tidyPause = 50 * time.Millisecond
+	// surveySamples of the log show whether a run of unread records would fit.
+	surveySamples = 16
+)
+
+// KeptLimit returns how many bytes of records may be kept within a disk budget.
+func KeptLimit(budget int64) int64 { return budget / keptShare }
+
+// A keeper is a primary's progress in keeping. It has one step under way at a time.
+type keeper struct {
+	busy      bool
+	resume    time.Duration // no step starts before then
+	blocked   bool          // unread records hold the log, and there is no room to keep them
+	retry     time.Duration // when they are looked at again
+	surveyed  uint64        // the unread records through here seemed to fit
+	tidyDue   time.Duration
+	tidyAfter uint64 // the parcels through this commit number have been looked at in this round; 0 between rounds
+	releases  uint64 // broker.Keeping.Releases when the last round began
+}
+
+// A keepStep works off the node's goroutine, on a state that may be a little old.
+type keepStep struct {
+	broker.Keeping
+	reader       *logread.Reader
+	size, parcel int // bytes to copy in all, and for each parcel
+	room         int // for more kept bytes
+	random       uint64
+
+	keeper  // as it is to be after the step
+	remains []logread.Remains
+	copied  int
+}
+
+// keep starts the next step, if one is due.
+func (n *Node) keep() {
+	t, now := n.term, n.host.Now()
+	if t == nil || t.keeper.busy || now < t.keeper.resume {
+		return
+	}
+	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.config.DiskBudget
+	old := state.Reaching(limit / keepFromShare)
+	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through)
+	if t.full || b.used >= limit-limit/4 || b.Free < 3*reserve(limit) {
+		// With space short any gain counts, but the copies must not chase each other.
+		old = state.Swept
+		renew = renew || len(state.Parcels) > 0 && state.Oldest <= state.Through && state.Behind(0) >= 2*state.Bytes+limit/64
+	}
+	old = min(old, state.Swept)
+	k.blocked = k.blocked && state.Through < old
+
+	var work func(*keepStep) error
+	switch {
+	case renew:
+		work = func(s *keepStep) error { return s.renew(old) }
+	case len(state.Parcels) > 0 && now >= k.tidyDue && (k.tidyAfter != 0 || k.releases != state.Releases):
+		k.tidyDue, work = now+tidyPause, (*keepStep).tidy
+	case state.Through < old && now >= k.retry:
+		work = func(s *keepStep) error { return s.extend(old, now) }
+	default:
+		return
+	}
+	n.runKeepStep(work)
+}
+
+func (n *Node) runKeepStep(work func(*keepStep) error) {
+	t, b, limit := n.term, &n.budget, n.config.DiskBudget
+	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), random: n.host.Random()}
+	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
+	if b.used >= limit { // then they wait their turn, as positions do
+		s.size = min(s.size, overdraftBytes)
+	}
+	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8), s.size)
+	var commands []byte
+	var err error
+	t.keeper.busy = true
+	n.host.Spawn(func() {
+		err = work(s)
+		for i := range s.remains {
+			commands = broker.AppendKeep(commands, &s.remains[i])
+		}
+	}, func() {
+		k, now := &t.keeper, n.host.Now()
+		switch *k = s.keeper; {
+		case n.term != t:
+		case err != nil: // replication mends a hole, and the floor may have passed the stretch
+			k.resume = now + tidyPause
+		case len(commands) > 0:
+			k.busy = true
+			n.counts.KeptCopied += uint64(s.copied)
+			n.commit(sender{numbers: len(s.remains), control: true}, commands, func(uint64, error) { k.busy = false })
+		}
+	})
+}
+
+func (s *keepStep) add(r logread.Remains) {
+	s.remains, s.copied = append(s.remains, r), s.copied+len(r.Records)
+}
+
+// extend keeps what remains in the next stretch of the log, up to a commit number.
+func (s *keepStep) extend(until uint64, now time.Duration) error {
+	after, examined := s.Through, 0
+	for after < until && s.copied < s.size && examined < keepExamines*s.size {
+		r, err := s.reader.LogRemains(after, until, s.parcel, s.room-s.copied, keepExamines*s.size-examined)
+		if err != nil {
+			return err
+		}
+		if r.Through == after {
+			break
+		}
+		s.add(r)
+		after, examined = r.Through, examined+r.Examined
+	}
+	s.blocked = after == s.Through
+	if 2*s.copied > examined && after > s.surveyed {
+		fits, err := s.survey()
+		if err != nil {
+			return err
+		}
+		s.blocked = !fits
+	}
+	if s.blocked {
+		s.remains, s.copied, s.retry = nil, 0, now+keepPause
+	}
+	return nil
+}
+
+// survey estimates whether the unread records of the stretch ahead, which is twice
+// as long as the room for them, would fit. If not, they would hold the log in the
+// end all the same, and copying the first of them would only cost the writers.
+func (s *keepStep) survey() (fits bool, err error) {
+	behind := s.Behind(s.Through)
+	end := min(max(s.Reaching(behind-2*int64(s.room)), s.Through+1), s.Swept)
+	var unread, examined int64
+	for i := range uint64(surveySamples) {
+		after := s.Through + ((end-s.Through)*i+s.random%(end-s.Through))/surveySamples
+		r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, s.size/surveySamples)
+		if err != nil {
+			return false, err
+		}
+		unread, examined = unread+int64(len(r.Records)), examined+int64(r.Examined)
+	}
+	if fits = float64(unread)*float64(behind-s.Behind(end)) <= float64(s.room)*float64(examined); fits {
+		s.surveyed = end
+	}
+	return fits, nil
+}
+
+// renew copies the oldest parcels of those that lie at or before a commit number.
+// Each takes in as many of those that follow it as fit.
+func (s *keepStep) renew(old uint64) error {
+	var due []int
+	for i := range s.Parcels {
+		if s.Parcels[i].At <= max(old, s.Oldest) {
+			due = append(due, i)
+		}
+	}
+	slices.SortFunc(due, func(a, b int) int { return cmp.Compare(s.Parcels[a].At, s.Parcels[b].At) })
+	taken := map[int]bool{}
+	for examined := 0; len(due) > 0 && examined < s.size; due = due[1:] {
+		first, end := due[0], due[0]
+		for size := 0; end < len(s.Parcels) && !taken[end] && (end == first || size+s.Parcels[end].Bytes <= s.parcel); end++ {
+			size, taken[end] = size+s.Parcels[end].Bytes, true
+		}
+		if end == first {
+			continue
+		}
+		r, err := s.reader.ParcelRemains(s.Parcels[first:end])
+		if err != nil {
+			return err
+		}
+		s.add(r)
+		examined += r.Examined
+	}
+	return nil
+}
+
+// tidy looks at the next few parcels, and replaces those of which enough has
+// been released to be worth it.
+func (s *keepStep) tidy() error {
+	if s.tidyAfter == 0 {
+		s.releases = s.Releases
+	}
+	next, _ := slices.BinarySearchFunc(s.Parcels, s.tidyAfter+1, func(p logread.Parcel, last uint64) int { return cmp.Compare(p.Last, last) })
+	for examined := 0; next < len(s.Parcels) && examined < s.size; next++ {
+		r, err := s.reader.ParcelRemains(s.Parcels[next : next+1])
+		if err != nil {
+			return err
+		}
+		left := len(r.Records)
+		if freed := r.Examined - left; freed > 0 && (freed >= left || left <= overdraftBytes || s.blocked && 8*freed >= left) {
+			s.add(r)
+		}
+		s.tidyAfter, examined = r.Through, examined+r.Examined
+	}
+	if next == len(s.Parcels) {
+		s.tidyAfter = 0
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package logread
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A Ledger knows which records have been released. It is never older than the
+// View that it came with, and what it has released stays so.
+type Ledger interface {
+	// Account describes a prefix to a reader, as wire.Fetch names one.
+	Account(prefix []byte, reader, after uint64) Account
+	// Released returns the commit number through which a topic's records are released.
+	Released(topic []byte) uint64
+	// Topics lists those of a prefix that may have kept records, or returns nil
+	// if they are more than most.
+	Topics(prefix []byte, most int) [][]byte
+}
+
+// An Account bounds the commit numbers of a prefix's records.
+type Account struct {
+	Began, Released uint64 // of those that have been released; Released is 0 if none has
+	Oldest, Newest  uint64 // of those that are kept
+	// Waived says that the reader has a named position which began after they
+	// were released, so that it has not missed them.
+	Waived bool
+}
+
+// A Parcel is kept records: copies, in a later entry, of those that remained in
+// a stretch of the log. Some may have been released since.
+type Parcel struct {
+	First, Last  uint64 // the commit numbers of its records
+	Time         int64  // of the last
+	Op           vsr.Op // the entry that holds it
+	At           uint64 // the commit number of its command there
+	Count, Bytes int
+
+	// topics is the sorted hashes of its topics, once this process has read it.
+	topics *atomic.Pointer[[]uint32]
+}
+
+// NewParcel returns a parcel with no records.
+func NewParcel(op vsr.Op, at uint64) Parcel {
+	return Parcel{Op: op, At: at, topics: new(atomic.Pointer[[]uint32])}
+}
+
+const (
+	// A prefix of up to narrowTopics skips the parcels that lack them.
+	narrowTopics = 32
+	// That takes 4 bytes of memory for each topic of each parcel. Of more than
+	// listedParcels, only those of at most narrowTopics are listed.
+	listedParcels = 1 << 13
+)
+
+func topicHash(topic []byte) uint32 { return uint32(xxh3.Hash(topic)) } //nolint:gosec // Any bits do.
+
+// lacks reports whether the parcel is known to have none of these topics.
+func (p *Parcel) lacks(topics []uint32) bool {
+	held := p.topics.Load()
+	return held != nil && len(topics) > 0 && !slices.ContainsFunc(topics, func(hash uint32) bool {
+		_, found := slices.BinarySearch(*held, hash)
+		return found
+	})
+}
+
+// unpacked is the parcel that a Reader read last.
+type unpacked struct {
+	at      uint64
+	records []wire.Record
+}
+
+// unpack returns a parcel's records. They are valid until the next call.
+func (r *Reader) unpack(p *Parcel) ([]wire.Record, error) {
+	u := &r.unpacked
+	if u.at == p.At {
+		return u.records, nil
+	}
+	entries, err := r.window.read(p.Op, 1, r.view.Op)
+	if err != nil {
+		return nil, err
+	}
+	data, found := r.window.decoder.Parcel(&entries[0], p.At)
+	for u.at, u.records = 0, u.records[:0]; len(data) > 0 && err == nil; {
+		u.records = append(u.records, wire.Record{})
+		data, err = u.records[len(u.records)-1].NextStamped(data)
+	}
+	if !found || err != nil || len(u.records) != p.Count {
+		return nil, fmt.Errorf("the kept records at commit %d: %w", p.At, vsr.ErrMissing)
+	}
+	if u.at = p.At; p.topics.Load() == nil {
+		hashes := make([]uint32, len(u.records))
+		for i := range u.records {
+			hashes[i] = topicHash(u.records[i].Topic)
+		}
+		slices.Sort(hashes)
+		if hashes = slices.Clone(slices.Compact(hashes)); len(hashes) <= narrowTopics || len(r.view.Parcels) <= listedParcels {
+			p.topics.Store(&hashes)
+		}
+	}
+	return u.records, nil
+}
+
+// judge decides what a query that starts below View.Gone is owed, and where it starts.
+func (q *Query) judge(v *View) {
+	a, below := v.Ledger.Account(q.Prefix, q.Reader, q.After), q.After < v.Floor
+	lost := a.Released > 0 && a.Began <= v.Floor // or else the log still has them
+	switch {
+	case a.Waived:
+		q.sift, q.Answer.Released = a.Released, true
+	case q.After == 0 || q.Onward && below:
+		q.sift, q.Answer.Released, q.Answer.Onward = v.Floor, lost, lost
+	case below && lost && q.After < a.Released:
+		q.refuse(wire.Truncated)
+		return
+	}
+	if q.ledger, q.newest = v.Ledger, a.Newest; below {
+		q.Answer.Through = max(q.After, min(a.Oldest-1, v.Floor, q.end))
+	}
+}
+
+// serveKept takes the queries that start below the floor through the kept
+// records. Those that do not reach the floor are done.
+func (r *Reader) serveKept(queries []*Query) (err error) {
+	var below []*Query
+	for _, q := range queries {
+		if !q.done && q.Answer.Through < r.view.Floor {
+			below = append(below, q)
+		}
+	}
+	slices.SortStableFunc(below, func(a, b *Query) int { return cmp.Compare(a.Answer.Through, b.Answer.Through) })
+	budget := passBytes
+	for _, q := range below {
+		failed := r.takeKept(q, &budget)
+		if failed != nil && q.Answer.Count == 0 {
+			q.refuse(wire.RetryLater)
+			err = failed
+		}
+		q.done = q.done || q.Answer.Through < r.view.Floor
+	}
+	return err
+}
+
+func (r *Reader) takeKept(q *Query, budget *int) error {
+	a, parcels, end := &q.Answer, r.view.Parcels, min(r.view.Floor, q.end)
+	var topics []uint32
+	for _, topic := range q.ledger.Topics(q.Prefix, narrowTopics) {
+		topics = append(topics, topicHash(topic))
+	}
+	first := sort.Search(len(parcels), func(i int) bool { return parcels[i].Last > a.Through })
+	for i := first; i < len(parcels) && parcels[i].First <= min(end, q.newest); i++ {
+		p := &parcels[i]
+		if p.Time < q.Since || p.lacks(topics) {
+			continue
+		}
+		if a.Through = max(a.Through, p.First-1); r.unpacked.at != p.At {
+			if *budget <= 0 {
+				return nil
+			}
+			*budget -= max(p.Bytes, firstChunk)
+		}
+		records, err := r.unpack(p)
+		if err != nil {
+			return err
+		}
+		for j := range records {
+			if record := &records[j]; record.Commit <= end && bytes.HasPrefix(record.Topic, q.Prefix) {
+				if q.take(record); q.done {
+					return nil
+				}
+			}
+		}
+	}
+	a.Through = max(a.Through, end)
+	return nil
+}
+
+// Remains is the records above After and through Through that have not been
+// released, as wire.Record.AppendStamped gives them.
+type Remains struct {
+	After, Through uint64
+	Records        []byte
+	Examined       int // bytes of log
+}
+
+// LogRemains reads the log from after towards until, which lie between the floor
+// and what the ledger has swept. It stops before a record that would take it past
+// room bytes, and once it has enough bytes or has examined so many.
+func (r *Reader) LogRemains(after, until uint64, enough, room, examine int) (Remains, error) {
+	defer r.reset()
+	r.view, r.only = r.window.decoder.View(), &Query{}
+	s := Remains{After: after, Through: after}
+	for op := r.window.log.Locate(after + 1); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
+		e, err := r.window.moveTo(op, r.view.Op)
+		if err != nil {
+			return s, err
+		}
+		if e.Last <= after {
+			continue
+		}
+		records, err := r.window.records(&e, after)
+		if err != nil {
+			return s, err
+		}
+		s.Examined += e.Size()
+		for i := range records {
+			record := &records[i]
+			if record.Commit > until || record.Commit <= r.view.Ledger.Released(record.Topic) {
+				continue
+			}
+			if len(s.Records) >= enough || len(s.Records)+record.StampedSize() > room {
+				s.Through, s.Examined = record.Commit-1, s.Examined-e.Size()*(len(records)-i)/len(records)
+				return s, nil
+			}
+			s.Records = record.AppendStamped(s.Records)
+		}
+		s.Through = min(e.Last, until)
+	}
+	return s, nil
+}
+
+// ParcelRemains reads parcels that follow one another.
+func (r *Reader) ParcelRemains(parcels []Parcel) (Remains, error) {
+	defer r.reset()
+	r.view = r.window.decoder.View()
+	s := Remains{After: parcels[0].First - 1, Through: parcels[len(parcels)-1].Last}
+	for i := range parcels {
+		records, err := r.unpack(&parcels[i])
+		if err != nil {
+			return s, err
+		}
+		s.Examined += parcels[i].Bytes
+		for j := range records {
+			if record := &records[j]; record.Commit > r.view.Ledger.Released(record.Topic) {
+				s.Records = record.AppendStamped(s.Records)
+			}
+		}
+	}
+	return s, nil
+}
