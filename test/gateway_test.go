@@ -33,12 +33,17 @@ func (c *cluster) gateway(name string, topics ...string) *gateway {
 }
 
 // connect drops the connection, with any answer on its way, and makes another.
-func (g *gateway) connect(edge int) {
+func (g *gateway) connect(edge int) { g.connectSpeaking(edge, nil) }
+
+// connectSpeaking is connect with ALPN protocols.
+func (g *gateway) connectSpeaking(edge int, protocols []string) {
 	g.t.Helper()
 	if g.conn != nil {
 		_ = g.conn.NetConn().Close()
 	}
-	conn, err := tls.Dial("tcp", g.Gateways()[edge], g.credential.ClientTLS(pki.RoleEdge))
+	config := g.credential.ClientTLS(pki.RoleEdge)
+	config.NextProtos = protocols
+	conn, err := tls.Dial("tcp", g.Gateways()[edge], config)
 	g.must(err)
 	g.conn = conn
 	var greeting wire.Greeting

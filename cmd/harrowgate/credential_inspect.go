@@ -143,7 +143,7 @@ func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential
 		findings = append(findings, "the disk budget is used up, so every new write is told to retry later")
 	}
 	if seen.TableFull && seen.Session == nil {
-		findings = append(findings, "every slot is taken, so it waits its turn to register")
+		findings = append(findings, "every slot is taken, so it waits its turn for a lease; a client that yields is served all the same")
 	}
 	if s := seen.Session; s != nil && slices.ContainsFunc(s.Replies, func(r admin.Reply) bool { return r.Refused }) {
 		findings = append(findings, "a recent write was refused: its topic is outside the certificate's, or the topic limit is reached")

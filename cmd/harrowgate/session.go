@@ -11,7 +11,9 @@ import (
 )
 
 func init() {
-	register(func() *cobra.Command { return commandGroup("session", "Act on a session", newSessionEndCommand()) })
+	register(func() *cobra.Command {
+		return commandGroup("session", "List the holders of slots, or end a session", newSessionListCommand(), newSessionEndCommand())
+	})
 }
 
 func newSessionEndCommand() *cobra.Command {

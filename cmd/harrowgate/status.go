@@ -31,11 +31,12 @@ var errNoPrimary = errors.New("the cluster has no primary")
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
 	admin.Overview
-	Format   int          `json:"format"`            // the cluster format
-	Problem  string       `json:"problem,omitempty"` // why there is no primary
-	Waiting  int          `json:"waiting_registrations"`
-	Edges    []edgeStatus `json:"edges"`
-	Warnings []string     `json:"warnings"`
+	Format      int            `json:"format"`            // the cluster format
+	Problem     string         `json:"problem,omitempty"` // why there is no primary
+	Waiting     int            `json:"waiting_registrations"`
+	IdleHolders *admin.Holders `json:"idle_holders,omitempty"` // a few of those that have leases and write nothing
+	Edges       []edgeStatus   `json:"edges"`
+	Warnings    []string       `json:"warnings"`
 }
 
 type edgeStatus struct {
@@ -84,6 +85,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 	var wg sync.WaitGroup
 	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
 	s.Overview = op.client.Status(ctx)
+	s.IdleHolders = op.idleHolders(ctx, s.Overview)
 	wg.Wait()
 	s.Format = max(1, s.mostAdvanced().Format)
 	if s.Primary == nil {
@@ -160,6 +162,7 @@ func (s clusterStatus) write(w io.Writer) {
 		fmt.Fprintln(w)
 		fmt.Fprintf(w, "Sessions\t%d of %d slots (%s), lease %v; %d registrations waiting\n",
 			r.Sessions, r.Limits.Sessions, config.Size(r.SessionBytes).Rounded(), fromMillis(r.Limits.LeaseMS), s.Waiting)
+		fmt.Fprintf(w, "Holders\t%s\n", describeHolders(r.Status, s.IdleHolders))
 		fmt.Fprintf(w, "Receipts\t%d of %d credentials (%s)\n", r.Receipts, r.Limits.Receipts, config.Size(r.ReceiptBytes).Rounded())
 		fmt.Fprintf(w, "Topics\t%d, with %d named consumers\n", r.Topics, r.Consumers)
 		fmt.Fprintf(w, "Log\t%s\n", describeLog(r.Log))

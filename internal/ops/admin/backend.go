@@ -20,6 +20,7 @@ type Backend interface {
 	Inspect(ctx context.Context, name string) (Credential, error)
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context) ([]Consumer, error)
+	Holders(ctx context.Context, query HolderQuery) (Holders, error)
 
 	// Commit logs a valid change and returns once it is applied. It returns
 	// ErrNotPrimary on a backup, or if the view changes first.

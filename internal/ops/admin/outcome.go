@@ -48,7 +48,7 @@ func (c Credential) Outcome(session, request uint64) Outcome {
 	case c.Session != nil && c.Session.Number == session:
 		o.Result, o.Reply = c.Session.outcome(request)
 	case receipt >= 0:
-		o.Result = c.Receipts[receipt].outcome(request)
+		o.Result, o.Reply = c.Receipts[receipt].outcome(request), appliedReply(c.Receipts[receipt].Replies, request)
 	case session > c.Horizon && session <= max(latest, c.LastEnded):
 		// The lack of a receipt is proof only where none can have been forgotten.
 		o.Result = NotApplied
@@ -91,6 +91,14 @@ func (c Credential) latest() (session, through uint64) {
 	default:
 		return 0, 0
 	}
+}
+
+// appliedReply returns the reply to a request that took effect, if it is among these.
+func appliedReply(replies []Reply, request uint64) *Reply {
+	if i := slices.IndexFunc(replies, func(r Reply) bool { return r.Request == request && !r.Refused }); i >= 0 {
+		return &replies[i]
+	}
+	return nil
 }
 
 func (s Session) outcome(request uint64) (string, *Reply) {

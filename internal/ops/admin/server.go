@@ -59,6 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("GET "+pathConsumers, handle(s, s.consumers))
 	mux.Handle("POST "+pathInspect, handle(s, s.inspect))
 	mux.Handle("POST "+pathTopics, handle(s, s.topics))
+	mux.Handle("POST "+pathHolders, handle(s, s.holders))
 	mux.Handle("POST "+pathCommit, handle(s, s.commit))
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, s.welcome, log)

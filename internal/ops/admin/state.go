@@ -18,7 +18,8 @@ type Credential struct {
 // Session is a live session.
 type Session struct {
 	Number         uint64  `json:"number"`
-	Nonce          string  `json:"nonce"` // hexadecimal
+	Nonce          string  `json:"nonce"`   // hexadecimal
+	Yielded        bool    `json:"yielded"` // it ends whenever its slot is wanted
 	Window         int     `json:"window"`
 	AppliedThrough uint64  `json:"applied_through"`
 	IdleMS         int64   `json:"idle_ms"`
@@ -35,10 +36,11 @@ type Reply struct {
 
 // Receipt is what remains of an ended session. Newer ones come first.
 type Receipt struct {
-	Session        uint64 `json:"session"`
-	Nonce          string `json:"nonce"`
-	AppliedThrough uint64 `json:"applied_through"`
-	Refused        uint16 `json:"refused"` // bit i: request AppliedThrough-i was refused
+	Session        uint64  `json:"session"`
+	Nonce          string  `json:"nonce"`
+	AppliedThrough uint64  `json:"applied_through"`
+	Refused        uint16  `json:"refused"`           // bit i: request AppliedThrough-i was refused
+	Replies        []Reply `json:"replies,omitempty"` // that it keeps, oldest first
 }
 
 // MaxTopicPage bounds [TopicQuery.Limit].

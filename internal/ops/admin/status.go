@@ -52,6 +52,8 @@ type Status struct {
 	Standings []Standing `json:"standings,omitempty"`
 
 	Sessions     int    `json:"sessions"`
+	Yielded      int    `json:"yielded_sessions"` // of Sessions: they end whenever their slots are wanted
+	Lapsed       int    `json:"lapsed_sessions"`  // of Sessions: their leases have run out
 	SessionBytes int64  `json:"session_bytes"`
 	Receipts     int    `json:"receipts"` // credentials remembered
 	ReceiptBytes int64  `json:"receipt_bytes"`
@@ -125,6 +127,8 @@ type Counters struct {
 	Registrations uint64 `json:"registrations"`
 	Refusals      uint64 `json:"refusals"` // registrations told to retry later
 	Evictions     uint64 `json:"evictions"`
+	Yields        uint64 `json:"yields"`            // sessions that gave up a slot that was wanted
+	Slotless      uint64 `json:"slotless_sessions"` // that opened and ended within one command
 	ViewChanges   uint64 `json:"view_changes"`
 
 	Entries         uint64 `json:"entries"`          // proposed as the primary

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/session"
 )
 
 // backend is the replica as operators see it.
@@ -58,15 +59,11 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 		}
 		if s := found.Live; s != nil {
 			c.Session = &admin.Session{
-				Number: uint64(s.ID), Nonce: hex.EncodeToString(s.Nonce[:]), Window: s.Window,
+				Number: uint64(s.ID), Nonce: hex.EncodeToString(s.Nonce[:]), Window: s.Window, Yielded: s.Yielded,
 				AppliedThrough: uint64(s.Watermark), IdleMS: s.Idle.Milliseconds(), Replies: []admin.Reply{},
 			}
 			for _, held := range s.Replies {
-				reply := admin.Reply{Request: uint64(held.Number), Refused: held.Reply.Refused, Commit: uint64(held.Reply.Commit)}
-				if !reply.Refused {
-					reply.Offset = held.Reply.Value
-				}
-				c.Session.Replies = append(c.Session.Replies, reply)
+				c.Session.Replies = append(c.Session.Replies, describeReply(uint64(held.Number), held.Reply))
 			}
 		}
 		for _, r := range found.Receipts {
@@ -74,8 +71,20 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 				Session: uint64(r.Session), Nonce: hex.EncodeToString(r.Nonce[:]), AppliedThrough: uint64(r.Watermark), Refused: r.Refused,
 			})
 		}
+		for i, reply := range found.Replies {
+			newest := &c.Receipts[0]
+			newest.Replies = append(newest.Replies, describeReply(newest.AppliedThrough-uint64(len(found.Replies)-1-i), reply))
+		}
 		return c
 	})
+}
+
+func describeReply(request uint64, r session.Reply) admin.Reply {
+	reply := admin.Reply{Request: request, Refused: r.Refused, Commit: uint64(r.Commit)}
+	if !r.Refused {
+		reply.Offset = r.Value
+	}
+	return reply
 }
 
 func (b backend) Topics(_ context.Context, query admin.TopicQuery) ([]admin.Topic, error) {

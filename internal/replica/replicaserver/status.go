@@ -23,6 +23,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
 		Commit: stats.Commit, Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
 		Synced: new(uint64(node.Synced)), WritingMS: node.Writing.Milliseconds(), Listen: b.config.Listen,
+		Yielded: table.Yielded, Lapsed: table.Lapsed,
 		Sessions: table.Sessions, SessionBytes: table.TableBytes, Receipts: table.Receipts, ReceiptBytes: table.ReceiptBytes,
 		Topics: stats.Topics, Consumers: stats.Consumers, Revocations: stats.Revocations, Edges: node.Edges,
 		Limits:    admin.Limits{Sessions: limits.Sessions, LeaseMS: limits.Lease.Milliseconds(), Receipts: limits.Receipts, Topics: limits.Topics},
@@ -34,6 +35,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Counters: admin.Counters{
 			Writes: table.Counts.Applied, Duplicates: table.Counts.Repeated, Registrations: table.Counts.Registered,
 			Refusals: table.Counts.Deferred, Evictions: table.Counts.Evicted, ViewChanges: node.Work.Views,
+			Yields: table.Counts.Yielded, Slotless: table.Counts.Passed,
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			Repairs: node.Repairs, Transfers: node.Transfers,
 			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.SlowResignations,
