@@ -38,6 +38,7 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		}
 		c.stats.Applied += cred.account.refund(m)
 		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
+		cred.inFlight.answered(now, cmd, m)
 		c.sequencer.learn(now, cred, m)
 	case *wire.Positioned:
 		if m.Result == wire.OK {

@@ -79,6 +79,10 @@ type backlog struct {
 // together, and put small newcomers behind the rest of that herd.
 const ageing = 8
 
+// turnBytes is how much of a flow goes at once. A window of small writes that is
+// answered together comes back together, in fewer packets.
+const turnBytes = 8 << 10
+
 func (cmd *command) service() service { return service(cmd.size / cmd.conn.allowance.weight) }
 
 // forward sends a command on to the log, by the lane that its credential has earned.
@@ -125,19 +129,27 @@ func (cs *commands) drain() {
 	for b := &cs.backlog; b.bytes > 0 && cs.uplink.HasBulkRoom(); {
 		cred := b.flows.first()
 		f := &cred.flow
-		cmd := f.first
-		b.level = max(f.served, b.level+cmd.service()/service(ageing*b.flows.Len())+1)
-		f.served += cmd.service()
-		f.bytes -= cmd.size
-		b.bytes -= cmd.size
-		if f.first, cmd.next = cmd.next, nil; f.first != nil {
+		start, before := f.served, f.bytes
+		for cs.sendFirst(f); f.first != nil && before-f.bytes+f.first.size <= turnBytes; {
+			cs.sendFirst(f)
+		}
+		b.level = max(start, b.level+(f.served-start)/service(ageing*b.flows.Len())+1)
+		if f.first != nil {
 			b.flows.set(cred, f.served+f.first.service())
 		} else {
 			f.last = nil
 			b.flows.remove(cred)
 		}
-		cs.send(uplink.BulkLane, cmd)
-		spare.Return(cmd.buffer)
-		cmd.buffer = nil
 	}
+}
+
+func (cs *commands) sendFirst(f *flow) {
+	cmd := f.first
+	f.first, cmd.next = cmd.next, nil
+	f.served += cmd.service()
+	f.bytes -= cmd.size
+	cs.backlog.bytes -= cmd.size
+	cs.send(uplink.BulkLane, cmd)
+	spare.Return(cmd.buffer)
+	cmd.buffer = nil
 }

@@ -217,3 +217,21 @@ func TestARepeatTakesOverFromACopyWhoseConnectionHasEnded(t *testing.T) {
 		w.requireIdle()
 	}
 }
+
+func TestARepeatThatCrossesItsAnswerStaysOutOfTheLog(t *testing.T) {
+	w := newWorld(t, 100, Config{LightBytes: 1})
+	g := w.gateway("g")
+	g.submit(1, 2) // both with the registration
+	first := w.take()[0]
+	g.submit(3, 4)
+	w.now += time.Second
+	w.fromReplica(0, w.commit(first))
+	g.expect("1:applied 2:applied")
+
+	g.submit(1, 2, 3, 4) // under the session's number
+	w.now += maxCrossing
+	g.submit(2, 3, 4) // so that answer was lost
+	w.settle()
+	g.expect("3:applied 4:applied 2:already_applied")
+	w.requireIdle()
+}

@@ -159,7 +159,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	switch {
 	case r.forbidden:
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})
-	case cred.inFlight.covers(conn, r):
+	case cred.inFlight.covers(now, conn, r):
 		c.stats.RetriesDropped++
 		c.admission.heardFromApplicant(now, cred, r)
 		out.Repeat = true

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"time"
 
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -13,47 +15,83 @@ import (
 // it. Without this a slow primary would be sent its load twice over.
 //
 // Write n has its fingerprint in slot n mod 16; a submit without writes has
-// the last slot. A command clears its slots when it ends, even if a later one
-// has taken them over, so a mark never outlives the command that set it.
-type inFlight [wire.MaxWindow + 1]uint64
+// the last slot. A command gives up its slots when it ends, even if a later one
+// has taken them over.
+type inFlight struct {
+	prints [wire.MaxWindow + 1]uint64
+	// crossing are the slots of writes whose answers are on their way to the client,
+	// which may be sending their repeats meanwhile. They count until crossed.
+	crossing uint32
+	crossed  time.Duration
+}
 
 const writelessSlot = wire.MaxWindow
 
+// The answer to a backlog's write counts as on its way for as long as the write
+// waited, if that was minCrossing, and for at most maxCrossing. No client repeats sooner.
+const (
+	minCrossing = 100 * time.Millisecond
+	maxCrossing = 500 * time.Millisecond
+)
+
 // covers reports whether everything in r already awaits its answer on conn.
-func (f *inFlight) covers(conn *Conn, r *Request) bool {
-	if r.kind != wire.KindSubmit {
+func (f *inFlight) covers(now time.Duration, conn *Conn, r *Request) bool {
+	if f.expire(now); r.kind != wire.KindSubmit {
 		return false
 	}
 	if r.writes == 0 {
-		return f[writelessSlot] == sessionPrint(conn, &r.summary)
+		return f.prints[writelessSlot] == namePrint(conn, r.session, r.nonce)
 	}
-	return f.leading(conn, r) == int(r.writes)
+	from, to := f.fresh(conn, r)
+	return from == to
 }
 
-// leading returns how many of r's first writes await their answers on conn.
-func (f *inFlight) leading(conn *Conn, r *Request) int {
+func (f *inFlight) expire(now time.Duration) {
+	if now >= f.crossed {
+		f.clear(f.crossing)
+	}
+}
+
+// fresh returns the shortest run of r's writes that has all those that do not
+// await their answers on conn.
+func (f *inFlight) fresh(conn *Conn, r *Request) (from, to int) {
 	base := sessionPrint(conn, &r.summary)
-	for i := range r.submit.Writes {
-		n := r.first + uint64(i)
-		if f[n%wire.MaxWindow] != mix(mix(base, n), r.submit.Writes[i].Checksum) {
-			return i
-		}
+	awaited := func(i int) bool {
+		n := r.first + uint64(i) //nolint:gosec // An index.
+		return f.prints[n%wire.MaxWindow] == mix(mix(base, n), r.submit.Writes[i].Checksum)
 	}
-	return len(r.submit.Writes)
+	for to = len(r.submit.Writes); from < to && awaited(from); {
+		from++
+	}
+	for from < to && awaited(to-1) {
+		to--
+	}
+	return from, to
 }
 
-// trim takes from a request its first writes, if those await their answers on the
-// same connection. A registration that waits for a slot replaces its copies instead.
+// trim leaves a request only its fresh writes. A registration that waits for a
+// slot replaces its earlier copies instead.
 func (cs *commands) trim(conn *Conn, r *Request) {
 	cred := conn.credential
-	if r.writes < 2 || cred.pending == 0 || len(cred.applicant.waiters) > 0 {
+	if r.writes < 2 || cred.pending == 0 && cred.inFlight.crossing == 0 || len(cred.applicant.waiters) > 0 {
 		return
 	}
-	if n := cred.inFlight.leading(conn, r); n > 0 {
+	if from, to := cred.inFlight.fresh(conn, r); to-from < int(r.writes) {
 		m := &r.submit
-		m.First, m.Writes = m.First+uint64(n), slices.Delete(m.Writes, 0, n) //nolint:gosec // At most wire.MaxWindow.
+		m.First, m.Writes = m.First+uint64(from), slices.Delete(m.Writes[:to], 0, from) //nolint:gosec // At most wire.MaxWindow.
 		cs.trimmed = m.AppendBody(cs.trimmed[:0])
-		r.body, r.first, r.writes, r.denied = cs.trimmed, m.First, r.writes-uint8(n), r.denied>>n //nolint:gosec // The same.
+		r.body, r.first, r.writes = cs.trimmed, m.First, uint8(to-from) //nolint:gosec // The same.
+		r.denied = r.denied >> from & (1<<r.writes - 1)
+	}
+}
+
+// answered takes a command's answer, before the command is finished.
+func (f *inFlight) answered(now time.Duration, cmd *command, a *wire.Answer) {
+	waited := now - cmd.arrived
+	ran := len(a.Replies) > 0 && a.Replies[len(a.Replies)-1].Result == wire.Applied
+	if ran && waited >= minCrossing && cmd.conn.terms.Pipelined && cmd.conn.credential.flow.lane == uplink.BulkLane {
+		f.expire(now)
+		f.crossing, f.crossed, cmd.slots = f.crossing|cmd.slots, now+min(waited, maxCrossing), 0
 	}
 }
 
@@ -61,8 +99,10 @@ func (cs *commands) trim(conn *Conn, r *Request) {
 // connection has ended. If so, that command's answer will go to r's asker.
 func (cred *credential) adopt(conn *Conn, r *Request, asker Asker) bool {
 	cmd := cred.latest
-	if cmd == nil || !cmd.conn.closed || cmd.summary != r.summary || cmd.conn.identity.Issued != conn.identity.Issued ||
-		cred.inFlight.leading(cmd.conn, r) < int(r.writes) {
+	if cmd == nil || !cmd.conn.closed || cmd.summary != r.summary || cmd.conn.identity.Issued != conn.identity.Issued {
+		return false
+	}
+	if from, to := cred.inFlight.fresh(cmd.conn, r); from < to {
 		return false
 	}
 	cmd.conn, cmd.asker, cmd.slots = conn, asker, cred.inFlight.mark(conn, r)
@@ -74,28 +114,38 @@ func (f *inFlight) mark(conn *Conn, r *Request) (slots uint32) {
 	if r.kind != wire.KindSubmit {
 		return 0
 	}
-	base := sessionPrint(conn, &r.summary)
 	if r.writes == 0 {
-		f[writelessSlot] = base
+		f.prints[writelessSlot] = namePrint(conn, r.session, r.nonce)
 		return 1 << writelessSlot
 	}
+	base := sessionPrint(conn, &r.summary)
 	for i := range r.submit.Writes {
 		n := r.first + uint64(i)
-		f[n%wire.MaxWindow] = mix(mix(base, n), r.submit.Writes[i].Checksum)
+		f.prints[n%wire.MaxWindow] = mix(mix(base, n), r.submit.Writes[i].Checksum)
 		slots |= 1 << (n % wire.MaxWindow)
 	}
+	f.crossing &^= slots
 	return slots
 }
 
 func (f *inFlight) clear(slots uint32) {
-	for ; slots != 0; slots &= slots - 1 {
-		f[bits.TrailingZeros32(slots)] = 0
+	for f.crossing &^= slots; slots != 0; slots &= slots - 1 {
+		f.prints[bits.TrailingZeros32(slots)] = 0
 	}
 }
 
+// sessionPrint names a session by its nonce if that is known, since a client that
+// sent writes with its registration repeats them under the session's number.
 func sessionPrint(conn *Conn, s *summary) uint64 {
-	h := mix(mix(0, conn.id), s.session)
-	return mix(mix(h, binary.LittleEndian.Uint64(s.nonce[:])), binary.LittleEndian.Uint64(s.nonce[8:]))
+	if o := &conn.credential.order; s.session != 0 && s.session == o.session && o.nonce != (wire.Nonce{}) {
+		return namePrint(conn, 0, o.nonce)
+	}
+	return namePrint(conn, s.session, s.nonce)
+}
+
+func namePrint(conn *Conn, session uint64, nonce wire.Nonce) uint64 {
+	h := mix(mix(0, conn.id), session)
+	return mix(mix(h, binary.LittleEndian.Uint64(nonce[:])), binary.LittleEndian.Uint64(nonce[8:]))
 }
 
 // mix folds x into the fingerprint h. A collision costs its own credential one

@@ -97,8 +97,9 @@ func (w *world) requireIdle() {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}
 	for _, cred := range c.credentials {
-		if cred.pending != 0 || cred.flow.unanswered != 0 || cred.latest != nil || cred.pendingBytes != 0 || cred.inFlight != (inFlight{}) {
-			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.inFlight)
+		cred.inFlight.expire(w.now + maxCrossing)
+		if cred.pending != 0 || cred.flow.unanswered != 0 || cred.latest != nil || cred.pendingBytes != 0 || cred.inFlight.prints != (inFlight{}).prints {
+			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.inFlight.prints)
 		}
 	}
 }
