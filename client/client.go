@@ -27,10 +27,11 @@ const (
 // A Client publishes under one credential. It is safe for concurrent use.
 // It holds one goroutine for each socket that it has open, and no other.
 type Client struct {
-	outbox    Outbox
-	saved     saved // what goes into the outbox beside the writes
-	maxQueued int
-	born      time.Time
+	outbox      Outbox
+	saved       saved // what goes into the outbox beside the writes
+	maxQueued   int
+	privateTags bool
+	born        time.Time
 
 	mu      sync.Mutex
 	core    *gateway.Core
@@ -72,7 +73,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.MaxQueued < 0 {
 		return nil, fmt.Errorf("MaxQueued is %d, and cannot be negative", cfg.MaxQueued)
 	}
-	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), born: time.Now()}
+	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), born: time.Now(), privateTags: cfg.PrivateTags}
 	if cfg.Outbox != nil {
 		c.maxQueued = cmp.Or(cfg.MaxQueued, defaultMaxStored)
 	}

@@ -24,6 +24,8 @@ type Config struct {
 	// lost it gets the zero Write and [ErrOutboxDamaged]. Without Recovered
 	// nobody would hear of that loss, so New refuses such an outbox.
 	Recovered func(Write, Result, error)
+	// PrivateTags keeps each [Write.Tag] in the Outbox and out of its record.
+	PrivateTags bool
 	// Transport replaces the default [UDPTransport].
 	Transport Transport
 }

@@ -36,6 +36,9 @@ func (c *Client) steady(deadline time.Time) time.Time {
 // forCore returns a call's write, given the deadline that steady returned for it.
 func (c *Client) forCore(k *call, deadline time.Time) gateway.Write {
 	w := gateway.Write{Write: k.write, Ref: k}
+	if c.privateTags {
+		w.Tag = 0
+	}
 	switch {
 	case deadline.IsZero():
 	case k.seq > c.skews.found:

@@ -183,7 +183,7 @@ func TestLimitsChangeOnARunningClusterAndSurviveARestart(t *testing.T) {
 
 	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
 	c.ready()
-	want := admin.Limits{Sessions: 1 << 20, LeaseMS: 2 * 3600_000, Receipts: 1 << 20, Topics: 1 << 20}
+	want := admin.Limits{Sessions: 1 << 20, LeaseMS: 2 * 3600_000, Receipts: 1 << 20, Topics: 1 << 21}
 	if got := commandJSON[admin.Limits](c, "limits"); got != want {
 		t.Errorf("the limits are %+v, want %+v", got, want)
 	}

@@ -40,6 +40,8 @@ type publisher struct {
 	window      int
 	outbox      string
 	resume      bool
+	tag         uint64
+	deadline    time.Duration
 	json        bool
 }
 
@@ -55,7 +57,7 @@ not part of a record. The command fails unless every line is acknowledged.
 One credential has at most 16 lines in flight. Several, from --parallel or from
 repeating --credential, share the lines out and go that much faster, but keep
 order only within each share.`,
-		Example: `  echo 'open valve 7' | harrowgate publish valves/7 --dir demo
+		Example: `  echo 'open valve 7' | harrowgate publish valves/7 --deadline 2s --dir demo
   harrowgate publish meters/1 readings.txt --edges edge1:7500 --credential gw1.pem
   harrowgate publish meters/1 readings.txt --dir demo --credential gw1.pem --outbox gw1.outbox --resume
   harrowgate publish import/2026 huge.txt --dir demo --parallel 64`,
@@ -71,6 +73,8 @@ order only within each share.`,
 	flags.IntVar(&p.window, "window", wire.MaxWindow, "lines in flight for each credential, 1 to 16")
 	flags.StringVar(&p.outbox, "outbox", "", "a file that keeps lines until they are acknowledged; the next run finishes what it holds")
 	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input and topic that --outbox has already taken")
+	flags.Uint64Var(&p.tag, "tag", 0, "tag the first line's record with this `number`, the second line's with the next, and so on")
+	flags.DurationVar(&p.deadline, "deadline", 0, "a line that has not taken effect this long after it was read never does")
 	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
 	return cmd
 }
@@ -85,6 +89,10 @@ func (p *publisher) check(topic string) error {
 		return errors.New("--parallel issues its own credentials: repeat --credential instead")
 	case p.outbox != "" && len(p.credentials) != 1:
 		return errors.New("an outbox belongs to one credential: give --credential once")
+	case p.deadline < 0:
+		return fmt.Errorf("--deadline %v has already passed", p.deadline)
+	case p.tag != 0 && (len(p.credentials) != 1 || p.outbox != ""):
+		return errors.New("tags are remembered by credential, and an outbox has its own: give --tag with one --credential and no --outbox")
 	case p.resume && p.outbox == "":
 		return errors.New("--resume needs --outbox")
 	}
@@ -96,6 +104,9 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	if err := p.check(topic); err != nil {
 		return err
 	}
+	if cmd.Flags().Changed("deadline") && p.deadline == 0 {
+		return errors.New("--deadline 0 leaves no time; for none, leave it out")
+	}
 	if len(args) == 2 && args[1] != "-" {
 		file, err := os.Open(args[1])
 		if err != nil {
@@ -105,7 +116,7 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		input = file
 	}
 	tally := newTally(cmd.OutOrStdout(), p.json)
-	cfg := client.Config{Window: p.window, Recovered: tally.recovered}
+	cfg := client.Config{Window: p.window, Recovered: tally.recovered, PrivateTags: p.tag == 0}
 	if cfg.Edges, err = p.addresses(); err != nil {
 		return err
 	}
@@ -241,7 +252,14 @@ func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic st
 	for deal := (dealer{clients: len(clients)}); lines.next(); {
 		line := lines.number
 		tally.queued.Add(1)
-		err := clients[deal.next(len(lines.text))].PublishAsync(ctx, client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()},
+		w := client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()}
+		if p.tag != 0 {
+			w.Tag = p.tag + line - 1
+		}
+		if p.deadline > 0 {
+			w.Deadline = time.Now().Add(p.deadline)
+		}
+		err := clients[deal.next(len(lines.text))].PublishAsync(ctx, w,
 			func(r client.Result, err error) { tally.add(line, false, r, err) })
 		if err != nil {
 			return fmt.Errorf("stopped at line %d: %w", line, err)

@@ -1,6 +1,7 @@
 """The blocking interface, safe to share between threads."""
 
 import functools
+import math
 import os
 import time
 import weakref
@@ -12,10 +13,11 @@ from . import process, wire
 from .connection import load_credential
 from .driver import Driver
 from .outcomes import Ack, DidNotRunError, MayHaveRunError, WriteError
-from .publisher import Entry
+from .publisher import FORMAT_1, Entry
 
 MAX_UNFINISHED = 256
 _HASTY_SECONDS = 2.0
+_FURTHEST_SECONDS = 1e9
 
 
 class Pending:
@@ -84,16 +86,41 @@ class Client:
                     self._driver = self._own(self._start())
         return self._driver
 
-    def publish(self, topic: str, payload: bytes, timeout: float | None = 30) -> Ack:
-        """Append one record to a topic and wait for it. See Pending.result for the errors."""
+    def publish(
+        self,
+        topic: str,
+        payload: bytes,
+        timeout: float | None = 30,
+        *,
+        tag: int = 0,
+        deadline: float | None = None,
+    ) -> Ack:
+        """Append one record to a topic and wait for it. See submit, and Pending.result for the errors."""
         started = time.monotonic()
-        pending = self.submit(topic, payload, timeout)
+        pending = self.submit(topic, payload, timeout, tag=tag, deadline=deadline)
         return pending.result(None if timeout is None else timeout - (time.monotonic() - started))
 
-    def submit(self, topic: str, payload: bytes, timeout: float | None = 30) -> Pending:
-        """Queue one write. Block only while MAX_UNFINISHED are unfinished; any error means it did not run."""
+    def submit(
+        self,
+        topic: str,
+        payload: bytes,
+        timeout: float | None = 30,
+        *,
+        tag: int = 0,
+        deadline: float | None = None,
+    ) -> Pending:
+        """Queue one write. Block only while MAX_UNFINISHED are unfinished; any error means it did not run.
+
+        tag goes into the record. deadline is in seconds from now: if the write has not run by then
+        it never does, and ends with LateError.
+        """
+        if not isinstance(tag, int) or not 0 <= tag <= wire.MAX_TAG:
+            raise DidNotRunError(f"the tag is {tag!r}; it must be a whole number from 0 to 2**64 - 1")
+        if deadline is not None and not deadline < _FURTHEST_SECONDS:
+            raise DidNotRunError(f"the deadline is {deadline}; it counts seconds from now, and is not a date")
+        due = math.inf if deadline is None else time.monotonic() + deadline
         try:
-            entry = Entry(wire.write(topic, payload))
+            entry = Entry(wire.write(topic, payload), tag, due)
         except ValueError as error:
             raise DidNotRunError(str(error)) from None
         driver = self._live_driver()
@@ -107,6 +134,27 @@ class Client:
             driver.wake()
         process.finish_if_ending(driver)
         return Pending(entry, driver)
+
+    def last_applied_tag(self, timeout: float | None = 30) -> int:
+        """Ask the cluster for the tag of this credential's latest record that has one, or 0.
+
+        No write of an earlier client can run after this has returned, so a program that has lost its
+        place calls it first. Raise TimeoutError, or LookupError if the cluster cannot tell.
+        """
+        driver = self._live_driver()
+        publisher = driver.publisher
+        with driver.changed:
+            publisher.asking_tag, publisher.last_tag = True, None
+            driver.wake()
+            driver.changed.wait_for(lambda: not publisher.asking_tag or driver.stopped, timeout)
+            unanswered, publisher.asking_tag = publisher.asking_tag, False
+            if unanswered and not driver.stopped:
+                raise TimeoutError(f"the last tag: {driver.obstacle()}")
+            if publisher.last_tag is None:
+                raise LookupError(driver.stopped or FORMAT_1)
+            if publisher.last_tag.forgotten:
+                raise LookupError("the cluster no longer remembers this credential's last tag")
+            return publisher.last_tag.tag
 
     def close(self, timeout: float | None = 30) -> None:
         """Wait for the unfinished writes, and give the session's slot back.

@@ -140,6 +140,7 @@ class Driver:
             now = time.monotonic()
             for edge in ready - {""}:
                 self._guarded(self._receive, edge, now)
+            publisher.expire(now)
             router.update(awaiting=publisher.awaits_answer())
             for edge in router.expired(now):
                 self._failed(edge, TimeoutError("no answer in time"), now)
@@ -151,7 +152,7 @@ class Driver:
             if not publisher.has_work() and not self._connections:
                 return math.inf
             edge_to_dial = router.dial(now)
-            until = min(router.deadline(), self._poll_at())
+            until = min(router.deadline(), self._poll_at(), publisher.expires_at())
         if edge_to_dial:
             self._dial(edge_to_dial)
             return now
@@ -192,7 +193,7 @@ class Driver:
                     publisher.answered(frame, now)
                 elif isinstance(frame, wire.Pong):
                     router.heard(now, pong=frame.token)
-                    publisher.saw(frame.commit, now)
+                    publisher.ponged(frame, now)
 
     def _send(self, edge: str, now: float) -> None:
         connection, publisher, router = self._connections[edge], self.publisher, self._router
@@ -204,7 +205,7 @@ class Driver:
             if frames and publisher.awaits_answer():
                 router.sent(sum(map(len, frames)), now)
             router.update(awaiting=publisher.awaits_answer())
-        if token := router.ping(now):
+        if token := router.ping(now, wanted=publisher.asks_clock(now)):
             connection.outgoing.append(memoryview(wire.ping(token)))
         connection.flush()
 

@@ -23,7 +23,11 @@ class DidNotRunError(WriteError):
 
 
 class RefusedError(DidNotRunError):
-    """The cluster declined the write's topic."""
+    """The cluster declined the write, for its topic or its deadline."""
+
+
+class LateError(RefusedError):
+    """The write's deadline passed before it could run."""
 
 
 class MayHaveRunError(WriteError):

@@ -7,7 +7,8 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from . import receipts, wire
-from .outcomes import Ack, DidNotRunError, MayHaveRunError, Outcome, RefusedError, WriteError
+from .clock import ClusterClock
+from .outcomes import Ack, DidNotRunError, LateError, MayHaveRunError, Outcome, RefusedError, WriteError
 from .timers import Backoff, RoundTrip
 from .wire import Result, Tenure
 
@@ -18,7 +19,10 @@ SLOW_TRIP_SECONDS = 1.0
 
 _RELEASED = wire.Write(0, b"")
 _FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSED)
-_REFUSALS = {1: "the credential has no right to the topic", 2: "the cluster has too many topics"}
+_REFUSALS = {1: "the credential has no right to the topic", 2: "there is no room for a new topic"}
+_REFUSED_LATE = 3
+_LATE = "its deadline has passed"
+FORMAT_1 = "deadlines and tags need cluster format 2, and the cluster is in format 1"
 
 
 @dataclass(slots=True, eq=False)
@@ -26,6 +30,9 @@ class Entry:
     """One write, from its acceptance to its outcome."""
 
     write: wire.Write
+    tag: int = 0
+    due: float = math.inf  # The monotonic time after which it must not run.
+    deadline: int = 0  # The same on the cluster's clock, once the write has been numbered.
     reply: Outcome | None = None  # Held back until all earlier writes are finished.
     outcome: Outcome | None = None
     sent_once_at: float | None = None
@@ -59,6 +66,9 @@ class Publisher:
         self.obstacle = ""  # Why the cluster last said to wait.
         self.unreported = 0  # Writes that failed without their caller being told.
         self.last_error: WriteError | None = None
+        self.asking_tag = False  # The next registration is to bring last_tag.
+        self.last_tag: wire.LastTag | None = None  # It stays None in format 1.
+        self._clock = ClusterClock()
         self._window = window
         self._cluster = b""
         self._lease = 0.0
@@ -85,22 +95,27 @@ class Publisher:
         """Tell whether there is anything to say to an edge."""
         if self._session and (self.leaving or self._session.in_flight or not self._session.yielded):
             return True
-        return bool(self.waiting or (self.leaving and self._unconfirmed_close))
+        return bool(self.waiting or self.asking_tag or (self.leaving and self._unconfirmed_close))
 
     def awaits_answer(self) -> bool:
         return self._repeat_at < math.inf
 
     def deadline(self) -> float:
         """Say when poll is next due, if nothing arrives first."""
-        if self._session and not self._session.yielded and not self.awaits_answer():
+        if self.awaits_answer():
+            return self._repeat_at
+        if self._clock.asked_at is not None:
+            return self._clock.asked_at + self.round_trip.timeout()
+        if self._session and not self._session.yielded:
             return self._session.answered_at + self._lease / 3
-        return self._repeat_at
+        return math.inf
 
     def connected(self, greeting: wire.Greeting, round_trip: float, now: float) -> None:
         if greeting.cluster != self._cluster:
             self._abandon("the edge now serves another cluster")
             self._cluster, self._seen, self._first = greeting.cluster, 0, True
             self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
+            self._clock = ClusterClock()
         self._lease, self._may_yield = greeting.lease / 1000, greeting.format > 0
         self.round_trip = RoundTrip(round_trip)
         self.saw(greeting.commit, now)
@@ -110,6 +125,33 @@ class Publisher:
     def saw(self, commit: int, now: float) -> None:
         if commit:
             self._seen, self._seen_at = max(self._seen, commit), now
+
+    def ponged(self, pong: wire.Pong, now: float) -> None:
+        self.saw(pong.commit, now)
+        self._clock.read(pong.clock, now)
+        self.asking_tag &= not self._clock.in_format_1(now)
+
+    def asks_clock(self, now: float) -> bool:
+        """Tell whether to send a ping now, for the cluster's time."""
+        clock = self._clock
+        timed = self.asking_tag or (bool(self.waiting) and self.waiting[0].due < math.inf)
+        if not timed or clock.at(now, now) is not None:
+            clock.asked_at = None
+        elif clock.asked_at is None or now >= clock.asked_at + self.round_trip.timeout():
+            clock.asked_at = now
+            return True
+        return False
+
+    def expires_at(self) -> float:
+        """Say when expire is next due."""
+        return min((entry.due for entry in self.waiting), default=math.inf)
+
+    def expire(self, now: float) -> None:
+        """Refuse the writes that cannot have run, and never may."""
+        old = self._clock.in_format_1(now)
+        for entry in [e for e in self.waiting if now >= e.due or (old and e.due < math.inf)]:
+            self.waiting.remove(entry)
+            self._finish(entry, LateError(_LATE) if now >= entry.due else RefusedError(FORMAT_1))
 
     def give_up(self, entry: Entry, cause: str) -> bool:
         """Withdraw a write, unless a copy of it may run."""
@@ -145,7 +187,7 @@ class Publisher:
             self._forget()
             if not session.yielded:
                 frames.append(wire.close(session.number, quiet=True))
-        if self.waiting and not self._session:
+        if (self.waiting or self.asking_tag) and not self._session:
             registration = wire.Registration(
                 secrets.token_bytes(16), self._seen, self._window, self._finished, self._tenure()
             )
@@ -171,7 +213,7 @@ class Publisher:
     def _should_close(self, session: _Session, now: float) -> bool:
         if session.in_flight or not session.number:
             return False
-        if self.waiting:
+        if self.waiting or self.asking_tag:
             return not self._may_number(session, now)
         if session.yielded:
             return self.leaving
@@ -180,6 +222,7 @@ class Publisher:
     def _may_number(self, session: _Session, now: float) -> bool:
         return (
             (session.number != 0 or session.writes_may_ride)
+            and not self.asking_tag
             and len(session.in_flight) < self._window
             and not self._may_have_yielded(session, now)
             and now < min(session.answered_at + self._lease, session.turn_ends_at)
@@ -188,17 +231,23 @@ class Publisher:
 
     def _submit(self, session: _Session, now: float) -> list[bytes]:
         while self.waiting and self._may_number(session, now):
-            entry = self.waiting.popleft()
+            if (entry := self.waiting[0]).due < math.inf:
+                if (deadline := self._clock.at(entry.due, now)) is None:
+                    break
+                entry.deadline = deadline
             entry.sent_once_at = now
-            session.in_flight.append(entry)
-        unsent = [entry.write for entry in list(session.in_flight)[session.sent :]]
+            session.in_flight.append(self.waiting.popleft())
+        unsent = [
+            wire.marked(entry.write, entry.tag if self._may_yield else 0, entry.deadline)
+            for entry in list(session.in_flight)[session.sent :]
+        ]
         if not unsent and (session.number or self.awaits_answer()):
             return []
         first = session.done + session.sent + 1
         session.sent, session.used_at = len(session.in_flight), now
-        asked = session.registration
+        asked = session.registration._replace(asks_tag=self.asking_tag)
         if not self._may_yield:
-            asked = asked._replace(tenure=Tenure.LEASE)
+            asked = asked._replace(tenure=Tenure.LEASE, asks_tag=False)
         return list(wire.submit(session.number or asked, first, unsent))
 
     def _goodbye(self) -> list[bytes]:
@@ -232,6 +281,8 @@ class Publisher:
             if answer.result is Result.CLOSED and answer.session == self._unconfirmed_close:
                 self._unconfirmed_close, self._repeat_at = 0, math.inf
         elif _concerns(answer, session):
+            if self.asking_tag and answer.last_tag:
+                self.asking_tag, self.last_tag = False, answer.last_tag
             if answer.result in (Result.REGISTERED, Result.OK):
                 self._take_replies(session, answer, now)
                 if answer.ended and self._session:
@@ -344,6 +395,8 @@ class Publisher:
 
 
 def _outcome(final: wire.Reply) -> Outcome:
+    if final.result is Result.REFUSED and final.offset == _REFUSED_LATE:
+        return LateError(_LATE)
     if final.result is Result.REFUSED:
         return RefusedError(_REFUSALS.get(final.offset, f"cause {final.offset}"))
     return Ack(final.commit, final.offset)

@@ -158,9 +158,9 @@ class Router:
                 stream.upload, stream.uploaded_at = 0, now
             stream.unponged = math.inf
 
-    def ping(self, now: float) -> int | None:
+    def ping(self, now: float, *, wanted: bool = False) -> int | None:
         """Return the token of a ping to send now, if any."""
-        if not (stream := self._stream) or now < self._ping_at(stream):
+        if not (stream := self._stream) or (not wanted and now < self._ping_at(stream)):
             return None
         if stream.waiting or stream.upload:
             stream.first_ping, stream.last_ping = min(stream.first_ping, now), now

@@ -12,12 +12,13 @@ PROTOCOL = "harrowgate/2"
 MAX_WINDOW = 16
 MAX_TOPIC = 255
 MAX_PAYLOAD = 262_144
+MAX_TAG = 2**64 - 1
 MAX_FRAME_TO_EDGE = 266_240
 MAX_FRAME_FROM_EDGE = 4_194_304
 NO_NONCE = bytes(16)
 
 _GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
-_PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY = 1, 2, 4, 8, 16, 32, 64
+_PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY, _LAST_TAG = 1, 2, 4, 8, 16, 32, 64, 128
 _HEADER = struct.Struct("<IBB")
 _CONTROL_BYTE = re.compile(rb"[\x00-\x1f\x7f]")
 
@@ -59,6 +60,7 @@ class Registration(NamedTuple):
     window: int
     finished: bytes
     tenure: Tenure = Tenure.LEASE
+    asks_tag: bool = False
 
 
 class Greeting(NamedTuple):
@@ -81,6 +83,12 @@ class Reply(NamedTuple):
     offset: int
 
 
+class LastTag(NamedTuple):
+    tag: int
+    commit: int
+    forgotten: bool
+
+
 class Answer(NamedTuple):
     result: Result
     pressure: bool
@@ -97,11 +105,13 @@ class Answer(NamedTuple):
     ended: bool = False
     stay: int = 0
     roomy: bool = False
+    last_tag: LastTag | None = None
 
 
 class Pong(NamedTuple):
     token: int
     commit: int
+    clock: int = 0  # The cluster's time in Unix milliseconds; 0 in format 1.
 
 
 class Error(NamedTuple):
@@ -127,12 +137,23 @@ def write(topic: str, payload: bytes) -> Write:
     return Write(checksum, struct.pack("<QI", checksum, size) + content)
 
 
+def marked(plain: Write, tag: int, deadline: int) -> Write:
+    """Add a tag and a deadline, where they are not 0, to what write returned."""
+    if not tag and not deadline:
+        return plain
+    (size,) = struct.unpack_from("<I", plain.encoded, 8)
+    size |= bool(tag) << 30 | bool(deadline) << 31
+    fields = b"".join(struct.pack("<Q", field) for field in (tag, deadline) if field)
+    return Write(plain.checksum, struct.pack("<QI", plain.checksum, size) + fields + plain.encoded[12:])
+
+
 def submit(to: int | Registration, first: int, writes: Sequence[Write]) -> Iterator[bytes]:
     """Encode writes numbered from first, for a session or a registration, in as few frames as fit."""
     if isinstance(to, int):
         head = struct.pack("<Q", to)
     else:
-        head = struct.pack("<Q16sQB16s", 0, to.nonce, to.since, to.window + 64 * to.tenure, to.finished)
+        window = to.window + 32 * to.asks_tag + 64 * to.tenure
+        head = struct.pack("<Q16sQB16s", 0, to.nonce, to.since, window, to.finished)
     room = MAX_FRAME_TO_EDGE - _HEADER.size - len(head) - struct.calcsize("<QB")
 
     def frame(start: int, batch: list[bytes]) -> bytes:
@@ -187,7 +208,7 @@ def _decode(kind: int, body: bytes) -> Frame:
     if kind == _GREETING:
         return Greeting(*struct.unpack("<16sQI" if len(body) == 28 else "<16sQIB", body))
     if kind == _PONG:
-        return Pong(*struct.unpack("<QQ", body))
+        return Pong(*struct.unpack("<QQ" if len(body) == 16 else "<QQQ", body))
     if kind == _ERROR:
         return Error(body[0], body[1:].decode(errors="replace"))
     raise ProtocolError(f"a frame of unknown type {kind}")
@@ -195,13 +216,15 @@ def _decode(kind: int, body: bytes) -> Frame:
 
 def _answer(body: bytes) -> Answer:
     result, flags, session, commit, retry_after, expected = struct.unpack_from("<BBQQIQ", body)
-    at, nonce, receipt, stay = 30, None, None, 0
+    at, nonce, receipt, stay, last_tag = 30, None, None, 0, None
     if flags & _NONCE:
         nonce, at = body[at : at + 16], at + 16
     if flags & _KNOWN:
         receipt, at = Receipt(*struct.unpack_from("<QQHQ", body, at)), at + 26
     if flags & _YIELDED:
         (stay,), at = struct.unpack_from("<I", body, at), at + 4
+    if flags & _LAST_TAG:
+        last_tag, at = LastTag(*struct.unpack_from("<QQ?", body, at)), at + 17
     first, count = struct.unpack_from("<QB", body, at)
     replies = [Reply(Result(r), c, o) for r, c, o in struct.iter_unpack("<BQQ", body[at + 9 :])]
     if len(replies) != count:
@@ -223,4 +246,5 @@ def _answer(body: bytes) -> Answer:
         bool(flags & _ENDED),
         stay,
         bool(flags & _ROOMY),
+        last_tag,
     )

@@ -2,12 +2,14 @@
 
 import random
 import signal
+import time
 import unittest
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from harrowgate import Ack, Client, DidNotRunError, MayHaveRunError, Pending, RefusedError, WriteError, wire
 from harrowgate.connection import Connection, EdgeError, load_credential, parse_address
+from harrowgate.outcomes import LateError
 
 from .cluster import Cluster, wait_until
 from .link import Link
@@ -240,3 +242,32 @@ class HealthyTest(ClusterCase):
                 with self.assertRaises(EdgeError) as caught:
                     next(connection.receive())
                 self.assertEqual(caught.exception.code, vector["error"])
+
+
+class DeadlineAndTagTest(ClusterCase):
+    def test_a_write_does_not_run_after_its_deadline(self) -> None:
+        self.start()
+        primary = self.cluster.primary()["index"]
+        backups = [(primary + i) % 5 for i in (1, 2, 3)]
+        with Client(self.cluster.edges, self.cluster.credential("gw")) as client:
+            client.publish("valves/7", b"in time", deadline=20)
+            for index in backups:
+                self.cluster.signal("replicas", index, signal.SIGSTOP)
+            time.sleep(0.05)
+            late = client.submit("valves/7", b"late", deadline=0.5)
+            time.sleep(1.5)
+            for index in backups:
+                self.cluster.signal("replicas", index, signal.SIGCONT)
+            self.assertRaises(LateError, late.result)
+            self.assertRaises(DidNotRunError, client.submit, "valves/7", b"dated", deadline=time.time())
+        self.assertEqual([r.payload for r in self.cluster.records("valves/7")], [b"in time"])
+
+    def test_a_new_client_learns_the_last_tag(self) -> None:
+        self.start()
+        credential = self.cluster.credential("gw")
+        with Client(self.cluster.edges, credential) as client:
+            self.assertEqual(client.last_applied_tag(), 0)
+            client.publish("t", b"batch", tag=4411)
+            client.publish("t", b"no tag")
+        with Client(self.cluster.edges, credential) as client:
+            self.assertEqual(client.last_applied_tag(), 4411)

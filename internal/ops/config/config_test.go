@@ -98,7 +98,7 @@ func TestCreateOverwritesNothing(t *testing.T) {
 
 func TestGoldenFiles(t *testing.T) {
 	c := create(t)
-	c.ID = ID{0xab}
+	c.ID, c.Limits.Topics = ID{0xab}, 1<<20
 	replica, edge := c.replica(1), c.edge(1, TicketKey{0xcd})
 	c.Dir, replica.Dir, edge.Dir = "", "", ""
 	for name, want := range map[string]validator{"cluster.toml": &c, "replica.toml": &replica, "edge.toml": &edge} {

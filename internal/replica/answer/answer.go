@@ -15,6 +15,7 @@ type Outcome struct {
 	Commit    uint64            // a number that is committed
 	Admission session.Admission // of a registration
 	Ended     bool              // the session that the submit names by number is not live
+	LastTag   *wire.LastTag     // if the submit asks for it and was logged
 	Requests  []session.Answer  // for its writes, as far as they were decided
 }
 
@@ -60,6 +61,9 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 		a.Pressure = s.Tenure != wire.Lease // it may not yield, and has to wait for a lease
 	default:
 		a.Result = wire.Invalid
+	}
+	if o.LastTag != nil && a.Result == wire.Registered {
+		a.HasLastTag, a.LastTag = true, *o.LastTag
 	}
 	return a.Append(dst)
 }

@@ -50,6 +50,7 @@ type state struct {
 	retention   retention
 	release     release
 	revocations revocations
+	tags        tags
 	changes     changes
 }
 

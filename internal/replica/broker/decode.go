@@ -61,7 +61,7 @@ func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) b
 				writes = append(writes, wire.Record{})
 				r := &writes[len(writes)-1]
 				r.Commit, r.Session, r.Request = walk.firstWrite()+uint64(i), submit.Session, submit.First+uint64(i)
-				r.Topic, r.Credential, r.Payload, r.Time = write.Topic, walk.command.Name, write.Payload, at
+				r.Topic, r.Credential, r.Payload, r.Time, r.Tag = write.Topic, walk.command.Name, write.Payload, at, write.Tag
 			}
 		}
 	}

@@ -25,6 +25,7 @@ type image struct {
 // in the state struct, which Replace swaps as a whole.
 var sections = []section{
 	changesSection,
+	tagsSection,
 	releaseSection,
 }
 

@@ -73,11 +73,12 @@ func (b *Broker) Stats() Stats {
 type Credential struct {
 	session.Record
 	Commit        uint64 // the state's
+	LastTag       wire.LastTag
 	RevokedBefore uint64 // Unix nanoseconds; 0 if never revoked
 }
 
 // Inspect returns what is known of the credential called name.
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
-	return Credential{Record: b.table.Inspect(key), Commit: b.commit, RevokedBefore: b.revocations.latest[key].before}
+	return Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.tags.of(&key), RevokedBefore: b.revocations.latest[key].before}
 }

@@ -34,6 +34,9 @@ func (b *Broker) submit(out *[]byte) {
 		}
 	}
 	if out != nil {
+		if s.AsksTag {
+			o.LastTag = new(b.tags.of(key))
+		}
 		*out = b.answers.Submit(*out, b.table, key, s, &o)
 	}
 }
@@ -61,7 +64,11 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 	if w.command.Denied>>i&1 == 1 {
 		return wire.RefusedForbidden, true
 	}
-	name := w.submit.Writes[i].Topic
+	write := &w.submit.Writes[i]
+	if write.Deadline != 0 && uint64(b.clock.UnixMilli()) > write.Deadline {
+		return wire.RefusedLate, true
+	}
+	name := write.Topic
 	ref := b.topicFor(name)
 	if ref == 0 {
 		return wire.RefusedTopicLimit, true
@@ -70,6 +77,11 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 	b.noteRecord(ref, t, at)
 	offset := t.records
 	t.records, t.last, b.lastRecord = offset+1, at, at
+
+	if write.Tag != 0 {
+		b.tags.set(&w.command.Key, lastTag{write.Tag, at})
+		b.fold(write.Tag, at)
+	}
 
 	v := verdict{commit: at, offset: offset}
 	if w.submit.Session == 0 {
