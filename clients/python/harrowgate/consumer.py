@@ -1,0 +1,275 @@
+"""Follow a topic prefix in commit order."""
+
+import logging
+import os
+import random
+import socket
+import struct
+import time
+from collections.abc import Callable, Iterator, Sequence
+from datetime import UTC, datetime, timedelta
+from types import TracebackType
+from typing import NamedTuple, Self, TypeVar
+
+from . import wire
+from .connection import Connection, EdgeError, load_credential, parse_address
+
+_ERROR, _POSITION, _POSITIONED, _FETCH, _DELIVERY = 7, 10, 11, 24, 25
+_OPEN, _ADVANCE, _DELETE = 1, 2, 3
+_CAUGHT_UP = 1
+_BARRED = (4, 5)  # The error codes forbidden and revoked.
+_OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
+_TRUNCATED = @TRUNCATED@
+_HEADER = struct.Struct("<IBB")
+_FETCH_BODY = struct.Struct("<QQQQqIIIIBB")
+_DELIVERY_HEAD = struct.Struct("<QBBQQQI")
+_RECORD_HEAD = struct.Struct("<qQQQQQIB")
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
+_MAX_KEEP_ALIVE = 1500
+
+_log = logging.getLogger("harrowgate")
+_T = TypeVar("_T")
+
+
+class ReadError(Exception):
+    """The cluster will not do what the consumer asks, however often it asks."""
+
+
+class TruncatedError(ReadError):
+    """Records that were not yet read have been dropped."""
+
+
+class OtherClusterError(ReadError):
+    """The position belongs to another cluster."""
+
+
+class _RetryError(Exception):
+    """This edge cannot answer now."""
+
+
+class Record(NamedTuple):
+    commit: int
+    topic: str
+    offset: int
+    credential: str
+    session: int
+    request: int
+    payload: bytes
+    time: datetime | None  # Never falls. None for a record from before cluster format 2.
+    tag: int
+
+
+class Batch(NamedTuple):
+    records: list[Record]
+    through: int  # The position after this batch.
+    cluster: str  # In which that has its meaning.
+    caught_up: bool  # A quorum has just confirmed that through is the end of the log.
+
+
+class Consumer:
+    """Reads the topics that begin with prefix. One thread at a time may use it.
+
+    credential is the PEM file of a consumer, or of a gateway that may follow the prefix. name keeps a
+    position in the cluster. after and cluster are a Batch's through and cluster; since passes over
+    earlier records. An idle connection stays silent for up to keep_alive seconds.
+    """
+
+    def __init__(
+        self,
+        edges: Sequence[str],
+        credential: str | os.PathLike[str],
+        prefix: str = "",
+        *,
+        name: str = "",
+        after: int = 0,
+        cluster: str = "",
+        since: datetime | None = None,
+        keep_alive: float = 180,
+    ) -> None:
+        if isinstance(edges, str) or not edges:
+            raise ValueError('edges is a list of "host:port"')
+        if len(prefix.encode()) > wire.MAX_TOPIC or len(name.encode()) > 128:
+            raise ValueError("a prefix has at most 255 bytes, and a name 128")
+        if not 0.1 <= keep_alive <= _MAX_KEEP_ALIVE:
+            raise ValueError(f"keep_alive is from 0.1 to {_MAX_KEEP_ALIVE} seconds, not {keep_alive}")
+        if since is not None and since.tzinfo is None:
+            raise ValueError("since needs a time zone")
+        self._edges = random.sample([parse_address(edge) for edge in edges], len(edges))
+        self._context = load_credential(credential)
+        self._prefix, self._name, self._after, self._cluster = prefix, name, after, cluster
+        self._since = 0 if since is None else min(max(0, (since - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
+        self._keep_alive = keep_alive
+        self._position, self._opened = after, not name
+        self._at_end = self._matched = False
+        self._socket: socket.socket | None = None
+        self._id = self._foreign = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[Batch]:
+        while True:
+            yield self.next()
+
+    def next(self, timeout: float | None = None) -> Batch:
+        """Return the next batch, which may be empty. After a TimeoutError nothing is skipped."""
+        until = _deadline(timeout)
+        self._open(until)
+        return self._insist(self._fetch, until)
+
+    def commit(self, through: int, timeout: float | None = 30) -> None:
+        """Raise the named position. It is safe to repeat."""
+        until = _deadline(timeout)
+        self._open(until)
+        self._insist(lambda left: self._operate(_ADVANCE, through, left), until)
+
+    def delete_position(self, timeout: float | None = 30) -> None:
+        """Remove the named position, which then holds back retention no more."""
+        self._insist(lambda left: self._operate(_DELETE, 0, left), _deadline(timeout))
+
+    def close(self) -> None:
+        """Disconnect. The next call connects again."""
+        if self._socket is not None:
+            self._socket.close()
+        self._socket, self._at_end = None, False
+
+    def _open(self, until: float) -> None:
+        if not self._opened:
+            stored = self._insist(lambda left: self._operate(_OPEN, self._after, left), until)
+            self._position, self._opened = self._after or stored, True
+
+    def _insist(self, attempt: Callable[[float], _T], until: float) -> _T:
+        """Repeat an attempt, at one edge after another. It is told the seconds that are left."""
+        pause, warn_at = 0.01, time.monotonic() + _PATIENCE
+        while True:
+            try:
+                left = max(0.01, until - time.monotonic())
+                self._connect(left)
+                return attempt(left)
+            except (OSError, EdgeError, _RetryError, wire.ProtocolError, struct.error) as error:
+                self.close()
+                trouble = "edge {}:{}: {}".format(*self._edges[0], error)
+                if isinstance(error, EdgeError) and error.code in _BARRED:
+                    raise ReadError(trouble) from error
+            except BaseException:
+                self.close()  # An answer may be half read.
+                raise
+            self._edges.append(self._edges.pop(0))
+            if (now := time.monotonic()) >= until:
+                raise TimeoutError(f"no answer in time ({trouble})")
+            if now >= warn_at:
+                _log.warning("the consumer is not being served, and goes on trying: %s", trouble)
+                warn_at = now + 60
+            time.sleep(min(random.uniform(pause / 2, pause), until - now))
+            pause = min(2 * pause, max(2.0, self._keep_alive / 8))
+
+    def _connect(self, left: float) -> None:
+        if self._socket is not None:
+            return
+        foreign, self._foreign = self._foreign, 0
+        connection = Connection(self._edges[0], self._context, min(left, 2 * _PATIENCE))
+        self._socket, cluster = connection.socket, connection.greeting.cluster.hex()
+        if self._cluster and cluster != self._cluster:
+            self._foreign = foreign + 1
+            if self._foreign >= len(self._edges):
+                raise OtherClusterError(f"the edges serve cluster {cluster}, not {self._cluster}")
+            raise _RetryError(f"it serves cluster {cluster}")
+        self._cluster = cluster
+
+    def _ask(self, kind: int, body: bytes, answer: int, seconds: float) -> bytes:
+        assert self._socket is not None
+        self._socket.settimeout(seconds)
+        self._socket.sendall(_HEADER.pack(len(body) + 2, wire.VERSION, kind) + body)
+        while True:
+            length, version, got = _HEADER.unpack(self._read(_HEADER.size))
+            if version != wire.VERSION or not 2 <= length <= wire.MAX_FRAME_FROM_EDGE:
+                raise wire.ProtocolError(f"a frame of version {version} and length {length}")
+            frame = self._read(length - 2)
+            if got == _ERROR and frame:
+                raise EdgeError(wire.Error(frame[0], frame[1:].decode(errors="replace")))
+            if got == answer and frame[:8] == body[:8]:
+                return frame
+
+    def _read(self, size: int) -> bytes:
+        assert self._socket is not None
+        data = bytearray()
+        while len(data) < size:
+            if not (more := self._socket.recv(size - len(data))):
+                raise ConnectionError("the edge closed the connection")
+            data += more
+        return bytes(data)
+
+    def _operate(self, operation: int, commit: int, left: float) -> int:
+        if not self._name:
+            raise ValueError("the consumer has no named position")
+        self._id += 1
+        body = struct.pack("<QBQ", self._id, operation, commit) + _text(self._name) + _text(self._prefix)
+        _, result, stored = struct.unpack_from("<QBQ", self._ask(_POSITION, body, _POSITIONED, min(left, _PATIENCE)))
+        _check(result, f"position {self._name!r}")
+        return int(stored)
+
+    def _fetch(self, left: float) -> Batch:
+        self._id += 1
+        wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
+        body = _FETCH_BODY.pack(self._id, self._position, 0, 0, self._since, 0, 0, 0, int(wait * 1000), 0, 0)
+        frame = self._ask(_FETCH, body + _text(self._prefix), _DELIVERY, min(left, wait + _PATIENCE))
+        _, result, flags, through, _, head, count = _DELIVERY_HEAD.unpack_from(frame)
+        _check(result, f"reading {self._prefix!r} after {self._position}")
+        caught_up = bool(flags & _CAUGHT_UP)
+        if caught_up and head < self._after:
+            raise OtherClusterError(f"the position is {self._after}, and this cluster has reached only {head}")
+        records = list(_records(frame, _DELIVERY_HEAD.size, count))
+        if records:
+            self._since, self._matched = 0, True
+        elif caught_up and not self._matched:
+            self._matched = True
+            if any(level == "+" or level.endswith(("#", "*")) for level in self._prefix.split("/")):
+                _log.warning("no records: a prefix has no wildcards, so %r is taken literally", self._prefix)
+        self._position, self._at_end = max(self._position, through), caught_up
+        return Batch(records, self._position, self._cluster, caught_up)
+
+
+def _deadline(timeout: float | None) -> float:
+    return float("inf") if timeout is None else time.monotonic() + timeout
+
+
+def _text(text: str) -> bytes:
+    encoded = text.encode()
+    return bytes([len(encoded)]) + encoded
+
+
+def _check(result: int, what: str) -> None:
+    if result == _RETRY_LATER:
+        raise _RetryError("it cannot show that its records are current, or is too busy")
+    if result == _TRUNCATED:
+        raise TruncatedError(f"{what}: records that were not yet read have been dropped")
+    if result != _OK:
+        raise ReadError(f"{what}: {_REFUSALS.get(result, f'result {result}')}")
+
+
+_REFUSALS: dict[int, str] = {
+    wire.Result.REFUSED: "the cluster, or this credential, holds as many positions as it may",
+    wire.Result.CONFLICT: "it exists with another prefix",
+    _INVALID: "the cluster has not reached that commit number",
+    @FORBIDDEN@: "the credential has no right to it",
+    @NOTFOUND@: "it has been deleted",
+}
+
+
+def _records(frame: bytes, at: int, count: int) -> Iterator[Record]:
+    stamp, when = 0, None
+    for _ in range(count):
+        nanoseconds, tag, commit, offset, session, request, size, topic_size = _RECORD_HEAD.unpack_from(frame, at)
+        at += _RECORD_HEAD.size + topic_size
+        (name_size,) = struct.unpack_from("B", frame, at)
+        topic, credential = frame[at - topic_size : at].decode(), frame[at + 1 : at + 1 + name_size].decode()
+        at += 1 + name_size + size
+        if at > len(frame):
+            raise wire.ProtocolError("a record that is cut short")
+        if nanoseconds != stamp:
+            stamp, when = nanoseconds, _EPOCH + timedelta(microseconds=nanoseconds // 1000)
+        yield Record(commit, topic, offset, credential, session, request, frame[at - size : at], when, tag)

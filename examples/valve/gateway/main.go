@@ -1,0 +1,159 @@
+// Gateway waits for commands on its own prefix, carries each out once, and confirms it once,
+// even if it is rebooted at any moment. One credential does both. See ../README.md.
+//
+// A command's commit number is its identity. The gateway stores it with each of
+// the two effects, so that a command that is delivered again changes nothing:
+// in the file that stands for the valves, and as the tag of the confirmation.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"corvale.example/harrowgate/client"
+)
+
+var (
+	edges      = flag.String("edges", "", "the edges, as host:port,host:port")
+	name       = flag.String("name", "gw-7", "the gateway's name, and that of its files NAME.pem, NAME.outbox and NAME.json")
+	keepAlive  = flag.Duration("keep-alive", client.DefaultGatewayKeepAlive, "the longest that the idle link stays silent")
+)
+
+// A plant stands for the valves.
+type plant struct {
+	Open       map[string]bool `json:"open"`
+	Operations int             `json:"operations"`
+	Command    uint64          `json:"command"` // the commit number of the last one
+	Outcome    string          `json:"outcome"` // and what came of it
+}
+
+func main() {
+	flag.Parse()
+	if err := run(); !errors.Is(err, context.Canceled) {
+		log.Fatal(err)
+	}
+}
+
+func run() (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+
+	cred, err := client.LoadCredential(*name + ".pem")
+	if err != nil {
+		return err
+	}
+	p, err := load(*name + ".json")
+	if err != nil {
+		return err
+	}
+	outbox, err := client.OpenOutbox(*name + ".outbox")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, outbox.Close()) }()
+	writer, err := client.New(client.Config{Edges: strings.Split(*edges, ","), Credential: cred, Outbox: outbox})
+	if err != nil {
+		return err
+	}
+	defer writer.Kill() // the outbox has whatever is unfinished
+
+	// The named position makes the cluster keep the commands that come while the gateway is off.
+	commands, err := client.NewConsumer(client.ConsumerConfig{
+		Edges: strings.Split(*edges, ","), Credential: cred, Prefix: "commands/" + *name + "/", Name: "commands", KeepAlive: *keepAlive,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = commands.Close() }()
+
+	for {
+		batch, err := commands.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for _, r := range batch.Records {
+			if err := obey(ctx, p, writer, &r); err != nil {
+				return err
+			}
+		}
+		if len(batch.Records) > 0 {
+			if err := commands.Commit(ctx, batch.Through); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func obey(ctx context.Context, p *plant, writer *client.Client, command *client.Record) error {
+	if command.Commit > p.Command {
+		p.Command, p.Outcome = command.Commit, p.operate(string(command.Payload))
+		if err := p.save(*name + ".json"); err != nil {
+			return err
+		}
+		fmt.Printf("command %d: %s\n", p.Command, p.Outcome)
+	}
+	if command.Commit <= writer.LastTag() {
+		return nil // the outbox took its confirmation before the reboot
+	}
+	confirmation := client.Write{Topic: "reports/" + *name + "/done", Payload: []byte(p.Outcome), Tag: command.Commit}
+	outcome := make(chan error, 1)
+	if err := writer.PublishAsync(ctx, confirmation, func(_ client.Result, err error) { outcome <- err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *plant) operate(command string) (outcome string) {
+	verb, valve, _ := strings.Cut(command, " valve ")
+	states := map[string]string{"open": "open", "close": "closed"}
+	if states[verb] == "" || valve == "" {
+		return fmt.Sprintf("not understood: %q", command)
+	}
+	p.Open[valve] = verb == "open"
+	p.Operations++
+	return fmt.Sprintf("valve %s is %s", valve, states[verb])
+}
+
+func load(file string) (*plant, error) {
+	p := &plant{Open: map[string]bool{}}
+	text, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return p, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, json.Unmarshal(text, p)
+}
+
+// save replaces the file atomically, and returns once the new one is durable.
+func (p *plant) save(file string) error {
+	text, err := json.Marshal(p)
+	if err == nil {
+		err = renameio.WriteFile(file, text, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
