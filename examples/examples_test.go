@@ -35,7 +35,7 @@ type bench struct {
 
 // build compiles the examples as a module of their own, so that they can use
 // nothing internal.
-func (b *bench) build() {
+func (b *bench) build(programs ...string) {
 	root, err := filepath.Abs("..")
 	check(b.t, err)
 	module := filepath.Join(b.dir, "module")
@@ -46,7 +46,7 @@ func (b *bench) build() {
 		fmt.Sprintf("\nrequire corvale.example/harrowgate v0.0.0\nreplace corvale.example/harrowgate => %q\n", root)
 	check(b.t, errors.Join(modErr, sumErr,
 		os.WriteFile(filepath.Join(module, "go.mod"), []byte(text), 0o600), os.WriteFile(filepath.Join(module, "go.sum"), sum, 0o600)))
-	cmd := exec.CommandContext(b.t.Context(), "go", "build", "-o", b.dir, "./gateway", "./consumer")
+	cmd := exec.CommandContext(b.t.Context(), "go", append([]string{"build", "-o", b.dir}, programs...)...)
 	cmd.Dir = module
 	if out, err := cmd.CombinedOutput(); err != nil {
 		b.t.Fatalf("%v\n%s", err, out)
@@ -90,7 +90,7 @@ func (b *bench) killAtWork(cmd *exec.Cmd) string {
 func TestEachReadingIsStoredAndCountedOnceThroughKills(t *testing.T) {
 	// One slot, so that the gateway also keeps closing and registering.
 	b := &bench{Cluster: localtest.Start(t, local.Options{Sessions: 1}), t: t, dir: t.TempDir()}
-	b.build()
+	b.build("./gateway", "./consumer")
 	gatewayFile, readerFile := b.credential("gw", pki.RoleGateway), b.credential("reader", pki.RoleConsumer)
 	gateway := func(count uint64) *exec.Cmd {
 		return b.command("gateway", "-credential", gatewayFile, "-interval", "100us", "-count", fmt.Sprint(count))

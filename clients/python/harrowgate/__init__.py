@@ -1,6 +1,21 @@
-"""Publish to Harrowgate, exactly once and in order."""
+"""Publish to Harrowgate, exactly once and in order, and read from it."""
 
 from .client import Client, Pending
+from .consumer import Batch, Consumer, OtherClusterError, ReadError, Record, TruncatedError
 from .outcomes import Ack, DidNotRunError, MayHaveRunError, RefusedError, WriteError
 
-__all__ = ["Ack", "Client", "DidNotRunError", "MayHaveRunError", "Pending", "RefusedError", "WriteError"]
+__all__ = [
+    "Ack",
+    "Batch",
+    "Client",
+    "Consumer",
+    "DidNotRunError",
+    "MayHaveRunError",
+    "OtherClusterError",
+    "Pending",
+    "ReadError",
+    "Record",
+    "RefusedError",
+    "TruncatedError",
+    "WriteError",
+]

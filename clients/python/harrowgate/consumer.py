@@ -19,7 +19,7 @@ _OPEN, _ADVANCE, _DELETE = 1, 2, 3
 _CAUGHT_UP = 1
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
-_TRUNCATED = @TRUNCATED@
+_TRUNCATED, _FORBIDDEN, _NOT_FOUND = 14, 15, 16
 _HEADER = struct.Struct("<IBB")
 _FETCH_BODY = struct.Struct("<QQQQqIIIIBB")
 _DELIVERY_HEAD = struct.Struct("<QBBQQQI")
@@ -98,7 +98,11 @@ class Consumer:
         self._edges = random.sample([parse_address(edge) for edge in edges], len(edges))
         self._context = load_credential(credential)
         self._prefix, self._name, self._after, self._cluster = prefix, name, after, cluster
-        self._since = 0 if since is None else min(max(0, (since - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
+        self._since = (
+            0
+            if since is None
+            else min(max(0, (since - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
+        )
         self._keep_alive = keep_alive
         self._position, self._opened = after, not name
         self._at_end = self._matched = False
@@ -108,7 +112,9 @@ class Consumer:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
         self.close()
 
     def __iter__(self) -> Iterator[Batch]:
@@ -208,7 +214,9 @@ class Consumer:
             raise ValueError("the consumer has no named position")
         self._id += 1
         body = struct.pack("<QBQ", self._id, operation, commit) + _text(self._name) + _text(self._prefix)
-        _, result, stored = struct.unpack_from("<QBQ", self._ask(_POSITION, body, _POSITIONED, min(left, _PATIENCE)))
+        _, result, stored = struct.unpack_from(
+            "<QBQ", self._ask(_POSITION, body, _POSITIONED, min(left, _PATIENCE))
+        )
         _check(result, f"position {self._name!r}")
         return int(stored)
 
@@ -221,7 +229,9 @@ class Consumer:
         _check(result, f"reading {self._prefix!r} after {self._position}")
         caught_up = bool(flags & _CAUGHT_UP)
         if caught_up and head < self._after:
-            raise OtherClusterError(f"the position is {self._after}, and this cluster has reached only {head}")
+            raise OtherClusterError(
+                f"the position is {self._after}, and this cluster has reached only {head}"
+            )
         records = list(_records(frame, _DELIVERY_HEAD.size, count))
         if records:
             self._since, self._matched = 0, True
@@ -255,15 +265,17 @@ _REFUSALS: dict[int, str] = {
     wire.Result.REFUSED: "the cluster, or this credential, holds as many positions as it may",
     wire.Result.CONFLICT: "it exists with another prefix",
     _INVALID: "the cluster has not reached that commit number",
-    @FORBIDDEN@: "the credential has no right to it",
-    @NOTFOUND@: "it has been deleted",
+    _FORBIDDEN: "the credential has no right to it",
+    _NOT_FOUND: "it has been deleted",
 }
 
 
 def _records(frame: bytes, at: int, count: int) -> Iterator[Record]:
     stamp, when = 0, None
     for _ in range(count):
-        nanoseconds, tag, commit, offset, session, request, size, topic_size = _RECORD_HEAD.unpack_from(frame, at)
+        nanoseconds, tag, commit, offset, session, request, size, topic_size = _RECORD_HEAD.unpack_from(
+            frame, at
+        )
         at += _RECORD_HEAD.size + topic_size
         (name_size,) = struct.unpack_from("B", frame, at)
         topic, credential = frame[at - topic_size : at].decode(), frame[at + 1 : at + 1 + name_size].decode()

@@ -32,7 +32,9 @@ class ConsumerTest(unittest.TestCase):
                 time.sleep(0.01)
         with Consumer(edges, reader, "timed/") as consumer:
             records = catch_up(consumer)
-        self.assertEqual([(r.topic, r.offset, r.payload) for r in records], [("timed/é", i, b"%d" % i) for i in range(6)])
+        self.assertEqual(
+            [(r.topic, r.offset, r.payload) for r in records], [("timed/é", i, b"%d" % i) for i in range(6)]
+        )
         times = [r.time for r in records if r.time]
         self.assertEqual((len(times), times), (6, sorted(times)))
         self.assertLess(abs((datetime.now(UTC) - times[0]).total_seconds()), 600)
@@ -61,5 +63,8 @@ class ConsumerTest(unittest.TestCase):
         reader = self.cluster.credential("lonely", role="consumer")
         self.cluster.signal("edges", 0, signal.SIGSTOP)
         self.addCleanup(self.cluster.signal, "edges", 0, signal.SIGCONT)
-        with Consumer(self.cluster.edges[:1], reader) as consumer, self.assertRaisesRegex(TimeoutError, "no greeting"):
+        with (
+            Consumer(self.cluster.edges[:1], reader) as consumer,
+            self.assertRaisesRegex(TimeoutError, "no greeting"),
+        ):
             consumer.next(timeout=0.5)

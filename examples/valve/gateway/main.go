@@ -25,9 +25,9 @@ import (
 )
 
 var (
-	edges      = flag.String("edges", "", "the edges, as host:port,host:port")
-	name       = flag.String("name", "gw-7", "the gateway's name, and that of its files NAME.pem, NAME.outbox and NAME.json")
-	keepAlive  = flag.Duration("keep-alive", client.DefaultGatewayKeepAlive, "the longest that the idle link stays silent")
+	edges     = flag.String("edges", "", "the edges, as host:port,host:port")
+	name      = flag.String("name", "gw-7", "the gateway's name, and that of its files NAME.pem, NAME.outbox and NAME.json")
+	keepAlive = flag.Duration("keep-alive", client.DefaultGatewayKeepAlive, "the longest that the idle link stays silent")
 )
 
 // A plant stands for the valves.

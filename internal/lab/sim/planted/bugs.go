@@ -204,6 +204,10 @@ var bugs = []bug{
 		"if m.ID != c.expected {", "if m.ID>>32 != c.expected>>32 {",
 	},
 	{
+		"a merge of the index loses a part's entries", "internal/replica/logindex/run.go",
+		"} else if order == 0 {\n				least = append(least, c)", "} else if order == 0 {\n				c.next()",
+	},
+	{
 		"a duplicate is shown to a consumer", "internal/replica/broker/decode.go",
 		"reader.seek(r.Commit) {", "reader.seek(r.Commit) || reader.commit > r.Commit {",
 	},
