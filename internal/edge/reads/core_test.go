@@ -1,0 +1,318 @@
+package reads
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/prefixes"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const tick = 10 * time.Millisecond
+
+// A world is a Core's host, with three replicas that share one log. Replica 0 is the primary.
+type world struct {
+	t       *testing.T
+	core    *Core
+	now     time.Duration
+	cluster Cluster
+	log     []wire.Record // by commit number, from 1; a barrier has no topic
+
+	links         []*link
+	barrier       bool // one is under way
+	noQuorum      bool
+	holdScans     bool
+	scans         [3]int // asked of each replica
+	fed, mostHeld int    // bytes
+	clients       []*client
+}
+
+type link struct {
+	Link
+	watched prefixes.Set
+	asked   []wire.Fetch
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{t: t, log: []wire.Record{{}}}
+	w.core = New(Config{Replicas: 3}, w)
+	w.cluster.Replicas = []Replica{{Serves: true, Primary: true}, {Serves: true}, {Serves: true}}
+	w.pass(tick)
+	return w
+}
+
+func (w *world) head() uint64 { return uint64(len(w.log)) }
+
+func (w *world) write(topic string, size int) {
+	w.log = append(w.log, wire.Record{Commit: w.head() + 1, Topic: []byte(topic), Payload: make([]byte, size)})
+}
+
+func (w *world) Barrier() { w.barrier = true }
+
+func (w *world) Close(id Link) {
+	w.links = slices.DeleteFunc(w.links, func(l *link) bool { return l.Link == id })
+}
+
+func (w *world) Send(id Link, frames []byte) {
+	if !slices.ContainsFunc(w.links, func(l *link) bool { return l.Link == id }) {
+		w.links = append(w.links, &link{Link: id})
+	}
+	l := w.links[slices.IndexFunc(w.links, func(l *link) bool { return l.Link == id })]
+	for frame, rest, _ := wire.Split(bytes.Clone(frames), wire.MaxFrame); frame != nil; frame, rest, _ = wire.Split(rest, wire.MaxFrame) {
+		var fetch wire.Fetch
+		var tail wire.Tail
+		var watch wire.Watch
+		switch {
+		case frame.Type() == wire.TypeFetch && fetch.Decode(frame.Body()) == nil:
+			l.asked = append(l.asked, fetch)
+			w.scans[id.Replica]++
+		case frame.Type() == wire.TypeTail && tail.Decode(frame.Body()) == nil:
+			l.asked = append(l.asked, wire.Fetch{ID: tail.ID, After: tail.After, MaxBytes: tail.MaxBytes, Room: wire.MaxFrame})
+		case watch.Decode(frame.Body()) != nil:
+			w.t.Fatalf("a frame of type %d", frame.Type())
+		case watch.Remove:
+			l.watched.Delete(string(watch.Prefix))
+		default:
+			l.watched.Put(string(watch.Prefix), struct{}{})
+		}
+	}
+}
+
+func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
+	m, frame := wire.Delivery{ID: f.ID, Result: wire.OK, Through: f.After, Head: w.head()}, make([]byte, wire.DeliveryHeadSize)
+	for ; m.Through < m.Head && (f.Until == 0 || m.Through < f.Until) && !m.Full; m.Through++ {
+		r := &w.log[m.Through]
+		if r.Topic == nil || l.Feed && !l.watched.Matches(r.Topic) || !bytes.HasPrefix(r.Topic, f.Prefix) {
+			continue
+		}
+		if m.Full = len(frame)+r.StampedSize() > int(f.Room); m.Full {
+			break
+		}
+		frame = r.AppendStamped(frame)
+		m.Count, m.Full = m.Count+1, len(frame) >= int(f.MaxBytes)
+	}
+	if l.Feed {
+		w.fed += len(frame) - wire.DeliveryHeadSize
+	}
+	return m.Seal(slices.Clip(frame))
+}
+
+// pass gives each request one tick to be answered.
+func (w *world) pass(d time.Duration) {
+	for end := w.now + d; w.now < end; {
+		w.now += tick
+		w.cluster.Commit = w.head()
+		for i := range w.cluster.Replicas {
+			w.cluster.Replicas[i].Commit = w.head()
+		}
+		w.core.Tick(w.now, w.cluster)
+		if w.barrier && !w.noQuorum {
+			w.barrier, w.log = false, append(w.log, wire.Record{})
+			w.core.Confirmed(w.now, w.head())
+		}
+		for _, l := range slices.Clone(w.links) {
+			if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves {
+				l.asked = nil
+				for i := range asked {
+					if err := w.core.Frame(w.now, l.Link, w.answer(l, &asked[i])); err != nil {
+						w.t.Fatal(err)
+					}
+				}
+			}
+		}
+		for _, c := range w.clients {
+			c.take()
+		}
+		w.mostHeld = max(w.mostHeld, w.core.held)
+	}
+}
+
+// A client follows a prefix, and asks again after each last answer.
+type client struct {
+	*Client
+	w                *world
+	fetch            wire.Fetch
+	waiting          *Answer
+	stalled, dropped bool
+	records          int
+	last             wire.Delivery
+}
+
+func (w *world) follow(prefix string, after uint64) *client {
+	c := &client{w: w, fetch: wire.Fetch{Prefix: []byte(prefix), After: after, Ahead: wire.Unasked}}
+	c.Client, w.clients = NewClient(c), append(w.clients, c)
+	c.ask()
+	return c
+}
+
+func (c *client) ask() {
+	c.fetch.ID += 1 << 32
+	c.w.core.Ask(c.w.now, c.Client, &Request{Fetch: c.fetch})
+}
+
+func (c *client) Deliver(a *Answer) { c.waiting = a }
+
+func (c *client) Drop() { c.dropped = true }
+
+func (c *client) take() {
+	a := c.waiting
+	if a == nil || c.stalled && !c.dropped {
+		return
+	}
+	if c.waiting = nil; c.dropped {
+		c.w.core.Close(c.w.now, c.Client)
+	}
+	c.last, c.records, c.fetch.After = a.Delivery, c.records+int(a.Count), a.Through
+	if c.w.core.Taken(c.w.now, a); a.CaughtUp {
+		c.fetch.Wait = 60_000
+		c.ask()
+	}
+}
+
+func TestListenersShareOneFeedThatCarriesOnlyTheirRecords(t *testing.T) {
+	w := newWorld(t)
+	for i := range 5000 {
+		w.follow(fmt.Sprintf("gw/%d/commands", i), 1)
+	}
+	w.pass(time.Second)
+	before := w.core.Stats()
+	for i := range 5000 {
+		w.write(fmt.Sprintf("gw/%d/readings", i), 1000)
+	}
+	w.write("gw/77/commands", 10)
+	w.pass(2 * tick)
+	if after := w.core.Stats(); w.clients[77].records != 1 || w.fed > 100 || after.Scans != before.Scans || after.HeldBytes > 100 {
+		t.Fatalf("%d records from a feed of %d bytes: %+v, and before %+v", w.clients[77].records, w.fed, after, before)
+	}
+
+	// The feed moves to the other backup, and misses nothing.
+	w.cluster.Replicas[w.core.feed.link.Replica].Serves = false
+	w.write("gw/78/commands", 10)
+	w.pass(5 * tick)
+	if link := w.core.feed.link; w.clients[78].records != 1 || link.Replica == 0 || w.core.Stats().Scans != before.Scans {
+		t.Fatalf("%d records through %+v", w.clients[78].records, link)
+	}
+
+	for _, c := range w.clients {
+		w.core.Close(w.now, c.Client)
+	}
+	if w.pass(2*linger + time.Second); w.core.feed.link.ID != 0 || w.core.Stats().Watched != 0 || w.core.feed.bytes != 0 {
+		t.Fatalf("with no readers: %+v", w.core.Stats())
+	}
+}
+
+func TestReadersThatAreBehindDoNotDelayAListener(t *testing.T) {
+	w := newWorld(t)
+	listener := w.follow("valve", 1)
+	w.pass(time.Second)
+	w.holdScans = true
+	for range 5000 {
+		w.follow("meters", 1)
+	}
+	w.write("valve", 100_000)
+	if w.pass(2 * tick); listener.records != 1 || len(w.core.queued) == 0 {
+		t.Fatalf("%d records, with %d readers waiting for room", listener.records, len(w.core.queued))
+	}
+}
+
+func TestAPrefixTooHeavyForTheFeedIsLeftToScans(t *testing.T) {
+	w := newWorld(t)
+	listener, everything := w.follow("valve", 1), w.follow("", 1)
+	w.pass(time.Second)
+	for range 40 {
+		for range 30 { // half as much again as the feed carries
+			w.write("meters", 100_000)
+		}
+		w.pass(tick)
+	}
+	w.write("valve", 1)
+	if w.pass(2 * tick); listener.records != 1 {
+		t.Fatal("the listener waits behind the consumer of everything")
+	}
+	if w.pass(5 * time.Second); everything.records != 40*30+1 {
+		t.Fatalf("the consumer of everything has %d records", everything.records)
+	}
+}
+
+func TestConsumersThatStopReadingHoldBoundedMemoryAndStopNobody(t *testing.T) {
+	w := newWorld(t)
+	for range 20 {
+		w.write("big", wire.MaxPayload)
+	}
+	for range 600 {
+		w.follow("big", 1).stalled = true
+	}
+	lively := w.follow("big", 1)
+	for range 60 {
+		if w.pass(time.Second); lively.last.Result == wire.RetryLater {
+			lively.ask()
+		}
+	}
+	if lively.records != 20 || w.mostHeld > maxHeld || w.core.Stats().Dropped == 0 {
+		t.Fatalf("%d records, with up to %d bytes held: %+v", lively.records, w.mostHeld, w.core.Stats())
+	}
+}
+
+func TestAReaderThatIsFarBehindUsesEveryBackupAndNotThePrimary(t *testing.T) {
+	w := newWorld(t)
+	for range 3000 {
+		w.write("t", 20_000)
+	}
+	c := w.follow("", 1)
+	if w.pass(time.Second); c.records != 3000 || !c.last.CaughtUp || w.scans[0] != 0 || w.scans[1] < 5 || w.scans[2] < 5 {
+		t.Fatalf("%d records, from %v scans", c.records, w.scans)
+	}
+	w.cluster.Replicas[1].Serves, w.cluster.Replicas[2].Serves = false, false
+	w.pass(tick)
+	c = w.follow("", 2990)
+	if w.pass(time.Second); c.records != 11 || w.scans[0] == 0 {
+		t.Fatalf("without backups, %d records", c.records)
+	}
+}
+
+func TestALaggingBackupGetsNoReads(t *testing.T) {
+	s := replicas{shunned: make([]time.Duration, 3)}
+	for now := range 5 {
+		s.observe(time.Duration(now)*maxLag, Cluster{Commit: 100, Replicas: []Replica{
+			{Serves: true, Primary: true, Commit: 100}, {Serves: true, Commit: 99}, {Commit: 100},
+		}})
+	}
+	if got, ok := s.choose(0, 1, make([]int, 3)); got != 0 || !ok {
+		t.Fatalf("replica %d was chosen", got)
+	}
+}
+
+func TestWithoutAQuorumRecordsComeButNobodyHasCaughtUp(t *testing.T) {
+	w := newWorld(t)
+	w.write("t", 1)
+	listener := w.follow("other", 1)
+	w.pass(time.Second)
+	w.noQuorum = true
+	c := w.follow("t", 0)
+	if w.pass(patience + time.Second); c.records != 1 || c.last.Result != wire.RetryLater || c.last.Elsewhere || listener.last.Result != wire.OK {
+		t.Fatalf("%d records, and then %+v; the listener has %+v", c.records, c.last, listener.last)
+	}
+	w.cluster.CutOff = true
+	if w.pass(cutOffTime + 2*tick); listener.last.Result != wire.RetryLater || !listener.last.Elsewhere {
+		t.Fatalf("an edge that is cut off told its listener %+v", listener.last)
+	}
+}
+
+func TestAConnectionHasFewReadsAtOnce(t *testing.T) {
+	w := newWorld(t)
+	c := &client{w: w}
+	c.Client, w.clients = NewClient(c), append(w.clients, c)
+	ask := func() bool { return w.core.Ask(w.now, c.Client, &Request{Plain: true, Fetch: wire.Fetch{Limit: 1}}) }
+	for i := range MaxClientReads + 1 {
+		if ask() != (i < MaxClientReads) {
+			t.Fatalf("read %d", i+1)
+		}
+	}
+	w.clients = nil
+	if w.pass(5 * tick); !ask() {
+		t.Fatal("a finished read did not make room")
+	}
+}
