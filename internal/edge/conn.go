@@ -29,7 +29,7 @@ type Conn struct {
 	heard       time.Duration
 	silentUntil time.Duration // see leaving.go
 	refused     diskRefusal
-	reads       int
+	listens     bool // it has read, and so may be silent for as long as it waits
 	closed      bool
 }
 
@@ -46,8 +46,7 @@ type credential struct {
 	name  []byte
 	conns []*Conn // oldest first
 
-	pending, pendingBytes int // its commands
-	reads                 int
+	pending, pendingBytes int           // its commands
 	disconnected          time.Duration // when its last connection ended
 
 	inFlight  inFlight
@@ -202,7 +201,7 @@ func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
 func (c *Core) reap(now time.Duration, cred *credential) {
 	var latest *Conn
 	for _, conn := range cred.conns {
-		if conn.terms.Superseded > 0 && (latest == nil || conn.heard >= latest.heard) {
+		if conn.terms.Superseded > 0 && !conn.listens && (latest == nil || conn.heard >= latest.heard) {
 			latest = conn
 		}
 	}
@@ -220,7 +219,7 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 		if timeout == 0 {
 			continue
 		}
-		if conn != latest && conn.identity.Role == Gateway {
+		if conn != latest && conn.identity.Role == Gateway && !conn.listens {
 			timeout = cmp.Or(conn.terms.Superseded, timeout)
 		}
 		if deadline := conn.heard + timeout; deadline > now {

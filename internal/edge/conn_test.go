@@ -160,3 +160,15 @@ func TestOneCredentialHasFewConnections(t *testing.T) {
 		t.Fatalf("%d connections; the one in use was closed with %v", n, busy.reason)
 	}
 }
+
+func TestAGatewayThatListensKeepsBothItsConnections(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	id := Identity{Name: "g", Role: Gateway, Follow: []string{"commands/g/"}}
+	writer, listener := w.open(id, StreamTerms), w.open(id, StreamTerms)
+	listener.send((&wire.Fetch{Prefix: []byte("commands/g/")}).Append(nil))
+	w.pass(2 * StreamTerms.Superseded)
+	writer.send(new(wire.Ping).Append(nil))
+	if w.pass(2 * StreamTerms.Superseded); writer.conn.closed || listener.conn.closed {
+		t.Fatalf("closed: the writer %v, the listener %v", writer.conn.closed, listener.conn.closed)
+	}
+}

@@ -196,7 +196,6 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
-	c.Uplink.Tick(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {

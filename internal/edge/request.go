@@ -20,7 +20,6 @@ type summary struct {
 	kind    wire.Kind
 	quiet   bool
 	tenure  wire.Tenure
-	barrier bool
 }
 
 func (s *summary) registers() bool { return s.kind == wire.KindSubmit && s.session == 0 }

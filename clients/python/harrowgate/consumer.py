@@ -16,12 +16,12 @@ from .connection import Connection, EdgeError, load_credential, parse_address
 
 _ERROR, _POSITION, _POSITIONED, _FETCH, _DELIVERY = 7, 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE = 1, 2, 3
-_CAUGHT_UP = 1
+_CAUGHT_UP, _RELEASED, _ONWARD = 1, 8, 16
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
 _TRUNCATED, _FORBIDDEN, _NOT_FOUND = 14, 15, 16
 _HEADER = struct.Struct("<IBB")
-_FETCH_BODY = struct.Struct("<QQQQqIIIIBB")
+_FETCH_BODY = struct.Struct("<QQQQqIIIIBBB")
 _DELIVERY_HEAD = struct.Struct("<QBBQQQI")
 _RECORD_HEAD = struct.Struct("<qQQQQQIB")
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -65,6 +65,7 @@ class Batch(NamedTuple):
     through: int  # The position after this batch.
     cluster: str  # In which that has its meaning.
     caught_up: bool  # A quorum has just confirmed that through is the end of the log.
+    released: bool  # A read from the start found that earlier records of its prefix had been released.
 
 
 class Consumer:
@@ -105,7 +106,7 @@ class Consumer:
         )
         self._keep_alive = keep_alive
         self._position, self._opened = after, not name
-        self._at_end = self._matched = False
+        self._at_end = self._matched = self._onward = False
         self._socket: socket.socket | None = None
         self._id = self._foreign = 0
 
@@ -223,7 +224,9 @@ class Consumer:
     def _fetch(self, left: float) -> Batch:
         self._id += 1
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
-        body = _FETCH_BODY.pack(self._id, self._position, 0, 0, self._since, 0, 0, 0, int(wait * 1000), 0, 0)
+        body = _FETCH_BODY.pack(
+            self._id, self._position, 0, 0, self._since, 0, 0, 0, int(wait * 1000), 0, 0, self._onward
+        )
         frame = self._ask(_FETCH, body + _text(self._prefix), _DELIVERY, min(left, wait + _PATIENCE))
         _, result, flags, through, _, head, count = _DELIVERY_HEAD.unpack_from(frame)
         _check(result, f"reading {self._prefix!r} after {self._position}")
@@ -240,7 +243,8 @@ class Consumer:
             if any(level == "+" or level.endswith(("#", "*")) for level in self._prefix.split("/")):
                 _log.warning("no records: a prefix has no wildcards, so %r is taken literally", self._prefix)
         self._position, self._at_end = max(self._position, through), caught_up
-        return Batch(records, self._position, self._cluster, caught_up)
+        self._onward = bool(flags & _ONWARD)
+        return Batch(records, self._position, self._cluster, caught_up, bool(flags & _RELEASED))
 
 
 def _deadline(timeout: float | None) -> float:

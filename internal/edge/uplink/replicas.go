@@ -23,8 +23,6 @@ const (
 	doubtAfter = time.Second
 	// StrandedAfter is how long an edge that is Alone keeps its clients of format 1.
 	StrandedAfter = 5 * time.Second
-	// MaxReadLag is about how far behind a backup may be and still get reads.
-	MaxReadLag = 500 * time.Millisecond
 )
 
 // A replica is what the edge last heard on one link. It is zero while the link
@@ -53,17 +51,6 @@ type cluster struct {
 	origin   time.Time   // the cluster's time when the host's clock was 0
 	lease    uint32
 	full     bool
-
-	// commit as it was at the last two multiples of MaxReadLag.
-	olderCommit, recentCommit uint64
-	nextMark                  time.Duration
-}
-
-// Tick must be called many times a second.
-func (u *Uplink) Tick(now time.Duration) {
-	if cl := &u.cluster; now >= cl.nextMark {
-		cl.olderCommit, cl.recentCommit, cl.nextMark = cl.recentCommit, cl.commit, now+MaxReadLag
-	}
 }
 
 func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
