@@ -8,7 +8,7 @@ const (
 	// keeps an overloaded cluster from being sent everything twice.
 	minSlack = 150 * time.Millisecond
 	// A datagram needs less, since its edge says "held" after 50 ms.
-	minDatagramSlack = 120 * time.Millisecond
+	minDatagramSlack = 80 * time.Millisecond
 	// unknownTimeout is the timeout before anything is known of the link.
 	unknownTimeout = time.Second
 	// maxBackedOff caps the backed-off timeout of a fast link.

@@ -75,9 +75,6 @@ const KeysSize = 32
 // Keys are the key of a ticket's requests, and then that of its replies.
 type Keys [KeysSize]byte
 
-func (k *Keys) request() cipher.AEAD { return newAEAD(k[:KeysSize/2]) }
-func (k *Keys) reply() cipher.AEAD   { return newAEAD(k[KeysSize/2:]) }
-
 func newAEAD(key []byte) cipher.AEAD {
 	block, err := aes.NewCipher(key)
 	if err != nil {
@@ -133,6 +130,8 @@ type Request struct {
 type Return struct {
 	Echo    uint64
 	keys    Keys
+	cache   *cipherCache
+	slot    uint16
 	replies uint8
 }
 
@@ -144,11 +143,11 @@ func (ring *Ring) Open(now uint32, datagram []byte, r *Request) error {
 		len(datagram) > MaxDatagram || len(datagram) < requestOverhead+len(ticket)+wire.HeaderSize {
 		return ErrForged
 	}
-	r.Return = Return{Echo: le.Uint64(id)}
+	r.Return = Return{Echo: le.Uint64(id), cache: ring.cache, slot: le.Uint16(ticket[keyIDSize:])}
 	if err := ring.openTicket(now, ticket, &r.Holder, &r.keys); err != nil {
 		return err
 	}
-	text, genuine := decrypt(r.keys.request(), datagram, len(datagram)-c.Len())
+	text, genuine := decrypt(r.cache.get(r.slot, &r.keys).request, datagram, len(datagram)-c.Len())
 	if !genuine {
 		return ErrForged
 	}
@@ -176,5 +175,5 @@ func (r *Return) Next() (Return, bool) {
 func (r *Return) AppendReply(b []byte, now uint32, edge uint16, frame []byte, random Random) []byte {
 	out, plain := appendNonce(le.AppendUint64(append(b, kindReply), r.Echo), random)
 	out = append(le.AppendUint16(le.AppendUint32(out, now), edge), r.replies-1)
-	return encrypt(r.keys.reply(), append(out, frame...), len(b), plain)
+	return encrypt(r.cache.get(r.slot, &r.keys).reply, append(out, frame...), len(b), plain)
 }

@@ -30,7 +30,8 @@ type Ring struct {
 	Cluster [16]byte
 	// Epoch rises when an edge is revoked. No key passes from one epoch to another.
 	Epoch uint64
-	keys  []key // by period, then id
+	keys  []key        // by period, then id
+	cache *cipherCache // shared with the rings before it, since the last key was dropped
 }
 
 type key struct {
@@ -102,7 +103,7 @@ func (ring *Ring) with(now uint32, more []key) *Ring {
 		}
 	}
 	slices.SortFunc(keys, func(a, b key) int { return cmp.Or(cmp.Compare(a.period, b.period), cmp.Compare(a.id, b.id)) })
-	next := &Ring{Cluster: ring.Cluster, Epoch: ring.Epoch}
+	next := &Ring{Cluster: ring.Cluster, Epoch: ring.Epoch, cache: ring.cache}
 	for i, k := range keys {
 		crowded := i >= maxPerPeriod && keys[i-maxPerPeriod].period == k.period
 		if now >= k.end() || crowded || len(next.keys) == maxKeys {
@@ -112,6 +113,11 @@ func (ring *Ring) with(now uint32, more []key) *Ring {
 			k.aead = newAEAD(k.secret[:])
 		}
 		next.keys = append(next.keys, k)
+	}
+	if len(next.keys) == 0 {
+		next.cache = nil
+	} else if len(ring.keys) == 0 || next.keys[0].id != ring.keys[0].id {
+		next.cache = new(cipherCache)
 	}
 	return next
 }

@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"crypto/cipher"
 	"slices"
 	"time"
 
@@ -26,11 +25,11 @@ type Clock struct {
 // A Sender is the gateway's side. It seals requests, and accepts each reply at
 // most once, and only to a request that it is waiting for.
 type Sender struct {
-	pass           Pass
-	request, reply cipher.AEAD
-	random         Random
-	marks          []uint16  // by edge; 0 until known
-	waiting        []waiting // oldest first
+	pass Pass
+	*ciphers
+	random  Random
+	marks   []uint16  // by edge; 0 until known
+	waiting []waiting // oldest first
 }
 
 type waiting struct {
@@ -44,7 +43,7 @@ const hinted = 1 << MaxReplies
 
 // NewSender returns a sender to so many edges.
 func NewSender(pass Pass, edges int, random Random) *Sender {
-	return &Sender{pass: pass, request: pass.Keys.request(), reply: pass.Keys.reply(), random: random, marks: make([]uint16, edges)}
+	return &Sender{pass: pass, ciphers: pass.Keys.expand(), random: random, marks: make([]uint16, edges)}
 }
 
 // Pass returns the pass, with the latest skew.

@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"crypto/cipher"
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -9,10 +8,10 @@ import (
 
 // A Tap reads one ticket's datagrams in both directions, for an audit or a
 // debugger that has been given its keys.
-type Tap struct{ request, reply cipher.AEAD }
+type Tap struct{ *ciphers }
 
 // NewTap returns a tap for the datagrams that keys seal.
-func NewTap(keys *Keys) *Tap { return &Tap{keys.request(), keys.reply()} }
+func NewTap(keys *Keys) *Tap { return &Tap{keys.expand()} }
 
 // Frame returns a copy of the frame that a datagram carries, or nil.
 func (t *Tap) Frame(datagram []byte) wire.Frame {
