@@ -13,6 +13,7 @@ type Registration struct {
 	Since      Commit // the highest commit number seen when Nonce was first sent
 	Window     int    // replies to keep, 1 to MaxWindow
 	Finished   Nonce  // if not zero, a session that the client has finished with
+	Abridged   bool   // Finished has only four bytes of a hash of that nonce, as from Abridge
 	Priority   bool   // the credential carries control traffic; see Room
 	Tenure     Tenure
 
@@ -111,8 +112,12 @@ func (t *Table) makeRoom(r *Registration, o occupants) {
 }
 
 func (r *Registration) finishes(nonce *Nonce) bool {
-	return r.Finished == *nonce && r.Finished != Nonce{}
+	return r.Finished != Nonce{} && (r.Finished == *nonce || r.Abridged && r.Finished == Abridge(*nonce))
 }
+
+// Abridge returns a short stand-in for a nonce, for a log that is sparing with
+// bytes. A false match, one in 2^32, lets a credential displace its own session a little early.
+func Abridge(nonce Nonce) Nonce { return flat.Abridge(&nonce) }
 
 // PeekRegister returns what Register would decide after commit number applied,
 // and changes nothing. Session is 0 for a session that does not exist yet.

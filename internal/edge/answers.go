@@ -21,7 +21,10 @@ func (c downlink) Answered(now time.Duration, ticket any, body []byte, m wire.Me
 		c.admission.probed(now, ticket.credential, ticket.nonce, answer)
 	case *command:
 		ticket.returned()
-		if ticket.body = body; !c.admission.answered(now, ticket, answer) {
+		if answer != nil && answer.Result == wire.RetryLater {
+			ticket.body = c.commands.unpack(ticket, body) // it may wait for another try
+		}
+		if !c.admission.answered(now, ticket, answer) {
 			c.complete(now, ticket, m)
 		}
 	}

@@ -50,10 +50,11 @@ type commands struct {
 	booked  time.Duration // the latest time at which a bulk request was told to return
 
 	// Scratch space.
-	trimmed []byte
-	submit  wire.Submit
-	answer  wire.Answer
-	bare    []byte
+	trimmed          []byte
+	submit           wire.Submit
+	answer           wire.Answer
+	packed, unpacked []byte
+	bare             []byte
 }
 
 // accept makes a command, which borrows the request's body.
@@ -121,10 +122,7 @@ func (cs *commands) keepBare(now time.Duration, cmd *command) bool {
 
 // withoutWrites returns a registration less its writes, in the scratch space.
 func (cs *commands) withoutWrites(body []byte) []byte {
-	m := &cs.submit
-	if err := m.Decode(body); err != nil {
-		panic("edge: a checked registration does not decode: " + err.Error())
-	}
+	m := cs.decode(body)
 	m.First, m.Writes = 0, m.Writes[:0]
 	cs.bare = m.AppendBody(cs.bare[:0])
 	return cs.bare
@@ -150,14 +148,46 @@ func (cs *commands) discardFrom(conn *Conn, waiting []*command) []*command {
 
 // send gives a command to the uplink.
 func (cs *commands) send(lane uplink.Lane, cmd *command) {
-	m := cmd.conn.sign(wire.Command{Kind: cmd.kind, Denied: cmd.denied, Heard: cmd.heard, Body: cmd.body})
+	m := cs.forPrimary(cmd, cmd.body)
 	cs.uplink.Add(cmd.arrived, lane, &m, cmd)
 	cmd.body = nil
 }
 
+// forPrimary signs and packs a command. The result may use the scratch space.
+func (cs *commands) forPrimary(cmd *command, body []byte) wire.Command {
+	m := cmd.conn.sign(wire.Command{Kind: cmd.kind, Denied: cmd.denied, Heard: cmd.heard, Body: body})
+	if cmd.packs() {
+		m.Pack(cs.decode(body), cs.packed[:0])
+		cs.packed = m.Body
+	}
+	return m
+}
+
+// decode returns a submit that has been checked, in the scratch space.
+func (cs *commands) decode(body []byte) *wire.Submit {
+	if err := cs.submit.Decode(body); err != nil {
+		panic("edge: a checked submit does not decode: " + err.Error())
+	}
+	return &cs.submit
+}
+
+// packs reports whether the command goes to the log packed.
+func (cmd *command) packs() bool { return cmd.kind == wire.KindSubmit && cmd.heard != 0 }
+
+// unpack returns a command's body as a client would send it, given the uplink's copy.
+// Its Finished stays abridged, so it is only fit to be packed again.
+// The result may be in the scratch space.
+func (cs *commands) unpack(cmd *command, body []byte) []byte {
+	if m := (wire.Command{Packed: true, Heard: cmd.heard, Body: body}); cmd.packs() && m.DecodeSubmit(&cs.submit) == nil {
+		cs.unpacked = cs.submit.AppendBody(cs.unpacked[:0])
+		return cs.unpacked
+	}
+	return body
+}
+
 // probe sends a probe for a waiting registration.
 func (cs *commands) probe(now time.Duration, cmd *command) {
-	m := cmd.conn.sign(wire.Command{Kind: wire.KindSubmit, Body: cs.withoutWrites(cmd.body)})
+	m := cs.forPrimary(cmd, cs.withoutWrites(cmd.body))
 	cs.uplink.Add(now, uplink.ProbeLane, &m, &probe{credential: cmd.conn.credential, nonce: cmd.nonce})
 }
 

@@ -92,7 +92,10 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 	case wire.TypeContinue:
 		return nil
 	case wire.TypeSubmit:
-		cmd.Kind, cmd.Denied = wire.KindSubmit, denied(frame)
+		var m wire.Submit
+		must(m.Decode(cmd.Body))
+		cmd.Denied = denied(frame)
+		cmd.Pack(&m, nil)
 	case wire.TypeClose:
 		cmd.Kind = wire.KindClose
 	case wire.TypePosition:

@@ -34,7 +34,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 			if cred.owed != nil && cred.owed.number == closing.Session {
 				cred.owed = nil
 			}
-		case submit.Decode(cmd.Body) != nil || frame == nil || answer.Decode(frame.Body()) != nil:
+		case cmd.DecodeSubmit(&submit) != nil || frame == nil || answer.Decode(frame.Body()) != nil:
 			o.w.failf("op %d holds a submit or gives an answer that is malformed", e.Op)
 		case answer.Result == wire.OK || answer.Result == wire.Registered:
 			before := cred.live
@@ -60,7 +60,7 @@ func (o *oracle) learnSession(e vsr.Entry, cred *credential, submit *wire.Submit
 		if submit.Session != 0 || answer.Session < e.First() || answer.Session > e.Last || cred.byNonce[submit.Nonce] != nil {
 			o.w.failf("P3: op %d gives %s session %d, which no new registration made", e.Op, cred.name, answer.Session)
 		}
-		s = &sessionHistory{number: answer.Session, cred: cred, window: uint64(submit.Window)}
+		s = &sessionHistory{number: answer.Session, cred: cred, nonce: submit.Nonce, window: uint64(submit.Window)}
 		o.learnTenure(e, s, submit, answer)
 		o.sessions[s.number], cred.byNonce[submit.Nonce], cred.live = s, s, s
 	}

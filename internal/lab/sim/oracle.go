@@ -68,6 +68,7 @@ type credential struct {
 type sessionHistory struct {
 	number  uint64
 	cred    *credential
+	nonce   wire.Nonce
 	window  uint64
 	replies []wire.Reply // by request, from 1
 	active  time.Duration

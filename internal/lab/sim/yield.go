@@ -31,11 +31,16 @@ func (o *oracle) owes(e vsr.Entry, s *sessionHistory) bool {
 	return s != nil && len(s.replies) > 0 && e.Time-s.active < o.shortestLease()
 }
 
+// isNamed reports whether finished is the session's nonce, whole or as the log abridges it.
+func (s *sessionHistory) isNamed(finished wire.Nonce) bool {
+	return finished == s.nonce || finished == session.Abridge(s.nonce)
+}
+
 // learnTenure checks a session that has just opened: it yields only if it offered
 // to (P5), and does not push out replies that another client is waiting for.
 func (o *oracle) learnTenure(e vsr.Entry, s *sessionHistory, submit *wire.Submit, answer *wire.Answer) {
 	cred := s.cred
-	if old := cred.owed; o.owes(e, old) && cred.byNonce[submit.Finished] != old && e.Time-old.active < session.TakeoverIdle {
+	if old := cred.owed; o.owes(e, old) && !old.isNamed(submit.Finished) && e.Time-old.active < session.TakeoverIdle {
 		o.w.failf("P2: session %d opened %v after session %d was used, which is not finished", s.number, e.Time-old.active, old.number)
 	}
 	s.yielded, s.keepsReplies, cred.owed = answer.Yielded || answer.Ended, wire.Format(e.Format) >= wire.Format2, nil

@@ -11,8 +11,10 @@ import (
 type Key = [16]byte
 
 // KeyOf returns the first half of the SHA-256 of a credential's name.
-func KeyOf(name string) Key {
-	sum := sha256.Sum256([]byte(name))
+func KeyOf(name string) Key { return keyOf([]byte(name)) }
+
+func keyOf(name []byte) Key {
+	sum := sha256.Sum256(name)
 	return Key(sum[:16])
 }
 
@@ -36,12 +38,13 @@ const (
 //
 //	| body length 4 | kind 1 | flags 1: priority 1 | denied 2 | key 16 | name length 1 | name | body |
 //
-//	| body length 3 | kind 1 | flags 1: priority 1, gateway 2, denied 4 | denied 2, if flagged |
-//	| heard, a varint | key 16 | name length 1 | name | body |
+//	| body length 3 | kind 1 | flags 1: priority 1, gateway 2, denied 4, packed 8 | denied 2, if flagged |
+//	| heard, a varint | key 16, unless packed | name length 1 | name | body |
 type Command struct {
 	Kind     Kind
 	Priority bool   // the credential may use the slots kept for control traffic
 	Gateway  bool   // the credential is a gateway's; only with Heard
+	Packed   bool   // see Pack, DecodeSubmit and FillKey
 	Denied   uint16 // bit i: the credential has no right to the topic of write i
 	// Heard is a commit number. When the command reached its edge, that edge had
 	// checked it against every revocation through here, and nothing that was
@@ -56,13 +59,14 @@ const (
 	commandPriority = 1 << iota
 	commandGateway
 	commandDenied
+	commandPacked
 )
 
 // Size returns the bytes that Append adds.
 func (m *Command) Size() int {
 	size := 25 + len(m.Name) + len(m.Body)
 	if m.Heard != 0 {
-		size += (bits.Len64(m.Heard)+6)/7 - 3 + int(Flag(m.Denied != 0, 2))
+		size += (bits.Len64(m.Heard)+6)/7 - 3 + int(Flag(m.Denied != 0, 2)) - int(Flag(m.Packed, 16))
 	}
 	return size
 }
@@ -74,30 +78,36 @@ func (m *Command) Append(b []byte) []byte {
 		b = le.AppendUint16(b, m.Denied)
 	} else {
 		b = le.AppendUint32(b, uint32(len(m.Body))|uint32(m.Kind)<<24)
-		b = append(b, Flag(m.Priority, commandPriority)|Flag(m.Gateway, commandGateway)|Flag(m.Denied != 0, commandDenied))
+		b = append(b, Flag(m.Priority, commandPriority)|Flag(m.Gateway, commandGateway)|Flag(m.Denied != 0, commandDenied)|Flag(m.Packed, commandPacked))
 		if m.Denied != 0 {
 			b = le.AppendUint16(b, m.Denied)
 		}
 		b = binary.AppendUvarint(b, m.Heard)
 	}
-	return append(AppendText(append(b, m.Key[:]...), m.Name), m.Body...)
+	if !m.Packed {
+		b = append(b, m.Key[:]...)
+	}
+	return append(AppendText(b, m.Name), m.Body...)
 }
 
 // Next reads the first command of commands and returns what follows it.
 func (m *Command) Next(commands []byte) (rest []byte, err error) {
 	c := NewCursor(commands)
 	size := c.U32()
-	if m.Kind = Kind(size >> 24); m.Kind == 0 {
+	if m.Kind, m.Packed = Kind(size>>24), false; m.Kind == 0 {
 		m.Kind, m.Priority, m.Gateway, m.Denied, m.Heard = Kind(c.U8()), c.U8()&commandPriority != 0, false, c.U16(), 0
 	} else {
 		flags := c.U8()
-		m.Priority, m.Gateway, m.Denied = flags&commandPriority != 0, flags&commandGateway != 0, 0
+		m.Priority, m.Gateway, m.Packed, m.Denied = flags&commandPriority != 0, flags&commandGateway != 0, flags&commandPacked != 0, 0
 		if flags&commandDenied != 0 {
 			m.Denied = c.U16()
 		}
 		m.Heard = c.Varint()
 	}
-	m.Key, m.Name, m.Body = c.ID(), c.Text(), c.Bytes(int(size&(1<<24-1)))
+	if m.Key = (Key{}); !m.Packed {
+		m.Key = c.ID()
+	}
+	m.Name, m.Body = c.Text(), c.Bytes(int(size&(1<<24-1)))
 	return c.Rest(), c.Finish("command")
 }
 
@@ -127,7 +137,7 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 		used := 1
 		switch cmd.Kind {
 		case KindSubmit:
-			err = submit.Decode(cmd.Body)
+			err = cmd.DecodeSubmit(&submit)
 			used, s.Format = submit.Numbers(), max(s.Format, submit.Format())
 			for i := range submit.Writes {
 				s.Deadlines = s.Deadlines || submit.Writes[i].Deadline != 0
@@ -144,7 +154,7 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 		if err != nil {
 			return Survey{}, err
 		}
-		if s.Numbers += used; cmd.Heard != 0 || cmd.Kind > KindPosition {
+		if s.Numbers += used; cmd.Heard != 0 || cmd.Packed || cmd.Kind > KindPosition {
 			s.Format = Format2
 		}
 	}

@@ -70,6 +70,25 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
+// BenchmarkApplyYielding is BenchmarkApply for gateways that yield, as they do
+// by default, with their commands packed as edges send them and not.
+func BenchmarkApplyYielding(b *testing.B) {
+	for _, packed := range []bool{false, true} {
+		b.Run(fmt.Sprint("packed=", packed), func(b *testing.B) {
+			x := newBench(newFleet(300_000, 1000).yield(packed), DefaultLimits())
+			x.run(600_000)
+			spent, from := time.Duration(0), x.bytes
+			for b.Loop() {
+				spent += x.applyNext()
+			}
+			x.requireAllApplied(b)
+			b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
+			b.ReportMetric(float64(b.N*entryVisits)/spent.Seconds(), "writes/s")
+			b.ReportMetric(float64(x.bytes-from)/float64(b.N*entryVisits), "log-bytes/write")
+		})
+	}
+}
+
 // BenchmarkRead reads 300,000 records of 256 bytes, on 100,000 topics, from a log in memory.
 func BenchmarkRead(b *testing.B) {
 	f := newFleet(300_000, 100_000)

@@ -128,6 +128,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		if b.walk.at > b.ahead.through {
 			b.prefetch()
 		}
+		b.walk.command.Key = b.ahead.nextKey()
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}

@@ -11,7 +11,10 @@ import (
 
 // A fleet makes the entries of gateways that take turns. A visit is a
 // registration with its writes and, some time later, a quiet close.
+// After yield, it is one command of format 2.
 type fleet struct {
+	last    []wire.Nonce // of each gateway, if they yield
+	packed  bool
 	writes  int // in a visit
 	held    int // sessions open at a time
 	payload []byte
@@ -47,6 +50,26 @@ func newFleet(gateways, topics int) *fleet {
 	return f
 }
 
+func (f *fleet) yield(packed bool) *fleet {
+	f.last, f.packed = make([]wire.Nonce, len(f.names)), packed
+	return f
+}
+
+// appendYielding appends gateway g's registration, which is f.submit.
+func (f *fleet) appendYielding(buf []byte, g int) []byte {
+	s := &f.submit
+	s.Tenure, s.Finished, f.last[g] = wire.Yield, f.last[g], s.Nonce
+	cmd := wire.Command{Kind: wire.KindSubmit, Gateway: true, Heard: f.head.Last, Key: f.keys[g], Name: f.names[g]}
+	s.Since -= min(s.Since-1, uint64(len(f.names))) // from about its last visit
+	if f.packed {
+		cmd.Pack(s, f.body[:0])
+	} else {
+		cmd.Body = s.AppendBody(f.body[:0])
+	}
+	f.body = cmd.Body
+	return cmd.Append(buf)
+}
+
 // nextGateway keeps the order shuffled, so that no two rounds walk memory alike.
 // A gateway's turns are at least two thirds of a round apart.
 func (f *fleet) nextGateway() int {
@@ -73,6 +96,10 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 			topic := f.topics[f.random.IntN(len(f.topics))]
 			f.submit.Writes = append(f.submit.Writes, wire.Write{Checksum: f.random.Uint64(), Topic: topic, Payload: f.payload})
 		}
+		if f.last != nil {
+			buf, at = f.appendYielding(buf, g), at+uint64(f.submit.Numbers())
+			continue
+		}
 		f.open, f.body = append(f.open, visit{g, at + 1}), f.submit.Append(f.body[:0])
 		add(g, wire.KindSubmit, f.submit.Numbers())
 		if len(f.open) > f.held {
@@ -87,7 +114,7 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 	}
 	// 150,000 visits a second.
 	now := f.head.Time + time.Duration(visits)*time.Second/150_000
-	e := vsr.Seal(vsr.Header{Op: f.head.Op + 1, Kind: vsr.KindBatch, Time: now, Last: at, Numbers: uint32(at - f.head.Last)}, buf)
+	e := vsr.Seal(vsr.Header{Op: f.head.Op + 1, Kind: vsr.KindBatch, Format: f.head.Format, Time: now, Last: at, Numbers: uint32(at - f.head.Last)}, buf)
 	f.head = e.Header
 	return e
 }
@@ -95,6 +122,9 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 // start returns a broker whose first entry has set limits.
 func (f *fleet) start(limits Limits) *primary {
 	p := newPrimary()
+	if f.last != nil {
+		p.head.Format = uint8(wire.Format2)
+	}
 	p.commitEntry(AppendInitialLimits(nil, limits))
 	f.head = p.head
 	return p

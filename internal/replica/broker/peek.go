@@ -15,6 +15,7 @@ import (
 func (b *Broker) Probe(dst, commands []byte) []byte {
 	w := &b.walk
 	for w.over(commands, 1, math.MaxUint64); w.next(); {
+		w.command.FillKey()
 		o := answer.Outcome{Commit: b.commit}
 		if w.wellFormed && w.submit.Session == 0 {
 			o.Admission = b.table.PeekRegister(session.Commit(b.commit), w.registration())
@@ -37,6 +38,7 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 func (b *Broker) Peek(dst, commands []byte) []byte {
 	w := &b.walk
 	for w.over(commands, 1, math.MaxUint64); w.next(); {
+		w.command.FillKey()
 		var c wire.Close
 		var p wire.Position
 		switch kind, key := w.command.Kind, &w.command.Key; {

@@ -14,7 +14,9 @@ const prefetchNumbers = 192
 // lookahead walks an entry ahead of apply.
 type lookahead struct {
 	walk       walker
-	through    uint64 // the last commit number prefetched for
+	through    uint64     // the last commit number prefetched for
+	keys       []wire.Key // of the commands prefetched for, which may have cost a hash each
+	taken      int        // of keys
 	topics     []uint64
 	prefetcher flat.Prefetcher
 }
@@ -24,11 +26,19 @@ func (a *lookahead) start(e *vsr.Entry) {
 	a.through = 0
 }
 
+// nextKey returns the key of the next command to be applied.
+func (a *lookahead) nextKey() wire.Key {
+	a.taken++
+	return a.keys[a.taken-1]
+}
+
 // prefetch loads the sessions, receipts and topics of the next few commands.
 func (b *Broker) prefetch() {
 	a, w := &b.ahead, &b.ahead.walk
-	a.topics = a.topics[:0]
+	a.topics, a.keys, a.taken = a.topics[:0], a.keys[:0], 0
 	for stop := b.walk.at + prefetchNumbers; a.through < stop && w.next(); a.through = w.end() {
+		w.command.FillKey()
+		a.keys = append(a.keys, w.command.Key)
 		switch {
 		case w.command.Kind == wire.KindClose:
 			b.table.Expect(session.WillClose, &w.command.Key)

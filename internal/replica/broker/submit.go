@@ -45,7 +45,7 @@ func (w *walker) registration() session.Registration {
 	s := &w.submit
 	return session.Registration{
 		Credential: w.command.Key, Nonce: s.Nonce, Since: session.Commit(s.Since),
-		Window: int(s.Window), Finished: s.Finished, Priority: w.command.Priority,
+		Window: int(s.Window), Finished: s.Finished, Abridged: w.command.Packed, Priority: w.command.Priority,
 		Tenure: session.Tenure(s.Tenure), First: session.RequestNum(s.First), Requests: len(s.Writes),
 	}
 }

@@ -43,7 +43,7 @@ func (w *walker) next() bool {
 		return false
 	}
 	w.at, w.numbers = w.at+w.numbers, 1
-	w.wellFormed = w.command.Kind == wire.KindSubmit && w.submit.Decode(w.command.Body) == nil
+	w.wellFormed = w.command.Kind == wire.KindSubmit && w.command.DecodeSubmit(&w.submit) == nil
 	if w.wellFormed {
 		w.numbers = uint64(w.submit.Numbers())
 	}

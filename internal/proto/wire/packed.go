@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
+
+// From format 2 on the log holds a submit packed, since nearly every write brings
+// its own registration. Numbers without a size are LEB128 varints. Since and the
+// session are signed distances below the command's Heard.
+//
+//	| 8 * count + flags 1: registers 1, finished 2, first is one 4 | session, or registration | [first] | writes |
+//	registration: | nonce 16 | since | window byte 1 | [finished 4] |
+//	write:        | checksum 8 | topic length 1 | topic | 4 * payload length + optional fields |
+//	              | [tag] | [deadline] | payload |
+//
+// The last payload runs to the end, and its length is given as 0. Finished is
+// abridged: the table only compares it with the credential's own last nonce.
+const (
+	packedRegisters = 1 << iota
+	packedFinished
+	packedFirstIsOne
+	packedCountShift = iota
+)
+
+// Pack makes the command a packed s. Heard must be set. The body is appended to buf.
+func (m *Command) Pack(s *Submit, buf []byte) {
+	finished := flat.Abridge(&s.Finished)
+	flags := Flag(s.Session == 0, packedRegisters) | Flag(finished != Nonce{}, packedFinished) | Flag(s.First == 1, packedFirstIsOne)
+	b := append(buf, flags|byte(len(s.Writes))<<packedCountShift)
+	if s.Session != 0 {
+		b = binary.AppendVarint(b, int64(m.Heard-s.Session))
+	} else {
+		b = append(binary.AppendVarint(append(b, s.Nonce[:]...), int64(m.Heard-s.Since)), s.windowByte())
+		if flags&packedFinished != 0 {
+			b = append(b, finished[:flat.AbridgedSize]...)
+		}
+	}
+	if s.First != 1 {
+		b = binary.AppendUvarint(b, s.First)
+	}
+	for i := range s.Writes {
+		w, size := &s.Writes[i], 0
+		if i < len(s.Writes)-1 {
+			size = len(w.Payload)
+		}
+		b = binary.AppendUvarint(AppendText(le.AppendUint64(b, w.Checksum), w.Topic), uint64(size)<<2|uint64(w.optional()))
+		if w.Tag != 0 {
+			b = binary.AppendUvarint(b, w.Tag)
+		}
+		if w.Deadline != 0 {
+			b = binary.AppendUvarint(b, w.Deadline)
+		}
+		b = append(b, w.Payload...)
+	}
+	m.Kind, m.Packed, m.Body = KindSubmit, true, b
+}
+
+// DecodeSubmit reads the body of a command of KindSubmit, packed or not.
+func (m *Command) DecodeSubmit(s *Submit) error {
+	if !m.Packed {
+		return s.Decode(m.Body)
+	}
+	c := NewCursor(m.Body)
+	below := func() uint64 {
+		v := c.Varint()
+		return m.Heard - (v>>1 ^ -(v & 1))
+	}
+	flags := c.U8()
+	*s = Submit{First: 1, Writes: s.Writes[:0]}
+	if flags&packedRegisters == 0 {
+		s.Session = below()
+	} else {
+		s.Nonce, s.Since = c.ID(), below()
+		if s.setWindowByte(c.U8()); flags&packedFinished != 0 {
+			copy(s.Finished[:], c.Bytes(flat.AbridgedSize))
+		}
+	}
+	if flags&packedFirstIsOne == 0 {
+		s.First = c.Varint()
+	}
+	count := int(flags >> packedCountShift)
+	if count > MaxWindow {
+		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, count, MaxWindow)
+	}
+	for ; count > 0; count-- {
+		s.Writes = append(s.Writes, Write{})
+		w := &s.Writes[len(s.Writes)-1]
+		w.Checksum, w.Topic = c.U64(), c.Text()
+		size := c.Varint()
+		if size&writeTag != 0 {
+			w.Tag = c.Varint()
+		}
+		if size&writeDeadline != 0 {
+			w.Deadline = c.Varint()
+		}
+		if size >>= 2; count == 1 {
+			size = uint64(c.Len())
+		}
+		if size > MaxPayload {
+			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
+		}
+		w.Payload = c.Bytes(int(size))
+	}
+	if err := c.Finish("submit"); err != nil {
+		return err
+	}
+	return s.checkShape()
+}
+
+// FillKey sets Key, which Next leaves zero for a packed command. It costs a hash,
+// which those who only read records do not need.
+func (m *Command) FillKey() {
+	if m.Packed {
+		m.Key = keyOf(m.Name)
+	}
+}
