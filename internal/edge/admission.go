@@ -264,7 +264,8 @@ func (ad *admission) expire(now time.Duration, cred *credential) {
 	case len(a.waiters) == 0:
 	case now < a.due:
 		ad.timers.wake(cred, a.due)
-	case a.told || a.answersOnce():
+	case a.told || a.answersOnce() || a.waiters[0].offered:
+		// One that offered to yield may be allowed to when it asks again.
 		ad.turnAway(cred, ad.hint(now, a))
 	default:
 		hint := ad.hint(now, a)

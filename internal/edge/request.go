@@ -19,7 +19,8 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
-	tenure  wire.Tenure
+	tenure  wire.Tenure // as the log will get it
+	offered bool        // its client was willing to yield
 }
 
 func (s *summary) registers() bool { return s.kind == wire.KindSubmit && s.session == 0 }
@@ -159,7 +160,7 @@ func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 func (r *Request) noteSubmit(id *Identity) {
 	m := &r.submit
 	r.summary = summary{
-		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since, tenure: m.Tenure,
+		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since, tenure: m.Tenure, offered: m.Tenure != wire.Lease,
 		first: m.First, writes: uint8(len(m.Writes)), //nolint:gosec // At most wire.MaxWindow.
 	}
 	for i := range m.Writes {

@@ -71,3 +71,22 @@ func TestOnlyAClientOfFormat2IsGivenKeptReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestARegistrationQueuedInFormat1YieldsAfterTheSwitch(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.registered("holder")
+	state := w.primary.State(w.view)
+	state.Format = wire.Format1
+	w.core = New(Config{Replicas: testReplicas})
+	w.fromReplica(0, state.Append(nil))
+	c := w.gateway("yields")
+	c.visit()
+	w.pass(StreamTerms.Patience + TickInterval)
+	c.expect("retry_later")
+
+	c.visit()
+	w.settle()
+	if a := c.answers(); len(a) != 1 || !a[0].Ended {
+		t.Errorf("%+v", a)
+	}
+}
