@@ -55,6 +55,9 @@ func (o *oracle) checkReplies(s *sessionHistory, a *wire.Answer) {
 
 // finished checks what the client logic tells its user (P7).
 func (o *oracle) finished(wr *write, out gateway.Outcome) {
+	// Damage can undo the save that removed a write, after its client has had the
+	// reply and closed the session. Only the first telling is owed that reply.
+	toldBefore := wr.told
 	wr.told = true
 	switch out.Status { //nolint:exhaustive // The others come only from Abandon.
 	case gateway.Acknowledged:
@@ -66,7 +69,7 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 		if wr.commit == 0 {
 			o.w.failf("P7: write %d was reported as applied, and is not", wr.index)
 		}
-		if !wr.device.cred.shared && o.w.plan.Limits.Receipts >= ampleReceipts && o.sessions[wr.session].keepsReplies {
+		if !toldBefore && !wr.device.cred.shared && o.w.plan.Limits.Receipts >= ampleReceipts && o.sessions[wr.session].keepsReplies {
 			o.w.failf("P2: the reply to write %d is lost, though there was room to keep it", wr.index)
 		}
 		o.w.count("write: known by receipt", 1)
