@@ -36,8 +36,8 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	cred := conn.credential
 	switch m := m.(type) {
 	case *wire.Answer:
-		if ended := m.Result == wire.Stale || m.Result == wire.SessionEnded; ended && conn.terms.Pipelined && conn.identity.Speaks < wire.Format2 {
-			m.First, m.Replies = cmd.first, m.Replies[:0] // it does not expect the replies that a receipt keeps
+		if conn.terms.Pipelined && conn.identity.Speaks < wire.Format2 {
+			asInFormat1(m, cmd)
 		}
 		c.stats.Applied += cred.account.refund(m)
 		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
@@ -52,6 +52,14 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		cmd.asker.Answer(m)
 	}
 	c.commands.finish(cmd)
+}
+
+// asInFormat1 takes out of an answer what format 2 adds unasked.
+func asInFormat1(m *wire.Answer, cmd *command) {
+	m.Roomy, m.Yielded = false, false
+	if m.Result == wire.Stale || m.Result == wire.SessionEnded {
+		m.First, m.Replies = cmd.first, m.Replies[:0] // the replies that a receipt keeps
+	}
 }
 
 func (c downlink) BatchAnswered(now time.Duration) {

@@ -90,3 +90,16 @@ func TestARegistrationQueuedInFormat1YieldsAfterTheSwitch(t *testing.T) {
 		t.Errorf("%+v", a)
 	}
 }
+
+// A client of format 1 would take the stay that follows the flag for other fields.
+func TestOnlyAClientOfFormat2IsGivenItsFlags(t *testing.T) {
+	for _, speaks := range []wire.Format{wire.Format1, wire.Format2} {
+		w := newWorld(t, 1, Config{})
+		c := w.open(Identity{Name: "g", Role: Gateway, Speaks: speaks}, StreamTerms)
+		c.visit()
+		w.settle()
+		if a, want := c.answers()[0], speaks == wire.Format2; a.Yielded != want || a.Roomy != want {
+			t.Errorf("format %d: %+v", speaks, a)
+		}
+	}
+}
