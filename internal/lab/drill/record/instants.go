@@ -1,6 +1,9 @@
 package record
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // Instants is a set of milliseconds, one bit each.
 type Instants []byte
@@ -18,21 +21,31 @@ func (s *Instants) Merge(o Instants) {
 	}
 }
 
-// LongestGap finds the longest stretch without an instant that begins in [from, to).
-// One that no instant ends runs until end.
+// Gaps yields the start and length of each stretch without an instant that begins in
+// [from, to). One that no instant ends runs until end.
+func (s Instants) Gaps(from, to, end time.Duration) iter.Seq2[time.Duration, time.Duration] {
+	return func(yield func(at, length time.Duration) bool) {
+		last := from
+		for ms := int(from.Milliseconds()); ms < len(s)*8 && last < to; ms++ {
+			if t := time.Duration(ms) * time.Millisecond; s[ms/8]>>(ms%8)&1 != 0 {
+				if !yield(last, t-last) {
+					return
+				}
+				last = t
+			}
+		}
+		if last < to {
+			yield(last, end-last)
+		}
+	}
+}
+
+// LongestGap returns the longest of the Gaps.
 func (s Instants) LongestGap(from, to, end time.Duration) (at, length time.Duration) {
-	last := from
-	reach := func(t time.Duration) {
-		if last < to && t-last > length {
-			at, length = last, t-last
-		}
-		last = t
-	}
-	for ms := int(from.Milliseconds()); ms < len(s)*8; ms++ {
-		if s[ms/8]>>(ms%8)&1 != 0 {
-			reach(time.Duration(ms) * time.Millisecond)
+	for start, gap := range s.Gaps(from, to, end) {
+		if gap > length {
+			at, length = start, gap
 		}
 	}
-	reach(end)
 	return at, length
 }

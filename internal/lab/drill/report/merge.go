@@ -40,6 +40,7 @@ func New(set *record.Set) *Report {
 	r.listEvents(s)
 	r.mergeTraffic(set)
 	r.mergeTimeline(set)
+	r.addGaps(set)
 	r.addLags(o)
 	r.addNotes(set)
 	return r
@@ -118,13 +119,9 @@ func (r *Report) mergeGroup(set *record.Set, index int) {
 func (r *Report) mergeTraffic(set *record.Set) {
 	var traffic record.Traffic
 	var behind record.Histogram
-	var acked record.Instants
-	var frontiers []record.Frontier
 	for _, shard := range set.Shards {
 		traffic.Add(shard.Traffic)
 		behind.Merge(&shard.Behind)
-		acked.Merge(shard.Acked)
-		frontiers = append(frontiers, shard.Frontier)
 		r.Runner.ShardCPU += shard.CPU.Seconds()
 	}
 	r.Runner.Shards, r.Runner.Behind, r.Runner.ObserverCPU = set.Shards[0].Of, quantiles(&behind), set.Observer.CPU.Seconds()
@@ -132,6 +129,15 @@ func (r *Report) mergeTraffic(set *record.Set) {
 	r.Clients = Clients{traffic.Connections, traffic.FailedDials, traffic.Datagrams, traffic.Registrations, traffic.SessionsLost, traffic.Retransmits}
 	if n := float64(r.Writes.Acknowledged); n > 0 {
 		r.MessagesPerWrite, r.BytesPerWrite = float64(traffic.Messages)/n, float64(traffic.Bytes)/n
+	}
+}
+
+func (r *Report) addGaps(set *record.Set) {
+	var acked record.Instants
+	var frontiers []record.Frontier
+	for _, shard := range set.Shards {
+		acked.Merge(shard.Acked)
+		frontiers = append(frontiers, shard.Frontier)
 	}
 	duration := scenario.Seconds(r.Duration)
 	end := duration
@@ -141,6 +147,11 @@ func (r *Report) mergeTraffic(set *record.Set) {
 	acked.Merge(record.Progress(frontiers, set.ShardsEnded))
 	at, gap := acked.LongestGap(scenario.Seconds(r.Warmup), duration, end)
 	r.LongestGap, r.LongestGapAt = millis(gap), at.Seconds()
+	for at, gap := range acked.Gaps(scenario.Seconds(r.Warmup), duration, end) {
+		if i := int(at / time.Second); i < len(r.Timeline) {
+			r.Timeline[i].Gap = max(r.Timeline[i].Gap, millis(gap))
+		}
+	}
 }
 
 func (r *Report) mergeTimeline(set *record.Set) {

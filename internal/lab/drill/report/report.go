@@ -135,6 +135,7 @@ type Runner struct {
 type Second struct {
 	Acked    uint64   `json:"acked"`
 	ReadyP99 Millis   `json:"ready_p99_ms"`
+	Gap      Millis   `json:"gap_ms"` // the longest that began in it
 	Sessions int      `json:"sessions"`
 	Lag      []Millis `json:"replica_lag_ms,omitempty"` // by replica; infinite for one that is not serving
 }

@@ -74,6 +74,15 @@ func TestGoldenRecords(t *testing.T) {
 	}
 }
 
+func TestTimelineShowsTheLongestGapInItsSecond(t *testing.T) {
+	r := New(golden(t))
+	for i, second := range r.Timeline {
+		if longest := i == int(r.LongestGapAt); second.Gap > r.LongestGap || longest && second.Gap != r.LongestGap {
+			t.Errorf("second %d has a gap of %v, and the longest is %v at %v s", i, second.Gap, r.LongestGap, r.LongestGapAt)
+		}
+	}
+}
+
 func TestInfiniteIsNull(t *testing.T) {
 	set := golden(t)
 	group := &set.Shards[0].Groups[0]
