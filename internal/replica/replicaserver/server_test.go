@@ -134,7 +134,7 @@ func TestRevokingAnEdgeCutsItsLink(t *testing.T) {
 	if _, err := wire.ReadFrame(again, nil, wire.MaxFrame); err == nil {
 		t.Fatal("the revoked certificate was let in again")
 	}
-	renewed, _ := f.dial(f.Config.Replicas[0].Link, "edge-9", pki.RoleEdge, nil)
+	renewed, _ := f.dial(f.Config.Replicas[0].Link, "edge-9", pki.RoleEdge, (&wire.Ping{}).Append(nil)) // only a link that pings is told of revocations
 	must(wire.ReadFrame(renewed, nil, wire.MaxFrame))
 }
 
