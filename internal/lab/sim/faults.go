@@ -40,6 +40,12 @@ var faults = []struct {
 		w.network.choked[m.index] = true
 		w.self.after(2*w.while(), func() { w.network.choked[m.index] = false })
 	}},
+	{"narrow link", func(w *World) {
+		m := w.victim()
+		w.network.narrow[m.index] = pick(w.rand, 2_000, 20_000)
+		w.self.after(2*w.while(), func() { w.network.narrow[m.index] = 0 })
+	}},
+	{"starved replica", func(w *World) { w.starve(w.victim().process, w.while()) }},
 	{"too many empty disks", (*World).swapDisks},
 	{"wrong size", (*World).miscount},
 	{"handover", func(w *World) {

@@ -187,7 +187,12 @@ func (m *machine) Send(to int, message vsr.Message) {
 			w.failf("a message does not survive encoding: %v", err)
 		}
 	}
-	w.transmit(&w.plan.Peers, w.self, func() { w.machines[to].deliver(m.index, message) })
+	send := func() { w.transmit(&w.plan.Peers, w.self, func() { w.machines[to].deliver(m.index, message) }) }
+	if wait, room := w.network.queue(w.now, m.index, to, message); wait == 0 {
+		send()
+	} else if room {
+		w.self.after(wait, send)
+	}
 }
 
 func (m *machine) deliver(from int, message vsr.Message) {

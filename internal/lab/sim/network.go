@@ -11,8 +11,41 @@ type network struct {
 	cut [vsr.MaxReplicas][vsr.MaxReplicas]bool // from, to
 	// A choked replica's small messages get out, but not its entries or checkpoints.
 	choked [vsr.MaxReplicas]bool
+	// A narrow replica sends so many bytes of entries and checkpoints a second, and receives as many.
+	narrow  [vsr.MaxReplicas]int
+	out, in [vsr.MaxReplicas]time.Duration // when all that is queued will have passed
 	// intercept, if set, sees each message between replicas, and may keep it back.
 	intercept func(from, to int, m vsr.Message) (keep bool)
+}
+
+// queue returns how long a message waits for narrow links, and whether they have room for it.
+func (n *network) queue(now time.Duration, from, to int, m vsr.Message) (wait time.Duration, room bool) {
+	if m.Channel() == vsr.ChannelControl || n.narrow[from] == 0 && n.narrow[to] == 0 {
+		return 0, true
+	}
+	if wait = max(n.out[from], n.in[to]) - now; wait > 2*time.Second {
+		return wait, false
+	}
+	size := 0
+	for _, part := range vsr.Encode(m, vsr.MessageVersion) {
+		size += len(part)
+	}
+	pass := func(free *time.Duration, rate int) time.Duration {
+		if rate == 0 {
+			return 0
+		}
+		*free = max(*free, now) + time.Duration(size)*time.Second/time.Duration(rate)
+		return *free - now
+	}
+	return max(pass(&n.out[from], n.narrow[from]), pass(&n.in[to], n.narrow[to])), true
+}
+
+// starve lets a process run for only a tenth of the time, for a while.
+func (w *World) starve(p *process, d time.Duration) {
+	for at := time.Duration(0); at < d; at += 100 * ms {
+		w.self.after(at, func() { p.paused = true })
+		w.self.after(at+90*ms, p.resume)
+	}
 }
 
 // transmit delivers a message to a process zero, one or two times.

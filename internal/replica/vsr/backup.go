@@ -13,8 +13,10 @@ type backup struct {
 	commit   Op            // and is committed at least through here
 	acked    Op
 
-	beatHead  Op   // head at the primary's last beat
-	streaming bool // since that beat, a new entry has arrived
+	transit   time.Duration // from the primary's beat
+	streaming bool          // since that beat, a new entry has arrived
+	awaited   Op            // the head at the first of the beats since one did, or since all had come,
+	awaitedAt time.Duration // and when that was
 
 	window   window[Entry] // holds new entries that came early, too
 	overdue  Op            // no entry through here is still on its way
@@ -39,12 +41,17 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	r.follow(m.View)
 	b := &r.backup
 	b.patience = r.now + r.timeout()
-	// A beat may overtake entries, so only a whole beat without any shows a loss.
-	if !b.streaming {
-		b.overdue = max(b.overdue, b.beatHead)
+	// A beat may overtake entries. Only a silence of a whole beat, and of as long as
+	// entries now take, shows a loss.
+	b.head, b.transit = max(b.head, m.Head.Op), m.Transit
+	silent := !b.streaming && b.match < b.awaited
+	if lost := silent && r.now-b.awaitedAt >= 2*b.transit; lost || !silent {
+		if lost {
+			b.overdue = max(b.overdue, b.awaited)
+		}
+		b.awaited, b.awaitedAt = b.head, r.now
 	}
-	b.head = max(b.head, m.Head.Op)
-	b.beatHead, b.streaming = b.head, false
+	b.streaming = false
 	r.learnCommit(m.Commit)
 	if me := m.Roster[r.cfg.Index]; !r.member() && me.Boot != r.boot {
 		r.host.Send(from, &Rejoin{Boot: r.boot, Previous: me.Since})

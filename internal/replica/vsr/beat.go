@@ -91,6 +91,9 @@ func (r *Replica) beat() {
 		Gauged: true, Far: r.backup.far, Starved: r.starved(), Stalled: r.diskStalled(),
 		Done: r.done(), Readers: uint64(r.readersAndFetchers()), //nolint:gosec // A count.
 	}
+	if m.Leading {
+		m.Transit = min(r.primary.transit, 4*r.timeout())
+	}
 	for i := range r.cfg.Replicas {
 		if r.live(i) {
 			m.Hears |= 1 << i

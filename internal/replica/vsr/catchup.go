@@ -50,7 +50,7 @@ func (r *Replica) catchUp() {
 // and fetching it too would double the load on a network that is already slow.
 func (r *Replica) due(gap span, waited time.Duration) uint64 {
 	b := &r.backup
-	patience := r.cfg.Heartbeat/2 + b.lateness
+	patience := max(r.cfg.Heartbeat/2+b.lateness, b.transit)
 	if Op(gap.from) <= b.commit {
 		patience *= 4 // no write waits for it
 	}

@@ -151,6 +151,7 @@ func (m *Beat) fields(c *codec) {
 		number(c, &m.Done)
 		number(c, &m.Readers)
 		number(c, &m.Hears)
+		number(c, &m.Transit)
 	}
 }
 

@@ -40,7 +40,7 @@ func samples() []Message {
 // newerSamples have the fields that version 2 adds.
 func newerSamples() []Message {
 	return []Message{
-		&Beat{Boot: 1, Gauged: true, Far: true, Stalled: true, Done: 2, Readers: 3, Hears: 5},
+		&Beat{Boot: 1, Gauged: true, Far: true, Stalled: true, Done: 2, Readers: 3, Hears: 5, Transit: 6},
 		&Fetch{From: 1, Through: 2, Bytes: 3},
 		&FetchChunk{Op: 1, Offset: 2, Bytes: 3},
 	}

@@ -1,5 +1,7 @@
 package vsr
 
+import "time"
+
 // A Channel is a class of messages that should not queue behind the others.
 type Channel int
 
@@ -55,6 +57,8 @@ type Beat struct {
 	Done    Op     // it has synced and applied the log through here
 	Readers uint64 // that it serves from its disk
 	Hears   uint64 // bit i: it hears replica i
+	// Transit is how long a primary's entries have lately taken to commit. None is late sooner.
+	Transit time.Duration
 }
 
 // Notes are flags that a replica's owner shows to the others' owners. They mean nothing here.

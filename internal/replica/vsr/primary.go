@@ -26,6 +26,7 @@ type primary struct {
 	acked   [MaxReplicas]Op
 	stamped time.Duration // when the head was made
 	quorate time.Duration // when a quorum was last in touch
+	transit time.Duration // Beat.Transit
 	flowed  time.Duration // when a backup's log last grew, or none needed to
 
 	order, slow [MaxReplicas]int // room for audience
@@ -132,8 +133,9 @@ func (r *Replica) advanceCommit() {
 		return
 	}
 	r.commitThrough(op)
-	took, s := r.now-r.log.at(op).proposed, &r.primary.strain
-	s.quickest = min(cmp.Or(s.quickest, took), took)
+	p, took := &r.primary, r.now-r.log.at(op).proposed
+	p.strain.quickest = min(cmp.Or(p.strain.quickest, took), took)
+	p.transit += (took - p.transit) / 4
 	if r.InFlight() == 0 {
 		r.broadcast(&Prepare{View: r.meta.View, Commit: op}) // no entry may follow to carry it
 	}

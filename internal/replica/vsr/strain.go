@@ -15,7 +15,8 @@ const (
 	// or of the most that the cluster has carried.
 	shareOfEasy   = 0.75
 	shareOfRecord = 0.45
-	// settlingTime is how long a new primary takes congestion for the cluster's own state.
+	// settlingTime is how long a new primary takes congestion for the cluster's own
+	// state, unless it has been free of it for strainFor.
 	settlingTime = 2 * time.Second
 )
 
@@ -48,6 +49,7 @@ type strain struct {
 	began     time.Duration
 	quickest  time.Duration // from proposal to commit
 	congested average
+	calm      time.Duration // in all
 	fine      time.Duration // when it last had no reason to give way
 }
 
@@ -85,10 +87,11 @@ func (r *Replica) watchStrain(elapsed time.Duration) {
 		congested = 1
 	}
 	s.congested.add(congested, elapsed, congestedAt)
-	switch settling := r.now-s.began < settlingTime; {
+	switch settling := r.now-s.began < settlingTime && s.calm < strainFor; {
 	case s.congested < 0.1:
-		g.easy = max(g.easy, min(g.steady, g.rate))
+		g.easy, s.calm = max(g.easy, min(g.steady, g.rate)), s.calm+elapsed
 	case s.congested > 0.5 && settling:
+		g.steady = min(g.steady, g.rate)
 		g.easy, g.record = 0, g.steady
 	}
 	cause := ""

@@ -92,7 +92,7 @@ func (w *window[T]) pull(r *Replica, want *want) {
 func (w *window[T]) expire(r *Replica, from uint64) {
 	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
 		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
-		if r.live(p.to) && r.now-max(p.sent, w.answeredAt[p.to]) < 3*r.timeout() {
+		if r.live(p.to) && r.now-max(p.sent, w.answeredAt[p.to]) < 3*r.timeout()+2*r.backup.transit {
 			return p.end <= from
 		}
 		w.fail(r, p.to)

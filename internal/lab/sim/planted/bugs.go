@@ -70,6 +70,34 @@ var bugs = []bug{
 		"if size == 0 || size == r.cfg.Replicas {", "if true {",
 	},
 	{
+		"a late entry is never asked for", "internal/replica/vsr/catchup.go",
+		"if waited >= patience {", "if waited >= patience+time.Second {",
+	},
+	{
+		"a backup that is far behind is sent new entries", "internal/replica/vsr/spread.go",
+		" || peer.Far && peer.View == r.meta.View:", ":",
+	},
+	{
+		"catching up uses one peer", "internal/replica/vsr/window.go",
+		"w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat", "w.wide = false",
+	},
+	{
+		"a slow backup stops all bulk traffic", "internal/replica/vsr/flow.go",
+		"f.holding = wanted && f.credit > 0", "f.holding = wanted",
+	},
+	{
+		"a slow primary stays", "internal/replica/vsr/strain.go",
+		"r.now-s.fine >= strainFor &&", "r.now-s.fine >= time.Hour &&",
+	},
+	{
+		"a primary that is offered too much gives way", "internal/replica/vsr/strain.go",
+		" && g.rate < max(shareOfEasy*g.easy, shareOfRecord*g.record):", ":",
+	},
+	{
+		"a replica that lags counts towards the margin", "internal/replica/vsr/margin.go",
+		"case pace.degraded:", "case false:",
+	},
+	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
 		"need = r.cfg.Replicas", "need = r.cfg.quorum()",
 	},
