@@ -22,7 +22,9 @@ type inspection struct {
 	Replicas []replicaMemory     `json:"replicas"`
 	Outcome  *admin.Outcome      `json:"outcome,omitempty"` // by the most advanced replica
 	Current  bool                `json:"current"`           // that replica has all that was acknowledged before the command
-	Findings []string            `json:"findings"`          // reasons for which it may be refused
+	LastTag  *uint64             `json:"last_tag"`          // 0 if no record has one; null unless it is known and current
+	TagAt    uint64              `json:"last_tag_commit,omitempty"`
+	Findings []string            `json:"findings"` // reasons for which it may be refused
 	Edges    []throttledOnAnEdge `json:"throttled"`
 }
 
@@ -38,6 +40,9 @@ func newInspectCommand() *cobra.Command {
 		Use:   "inspect NAME",
 		Short: "Show a credential as each replica sees it: did a request land, and why is it refused?",
 		Long: `Show a credential as each replica sees it: did a request land, and why is it refused?
+
+To learn whether batch 4411 landed, see the last tag: that of its latest record that
+has one. A gateway's writes run in order, so those before it have run or been refused.
 
 Request numbers start again in each session. Without --session, --request means
 the live session, or else the last one that wrote anything, and the answer is
@@ -103,7 +108,9 @@ func (op *operator) inspect(ctx context.Context, name string) (*inspection, *adm
 	if newest == nil {
 		return nil, nil, fmt.Errorf("no replica answered (replica 0: %w)", answers[0].Err)
 	}
-	in.Current = newest.Current
+	if in.Current = newest.Current; in.Current {
+		in.LastTag, in.TagAt = newest.LastTag, newest.LastTagCommit
+	}
 	return in, newest, nil
 }
 
@@ -146,7 +153,7 @@ func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential
 		findings = append(findings, "every slot is taken, so it waits its turn for a lease; a client that yields is served all the same")
 	}
 	if s := seen.Session; s != nil && slices.ContainsFunc(s.Replies, func(r admin.Reply) bool { return r.Refused }) {
-		findings = append(findings, "a recent write was refused: its topic is outside the certificate's, or the topic limit is reached")
+		findings = append(findings, "a recent write was refused: its deadline had passed, its topic is outside the certificate's, or the topic limit is reached")
 	}
 	for _, t := range in.Edges {
 		findings = append(findings, fmt.Sprintf("edge %d throttles it: %v", t.Edge, t.Cause))
@@ -176,6 +183,7 @@ func (in *inspection) write(w io.Writer) {
 		}
 	}
 	fmt.Fprintln(w)
+	fmt.Fprintln(w, in.describeLastTag())
 	if in.Outcome != nil {
 		fmt.Fprintln(w, describeOutcome(*in.Outcome))
 	}
@@ -186,6 +194,17 @@ func (in *inspection) write(w io.Writer) {
 		fmt.Fprintln(w, "No replica in reach is known to be current, so all of this may be out of date.")
 	} else if len(in.Findings) == 0 {
 		fmt.Fprintf(w, "The cluster has no reason to refuse %s.\n", quote(in.Name))
+	}
+}
+
+func (in *inspection) describeLastTag() string {
+	switch {
+	case in.LastTag == nil:
+		return "Its last tag is not known."
+	case *in.LastTag == 0:
+		return "None of its records has a tag."
+	default:
+		return fmt.Sprintf("Its last tag is %d, in the record at commit %d.", *in.LastTag, in.TagAt)
 	}
 }
 
@@ -207,7 +226,7 @@ func describeOutcome(o admin.Outcome) string {
 	return subject + map[string]string{
 		admin.Applied:    "took effect.",
 		admin.Refused:    "was refused, and stored nothing.",
-		admin.Ran:        "ran. Its reply is no longer held; it took effect unless its topic was refused.",
+		admin.Ran:        "ran. Its reply is no longer held; it took effect unless it was refused.",
 		admin.NotYet:     "has not run so far, and still may.",
 		admin.NotApplied: "did not run, and never will.",
 		admin.Unknown:    "has an unknown outcome: the cluster does not remember that session.",

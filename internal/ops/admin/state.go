@@ -10,6 +10,10 @@ type Credential struct {
 	RevokedBefore uint64    `json:"revoked_before"` // Unix nanoseconds; 0 if never revoked
 	TableFull     bool      `json:"table_full"`     // no slot is free
 	DiskFull      bool      `json:"disk_full"`
+	// LastTag is the tag of its latest record that has one: 0 if there is none, and
+	// nil if that is not known.
+	LastTag       *uint64 `json:"last_tag"`
+	LastTagCommit uint64  `json:"last_tag_commit,omitempty"` // that record's
 	// Current says that the state includes everything acknowledged before the
 	// question. No replica can tell that of itself, so a [Client] sets it.
 	Current bool `json:"current"`

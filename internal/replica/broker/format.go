@@ -18,6 +18,7 @@ func (b *Broker) Err() error { return b.err }
 // It carries the state of format 1 over to the new rules.
 func (b *Broker) enterFormat2() {
 	b.format = wire.Format2
+	b.tags.began = b.commit
 	b.settleRevocations()
 	b.beginReleasing()
 	if b.limits.Topics == defaultTopics1 {

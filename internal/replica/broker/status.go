@@ -80,5 +80,5 @@ type Credential struct {
 // Inspect returns what is known of the credential called name.
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
-	return Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.tags.of(&key), RevokedBefore: b.revocations.latest[key].before}
+	return Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before}
 }

@@ -35,7 +35,7 @@ func (b *Broker) submit(out *[]byte) {
 	}
 	if out != nil {
 		if s.AsksTag {
-			o.LastTag = new(b.tags.of(key))
+			o.LastTag = new(b.lastTag(key))
 		}
 		*out = b.answers.Submit(*out, b.table, key, s, &o)
 	}

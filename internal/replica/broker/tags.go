@@ -1,8 +1,11 @@
 package broker
 
 import (
+	"slices"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/session"
 )
 
 // MaxTagged bounds the credentials whose last tag is remembered. One more displaces
@@ -12,7 +15,8 @@ const MaxTagged = 1 << 22
 // tags holds the tag of each credential's latest record that has one.
 type tags struct {
 	last      flat.LRU[lastTag]
-	forgotten bool // some credential has been displaced
+	forgotten bool   // some credential has been displaced
+	began     uint64 // the last commit number of format 1, in which edges dropped tags
 }
 
 type lastTag struct{ tag, commit uint64 }
@@ -30,21 +34,30 @@ func (t *tags) set(key *wire.Key, v lastTag) {
 	*added = v
 }
 
-func (t *tags) of(key *wire.Key) wire.LastTag {
+// lastTag never says "none" where a tag may have been lost, since a gateway that
+// is told so sends everything again.
+func (b *Broker) lastTag(key *wire.Key) wire.LastTag {
+	t := &b.tags
 	if ref := t.last.Find(key); ref != 0 {
 		return wire.LastTag{Tag: t.last.At(ref).tag, Commit: t.last.At(ref).commit}
 	}
-	return wire.LastTag{Forgotten: t.forgotten}
+	return wire.LastTag{Forgotten: t.forgotten || t.began > 0 && wroteBy(b.table.Inspect(*key), session.ID(t.began))}
 }
 
-// | forgotten | (key 16 | tag | commit)..., oldest first |
+// wroteBy reports whether the table remembers a session, numbered last or lower, that ran anything.
+func wroteBy(r session.Record, last session.ID) bool {
+	return r.Live != nil && r.Live.ID <= last && r.Live.Watermark > 0 ||
+		slices.ContainsFunc(r.Receipts, func(r session.Receipt) bool { return r.Session <= last && r.Watermark > 0 })
+}
+
+// | forgotten | began | (key 16 | tag | commit)..., oldest first |
 var tagsSection = section{
 	name: "tags",
 	capture: func(b *Broker) image {
-		view, forgotten := b.tags.last.Freeze(), b.tags.forgotten
+		view, forgotten, began := b.tags.last.Freeze(), b.tags.forgotten, b.tags.began
 		return image{release: view.Release, write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
-			e.Uint(uint64(view.Len()))
+			e.Uints(began, uint64(view.Len()))
 			for key, v := range view.All() {
 				e.Raw(key[:])
 				e.Uints(v.tag, v.commit)
@@ -52,7 +65,7 @@ var tagsSection = section{
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
-		b.tags.forgotten = d.Bool()
+		b.tags.forgotten, b.tags.began = d.Bool(), d.AtMost("the end of format 1", b.commit)
 		for range d.List("tags", MaxTagged) {
 			b.tags.set(new(d.Key()), lastTag{d.Uint(), d.Uint()})
 		}

@@ -55,3 +55,18 @@ func TestLastTagIsOfTheLatestRecordThatHasOne(t *testing.T) {
 		t.Errorf("a straggler gave %+v", a)
 	}
 }
+
+// An edge drops tags in format 1, so "none" would have such a gateway send it all again.
+func TestLastTagIsUnknownForAWriterOfFormat1(t *testing.T) {
+	p := newPrimary()
+	p.commitEntry(AppendInitialLimits(nil, DefaultLimits()))
+	visit := wire.Submit{Nonce: wire.Nonce{1}, Since: p.commit, Window: 1, First: 1, Writes: []wire.Write{newWrite("t", "")}}
+	p.commitEntry(command("old", wire.KindSubmit, visit.Append(nil)).Append(nil))
+
+	p.head.Format = uint8(wire.Format2)
+	p.answered(t, p.visitNow("new", newWrite("t", "")))
+	p.requireRestartChangesNothing(t)
+	if old, recent := p.Inspect("old").LastTag, p.Inspect("new").LastTag; !old.Forgotten || recent != (wire.LastTag{}) {
+		t.Errorf("the last tags are %+v and %+v, want one unknown and none", old, recent)
+	}
+}

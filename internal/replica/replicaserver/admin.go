@@ -56,6 +56,10 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 		c := admin.Credential{
 			Commit: found.Commit, LastEnded: uint64(found.Latest), Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
+			LastTagCommit: found.LastTag.Commit,
+		}
+		if !found.LastTag.Forgotten && admission.Format >= wire.Format2 {
+			c.LastTag = &found.LastTag.Tag
 		}
 		if s := found.Live; s != nil {
 			c.Session = &admin.Session{
