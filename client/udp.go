@@ -2,14 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
-
-	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 // A DatagramTransport can also carry datagrams, which the client seals itself.
@@ -43,58 +40,31 @@ type KeyExporter interface {
 type UDPTransport struct {
 	TLSTransport
 	// Listen opens the underlying socket, whose first datagram will go to the edge
-	// at addr. The default takes any free port.
-	Listen func(addr string) (PacketConn, error)
+	// at addr, and gives receive whatever arrives there. A reply proves itself, so
+	// it does not matter where it came from. The default takes any free port.
+	Listen func(addr string, receive func(datagram []byte)) (PacketConn, error)
 }
 
-// A PacketConn is what a [UDPTransport] needs of a [net.UDPConn].
+// A PacketConn is the sending half of a [net.UDPConn].
 type PacketConn interface {
-	Read(b []byte) (int, error)
 	WriteToUDPAddrPort(b []byte, addr netip.AddrPort) (int, error)
 	Close() error
 }
-
-// readPause follows a read that fails although the socket is open.
-const readPause = 10 * time.Millisecond
 
 // OpenDatagrams implements [DatagramTransport].
 func (t *UDPTransport) OpenDatagrams(addr string, receive func(datagram []byte)) (DatagramConn, error) {
-	if t.Listen == nil {
-		socket, err := openSocket(receive)
-		if err != nil {
-			return nil, err
-		}
-		return udpConn{socket}, nil
+	listen := t.Listen
+	if listen == nil {
+		listen = openSocket
 	}
-	socket, err := t.Listen(addr)
+	socket, err := listen(addr, receive)
 	if err != nil {
 		return nil, err
 	}
-	go readDatagrams(socket, receive)
 	return udpConn{socket}, nil
 }
 
-// A datagramSocket is the sending half of a [PacketConn].
-type datagramSocket interface {
-	WriteToUDPAddrPort(b []byte, addr netip.AddrPort) (int, error)
-	Close() error
-}
-
-func readDatagrams(socket PacketConn, receive func(datagram []byte)) {
-	// A reply proves itself, so it does not matter where it came from.
-	for buf := make([]byte, seal.MaxDatagram); ; {
-		switch n, err := socket.Read(buf); {
-		case err == nil:
-			receive(buf[:n])
-		case errors.Is(err, net.ErrClosed):
-			return
-		default:
-			time.Sleep(readPause)
-		}
-	}
-}
-
-type udpConn struct{ datagramSocket }
+type udpConn struct{ PacketConn }
 
 func (c udpConn) SendTo(addr string, datagram []byte) error {
 	if to, known := udpAddresses.known(addr); known {

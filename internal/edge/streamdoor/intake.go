@@ -58,7 +58,7 @@ func (in *intake) add(st *stream, frame wire.Frame, last bool) error {
 		return err
 	}
 	if last && r.Quiet() {
-		st.socket.descriptor.acknowledge()
+		st.socket.raw.acknowledge()
 	}
 	in.streams[in.count] = st
 	if in.count++; in.count == requestsPerLock {

@@ -3,7 +3,6 @@ package streamdoor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/nowait"
 )
 
@@ -37,19 +37,16 @@ const (
 // load, does all the reading too. When many streams are ready it shares them
 // with goroutines that last until none is left.
 type poller struct {
-	epoll   int
+	sockets *descriptor.Poller[*stream]
 	readers chan struct{} // a token for each of those goroutines
 	ready   ready
-
-	mu      sync.Mutex
-	streams map[int32]*stream // by descriptor
 }
 
 // polling is a stream's state in the poller.
 type polling struct {
 	claim  atomic.Int32
 	hungUp atomic.Bool
-	seen   bool // guarded by poller.mu
+	seen   bool // the polling goroutine's own
 }
 
 // The values of polling.claim. Only one goroutine at a time reads a stream.
@@ -60,42 +57,26 @@ const (
 )
 
 func newPoller() (*poller, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("epoll: %w", err)
-	}
-	return &poller{epoll: epoll, readers: make(chan struct{}, runtime.GOMAXPROCS(0)-1), streams: make(map[int32]*stream)}, nil
+	sockets, err := descriptor.NewPoller[*stream](eventsPerWait)
+	return &poller{sockets: sockets, readers: make(chan struct{}, runtime.GOMAXPROCS(0)-1)}, err
 }
 
 // close must follow the end of every stream.
-func (p *poller) close() { _ = unix.Close(p.epoll) }
+func (p *poller) close() { p.sockets.Close() }
 
 func (p *poller) add(st *stream) {
-	d := st.socket.descriptor
-	p.mu.Lock()
-	if !st.ended.Load() {
-		p.streams[int32(d.fd)] = st //nolint:gosec // A descriptor.
-	}
-	p.mu.Unlock()
-	if d.watch(p.epoll, unix.EPOLL_CTL_ADD) != nil {
+	err := p.sockets.Watch(st.socket.raw.Socket, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET, st)
+	if err != nil {
 		st.end()
 	}
 }
 
-// remove must come before the stream's descriptor is closed.
-func (p *poller) remove(st *stream) {
-	fd := int32(st.socket.descriptor.fd) //nolint:gosec // A descriptor.
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.streams[fd] == st {
-		delete(p.streams, fd)
-	}
-}
+// remove must come before the stream's socket is closed.
+func (p *poller) remove(st *stream) { p.sockets.Forget(st.socket.raw.Socket) }
 
 func (p *poller) run(ctx context.Context) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	events := make([]unix.EpollEvent, eventsPerWait)
 	began := time.Now() // the latest turn
 	turn := make([]*stream, 0, 2*streamsPerReader)
 	for ctx.Err() == nil {
@@ -103,16 +84,13 @@ func (p *poller) run(ctx context.Context) error {
 		if p.ready.len() > 0 {
 			wait = 0
 		}
-		count, err := unix.EpollWait(p.epoll, events, int(wait/time.Millisecond))
-		if errors.Is(err, unix.EINTR) {
-			continue
-		}
+		events, err := p.sockets.Wait(wait)
 		if err != nil {
-			return fmt.Errorf("epoll: %w", err)
+			return err
 		}
 		sinceLast := time.Since(began)
 		began = began.Add(sinceLast)
-		open := p.claim(events[:count])
+		p.claim(events)
 
 		turn = p.ready.take(turn[:0])
 		for shares := (p.ready.len() + streamsPerReader - 1) / streamsPerReader; shares > 0 && nowait.Send(p.readers); shares-- {
@@ -126,10 +104,10 @@ func (p *poller) run(ctx context.Context) error {
 		}
 		p.read(turn)
 
-		if count < 2 || p.ready.len() > 0 {
+		if len(events) < 2 || p.ready.len() > 0 {
 			continue
 		}
-		gather := min(sinceLast*gatherStreams/time.Duration(count), time.Duration(open)*gatherPerStream, maxGather)
+		gather := min(sinceLast*gatherStreams/time.Duration(len(events)), time.Duration(p.sockets.Len())*gatherPerStream, maxGather)
 		if rest := gather - time.Since(began); rest >= minGather {
 			// time.Sleep would round up to a millisecond.
 			nap := unix.NsecToTimespec(rest.Nanoseconds())
@@ -139,19 +117,14 @@ func (p *poller) run(ctx context.Context) error {
 	return nil
 }
 
-// claim queues the streams that have input and no reader, and returns how many are open.
-func (p *poller) claim(events []unix.EpollEvent) (open int) {
+// claim queues the streams that have input and no reader.
+func (p *poller) claim(events []descriptor.Event[*stream]) {
 	p.ready.mu.Lock()
 	defer p.ready.mu.Unlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	for _, event := range events {
-		st := p.streams[event.Fd]
-		if st == nil {
-			continue
-		}
+		st := event.Owner
 		if event.Events&^unix.EPOLLIN != 0 {
-			st.socket.descriptor.wakeWriter()
+			st.socket.raw.wakeWriter()
 		}
 		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			st.polling.hungUp.Store(true)
@@ -162,7 +135,6 @@ func (p *poller) claim(events []unix.EpollEvent) (open int) {
 		}
 		st.polling.seen = true
 	}
-	return len(p.streams)
 }
 
 func (s *polling) take() bool {
@@ -178,7 +150,7 @@ func (s *polling) take() bool {
 
 func (p *poller) release(st *stream) {
 	if st.polling.claim.Swap(unclaimed) == claimedAndReady {
-		_ = st.socket.descriptor.watch(p.epoll, unix.EPOLL_CTL_MOD) // fails only once the stream has ended
+		_ = p.sockets.Again(st.socket.raw.Socket) // fails only once the stream has ended
 	}
 }
 
@@ -216,7 +188,7 @@ func (p *poller) read(streams []*stream) {
 
 // read reports false if the stream has ended.
 func (w *workspace) read(st *stream, now time.Time) bool {
-	n, err := st.socket.descriptor.fill(w.ciphertext[:])
+	n, err := st.socket.raw.fill(w.ciphertext[:])
 	open := n > 0 || errors.Is(err, errDrained)
 	if n > 0 {
 		w.arrived(st, now)

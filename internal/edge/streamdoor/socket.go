@@ -31,9 +31,9 @@ var errSlowReader = errors.New("the peer does not read its answers")
 // that a goroutine of its own drains. So whoever has an answer can write it,
 // and a stalled peer delays no other.
 type socket struct {
-	descriptor *descriptor
-	failed     func()
-	closed     atomic.Bool
+	raw    *rawSocket
+	failed func()
+	closed atomic.Bool
 
 	mu        sync.Mutex
 	backlog   []byte
@@ -45,18 +45,18 @@ type socket struct {
 // newSocket takes over a TCP connection. failed is called if a backlog cannot
 // be written, and closes the socket.
 func newSocket(tcp *net.TCPConn, failed func()) (*socket, error) {
-	d, err := newDescriptor(tcp)
-	return &socket{descriptor: d, failed: failed}, err
+	d, err := newRawSocket(tcp)
+	return &socket{raw: d, failed: failed}, err
 }
 
-func (s *socket) Read(p []byte) (int, error) { return s.descriptor.read(p) }
+func (s *socket) Read(p []byte) (int, error) { return s.raw.read(p) }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	rest := p
 	if s.drained == nil {
-		n, err := s.descriptor.tryWrite(p)
+		n, err := s.raw.tryWrite(p)
 		if err != nil || n == len(p) {
 			return n, err
 		}
@@ -92,7 +92,7 @@ func (s *socket) drain(filled <-chan struct{}) {
 		}
 		s.mu.Unlock()
 
-		if len(chunk) > 0 && s.descriptor.writeAll(chunk, writeTimeout) != nil {
+		if len(chunk) > 0 && s.raw.writeAll(chunk, writeTimeout) != nil {
 			s.failed()
 			_ = s.Close()
 		}
@@ -141,5 +141,5 @@ func (s *socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	return s.descriptor.close()
+	return s.raw.close()
 }

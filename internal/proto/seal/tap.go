@@ -14,7 +14,10 @@ type Tap struct{ *ciphers }
 func NewTap(keys *Keys) *Tap { return &Tap{keys.expand()} }
 
 // Frame returns a copy of the frame that a datagram carries, or nil.
-func (t *Tap) Frame(datagram []byte) wire.Frame {
+func (t *Tap) Frame(datagram []byte) wire.Frame { return t.Open(slices.Clone(datagram)) }
+
+// Open is Frame, but decrypts the datagram in place.
+func (t *Tap) Open(datagram []byte) wire.Frame {
 	c := wire.NewCursor(datagram)
 	aead, head := t.reply, replyHead
 	if c.U8() == kindRequest {
@@ -26,7 +29,7 @@ func (t *Tap) Frame(datagram []byte) wire.Frame {
 	if c.Short() {
 		return nil
 	}
-	text, genuine := decrypt(aead, slices.Clone(datagram), len(datagram)-c.Len())
+	text, genuine := decrypt(aead, datagram, len(datagram)-c.Len())
 	if !genuine || len(text) < head {
 		return nil
 	}

@@ -21,6 +21,7 @@ type gateway struct {
 	group  *scenario.Group
 	tls    *tls.Config
 	link   *link.Link
+	play   func() // step, made once
 
 	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
 	stepping   sync.Mutex
@@ -58,6 +59,7 @@ func newGateway(shard *Shard, d *scenario.Device) *gateway {
 		watch = func([]byte) {}
 	}
 	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, watch), d.ID
+	g.play = g.step
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g
@@ -80,7 +82,7 @@ func (g *gateway) rearm() {
 	if next := g.next(); next == record.Forever {
 		g.shard.scheduled.Add(-1)
 	} else {
-		g.shard.clock.At(next, g.step)
+		g.shard.clock.At(next, g.play)
 	}
 }
 

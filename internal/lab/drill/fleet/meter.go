@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
 )
@@ -33,11 +34,11 @@ func (m *meter) write(group int, due, acked, ready, waitingSince time.Duration) 
 }
 
 // committed notes the commit number of an answer, as it comes from the socket.
-func (m *meter) committed(now time.Duration, commit uint64) {
+func (m *meter) committed(clock *link.Clock, commit uint64) {
 	if m.result.Index < record.FrontierShards {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.result.Frontier.Add(now, commit)
+		m.result.Frontier.Add(clock.Now(), commit)
 	}
 }
 

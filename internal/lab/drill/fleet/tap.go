@@ -83,16 +83,18 @@ func (t *tap) answered(a *wire.Answer) {
 		t.ended(a)
 	default:
 	}
+	var newest uint64
 	for i, r := range a.Replies {
 		if r.Result != wire.Applied && r.Result != wire.Replayed && r.Result != wire.AlreadyApplied {
 			continue
 		}
-		t.shard.meter.committed(t.shard.now(), r.Commit)
+		newest = max(newest, r.Commit)
 		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: session, Request: a.First + uint64(i)}
 		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
 			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
 		}
 	}
+	t.shard.meter.committed(&t.shard.clock, newest)
 }
 
 func (t *tap) ended(a *wire.Answer) {

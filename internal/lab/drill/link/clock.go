@@ -1,6 +1,7 @@
 package link
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -8,41 +9,92 @@ import (
 // Grain is the precision of a Clock.
 const Grain = time.Millisecond
 
-// Clock runs functions at times of a run. All that fall in one Grain share a timer and a
-// goroutine: a timer each would spend more on waking threads than on the messages themselves.
-// So the functions should not block.
+// wheelSize is how many Grains have a slot each. A later call waits for its slot's next turn.
+const wheelSize = 1 << 15
+
+// Clock runs functions at times of a run, all on one goroutine: a timer each would spend more on
+// waking threads than on the messages themselves. So the functions should not block.
 type Clock struct {
 	Start time.Time // set before the first call
 
-	mu    sync.Mutex
-	slots map[time.Duration]*[]func()
+	mu      sync.Mutex
+	wheel   [wheelSize]*call // newest first
+	next    int64            // the Grain whose calls are taken next
+	pending int              // the goroutine lasts while there are any
+	spare   *call
+}
+
+type call struct {
+	f     func()
+	grain int64
+	next  *call
 }
 
 // Now is the time since the start.
 func (c *Clock) Now() time.Duration { return time.Since(c.Start) }
 
-// At runs f at the first whole Grain that is not before t.
+// At runs f at the first whole Grain that is not before t, after what was set for it earlier.
+// It allocates nothing, once the run is under way.
 func (c *Clock) At(t time.Duration, f func()) {
-	t = (t + Grain - 1).Truncate(Grain)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	slot := c.slots[t]
-	if slot == nil {
-		if slot = new([]func()); c.slots == nil {
-			c.slots = map[time.Duration]*[]func(){}
-		}
-		c.slots[t] = slot
-		time.AfterFunc(t-c.Now(), func() {
-			c.mu.Lock()
-			delete(c.slots, t)
-			c.mu.Unlock()
-			for _, f := range *slot {
-				f()
-			}
-		})
+	if c.pending++; c.pending == 1 {
+		c.next = max(0, int64(c.Now()/Grain))
+		go c.run()
 	}
-	*slot = append(*slot, f)
+	k := c.spare
+	if k == nil {
+		k = new(call)
+	}
+	c.spare = k.next
+	k.f, k.grain = f, max(int64((t+Grain-1)/Grain), c.next)
+	slot := &c.wheel[k.grain%wheelSize]
+	k.next, *slot = *slot, k
 }
 
 // After runs f at the whole Grain nearest to d from now.
 func (c *Clock) After(d time.Duration, f func()) { c.At(c.Now()+d-Grain/2, f) }
+
+func (c *Clock) run() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.pending > 0 {
+		wait := time.Duration(c.next)*Grain - c.Now()
+		if wait > 0 {
+			c.mu.Unlock()
+			time.Sleep(wait)
+			c.mu.Lock()
+		}
+		first, last, count := c.take()
+		if count == 0 {
+			continue
+		}
+		c.mu.Unlock()
+		for k := first; k != nil; k = k.next {
+			k.f()
+			k.f = nil
+		}
+		// What the calls have started runs while their memory is warm, and even if the clock is behind.
+		runtime.Gosched()
+		c.mu.Lock()
+		last.next, c.spare = c.spare, first
+		c.pending -= count
+	}
+}
+
+// take returns the calls of the next Grain, oldest first.
+func (c *Clock) take() (first, last *call, count int) {
+	for link := &c.wheel[c.next%wheelSize]; *link != nil; {
+		k := *link
+		if k.grain > c.next {
+			link = &k.next
+			continue
+		}
+		if count++; last == nil {
+			last = k
+		}
+		*link, k.next, first = k.next, first, k
+	}
+	c.next++
+	return first, last, count
+}

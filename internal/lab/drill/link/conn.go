@@ -5,19 +5,21 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/scenario"
 )
 
-// maxInline is the largest request that is sure to fit in a socket's buffer, and so not to hold up the clock.
-const maxInline = 8 << 10
+// maxInline is how much is sure to fit in a socket's buffers, and so not to hold up the clock.
+const maxInline = 16 << 10
 
 // conn is one connection: a client.Conn to the client, and a client.Receiver to the socket.
 type conn struct {
 	link    *Link
-	writing sync.Mutex // orders writes to the socket
+	writing sync.Mutex   // orders writes to the socket
+	unheard atomic.Int64 // bytes written since the edge last sent anything
 
 	// The rest is guarded by link.mu.
 	socket    client.Conn     // nil until the dial has returned
@@ -25,7 +27,7 @@ type conn struct {
 	underWay  int             // requests
 	hungUp    bool            // close the socket once none is under way
 	closed    bool
-	lastReply time.Time // when the latest reply under way arrives
+	lastReply time.Duration // when the latest reply under way arrives
 }
 
 func (c *conn) open(ctx context.Context, inner client.Transport, addr string) (client.Conn, error) {
@@ -59,12 +61,19 @@ func (c *conn) Send(frame []byte) error {
 	}
 	c.underWay += copies
 	c.link.mu.Unlock()
-	c.link.deliver(delays[:copies], frame, c.write)
+	c.link.deliver(delays[:copies], message{data: frame, to: (*connOut)(c)})
 	return nil
 }
 
-func (c *conn) write(frame []byte) {
-	if len(frame) <= maxInline && c.writing.TryLock() {
+// The destinations of a connection's requests and of its replies.
+type (
+	connOut conn
+	connIn  conn
+)
+
+func (out *connOut) arrived(m *message) {
+	c, frame := (*conn)(out), m.data
+	if c.unheard.Add(int64(len(frame))) <= maxInline && c.writing.TryLock() {
 		c.writeLocked(frame)
 		return
 	}
@@ -89,19 +98,20 @@ func (c *conn) writeLocked(frame []byte) {
 
 // Frame implements client.Receiver.
 func (c *conn) Frame(frame []byte) {
+	c.unheard.Store(0)
 	c.link.mu.Lock()
 	c.link.watch(frame)
 	delays, copies := c.link.fate(scenario.Reply, frame)
-	if at := time.Now().Add(scenario.Seconds(max(delays[0], delays[1]))); at.After(c.lastReply) {
-		c.lastReply = at
+	if delay := max(delays[0], delays[1]); delay > 0 {
+		c.lastReply = max(c.lastReply, c.link.clock.Now()+scenario.Seconds(delay))
 	}
 	c.link.mu.Unlock()
-	c.link.deliver(delays[:copies], frame, c.read)
+	c.link.deliver(delays[:copies], message{data: frame, to: (*connIn)(c)})
 }
 
-func (c *conn) read(frame []byte) {
-	if r := c.client(); r != nil {
-		r.Frame(frame)
+func (in *connIn) arrived(m *message) {
+	if r := (*conn)(in).client(); r != nil {
+		r.Frame(m.data)
 	}
 }
 
@@ -111,22 +121,11 @@ func (c *conn) client() client.Receiver {
 	return c.receiver
 }
 
-func (l *Link) deliver(delays []float64, frame []byte, arrive func([]byte)) {
-	for _, delay := range delays {
-		if delay == 0 {
-			arrive(frame)
-			continue
-		}
-		held := bytes.Clone(frame)
-		l.clock.After(scenario.Seconds(delay), func() { arrive(held) })
-	}
-}
-
 // Closed implements client.Receiver. The news takes a message's time, and follows the replies under way.
 func (c *conn) Closed(err error) {
 	l := c.link
 	l.mu.Lock()
-	delay := max(time.Until(c.lastReply), scenario.Seconds(l.s.RoundTrip(l.id, l.messages[scenario.Request])/2))
+	delay := max(c.lastReply-l.clock.Now(), scenario.Seconds(l.s.RoundTrip(l.id, l.messages[scenario.Request])/2))
 	l.mu.Unlock()
 	l.clock.After(delay+Grain, func() {
 		if r := c.client(); r != nil {

@@ -1,8 +1,8 @@
 package link
 
 import (
-	"bytes"
 	"errors"
+	"sync"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -54,65 +54,75 @@ func (c *conn) ExportKeyingMaterial(label string, context []byte, length int) ([
 	return keys, err
 }
 
+var opened = sync.Pool{New: func() any { return new([seal.MaxDatagram]byte) }}
+
 // datagramFate is fate, but a link that is down delivers nothing. The caller holds l.mu.
-func (l *Link) datagramFate(dir scenario.Direction, datagram []byte) []float64 {
+func (l *Link) datagramFate(dir scenario.Direction, datagram []byte) (delays [2]float64, copies int) {
 	if l.tap != nil {
-		if frame := l.tap.Frame(datagram); frame != nil {
+		buffer := opened.Get().(*[seal.MaxDatagram]byte)
+		if frame := l.tap.Open(append(buffer[:0], datagram...)); frame != nil {
 			l.watch(frame)
 		}
+		opened.Put(buffer)
 	}
 	if l.up != nil && dir == scenario.Request {
-		return nil // it never leaves the device
+		return delays, 0 // it never leaves the device
 	}
 	l.traffic.Datagrams++
-	delays, copies := l.fate(dir, datagram)
-	if l.up != nil {
-		return nil
+	if delays, copies = l.fate(dir, datagram); l.up != nil {
+		copies = 0
 	}
-	return delays[:copies]
+	return delays, copies
 }
 
 // SendTo implements client.DatagramConn.
 func (p *port) SendTo(addr string, datagram []byte) error {
 	l := p.link
 	l.mu.Lock()
-	var delays []float64
-	if p.receive != nil {
-		delays = l.datagramFate(scenario.Request, datagram)
-	}
-	p.underWay += len(delays)
-	l.mu.Unlock()
-	l.deliver(delays, datagram, func(datagram []byte) {
-		_ = p.socket.SendTo(addr, datagram) // one that the machine cannot send is lost like any other
-		l.mu.Lock()
-		p.underWay--
-		last := p.receive == nil && p.underWay == 0
+	if p.receive == nil {
 		l.mu.Unlock()
-		if last {
-			_ = p.socket.Close() // nothing more can be done with it
-		}
-	})
+		return nil
+	}
+	delays, copies := l.datagramFate(scenario.Request, datagram)
+	p.underWay += copies
+	l.mu.Unlock()
+	l.deliver(delays[:copies], message{data: datagram, to: (*portOut)(p), addr: addr})
 	return nil
+}
+
+// The destinations of a port's requests and of its replies.
+type (
+	portOut port
+	portIn  port
+)
+
+func (p *portOut) arrived(m *message) {
+	_ = p.socket.SendTo(m.addr, m.data) // one that the machine cannot send is lost like any other
+	p.link.mu.Lock()
+	p.underWay--
+	last := p.receive == nil && p.underWay == 0
+	p.link.mu.Unlock()
+	if last {
+		_ = p.socket.Close() // nothing more can be done with it
+	}
 }
 
 func (p *port) reply(datagram []byte) {
 	l := p.link
 	l.mu.Lock()
-	delays, silences := l.datagramFate(scenario.Reply, datagram), l.silences
+	delays, copies := l.datagramFate(scenario.Reply, datagram)
+	silences := l.silences
 	l.mu.Unlock()
-	for i := range delays {
-		own := datagram
-		if len(delays) > 1 {
-			own = bytes.Clone(datagram) // the client decrypts each copy in place
-		}
-		l.deliver(delays[i:i+1], own, func(datagram []byte) {
-			l.mu.Lock()
-			receive, cut := p.receive, l.silences != silences || l.up != nil
-			l.mu.Unlock()
-			if receive != nil && !cut {
-				receive(datagram)
-			}
-		})
+	l.deliver(delays[:copies], message{data: datagram, to: (*portIn)(p), silences: silences})
+}
+
+func (p *portIn) arrived(m *message) {
+	l := p.link
+	l.mu.Lock()
+	receive, cut := p.receive, l.silences != m.silences || l.up != nil
+	l.mu.Unlock()
+	if receive != nil && !cut {
+		receive(m.data)
 	}
 }
 

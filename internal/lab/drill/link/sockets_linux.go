@@ -7,15 +7,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/descriptor"
+	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 // Sockets makes TCP connections and UDP sockets that are all polled together, once every Grain.
@@ -25,47 +26,52 @@ import (
 // then wait while timers do not, until every client gives up on a connection that is alive.
 type Sockets struct {
 	clock  *Clock
-	events [1024]unix.EpollEvent
-
-	mu    sync.Mutex
-	epoll int // -1 once closed
-	open  map[int32]*socket
+	poller *descriptor.Poller[polled]
+	again  func() // poll, made once
+	polls  int64
+	buffer [seal.MaxDatagram]byte
 }
+
+// A polled socket takes its events on the clock's goroutine.
+type polled interface{ ready(events uint32) }
+
+// A poll takes at most so many events at a time, and so many times in one Grain.
+const (
+	eventsPerWait = 1024
+	waitsPerPoll  = 16
+)
 
 // NewSockets starts polling. The clock must have its start.
 func NewSockets(clock *Clock) (*Sockets, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	poller, err := descriptor.NewPoller[polled](eventsPerWait)
 	if err != nil {
 		return nil, err
 	}
-	s := &Sockets{clock: clock, epoll: epoll, open: map[int32]*socket{}}
-	clock.At(0, s.poll)
+	s := &Sockets{clock: clock, poller: poller}
+	s.again = s.poll
+	clock.At(0, s.again)
 	return s, nil
 }
 
 // Close stops the polling.
-func (s *Sockets) Close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_ = unix.Close(s.epoll)
-	s.epoll = -1
-}
+func (s *Sockets) Close() { s.poller.Close() }
 
 func (s *Sockets) poll() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.epoll < 0 {
-		return
-	}
-	for n := len(s.events); n == len(s.events); {
-		n, _ = unix.EpollWait(s.epoll, s.events[:], 0) // it cannot be interrupted, since it does not wait
-		for _, e := range s.events[:max(0, n)] {
-			if c := s.open[e.Fd]; c != nil {
-				c.wake(e.Events&^unix.EPOLLIN != 0)
-			}
+	s.polls++
+	for range waitsPerPoll {
+		events, err := s.poller.Wait(0)
+		if err != nil {
+			return // closed
+		}
+		for _, e := range events {
+			e.Owner.ready(e.Events)
+		}
+		if len(events) < eventsPerWait {
+			break
 		}
 	}
-	s.clock.At(s.clock.Now()+1, s.poll)
+	// A clock that is behind still polls in each of its Grains, so that replies do not wait for it to catch up.
+	s.clock.At(0, s.again)
 }
 
 // dialerFor spreads connections to loopback over many source addresses. From one address, Linux
@@ -93,34 +99,49 @@ func sourceFor(addr string) net.IP {
 	return nil
 }
 
-// Listen opens a socket for datagrams to addr and its like.
-func (s *Sockets) Listen(addr string) (client.PacketConn, error) {
+// Listen opens a socket for datagrams to addr and its like. It needs no goroutine: receive
+// is called on the clock's.
+func (s *Sockets) Listen(addr string, receive func(datagram []byte)) (client.PacketConn, error) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: sourceFor(addr)})
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.adopt(conn)
-	return packetSocket{c}, err
-}
-
-type packetSocket struct{ *socket }
-
-func (c packetSocket) Read(p []byte) (int, error) {
-	n, err := c.socket.Read(p)
-	c.more = true // a read takes one datagram, however many wait
-	return n, err
-}
-
-func (c packetSocket) WriteToUDPAddrPort(p []byte, to netip.AddrPort) (int, error) {
-	var name unix.Sockaddr
-	if to.Addr().Is4() {
-		name = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
-	} else {
-		name = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
+	c := &packetSocket{sockets: s, receive: receive}
+	if c.Socket, err = descriptor.Take(conn); err != nil {
+		return nil, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(p), unix.Sendto(c.fd, p, 0, name)
+	// It is reported for as long as it has input, which saves the read that would find it empty.
+	if err := s.poller.Watch(c.Socket, unix.EPOLLIN, c); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+type packetSocket struct {
+	*descriptor.Socket
+	sockets *Sockets
+	receive func(datagram []byte)
+	polled  int64 // the number of the last poll that found input
+}
+
+func (c *packetSocket) ready(uint32) {
+	// Input in two polls in a row may be a queue, which is then emptied.
+	s := c.sockets
+	queued := c.polled == s.polls-1
+	for c.polled = s.polls; ; {
+		n, err := c.Receive(s.buffer[:])
+		if err == nil {
+			c.receive(s.buffer[:n])
+		}
+		if err != nil || !queued {
+			return
+		}
+	}
+}
+
+func (c *packetSocket) Close() error {
+	c.sockets.poller.Forget(c.Socket)
+	return c.Socket.Close()
 }
 
 // Dial connects as a net.Dialer does. The connection has no deadlines.
@@ -129,31 +150,11 @@ func (s *Sockets) Dial(ctx context.Context, network, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.adopt(conn)
-	if err != nil {
-		return nil, err
-	}
-	return c, nil
-}
-
-func (s *Sockets) adopt(conn net.Conn) (*socket, error) {
-	// Closing the original takes the socket from Go's poller, and the copy keeps it open.
-	defer func() { _ = conn.Close() }()
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return nil, err
-	}
 	c := &socket{Conn: conn, sockets: s, readable: make(chan struct{}, 1)}
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { c.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err := errors.Join(err, dupErr); err != nil {
+	if c.raw, err = descriptor.Take(conn.(*net.TCPConn)); err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	s.open[int32(c.fd)] = c
-	err = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(c.fd)})
-	s.mu.Unlock()
-	if err != nil {
+	if err := s.poller.Watch(c.raw, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET, c); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -161,37 +162,18 @@ func (s *Sockets) adopt(conn net.Conn) (*socket, error) {
 
 type socket struct {
 	net.Conn // closed; it gives the addresses
+	raw      *descriptor.Socket
 	sockets  *Sockets
 	readable chan struct{}
 	ending   atomic.Bool // no further event will come, so reads must not wait
 	more     bool        // the last read filled its buffer
-
-	mu sync.Mutex
-	fd int // -1 once closed
 }
 
-func (c *socket) wake(ending bool) {
-	if ending {
+func (c *socket) ready(events uint32) {
+	if events != unix.EPOLLIN {
 		c.ending.Store(true)
 	}
-	select {
-	case c.readable <- struct{}{}:
-	default:
-	}
-}
-
-// call reads or writes. It never blocks, so the scheduler need not hear of it.
-func (c *socket) call(trap uintptr, p []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.fd < 0 {
-		return 0, net.ErrClosed
-	}
-	n, _, errno := unix.RawSyscall(trap, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p))) //nolint:gosec // The kernel keeps no pointer.
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
+	nowait.Send(c.readable)
 }
 
 func (c *socket) Read(p []byte) (int, error) {
@@ -199,7 +181,7 @@ func (c *socket) Read(p []byte) (int, error) {
 		if !c.more && !c.ending.Load() {
 			<-c.readable
 		}
-		n, err := c.call(unix.SYS_READ, p)
+		n, err := c.raw.Receive(p)
 		c.more = n == len(p)
 		switch {
 		case n == 0 && err == nil && len(p) > 0:
@@ -211,28 +193,17 @@ func (c *socket) Read(p []byte) (int, error) {
 }
 
 func (c *socket) Write(p []byte) (written int, err error) {
-	for written < len(p) {
-		n, err := c.call(unix.SYS_WRITE, p[written:])
-		if written += n; errors.Is(err, unix.EAGAIN) {
-			time.Sleep(Grain)
-		} else if err != nil {
+	for {
+		n, err := c.raw.Send(p[written:])
+		if written += n; err != nil || written == len(p) {
 			return written, err
 		}
+		time.Sleep(Grain)
 	}
-	return written, nil
 }
 
 func (c *socket) Close() error {
-	c.mu.Lock()
-	fd := c.fd
-	c.fd = -1
-	c.mu.Unlock()
-	if fd < 0 {
-		return nil
-	}
-	c.sockets.mu.Lock()
-	delete(c.sockets.open, int32(fd))
-	c.sockets.mu.Unlock()
-	c.wake(true)
-	return unix.Close(fd)
+	defer c.ready(unix.EPOLLHUP)
+	c.sockets.poller.Forget(c.raw)
+	return c.raw.Close()
 }

@@ -10,7 +10,10 @@ import (
 )
 
 // Sockets makes ordinary sockets.
-type Sockets struct{}
+type Sockets struct {
+	// Listen is nil, which leaves datagrams to the client's own sockets.
+	Listen func(addr string, receive func(datagram []byte)) (client.PacketConn, error)
+}
 
 // NewSockets needs no clock here.
 func NewSockets(*Clock) (*Sockets, error) { return &Sockets{}, nil }
@@ -22,6 +25,3 @@ func (*Sockets) Close() {}
 func (*Sockets) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	return dialer.DialContext(ctx, network, addr)
 }
-
-// Listen opens a socket for datagrams.
-func (*Sockets) Listen(string) (client.PacketConn, error) { return net.ListenUDP("udp", nil) }

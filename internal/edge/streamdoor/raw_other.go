@@ -10,21 +10,21 @@ import (
 	"time"
 )
 
-// A descriptor is a socket that can be written without blocking.
-type descriptor struct {
+// A rawSocket is a socket that can be written without blocking.
+type rawSocket struct {
 	tcp *net.TCPConn
 	raw syscall.RawConn
 }
 
-func newDescriptor(tcp *net.TCPConn) (*descriptor, error) {
+func newRawSocket(tcp *net.TCPConn) (*rawSocket, error) {
 	raw, err := tcp.SyscallConn()
-	return &descriptor{tcp: tcp, raw: raw}, err
+	return &rawSocket{tcp: tcp, raw: raw}, err
 }
 
-func (d *descriptor) read(p []byte) (int, error) { return d.tcp.Read(p) }
+func (d *rawSocket) read(p []byte) (int, error) { return d.tcp.Read(p) }
 
 // tryWrite writes as much as the kernel takes now.
-func (d *descriptor) tryWrite(p []byte) (n int, err error) {
+func (d *rawSocket) tryWrite(p []byte) (n int, err error) {
 	if closed := d.raw.Control(func(fd uintptr) { n, err = syscall.Write(int(fd), p) }); closed != nil {
 		return 0, closed
 	}
@@ -35,7 +35,7 @@ func (d *descriptor) tryWrite(p []byte) (n int, err error) {
 }
 
 // writeAll fails if the peer takes nothing for as long as timeout.
-func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {
+func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 	for {
 		_ = d.tcp.SetWriteDeadline(time.Now().Add(timeout))
 		n, err := d.tcp.Write(p)
@@ -45,6 +45,6 @@ func (d *descriptor) writeAll(p []byte, timeout time.Duration) error {
 	}
 }
 
-func (d *descriptor) acknowledge() {}
+func (d *rawSocket) acknowledge() {}
 
-func (d *descriptor) close() error { return d.tcp.Close() }
+func (d *rawSocket) close() error { return d.tcp.Close() }

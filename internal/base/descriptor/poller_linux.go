@@ -1,0 +1,175 @@
+package descriptor
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Poller is an epoll set whose sockets each have an owner. It has no goroutine: its
+// user chooses when to look, and so how many events one look serves. One goroutine
+// at a time may call Wait or Await, and any the other methods.
+type Poller[Owner any] struct {
+	set   Socket
+	raw   []unix.EpollEvent
+	ready []Event[Owner]
+
+	mu      sync.Mutex
+	watches []watch[Owner] // by descriptor
+	count   int
+	serial  int32
+}
+
+// A watch has a serial number, since its descriptor may be closed and used again
+// between an event and its lookup.
+type watch[Owner any] struct {
+	socket *Socket
+	owner  Owner
+	serial int32
+	events uint32
+}
+
+// An Event says what a socket is ready for, in epoll's bits.
+type Event[Owner any] struct {
+	Owner  Owner
+	Events uint32
+}
+
+// NewPoller returns a poller that reports at most so many events at once.
+func NewPoller[Owner any](events int) (*Poller[Owner], error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll", err)
+	}
+	return &Poller[Owner]{set: Socket{fd: fd}, raw: make([]unix.EpollEvent, events)}, nil
+}
+
+// Close leaves the sockets open. It waits for a Wait that is under way.
+func (p *Poller[Owner]) Close() { _ = p.set.Close() }
+
+// Watch has the given epoll events reported, until Forget.
+func (p *Poller[Owner]) Watch(s *Socket, events uint32, owner Owner) error {
+	return p.control(s, func(set, fd int) error {
+		p.mu.Lock()
+		if fd >= len(p.watches) {
+			p.watches = slices.Grow(p.watches, fd+1-len(p.watches))[:fd+1]
+		}
+		if p.watches[fd].socket == nil {
+			p.count++
+		}
+		p.serial++
+		p.watches[fd] = watch[Owner]{s, owner, p.serial, events}
+		event := p.event(fd)
+		p.mu.Unlock()
+		return unix.EpollCtl(set, unix.EPOLL_CTL_ADD, fd, &event)
+	})
+}
+
+// Again has an edge-triggered socket reported afresh, if it is still ready.
+func (p *Poller[Owner]) Again(s *Socket) error {
+	return p.control(s, func(set, fd int) error {
+		p.mu.Lock()
+		event := p.event(fd)
+		p.mu.Unlock()
+		return unix.EpollCtl(set, unix.EPOLL_CTL_MOD, fd, &event)
+	})
+}
+
+func (p *Poller[Owner]) event(fd int) unix.EpollEvent {
+	return unix.EpollEvent{Events: p.watches[fd].events, Fd: int32(fd), Pad: p.watches[fd].serial} //nolint:gosec // A descriptor.
+}
+
+func (p *Poller[Owner]) control(s *Socket, f func(set, fd int) error) error {
+	var err, socketErr error
+	setErr := p.set.Control(func(set uintptr) {
+		socketErr = s.Control(func(fd uintptr) { err = os.NewSyscallError("epoll", f(int(set), int(fd))) })
+	})
+	return cmp.Or(setErr, socketErr, err)
+}
+
+// Forget must come just before the socket's Close, which takes it out of the kernel's set.
+// It returns how many sockets are left.
+func (p *Poller[Owner]) Forget(s *Socket) (left int) {
+	_ = s.Control(func(fd uintptr) { // a closed one has been forgotten
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if int(fd) < len(p.watches) && p.watches[fd].socket == s {
+			p.watches[fd] = watch[Owner]{}
+			p.count--
+		}
+	})
+	return p.Len()
+}
+
+// Len returns how many sockets are watched.
+func (p *Poller[Owner]) Len() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.count
+}
+
+// Wait returns the events that there are, or that come within the timeout, for which it
+// holds a thread. They are valid until the next call. A signal may end the wait early.
+func (p *Poller[Owner]) Wait(timeout time.Duration) ([]Event[Owner], error) {
+	var count int
+	var err error
+	closed := p.set.Control(func(set uintptr) {
+		if timeout > 0 {
+			count, err = unix.EpollWait(int(set), p.raw, int(timeout/time.Millisecond))
+			return
+		}
+		// It cannot block, so the scheduler need not hear of it.
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&p.raw[0])), uintptr(len(p.raw)), 0, 0, 0)
+		if count = int(n); errno != 0 {
+			err = errno
+		}
+	})
+	switch {
+	case closed != nil || errors.Is(err, unix.EINTR):
+		return nil, closed
+	case err != nil:
+		return nil, os.NewSyscallError("epoll", err)
+	}
+	p.ready = slices.Delete(p.ready, 0, len(p.ready))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, event := range p.raw[:count] {
+		if w := &p.watches[event.Fd]; w.socket != nil && w.serial == event.Pad {
+			p.ready = append(p.ready, Event[Owner]{w.owner, event.Events})
+		}
+	}
+	return p.ready, nil
+}
+
+// Await starts a goroutine that calls f with each event, and has Go's own poller watch
+// the set, so that no thread is held. It lasts until stop is called.
+func (p *Poller[Owner]) Await(f func(Event[Owner])) (stop func(), err error) {
+	var fd int
+	closed := p.set.Control(func(set uintptr) { fd, err = unix.FcntlInt(set, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(closed, err); err != nil {
+		return nil, err
+	}
+	_ = unix.SetNonblock(fd, true) // it cannot fail, and has NewFile use Go's poller
+	file := os.NewFile(uintptr(fd), "epoll")
+	raw, _ := file.SyscallConn() // it fails only for a nil file
+	go func() {
+		_ = raw.Read(func(uintptr) (done bool) {
+			for {
+				events, _ := p.Wait(0)
+				if len(events) == 0 {
+					return false
+				}
+				for _, event := range events {
+					f(event)
+				}
+			}
+		})
+	}()
+	return func() { _ = file.Close() }, nil
+}

@@ -1,0 +1,50 @@
+package link
+
+import (
+	"sync"
+
+	"corvale.example/harrowgate/internal/lab/scenario"
+)
+
+// A message is one copy of a frame or datagram on its way.
+type message struct {
+	data []byte
+	to   destination
+	// Of a datagram.
+	addr     string // that a request goes to
+	silences int    // of the link, when a reply set out
+
+	arrive func() // made once
+}
+
+// A destination takes a message when its delay is over. It may change the data, and does not keep it.
+type destination interface{ arrived(m *message) }
+
+var messages sync.Pool
+
+// maxKept is the largest buffer that is used again.
+const maxKept = 16 << 10
+
+// deliver has a copy of m arrive after each delay.
+func (l *Link) deliver(delays []float64, m message) {
+	for _, delay := range delays {
+		held, _ := messages.Get().(*message)
+		if held == nil {
+			held = new(message)
+			held.arrive = held.end
+		}
+		held.to, held.addr, held.silences = m.to, m.addr, m.silences
+		if held.data = append(held.data[:0], m.data...); delay == 0 {
+			held.end()
+		} else {
+			l.clock.After(scenario.Seconds(delay), held.arrive)
+		}
+	}
+}
+
+func (m *message) end() {
+	if m.to.arrived(m); cap(m.data) <= maxKept {
+		m.to = nil
+		messages.Put(m)
+	}
+}
