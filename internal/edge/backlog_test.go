@@ -188,13 +188,18 @@ func TestAFullEdgeRefusesBacklogsFirstAndSpreadsTheirReturn(t *testing.T) {
 }
 
 func TestOnlyTheNewWritesOfARepeatAreLogged(t *testing.T) {
-	w := newWorld(t, 100, Config{})
-	g := w.open(Identity{Name: "g", Role: Gateway, Topics: []string{"t"}}, StreamTerms)
-	g.submit(1, 2)
-	g.submitWrites(1, writeOf("t", "payload 1"), writeOf("t", "payload 2"), writeOf("t", "three"), writeOf("other", ""))
-	w.settle()
-	g.expect("1:applied 2:applied 3:applied 4:refused")
-	w.requireIdle()
+	for speaks, want := range map[wire.Format]string{
+		wire.Format2: "1:applied 2:applied 3:applied 4:refused",
+		wire.Format1: "1:applied 2:applied 1:already_applied 2:replayed 3:applied 4:refused", // it expects whole answers
+	} {
+		w := newWorld(t, 100, Config{})
+		g := w.open(Identity{Name: "g", Role: Gateway, Topics: []string{"t"}, Speaks: speaks}, StreamTerms)
+		g.submit(1, 2)
+		g.submitWrites(1, writeOf("t", "payload 1"), writeOf("t", "payload 2"), writeOf("t", "three"), writeOf("other", ""))
+		w.settle()
+		g.expect(want)
+		w.requireIdle()
+	}
 }
 
 func TestARepeatTakesOverFromACopyWhoseConnectionHasEnded(t *testing.T) {
@@ -220,7 +225,7 @@ func TestARepeatTakesOverFromACopyWhoseConnectionHasEnded(t *testing.T) {
 
 func TestARepeatThatCrossesItsAnswerStaysOutOfTheLog(t *testing.T) {
 	w := newWorld(t, 100, Config{LightBytes: 1})
-	g := w.gateway("g")
+	g := w.open(Identity{Name: "g", Role: Gateway, Speaks: wire.Format2}, StreamTerms)
 	g.submit(1, 2) // both with the registration
 	first := w.take()[0]
 	g.submit(3, 4)

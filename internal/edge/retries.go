@@ -70,9 +70,13 @@ func (f *inFlight) fresh(conn *Conn, r *Request) (from, to int) {
 }
 
 // trim leaves a request only its fresh writes. A registration that waits for a
-// slot replaces its earlier copies instead.
+// slot replaces its earlier copies instead. Clients of format 1, and callers that get
+// one answer each, expect a reply for every write that they sent.
 func (cs *commands) trim(conn *Conn, r *Request) {
 	cred := conn.credential
+	if !conn.terms.Pipelined || conn.identity.Speaks < wire.Format2 {
+		return
+	}
 	if r.writes < 2 || cred.pending == 0 && cred.inFlight.crossing == 0 || len(cred.applicant.waiters) > 0 {
 		return
 	}
