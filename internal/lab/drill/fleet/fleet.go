@@ -29,7 +29,7 @@ type Shard struct {
 	gateways []*gateway
 	audience *audience
 	meter    meter
-	dials    chan struct{} // see pacedTransport
+	dials    turns // see pacedTransport
 
 	clock      link.Clock
 	sockets    *link.Sockets
@@ -42,7 +42,7 @@ type Shard struct {
 
 // New issues the shard's credentials, in memory. Gateways of kind "command" get priority.
 func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of), dials: make(chan struct{}, maxDials)}
+	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of)}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
 	for d := range s.Devices(index, of) {

@@ -60,30 +60,24 @@ func (c *Clock) run() {
 	defer c.mu.Unlock()
 	for c.pending > 0 {
 		wait := time.Duration(c.next)*Grain - c.Now()
-		if wait > 0 {
-			c.mu.Unlock()
-			time.Sleep(wait)
-			c.mu.Lock()
-		}
-		first, last, count := c.take()
-		if count == 0 {
-			continue
-		}
 		c.mu.Unlock()
-		for k := first; k != nil; k = k.next {
-			k.f()
-			k.f = nil
+		if wait > 0 {
+			time.Sleep(wait)
+		} else {
+			runtime.Gosched()
 		}
-		// What the calls have started runs while their memory is warm, and even if the clock is behind.
-		runtime.Gosched()
 		c.mu.Lock()
-		last.next, c.spare = c.spare, first
-		c.pending -= count
+		// It makes up all lost time at once: its next turn may come after hundreds of other goroutines.
+		for now := int64(c.Now() / Grain); c.next <= now; {
+			c.runGrain()
+		}
 	}
 }
 
-// take returns the calls of the next Grain, oldest first.
-func (c *Clock) take() (first, last *call, count int) {
+// runGrain lets go of the lock meanwhile.
+func (c *Clock) runGrain() {
+	var first, last *call
+	count := 0
 	for link := &c.wheel[c.next%wheelSize]; *link != nil; {
 		k := *link
 		if k.grain > c.next {
@@ -95,6 +89,15 @@ func (c *Clock) take() (first, last *call, count int) {
 		}
 		*link, k.next, first = k.next, first, k
 	}
-	c.next++
-	return first, last, count
+	if c.next++; count == 0 {
+		return
+	}
+	c.mu.Unlock()
+	for k := first; k != nil; k = k.next {
+		k.f()
+		k.f = nil
+	}
+	c.mu.Lock()
+	last.next, c.spare = c.spare, first
+	c.pending -= count
 }

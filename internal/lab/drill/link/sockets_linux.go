@@ -57,6 +57,7 @@ func NewSockets(clock *Clock) (*Sockets, error) {
 func (s *Sockets) Close() { s.poller.Close() }
 
 func (s *Sockets) poll() {
+	began := s.clock.Now()
 	s.polls++
 	for range waitsPerPoll {
 		events, err := s.poller.Wait(0)
@@ -70,8 +71,7 @@ func (s *Sockets) poll() {
 			break
 		}
 	}
-	// A clock that is behind still polls in each of its Grains, so that replies do not wait for it to catch up.
-	s.clock.At(0, s.again)
+	s.clock.At(began+1, s.again)
 }
 
 // dialerFor spreads connections to loopback over many source addresses. From one address, Linux
