@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/drill/audit"
@@ -34,8 +35,18 @@ func newTap(shard *Shard, d *scenario.Device) *tap {
 	return t
 }
 
+// A decoded is room for a frame's writes or replies, which would otherwise be allocated for each.
+type decoded struct {
+	submit wire.Submit
+	answer wire.Answer
+}
+
+var decodeds = sync.Pool{New: func() any { return new(decoded) }}
+
 // see takes a frame from either end. The client reports one that is malformed.
 func (t *tap) see(frame []byte) {
+	room := decodeds.Get().(*decoded)
+	defer decodeds.Put(room)
 	switch f := wire.Frame(frame); f.Type() {
 	case wire.TypeGreeting:
 		var m wire.Greeting
@@ -43,9 +54,8 @@ func (t *tap) see(frame []byte) {
 			t.lease = time.Duration(m.Lease) * time.Millisecond
 		}
 	case wire.TypeSubmit:
-		var writes [wire.MaxWindow]wire.Write
-		if m := (wire.Submit{Writes: writes[:0]}); m.Decode(f.Body()) == nil {
-			t.submitted(&m)
+		if room.submit.Decode(f.Body()) == nil {
+			t.submitted(&room.submit)
 		}
 	case wire.TypeClose:
 		var m wire.Close
@@ -53,9 +63,8 @@ func (t *tap) see(frame []byte) {
 			t.tenancy.Closing(m.Session)
 		}
 	case wire.TypeAnswer:
-		var replies [wire.MaxWindow]wire.Reply
-		if m := (wire.Answer{Replies: replies[:0]}); m.Decode(f.Body()) == nil {
-			t.answered(&m)
+		if room.answer.Decode(f.Body()) == nil {
+			t.answered(&room.answer)
 		}
 	default:
 	}
