@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -73,26 +72,37 @@ func (t traffic) writeOf(g, n int) client.Write {
 
 func gatewayName(g int) string { return fmt.Sprint("load-", g) }
 
-func (c *cluster) startLoad(t traffic) *load {
+func (c *cluster) startLoad(t traffic) *load { return c.startWriting(t).startReading() }
+
+func (c *cluster) startWriting(t traffic) *load {
 	l := &load{cluster: c, traffic: t}
-	var writing, reading context.Context
+	var writing context.Context
 	writing, l.stopWriting = context.WithCancel(c.t.Context())
-	reading, l.stopReading = context.WithCancel(c.t.Context())
 	for g := range t.gateways {
 		w := &writer{client: c.client(gatewayName(g), []int{16, 1, 4}[g%3])}
 		l.writers = append(l.writers, w)
 		l.writing.Go(func() error { return l.write(writing, g, w) })
 	}
+	c.t.Cleanup(func() {
+		l.stopWriting()
+		c.must(l.writing.Wait())
+	})
+	return l
+}
+
+func (l *load) startReading() *load {
+	c := l.cluster
+	var reading context.Context
+	reading, l.stopReading = context.WithCancel(c.t.Context())
 	var config client.ConsumerConfig // every topic, so that none pins the log
-	if t.release {
+	if l.release {
 		config.Name = "follower"
 	}
 	consumer := c.consumer(config)
 	l.reading.Go(func() error { return l.follow(reading, consumer) })
 	c.t.Cleanup(func() {
-		l.stopWriting()
 		l.stopReading()
-		c.must(errors.Join(l.writing.Wait(), l.reading.Wait()))
+		c.must(l.reading.Wait())
 	})
 	return l
 }

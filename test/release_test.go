@@ -1,0 +1,85 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// lastRelease is the last commit that knows only cluster format 1.
+const lastRelease = "0f406fd"
+
+// A release is an earlier version, built from the repository's history.
+type release struct{ source, binary string }
+
+func buildRelease(t *testing.T) release {
+	if exec.Command("git", "cat-file", "-e", lastRelease+"^{commit}").Run() != nil {
+		t.Skip("this copy lacks commit", lastRelease, "; .ci/run requires it")
+	}
+	r := release{source: t.TempDir()}
+	r.binary = filepath.Join(r.source, "harrowgate")
+	build := exec.CommandContext(t.Context(), "sh", "-ec",
+		`git -C .. archive "$1" | tar -xC "$2"; cd "$2"; go build -buildvcs=false ./cmd/harrowgate`, "sh", lastRelease, r.source)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", lastRelease, err, out)
+	}
+	return r
+}
+
+// run requires one of the release's commands to succeed.
+func (r release) run(c *cluster, args ...string) {
+	c.t.Helper()
+	if out, err := exec.CommandContext(c.ctx(), r.binary, append(args, "--dir", c.Dir)...).CombinedOutput(); err != nil {
+		c.must(fmt.Errorf("the release's %q: %w\n%s", args, err, out))
+	}
+}
+
+// start runs a cluster whose folder and nodes are all the release's. It gets its
+// free ports from one of today's.
+func (r release) start(t *testing.T) *cluster {
+	donor := start(t, local.Options{Dir: t.TempDir()})
+	c := &cluster{&local.Cluster{Dir: filepath.Join(t.TempDir(), "cluster")}, t}
+	hosts := func(n int) string { return strings.Repeat(",127.0.0.1", n)[1:] }
+	r.run(c, "init", "--replicas", hosts(5), "--edges", hosts(2), "--disk-budget", "256MiB")
+
+	made, err := config.LoadCluster(c.Dir)
+	donor.must(err)
+	var moves []string
+	move := func(from, to string) {
+		moves = append(moves, from[strings.LastIndex(from, ":"):]+`"`, to[strings.LastIndex(to, ":"):]+`"`)
+	}
+	for i, to := range donor.Config.Replicas {
+		from := made.Replicas[i]
+		move(from.Peer, to.Peer)
+		move(from.Link, to.Link)
+		move(from.Admin, to.Admin)
+		move(from.Metrics, to.Metrics)
+	}
+	for i, to := range donor.Config.Edges {
+		from := made.Edges[i]
+		move(from.Binary, to.Binary)
+		move(from.HTTPS, to.HTTPS)
+		move(from.Metrics, to.Metrics)
+	}
+	files, err := filepath.Glob(filepath.Join(c.Dir, "*", "node.toml"))
+	donor.must(err)
+	for _, file := range append(files, filepath.Join(c.Dir, "cluster.toml")) {
+		text, err := os.ReadFile(file)
+		donor.must(err, os.WriteFile(file, []byte(strings.NewReplacer(moves...).Replace(string(text))), 0o600))
+	}
+
+	donor.must(donor.Close())
+	c.Cluster, err = local.Launch(local.Options{Binary: r.binary, Dir: c.Dir, OnCrash: func(crash local.Crash) { t.Log(crash) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	c.ready()
+	return c
+}
