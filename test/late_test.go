@@ -1,7 +1,9 @@
 package test
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,6 +92,40 @@ func TestLatePositionCommandsChangeNothing(t *testing.T) {
 	}
 	if want := "advanced true, deleted true"; strings.Join(got, ", ") != want {
 		t.Errorf("the positions, and whether each has yet to read the record, are %q; want %q", got, want)
+	}
+}
+
+// The request is late before its edge reads it, by when that edge is up to date.
+func TestDeleteThatLayUnreadSparesALaterPosition(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	reader := c.issue("reader", pki.RoleConsumer)
+	c.positionSucceeds(reader, 1, http.MethodPost, "billing")
+	address := strings.TrimPrefix(c.HTTP()[0], "https://")
+	conn, err := tls.Dial("tcp", address, reader.ClientTLS(pki.RoleEdge))
+	c.must(err)
+	defer conn.Close()
+	responses := bufio.NewReader(conn)
+	call := func(method, path string) int {
+		_, err := fmt.Fprintf(conn, "%s /v1/%s HTTP/1.1\r\nHost: %s\r\n\r\n", method, path, address)
+		c.must(err)
+		response, err := http.ReadResponse(responses, nil)
+		c.must(err)
+		_, err = io.Copy(io.Discard, response.Body)
+		c.must(err, response.Body.Close())
+		return response.StatusCode
+	}
+	call(http.MethodGet, "time")
+
+	c.positionSucceeds(reader, 1, http.MethodDelete, "billing")
+	c.positionSucceeds(reader, 1, http.MethodPost, "billing")
+	c.gateway("meter").register(1).write(1, "edge 0 has heard of that", wire.Applied)
+	code := call(http.MethodDelete, "positions/billing")
+	if left, err := c.Admin.Consumers(c.ctx()); code != http.StatusServiceUnavailable || len(left) != 1 {
+		t.Errorf("the late delete gave %d, and left %v, %v", code, left, err)
+	}
+	// A caller that is still there means it.
+	if code := call(http.MethodDelete, "positions/billing"); code != http.StatusOK {
+		t.Errorf("its repeat gave %d", code)
 	}
 }
 

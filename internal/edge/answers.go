@@ -44,7 +44,7 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		cred.inFlight.answered(now, cmd, m)
 		c.sequencer.learn(now, cred, m)
 	case *wire.Positioned:
-		if m.Result == wire.OK {
+		if conn.knew = c.Uplink.Heard(); m.Result == wire.OK {
 			cred.account.requests.refund(commandCost)
 		}
 	}

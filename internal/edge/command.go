@@ -69,6 +69,9 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 		summary: r.summary, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
 	}
+	if r.deletes {
+		cmd.heard = conn.knew // it may have lain unread since then, while its client went elsewhere
+	}
 	if cred.pending++; r.writes > 0 {
 		cred.latest = cmd
 	}

@@ -27,6 +27,7 @@ type Conn struct {
 	id          uint64
 	opened      time.Duration
 	heard       time.Duration
+	knew        uint64        // what the uplink had heard when it opened, or was last answered about a position
 	silentUntil time.Duration // see leaving.go
 	refused     diskRefusal
 	listens     bool // it has read, and so may be silent for as long as it waits
@@ -84,7 +85,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		c.unconnected--
 	}
 	c.lastConn++
-	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, opened: now, heard: now}
+	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, opened: now, heard: now, knew: c.Uplink.Heard()}
 	conn.allowance = c.allowanceOf(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++

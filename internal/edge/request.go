@@ -19,6 +19,7 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
+	deletes bool        // a position
 	tenure  wire.Tenure // as the log will get it
 	offered bool        // its client was willing to yield
 }
@@ -179,7 +180,7 @@ func (r *Request) noteClose(m *wire.Close) {
 }
 
 func (r *Request) notePosition(id *Identity, m *wire.Position) {
-	r.summary = summary{kind: wire.KindPosition, id: m.ID}
+	r.summary = summary{kind: wire.KindPosition, id: m.ID, deletes: m.Op == wire.PositionDelete}
 	// A deletion names no prefix; the cluster allows it only to the owner.
 	r.forbidden = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix)
 }

@@ -136,7 +136,10 @@ class Consumer:
 
     def delete_position(self, timeout: float | None = 30) -> None:
         """Remove the named position, which then holds back retention no more."""
-        self._insist(lambda left: self._operate(_DELETE, 0, left), _deadline(timeout))
+        until = _deadline(timeout)
+        # The first only asks when it was made, so that no late copy can delete one that is made later.
+        if made := self._insist(lambda left: self._operate(_DELETE, 1, left), until):
+            self._insist(lambda left: self._operate(_DELETE, made, left), until)
 
     def close(self) -> None:
         """Disconnect. The next call connects again."""

@@ -29,8 +29,16 @@ func (c *Core) Operate(op *Operation) {
 	if op.Op == wire.PositionAdvance && !c.opened {
 		c.operations = append(c.operations, &Operation{Op: wire.PositionOpen, Commit: c.config.After, serves: op})
 	}
+	if op.Op == wire.PositionDelete {
+		op.Commit = askWhenMade
+	}
 	c.operations = append(c.operations, op)
 }
+
+// A delete spares a position that was made after its Commit, and answers with when
+// that was. So the first only asks, and the second names that very position: no
+// copy of either can delete one that is made later.
+const askWhenMade = 1
 
 // Abandon stops repeating an operation. It may still take effect.
 func (c *Core) Abandon(op *Operation) {
@@ -61,6 +69,10 @@ func (c *Core) positioned(body []byte) error {
 	switch m.Result {
 	case wire.OK:
 		c.succeeded(c.now - op.sentAt)
+		if op.Op == wire.PositionDelete && op.Commit == askWhenMade && m.Commit != 0 {
+			op.id, op.Commit = 0, m.Commit
+			break
+		}
 		if op.unlessMoved != nil && m.Commit <= c.position {
 			c.finish(op.unlessMoved)
 			break

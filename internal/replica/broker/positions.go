@@ -42,7 +42,7 @@ func (b *Broker) movePosition(p *wire.Position) (wire.Result, uint64) {
 	case cmd.Denied != 0 || ref != 0 && c.owner != string(cmd.Name):
 		return wire.Forbidden, 0
 	case p.Op == wire.PositionDelete && p.Commit != 0 && c.created > p.Commit:
-		return wire.OK, 0 // the position that was meant is gone
+		return wire.OK, c.created // it is spared, and its client learns how to name it
 	case p.Op != wire.PositionOpen && c.created > cmd.Heard:
 		return wire.RetryLater, 0 // it may have been meant for an earlier position of this name
 	case p.Op == wire.PositionDelete:
