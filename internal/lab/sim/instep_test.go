@@ -146,8 +146,13 @@ func TestBulkTrafficWaitsForABackupForAtMostHalfTheTime(t *testing.T) {
 			script(t, busyPlan(), func(w *World, cast []*machine) {
 				f := w.feed(4)
 				w.network.narrow[cast[4].index] = int(c.share * feedRate)
-				w.runFor(6 * time.Second)
-				held := cast[0].node.Status().BulkHeld
+				var held time.Duration
+				for range 12 {
+					before := held
+					w.runFor(500 * ms)
+					held = cast[0].node.Status().BulkHeld
+					w.expect(held-before <= (500*ms+130*ms)/2, fmt.Sprintf("bulk was not held for %v of 500 ms", held-before))
+				}
 				w.expect(held >= c.least && held <= c.most, fmt.Sprintf("bulk was held for %v to %v, not %v", c.least, c.most, held))
 				w.expect(f.longest < 30*ms && cast[0].leads(), "other writes did not wait")
 				s := w.standing(cast[4])
@@ -155,6 +160,29 @@ func TestBulkTrafficWaitsForABackupForAtMostHalfTheTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBulkTrafficDoesNotWaitForAStarvedBackup(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.feed(4)
+		w.starve(cast[4].process, 3*time.Second)
+		w.runFor(3 * time.Second)
+		held := cast[0].node.Status().BulkHeld
+		w.expect(held <= 130*ms, fmt.Sprintf("bulk was not held for %v", held))
+	})
+}
+
+func TestPrimaryThatWasFrozenIsNotCalledSlow(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.feed(4)
+		w.isolate(cast[0].index) // so that it wakes to its own timers, not to news of its successor
+		w.runFor(10 * ms)
+		cast[0].process.paused = true
+		w.runFor(2 * time.Second)
+		cast[0].process.resume()
+		w.runFor(time.Second)
+		w.expect(w.slowResignations() == 0, "nobody gave way")
+	})
 }
 
 func TestSlowPrimaryGivesWay(t *testing.T) {

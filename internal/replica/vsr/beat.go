@@ -55,6 +55,8 @@ func (r *Replica) watchClock() {
 	r.pulse.slack = max(0, r.pulse.slack-(r.now-r.pulse.ticked)/slackDecay)
 	if gap < 2*r.cfg.Suspect { // a longer one is a pause, and says nothing about load
 		r.pulse.slack = max(r.pulse.slack, lateFactor*gap)
+	} else {
+		r.primary.strain.fine = r.now
 	}
 	if gap > 0 {
 		for i := range r.peers {

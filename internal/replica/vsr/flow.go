@@ -28,7 +28,8 @@ func (r *Replica) paceBulk(elapsed time.Duration) {
 	}
 	f, wanted := &r.primary.flow, false
 	for i := range r.cfg.Replicas {
-		if p, peer := &r.paces[i], &r.peers[i]; peer.up && peer.Member && r.now-peer.heard <= 3*r.cfg.Heartbeat {
+		// A starved backup lags by as long as it stands still, however slowly the log grows.
+		if p, peer := &r.paces[i], &r.peers[i]; peer.up && peer.Member && !peer.Starved && r.now-peer.heard <= 3*r.cfg.Heartbeat {
 			wanted = wanted || p.helped || !p.degraded && p.lag > holdLag
 		}
 	}

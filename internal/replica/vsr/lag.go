@@ -12,39 +12,57 @@ const (
 	MaxLag = 250 * time.Millisecond
 	// trendEvery is the distance between the readings that show whether a lag is shrinking.
 	trendEvery = 500 * time.Millisecond
-	// maxMilestones bounds the record of when ops were committed. Older ones get sparser.
+	// When there are maxMilestones, those are merged that span at most this part of their age.
+	// That leaves under 900 for ten years.
 	maxMilestones = 1024
+	mergeShare    = 16
 )
 
-// A milestone says that the cluster had committed an op by some time.
+// A milestone says that the ops after the previous one's, through op, were committed
+// between two times. Those are the same until milestones are merged.
 type milestone struct {
-	op Op
-	at time.Duration
+	op       Op
+	from, to time.Duration
 }
 
-// noteCommit records how far the cluster has committed.
-func (r *Replica) noteCommit() {
-	op, n := max(r.commit, r.backup.commit), len(r.milestones)
-	if n > 0 && op <= r.milestones[n-1].op {
+// milestones record when ops were committed, more coarsely the longer ago that was.
+type milestones []milestone
+
+// note records how far the cluster has committed.
+func (ms *milestones) note(op Op, now time.Duration) {
+	list := *ms
+	if n := len(list); n > 0 && op <= list[n-1].op {
 		return
 	}
-	if n == maxMilestones {
-		for i := range n / 4 {
-			r.milestones[i] = r.milestones[2*i]
+	if len(list) >= maxMilestones {
+		merged := list[:1]
+		for _, m := range list[1:] {
+			if last := &merged[len(merged)-1]; m.to-last.from <= (now-m.to)/mergeShare {
+				last.op, last.to = m.op, m.to
+			} else {
+				merged = append(merged, m)
+			}
 		}
-		r.milestones = append(r.milestones[:n/4], r.milestones[n/2:]...)
+		list = merged
 	}
-	r.milestones = append(r.milestones, milestone{op, r.now})
+	*ms = append(list, milestone{op, now, now})
 }
 
-// lag returns for how long the op after this one has been committed.
-func (r *Replica) lag(op Op) time.Duration {
-	i := sort.Search(len(r.milestones), func(i int) bool { return r.milestones[i].op > op })
-	if i == len(r.milestones) {
+// age returns for how long the op after this one has been committed.
+func (ms *milestones) age(op Op, now time.Duration) time.Duration {
+	list := *ms
+	i := sort.Search(len(list), func(i int) bool { return list[i].op > op })
+	if i == len(list) {
 		return 0
 	}
-	return r.now - r.milestones[i].at
+	m, share := list[i], 0.0
+	if i > 0 {
+		share = float64(op-list[i-1].op) / float64(m.op-list[i-1].op)
+	}
+	return now - m.from - time.Duration(share*float64(m.to-m.from))
 }
+
+func (r *Replica) lag(op Op) time.Duration { return r.milestones.age(op, r.now) }
 
 // done returns the op through which this replica has synced and applied the log.
 func (r *Replica) done() Op { return min(r.writer.synced, r.applier.finished) }

@@ -47,7 +47,7 @@ type Replica struct {
 
 	peers      [MaxReplicas]peer
 	paces      [MaxReplicas]pace // its own too
-	milestones []milestone
+	milestones milestones
 	entryBytes int64 // about the size of recent entries
 	readers    int   // from SetReaders
 
@@ -103,7 +103,7 @@ func (r *Replica) Tick() {
 	if r.enter() {
 		elapsed := r.now - r.pulse.ticked
 		r.watchClock()
-		r.noteCommit()
+		r.milestones.note(max(r.commit, r.backup.commit), r.now)
 		r.paces[r.cfg.Index].observe(r.now, r.lag(r.done()))
 		r.measureSelf(elapsed)
 		r.watchQuorum()
