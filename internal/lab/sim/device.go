@@ -72,7 +72,7 @@ func (d *device) tick() {
 	}
 	if d.core.Pending() < 24 {
 		for range pick(d.w.rand, 1, 1, 1, 2, 5, 18) {
-			d.write(pick(d.w.rand, topics[d.w.rand.IntN(4)], topics[d.w.rand.IntN(5)]))
+			d.write(d.w.topic())
 		}
 	}
 	if d.w.chance(d.w.plan.Silence) {

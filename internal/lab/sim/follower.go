@@ -41,7 +41,14 @@ func newFollower(w *World, i int) *follower {
 		Prefix: []string{"", "a/", "a/0", "b/"}[i%4], KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second),
 		MaxBytes: pick[uint32](w.rand, 0, 0, 1, 600), Edges: len(w.edges), Rejected: errors.New("rejected"), Random: w.rand.Uint64,
 	}
-	if i < 2 {
+	named := i < 2
+	if w.plan.Strays > 0 {
+		f.config.Prefix, named = strayFollowers[i].prefix, strayFollowers[i].named
+		if i > 0 {
+			f.busyUntil = w.upTo(w.plan.Length + time.Second)
+		}
+	}
+	if named {
 		f.config.Name = f.identity.Name
 	}
 	if i > 0 && w.chance(0.2) {
@@ -59,6 +66,10 @@ func (f *follower) start() {
 	f.proc, f.core, f.conn, f.commit = w.spawn(), consumer.New(config), nil, nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
 	f.core.Start()
+	if f.config.Prefix == "" && w.now < f.busyUntil && w.plan.Strays > 0 {
+		f.proc.after(f.busyUntil-w.now, f.restart) // it has yet to turn up
+		return
+	}
 	f.proc.every(pick(w.rand, 50*ms, 150*ms, 500*ms), f.tick)
 	f.proc.after(0, f.drive)
 }

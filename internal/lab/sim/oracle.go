@@ -15,13 +15,14 @@ import (
 // that never restarts, learns from that broker's answers which writes took
 // effect, and holds everything that anyone is told against that history.
 type oracle struct {
-	w         *World
-	reference *broker.Broker
-	log       []committed     // by op, from 1
-	records   []*write        // in commit order
-	unread    []*write        // those of them that may not be released
-	positions map[string]bool // the named ones
-	offsets   map[string]uint64
+	w            *World
+	reference    *broker.Broker
+	log          []committed     // by op, from 1
+	records      []*write        // in commit order
+	unread       []*write        // those of them that may not be released
+	positions    map[string]bool // the named ones
+	oldestParcel uint64
+	offsets      map[string]uint64
 
 	credentials []*credential
 	writes      []*write
@@ -162,4 +163,5 @@ func (o *oracle) extend(e vsr.Entry) {
 	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
 	o.checkEvictions(e, gaveUp, &before)
 	o.learnPositions(known)
+	o.tallyKept(&before, new(o.reference.Stats()))
 }

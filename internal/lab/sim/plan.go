@@ -36,6 +36,7 @@ type plan struct {
 	Peers, Clients weather
 	Disk           time.Duration // typical time of a lane's job
 
+	Strays     float64 // the share of writes that nobody may read for long: see kept.go
 	WriteEvery time.Duration
 	Silence    float64 // chance that a gateway falls silent just after writing
 	FaultEvery time.Duration
@@ -83,6 +84,9 @@ func drawPlan(r *rand.Rand) plan {
 	}
 	if p.Consumers > 0 && p.SegmentSize <= 4096 && r.IntN(3) == 0 {
 		p.DiskBudget = 96 << 10 // the first consumer reads every topic, so room can be made
+	}
+	if r.IntN(4) == 0 {
+		p.addStrays(r)
 	}
 	for range pick(r, 0, 0, 0, 1, 3) {
 		p.Terse[r.IntN(p.Replicas)] = true

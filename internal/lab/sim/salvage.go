@@ -100,16 +100,17 @@ func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor
 	if err != nil {
 		w.failf("a successor's disk cannot be read: %v", err)
 	}
-	s.checkRecords(found.Head)
+	s.checkRecords(disk, found.Head)
 	return s
 }
 
 // checkRecords requires every record that was committed in the survivor's log, and no other.
-func (s *successor) checkRecords(survived vsr.Header) {
+func (s *successor) checkRecords(disk *store.Store, survived vsr.Header) {
 	o := s.w.oracle
 	if int(survived.Op) > len(o.log) || o.log[survived.Op-1].sum != survived.Sum {
 		return // its last entries were never committed, and salvage keeps them too
 	}
+	s.checkReadable(disk, survived.Last)
 	for t := range s.state.Topics("") {
 		var want uint64
 		for _, wr := range o.records {

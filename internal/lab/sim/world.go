@@ -33,6 +33,7 @@ type World struct {
 	self  *process // runs what no fault can stop
 	Result
 
+	strays    int // writes so far that nobody may read
 	healed    bool
 	network   network
 	air       air
