@@ -91,6 +91,9 @@ type Batch struct {
 	// CaughtUp reports that Through is the end of the log, as a quorum has just
 	// confirmed. Every write acknowledged before the first Next is at or below it.
 	CaughtUp bool
+	// Released tells a consumer that began at the oldest retained record that
+	// retention had already released some records of its prefix.
+	Released bool
 	// Hint is advice for a person, if the prefix has matched nothing and looks mistaken.
 	Hint string
 }
@@ -188,7 +191,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery); c.broken != nil {
 		return Batch{}, c.broken
 	}
-	batch := Batch{Records: c.records, Through: taken.Through, Cluster: hex.EncodeToString(cluster[:]), CaughtUp: taken.CaughtUp}
+	batch := Batch{Records: c.records, Through: taken.Through, Cluster: hex.EncodeToString(cluster[:]), CaughtUp: taken.CaughtUp, Released: taken.Released}
 	if len(batch.Records) > 0 {
 		c.hint = ""
 	} else if batch.CaughtUp {

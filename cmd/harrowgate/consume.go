@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -144,6 +145,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed func(through uint64) error) error {
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 256<<10)
 	format := chooseFormat(f.json, cmd.OutOrStdout())
+	sayReleased := sync.OnceFunc(func() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention has released earlier records of this prefix; reading those that remain")
+	})
 	for count, reached := uint64(0), false; ; reached = true {
 		batch, err := f.next(cmd, consumer, reached)
 		if err != nil {
@@ -151,6 +155,9 @@ func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed 
 				return nil // the only way to end --follow
 			}
 			return err
+		}
+		if batch.Released {
+			sayReleased()
 		}
 		if batch.Hint != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", batch.Hint)

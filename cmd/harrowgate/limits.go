@@ -57,7 +57,8 @@ func newRetentionCommand() *cobra.Command {
 		Long: `Show or set when unread records may be dropped.
 
 With no limit, a record is kept until every named consumer that covers it has
-read it, and for good if none covers it; a full disk then refuses new writes.
+read it, and for good if none covers it. Up to an eighth of the disk budget, such
+records cost only their own bytes. More hold the log, and a full disk refuses new writes.
 With a limit, older records are dropped even if nobody has read them.`,
 		Example: `  harrowgate retention --dir grid
   harrowgate retention --dir grid --max-age 7d --max-size 300GiB
@@ -127,6 +128,15 @@ func describeRetention(r admin.Retention) string {
 	default:
 		return "until read, with no age or size limit"
 	}
+}
+
+func describeKept(log admin.Log) string {
+	text := fmt.Sprintf("%d unread records from below the floor, %s of %s",
+		log.KeptRecords, config.Size(log.KeptBytes).Rounded(), config.Size(log.KeptLimit).Rounded())
+	if log.KeptFull {
+		text += "; the next do not fit, so the log grows until they are read"
+	}
+	return text
 }
 
 func describeLog(log admin.Log) string {

@@ -166,6 +166,9 @@ func (s clusterStatus) write(w io.Writer) {
 		fmt.Fprintf(w, "Receipts\t%d of %d credentials (%s)\n", r.Receipts, r.Limits.Receipts, config.Size(r.ReceiptBytes).Rounded())
 		fmt.Fprintf(w, "Topics\t%d, with %d named consumers\n", r.Topics, r.Consumers)
 		fmt.Fprintf(w, "Log\t%s\n", describeLog(r.Log))
+		if r.Log.KeptRecords > 0 || r.Log.KeptFull {
+			fmt.Fprintf(w, "Kept\t%s\n", describeKept(r.Log))
+		}
 		fmt.Fprintf(w, "Format\t%s\n", describeFormat(r))
 		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", describeRetention(r.Retention), r.Log.Floor)
 	}

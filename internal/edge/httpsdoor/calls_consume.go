@@ -134,7 +134,10 @@ func (l *listing) take(a *reads.Answer) (done bool, err error) {
 	case l.head == 0:
 		l.head = a.Head
 	}
-	l.fetch.After, l.left = a.Through, l.left-min(l.left, uint64(a.Count))
+	if a.Released {
+		l.w.Header().Set("Harrowgate-Released", "true")
+	}
+	l.fetch.After, l.fetch.Onward, l.left = a.Through, a.Onward, l.left-min(l.left, uint64(a.Count))
 	done = l.left == 0 || a.Through >= l.head
 	switch {
 	case a.Count > 0:

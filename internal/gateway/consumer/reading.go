@@ -28,6 +28,7 @@ type reading struct {
 	placed   bool // position is known
 	position uint64
 	since    int64
+	onward   bool // see wire.Delivery.Onward
 	err      error
 
 	expected, allowed uint64 // the ID of the next answer, or 0 if none is asked for; and the last that may come
@@ -72,7 +73,7 @@ func (c *Core) sendFetch() {
 	}
 	m := wire.Fetch{
 		ID: c.newID(), After: c.position, Since: c.since, MaxBytes: c.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
-		Ahead: uint8(ahead), Replica: c.config.Replica, Prefix: []byte(c.config.Prefix),
+		Ahead: uint8(ahead), Replica: c.config.Replica, Onward: c.onward, Prefix: []byte(c.config.Prefix),
 	}
 	if c.timeouts > 0 {
 		m.MaxBytes = slowLinkBytes
@@ -120,7 +121,7 @@ func (c *Core) accept(m *wire.Delivery) {
 	}
 	m.Through = max(c.position, m.Through)
 	c.batches = append(c.batches, Batch{*m, c.position, c.now})
-	c.position, c.atEnd = m.Through, m.CaughtUp
+	c.position, c.atEnd, c.onward = m.Through, m.CaughtUp, m.Onward
 	if m.More() {
 		c.expected, c.deliveryDue = m.ID+1, c.now+c.patience()
 	}

@@ -106,6 +106,12 @@ type Log struct {
 	FullBecause     string `json:"full_because,omitempty"`
 	CheckpointBytes int64  `json:"checkpoint_bytes"` // their part of Bytes
 	FreeBytes       int64  `json:"free_bytes"`       // on the file system
+	// Kept records are unread ones from below the floor. KeptFull, from the primary,
+	// says that there is no room for the next, so they hold the log.
+	KeptRecords int64 `json:"kept_records"`
+	KeptBytes   int64 `json:"kept_bytes"`
+	KeptLimit   int64 `json:"kept_limit_bytes"`
+	KeptFull    bool  `json:"kept_full"`
 	// What keeps the floor from rising, if anything: a named consumer, or else
 	// a topic that no named consumer covers. Both are left out while the disk is
 	// full for a cause that releasing records would not mend.
@@ -131,11 +137,12 @@ type Counters struct {
 	Slotless      uint64 `json:"slotless_sessions"` // that opened and ended within one command
 	ViewChanges   uint64 `json:"view_changes"`
 
-	Entries         uint64 `json:"entries"`          // proposed as the primary
-	BatchesShed     uint64 `json:"batches_shed"`     // answered without the log, for want of queue or disk
-	MessagesDropped uint64 `json:"messages_dropped"` // found a peer's queue full
-	Repairs         uint64 `json:"repairs"`          // stretches of log fetched to fill holes
-	Transfers       uint64 `json:"transfers"`        // checkpoints fetched from peers
+	Entries         uint64 `json:"entries"`           // proposed as the primary
+	BatchesShed     uint64 `json:"batches_shed"`      // answered without the log, for want of queue or disk
+	MessagesDropped uint64 `json:"messages_dropped"`  // found a peer's queue full
+	Repairs         uint64 `json:"repairs"`           // stretches of log fetched to fill holes
+	Transfers       uint64 `json:"transfers"`         // checkpoints fetched from peers
+	KeptCopied      uint64 `json:"kept_copied_bytes"` // of kept records that it put in the log as the primary
 
 	LateEntries uint64 `json:"late_entries"` // requests for entries that were late
 	Detours     uint64 `json:"detours"`      // times that it passed over a backup that relayed slowly

@@ -31,13 +31,14 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Log: admin.Log{
 			Floor: stats.Floor, Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull,
 			FullBecause: string(node.Room.Shortage), CheckpointBytes: node.Room.Checkpoints, FreeBytes: node.Room.Free,
+			KeptRecords: stats.KeptRecords, KeptBytes: stats.KeptBytes, KeptLimit: replica.KeptLimit(int64(b.config.DiskBudget)), KeptFull: node.KeptFull,
 		},
 		Counters: admin.Counters{
 			Writes: table.Counts.Applied, Duplicates: table.Counts.Repeated, Registrations: table.Counts.Registered,
 			Refusals: table.Counts.Deferred, Evictions: table.Counts.Evicted, ViewChanges: node.Work.Views,
 			Yields: table.Counts.Yielded, Slotless: table.Counts.Passed,
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
-			Repairs: node.Repairs, Transfers: node.Transfers,
+			Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
 			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.SlowResignations,
 			BulkHeldMS: uint64(node.BulkHeld.Milliseconds()), //nolint:gosec // It only rises.
 		},
