@@ -60,6 +60,7 @@ func (r *Replica) saveCheckpoint() {
 		s.state = nil
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.busy = s.current, at.Op, false
+			s.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {
 				s.previous, s.urgent = at.Op, false
