@@ -42,7 +42,13 @@ linters:
             - "**/internal/replica/broker/*.go"
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"
+            - "**/internal/edge/reads/*.go"
+            - "**/internal/edge/datagrams/*.go"
+            - "**/internal/replica/logread/*.go"
+            - "**/internal/proto/seal/*.go"
             - "**/internal/gateway/*.go"
+            - "**/internal/gateway/consumer/*.go"
+            - "**/internal/gateway/route/*.go"
             - "!$test"
           deny:
             - { pkg: net, desc: a core does no I/O }

@@ -25,6 +25,7 @@ type world struct {
 	barrier       bool // one is under way
 	noQuorum      bool
 	holdScans     bool
+	lagging       int    // a backup that says it has applied nothing, unless 0
 	scans         [3]int // asked of each replica
 	fed, mostHeld int    // bytes
 	clients       []*client
@@ -107,6 +108,9 @@ func (w *world) pass(d time.Duration) {
 		w.cluster.Commit = w.head()
 		for i := range w.cluster.Replicas {
 			w.cluster.Replicas[i].Commit = w.head()
+		}
+		if w.lagging != 0 {
+			w.cluster.Replicas[w.lagging].Commit = 0
 		}
 		w.core.Tick(w.now, w.cluster)
 		if w.barrier && !w.noQuorum {
@@ -282,6 +286,32 @@ func TestALaggingBackupGetsNoReads(t *testing.T) {
 	}
 	if got, ok := s.choose(0, 1, make([]int, 3)); got != 0 || !ok {
 		t.Fatalf("replica %d was chosen", got)
+	}
+}
+
+// Checks that replicas agree rest on this.
+func TestAReadThatNamesAReplicaGoesToNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.write("t", 1)
+	w.lagging = 1
+	w.pass(time.Second)
+	pinned := func(index int) *client {
+		c := &client{w: w, fetch: wire.Fetch{Replica: uint8(index + 1), Ahead: wire.Unasked}}
+		c.Client, w.clients, w.scans = NewClient(c), []*client{c}, [3]int{}
+		c.ask()
+		w.pass(patience + time.Second)
+		w.core.Close(w.now, c.Client)
+		return c
+	}
+	for index := range w.scans { // the primary, a backup that lags, and one that is current
+		if c := pinned(index); c.records != 1 || w.scans[index] != w.scans[0]+w.scans[1]+w.scans[2] || w.fed != 0 {
+			t.Errorf("a read of replica %d had %d records, from %v scans", index, c.records, w.scans)
+		}
+	}
+	w.cluster.Replicas[2].Serves = false
+	w.pass(tick)
+	if c := pinned(2); c.records != 0 || c.last.Result != wire.RetryLater || w.scans != [3]int{} {
+		t.Errorf("a read of a replica that does not serve had %+v, from %v scans", c.last, w.scans)
 	}
 }
 
