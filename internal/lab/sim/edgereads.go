@@ -88,6 +88,7 @@ type sink struct {
 	*connection
 	side   *readSide
 	client *reads.Client
+	stream pipe
 }
 
 // read passes on what the edge's core has permitted.
@@ -113,14 +114,19 @@ func (s *sink) Deliver(a *reads.Answer) {
 		delay = w.while()
 	}
 	s.server.after(delay, func() {
-		if frame := a.Frame(); s.ended {
+		frame := a.Frame()
+		arrive := func() {
+			if !s.hungUp {
+				s.receive(frame)
+			}
+		}
+		switch {
+		case s.ended:
 			s.side.core.Close(s.server.Now(), s.client)
-		} else {
-			w.transmit(&w.plan.Clients, s.connection.client, func() {
-				if !s.hungUp {
-					s.receive(frame)
-				}
-			})
+		case w.healed: // a stream keeps its order, and a consumer's speed depends on that
+			s.stream.put(s.connection.client, w.upTo(w.plan.Clients.Delay), arrive)
+		default:
+			w.transmit(&w.plan.Clients, s.connection.client, arrive)
 		}
 		s.side.core.Taken(s.server.Now(), a)
 	})

@@ -21,6 +21,8 @@ func TestSeeds(t *testing.T) {
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
 		"client: save undone", "client: tried another edge", "datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
 		"edge: scan", "edge: stretch read ahead", "edge: fed", "consumer: caught up", "consumer: left an edge", "consumer: truncated",
+		"kept: records copied", "kept: parcel renewed", "kept: records freed", "kept: salvaged", "read: a record below the floor",
+		"consumer: went on past released records",
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
 		"table: replies from a protected receipt", "answer: gap",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",

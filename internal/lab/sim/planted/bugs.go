@@ -236,6 +236,58 @@ var bugs = []bug{
 		"} else if order == 0 {\n				least = append(least, c)", "} else if order == 0 {\n				c.next()",
 	},
 	{
+		"unread: the floor passes the entry that keeps records", "internal/replica/broker/kept.go",
+		"return min(k.through, k.oldest-1)", "return k.through",
+	},
+	{
+		"unread: the floor passes records before they are kept", "internal/replica/broker/release.go",
+		"min(s.done.through, r.horizon.commit)", "r.horizon.commit",
+	},
+	{
+		"unread: a record that no consumer covers counts as read", "internal/replica/broker/release.go",
+		"\tvar read uint64\n", "\tread := b.commit\n",
+	},
+	{
+		"unread: the fastest consumer of a topic releases it", "internal/replica/broker/consumers.go",
+		"c.pool.At(order[0]).behind(slowest) {", "(slowest == nil || !c.pool.At(order[0]).behind(slowest)) {",
+	},
+	{
+		"unread: a checkpoint forgets the kept records", "internal/replica/broker/kept.go",
+		"\tk.set(parcels)\n}", "\tk.set(parcels[:0])\n}",
+	},
+	{
+		"unread: a parcel goes with its first record", "internal/replica/broker/kept.go",
+		"if i := k.search(commit - 1); i > 0 {", "if i := min(len(k.parcels), k.search(commit-1)+1); i > 0 {",
+	},
+	{
+		"unread: a late keep command replaces part of a parcel", "internal/replica/broker/kept.go",
+		" || splits(first, after) || splits(end, through) {", " || splits(first, after) && false {",
+	},
+	{
+		"unread: the record that does not fit a parcel is left behind", "internal/replica/logread/kept.go",
+		"s.Through, s.Examined = record.Commit-1,", "s.Through, s.Examined = record.Commit,",
+	},
+	{
+		"unread: a new copy of several parcels lacks the last", "internal/replica/logread/kept.go",
+		"\tfor i := range parcels {\n\t\trecords, err", "\tfor i := range max(1, len(parcels)-1) {\n\t\trecords, err",
+	},
+	{
+		"unread: a new position starts at the floor", "internal/replica/broker/waivers.go",
+		"min(e.oldest-1, l.swept, max(floor.commit, e.released))", "max(floor.commit, e.released)",
+	},
+	{
+		"unread: a reader is truncated by other topics", "internal/replica/logread/kept.go",
+		"case below && lost && q.After < a.Released:", "case below:",
+	},
+	{
+		"unread: a reader that missed records is not told", "internal/replica/logread/kept.go",
+		"case below && lost && q.After < a.Released:", "case false:",
+	},
+	{
+		"unread: a first read does not say that records were released", "internal/replica/logread/kept.go",
+		"= v.Floor, lost, lost", "= v.Floor, false, lost",
+	},
+	{
 		"a duplicate is shown to a consumer", "internal/replica/broker/decode.go",
 		"reader.seek(r.Commit) {", "reader.seek(r.Commit) || reader.commit > r.Commit {",
 	},
