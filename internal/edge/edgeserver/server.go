@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -23,7 +22,6 @@ import (
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
-	"corvale.example/harrowgate/internal/edge/quicdoor"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -119,9 +117,6 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start(s.tick)
 	start(s.relay.Run)
 	start(s.datagrams.Run)
-	if os.Getenv(quicdoor.Trial) == "quic" {
-		group.Go(func() error { return quicdoor.Serve(ctx, s.hub, binary.Addr().String(), streamTLS.Clone()) })
-	}
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, streams.Admit) })
 	group.Go(streams.Run)
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })

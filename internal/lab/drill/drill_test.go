@@ -122,14 +122,25 @@ func TestSlowedReplicasLag(t *testing.T) {
 
 func TestActionsOnGateways(t *testing.T) {
 	t.Parallel()
-	r := run(t, plan(t, 5,
-		"[0.5,2] outage g; length = 1", "0 disconnect g; every = 3; length = [0, 0.3]", "[1,3] reboot g; length = [0, 1]",
-		"[1,3] reregister g", "1 surge g; length = 1; factor = 3", "1 outage c; length = 1", "3 reboot c; length = 0.5",
-		"2 kill backup1; length = inf",
-	), Options{Shards: 3, Replicas: 3})
-	expectAllAcknowledged(t, r)
-	if r.Groups["g"].ReturnFirstAck == nil || r.Clients.Connections < 24 || r.Clients.Datagrams == 0 || r.Clients.Retransmits == 0 {
-		t.Errorf("%+v", r.Clients)
+	// On TLS, each outage, disconnection and reboot costs a connection.
+	for transport, connections := range map[string]uint64{"default": 24, "tls": 3 * 24} {
+		t.Run(transport, func(t *testing.T) {
+			t.Parallel()
+			p, err := NewPlan(fleetFile(t, fmt.Sprintf("%stransport = %q\n", smallFleet, transport), 5,
+				"[0.5,2] outage g; length = 1", "0 disconnect g; every = 3; length = [0, 0.3]", "[1,3] reboot g; length = [0, 1]",
+				"[1,3] reregister g", "1 surge g; length = 1; factor = 3", "1 outage c; length = 1", "3 reboot c; length = 0.5",
+				"2 kill backup1; length = inf",
+			), scenario.Overrides{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := run(t, p, Options{Shards: 3, Replicas: 3})
+			expectAllAcknowledged(t, r)
+			if c := r.Clients; r.Groups["g"].ReturnFirstAck == nil || c.Connections < connections || c.Retransmits == 0 ||
+				(c.Datagrams == 0) != (transport == "tls") {
+				t.Errorf("%+v", c)
+			}
+		})
 	}
 }
 

@@ -115,6 +115,7 @@ func (s *Scenario) parseGroup(t *table) Group {
 		Command:  kind == "command",
 		Holder:   kind == "holder",
 		Lease:    t.text("sessions", "yield", "lease") == "lease",
+		TLSOnly:  t.text("transport", "default", "tls") == "tls",
 		Depth:    int(t.number("depth", 1, integers(1, maxCount))),
 		Link: Link{
 			RTT:       t.span("rtt", aTime),

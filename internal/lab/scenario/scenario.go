@@ -40,6 +40,7 @@ type Group struct {
 	Command   bool // kind = "command"
 	Holder    bool // kind = "holder"
 	Lease     bool // sessions = "lease"
+	TLSOnly   bool // transport = "tls"
 	Topics    []string
 	Payload   []Range
 	Depth     int

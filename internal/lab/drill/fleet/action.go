@@ -128,7 +128,7 @@ func (g *gateway) powerOn() {
 		config.Outbox = g.outbox
 		config.Recovered = func(w client.Write, r client.Result, err error) { g.finish(w.Tag, r, err) }
 	}
-	c := g.shard.connect(g.link, g.tls, config)
+	c := g.connect(g.link, config)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.client = c
@@ -165,7 +165,7 @@ func (g *gateway) reregister(event int) {
 	l := link.New(shard.s, &shard.clock, scenario.NewID(id.Group(), event+1, id.Index()), func([]byte) {})
 	g.spareLinks = append(g.spareLinks, l)
 	shard.throwaways.Go(func() {
-		c := shard.connect(l, g.tls, client.Config{Window: min(g.group.Depth, wire.MaxWindow)})
+		c := g.connect(l, client.Config{Window: min(g.group.Depth, wire.MaxWindow)})
 		if c == nil {
 			return
 		}

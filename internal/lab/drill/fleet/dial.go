@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/edge/quicdoor"
 )
 
 const (
@@ -23,7 +22,6 @@ const (
 type pacedTransport struct {
 	client.UDPTransport
 	shard *Shard
-	quic  *quicdoor.Transport
 }
 
 func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
@@ -38,9 +36,6 @@ func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receive
 			t.shard.dials.end()
 		}
 	}()
-	if t.quic != nil {
-		return t.quic.Dial(ctx, addr, r)
-	}
 	return t.UDPTransport.Dial(ctx, addr, r)
 }
 

@@ -5,7 +5,6 @@ package fleet
 import (
 	"context"
 	"crypto/tls"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/edge/quicdoor"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
@@ -68,20 +66,17 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 }
 
 func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
-	var trial *quicdoor.Transport
-	if os.Getenv(quicdoor.Trial) == "quic" {
-		trial = quicdoor.NewTransport(credential)
-	}
-	l.Attach(&pacedTransport{shard: shard, quic: trial, UDPTransport: client.UDPTransport{
+	l.Attach(&pacedTransport{shard: shard, UDPTransport: client.UDPTransport{
 		TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
 	}})
 }
 
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.
-func (shard *Shard) connect(l *link.Link, credential *tls.Config, config client.Config) *client.Client {
-	shard.attach(l, credential)
+func (g *gateway) connect(l *link.Link, config client.Config) *client.Client {
+	shard := g.shard
+	shard.attach(l, g.tls)
 	config.Edges, config.Transport = shard.edges, l
-	if os.Getenv(quicdoor.Trial) != "" {
+	if g.group.TLSOnly {
 		config.Transport = struct{ client.Transport }{l} // without datagrams
 	}
 	c, err := client.New(config)
