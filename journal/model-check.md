@@ -26,6 +26,9 @@ collision could hide one.
 | 3 | 3 | 2 | 2 | 3,242,530 | holds |
 | 3 | 4 | 1 | 2 | 996,814 | holds |
 | 5 | 3 | 1 | 1 | 2,330,048 | holds |
+| 5 | 3 | 1 | 2 | 54,810,658 | holds |
+
+The last row took 8 minutes, so the script runs it only when asked: `-DN=5 -DENTRIES=3 -DCANDIDACIES=1 -DRESTARTS=2`.
 
 A model that cannot fail shows nothing, so the script also removes one rule at a time, with three replicas:
 
@@ -41,5 +44,4 @@ A model that cannot fail shows nothing, so the script also removes one rule at a
 
 ## What it does not show
 
-The bounds are small. Five replicas with two bad disks, which is the case that the promise names, need two restarts, and
-the script does not go that far. Nothing ties the model to the Go code but reading both.
+The bounds are small: with five replicas there is only one candidacy. Nothing ties the model to the Go code but reading both.
