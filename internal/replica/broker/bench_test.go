@@ -27,8 +27,9 @@ func newBench(f *fleet, limits Limits) *bench {
 // entryVisits is a millisecond of traffic at 150,000 visits a second.
 const entryVisits = 150
 
+// applyNext applies a millisecond of traffic.
 func (x *bench) applyNext() time.Duration {
-	e := x.entry(x.buf, x.Broker, entryVisits)
+	e := x.entry(x.buf, x.Broker, x.rate/1000)
 	x.buf, x.parts[0] = e.Bytes, Part{Size: int(e.Length), Answers: x.parts[0].Answers[:0]}
 	start := time.Now()
 	x.Apply(e, x.parts[:])
@@ -36,7 +37,7 @@ func (x *bench) applyNext() time.Duration {
 }
 
 func (x *bench) run(visits int) (spent time.Duration) {
-	for range visits / entryVisits {
+	for range visits * 1000 / x.rate {
 		spent += x.applyNext()
 	}
 	return spent

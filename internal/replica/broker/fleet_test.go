@@ -15,6 +15,8 @@ import (
 type fleet struct {
 	last    []wire.Nonce // of each gateway, if they yield
 	packed  bool
+	tagged  bool
+	rate    int // visits a second
 	writes  int // in a visit
 	held    int // sessions open at a time
 	payload []byte
@@ -38,7 +40,7 @@ type visit struct {
 }
 
 func newFleet(gateways, topics int) *fleet {
-	f := &fleet{writes: 1, held: gateways / 24, payload: make([]byte, 256), random: rand.New(rand.NewPCG(1, 2))}
+	f := &fleet{rate: 150_000, writes: 1, held: gateways / 24, payload: make([]byte, 256), random: rand.New(rand.NewPCG(1, 2))}
 	for i := range gateways {
 		name := fmt.Sprintf("meter-%07d", i)
 		f.names, f.keys = append(f.names, []byte(name)), append(f.keys, wire.KeyOf(name))
@@ -94,7 +96,11 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 		le.PutUint64(f.submit.Nonce[:], f.random.Uint64()|1)
 		for range f.writes {
 			topic := f.topics[f.random.IntN(len(f.topics))]
-			f.submit.Writes = append(f.submit.Writes, wire.Write{Checksum: f.random.Uint64(), Topic: topic, Payload: f.payload})
+			write := wire.Write{Checksum: f.random.Uint64(), Topic: topic, Payload: f.payload}
+			if f.tagged {
+				write.Tag = uint64(f.turn)
+			}
+			f.submit.Writes = append(f.submit.Writes, write)
 		}
 		if f.last != nil {
 			buf, at = f.appendYielding(buf, g), at+uint64(f.submit.Numbers())
@@ -112,8 +118,7 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 	if buf, f.through = b.AppendVerdicts(buf, f.through, vsr.MaxBody); len(buf) > size {
 		at++
 	}
-	// 150,000 visits a second.
-	now := f.head.Time + time.Duration(visits)*time.Second/150_000
+	now := f.head.Time + time.Duration(visits)*time.Second/time.Duration(f.rate)
 	e := vsr.Seal(vsr.Header{Op: f.head.Op + 1, Kind: vsr.KindBatch, Format: f.head.Format, Time: now, Last: at, Numbers: uint32(at - f.head.Last)}, buf)
 	f.head = e.Header
 	return e
