@@ -30,21 +30,16 @@ func (t *Table) Expect(intent Intent, credential *Key) {
 func (t *Table) Prefetch() {
 	u := &t.upcoming
 	p, registering, closing := &u.prefetcher, u.hashes[WillRegister], u.hashes[WillClose]
-	if t.slots.Len() >= t.limits.Slots {
-		next := t.slots.Oldest()
-		if next == 0 || !t.lapsed(next) {
-			next = t.slots.OldestAside()
-		}
-		closing = t.slots.AppendFrom(closing, next, len(registering))
-	}
-	if t.history.Len() >= t.limits.Receipts {
-		u.victims = t.history.AppendFrom(u.victims[:0], t.history.Oldest(), len(closing))
-		t.history.Prefetch(p, u.victims, false)
-	}
 	t.slots.Prefetch(p, registering, false)
-	t.history.Prefetch(p, registering, t.protected > 0)
 	t.slots.Prefetch(p, u.hashes[WillRequest], true)
 	t.slots.Prefetch(p, closing, true)
+	if t.slots.Len() >= t.limits.Slots {
+		closing = t.slots.PrefetchFrom(p, closing, t.victim(), len(registering))
+	}
+	if t.history.Len() >= t.limits.Receipts {
+		u.victims = t.history.PrefetchFrom(p, u.victims[:0], t.history.Oldest(), len(closing))
+	}
+	t.history.Prefetch(p, registering, t.protected > 0)
 	t.history.Prefetch(p, closing, true)
 	u.hashes = [intents][]uint64{WillRegister: registering[:0], WillRequest: u.hashes[WillRequest][:0], WillClose: closing[:0]}
 }

@@ -70,7 +70,6 @@ type slot struct {
 	yielded    bool
 	name       flat.Ref      // 0 until NameHolder
 	lastRan    time.Duration // when it opened or last ran a request; 0 if before Upgrade
-	// With its key and links, a slot is exactly two cache lines.
 }
 
 // held is a stored reply with the checksum of its request.

@@ -135,7 +135,7 @@ func TestChurnLevelsOffAndAllocatesNothing(t *testing.T) {
 	}
 	churn()
 	churn()
-	before, size := d.Stats(), len(encode(t, d.Snapshot()))
+	size, before := len(encode(t, d.Snapshot())), d.Stats()
 	if allocs := testing.AllocsPerRun(3, churn); allocs != 0 {
 		t.Errorf("%v allocations in 50,000 visits", allocs)
 	}

@@ -1,71 +1,43 @@
 package flat
 
-import (
-	"encoding/binary"
-	"iter"
-	"math/bits"
-)
-
-// Key identifies an element of an LRU.
-type Key = [16]byte
-
-// Mix combines two words into a well-spread third. It is not cryptographic.
-func Mix(a, b uint64) uint64 {
-	hi, lo := bits.Mul64(a^0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9)
-	hi, lo = bits.Mul64(hi^lo^b, 0x94d049bb133111eb)
-	return hi ^ lo
-}
-
-// Hash returns a well-spread word for k.
-func Hash(k *Key) uint64 {
-	return Mix(binary.LittleEndian.Uint64(k[:8]), binary.LittleEndian.Uint64(k[8:]))
-}
+import "unsafe"
 
 // LRU maps keys to T and keeps them in order of last use. Elements that have
 // been set aside are found like the others, but have an order of their own.
-// Every operation takes constant time. The zero LRU is empty.
+// Only Freeze, and now and then growth, take more than constant time. The zero LRU is empty.
+//
+// An element is a link, which has its place in the order, and a cell, which has
+// its key and value. A view copies the links, and shares the cells: the first
+// change to an element after that moves it to another cell.
 type LRU[T any] struct {
-	nodes       Pool[node[T]]
-	index       Index
-	main, aside order
-	count       int
+	order
+	cells cells[T]
+	index Index
+	views views
 }
-
-type order struct{ oldest, newest Ref }
-
-// The key and the links lie at a node's two ends, so that loading both loads all
-// of a node of two cache lines.
-type node[T any] struct {
-	key          Key
-	value        T
-	older, newer Ref
-}
-
-// Len returns the number of elements.
-func (l *LRU[T]) Len() int { return l.count }
 
 // Find returns the element with key k, or 0.
 func (l *LRU[T]) Find(k *Key) Ref {
-	return l.index.Find(Hash(k), func(r Ref) bool { return l.nodes.At(r).key == *k })
+	return l.index.Find(Hash(k), func(r Ref) bool { return l.cells.at(l.links[r].cell).key == *k })
 }
 
-// Oldest returns the least recently used element that is not set aside, or 0.
-func (l *LRU[T]) Oldest() Ref { return l.main.oldest }
-
-// OldestAside returns the element that was set aside longest ago, or 0.
-func (l *LRU[T]) OldestAside() Ref { return l.aside.oldest }
-
-// Newer returns the element used next after r, or 0.
-func (l *LRU[T]) Newer(r Ref) Ref { return l.nodes.At(r).newer }
-
 // Key returns r's key.
-func (l *LRU[T]) Key(r Ref) Key { return l.nodes.At(r).key }
+func (l *LRU[T]) Key(r Ref) Key { return l.cells.at(l.links[r].cell).key }
 
-// At returns r for reading. The pointer is valid until the next change.
-func (l *LRU[T]) At(r Ref) *T { return &l.nodes.At(r).value }
+// At returns r for reading. The pointer is valid until r is next changed.
+func (l *LRU[T]) At(r Ref) *T { return &l.cells.at(l.links[r].cell).value }
 
-// Edit returns r for writing, and leaves it in its place.
-func (l *LRU[T]) Edit(r Ref) *T { return &l.nodes.Edit(r).value }
+// Edit returns r for writing, and leaves it in its place. The pointer is valid until the next Freeze.
+func (l *LRU[T]) Edit(r Ref) *T {
+	n := &l.links[r]
+	if n.epoch != l.views.epoch && l.views.reading(&l.cells.free) {
+		old := n.cell
+		n.cell, n.epoch = l.cells.alloc(), l.views.epoch
+		*l.cells.at(n.cell) = *l.cells.at(old)
+		l.views.retire(old)
+	}
+	return &l.cells.at(n.cell).value
+}
 
 // Add inserts k, which must be absent, as the newest element, with a zero value.
 func (l *LRU[T]) Add(k *Key) (Ref, *T) { return l.add(&l.main, k) }
@@ -73,101 +45,71 @@ func (l *LRU[T]) Add(k *Key) (Ref, *T) { return l.add(&l.main, k) }
 // AddAside is Add and then SetAside.
 func (l *LRU[T]) AddAside(k *Key) (Ref, *T) { return l.add(&l.aside, k) }
 
-func (l *LRU[T]) add(to *order, k *Key) (Ref, *T) {
-	r := l.nodes.Alloc()
-	n := l.nodes.Edit(r)
-	*n = node[T]{key: *k}
-	l.link(to, r, n)
+func (l *LRU[T]) add(to *ends, k *Key) (Ref, *T) {
+	at := l.cells.alloc()
+	c := l.cells.at(at)
+	*c = element[T]{key: *k}
+	r := l.insert(to, link{cell: at, epoch: l.views.epoch})
 	l.index.Add(Hash(k), r)
-	l.count++
-	return r, &n.value
+	return r, &c.value
 }
 
 // Use makes r the newest element that is not set aside, and returns it for writing.
-func (l *LRU[T]) Use(r Ref) *T { return l.move(&l.main, r) }
+func (l *LRU[T]) Use(r Ref) *T {
+	l.move(&l.main, r)
+	return l.Edit(r)
+}
 
 // SetAside makes r the newest of the elements set aside, and returns it for writing.
-func (l *LRU[T]) SetAside(r Ref) *T { return l.move(&l.aside, r) }
-
-func (l *LRU[T]) move(to *order, r Ref) *T {
-	n := l.nodes.Edit(r)
-	if r != to.newest {
-		l.unlink(r, n.older, n.newer)
-		l.link(to, r, n)
-	}
-	return &n.value
+func (l *LRU[T]) SetAside(r Ref) *T {
+	l.move(&l.aside, r)
+	return l.Edit(r)
 }
 
 // Remove deletes r.
 func (l *LRU[T]) Remove(r Ref) {
-	n := l.nodes.At(r)
-	l.index.Remove(Hash(&n.key), r)
-	l.unlink(r, n.older, n.newer)
-	l.nodes.Free(r)
-	l.count--
-}
-
-func (l *LRU[T]) link(to *order, r Ref, n *node[T]) {
-	n.older, n.newer = to.newest, 0
-	if to.newest == 0 {
-		to.oldest = r
+	n := l.links[r]
+	l.index.Remove(Hash(&l.cells.at(n.cell).key), r)
+	l.remove(r)
+	if n.epoch != l.views.epoch && l.views.reading(&l.cells.free) {
+		l.views.retire(n.cell)
 	} else {
-		l.nodes.Edit(to.newest).newer = r
-	}
-	to.newest = r
-}
-
-func (l *LRU[T]) unlink(r, older, newer Ref) {
-	switch {
-	case older != 0:
-		l.nodes.Edit(older).newer = newer
-	case r == l.main.oldest:
-		l.main.oldest = newer
-	default:
-		l.aside.oldest = newer
-	}
-	switch {
-	case newer != 0:
-		l.nodes.Edit(newer).older = older
-	case r == l.main.newest:
-		l.main.newest = older
-	default:
-		l.aside.newest = older
+		l.cells.free = append(l.cells.free, n.cell)
 	}
 }
 
 // Bytes returns the memory held.
-func (l *LRU[T]) Bytes() int64 { return l.nodes.Bytes() + l.index.Bytes() }
-
-// Freeze returns a view of the present contents.
-func (l *LRU[T]) Freeze() LRUView[T] {
-	return LRUView[T]{nodes: l.nodes.Freeze(), oldest: [2]Ref{l.main.oldest, l.aside.oldest}, count: l.count}
+func (l *LRU[T]) Bytes() int64 {
+	pages := int64(len(l.cells.pages)) * cellsPerPage * int64(unsafe.Sizeof(*l.cells.pages[0]))
+	return pages + int64(cap(l.cells.free))*4 + l.order.bytes() + l.views.bytes() + l.index.Bytes()
 }
 
-// LRUView is an unchanging image of an LRU. Any one goroutine may use it.
-type LRUView[T any] struct {
-	nodes  View[node[T]]
-	oldest [2]Ref
-	count  int
+type element[T any] struct {
+	key   Key
+	value T
 }
 
-// Len returns the number of elements.
-func (v *LRUView[T]) Len() int { return v.count }
+// cellsPerPage keeps a million cells' list of pages within the nearest cache.
+const cellsPerPage = 256
 
-// All yields the elements, least recently used first, and those set aside last.
-func (v *LRUView[T]) All() iter.Seq2[*Key, *T] {
-	return func(yield func(*Key, *T) bool) {
-		for _, r := range v.oldest {
-			for r != 0 {
-				n := v.nodes.At(r)
-				if !yield(&n.key, &n.value) {
-					return
-				}
-				r = n.newer
-			}
-		}
+// cells never move, so a view can read some while others are added and changed.
+type cells[T any] struct {
+	pages []*element[T] // each the first of cellsPerPage
+	used  Ref
+	free  []Ref
+}
+
+func (c *cells[T]) at(i Ref) *element[T] { return nth(c.pages[i/cellsPerPage], i%cellsPerPage) }
+
+func (c *cells[T]) alloc() Ref {
+	if n := len(c.free); n > 0 {
+		i := c.free[n-1]
+		c.free = c.free[:n-1]
+		return i
 	}
+	if c.used%cellsPerPage == 0 {
+		c.pages = append(c.pages, &new([cellsPerPage]element[T])[0])
+	}
+	c.used++
+	return c.used - 1
 }
-
-// Release ends the view.
-func (v *LRUView[T]) Release() { v.nodes.Release() }

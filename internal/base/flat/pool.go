@@ -29,6 +29,16 @@ type Pool[T any] struct {
 	spare   []*[pageLen]T // retired pages that no view can reach
 }
 
+// nth returns element i of the array that begins at first. Indexing the array
+// would check it for nil by loading its first byte, which is another cache miss.
+func nth[T any](first *T, i Ref) *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(first), uintptr(i)*unsafe.Sizeof(*first)))
+}
+
+func inPage[T any](pages []*[pageLen]T, r Ref) *T {
+	return nth((*T)(unsafe.Pointer(pages[r/pageLen])), r%pageLen)
+}
+
 // Alloc returns an unused element, whose contents are arbitrary.
 func (p *Pool[T]) Alloc() Ref {
 	if n := len(p.free); n > 0 {
@@ -52,14 +62,14 @@ func (p *Pool[T]) Alloc() Ref {
 func (p *Pool[T]) Free(r Ref) { p.free = append(p.free, r) }
 
 // At returns r for reading. The pointer is valid until the next Edit.
-func (p *Pool[T]) At(r Ref) *T { return &p.pages[r/pageLen][r%pageLen] }
+func (p *Pool[T]) At(r Ref) *T { return inPage(p.pages, r) }
 
 // Edit returns r for writing. The pointer is valid until the next Freeze.
 func (p *Pool[T]) Edit(r Ref) *T {
 	if p.shared[r/pageLen] {
 		p.unshare(r / pageLen)
 	}
-	return &p.pages[r/pageLen][r%pageLen]
+	return inPage(p.pages, r)
 }
 
 func (p *Pool[T]) unshare(page Ref) {
@@ -112,7 +122,7 @@ type View[T any] struct {
 }
 
 // At returns r for reading.
-func (v *View[T]) At(r Ref) *T { return &v.pages[r/pageLen][r%pageLen] }
+func (v *View[T]) At(r Ref) *T { return inPage(v.pages, r) }
 
 // Release ends the view, so that the pool stops copying pages for it and can
 // reuse the ones it did copy. Repeats do nothing.

@@ -1,5 +1,7 @@
 package flat
 
+import "unsafe"
+
 // A lookup in a large container is a chain of cache misses, and the processor
 // waits for each in turn. The functions here make the same loads for many keys
 // in loops without branches, one link of the chain at a time, so that the
@@ -23,50 +25,84 @@ func (p *Prefetcher) Bytes(b []byte) {
 	p.Keep(uint64(sum))
 }
 
-// Prefetch loads the cells for hashes, and returns the Refs that finding them
+// Prefetch loads the buckets for hashes, and returns the Refs that finding them
 // will probably give. The result is valid until p is next used.
 func (x *Index) Prefetch(p *Prefetcher, hashes []uint64) []Ref {
-	var sum Ref
-	for _, hash := range hashes {
-		if cells := x.shard(hash).cells; len(cells) > 0 {
-			// A probe often runs on into the next cache line.
-			i, mask := uint32(hash), uint32(len(cells)-1)
-			sum += cells[i&mask].ref + cells[(i+7)&mask].ref
-		}
-	}
-	p.Keep(uint64(sum))
-	p.refs = p.refs[:0]
+	x.load(p, hashes)
+	refs := p.refs[:0]
 	for _, hash := range hashes {
 		if r := x.Find(hash, func(Ref) bool { return true }); r != 0 {
-			p.refs = append(p.refs, r)
+			refs = append(refs, r)
 		}
 	}
-	return p.refs
+	p.refs = refs
+	return refs
+}
+
+func (x *Index) load(p *Prefetcher, hashes []uint64) {
+	var sum uint64
+	for _, hash := range hashes {
+		if s := x.shard(hash); len(s.buckets) > 0 {
+			sum += s.bucket(uint32(hash), 0).tags
+		}
+	}
+	for _, hash := range hashes {
+		if s := x.shard(hash); len(s.buckets) > 0 {
+			past := (s.bucket(uint32(hash), 0).tags/onePast + 255) >> 8 // 1 if the search may go on
+			sum += s.bucket(uint32(hash), int(past)).tags
+		}
+	}
+	p.Keep(sum)
 }
 
 // Prefetch loads the elements whose keys have these Hashes. If they are going
-// to be used or removed, it loads their neighbours too.
+// to be used or removed, it loads their neighbours' links too.
 func (l *LRU[T]) Prefetch(p *Prefetcher, hashes []uint64, moving bool) {
 	refs := l.index.Prefetch(p, hashes)
 	var sum Ref
 	for _, r := range refs {
-		n := l.nodes.At(r)
-		sum += Ref(n.key[0]) + n.newer
+		sum += l.links[r].cell
 	}
+	l.load(p, refs)
 	if moving {
 		for _, r := range refs {
-			n := l.nodes.At(r)
-			sum += l.nodes.At(n.older).newer + l.nodes.At(n.newer).older
+			n := &l.links[r]
+			sum += l.links[n.older].newer + l.links[n.newer].older
+		}
+		if free := l.cells.free; len(l.views.open) > 0 {
+			for _, i := range free[max(0, len(free)-len(refs)):] { // where they will move to
+				sum += Ref(touch(l.cells.at(i)))
+			}
 		}
 	}
 	p.Keep(uint64(sum))
 }
 
-// AppendFrom appends the Hashes of the keys of up to n elements: r, and those used after it.
-func (l *LRU[T]) AppendFrom(hashes []uint64, r Ref, n int) []uint64 {
-	for ; r != 0 && n > 0; n-- {
-		node := l.nodes.At(r)
-		hashes, r = append(hashes, Hash(&node.key)), node.newer
+func (l *LRU[T]) load(p *Prefetcher, refs []Ref) {
+	var sum byte
+	for _, r := range refs {
+		sum += touch(l.cells.at(l.links[r].cell))
 	}
+	p.Keep(uint64(sum))
+}
+
+// touch loads every cache line of a value of up to three.
+func touch[T any](v *T) byte {
+	b := unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v))
+	return b[0] + b[len(b)/2] + b[len(b)-1]
+}
+
+// PrefetchFrom loads up to n elements, r and those used after it, as for their
+// removal. It appends the Hashes of their keys.
+func (l *LRU[T]) PrefetchFrom(p *Prefetcher, hashes []uint64, r Ref, n int) []uint64 {
+	for p.refs = p.refs[:0]; r != 0 && len(p.refs) < n; r = l.links[r].newer {
+		p.refs = append(p.refs, r)
+	}
+	l.load(p, p.refs)
+	start := len(hashes)
+	for _, r := range p.refs {
+		hashes = append(hashes, Hash(&l.cells.at(l.links[r].cell).key))
+	}
+	l.index.load(p, hashes[start:])
 	return hashes
 }

@@ -30,7 +30,7 @@ type Broker struct {
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 
 	// Scratch for Apply and Peek.
-	walk    walker
+	walk    *step // the command that is running
 	decided [wire.MaxWindow]session.Answer
 	answers answer.Writer
 	verdict verdictWriter
@@ -123,12 +123,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.verdict.reset(b.commit)
 
 	partStart := 0
-	b.ahead.start(&e)
-	for b.walk.start(&e); b.walk.next(); {
-		if b.walk.at > b.ahead.through {
-			b.prefetch()
-		}
-		b.walk.command.Key = b.ahead.nextKey()
+	for b.ahead.start(&e); b.next(); {
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}
@@ -156,7 +151,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 
 // command runs the command that b.walk is at.
 func (b *Broker) command(part *Part) {
-	w := &b.walk
+	w := b.walk
 	var out *[]byte
 	if part != nil {
 		out = &part.Answers

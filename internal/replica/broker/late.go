@@ -88,7 +88,7 @@ func (b *Broker) uncheckedRevocation() bool {
 
 // putOff answers a client's command with retry_later, and does not run it.
 func (b *Broker) putOff(out *[]byte) {
-	w := &b.walk
+	w := b.walk
 	b.fold(flat.Hash(&w.command.Key), w.at)
 	b.verdict.needed = b.verdict.needed || w.wellFormed && len(w.submit.Writes) > 0
 	if out == nil {

@@ -13,8 +13,8 @@ import (
 // one that may yield) gets the mark of no answer, and should be submitted at once. Any other is
 // told to retry later.
 func (b *Broker) Probe(dst, commands []byte) []byte {
-	w := &b.walk
-	for w.over(commands, 1, math.MaxUint64); w.next(); {
+	w := b.walkOver(commands)
+	for w.next() {
 		w.command.FillKey()
 		o := answer.Outcome{Commit: b.commit}
 		if w.wellFormed && w.submit.Session == 0 {
@@ -36,8 +36,8 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 // their original replies and ended sessions their receipts; whatever needs the
 // log is told to retry later. Its answers are right even on a deposed primary.
 func (b *Broker) Peek(dst, commands []byte) []byte {
-	w := &b.walk
-	for w.over(commands, 1, math.MaxUint64); w.next(); {
+	w := b.walkOver(commands)
+	for w.next() {
 		w.command.FillKey()
 		var c wire.Close
 		var p wire.Position
@@ -61,12 +61,20 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 	return dst
 }
 
+// walkOver starts a walk, which b.walk follows, over commands that are in no entry.
+func (b *Broker) walkOver(commands []byte) *walker {
+	w := &b.ahead.walk
+	w.over(commands, 1, math.MaxUint64)
+	b.walk = &w.step
+	return w
+}
+
 func (b *Broker) isLive(id uint64) bool {
 	return b.table.Expected(b.walk.command.Key, session.ID(id)) != 0
 }
 
 func (b *Broker) peekSubmit(dst []byte) []byte {
-	w, applied := &b.walk, session.Commit(b.commit)
+	w, applied := b.walk, session.Commit(b.commit)
 	o, id := answer.Outcome{Commit: b.commit, Requests: b.decided[:0]}, w.submit.Session
 	// A session above the commit number may have been registered in a view that this replica has not seen.
 	undecided := id > b.commit

@@ -61,6 +61,9 @@ func (b *Broker) releaseTopics(n int) {
 		b.aim()
 	}
 	for ; n > 0 && s.visited < b.topics.len(); n-- {
+		if s.visited%sweepBatch == 0 {
+			r.ledger.prefetch(&b.ahead.prefetcher, flat.Ref(s.visited+1))
+		}
 		s.visited++
 		if ref := flat.Ref(s.visited); !b.topics.pool.At(ref).empty() {
 			if unread := b.releaseTopic(ref); unread <= s.current.through {

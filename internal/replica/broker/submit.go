@@ -8,7 +8,7 @@ import (
 
 // submit runs a registration, a keep-alive or writes.
 func (b *Broker) submit(out *[]byte) {
-	w := &b.walk
+	w := b.walk
 	s, key := &w.submit, &w.command.Key
 	o := answer.Outcome{Commit: w.end(), Requests: b.decided[:0]}
 	b.verdict.needed = b.verdict.needed || len(s.Writes) > 0
@@ -41,7 +41,7 @@ func (b *Broker) submit(out *[]byte) {
 	}
 }
 
-func (w *walker) registration() session.Registration {
+func (w *step) registration() session.Registration {
 	s := &w.submit
 	return session.Registration{
 		Credential: w.command.Key, Nonce: s.Nonce, Since: session.Commit(s.Since),
@@ -51,7 +51,7 @@ func (w *walker) registration() session.Registration {
 }
 
 // request describes write i of the submit, in session id.
-func (w *walker) request(id uint64, i int) session.Request {
+func (w *step) request(id uint64, i int) session.Request {
 	return session.Request{
 		Credential: w.command.Key, Session: session.ID(id),
 		Number: session.RequestNum(w.submit.First + uint64(i)), Checksum: session.Checksum(w.submit.Writes[i].Checksum),
@@ -60,7 +60,7 @@ func (w *walker) request(id uint64, i int) session.Request {
 
 // write makes a record of write i and returns its offset, or why it is refused.
 func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
-	w := &b.walk
+	w := b.walk
 	if w.command.Denied>>i&1 == 1 {
 		return wire.RefusedForbidden, true
 	}
@@ -93,7 +93,7 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 }
 
 func (b *Broker) close(out *[]byte) {
-	w := &b.walk
+	w := b.walk
 	var c wire.Close
 	if c.Decode(w.command.Body) != nil {
 		b.skip(out)

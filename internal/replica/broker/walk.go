@@ -10,15 +10,19 @@ import (
 // decode uses one number, and the walk stops where the envelopes or the entry's
 // numbers run out.
 type walker struct {
+	step       // the latest from next
+	body, rest []byte
+	used, last uint64 // commit numbers
+}
+
+// A step is one command, decoded.
+type step struct {
 	command    wire.Command
 	submit     wire.Submit // decoded, if wellFormed
 	wellFormed bool        // the command is a submit that decodes
 	at         uint64      // its first commit number
 	numbers    uint64      // how many it uses
 	offset     int         // where it starts in the body
-
-	body, rest []byte
-	last       uint64
 }
 
 func (w *walker) start(e *vsr.Entry) {
@@ -30,28 +34,35 @@ func (w *walker) start(e *vsr.Entry) {
 }
 
 func (w *walker) over(commands []byte, first, last uint64) {
-	w.body, w.rest, w.at, w.numbers, w.last = commands, commands, first, 0, last
+	w.body, w.rest, w.used, w.last = commands, commands, first-1, last
 }
 
-func (w *walker) next() bool {
+func (w *walker) next() bool { return w.read(&w.step) }
+
+// read is next, but decodes into s.
+func (w *walker) read(s *step) bool {
 	if len(w.rest) == 0 {
 		return false
 	}
-	var err error
-	w.offset = len(w.body) - len(w.rest)
-	if w.rest, err = w.command.Next(w.rest); err != nil {
+	s.offset = len(w.body) - len(w.rest)
+	rest, err := s.command.Next(w.rest)
+	if w.rest = nil; err != nil {
 		return false
 	}
-	w.at, w.numbers = w.at+w.numbers, 1
-	w.wellFormed = w.command.Kind == wire.KindSubmit && w.command.DecodeSubmit(&w.submit) == nil
-	if w.wellFormed {
-		w.numbers = uint64(w.submit.Numbers())
+	s.at, s.numbers = w.used+1, 1
+	s.wellFormed = s.command.Kind == wire.KindSubmit && s.command.DecodeSubmit(&s.submit) == nil
+	if s.wellFormed {
+		s.numbers = uint64(s.submit.Numbers())
 	}
-	return w.end() <= w.last
+	if w.used = s.end(); w.used > w.last {
+		return false
+	}
+	w.rest = rest
+	return true
 }
 
 // end returns the command's last commit number.
-func (w *walker) end() uint64 { return w.at + w.numbers - 1 }
+func (s *step) end() uint64 { return s.at + s.numbers - 1 }
 
 // firstWrite returns the commit number of a submit's first write.
-func (w *walker) firstWrite() uint64 { return w.at + w.numbers - uint64(len(w.submit.Writes)) }
+func (s *step) firstWrite() uint64 { return s.at + s.numbers - uint64(len(s.submit.Writes)) }

@@ -1,0 +1,97 @@
+package flat
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+)
+
+type entry struct {
+	key   Key
+	value int
+}
+
+func contents(v *LRUView[int]) (list []entry) {
+	for key, value := range v.All() {
+		list = append(list, entry{*key, *value})
+	}
+	return list
+}
+
+// Views overlap, end in any order, and are read by other goroutines while the LRU changes.
+func TestLRUAndItsViewsAgainstLists(t *testing.T) {
+	var l LRU[int]
+	var lists [2][]entry // the second is set aside
+	var readers sync.WaitGroup
+	random := rand.New(rand.NewPCG(1, 2))
+	starts := make([]chan struct{}, 3)
+	for step := range 50_000 {
+		key, side := Key{byte(random.IntN(200))}, random.IntN(2)
+		r, e := l.Find(&key), entry{key, step}
+		is := func(other entry) bool { return other.key == key }
+		if held := slices.ContainsFunc(slices.Concat(lists[:]...), is); held != (r != 0) {
+			t.Fatalf("step %d: found %d, held %t", step, r, held)
+		}
+		if r != 0 && random.IntN(4) == 0 {
+			*l.Edit(r) = step
+			for _, list := range lists {
+				if i := slices.IndexFunc(list, is); i >= 0 {
+					list[i] = e
+				}
+			}
+			continue
+		}
+		lists = [2][]entry{slices.DeleteFunc(lists[0], is), slices.DeleteFunc(lists[1], is)}
+		switch {
+		case r == 0:
+			_, value := []func(*Key) (Ref, *int){l.Add, l.AddAside}[side](&key)
+			*value, lists[side] = step, append(lists[side], e)
+		case random.IntN(3) == 0:
+			l.Remove(r)
+		default:
+			*[]func(Ref) *int{l.Use, l.SetAside}[side](r), lists[side] = step, append(lists[side], e)
+		}
+		if random.IntN(50) > 0 {
+			continue
+		}
+		i := random.IntN(len(starts))
+		if starts[i] != nil {
+			close(starts[i])
+		}
+		view, want, start := l.Freeze(), slices.Concat(lists[:]...), make(chan struct{})
+		starts[i] = start
+		readers.Go(func() {
+			defer view.Release()
+			if <-start; !slices.Equal(contents(&view), want) {
+				t.Errorf("the view from step %d changed", step)
+			}
+		})
+	}
+	for _, start := range starts {
+		close(start)
+	}
+	readers.Wait()
+}
+
+func TestCellsAreUsedAgainOnceTheirViewsEnd(t *testing.T) {
+	var l LRU[int]
+	const n = 10 * cellsPerPage
+	for i := range n {
+		l.Add(&Key{byte(i), byte(i >> 8)})
+	}
+	older := l.Freeze()
+	for range 20 { // some view is always open
+		newer := l.Freeze()
+		older.Release()
+		for older = newer; l.Oldest() != 0; {
+			l.SetAside(l.Oldest())
+		}
+		for l.OldestAside() != 0 {
+			l.Use(l.OldestAside())
+		}
+	}
+	if l.cells.used > 2*n {
+		t.Errorf("%d elements have used %d cells", n, l.cells.used)
+	}
+}
