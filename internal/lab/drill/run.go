@@ -8,14 +8,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/lab/drill/audit"
-	"corvale.example/harrowgate/internal/lab/drill/fleet"
 	"corvale.example/harrowgate/internal/lab/drill/observe"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/drill/report"
@@ -27,9 +25,6 @@ const (
 	startTimeout = time.Minute
 	// startLead lets the start time reach every shard before it comes.
 	startLead = 300 * time.Millisecond
-	// Good loads for a process, where there are cores to spare.
-	gatewaysPerEdge  = 4000
-	gatewaysPerShard = 2000
 )
 
 // Options says where and how Run plays a plan. All but Binary and Progress may be left zero.
@@ -84,17 +79,8 @@ type runner struct {
 	outside []record.Fault
 }
 
-// processes is how many shards, or edges, the fleet needs.
-func (p *Plan) processes() int {
-	// Gateways pick edges at random, and those of a dead edge move to the others.
-	room := socketsPerProcess() * 9 / 10
-	forSockets := (fleet.Sockets(p.Scenario, 0, 1) + room - 1) / room
-	return max(1, forSockets, min(p.Gateways()/gatewaysPerEdge, runtime.GOMAXPROCS(0)/4))
-}
-
 func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
-	processes := r.processes()
-	r.Shards = cmp.Or(r.Shards, max(processes, min(r.Gateways()/gatewaysPerShard, runtime.GOMAXPROCS(0))))
+	r.Shards = cmp.Or(r.Shards, r.shards())
 	if r.Dir != "" {
 		if r.outside, err = r.outsideFaults(r.OutsideFaults); err != nil {
 			return nil, err
@@ -104,7 +90,7 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 		}
 		return r.playParts(ctx)
 	}
-	edges := cmp.Or(r.Edges, max(2, processes, r.EdgesNeeded()))
+	edges := cmp.Or(r.Edges, r.edges())
 	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", cmp.Or(r.Replicas, 5), edges, r.Gateways())
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
