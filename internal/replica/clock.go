@@ -33,7 +33,7 @@ func (n *Node) PeerClock(peer int, wall time.Time) {
 }
 
 // Clock returns the cluster's time: the median of the wall clocks of this node
-// and of the peers that are connected. Entries carry it and it never falls in
+// and of the peers that it has heard from. Entries carry it and it never falls in
 // the log, so one machine's wrong clock must not be able to set it.
 func (n *Node) Clock() time.Time {
 	now := n.host.Now()

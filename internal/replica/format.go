@@ -3,16 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
-
-// switchAfter is how long every replica and every connected edge must have
-// understood a newer format before the primary turns to it. Older edges that
-// are only reconnecting to a new primary are back long before.
-const switchAfter = 5 * time.Second
 
 // ErrOldFormat means that a peer cannot take part in the cluster's format.
 var ErrOldFormat = errors.New("upgrade it")
@@ -65,7 +59,7 @@ func (n *Node) raiseFormat() {
 	now := n.host.Now()
 	if replicas, edgeLinks := n.FormatLaggards(); len(replicas)+edgeLinks > 0 {
 		t.heldBack = now
-	} else if now-t.heldBack >= switchAfter && n.vsr.CanPropose() {
+	} else if now-t.heldBack >= n.config.SwitchAfter && n.vsr.CanPropose() {
 		t.format = n.config.Format
 		n.seal(t.newProposal(), now)
 	}

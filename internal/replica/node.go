@@ -54,6 +54,10 @@ type Config struct {
 
 	// Format is the newest cluster format that the node turns to; the latest.
 	Format wire.Format
+	// SwitchAfter is how long every replica and every connected edge must have
+	// understood a newer format before the primary turns to it. Older edges that are
+	// only reconnecting to a new primary are back long before. 5 s.
+	SwitchAfter time.Duration
 	// Wall reads the machine's wall clock; the host's clock, counted from 1970.
 	Wall func() time.Time
 	// EntryBytes of commands make an entry full; 1 MiB, which is the most.
@@ -74,6 +78,7 @@ func (c Config) withDefaults() Config {
 	const maxEntryBytes = vsr.MaxBody / 2
 	c.EntryBytes = min(cmp.Or(c.EntryBytes, maxEntryBytes), maxEntryBytes)
 	c.Format = cmp.Or(c.Format, wire.LatestFormat)
+	c.SwitchAfter = cmp.Or(c.SwitchAfter, 5*time.Second)
 	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(256<<20, c.DiskBudget/16))
 	return c
@@ -144,7 +149,7 @@ func (n *Node) Step(from int, m vsr.Message) {
 
 // PeerDown says that the connection carrying a peer's beats has closed.
 func (n *Node) PeerDown(peer int) {
-	n.formats.peers[peer], n.clocks[peer] = 0, peerClock{}
+	n.formats.peers[peer] = 0 // its clock still counts, or this node's own could be left to decide alone
 	n.vsr.PeerDown(peer)
 	n.settle()
 }

@@ -22,6 +22,11 @@ type device struct {
 	window int
 	leases bool // it never yields
 	gone   bool
+	issued uint64 // its certificate
+
+	origin    time.Duration // saved: the cluster's time at 0 on this run's clock, if it is known
+	asksAfter []*device     // its predecessors, while it asks for its last tag
+	fenced    bool          // a successor has been told that
 
 	saved  gateway.State
 	outbox []gateway.Write // saved, oldest first
@@ -41,6 +46,7 @@ type device struct {
 
 func (w *World) addDevice(cred *credential) *device {
 	d := &device{w: w, id: len(w.devices), cred: cred, window: pick(w.rand, 1, 2, 4, 16), leases: w.chance(w.plan.Leasing)}
+	d.issued = uint64(w.wall().UnixNano())
 	w.devices = append(w.devices, d)
 	d.boot()
 	return d
@@ -53,13 +59,14 @@ func (d *device) boot() {
 		d.undo()
 		w.count("client: save undone", 1)
 	}
-	d.undo = nil
+	d.undo, d.asksAfter, d.outbox = nil, nil, slices.Clone(d.outbox)
+	d.restoreDeadlines(d.outbox)
 	var err error
 	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, slices.Clone(d.outbox))
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}
-	d.bootRadio(0)
+	d.bootRadio(d.issued)
 	if w.plan.WriteEvery > 0 {
 		d.proc.after(w.upTo(w.plan.WriteEvery), d.tick)
 	}
@@ -83,7 +90,15 @@ func (d *device) tick() {
 
 func (d *device) write(topic string) *write {
 	wr := d.w.oracle.newWrite(d, topic)
+	return d.queue(wr, d.drawMarks(wr))
+}
+
+// queue hands over a write that must run within a time, unless that is 0.
+func (d *device) queue(wr *write, within time.Duration) *write {
 	queued := gateway.Write{Write: wr.Write, Ref: wr}
+	if within > 0 {
+		wr.due, queued.Due = d.w.now+within, d.proc.Now()+within
+	}
 	d.added = append(d.added, queued)
 	d.core.Add(queued)
 	d.proc.after(0, d.drive)
@@ -122,6 +137,7 @@ func (d *device) drive() {
 		}
 		d.perform(d.core.Poll(now, nil))
 	}
+	d.checkTag()
 	if at := d.core.Deadline(); at < d.wake {
 		d.wake = at
 		d.proc.after(max(at-now, ms), func() {
@@ -143,6 +159,7 @@ func (d *device) perform(effects gateway.Effects) {
 			queued.Ref.(*write).saved = true //nolint:forcetypeassert // Set by write.
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
+		d.origin, _ = d.core.Origin()
 		d.saved, d.memory, d.ticket = d.core.State(), d.core.Memory(), d.sealed.AppendSaved(nil)
 	}
 	for path, f := range effects.Each {
@@ -163,7 +180,7 @@ func (d *device) dial(to int) {
 	if slices.ContainsFunc(d.conns, func(c *connection) bool { return c != nil }) {
 		d.w.count("client: tried another edge", 1)
 	}
-	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority, Speaks: wire.LatestFormat}
+	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority, Speaks: wire.LatestFormat, Issued: d.issued}
 	d.conns[to] = d.w.connectTo(d.w.edges[to], d.proc, id, func(f wire.Frame) {
 		if err := d.core.Receive(d.proc.Now(), to, f); err != nil {
 			d.w.failf("device %d refused a frame: %v", d.id, err)

@@ -204,7 +204,7 @@ func (c *connection) Answer(m wire.Message) {
 
 // Close implements edge.Closer.
 func (c *connection) Close(reason *wire.Error) {
-	if reason != nil && reason.Code != wire.CodeBusy {
+	if reason != nil && reason.Code != wire.CodeBusy && (reason.Code != wire.CodeRevoked || c.identity.Issued >= c.w.oracle.revokedBefore(c.name)) {
 		c.w.failf("an edge closed the connection of %s: %v", c.name, reason)
 	}
 	c.reset()

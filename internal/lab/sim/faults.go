@@ -54,6 +54,9 @@ var faults = []struct {
 	}},
 	{"lagging minority", (*World).lag},
 	{"operator", (*World).operate},
+	{"revocation", (*World).revoke},
+	{"retention limit", (*World).limitRetention},
+	{"wrong wall clock", (*World).missetClock},
 	{"salvage", (*World).salvageTwice},
 	{"broken link", func(w *World) {
 		if m := w.victim(); len(m.links) > 0 {
@@ -64,6 +67,11 @@ var faults = []struct {
 	{"consumer restart", func(w *World) {
 		if len(w.consumers) > 0 {
 			pick(w.rand, w.consumers...).restart()
+		}
+	}},
+	{"position deleted", func(w *World) {
+		if len(w.consumers) > 0 {
+			pick(w.rand, w.consumers...).deletePosition()
 		}
 	}},
 	{"edge crash", (*World).crashEdge},
@@ -242,9 +250,7 @@ func (w *World) operate() {
 		command = broker.AppendConfigure(nil, limits, field)
 		w.oracle.changes = append(w.oracle.changes, limitChange{command, limits, field})
 	}
-	if m := w.primary(); m != nil {
-		m.run(func() { m.node.Commit(command, 1, func(uint64, error) {}) })
-	}
+	w.command(command)
 }
 
 func (w *World) pause(p *process) {
@@ -254,6 +260,7 @@ func (w *World) pause(p *process) {
 
 func (w *World) jumpClock() {
 	p := pick(w.rand, w.victim().process, w.victim().process, pick(w.rand, w.edges...).proc, pick(w.rand, w.devices...).proc)
+	w.jumped = true
 	p.skew += w.upTo(pick(w.rand, time.Second, time.Hour))
 }
 
@@ -283,9 +290,16 @@ func (d *device) vanish() {
 
 func (w *World) reset() {
 	if d := pick(w.rand, w.devices...); !d.gone {
-		d.vanish()
-		d.cred.shared = true
-		w.addDevice(d.cred)
+		w.replace(d)
+	}
+}
+
+// replace gives a device's credential to one with an empty outbox.
+func (w *World) replace(d *device) {
+	d.vanish()
+	d.cred.shared = true
+	if next := w.addDevice(d.cred); w.chance(w.plan.Marks * 2) {
+		next.askTag()
 	}
 }
 

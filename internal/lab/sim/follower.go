@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A follower is an application on the client's real consumer logic. It keeps its
@@ -21,6 +24,9 @@ type follower struct {
 	position uint64 // it has every record through here
 	named    uint64 // as the cluster last confirmed
 	lastTime int64
+	highest  uint64 // position, ever
+	deleting bool   // it has asked to delete its named position, and has no answer
+	exposed  bool   // its records have been without that position's protection
 
 	// Of its present run.
 	proc      *process
@@ -65,7 +71,12 @@ func (f *follower) start() {
 	}
 	f.proc, f.core, f.conn, f.commit = w.spawn(), consumer.New(config), nil, nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
-	f.core.Start()
+	if f.deleting {
+		f.commit = &consumer.Operation{Op: wire.PositionDelete}
+		f.core.Operate(f.commit)
+	} else {
+		f.core.Start()
+	}
 	if f.config.Prefix == "" && w.now < f.busyUntil && w.plan.Strays > 0 {
 		f.proc.after(f.busyUntil-w.now, f.restart) // it has yet to turn up
 		return
@@ -80,6 +91,25 @@ func (f *follower) restart() {
 	f.start()
 }
 
+// deletePosition retires the named position, and then makes it anew.
+func (f *follower) deletePosition() {
+	if f.config.Name != "" {
+		f.deleting, f.exposed = true, true
+		f.restart()
+	}
+}
+
+// lostPosition checks an entry that has deleted the named position.
+func (f *follower) lostPosition(e vsr.Entry) {
+	if f.w.count("position deleted", 1); !f.deleting && wire.Format(e.Format) >= wire.Format2 {
+		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
+	}
+}
+
+func (w *World) follower(name string) *follower {
+	return w.consumers[slices.IndexFunc(w.consumers, func(f *follower) bool { return f.config.Name == name })]
+}
+
 func (f *follower) hangUp() {
 	if f.conn != nil {
 		f.conn.hangUp()
@@ -89,6 +119,11 @@ func (f *follower) hangUp() {
 
 func (f *follower) tick() {
 	if op := f.commit; op != nil && op.Done {
+		if op.Op == wire.PositionDelete && op.Err == nil || op.Err != nil && f.exposed && (f.w.plan.UpgradeBy > 0 || errors.Is(op.Err, consumer.ErrTruncated)) {
+			f.deleting, f.named = false, 0
+			f.restart()
+			return
+		}
 		if op.Err != nil {
 			f.w.failf("%s cannot store position %d: %v", f.identity.Name, op.Commit, op.Err)
 		}
@@ -109,9 +144,9 @@ func (f *follower) drive() {
 	w, now := f.w, f.proc.Now()
 	for w.now >= f.busyUntil {
 		batch, ok, err := f.core.Take(now)
-		if errors.Is(err, consumer.ErrTruncated) && f.config.Name == "" {
+		if errors.Is(err, consumer.ErrTruncated) && (f.config.Name == "" || f.exposed) {
 			w.count("consumer: truncated", 1)
-			f.position, f.lastTime = 0, 0
+			f.position, f.lastTime, f.deleting = 0, 0, f.config.Name != ""
 			f.restart()
 			return
 		}
@@ -163,10 +198,10 @@ func (f *follower) receive(frame wire.Frame) {
 func (f *follower) take(b *consumer.Batch) {
 	w, name := f.w, f.identity.Name
 	if b.After > f.position {
-		if f.position > 0 {
+		if f.position > 0 && !f.exposed {
 			w.failf("%s has read through %d, and was next given what follows %d", name, f.position, b.After)
 		}
-		w.oracle.requireRead(name, f.config.Prefix, 0, b.After)
+		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
 	}
 	var m wire.Records
 	if err := m.Decode(wire.Frame(b.AppendRecords(nil)).Body()); err != nil {
@@ -179,6 +214,9 @@ func (f *follower) take(b *consumer.Batch) {
 			w.failf("record %d has time %d, after one with time %d", r.Commit, r.Time, f.lastTime)
 		}
 		f.lastTime = max(f.lastTime, r.Time)
+		if wr := w.oracle.writes[binary.LittleEndian.Uint32(r.Payload)]; r.Tag != wr.loggedTag {
+			w.failf("record %d has tag %d, and its write had %d", r.Commit, r.Tag, wr.loggedTag)
+		}
 	}
 	if w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m, b.Released) && f.position > 0 {
 		w.count("consumer: went on past released records", 1)
@@ -192,6 +230,7 @@ func (f *follower) take(b *consumer.Batch) {
 		}
 	}
 	f.position = max(f.position, b.Through)
+	f.highest = max(f.highest, f.position)
 }
 
 // recordsBefore returns the last record that was committed before a time.

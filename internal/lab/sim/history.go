@@ -92,19 +92,28 @@ func (o *oracle) learnWrites(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 			o.w.failf("P6: request %d of session %d ran after request %d", n, s.number, done)
 		}
 		s.replies = append(s.replies, reply)
-		if reply.Result == wire.Applied {
-			o.addRecord(o.writes[binary.LittleEndian.Uint32(submit.Writes[i].Payload)], s, n, reply)
+		logged := &submit.Writes[i]
+		wr := o.writes[binary.LittleEndian.Uint32(logged.Payload)]
+		if o.checkDeadline(e, wr, logged, reply); reply.Result == wire.Applied {
+			o.addRecord(e, wr, s, n, reply)
+			if wr.loggedTag = logged.Tag; logged.Tag != wr.Tag && (logged.Tag != 0 || o.w.plan.UpgradeBy == 0) {
+				o.w.failf("write %d has tag %d, and its record %d", wr.index, wr.Tag, logged.Tag)
+			}
 		}
 	}
 }
 
-func (o *oracle) addRecord(wr *write, s *sessionHistory, request uint64, reply wire.Reply) {
+func (o *oracle) addRecord(e vsr.Entry, wr *write, s *sessionHistory, request uint64, reply wire.Reply) {
 	topic := string(wr.Topic)
 	switch last, any := o.lastWrite[wr.device.id]; {
 	case wr.commit != 0:
 		o.w.failf("P7: write %d took effect at %d and again at %d", wr.index, wr.commit, reply.Commit)
 	case wr.not:
 		o.w.failf("P7: write %d took effect after its gateway was told that it had not", wr.index)
+	case wr.device.issued < s.cred.revokedBefore && wire.Format(e.Format) >= wire.Format2:
+		o.w.failf("write %d took effect after its certificate was revoked", wr.index)
+	case wr.device.fenced:
+		o.w.failf("write %d took effect after its gateway's successor had been told the last tag", wr.index)
 	case any && last > wr.index:
 		o.w.failf("P6: write %d of device %d took effect after its write %d", wr.index, wr.device.id, last)
 	case topic == topics[len(topics)-1]:
@@ -114,7 +123,7 @@ func (o *oracle) addRecord(wr *write, s *sessionHistory, request uint64, reply w
 	}
 	wr.commit, wr.offset, wr.session, wr.request = reply.Commit, reply.Offset, s.number, request
 	o.records, o.lastWrite[wr.device.id] = append(o.records, wr), wr.index
-	wr.at = o.w.now
+	wr.at, wr.logTime = o.w.now, e.Time
 	o.offsets[topic]++
 }
 

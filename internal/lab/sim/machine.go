@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -30,6 +31,9 @@ type machine struct {
 	savedView  vsr.View
 	links      []*link
 
+	format    wire.Format // the newest that its build knows
+	wallError time.Duration
+
 	synced map[uint64]bool // the sums of all entries that it has ever synced
 	copies []*vfs.Mem      // of its disk, from earlier
 	// bad is set from when the disk loses synced data until a later run has
@@ -48,6 +52,7 @@ func newMachine(w *World, index int) *machine {
 		w.failf("format: %v", err)
 	}
 	m.process = &process{w: w, dead: true}
+	m.scheduleUpgrade()
 	return m
 }
 
@@ -77,6 +82,7 @@ func (m *machine) start() {
 	m.savedView = found.Meta.View
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: p.DiskBudget, EntryBytes: p.EntryBytes,
+		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall,
 		Witness: func(e vsr.Entry, digest uint64) { w.oracle.applied(m.index, e, digest) },
 	}
 	config.Index, config.Replicas = m.index, p.Replicas
@@ -173,6 +179,9 @@ func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
 func (m *machine) Send(to int, message vsr.Message) {
 	w := m.w
 	m.checkMessage(message)
+	if prepare, ok := message.(*vsr.Prepare); ok {
+		w.oracle.noteProposed(prepare.Entries)
+	}
 	if to >= len(w.machines) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
@@ -196,11 +205,22 @@ func (m *machine) Send(to int, message vsr.Message) {
 }
 
 func (m *machine) deliver(from int, message vsr.Message) {
+	peer := m.w.machines[from]
+	connected, speaks, wall := !peer.dead, peer.format, peer.wall()
 	if m.paused {
-		m.run(func() { m.node.Step(from, message) })
+		m.run(func() { m.step(from, message, connected, speaks, wall) })
 	} else if !m.dead {
-		m.node.Step(from, message)
+		m.step(from, message, connected, speaks, wall)
 	}
+}
+
+// step also stands for the handshake and the pulses of the message's connection.
+func (m *machine) step(from int, message vsr.Message, connected bool, speaks wire.Format, wall time.Time) {
+	if connected {
+		m.node.PeerUp(from, speaks)
+	}
+	m.node.PeerClock(from, wall.Add(-m.w.upTo(m.w.plan.Peers.Delay)))
+	m.node.Step(from, message)
 }
 
 // Run implements vsr.Host.

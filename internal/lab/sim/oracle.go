@@ -23,6 +23,8 @@ type oracle struct {
 	positions    map[string]bool // the named ones
 	oldestParcel uint64
 	offsets      map[string]uint64
+	bytes        int64                    // of the log
+	proposed     map[uint64]time.Duration // by an entry's sum
 
 	credentials []*credential
 	writes      []*write
@@ -45,11 +47,13 @@ type write struct {
 	wire.Write
 	index  int
 	device *device
-	saved  bool // in the outbox, so that it outlives a reboot
+	saved  bool          // in the outbox, so that it outlives a reboot
+	due    time.Duration // its true deadline, or 0
 
 	// Where it took effect; commit is 0 if it has not.
 	commit, offset, session, request uint64
-	at                               time.Duration
+	at, logTime                      time.Duration
+	loggedTag                        uint64
 
 	read bool // so the cluster may release it
 	told bool // the client has reported its outcome
@@ -63,6 +67,8 @@ type credential struct {
 	live     *sessionHistory
 	owed     *sessionHistory // its last session, if that yielded and has not been closed
 	byNonce  map[wire.Nonce]*sessionHistory
+
+	revokedBefore uint64
 }
 
 // A sessionHistory is what the log says of one session.
@@ -80,7 +86,7 @@ type sessionHistory struct {
 
 func newOracle(w *World) *oracle {
 	return &oracle{
-		w: w, reference: broker.New(), offsets: map[string]uint64{},
+		w: w, reference: broker.New(), offsets: map[string]uint64{}, proposed: map[uint64]time.Duration{},
 		sessions: map[uint64]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
 }
@@ -153,6 +159,8 @@ func (o *oracle) extend(e vsr.Entry) {
 	if step := e.Time - before.Time; step < 0 || step > time.Second {
 		o.w.failf("P5: op %d moves log time by %v", e.Op, step)
 	}
+	o.checkFormat(e, before.Format)
+	o.bytes += int64(e.Size())
 	o.reference.Apply(e, parts)
 	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.Last})
 	known := len(o.records)
@@ -162,6 +170,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	}
 	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
 	o.checkEvictions(e, gaveUp, &before)
-	o.learnPositions(known)
+	o.learnPositions(e, known)
+	o.learnRevocations()
 	o.tallyKept(&before, new(o.reference.Stats()))
 }

@@ -25,6 +25,11 @@ type plan struct {
 	// Terse replicas send and are sent messages of version 1, as during an upgrade.
 	Terse [vsr.MaxReplicas]bool
 
+	// UpgradeBy, if set, is when every replica has been upgraded from format 1.
+	UpgradeBy time.Duration
+	// Marks is the chance that a write has a tag, and that it has a deadline.
+	Marks float64
+
 	// ClockRate is how many seconds of the cluster's time pass in one, as datagrams
 	// see it. With 0 the gateways use none.
 	ClockRate int
@@ -95,6 +100,7 @@ func drawPlan(r *rand.Rand) plan {
 	if p.Leasing = pick(r, 0, 0, 0.5, 1); p.Leasing == 0 && p.Limits.Receipts >= ampleReceipts {
 		p.Holders = pick(r, 0, 1, 4)
 	}
+	p.UpgradeBy, p.Marks = pick(r, 0, 0, 0, p.Length/2), pick(r, 0, 0.1, 0.5)
 	share := pick(r, 0.2, 0.5, 0.9)
 	for _, f := range faults {
 		if r.Float64() < share {

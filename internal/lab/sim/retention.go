@@ -5,22 +5,30 @@ import (
 	"sort"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // The oracle has its own idea of what the cluster may release: a record that at
-// some moment was covered by named positions, all of which had passed it. Every
+// some moment was covered by named positions, all of which had passed it, or
+// was beyond a limit that the operator had set. Every
 // other record must be readable for good, wherever the cluster keeps it.
 
 // learnPositions follows an entry, before which there were so many records.
-func (o *oracle) learnPositions(records int) {
+func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	o.unread = append(o.unread, o.records[records:]...)
 	positions := o.reference.Consumers()()
 	known := map[string]bool{}
 	for _, c := range positions {
 		if known[c.Name] = true; !o.positions[c.Name] {
-			o.requireRead("the making of position "+c.Name, c.Prefix, 0, c.Position)
+			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
 	}
+	for _, f := range o.w.consumers {
+		if name := f.config.Name; o.positions[name] && !known[name] {
+			f.lostPosition(e)
+		}
+	}
+	limits := o.reference.Stats().Limits
 	o.positions = known
 	unread := o.unread[:0]
 	for _, wr := range o.unread {
@@ -30,7 +38,16 @@ func (o *oracle) learnPositions(records int) {
 				covered, passed = true, passed && c.Position >= wr.commit
 			}
 		}
-		if wr.read = covered && passed; !wr.read {
+		switch {
+		case covered && passed:
+			wr.read = true
+		case o.overLimit(e, &limits, wr):
+			wr.read = true
+			o.w.count("retention limit reached", 1)
+			for _, f := range o.w.consumers {
+				f.exposed = true
+			}
+		default:
 			unread = append(unread, wr)
 		}
 	}
@@ -58,6 +75,9 @@ func (o *oracle) requireRead(what, prefix string, after, through uint64) {
 
 // truncated checks that a reader who is told so has missed something.
 func (o *oracle) truncated(prefix []byte, after, floor uint64) {
+	if o.w.plan.UpgradeBy > 0 && after < floor {
+		return // format 1 does not look at the prefix
+	}
 	for _, wr := range o.between(prefix, after, floor) {
 		if wr.read {
 			return
@@ -81,6 +101,7 @@ func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOlde
 		o.w.failf("replica %d says that it was read through %d, and only %d is committed", replica, m.Through, commit)
 	}
 	data := m.Data
+	fromOldest = fromOldest || o.w.plan.UpgradeBy > 0 && request.After == 0 // format 1 does not say
 	for _, wr := range o.between(request.Prefix, request.After, m.Through) {
 		want := wire.Record{
 			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,

@@ -126,7 +126,7 @@ func (s *successor) checkRecords(disk *store.Store, survived vsr.Header) {
 
 // ask commits one submit and returns its answer.
 func (s *successor) ask(cred *credential, m *wire.Submit) (a wire.Answer) {
-	command := wire.Command{Kind: wire.KindSubmit, Key: wire.KeyOf(cred.name), Name: []byte(cred.name), Body: m.AppendBody(nil)}
+	command := wire.Command{Kind: wire.KindSubmit, Heard: s.head.Last, Key: wire.KeyOf(cred.name), Name: []byte(cred.name), Body: m.AppendBody(nil)}
 	numbers := uint32(m.Numbers())
 	e := vsr.Seal(vsr.Header{
 		Op: s.head.Op + 1, Time: s.head.Time, Last: s.head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch,

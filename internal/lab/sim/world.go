@@ -35,6 +35,7 @@ type World struct {
 
 	strays    int // writes so far that nobody may read
 	healed    bool
+	jumped    bool // some monotonic clock has
 	network   network
 	air       air
 	machines  []*machine

@@ -98,6 +98,50 @@ var bugs = []bug{
 		"case pace.degraded:", "case false:",
 	},
 	{
+		"the format is raised before every replica understands it", "internal/replica/format.go",
+		"len(replicas)+edgeLinks > 0 {", "len(replicas)+edgeLinks > 1 {",
+	},
+	{
+		"a write that its edge took before a revocation runs after it", "internal/replica/broker/late.go",
+		"return cmd.Heard < r.newest && b.format", "return cmd.Heard == 0 && b.format",
+	},
+	{
+		"a late copy of a delete takes a position that was made anew", "internal/gateway/consumer/position.go",
+		"		op.Commit = askWhenMade\n", "",
+	},
+	{
+		"an age limit releases younger records", "internal/replica/broker/retention.go",
+		"b.time-m.time >= b.limits.MaxAge ||", "b.time-m.time >= b.limits.MaxAge/2 ||",
+	},
+	{
+		"a write runs past its deadline", "internal/replica/broker/submit.go",
+		"> write.Deadline {", "> write.Deadline+100 {",
+	},
+	{
+		"a deadline does not count the time without a quorum", "internal/replica/clock.go",
+		"return now-t.delivered <= quorumSeen ||", "return true ||",
+	},
+	{
+		"a deadline is judged by the primary's own clock", "internal/replica/clock.go",
+		"	slices.Sort(offsets)\n", "	offsets = offsets[:1]\n",
+	},
+	{
+		"a dead peer's clock is forgotten, so that one wrong clock decides a deadline", "internal/replica/node.go",
+		"	n.vsr.PeerDown(peer)\n", "	n.clocks[peer] = peerClock{}\n	n.vsr.PeerDown(peer)\n",
+	},
+	{
+		"a deadline begins again when its write is first sent", "internal/gateway/deadline.go",
+		"(c.clock.originAt(now) + w.Due)", "(c.clock.originAt(now) + max(w.Due, now+time.Second))",
+	},
+	{
+		"the last tag is that of a credential's first record", "internal/replica/broker/tags.go",
+		"		*t.last.Use(ref) = v\n", "",
+	},
+	{
+		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
+		"		return wire.RefusedLate, true\n", "		b.tags.set(&w.command.Key, lastTag{write.Tag, at})\n		return wire.RefusedLate, true\n",
+	},
+	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
 		"need = r.cfg.Replicas", "need = r.cfg.quorum()",
 	},

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// epoch is the true time since 1970 at which a run begins. Gateways have no
+// wall clock at all, and their monotonic ones begin anywhere.
+const epoch = 61 * 365 * 24 * time.Hour
+
+func (w *World) wall() time.Time { return time.Unix(0, int64(epoch+w.now)) }
+
+func (m *machine) wall() time.Time { return m.w.wall().Add(m.wallError) }
+
+// missetClock gives one replica of five a wall clock that is wrong by up to a day.
+func (w *World) missetClock() {
+	if w.plan.Replicas == 5 {
+		w.machines[1].wallError = w.upTo(48*time.Hour) - 24*time.Hour
+	}
+}
+
+// drawMarks gives a write a tag and a deadline, as often as the plan says.
+func (d *device) drawMarks(wr *write) (within time.Duration) {
+	w := d.w
+	if w.chance(w.plan.Marks) {
+		wr.Tag = uint64(wr.index + 1)
+	}
+	if w.chance(w.plan.Marks) {
+		within = ms + w.upTo(pick(w.rand, 50*ms, 500*ms, 5*time.Second))
+	}
+	return within
+}
+
+// restoreDeadlines does what a host must when its monotonic clock has begun anew.
+func (d *device) restoreDeadlines(outbox []gateway.Write) {
+	for i := range outbox {
+		if w := &outbox[i]; w.Due != 0 {
+			if w.Deadline = gateway.Expired; d.origin != 0 {
+				w.Deadline = uint64((d.origin + w.Due).Milliseconds())
+			}
+			w.Due = 0
+		}
+	}
+	d.origin = 0
+}
+
+// noteProposed remembers when an entry first left its primary.
+func (o *oracle) noteProposed(entries []vsr.Entry) {
+	for _, e := range entries {
+		if _, known := o.proposed[e.Sum]; !known {
+			o.proposed[e.Sum] = o.w.now
+		}
+	}
+}
+
+// checkDeadline judges a write's first reply, by the log's time and by the true one.
+func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply wire.Reply) {
+	w, late := o.w, logged.Deadline != 0 && e.Clock > logged.Deadline
+	if reply.Result == wire.Refused {
+		if reply.Offset == wire.RefusedLate && !late {
+			w.failf("write %d was refused as late at %d, and its deadline is %d", wr.index, e.Clock, logged.Deadline)
+		}
+		if late {
+			w.count("write: refused as late", 1)
+		}
+		return
+	}
+	if wr.due == 0 {
+		return
+	}
+	w.count("write: in time", 1)
+	// A peer's clock is read a message's delay late. A monotonic clock that jumps breaks any count.
+	slack := w.plan.Peers.Delay + 2*ms
+	if logged.Deadline == 0 || late || !w.jumped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
+		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
+	}
+	if made := o.proposed[e.Sum]; !w.jumped && made != 0 && made > wr.due+slack {
+		w.failf("write %d was due at %v, and took effect in an entry made at %v", wr.index, wr.due, made)
+	}
+}
+
+// askTag has a device that has lost its outbox ask where its predecessors got to.
+func (d *device) askTag() {
+	d.asksAfter = []*device{}
+	for _, old := range d.w.devices {
+		if old.cred == d.cred && old.gone {
+			d.asksAfter = append(d.asksAfter, old)
+		}
+	}
+	d.core.AskTag()
+}
+
+// checkTag requires the answer to askTag to be true, and to stay so.
+func (d *device) checkTag() {
+	told, done := d.core.LastTag()
+	if d.asksAfter == nil || !done {
+		return
+	}
+	w, earlier := d.w, d.asksAfter
+	if d.asksAfter = nil; told == nil || told.Forgotten {
+		if w.plan.UpgradeBy == 0 {
+			w.failf("%s cannot learn its last tag", d.cred.name)
+		}
+		return
+	}
+	w.count("client: learned its last tag", 1)
+	for _, old := range earlier {
+		old.fenced = true
+	}
+	found := *told == wire.LastTag{}
+	for _, wr := range w.oracle.records {
+		if wr.device.cred == d.cred && wr.loggedTag != 0 {
+			found = found || *told == wire.LastTag{Tag: wr.loggedTag, Commit: wr.commit}
+			if wr.commit > told.Commit && slices.Contains(earlier, wr.device) {
+				w.failf("%s was told of tag %d, and tag %d had taken effect later", d.cred.name, told.Tag, wr.loggedTag)
+			}
+		}
+	}
+	if !found {
+		w.failf("%s was told of tag %d at commit %d, which no record of its has", d.cred.name, told.Tag, told.Commit)
+	}
+}

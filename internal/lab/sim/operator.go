@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// command has the primary, if there is one, commit an operator's command.
+func (w *World) command(command []byte) {
+	if m := w.primary(); m != nil {
+		m.run(func() { m.node.Commit(command, 1, func(uint64, error) {}) })
+	}
+}
+
+// revoke shuts out a gateway's devices, which go on trying for a while. Then one
+// with a new certificate takes their place.
+func (w *World) revoke() { w.revokeNow(pick(w.rand, w.devices...).cred) }
+
+func (w *World) revokeNow(cred *credential) {
+	w.command(broker.AppendRevoke(nil, cred.name, uint64(w.wall().UnixNano())))
+}
+
+// learnRevocations follows an entry.
+func (o *oracle) learnRevocations() {
+	w := o.w
+	if len(o.reference.Revocations()) == 0 {
+		return
+	}
+	for _, cred := range o.credentials[:w.plan.Gateways] {
+		before := o.revokedBefore(cred.name)
+		if before <= cred.revokedBefore {
+			continue
+		}
+		cred.revokedBefore, cred.shared = before, true
+		w.count("revoked", 1)
+		w.self.after(2*w.while(), func() {
+			for _, d := range w.devices {
+				if d.cred == cred && d.issued < before && !d.gone {
+					w.replace(d)
+				}
+			}
+		})
+	}
+}
+
+func (o *oracle) revokedBefore(name string) uint64 {
+	return o.reference.RevokedBefore(wire.KeyOf(name), o.w.wall())
+}
+
+// limitRetention lets unread records go for a while, by age or by size.
+func (w *World) limitRetention() {
+	limits := pick(w.rand, broker.Limits{MaxAge: pick(w.rand, 300*ms, time.Second, 3*time.Second)}, broker.Limits{MaxBytes: 16 << 10})
+	w.command(broker.AppendConfigure(nil, limits, broker.FieldMaxAge|broker.FieldMaxBytes))
+	w.self.after(2*w.while(), func() {
+		w.command(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxAge|broker.FieldMaxBytes))
+	})
+}
+
+// overLimit reports whether the operator's limits, as entry e left them, let a record go unread.
+func (o *oracle) overLimit(e vsr.Entry, limits *broker.Limits, wr *write) bool {
+	return limits.MaxAge > 0 && e.Time-wr.logTime >= limits.MaxAge || limits.MaxBytes > 0 && o.bytes > limits.MaxBytes
+}
+
+// scheduleUpgrade restarts a replica of format 1 as one that knows format 2.
+func (m *machine) scheduleUpgrade() {
+	w := m.w
+	if m.format = wire.LatestFormat; w.plan.UpgradeBy > 0 {
+		m.format = wire.Format1
+		w.self.after(w.upTo(w.plan.UpgradeBy), m.upgrade)
+	}
+}
+
+// upgrade waits for the cluster's birth, since that takes the format of its first primary.
+func (m *machine) upgrade() {
+	if !m.w.oracle.reference.Admission().Configured {
+		m.w.self.after(100*ms, m.upgrade)
+		return
+	}
+	m.w.bounce(m, func(m *machine) { m.format = wire.LatestFormat })
+}
+
+// checkFormat requires that no replica is left behind.
+func (o *oracle) checkFormat(e vsr.Entry, before wire.Format) {
+	if wire.Format(e.Format) <= before {
+		return
+	}
+	for _, m := range o.w.machines {
+		if m.format < wire.Format(e.Format) {
+			o.w.failf("op %d is in format %d, which replica %d does not understand", e.Op, e.Format, m.index)
+		}
+	}
+	if len(o.records) > 0 && !o.w.healed {
+		o.w.count("format raised under faults", 1)
+	}
+}
