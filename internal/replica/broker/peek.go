@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"math"
-
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/session"
@@ -13,9 +11,8 @@ import (
 // one that may yield) gets the mark of no answer, and should be submitted at once. Any other is
 // told to retry later.
 func (b *Broker) Probe(dst, commands []byte) []byte {
-	w := b.walkOver(commands)
-	for w.next() {
-		w.command.FillKey()
+	for b.ahead.over(commands); b.next(); {
+		w := b.walk
 		o := answer.Outcome{Commit: b.commit}
 		if w.wellFormed && w.submit.Session == 0 {
 			o.Admission = b.table.PeekRegister(session.Commit(b.commit), w.registration())
@@ -36,9 +33,8 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 // their original replies and ended sessions their receipts; whatever needs the
 // log is told to retry later. Its answers are right even on a deposed primary.
 func (b *Broker) Peek(dst, commands []byte) []byte {
-	w := b.walkOver(commands)
-	for w.next() {
-		w.command.FillKey()
+	for b.ahead.over(commands); b.next(); {
+		w := b.walk
 		var c wire.Close
 		var p wire.Position
 		switch kind, key := w.command.Kind, &w.command.Key; {
@@ -59,14 +55,6 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 		}
 	}
 	return dst
-}
-
-// walkOver starts a walk, which b.walk follows, over commands that are in no entry.
-func (b *Broker) walkOver(commands []byte) *walker {
-	w := &b.ahead.walk
-	w.over(commands, 1, math.MaxUint64)
-	b.walk = &w.step
-	return w
 }
 
 func (b *Broker) isLive(id uint64) bool {

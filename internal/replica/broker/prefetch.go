@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -28,7 +29,13 @@ func (a *lookahead) start(e *vsr.Entry) {
 	a.ready = nil
 }
 
-// next moves b.walk to the entry's next command, if there is one.
+// over is start for commands that are in no entry.
+func (a *lookahead) over(commands []byte) {
+	a.walk.over(commands, 1, math.MaxUint64)
+	a.ready = nil
+}
+
+// next moves b.walk to the next command, if there is one.
 func (b *Broker) next() bool {
 	a := &b.ahead
 	if len(a.ready) == 0 {

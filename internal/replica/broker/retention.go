@@ -58,6 +58,8 @@ const (
 	sweepLeast = 16
 	sweepMost  = 16384
 	sweepEvery = 5 * time.Microsecond
+	// From format 2 on each visit changes the ledger, so a few topics are not gone over and over.
+	sweepPass = 250 * time.Millisecond
 )
 
 // retain ends an entry: it leaves a mark if one is due and raises the floor.
@@ -69,12 +71,12 @@ func (b *Broker) retain(elapsed time.Duration) {
 			b.time-last.time >= max(minMarkTime, (b.time-r.floor.time)/marksPerLog)) {
 		r.marks = append(r.marks, mark{b.commit, b.lastRecord, b.bytes, b.time})
 	}
-	share := int(min(sweepMost, sweepLeast+elapsed/sweepEvery))
+	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+elapsed/every)) }
 	if b.format >= wire.Format2 {
-		b.releaseTopics(share)
+		b.releaseTopics(share(max(sweepEvery, sweepPass/time.Duration(b.topics.len()+1))))
 		return
 	}
-	b.sweepTopics(share)
+	b.sweepTopics(share(sweepEvery))
 	for len(r.marks) > 0 && (b.overLimit(&r.marks[0]) || b.finishedWith(&r.marks[0])) {
 		r.floor, r.marks = r.marks[0], r.marks[1:]
 	}

@@ -32,6 +32,8 @@ type crowd struct {
 
 const (
 	crowdSize = 1_000_000
+	// Like an edge, a link has only so much unanswered. The rest waits, and that counts.
+	unanswered, batchBytes = 16, 128 << 10
 	// Every gateway has visited before the warm-up ends, which is not measured.
 	crowdWarmup, crowdLength = 6 * time.Second, 20 * time.Second
 )
@@ -66,7 +68,7 @@ func (c *crowd) bench(b *testing.B) {
 	for i := range waits {
 		conn := must(dialer.DialContext(b.Context(), "tcp", cluster.Config.Replicas[primary.Index].Link))
 		b.Cleanup(func() { _ = conn.Close() })
-		began, sent := time.Now(), make(chan struct{}, 1<<16)
+		began, sent := time.Now(), make(chan struct{}, unanswered)
 		running.Go(func() { c.send(conn, i, began, sent) })
 		running.Go(func() { waits[i] = c.receive(b, conn, began, sent) })
 	}
@@ -103,7 +105,7 @@ func (c *crowd) send(conn net.Conn, edge int, began time.Time, sent chan<- struc
 	for turn, due := 0, time.Duration(0); due < crowdWarmup+crowdLength; time.Sleep(due + 500*time.Microsecond - time.Since(began)) {
 		batch, now := wire.Batch{ID: uint64(due), View: c.view}, time.Since(began)
 		frame, cmd.Heard = append(frame[:0], make([]byte, wire.BatchHeadSize)...), c.commit.Load()
-		for ; due <= now && len(frame) < wire.MaxBatch/2; turn, due = turn+1, due+gap {
+		for ; due <= now && len(frame) < batchBytes; turn, due = turn+1, due+gap {
 			// No two rounds are alike, and a gateway's turns are at least two thirds of one apart.
 			i, back := turn%gateways, (turn+gateways-random.IntN(gateways/3))%gateways
 			g := order[i]
