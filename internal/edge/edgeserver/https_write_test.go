@@ -38,7 +38,10 @@ func TestAWriteIsOneCallThatNeedsNoClose(t *testing.T) {
 		g.expect("PUT", writePath(2, first["commit"], ""), "two", 503, "retry_later")
 		requireField(t, g.expect("PUT", writePath(3, since, finished(1)), "two", 409, "stale"), "applied_through", 0)
 		second := g.expect("PUT", writePath(4, first["commit"], finished(1)), "two", 200, "applied")
-		g.expect("PUT", fmt.Sprintf("/v1/writes/%032x?topic=b&since=%v%s", 5, second["commit"], finished(4)), "", 403, "refused")
+		forbidden := fmt.Sprintf("/v1/writes/%032x?topic=b&since=%v%s", 5, second["commit"], finished(4))
+		refused := g.expect("PUT", forbidden, "", 403, "refused")
+		g.expect("PUT", writePath(6, refused["commit"], finished(5)), "three", 200, "applied")
+		g.expect("PUT", forbidden, "", 403, "refused") // though its reply has gone
 	}
 }
 

@@ -32,6 +32,9 @@ func (c *call) writeOnce() error {
 		c.answer(wire.Conflict, &r)
 	case ran && len(a.Replies) > 0:
 		c.answer(describeReply(a, &r), &r)
+	case ran && a.Receipt.Refused&1 != 0:
+		r.Error = "the write was refused, and the cause is no longer kept"
+		c.answer(wire.Refused, &r)
 	default:
 		c.describe(a)
 	}
