@@ -75,7 +75,7 @@ func (c *Core) DoubtTicket(now time.Duration) { c.route.DoubtTicket(now) }
 
 // Resend reports that an edge did not take a datagram, for a reason that has been put right.
 func (c *Core) Resend(now time.Duration, edge int) {
-	if c.path == (route.Path{Edge: edge, Datagram: true}) && !c.visit.paused {
+	if !c.visit.paused && c.route.Correct(edge) {
 		c.repeat(now)
 	}
 }

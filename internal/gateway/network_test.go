@@ -17,6 +17,7 @@ const (
 // A carrier is what a device's link does beside delaying and losing frames.
 type carrier struct {
 	blocksUDP    bool
+	refusals     int           // so many more datagrams are refused for their mark
 	maxDatagram  int           // if set, larger ones are lost
 	byteTime     time.Duration // of what a stream uploads
 	reports      bool          // the edge reports the progress of an upload
@@ -83,7 +84,10 @@ func (d *device) sendOn(to route.Path, frame wire.Frame) {
 		upload = d.upload(to.Edge, conn, len(frame))
 	}
 	d.carry(conn, d.out, upload, func() {
-		if e := d.edges[to.Edge]; e.refuses && to.Datagram && frame.Type() == wire.TypeSubmit {
+		if to.Datagram && d.refusals > 0 {
+			d.refusals--
+			d.carry(conn, d.in, 0, func() { d.core.Resend(d.now, to.Edge); d.step() })
+		} else if e := d.edges[to.Edge]; e.refuses && to.Datagram && frame.Type() == wire.TypeSubmit {
 			d.answer(to.Edge, conn, sentAt, wire.AppendEmpty(nil, wire.TypeCutOff))
 		} else if !e.dead && !e.mute && (upload == 0 || conn == d.conns[to.Edge]) {
 			d.serve(to.Edge, conn, sentAt, frame)

@@ -289,6 +289,21 @@ func TestBlockedDatagramsFallBackToAStreamAndReturn(t *testing.T) {
 	}
 }
 
+func TestARefusedWindowIsRepeatedOnceAndThenCountsAsSilence(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.timed("first")
+	d.datagramsOut, d.refusals = 0, 3
+	d.write(numbered(strings.Repeat("x", 800), 3)...)
+	if w.run(45 * ms); d.datagramsOut != 6 || len(d.outcomes) != 4 {
+		t.Errorf("after an edge's restart: %d datagrams, and %d outcomes", d.datagramsOut, len(d.outcomes))
+	}
+	d.datagramsOut, d.refusals = 0, 1<<30
+	if took := d.timed("always refused"); took > 2*time.Second || d.datagramsOut > 12 {
+		t.Errorf("it took %v, and %d datagrams", took, d.datagramsOut)
+	}
+}
+
 func TestLargeWritesAndBacklogsGoByStream(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	d := w.withTicket("gw")

@@ -30,10 +30,8 @@ type Door struct {
 	desk    *datagrams.Desk // guarded by the hub
 	sockets []*socket
 
-	ring atomic.Pointer[seal.Ring] // changed only with the hub locked
-	// The cluster's time was origin, in Unix milliseconds, when the door was made.
-	made   time.Time
-	origin atomic.Int64
+	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
+	second atomic.Uint32             // likewise
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
@@ -41,8 +39,7 @@ type Door struct {
 
 // New returns a door that has no keys and no socket yet.
 func New(h *hub.Hub, cluster [16]byte) *Door {
-	d := &Door{hub: h, made: time.Now()}
-	d.origin.Store(d.made.UnixMilli())
+	d := &Door{hub: h}
 	d.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(d) })
 	d.ring.Store(&seal.Ring{Cluster: cluster})
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
@@ -74,7 +71,8 @@ func (d *Door) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticks.C:
-			d.desk.Tick(d.hub.Lock(), d.unix())
+			now := d.hub.Lock()
+			d.desk.Tick(now, d.readClock(now))
 			d.hub.Unlock()
 		case <-erasures.C:
 			d.hub.Lock()

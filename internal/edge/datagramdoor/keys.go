@@ -9,27 +9,28 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// unix returns the cluster's time. All edges take it from the primary, so their
-// own clocks need not agree.
-func (d *Door) unix() uint32 {
-	return uint32((d.origin.Load() + time.Since(d.made).Milliseconds()) / 1000)
+// unix returns the cluster's time as of the last tick, or 0 if the edge has yet to hear it.
+func (d *Door) unix() uint32 { return d.second.Load() }
+
+// readClock is called with the hub locked.
+func (d *Door) readClock(now time.Duration) uint32 {
+	d.second.Store(uint32(d.hub.Core.Uplink.Clock(now) / 1000))
+	return d.unix()
 }
 
 // HasKeys implements links.Keys.
 func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
 
 // AppendKeys implements links.Keys.
-func (d *Door) AppendKeys(frames []byte) []byte { return d.ring.Load().Append(frames, 0) }
+func (d *Door) AppendKeys(frames []byte) []byte { return d.ring.Load().Append(frames) }
 
 // TakeKeys implements links.Keys.
-func (d *Door) TakeKeys(frame wire.Frame) error {
-	theirs, clock, err := seal.DecodeRing(frame.Body())
+func (d *Door) TakeKeys(now time.Duration, frame wire.Frame) error {
+	theirs, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err
 	}
-	if clock != 0 {
-		d.origin.Store(clock - time.Since(d.made).Milliseconds())
-	}
+	d.readClock(now)
 	d.merge(theirs)
 	return nil
 }

@@ -21,6 +21,11 @@ const (
 	amplification = 3
 )
 
+// heldCredit is what it takes to say "held" and then give the largest answer.
+// One to a registration is larger still, but by less than its request pays for.
+var heldCredit = 2*seal.ReplyOverhead + wire.HeaderSize +
+	len((&wire.Answer{Known: true, Replies: make([]wire.Reply, wire.MaxWindow)}).Append(nil))
+
 var terms = &edge.Terms{
 	Pipelined: true, Hold: edge.StreamTerms.Hold, Patience: edge.StreamTerms.Patience,
 	GatewayConns: edge.StreamTerms.GatewayConns,
@@ -108,14 +113,16 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		}
 		return true
 	case a.unfit != nil:
-		d.core.Fail(now, conn, a.unfit)
+		if throttled = d.core.Wasted(now, conn) > 0; !throttled {
+			d.core.Fail(now, conn, a.unfit)
+		}
 		k.Answer(edge.Reason(a.unfit))
-		return true
+		return throttled
 	case a.sealed.Frame.Type() == wire.TypeSubmit && !d.core.Uplink.InTouch(now):
 		// Its gateway will try one edge after another. If each kept a copy, all
 		// of those would reach the log when the cluster came back.
 		d.stage(k, word(wire.TypeCutOff))
-		return false
+		return d.core.Wasted(now, conn) > 0
 	}
 	out := d.core.Receive(now, conn, &a.request, k)
 	switch {
@@ -124,6 +131,7 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		d.hold(now, k)
 	default:
 		d.young = append(d.young, k)
+		return false // its answer is to go this way, which a copy must not change
 	}
 	return out.Pause > 0
 }
@@ -148,7 +156,7 @@ func (d *Desk) Tick(now time.Duration, unix uint32) {
 	d.guard.Tick(unix)
 	old := 0
 	for ; old < len(d.young) && now-d.young[old].arrived >= heldAfter; old++ {
-		if k := d.young[old]; !k.answered {
+		if k := d.young[old]; !k.answered && k.credit >= heldCredit {
 			d.hold(now, k)
 		}
 	}

@@ -145,6 +145,53 @@ func TestReplayIsNeitherLoggedNorCharged(t *testing.T) {
 	}
 }
 
+func TestReplayOfABadFrameIsChargedOnce(t *testing.T) {
+	g := newBench(t).gateway("meter")
+	bad := write("meter", 1)
+	bad.Writes[0].Checksum++
+	request := g.seal(bad)
+	for range 100 {
+		g.arrive(request)
+	}
+	g.expect("the bad frame and its copies", "error")
+	g.arrive(g.seal(write("meter", 1)))
+	g.commit()
+	if s := g.core.Stats(g.now); s.BadFrames != 1 || s.Applied != 1 {
+		t.Errorf("%+v", s)
+	}
+}
+
+func TestNoWasteFillsTheGuard(t *testing.T) {
+	const sent = 50_000
+	for _, cutOff := range []bool{false, true} {
+		g := newBench(t).gateway("meter")
+		m := write("meter", 1)
+		if g.cutOff = cutOff; !cutOff {
+			m.Writes[0].Checksum++
+		}
+		g.pass(2 * time.Second)
+		for range sent {
+			g.arrive(g.seal(m))
+			g.replies()
+		}
+		if g.desk.guard.Len() > sent/4 || len(g.core.Throttled(g.now)) != 1 {
+			t.Errorf("cut off %v: %d ids are remembered", cutOff, g.desk.guard.Len())
+		}
+	}
+}
+
+func TestHeldLeavesCreditForTheLargestAnswer(t *testing.T) {
+	for _, m := range []*wire.Submit{{Session: 5}, {Nonce: wire.Nonce{1}, Since: 1, Window: 1}} {
+		g := newBench(t).gateway("g")
+		g.arrive(g.seal(m))
+		k := g.desk.young[0]
+		g.pass(2 * heldAfter)
+		g.replies()
+		k.Answer(&wire.Answer{Nonce: m.Nonce, HasLastTag: m.Session == 0, Known: true, Replies: make([]wire.Reply, wire.MaxWindow)})
+		g.expect("after a slow commit", "answer")
+	}
+}
+
 func TestWithheldRequestGetsOnlyTheTime(t *testing.T) {
 	g := newBench(t).gateway("valve")
 	withheld := g.seal(write("valve", 1))

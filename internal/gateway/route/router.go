@@ -58,6 +58,8 @@ type Router struct {
 
 	stallAt time.Duration // when to give up an edge that answers no request, or Never
 	stalls  uint8
+
+	corrected bool // see Correct
 }
 
 // Init prepares a router for so many edges. With tickets set, it asks for the
@@ -151,10 +153,22 @@ func (r *Router) RepeatAt(sentAt time.Duration) time.Duration {
 
 // Overdue notes that RepeatAt has come, and may move the window.
 func (r *Router) Overdue(now time.Duration) {
+	r.corrected = false
 	r.pace.timedOut(uint8(r.random()))
 	if r.path.Datagram {
 		r.datagramOverdue(now)
 	}
+}
+
+// Correct notes that an edge refused a datagram for its time or mark, and reports
+// whether to repeat at once. That is so once for each timeout: the rest of the window
+// gets the same reply, and a refusal that persists is no better than silence.
+func (r *Router) Correct(edge int) bool {
+	if r.corrected || r.path != (Path{Edge: edge, Datagram: true}) {
+		return false
+	}
+	r.corrected = true
+	return true
 }
 
 // A Reply is a kind of frame from an edge.
@@ -170,7 +184,7 @@ const (
 // Heard takes a frame. sentAt is when what it answers was sent: of a stream's
 // frames, only a Pong has one.
 func (r *Router) Heard(now time.Duration, from Path, reply Reply, sentAt time.Duration) {
-	if from.Datagram {
+	if r.corrected = false; from.Datagram {
 		r.heardDatagram(now, from.Edge, reply, sentAt)
 	} else {
 		r.heardStream(now, reply, sentAt)

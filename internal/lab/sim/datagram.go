@@ -221,7 +221,7 @@ func (d *device) sendDatagram(to int, f wire.Frame) {
 	if len(r.bytes) > seal.MaxDatagram {
 		w.failf("device %d sent a datagram of %d bytes", d.id, len(r.bytes))
 	}
-	r.stamp = d.clock().Unix + sender.Pass().Skew
+	r.stamp = sender.Time(d.clock())
 	if w.air.ring.Open(w.unix(), slices.Clone(r.bytes), &inside) == nil {
 		r.mark = inside.Edge
 	}

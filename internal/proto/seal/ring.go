@@ -122,12 +122,11 @@ func (ring *Ring) with(now uint32, more []key) *Ring {
 	return next
 }
 
-// Append appends the ring as a frame for a link. The primary adds the cluster's
-// clock, in Unix milliseconds; any other sender gives 0.
+// Append appends the ring as a frame for a link.
 //
-//	| clock 8 | epoch 8 | (period 4 | id 4 | secret 32)... |
-func (ring *Ring) Append(b []byte, clock int64) []byte {
-	out := le.AppendUint64(le.AppendUint64(wire.Begin(b, wire.TypeTicketKeys), uint64(clock)), ring.Epoch)
+//	| epoch 8 | (period 4 | id 4 | secret 32)... |
+func (ring *Ring) Append(b []byte) []byte {
+	out := le.AppendUint64(wire.Begin(b, wire.TypeTicketKeys), ring.Epoch)
 	for _, k := range ring.keys {
 		out = append(le.AppendUint32(le.AppendUint32(out, k.period), k.id), k.secret[:]...)
 	}
@@ -135,16 +134,16 @@ func (ring *Ring) Append(b []byte, clock int64) []byte {
 }
 
 // DecodeRing reads a frame's body, into a ring that is fit only for Merge.
-func DecodeRing(body []byte) (ring *Ring, clock int64, err error) {
+func DecodeRing(body []byte) (*Ring, error) {
 	c := wire.NewCursor(body)
-	clock, ring = int64(c.U64()), &Ring{Epoch: c.U64()}
+	ring := &Ring{Epoch: c.U64()}
 	for c.Len() > 0 {
 		if len(ring.keys) == maxKeys {
-			return nil, 0, fmt.Errorf("%w: more than %d ticket keys", wire.ErrTooLarge, maxKeys)
+			return nil, fmt.Errorf("%w: more than %d ticket keys", wire.ErrTooLarge, maxKeys)
 		}
 		k := key{period: c.U32(), id: c.U32()}
 		copy(k.secret[:], c.Bytes(secretSize))
 		ring.keys = append(ring.keys, k)
 	}
-	return ring, clock, c.Finish("ticket keys")
+	return ring, c.Finish("ticket keys")
 }

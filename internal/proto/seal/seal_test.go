@@ -94,6 +94,15 @@ func TestExchange(t *testing.T) {
 	}
 }
 
+func TestClockThatJumpsAheadDoesNotPostdateRequests(t *testing.T) {
+	p := newPair(t)
+	p.take(p.reply(p.open(t, noon, p.request(0)), noon, pong))
+	p.clock = Clock{Now: time.Minute, Unix: noon + 60 + 3*3600}
+	r := p.open(t, noon+60, p.request(0))
+	expect(t, "at once", NewGuard(seeded(1)).Check(noon+60, &Request{Time: r.Time}), Fresh)
+	expect(t, "withheld for three hours", p.guard.Check(p.clock.Unix, r), Stale)
+}
+
 func TestLargestFrameFillsADatagram(t *testing.T) {
 	p := newPair(t)
 	frame := wire.End(append(wire.Begin(nil, wire.TypeSubmit), make([]byte, p.sender.Pass().MaxFrame()-wire.HeaderSize)...), 0)
@@ -171,7 +180,7 @@ func TestKeysComeEarlyAndAreErased(t *testing.T) {
 
 func TestRingsConverge(t *testing.T) {
 	over := func(ring *Ring) *Ring {
-		decoded, _, err := DecodeRing(wire.Frame(ring.Append(nil, 0)).Body())
+		decoded, err := DecodeRing(wire.Frame(ring.Append(nil)).Body())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -182,7 +191,7 @@ func TestRingsConverge(t *testing.T) {
 		up = up.Merge(noon, over(new(Ring).Draw(noon, seeded(i))))
 		down = down.Merge(noon, over(new(Ring).Draw(noon, seeded(19-i))))
 	}
-	expect(t, "the same keys in any order", string(up.Append(nil, 0)), string(down.Append(nil, 0)))
+	expect(t, "the same keys in any order", string(up.Append(nil)), string(down.Append(nil)))
 	expect(t, "their number", up.Len(), 2*maxPerPeriod)
 	expect(t, "keys from far ahead", new(Ring).Merge(noon, new(Ring).Draw(noon+3*Period, seeded(1))).Len(), 0)
 	expect(t, "keys of a later epoch, before it is entered", new(Ring).Merge(noon, new(Ring).InEpoch(1).Draw(noon, seeded(1))).Len(), 0)
@@ -263,7 +272,7 @@ func FuzzOpen(f *testing.F) {
 	request := p.request(0)
 	r := p.open(f, noon, request)
 	reply := p.reply(r, noon, pong)
-	for _, seed := range [][]byte{request, reply, r.AppendHint(nil), ping, p.ring.Append(nil, 0)[wire.HeaderSize:], p.sender.Pass().Append(nil)} {
+	for _, seed := range [][]byte{request, reply, r.AppendHint(nil), ping, p.ring.Append(nil)[wire.HeaderSize:], p.sender.Pass().Append(nil)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -276,7 +285,7 @@ func FuzzOpen(f *testing.F) {
 			t.Fatalf("took a reply that nobody sealed: %x", b)
 		}
 		NewTap(&p.sender.Pass().Keys).Frame(b)
-		if ring, _, err := DecodeRing(b); err == nil && new(Ring).InEpoch(ring.Epoch).Merge(noon, ring).Len() > maxKeys {
+		if ring, err := DecodeRing(b); err == nil && new(Ring).InEpoch(ring.Epoch).Merge(noon, ring).Len() > maxKeys {
 			t.Fatal("too many keys")
 		}
 		if pass, err := DecodePass(b); err == nil && !bytes.Equal(pass.Append(nil), b) {

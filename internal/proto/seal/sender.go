@@ -30,6 +30,9 @@ type Sender struct {
 	random  Random
 	marks   []uint16  // by edge; 0 until known
 	waiting []waiting // oldest first
+	// The edges' time was known, or first guessed, to be time at timeAt.
+	time   uint32
+	timeAt time.Duration
 }
 
 type waiting struct {
@@ -57,6 +60,20 @@ func (s *Sender) Until(clock Clock, t uint32) time.Duration {
 	return time.Duration(int32(t-clock.Unix-s.pass.Skew)) * time.Second
 }
 
+// Time estimates the edges' clock. It does not follow a wall clock that jumps ahead,
+// since a request dated in the future could be withheld until then. After a
+// suspension it is therefore behind, which costs one round trip.
+func (s *Sender) Time(clock Clock) uint32 {
+	wall := clock.Unix + s.pass.Skew
+	if s.time == 0 {
+		s.time, s.timeAt = wall, clock.Now
+	}
+	if steady := s.time + uint32((clock.Now-s.timeAt)/time.Second); int32(wall-steady) > skewSlack {
+		return steady + skewSlack
+	}
+	return wall
+}
+
 // Seal appends a request that carries one frame, of at most Pass.MaxFrame bytes.
 func (s *Sender) Seal(b []byte, clock Clock, edge int, frame []byte) []byte {
 	out := append(le.AppendUint16(append(b, kindRequest), uint16(len(s.pass.Ticket))), s.pass.Ticket...)
@@ -68,7 +85,7 @@ func (s *Sender) Seal(b []byte, clock Clock, edge int, frame []byte) []byte {
 	}
 	s.waiting = append(slices.Delete(s.waiting, 0, old), waiting{echo: le.Uint64(out[plain-nonceSize:]), sentAt: clock.Now, edge: int32(edge)})
 
-	out = le.AppendUint16(le.AppendUint32(out, clock.Unix+s.pass.Skew), s.marks[edge])
+	out = le.AppendUint16(le.AppendUint32(out, s.Time(clock)), s.marks[edge])
 	return encrypt(s.request, append(out, frame...), len(b), plain)
 }
 
@@ -120,7 +137,7 @@ func (s *Sender) Open(clock Clock, datagram []byte) Reply {
 		return Reply{}
 	}
 	w.seen |= 1 << count
-	s.marks[w.edge] = mark
+	s.marks[w.edge], s.time, s.timeAt = mark, edgeTime, clock.Now
 	if c.Len() == 0 {
 		s.pass.Skew, r.Kind = edgeTime-clock.Unix, Again
 		return r

@@ -15,7 +15,7 @@ import (
 
 // tradeKeys takes an edge's TicketKeys frame, and answers with this replica's.
 func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
-	theirs, _, err := seal.DecodeRing(frame.Body())
+	theirs, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err
 	}
@@ -26,13 +26,13 @@ func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
 			err = errRevoked
 			return
 		}
-		clock := s.node.Clock()
-		ring, told := s.ticketKeys.InEpoch(s.revocations.edgeEpoch()).Merge(uint32(clock.Unix()), theirs), int64(0)
+		now := uint32(s.node.Clock().Unix())
+		ring := s.ticketKeys.InEpoch(s.revocations.edgeEpoch()).Merge(now, theirs)
 		if s.node.Status().IsPrimary && s.node.Format() >= wire.Format2 {
-			ring, told = ring.Draw(uint32(clock.Unix()), func(b []byte) { rand.Read(b) }), clock.UnixMilli()
+			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
 		}
 		s.ticketKeys = *ring
-		s.post(out, ring.Append(nil, told)) // if the link is that far behind, it is about to be closed
+		s.post(out, ring.Append(nil)) // if the link is that far behind, it is about to be closed
 	})
 	return err
 }
