@@ -3,7 +3,6 @@ package logindex
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -35,11 +34,12 @@ type Builder struct {
 	open   stretch
 	text   []byte
 	writes []write
+	spare  []write // for sorting them
 }
 
 // A write is a topic, in Builder.text, and the entry that names it.
 type write struct {
-	key        uint64 // orders it among others, but for ties
+	key        uint64 // see sortKey
 	start, end uint32
 	op         vsr.Op
 }
@@ -201,7 +201,8 @@ func (b *Builder) topic(w write) []byte { return b.text[w.start:w.end] }
 
 // seal makes a run of what has been gathered.
 func (b *Builder) seal() {
-	b.sort()
+	b.spare = slices.Grow(b.spare[:0], len(b.writes))
+	b.sort(b.writes, 0)
 	w := writer{run: &run{stretch: b.open}}
 	var ops []vsr.Op
 	for i, write := range b.writes {
@@ -212,30 +213,4 @@ func (b *Builder) seal() {
 	}
 	b.finish(nil, w.run)
 	b.reset(b.open.until)
-}
-
-// sort orders the writes by topic and op. Most comparisons need only the eight
-// bytes after those that all the topics share.
-func (b *Builder) sort() {
-	if len(b.writes) == 0 {
-		return
-	}
-	first := b.topic(b.writes[0])
-	shared := len(first)
-	for _, w := range b.writes {
-		for topic := b.topic(w); !bytes.HasPrefix(topic, first[:shared]); {
-			shared--
-		}
-	}
-	for i := range b.writes {
-		var key [8]byte
-		copy(key[:], b.topic(b.writes[i])[shared:])
-		b.writes[i].key = binary.BigEndian.Uint64(key[:])
-	}
-	slices.SortFunc(b.writes, func(v, w write) int {
-		if v.key != w.key {
-			return cmp.Compare(v.key, w.key)
-		}
-		return cmp.Or(bytes.Compare(b.topic(v), b.topic(w)), cmp.Compare(v.op, w.op))
-	})
 }
