@@ -22,8 +22,9 @@ const (
 	maxKeepStep  = 256 << 10
 	keepExamines = 16
 	// A reader takes a whole parcel from the disk, so parcels are as small as
-	// wantedParcels of them can be, but at least an eighth of a step.
+	// wantedParcels of them can be, but at least an eighth of a step, and a few records.
 	wantedParcels = 4096
+	minParcel     = 256
 
 	// keepPause follows a step that could do nothing.
 	keepPause = time.Second
@@ -99,7 +100,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 	if b.used >= limit { // then they wait their turn, as positions do
 		s.size = min(s.size, overdraftBytes)
 	}
-	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8), s.size)
+	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8, minParcel), s.size)
 	var commands []byte
 	var err error
 	t.keeper.busy = true

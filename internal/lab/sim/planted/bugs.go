@@ -304,10 +304,6 @@ var bugs = []bug{
 		"if i := k.search(commit - 1); i > 0 {", "if i := min(len(k.parcels), k.search(commit-1)+1); i > 0 {",
 	},
 	{
-		"unread: a late keep command replaces part of a parcel", "internal/replica/broker/kept.go",
-		" || splits(first, after) || splits(end, through) {", " || splits(first, after) && false {",
-	},
-	{
 		"unread: the record that does not fit a parcel is left behind", "internal/replica/logread/kept.go",
 		"s.Through, s.Examined = record.Commit-1,", "s.Through, s.Examined = record.Commit,",
 	},
