@@ -122,6 +122,9 @@ func TestBadFileIsRefusedAndLeftAlone(t *testing.T) {
 		"its 0 bytes":             {},
 		"damaged":                 bytes.ReplaceAll(old, []byte("42.5"), []byte("43.5")),
 		"cut short":               old[:8192],
+		// Another program's bbolt database, and one whose pages after the first two are zeros.
+		"or is not a Harrowgate outbox": bytes.ReplaceAll(old, []byte("harrowgate"), []byte("household!")),
+		ErrDamaged.Error():              slices.Concat(old[:8192], make([]byte, len(old)-8192)),
 	} {
 		path := fileWith(t, b)
 		if _, err := Open(path); err == nil || !strings.Contains(err.Error(), want) {
