@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"net"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -11,17 +13,27 @@ import (
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
-// polling watches the UDP sockets of all the process's clients, for input only.
+// A pollSet watches the UDP sockets of some of the process's clients, for input only.
 // Go's own poller would also wake a thread for each datagram sent, and needs a
-// goroutine and a buffer for each socket. It runs while any socket is open.
-var polling struct {
+// goroutine and a buffer for each socket. It runs while any of its sockets is open.
+type pollSet struct {
 	sync.Mutex
 	poller *descriptor.Poller[func()]
 	stop   func()
 }
 
+// One goroutine serves a set, at about 3 µs a datagram, so a process has one for every
+// processorsPerSet processors.
+const processorsPerSet = 8
+
+var (
+	pollSets = make([]pollSet, max(1, runtime.GOMAXPROCS(0)/processorsPerSet))
+	opened   atomic.Uint32
+)
+
 type polledSocket struct {
 	*descriptor.Socket
+	set     *pollSet
 	receive func(datagram []byte)
 }
 
@@ -30,7 +42,7 @@ func openSocket(_ string, receive func(datagram []byte)) (PacketConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &polledSocket{receive: receive}
+	s := &polledSocket{set: &pollSets[opened.Add(1)%uint32(len(pollSets))], receive: receive}
 	if s.Socket, err = descriptor.Take(conn); err != nil {
 		return nil, err
 	}
@@ -41,30 +53,30 @@ func openSocket(_ string, receive func(datagram []byte)) (PacketConn, error) {
 }
 
 func (s *polledSocket) watch() error {
-	polling.Lock()
-	defer polling.Unlock()
-	if polling.poller == nil {
+	s.set.Lock()
+	defer s.set.Unlock()
+	if s.set.poller == nil {
 		poller, err := descriptor.NewPoller[func()](128)
 		if err != nil {
 			return err
 		}
 		// Each socket that has input gets a goroutine, since a client's callbacks may take long.
-		if polling.stop, err = poller.Await(func(e descriptor.Event[func()]) { go e.Owner() }); err != nil {
+		if s.set.stop, err = poller.Await(func(e descriptor.Event[func()]) { go e.Owner() }); err != nil {
 			poller.Close()
 			return err
 		}
-		polling.poller = poller
+		s.set.poller = poller
 	}
-	return polling.poller.Watch(s.Socket, unix.EPOLLIN|unix.EPOLLET, s.drain)
+	return s.set.poller.Watch(s.Socket, unix.EPOLLIN|unix.EPOLLET, s.drain)
 }
 
 func (s *polledSocket) Close() error {
-	polling.Lock()
-	defer polling.Unlock()
-	if p := polling.poller; p != nil && p.Forget(s.Socket) == 0 {
-		polling.stop()
+	s.set.Lock()
+	defer s.set.Unlock()
+	if p := s.set.poller; p != nil && p.Forget(s.Socket) == 0 {
+		s.set.stop()
 		p.Close()
-		polling.poller = nil
+		s.set.poller = nil
 	}
 	return s.Socket.Close()
 }
