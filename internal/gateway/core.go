@@ -184,6 +184,7 @@ func (c *Core) Abandon() []Finished {
 		e := c.queue.at(i)
 		switch {
 		case e.outcome.Status != 0:
+			e.outcome.Session, e.outcome.Request = c.state.Session, c.state.Done+1+uint64(i)
 		case i < c.state.Numbered:
 			e.outcome.Status = Unfinished
 		default:

@@ -334,3 +334,19 @@ func TestThrowawayRegistrationCostsTheGatewayNothing(t *testing.T) {
 	d.wantOutcomes(Acknowledged, Acknowledged)
 	w.wantStored("1", "2")
 }
+
+func TestAnAbandonedWriteKeepsItsWholeReply(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.write("opens the session")
+	w.run(100 * time.Millisecond)
+	d.in.loss = 1
+	d.write("unheard")
+	w.run(instant)
+	d.in.loss = 0
+	d.write("heard")
+	w.run(2 * instant)
+	d.outcomes = d.core.Abandon()
+	d.wantOutcomes(Unfinished, Acknowledged)
+	d.wantOriginalReplies()
+}
