@@ -19,9 +19,11 @@ const (
 	safeFrame = 360
 	narrowFor = time.Hour
 
-	// A gateway that sends bulkWrites in a second is better off with a stream,
-	// which it uses for bulkFor and keeps for keepFor.
-	bulkWrites = 256
+	// A gateway that sends bulkWrites within bulkWithin is better off with a stream,
+	// which it uses for bulkFor and keeps for keepFor. While it has one, bulkWrites within
+	// bulkFor are enough: an overload that drove gateways back to datagrams would feed itself.
+	bulkWrites = 64
+	bulkWithin = 250 * time.Millisecond
 	bulkFor    = 2 * time.Second
 	keepFor    = 30 * time.Second
 
@@ -60,7 +62,7 @@ type datagrams struct {
 	largeMisses uint8 // such silences in a row that ended on a stream
 	narrowUntil time.Duration
 
-	writes               int // in the second from countedAt
+	writes               int // since countedAt
 	countedAt            time.Duration
 	bulkUntil, keepUntil time.Duration
 
@@ -135,7 +137,11 @@ func (d *datagrams) preferStream(now time.Duration) {
 }
 
 func (d *datagrams) count(now time.Duration, writes int) {
-	if now-d.countedAt > time.Second {
+	within := bulkWithin
+	if now < d.keepUntil {
+		within = bulkFor
+	}
+	if now-d.countedAt > within {
 		d.countedAt, d.writes = now, 0
 	}
 	if d.writes += writes; d.writes >= bulkWrites {
