@@ -16,7 +16,8 @@ const (
 )
 
 // For dipRounds of every cycleRounds the window is cut to a quarter. A queue that stood for
-// good would otherwise pass for the length of the empty pipeline.
+// good would otherwise pass for the length of the empty pipeline. While a whole trip
+// takes less than the slack, no such queue could matter, and the dip is left out.
 const (
 	cycleRounds = 100
 	dipRounds   = 2
@@ -43,6 +44,8 @@ type Window struct {
 	ends     time.Duration
 	quickest time.Duration // 0 at first
 	limited  bool
+	asked    int // calls of Admits
+	carried  int // the sum of their bytes in flight
 }
 
 // FixedAt returns a window that always has the given size, or w if that is 0.
@@ -63,10 +66,9 @@ func (w *Window) Size() int {
 
 func (w *Window) dipping() bool { return w.round >= dipStart && w.round < dipStart+dipRounds }
 
-// Admits reports whether more may enter beside so many bytes in flight. Only a
-// window that has said no can grow.
+// Admits reports whether more may enter beside so many bytes in flight.
 func (w *Window) Admits(inFlight int) bool {
-	if inFlight < w.Size() {
+	if w.asked, w.carried = w.asked+1, w.carried+inFlight; inFlight < w.Size() {
 		return true
 	}
 	w.limited = true
@@ -107,14 +109,20 @@ func (w *Window) Passed(now, trip time.Duration) {
 	if w.round < dipStart {
 		w.resize()
 	}
-	w.round, w.limited = (w.round+1)%cycleRounds, false
+	w.round, w.limited, w.asked, w.carried = (w.round+1)%cycleRounds, false, 0, 0
+	if w.round == dipStart && w.trip < w.Slack {
+		w.round = 0
+	}
 }
 
 func (w *Window) resize() {
 	// A change shows only two rounds later, so each round makes half of it.
 	wanted := w.empty + w.empty/4 + w.Slack
 	factor := min(max(math.Sqrt(float64(wanted)/float64(w.trip)), mostShrink), mostGrowth)
-	size := int(float64(w.Size()) * min(factor, unusedFade))
+	// A window that is not full tends to what the present rate passes in the wanted time.
+	// One that hugged its traffic would hold back every burst.
+	proven := float64(w.carried) / float64(max(w.asked, 1)) * float64(wanted) / float64(w.trip)
+	size := int(float64(w.Size()) * min(factor, max(unusedFade, proven/float64(w.Size()))))
 	if w.limited {
 		// The same addition for all makes windows that share a pipeline grow alike.
 		size = int(float64(w.Size())*factor) + w.Floor/32

@@ -81,3 +81,24 @@ func TestALatecomerGetsItsShare(t *testing.T) {
 		t.Errorf("the first passed %d bytes and the latecomer %d, and a trip took %v", first.passed, late.passed, longest)
 	}
 }
+
+func TestBurstsAreNotHeldBackWhileThePipelineIsShort(t *testing.T) {
+	w := Window{Floor: 128 << 10, Ceiling: 8 << 20, Slack: 20 * ms}
+	const usual, trip = 200 << 10, 3 * ms
+	for round := range 5 * cycleRounds {
+		inFlight := usual
+		if round%30 == 29 {
+			inFlight *= 3
+		}
+		if !w.Admits(inFlight) && round > 10 {
+			t.Fatalf("round %d: a window of %d bytes refused more beside %d", round, w.Size(), inFlight)
+		}
+		w.Passed(time.Duration(round)*trip, trip)
+	}
+	for round := range cycleRounds {
+		w.Passed(time.Duration(5*cycleRounds+round)*trip, trip)
+	}
+	if w.Size() != w.Floor {
+		t.Errorf("an unused window kept %d bytes", w.Size())
+	}
+}
