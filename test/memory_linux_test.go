@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -115,6 +116,37 @@ func TestUnfinishedUploadsDoNotFillAnEdge(t *testing.T) {
 			g := c.gateway("honest").register(1)
 			g.write(1, "small", wire.Applied)
 			g.write(2, strings.Repeat("x", wire.MaxPayload), wire.Applied)
+		})
+	}
+}
+
+func TestConsumersThatStopReadingDoNotFillAnEdge(t *testing.T) {
+	var reads []byte
+	for id := range uint64(4) {
+		reads = (&wire.Read{ID: 100 * (id + 1), Wait: 60_000, Follow: true}).Append(reads)
+	}
+	for _, door := range []struct {
+		name    string
+		address func(*cluster) string
+		request []byte
+	}{
+		{"binary", func(c *cluster) string { return c.Gateways()[0] }, reads},
+		{
+			"HTTPS", func(c *cluster) string { return strings.TrimPrefix(c.HTTP()[0], "https://") },
+			[]byte("GET /v1/records HTTP/1.1\r\nHost: e\r\n\r\n"),
+		},
+	} {
+		t.Run(door.name, func(t *testing.T) {
+			const records = 128 // of 128 KiB, which is more than a connection's buffers hold
+			c := startCapped(t)
+			c.publishAt(c.Gateways()[0], "writer", records, 128<<10)
+			c.gather(*crowd/4, pki.RoleConsumer, door.address(c), func(conn *tls.Conn) { _, _ = conn.Write(door.request) })
+			c.publishAt(c.Gateways()[0], "later", records, 128<<10)
+			began := time.Now()
+			if n, err := readToEnd(c.ctx(), c.consumer(client.ConsumerConfig{})); n != 2*records || err != nil {
+				t.Errorf("beside them a consumer read %d of %d records: %v", n, 2*records, err)
+			}
+			t.Logf("a consumer that reads took %v", time.Since(began).Round(time.Millisecond))
 		})
 	}
 }

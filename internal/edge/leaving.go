@@ -18,7 +18,7 @@ const (
 	// scoutTime is how long a round of scouts is left in silence. It is long enough
 	// to find another edge, and too short for a client to hang up without one.
 	scoutTime = 3 * time.Second
-	maxScouts = 32 // in a round
+	maxScouts = 8 // in a round; each makes about two handshakes
 )
 
 type scouts struct {
