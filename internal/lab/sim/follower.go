@@ -177,6 +177,11 @@ func (f *follower) drive() {
 			f.asked[m.ID>>32] = w.now
 		}
 		f.conn.send(frame)
+		if conn := f.conn; f.deleting && !w.healed { // copies of it come much later
+			for range 2 {
+				w.self.after(2*w.while(), func() { conn.send(frame) })
+			}
+		}
 	}
 	if deadline < f.wake {
 		f.wake = deadline
