@@ -10,36 +10,39 @@ const (
 	WillRegister Intent = iota
 	WillRequest         // or keep alive
 	WillClose
-	intents
 )
 
+// Lead is how far ahead of an operation it is best to Expect it.
+const Lead = flat.Lead
+
 type upcoming struct {
-	hashes     [intents][]uint64
-	victims    []uint64
-	prefetcher flat.Prefetcher
+	intent Intent
+	hash   uint64 // 0 if nothing is expected
+
+	slot, memory, victim flat.Pipeline
 }
 
-// Expect notes an operation that is about to be applied, for Prefetch.
+// Expect notes, for the next Prefetch, the operation that is Lead after the next.
 func (t *Table) Expect(intent Intent, credential *Key) {
-	t.upcoming.hashes[intent] = append(t.upcoming.hashes[intent], flat.Hash(credential))
+	t.upcoming.intent, t.upcoming.hash = intent, flat.Hash(credential)
 }
 
-// Prefetch brings what the expected operations will touch into the processor's
-// cache, all at once. It is optional and changes no state. In a large table,
-// calling it for every hundred or so operations makes them about twice as fast.
+// Prefetch asks for some of the memory that the expected operations will touch,
+// and does not wait for it. It is optional and changes no state. Call it before
+// each operation: in a large table that makes them several times as fast.
 func (t *Table) Prefetch() {
 	u := &t.upcoming
-	p, registering, closing := &u.prefetcher, u.hashes[WillRegister], u.hashes[WillClose]
-	t.slots.Prefetch(p, registering, false)
-	t.slots.Prefetch(p, u.hashes[WillRequest], true)
-	t.slots.Prefetch(p, closing, true)
-	if t.slots.Len() >= t.limits.Slots {
-		closing = t.slots.PrefetchFrom(p, closing, t.victim(), len(registering))
+	var remembered, victim uint64
+	if u.hash != 0 && u.intent != WillRequest {
+		if remembered = u.hash; u.intent == WillRegister && t.slots.Len() >= t.limits.Slots {
+			victim = t.slots.PrefetchRemovals(t.victim())
+		}
+		if t.history.Len() >= t.limits.Receipts {
+			t.history.PrefetchRemovals(t.history.Oldest())
+		}
 	}
-	if t.history.Len() >= t.limits.Receipts {
-		u.victims = t.history.PrefetchFrom(p, u.victims[:0], t.history.Oldest(), len(closing))
-	}
-	t.history.Prefetch(p, registering, t.protected > 0)
-	t.history.Prefetch(p, closing, true)
-	u.hashes = [intents][]uint64{WillRegister: registering[:0], WillRequest: u.hashes[WillRequest][:0], WillClose: closing[:0]}
+	t.slots.Prefetch(&u.slot, u.hash)
+	t.history.Prefetch(&u.memory, remembered)
+	t.history.Prefetch(&u.victim, victim)
+	u.hash = 0
 }

@@ -77,17 +77,16 @@ func (v *LRUView[T]) Len() int { return v.count }
 // All yields the elements, least recently used first, and those set aside last.
 func (v *LRUView[T]) All() iter.Seq2[*Key, *T] {
 	return func(yield func(*Key, *T) bool) {
-		var p Prefetcher
 		var buffer [64]*element[T]
 		for _, r := range v.oldest {
 			for r != 0 {
 				// Each step waits for the last, and meanwhile its cell is loaded.
-				next, sum := buffer[:0], byte(0)
+				next := buffer[:0]
 				for ; r != 0 && len(next) < len(buffer); r = v.frozen.steps[r].newer {
 					c := v.cells.at(v.frozen.steps[r].cell)
-					next, sum = append(next, c), sum+touch(c)
+					Fetch(c)
+					next = append(next, c)
 				}
-				p.Keep(uint64(sum))
 				for _, c := range next {
 					if !yield(&c.key, &c.value) {
 						return

@@ -10,90 +10,95 @@ import (
 	"corvale.example/harrowgate/session"
 )
 
-// lookaheadCommands is how far ahead apply looks: enough to overlap many cache
-// misses, and little enough that what is loaded stays in the cache until used.
-const lookaheadCommands = 64
-
-// lookahead decodes an entry ahead of apply.
+// lookahead decodes commands a few ahead of apply, and asks for the memory that
+// they will need. That arrives while the ones before them run.
 type lookahead struct {
-	walk       walker
-	steps      [lookaheadCommands]step
-	ready      []step // those that have yet to run
-	topics     []uint64
-	tagged     []uint64
-	prefetcher flat.Prefetcher
+	walk      walker
+	steps     [flat.Lead + 1]step // command i is at i % len
+	read, ran uint
+	topics    topicPipeline
+	tags      flat.Pipeline
 }
 
 func (a *lookahead) start(e *vsr.Entry) {
 	a.walk.start(e)
-	a.ready = nil
+	a.read, a.ran = 0, 0
 }
 
 // over is start for commands that are in no entry.
 func (a *lookahead) over(commands []byte) {
 	a.walk.over(commands, 1, math.MaxUint64)
-	a.ready = nil
+	a.read, a.ran = 0, 0
 }
 
 // next moves b.walk to the next command, if there is one.
 func (b *Broker) next() bool {
 	a := &b.ahead
-	if len(a.ready) == 0 {
-		count := 0
-		for ; count < len(a.steps) && a.walk.read(&a.steps[count]); count++ {
-			a.steps[count].command.FillKey()
-		}
-		if count == 0 {
-			return false
-		}
-		a.ready = a.steps[:count]
-		b.prefetch()
+	for i := 0; a.ran == 0 && i < flat.Lead; i++ {
+		b.readAhead()
 	}
-	b.walk, a.ready = &a.ready[0], a.ready[1:]
+	if b.readAhead(); a.ran == a.read {
+		return false
+	}
+	b.walk = &a.steps[a.ran%uint(len(a.steps))]
+	a.ran++
 	return true
 }
 
-// prefetch loads the sessions, receipts, topics and tags of the commands that are ready.
-func (b *Broker) prefetch() {
+// readAhead decodes one more command, if there is one, and takes every prefetch a step further.
+func (b *Broker) readAhead() {
 	a := &b.ahead
-	a.topics, a.tagged = a.topics[:0], a.tagged[:0]
-	for i := range a.ready {
-		s := &a.ready[i]
-		switch {
+	var writes []wire.Write
+	var tagged uint64
+	if s := &a.steps[a.read%uint(len(a.steps))]; a.walk.read(s) {
+		a.read++
+		flat.FetchBytes(a.walk.rest)
+		s.command.FillKey()
+		switch key := &s.command.Key; {
 		case s.command.Kind == wire.KindClose:
-			b.table.Expect(session.WillClose, &s.command.Key)
-			continue
-		case !s.wellFormed:
-			continue
-		case s.submit.Session == 0:
-			b.table.Expect(session.WillRegister, &s.command.Key)
-		default:
-			b.table.Expect(session.WillRequest, &s.command.Key)
+			b.table.Expect(session.WillClose, key)
+		case s.wellFormed && s.submit.Session == 0:
+			b.table.Expect(session.WillRegister, key)
+		case s.wellFormed:
+			b.table.Expect(session.WillRequest, key)
 		}
-		for i := range s.submit.Writes {
-			a.topics = append(a.topics, topicHash(s.submit.Writes[i].Topic))
-		}
-		if len(s.submit.Writes) > 0 && s.submit.Writes[0].Tag != 0 {
-			a.tagged = append(a.tagged, flat.Hash(&s.command.Key))
+		if s.wellFormed {
+			if writes = s.submit.Writes; len(writes) > 0 && writes[0].Tag != 0 {
+				tagged = flat.Hash(&s.command.Key)
+			}
 		}
 	}
 	b.table.Prefetch()
-	b.topics.prefetch(&a.prefetcher, a.topics)
-	b.tags.last.Prefetch(&a.prefetcher, a.tagged, true)
+	b.topics.prefetch(&a.topics, writes)
+	b.tags.last.Prefetch(&a.tags, tagged)
 }
 
-func (t *topics) prefetch(p *flat.Prefetcher, hashes []uint64) {
-	refs := t.index.Prefetch(p, hashes)
-	var sum uint64
-	for _, ref := range refs {
-		sum += t.names.spans[ref-1] + t.pool.At(ref).last
-	}
-	for _, ref := range refs {
-		if name := t.names.of(ref); len(name) > 0 {
-			sum += uint64(name[0] + name[len(name)-1])
+// A topicPipeline is a flat.Pipeline for all the topics of a command.
+type topicPipeline struct {
+	hashes []uint64
+	refs   []flat.Ref
+}
+
+func (t *topics) prefetch(p *topicPipeline, writes []wire.Write) {
+	for _, ref := range p.refs {
+		if int(ref) <= t.len() { // some may have been dropped since
+			flat.FetchBytes(t.names.of(ref))
 		}
 	}
-	p.Keep(sum)
+	p.refs = p.refs[:0]
+	for _, hash := range p.hashes {
+		if ref := t.index.Guess(hash); ref != 0 {
+			flat.Fetch(&t.names.spans[ref-1])
+			flat.Fetch(t.pool.At(ref))
+			p.refs = append(p.refs, ref)
+		}
+	}
+	p.hashes = p.hashes[:0]
+	for i := range writes {
+		hash := topicHash(writes[i].Topic)
+		t.index.Fetch(hash)
+		p.hashes = append(p.hashes, hash)
+	}
 }
 
 const (
@@ -104,24 +109,22 @@ const (
 )
 
 // prefetch loads what set will read for the topics from first on, of which there are up to sweepBatch.
-func (l *ledger) prefetch(p *flat.Prefetcher, first flat.Ref) {
+func (l *ledger) prefetch(first flat.Ref) {
 	var buffer [sweepBatch]link
 	forks := buffer[:0]
 	for ref := first; int(ref) <= l.count && len(forks) < len(buffer); ref++ {
 		forks = append(forks, l.leaves.At(ref).parent)
 	}
-	var sum uint64
 	for range climbLevels {
 		forks = slices.DeleteFunc(forks, func(to link) bool { return to == 0 })
 		for _, to := range forks {
-			n := l.forks.At(flat.Ref(to))
-			sum += n.began + uint64(n.children[1])
+			flat.Fetch(l.at(to))
 		}
 		for i, to := range forks {
-			n := l.forks.At(flat.Ref(to))
-			left, right := l.at(n.children[0]), l.at(n.children[1])
-			sum, forks[i] = sum+left.began+left.newest+right.began+right.newest, n.parent
+			n := l.at(to)
+			flat.Fetch(l.at(n.children[0]))
+			flat.Fetch(l.at(n.children[1]))
+			forks[i] = n.parent
 		}
 	}
-	p.Keep(sum)
 }

@@ -62,7 +62,7 @@ func (b *Broker) releaseTopics(n int) {
 	}
 	for ; n > 0 && s.visited < b.topics.len(); n-- {
 		if s.visited%sweepBatch == 0 {
-			r.ledger.prefetch(&b.ahead.prefetcher, flat.Ref(s.visited+1))
+			r.ledger.prefetch(flat.Ref(s.visited + 1))
 		}
 		s.visited++
 		if ref := flat.Ref(s.visited); !b.topics.pool.At(ref).empty() {

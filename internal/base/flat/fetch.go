@@ -1,0 +1,11 @@
+//go:build amd64 || arm64
+
+package flat
+
+import "unsafe"
+
+// fetch asks for three cache lines. Unlike a load it does not wait for them, so
+// the work that follows goes on meanwhile. Go has no name for the instruction.
+//
+//go:noescape
+func fetch(a, b, c unsafe.Pointer)

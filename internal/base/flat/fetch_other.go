@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package flat
+
+import "unsafe"
+
+func fetch(_, _, _ unsafe.Pointer) {}
