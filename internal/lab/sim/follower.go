@@ -26,6 +26,7 @@ type follower struct {
 	lastTime int64
 	highest  uint64 // position, ever
 	deleting bool   // it has asked to delete its named position, and has no answer
+	guarded  bool   // that position was made in format 2, which knows when
 	exposed  bool   // its records have been without that position's protection
 
 	// Of its present run.
@@ -101,7 +102,7 @@ func (f *follower) deletePosition() {
 
 // lostPosition checks an entry that has deleted the named position.
 func (f *follower) lostPosition(e vsr.Entry) {
-	if f.w.count("position deleted", 1); !f.deleting && wire.Format(e.Format) >= wire.Format2 {
+	if f.w.count("position deleted", 1); !f.deleting && f.guarded {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
 }

@@ -20,6 +20,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	known := map[string]bool{}
 	for _, c := range positions {
 		if known[c.Name] = true; !o.positions[c.Name] {
+			o.w.follower(c.Name).guarded = wire.Format(e.Format) >= wire.Format2
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
 	}
