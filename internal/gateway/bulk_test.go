@@ -6,22 +6,32 @@ import (
 	"time"
 )
 
-func TestABusyGatewayTakesAStreamAndKeepsItWhenSlowed(t *testing.T) {
+func TestBurstsStayOnDatagrams(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	d := w.withTicket("gw")
-	datagramsFor := func(windows int, gap time.Duration) int {
-		before := d.datagramsOut
-		for range windows {
-			d.write(numbered(strings.Repeat("x", 200), 16)...)
-			w.run(gap)
+	for range 100 {
+		d.write(numbered(strings.Repeat("x", 200), 16)...)
+		w.run(250 * ms)
+	}
+	if d.dials != 1 || len(d.outcomes) != 1600 {
+		t.Errorf("%d writes finished, after %d dials", len(d.outcomes), d.dials)
+	}
+}
+
+func TestABusyGatewayTakesAStreamHoweverSlowTheCluster(t *testing.T) {
+	for commitTime, most := range map[time.Duration]int{0: 200, 600 * ms: 320} {
+		w := newWorld(t, 1, nil)
+		d := w.withTicket("gw")
+		w.commitTime = commitTime
+		byDatagram, sent := 0, 0
+		d.onFinish = func(f Finished) {
+			if d.add("t", string(f.Payload)); d.datagramsOut > sent {
+				byDatagram, sent = len(d.outcomes), d.datagramsOut
+			}
 		}
-		return d.datagramsOut - before
-	}
-	if datagramsFor(20, 250*ms); d.dials != 1 {
-		t.Errorf("at 64 writes a second it made %d dials", d.dials)
-	}
-	datagramsFor(10, 50*ms)
-	if n := datagramsFor(40, 250*ms); n > 0 || d.dials != 2 {
-		t.Errorf("after half a second at 320, it sent %d datagrams at 64, and made %d dials", n, d.dials)
+		d.write(numbered(strings.Repeat("x", 200), 16)...)
+		if w.run(time.Minute); byDatagram > most || d.dials != 2 || len(d.outcomes) < 1000 {
+			t.Errorf("with commits of %v it sent datagrams until write %d of %d, and made %d dials", commitTime, byDatagram, len(d.outcomes), d.dials)
+		}
 	}
 }

@@ -19,13 +19,18 @@ const (
 	safeFrame = 360
 	narrowFor = time.Hour
 
-	// A gateway that sends bulkWrites within bulkWithin is better off with a stream,
-	// which it uses for bulkFor and keeps for keepFor. While it has one, bulkWrites within
-	// bulkFor are enough: an overload that drove gateways back to datagrams would feed itself.
-	bulkWrites = 64
-	bulkWithin = 250 * time.Millisecond
-	bulkFor    = 2 * time.Second
-	keepFor    = 30 * time.Second
+	// A run is writes in windows of several datagrams, with no pause above runPause. A gateway
+	// is better off with a stream once its run has longRun writes, or quickRun within quickRunTime,
+	// or keptRun while it still has one. A rule by rate alone would leave gateways that an
+	// overload has slowed on datagrams, which cost more, and so feed the overload.
+	runPause     = 100 * time.Millisecond
+	longRun      = 256
+	quickRun     = 64
+	quickRunTime = 250 * time.Millisecond
+	keptRun      = 32
+	// It then uses the stream for bulkFor, and keeps it for keepFor.
+	bulkFor = 2 * time.Second
+	keepFor = 30 * time.Second
 
 	// Another edge is pinged after every scoutAnswers answers and scoutEvery, so that
 	// a fleet spreads back over edges that have returned. While the round trip is
@@ -62,8 +67,9 @@ type datagrams struct {
 	largeMisses uint8 // such silences in a row that ended on a stream
 	narrowUntil time.Duration
 
-	writes               int // since countedAt
-	countedAt            time.Duration
+	run                  int
+	runBegan             time.Duration
+	idleSince            time.Duration // Never while a request awaits its answer
 	bulkUntil, keepUntil time.Duration
 
 	answers, scouts int
@@ -136,16 +142,23 @@ func (d *datagrams) preferStream(now time.Duration) {
 	d.bulkUntil, d.keepUntil = now+bulkFor, now+keepFor
 }
 
-func (d *datagrams) count(now time.Duration, writes int) {
-	within := bulkWithin
-	if now < d.keepUntil {
-		within = bulkFor
+// countRun takes the writes of a frame that has been sent.
+func (r *Router) countRun(now time.Duration, writes int) {
+	d := &r.datagrams
+	if now-d.idleSince > runPause {
+		d.run = 0
 	}
-	if now-d.countedAt > within {
-		d.countedAt, d.writes = now, 0
+	// One datagram a round trip is cheaper than a stream at any rate, and a very slow link is always busy.
+	if d.idleSince = Never; r.need.Bytes <= d.ticket.MaxFrame || r.pace.mean > slowTrip {
+		return
 	}
-	if d.writes += writes; d.writes >= bulkWrites {
+	if d.run == 0 {
+		d.runBegan = now
+	}
+	d.run += writes
+	if d.run >= longRun || d.run >= quickRun && now-d.runBegan <= quickRunTime || d.run >= keptRun && now < d.keepUntil {
 		d.preferStream(now)
+		d.run = 0
 	}
 }
 

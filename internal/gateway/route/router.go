@@ -82,6 +82,7 @@ func (r *Router) Update(now time.Duration, need Need) {
 	r.now, r.need = now, need
 	if !need.Awaiting {
 		r.stallAt, r.stream.largeAt = Never, 0
+		r.datagrams.idleSince = min(r.datagrams.idleSince, now)
 	}
 	if need.Bulk || r.hasTicket() && !r.fits() {
 		r.datagrams.preferStream(now)
@@ -123,9 +124,7 @@ func (r *Router) Sent(now time.Duration, size, writes, inFlight int) {
 		stall := doubled(leastStall, r.stalls)
 		r.stallAt = now + stall + r.jitter(stall)
 	}
-	if inFlight > r.datagrams.ticket.MaxFrame { // one datagram a round trip is cheaper than a stream at any rate
-		r.datagrams.count(now, writes)
-	}
+	r.countRun(now, writes)
 	if r.path.Datagram {
 		r.datagrams.sent(now, size)
 	} else {
