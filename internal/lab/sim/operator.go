@@ -29,7 +29,7 @@ func (o *oracle) learnRevocations() {
 	if len(o.reference.Revocations()) == 0 {
 		return
 	}
-	for _, cred := range o.credentials[:w.plan.Gateways] {
+	for _, cred := range o.credentials {
 		before := o.revokedBefore(cred.name)
 		if before <= cred.revokedBefore {
 			continue
