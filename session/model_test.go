@@ -258,7 +258,7 @@ func (m *model) place(r session.Registration) (_ session.Admission, victim *mode
 	_, leased := m.oldest(false)
 	keepsAll := r.Window == 1 || m.hasDeepRoom()
 	switch {
-	case !m.upgraded || r.Tenure == session.Lease || promises >= m.limits.Receipts:
+	case !m.upgraded || r.Tenure == session.Lease || promises+m.limits.Receipts/32 >= m.limits.Receipts:
 		return lease, victim
 	case r.Tenure == session.LeaseOrYield && lease.Decision != session.Full && (2*leased < m.limits.Slots || !keepsAll):
 		return lease, victim
@@ -275,14 +275,18 @@ func (m *model) place(r session.Registration) (_ session.Admission, victim *mode
 	}
 }
 
-// lease leaves out the reserve, which a table of under 64 slots does not have.
+// lease keeps a 64th of the slots from ordinary credentials. They may still
+// replace a lease, their own or one that has lapsed.
 func (m *model) lease(r session.Registration) (_ session.Admission, victim *modelSession) {
 	own := m.live[r.Credential]
 	oldest, leased := m.oldest(false)
-	switch {
-	case own != nil && (!own.yielded || leased < m.limits.Slots) || own == nil && len(m.live) < m.limits.Slots:
+	if m.upgraded && !r.Priority {
+		leased += m.limits.Slots / 64
+	}
+	switch mayAdd := leased < m.limits.Slots; {
+	case own != nil && !own.yielded, mayAdd && (own != nil || len(m.live) < m.limits.Slots):
 		return session.Admission{Decision: session.Opened}, nil
-	case len(m.live) == m.limits.Slots && m.victim() != nil:
+	case len(m.live) <= m.limits.Slots && (m.lapsed(oldest) || mayAdd && m.victim() != nil):
 		return session.Admission{Decision: session.Opened}, m.victim()
 	case oldest == nil:
 		return session.Admission{Decision: session.Full, RetryAfter: time.Millisecond}, nil

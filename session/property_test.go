@@ -49,8 +49,11 @@ type trial struct {
 	commit session.Commit
 	now    time.Duration
 	frozen bool
-	sent   []session.Registration // any may arrive again, however late
-	dead   map[session.Nonce]bool // has had a session, or was told that it never will
+	// ballast is added to the slots and the credentials, and half of it to the receipts.
+	// A reserve needs 64 slots, and a receipt that is never promised 32.
+	ballast int
+	sent    []session.Registration // any may arrive again, however late
+	dead    map[session.Nonce]bool // has had a session, or was told that it never will
 	// owed has, by credential, the yielded session whose client may still ask for its replies, and when it last did.
 	owed map[session.Key]debt
 
@@ -76,20 +79,36 @@ func (x *trial) next() session.Commit {
 	return x.commit
 }
 
-func drawKey(t *rapid.T) session.Key { return session.Key{rapid.ByteRange(1, 5).Draw(t, "credential")} }
+func (x *trial) drawKey(t *rapid.T) session.Key {
+	return session.Key{rapid.ByteRange(1, byte(5+x.ballast)).Draw(t, "credential")}
+}
 
 func (x *trial) register(t *rapid.T) {
 	r := session.Registration{
-		Credential: drawKey(t), Nonce: session.Nonce{1, byte(len(x.sent)), byte(len(x.sent) >> 8)},
-		Since:  x.commit + 1 - min(x.commit+1, rapid.SampledFrom([]session.Commit{1, 1, 1, 1, 2, 5, 20, 0}).Draw(t, "lag")),
-		Window: rapid.SampledFrom([]int{1, 2, 3, 16, 16, 16, 0, 17}).Draw(t, "window"),
-		Tenure: rapid.SampledFrom([]session.Tenure{session.Lease, session.Yield, session.Yield, session.LeaseOrYield}).Draw(t, "tenure"),
+		Credential: x.drawKey(t), Nonce: x.nonce(),
+		Since:    x.commit + 1 - min(x.commit+1, rapid.SampledFrom([]session.Commit{1, 1, 1, 1, 2, 5, 20, 0}).Draw(t, "lag")),
+		Window:   rapid.SampledFrom([]int{1, 2, 3, 16, 16, 16, 0, 17}).Draw(t, "window"),
+		Tenure:   rapid.SampledFrom([]session.Tenure{session.Lease, session.Yield, session.Yield, session.LeaseOrYield}).Draw(t, "tenure"),
+		Priority: rapid.IntRange(0, 3).Draw(t, "priority") == 3,
 	}
 	if rapid.Bool().Draw(t, "finished") {
 		r.Finished = cmp.Or(x.model.live[r.Credential], x.model.credential(r.Credential).newest()).nonce
 	}
 	x.sent = append(x.sent, r)
 	x.deliver(t, r)
+}
+
+// fill has most credentials register at once, all for leases or all to yield.
+func (x *trial) fill(t *rapid.T) {
+	tenure := rapid.SampledFrom([]session.Tenure{session.Lease, session.Yield}).Draw(t, "tenure")
+	for i := range x.ballast {
+		x.sent = append(x.sent, session.Registration{Credential: session.Key{byte(5 + i)}, Nonce: x.nonce(), Since: x.commit, Window: 1, Tenure: tenure})
+		x.deliver(t, x.sent[len(x.sent)-1])
+	}
+}
+
+func (x *trial) nonce() session.Nonce {
+	return session.Nonce{1, 2, 3, 4, byte(len(x.sent)), byte(len(x.sent) >> 8)}
 }
 
 func (x *trial) registerAgain(t *rapid.T) {
@@ -103,6 +122,9 @@ func (x *trial) deliver(t *rapid.T, r session.Registration) {
 	at := x.next()
 	r.First, r.Requests = rapid.SampledFrom([]session.RequestNum{1, 1, 1, 2}).Draw(t, "first"), rapid.IntRange(0, 4).Draw(t, "riding")
 	want := x.model.register(at, r)
+	if r.Abridged = rapid.Bool().Draw(t, "abridged"); r.Abridged {
+		r.Finished = session.Abridge(r.Finished)
+	}
 	for _, table := range x.tables {
 		equal(t, "peek", table.PeekRegister(at-1, r).Decision, want.Decision)
 		equal(t, "register", table.Register(at, r), want)
@@ -143,7 +165,7 @@ func (x *trial) drawSession(t *rapid.T) (session.Key, *modelSession) {
 	}
 	s := x.model.all[len(x.model.all)-1-rapid.IntRange(0, len(x.model.all)-1).Draw(t, "age")]
 	if rapid.IntRange(0, 19).Draw(t, "impostor") == 7 {
-		return drawKey(t), s
+		return x.drawKey(t), s
 	}
 	return s.key, s
 }
@@ -230,7 +252,7 @@ func (x *trial) advance(by time.Duration) {
 
 func (x *trial) drawLimits(t *rapid.T, receipts int) session.Limits {
 	return session.Limits{
-		Slots: rapid.IntRange(1, 4).Draw(t, "slots"), Receipts: rapid.IntRange(0, receipts).Draw(t, "receipts"),
+		Slots: x.ballast + rapid.IntRange(1, 4).Draw(t, "slots"), Receipts: x.ballast/2 + rapid.IntRange(0, receipts).Draw(t, "receipts"),
 		Lease: time.Duration(rapid.IntRange(1, 10).Draw(t, "lease")) * time.Second,
 	}
 }
@@ -312,16 +334,18 @@ func (x *trial) checkDebts(t *rapid.T) {
 // with what really ran.
 func TestAgainstModel(t *testing.T) {
 	seen := map[string]int{}
-	for _, receipts := range []int{0, 2, 8} {
-		t.Run(fmt.Sprint("receipts up to ", receipts), rapid.MakeCheck(func(t *rapid.T) {
-			x := &trial{dead: map[session.Nonce]bool{}, owed: map[session.Key]debt{}, seen: seen}
+	for _, c := range []struct{ receipts, ballast, rounds int }{{0, 0, 6}, {2, 0, 6}, {8, 0, 6}, {8, 63, 2}} {
+		receipts := c.receipts
+		t.Run(fmt.Sprintf("%+v", c), rapid.MakeCheck(func(t *rapid.T) {
+			x := &trial{dead: map[session.Nonce]bool{}, owed: map[session.Key]debt{}, seen: seen, ballast: c.ballast}
 			x.model = model{limits: x.drawLimits(t, receipts), live: map[session.Key]*modelSession{}}
 			x.tables = [2]*session.Table{newTable(t, x.model.limits), newTable(t, x.model.limits)}
-			upgradeAt := rapid.IntRange(0, 4).Draw(t, "upgrade")
-			for round := range 6 {
+			upgradeAt := rapid.IntRange(0, c.rounds-2).Draw(t, "upgrade")
+			for round := range c.rounds {
 				if round == upgradeAt {
 					x.upgrade()
 				}
+				x.fill(t)
 				t.Repeat(map[string]func(*rapid.T){
 					"register": x.register, "register more": x.register, "register again": x.registerAgain,
 					"requests": x.requests, "more requests": x.requests, "keep alive or close": x.keepAliveOrClose,

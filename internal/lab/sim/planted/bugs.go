@@ -227,6 +227,10 @@ var bugs = []bug{
 		"		t.askedAfter(&r.Credential, a.Receipt.Session)\n", "",
 	},
 	{
+		"the reserve is kept from priority credentials too", "session/register.go",
+		"if t.upgraded && !r.Priority {", "if t.upgraded {",
+	},
+	{
 		"the client takes a kept reply for the wrong request", "internal/gateway/receipt.go",
 		"kept := a.Done + 1 + uint64(i) - m.First", "kept := uint64(i)",
 	},

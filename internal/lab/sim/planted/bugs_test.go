@@ -1,9 +1,12 @@
 package main
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, tableBugs) {
 		if _, err := plant("../../../..", b); err != nil {
 			t.Errorf("%s: %v", b.name, err)
 		}

@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -26,11 +27,15 @@ var (
 func main() {
 	flag.Parse()
 	caught, missed := 0, 0
-	for _, b := range bugs {
+	for i, b := range slices.Concat(bugs, tableBugs) {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
 		}
-		evidence, err := try(b)
+		test, failure := []string{"./internal/lab/sim", "-run", *run, "-seeds", *seeds}, brokenPromise
+		if i >= len(bugs) {
+			test, failure = []string{"./session", "-run", "TestAgainstModel", "-rapid.nofailfile", "-rapid.shrinktime=0"}, modelDiffers
+		}
+		evidence, err := try(b, test, failure)
 		if err != nil {
 			missed++
 			fmt.Printf("MISSED %s: %v\n", b.name, err)
@@ -57,11 +62,14 @@ func plant(root string, b bug) (string, error) {
 	return strings.Replace(string(source), b.right, b.wrong, 1), nil
 }
 
-// failure matches a broken promise, and the test that found it. A build error,
+// brokenPromise matches a broken promise, and the test that found it. A build error,
 // or a rare path that went unvisited, does not count.
-var failure = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?((?:seed \d+: )?at [0-9.hmµs]+: [^\n]{0,150})`)
+var brokenPromise = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?((?:seed \d+: )?at [0-9.hmµs]+: [^\n]{0,150})`)
 
-func try(b bug) (evidence string, err error) {
+// modelDiffers is the same for the model test.
+var modelDiffers = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?\[rapid\] ((?:failed|panic) after [^\n]{0,150})`)
+
+func try(b bug, test []string, failure *regexp.Regexp) (evidence string, err error) {
 	source, err := plant(".", b)
 	if err != nil {
 		return "", err
@@ -76,8 +84,8 @@ func try(b bug) (evidence string, err error) {
 	if err = errors.Join(err, os.WriteFile(buggy, []byte(source), 0o600), os.WriteFile(overlay, mapping, 0o600)); err != nil {
 		return "", err
 	}
-	out, _ := exec.CommandContext(context.Background(), "go", "test", "-vet=off", "-overlay", overlay,
-		"./internal/lab/sim", "-failfast", "-run", *run, "-seeds", *seeds).CombinedOutput()
+	args := append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, test...)
+	out, _ := exec.CommandContext(context.Background(), "go", args...).CombinedOutput()
 	found := failure.FindStringSubmatch(string(out))
 	if found == nil {
 		return "", fmt.Errorf("no promise was seen to break:\n%.600s", out)

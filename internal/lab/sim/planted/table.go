@@ -1,0 +1,50 @@
+package main
+
+// tableBugs are for the client table's model test. They break rules that the
+// simulator's tables are too small for, or that change no client's outcome.
+var tableBugs = []bug{
+	{
+		"ordinary credentials lease the reserve", "session/register.go",
+		"limit -= limit / reservedShare", "limit -= 0",
+	},
+	{
+		"a lease beyond the limit takes a yielded slot", "session/register.go",
+		" && (t.leased() < limit || !t.slots.At(v).yielded) {", " {",
+	},
+	{
+		"a yielded session is displaced before a lapsed one", "session/register.go",
+		"if oldest != 0 && t.lapsed(oldest) {", "if oldest != 0 && t.lapsed(oldest) && t.yielded == 0 {",
+	},
+	{
+		"an abridged nonce finishes nothing", "session/register.go",
+		"r.Abridged && r.Finished", "false && r.Finished",
+	},
+	{
+		"a session that yields is over the cap", "session/yield.go",
+		"	case t.slots.Len() < t.limits.Slots:\n", "	case t.slots.Len() <= t.limits.Slots:\n",
+	},
+	{
+		"a session without a slot opens without request 1", "session/yield.go",
+		"r.Requests > 0 && r.First != 1", "false",
+	},
+	{
+		"a gateway that may lease or yield leases while slots are scarce", "session/yield.go",
+		"(2*t.leased() < t.limits.Slots || !keepsAll)", "(t.leased() < t.limits.Slots || !keepsAll)",
+	},
+	{
+		"every receipt may be promised", "session/protect.go",
+		" - t.limits.Receipts/unpromisedShare", "",
+	},
+	{
+		"a close leaves its receipt protected", "session/table.go",
+		"		t.release(m, true)\n", "",
+	},
+	{
+		"yielded sessions cause pressure", "session/lease.go",
+		"2*(t.leased()-t.lapse.count)", "2*(t.slots.Len()-t.lapse.count)",
+	},
+	{
+		"a change shows in a snapshot that is being written", "internal/base/flat/lru.go",
+		"		old := n.cell\n", "		old := n.cell\n		return &l.cells.at(old).value\n",
+	},
+}
