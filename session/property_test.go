@@ -98,12 +98,16 @@ func (x *trial) register(t *rapid.T) {
 	x.deliver(t, r)
 }
 
-// fill has most credentials register at once, all for leases or all to yield.
+// fill has nearly a table of credentials register alike, and then a few in turns.
 func (x *trial) fill(t *rapid.T) {
 	tenure := rapid.SampledFrom([]session.Tenure{session.Lease, session.Yield}).Draw(t, "tenure")
-	for i := range x.ballast {
-		x.sent = append(x.sent, session.Registration{Credential: session.Key{byte(5 + i)}, Nonce: x.nonce(), Since: x.commit, Window: 1, Tenure: tenure})
-		x.deliver(t, x.sent[len(x.sent)-1])
+	for i := range x.ballast + x.ballast/8 {
+		if i >= x.ballast {
+			tenure = session.Tenure(i % 2)
+		}
+		r := session.Registration{Credential: session.Key{byte(5 + i)}, Nonce: x.nonce(), Since: x.commit, Window: 1, Tenure: tenure}
+		x.sent = append(x.sent, r)
+		x.deliver(t, r)
 	}
 }
 
