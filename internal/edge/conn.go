@@ -99,9 +99,9 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 
 // Visit is Open for a door without connections, which calls it for each request.
 // It returns the same Conn to the same certificate, until that has been silent
-// for terms.Silence. The door keeps nothing, and never calls Closed.
-func (c *Core) Visit(now time.Duration, identity *Identity, terms *Terms) (*Conn, *wire.Error) {
-	if cred := c.credentials[wire.KeyOf(identity.Name)]; cred != nil {
+// for terms.Silence. The door keeps nothing, and never calls Closed. key is that of the name.
+func (c *Core) Visit(now time.Duration, key wire.Key, identity *Identity, terms *Terms) (*Conn, *wire.Error) {
+	if cred := c.credentials[key]; cred != nil {
 		for _, conn := range cred.conns {
 			if conn.terms == terms && conn.identity.Issued == identity.Issued {
 				return conn, nil

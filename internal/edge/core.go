@@ -77,6 +77,8 @@ type Core struct {
 	sequencer sequencer
 	admission admission
 	commands  commands
+
+	prefetcher prefetcher
 }
 
 // New returns an edge that has not heard from any replica.

@@ -132,6 +132,7 @@ func (d *Door) serve(in *intake) {
 	}
 	now := d.hub.Lock()
 	unix = d.unix() // read under the lock, it never seems to have been set back
+	d.desk.Prefetch(in.arrivals[:in.count])
 	for i := range in.count {
 		d.desk.Receive(now, unix, &in.arrivals[i])
 	}

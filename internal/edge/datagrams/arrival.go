@@ -21,6 +21,8 @@ type Arrival struct {
 	sealed   seal.Request
 	unopened error // why seal refused it
 	identity edge.Identity
+	key      wire.Key
+	asker    *asker
 	request  edge.Request
 	unfit    error // why its frame is refused
 }
@@ -40,5 +42,6 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	a.identity = edge.Identity{
 		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
 	}
+	a.key, a.asker = wire.KeyOf(h.Name), &asker{route: route, back: a.sealed.Return, credit: amplification * a.size}
 	a.unfit = a.request.Parse(&a.identity, a.sealed.Frame)
 }

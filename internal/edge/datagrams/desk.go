@@ -54,6 +54,7 @@ type Desk struct {
 
 	young  []*asker // the requests of the last heldAfter that may get an answer, oldest first
 	parcel Parcel
+	keys   []wire.Key // scratch space
 }
 
 // NewDesk returns a desk that calls staged whenever Take has come to have replies.
@@ -77,6 +78,17 @@ func (k *asker) Answer(m wire.Message) {
 	k.desk.stage(k, m)
 }
 
+// Prefetch makes Receive quicker for these arrivals, by overlapping its cache misses.
+func (d *Desk) Prefetch(arrivals []Arrival) {
+	d.keys = d.keys[:0]
+	for i := range arrivals {
+		if a := &arrivals[i]; a.unopened == nil {
+			d.keys = append(d.keys, a.key)
+		}
+	}
+	d.core.Prefetch(d.keys)
+}
+
 // Receive takes an opened datagram. unix is the cluster's time, in seconds.
 func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 	d.Received++
@@ -89,7 +101,8 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 		d.Forged++
 		return
 	}
-	k := &asker{desk: d, route: a.route, back: a.sealed.Return, arrived: now, credit: amplification * a.size}
+	k := a.asker
+	k.desk, k.arrived = d, now
 	switch d.guard.Check(unix, &a.sealed) {
 	case seal.Fresh:
 		// What a throttled credential sends reaches no further, and must not fill the guard.
@@ -105,7 +118,7 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 }
 
 func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
-	conn, refusal := d.core.Visit(now, &a.identity, terms)
+	conn, refusal := d.core.Visit(now, a.key, &a.identity, terms)
 	switch {
 	case refusal != nil:
 		if refusal.Code != wire.CodeBusy {

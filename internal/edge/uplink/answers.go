@@ -39,6 +39,12 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 	if err := u.decodeAnswers(m.Frames, len(b.items)); err != nil {
 		return err
 	}
+	for _, it := range b.items {
+		u.tickets = append(u.tickets, it.ticket)
+	}
+	u.clients.Expect(u.tickets)
+	clear(u.tickets)
+	u.tickets = u.tickets[:0]
 	for j, it := range b.items {
 		var message wire.Message
 		switch a := &u.answers[j]; a.frameType {

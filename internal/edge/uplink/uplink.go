@@ -15,6 +15,8 @@ import (
 
 // Clients is the other side of the edge. Its methods may call Add.
 type Clients interface {
+	// Expect gives the tickets that are about to be answered. It must not keep them.
+	Expect(tickets []any)
 	// Answered gives the outcome of a command, with the ticket and the body that
 	// Add was given. The answer is nil for a command that has none. Neither it nor
 	// the body may be kept.
@@ -46,6 +48,7 @@ type Uplink struct {
 	batches batches
 	bulk    window.Window
 	answers []answer // scratch space
+	tickets []any    // likewise
 	stats   Stats
 }
 

@@ -1,0 +1,64 @@
+package edge
+
+import (
+	"unsafe"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A request's records are seldom in the cache of the processor that has the core, and
+// fetching them one after another takes longer than the work on them. So a batch first
+// loads them in short loops, in which the misses overlap. That changes nothing.
+type prefetcher struct {
+	flat.Prefetcher
+	credentials []*credential
+	commands    []*command
+}
+
+func load[T any](p *prefetcher, v *T) {
+	p.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v))) //nolint:gosec // It is only read.
+}
+
+// Prefetch makes the next requests of these credentials quicker.
+func (c *Core) Prefetch(keys []wire.Key) {
+	p := &c.prefetcher
+	for _, key := range keys {
+		if cred := c.credentials[key]; cred != nil {
+			p.credentials = append(p.credentials, cred)
+		}
+	}
+	for _, cred := range p.credentials {
+		load(p, cred)
+	}
+	for _, cred := range p.credentials {
+		p.Bytes(cred.name)
+		for _, conn := range cred.conns {
+			load(p, conn)
+		}
+	}
+	spare := c.commands.spare
+	for _, cmd := range spare[max(0, len(spare)-len(keys)):] {
+		load(p, cmd)
+	}
+	clear(p.credentials)
+	p.credentials = p.credentials[:0]
+}
+
+func (c downlink) Expect(tickets []any) {
+	p := &c.prefetcher
+	for _, ticket := range tickets {
+		if cmd, ok := ticket.(*command); ok {
+			load(p, cmd)
+			p.commands = append(p.commands, cmd)
+		}
+	}
+	for _, cmd := range p.commands {
+		load(p, cmd.conn)
+	}
+	for _, cmd := range p.commands {
+		load(p, cmd.conn.credential)
+	}
+	clear(p.commands)
+	p.commands = p.commands[:0]
+}
