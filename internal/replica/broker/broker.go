@@ -138,7 +138,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 
 	b.commit = e.Last
 	b.bytes += uint64(e.Size())
-	b.retain(elapsed)
+	b.retain(elapsed, e.Size())
 	b.fold(b.commit+uint64(b.time), b.retention.floor.commit)
 
 	b.mu.Lock()

@@ -60,10 +60,13 @@ const (
 	sweepEvery = 5 * time.Microsecond
 	// From format 2 on each visit changes the ledger, so a few topics are not gone over and over.
 	sweepPass = 250 * time.Millisecond
+	// Many are gone over more slowly while the disk has room, but sweepsPerKeep times in each Limits.KeepBytes of log.
+	sweepAtEase   = 8 * sweepEvery
+	sweepsPerKeep = 4
 )
 
 // retain ends an entry: it leaves a mark if one is due and raises the floor.
-func (b *Broker) retain(elapsed time.Duration) {
+func (b *Broker) retain(elapsed time.Duration, size int) {
 	r := &b.retention
 	last := r.before(b.commit)
 	if b.commit > last.commit &&
@@ -73,7 +76,11 @@ func (b *Broker) retain(elapsed time.Duration) {
 	}
 	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+elapsed/every)) }
 	if b.format >= wire.Format2 {
-		b.releaseTopics(share(max(sweepEvery, sweepPass/time.Duration(b.topics.len()+1))))
+		n := share(max(sweepEvery, sweepPass/time.Duration(b.topics.len()+1)))
+		if needed := int64(b.topics.len()) * int64(size) * sweepsPerKeep / max(1, b.limits.KeepBytes); !b.table.Frozen() {
+			n = min(n, share(sweepAtEase)+int(min(needed, sweepMost)))
+		}
+		b.releaseTopics(n)
 		return
 	}
 	b.sweepTopics(share(sweepEvery))
