@@ -70,3 +70,25 @@ func TestLargeStateFitsTwiceInTheBudgetAndIsThenNamed(t *testing.T) {
 		t.Fatalf("writes stopped with a checkpoint of only %d bytes (%v)", chunk.Size, err)
 	}
 }
+
+func TestALargeStateIsCheckpointedLessOften(t *testing.T) {
+	const budget, size, writes = 2 << 20, 2000, 2000
+	checkpoints := func(gateways int) uint64 {
+		c := newCluster(t, func(c *Config) { c.DiskBudget, c.Limits.MaxBytes = budget, 16<<10 })
+		l := c.connect(c.primary())
+		for gateway := range gateways {
+			l.submit(strconv.Itoa(gateway), 1, 1)
+			c.pass(TickInterval)
+		}
+		before := l.node.Status().Checkpoints
+		for request := range uint64(writes) {
+			expect(t, "a write", l.write("a", request+1, size), wire.Applied)
+			c.pass(4 * TickInterval)
+		}
+		return l.node.Status().Checkpoints - before
+	}
+	small, large := checkpoints(0), checkpoints(1000)
+	if large > small*6/10 || large < size*writes/(budget/8)*8/10 {
+		t.Errorf("%d checkpoints of a small state, and %d of a large one", small, large)
+	}
+}

@@ -80,7 +80,9 @@ func (c Config) withDefaults() Config {
 	c.Format = cmp.Or(c.Format, wire.LatestFormat)
 	c.SwitchAfter = cmp.Or(c.SwitchAfter, 5*time.Second)
 	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
-	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(256<<20, c.DiskBudget/16))
+	if c.CheckpointBytes == 0 {
+		c.CheckpointBytes, c.MostCheckpointBytes = min(256<<20, c.DiskBudget/16), c.DiskBudget/8
+	}
 	return c
 }
 

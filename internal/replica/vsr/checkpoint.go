@@ -12,10 +12,15 @@ const (
 	freshTimeouts = 10
 )
 
+// logPerCheckpoint is how many times its own size of log should follow a checkpoint,
+// so that a large state does not take much of the disk's time.
+const logPerCheckpoint = 8
+
 // A saver takes checkpoints and trims the log behind them.
 type saver struct {
 	current, previous Op
 	owed              int64 // bytes applied since the last snapshot
+	size              int64 // of the last that it wrote
 	urgent            bool
 	wanted            bool          // a peer waits for a new one
 	promised          bool          // one was written for a peer, which has yet to ask again
@@ -29,6 +34,17 @@ type saver struct {
 	due      time.Duration
 	trimmed  Op
 	trimming bool
+}
+
+// measured notes the size of a snapshot as it is written.
+type measured struct {
+	state io.WriterTo
+	size  int64
+}
+
+func (m *measured) WriteTo(w io.Writer) (_ int64, err error) {
+	m.size, err = m.state.WriteTo(w)
+	return m.size, err
 }
 
 // Checkpoint asks for a checkpoint soon, and for the log to be trimmed right up to it.
@@ -50,16 +66,17 @@ func (r *Replica) refreshing() bool {
 // writing one at the same time by design.
 func (r *Replica) saveCheckpoint() {
 	s, a := &r.saver, &r.applier
-	limit := r.cfg.CheckpointBytes + r.cfg.CheckpointBytes*int64(r.cfg.Index)/16
+	limit := max(r.cfg.CheckpointBytes, min(logPerCheckpoint*s.size, r.cfg.MostCheckpointBytes))
+	limit += limit * int64(r.cfg.Index) / 16
 	if s.current == 0 {
 		limit /= staleShare // an empty peer asks for a checkpoint only if there is one
 	}
 	switch {
 	case s.state != nil && s.at.Op <= r.writer.synced:
-		at, state := s.at, s.state
+		at, state := s.at, &measured{state: s.state}
 		s.state = nil
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
-			s.previous, s.current, s.busy = s.current, at.Op, false
+			s.previous, s.current, s.size, s.busy = s.current, at.Op, state.size, false
 			s.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {

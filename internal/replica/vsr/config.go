@@ -30,6 +30,8 @@ type Config struct {
 	ChunkBytes int
 	// CheckpointBytes of log are applied between checkpoints; 256 MiB.
 	CheckpointBytes int64
+	// After a large checkpoint they are further apart, up to MostCheckpointBytes.
+	MostCheckpointBytes int64
 	// Scrub is the pause between reads that look for damage; 250 ms.
 	Scrub time.Duration
 	// DigestEvery is the distance between ops at which digests are compared; 8.
