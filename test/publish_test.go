@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -168,4 +169,22 @@ func TestAPlusInATopicIsNeverStoredAsASpace(t *testing.T) {
 	formEncoded := fmt.Sprintf("/v1/sessions/%d/requests/2?topic=%s", g.session, url.QueryEscape("b/hall 4+"))
 	c.expectCode(g.credential, http.MethodPut, formEncoded, http.StatusOK)
 	c.command(argv("topics"), "a/+44", "b/hall 4+")
+}
+
+func TestAnInterruptedParallelRunLeavesNoLineOut(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	p := c.pipe("publish", "many", "--parallel", "4").send("0\n")
+	c.awaitPayloads("many", "0\n") // a line does not wait for the next
+	var text strings.Builder
+	for i := range 200 {
+		fmt.Fprintf(&text, "%0999d\n", 1+i)
+	}
+	p.send(text.String()) // more than a pipe holds
+	c.must(p.cmd.Process.Signal(syscall.SIGINT))
+	p.exits(1, "interrupted")
+	stored := strings.Fields(c.command([]string{"consume", "many"}))
+	if slices.Sort(stored); len(stored) < 50 || !strings.HasPrefix("0\n"+text.String(), strings.Join(stored, "\n")) {
+		t.Errorf("the %d records are not the first lines", len(stored))
+	}
+	p.exits(1, fmt.Sprint("published ", len(stored), " records"))
 }

@@ -24,9 +24,6 @@ func init() { register(newPublishCommand) }
 const (
 	// maxParallel bounds --parallel.
 	maxParallel = 1024
-	// A client's turn ends at about turnLines or turnBytes.
-	turnLines = 512
-	turnBytes = 128 << 10
 	// interruptGrace is how long lines that were read may still take after a signal.
 	interruptGrace = 2 * time.Second
 )
@@ -158,12 +155,13 @@ func (p *publisher) deliver(cmd *cobra.Command, clients []*client.Client, topic 
 	})()
 
 	// A read of standard input cannot be interrupted, so it is left behind.
-	fed := make(chan error, 1)
-	go func() { fed <- p.feed(reading, clients, topic, input, tally, w.stderr) }()
+	fed, shares := make(chan error, 1), newShares(clients, tally)
+	go func() { fed <- p.feed(reading, sending, shares, topic, input, w.stderr) }()
 	select {
 	case err = <-fed:
 	case <-reading.Done():
 		err = reading.Err()
+		shares.wait()
 	}
 	if errors.Is(err, context.Canceled) {
 		err = context.Cause(reading)
@@ -214,28 +212,10 @@ func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*
 	return clients, nil
 }
 
-// A dealer shares lines out among clients in turn, many at a time: a line that
-// finds room in its client's window is sent alone, whereas those that queue behind
-// it leave a window at a time. Turns grow with the input, so that a short one is
-// shared evenly too.
-type dealer struct {
-	clients, turn int
-	taken, total  int // in this turn, and in all
-}
-
-// next returns the client for a line of this size.
-func (d *dealer) next(size int) int {
-	if d.taken > 0 && d.taken >= min(turnBytes, d.total/d.clients/2) {
-		d.turn, d.taken = (d.turn+1)%d.clients, 0
-	}
-	size += turnBytes / turnLines
-	d.taken, d.total = d.taken+size, min(d.total+size, 2*turnBytes*d.clients)
-	return d.turn
-}
-
 // feed queues the input's lines on the clients.
-func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic string, input io.Reader, tally *tally, stderr io.Writer) error {
-	lines := newLineReader(input)
+func (p *publisher) feed(reading, sending context.Context, shares *shares, topic string, input io.Reader, stderr io.Writer) error {
+	clients, tally, lines := shares.clients, shares.tally, newLineReader(input)
+	lines.beforeRead = func() error { return shares.queue(reading, sending) }
 	lines.bind(topic)
 	if p.resume {
 		tag := clients[0].LastTag()
@@ -249,9 +229,8 @@ func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic st
 		}
 		tally.skip(skipped, earlier)
 	}
-	for deal := (dealer{clients: len(clients)}); lines.next(); {
+	for lines.next() {
 		line := lines.number
-		tally.queued.Add(1)
 		w := client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()}
 		if p.tag != 0 {
 			w.Tag = p.tag + line - 1
@@ -259,11 +238,14 @@ func (p *publisher) feed(ctx context.Context, clients []*client.Client, topic st
 		if p.deadline > 0 {
 			w.Deadline = time.Now().Add(p.deadline)
 		}
-		err := clients[deal.next(len(lines.text))].PublishAsync(ctx, w,
-			func(r client.Result, err error) { tally.add(line, false, r, err) })
-		if err != nil {
+		if len(clients) > 1 {
+			shares.hold(line, w)
+			continue
+		}
+		tally.queued.Add(1)
+		if err := clients[0].PublishAsync(reading, w, tally.of(line)); err != nil {
 			return fmt.Errorf("stopped at line %d: %w", line, err)
 		}
 	}
-	return lines.err()
+	return cmp.Or(shares.queue(reading, sending), lines.err())
 }

@@ -21,6 +21,7 @@ const (
 
 	byteOrderMark = "\ufeff"
 	maxRawLine    = len(byteOrderMark) + client.MaxPayload + len("\r\n")
+	readSize      = 1 << 20
 )
 
 var lineEnd = []byte("\n")
@@ -28,6 +29,9 @@ var lineEnd = []byte("\n")
 // A lineReader yields the lines of a text that are not blank, each as soon as
 // its end has arrived.
 type lineReader struct {
+	// beforeRead is called whenever the input may keep the reader waiting. Its error ends the lines.
+	beforeRead func() error
+
 	input   *bufio.Reader
 	scanner *bufio.Scanner // nil until the input's first byte is here
 	failed  error          // reading the input
@@ -43,7 +47,9 @@ type lineReader struct {
 	bareSum uint32
 }
 
-func newLineReader(r io.Reader) *lineReader { return &lineReader{input: bufio.NewReader(r)} }
+func newLineReader(r io.Reader) *lineReader {
+	return &lineReader{input: bufio.NewReader(r), beforeRead: func() error { return nil }}
+}
 
 // start decodes the input only if it may be UTF-16, since the decoder holds back
 // a first line that is shorter than a byte order mark.
@@ -56,11 +62,15 @@ func (l *lineReader) start() {
 		text = transform.NewReader(text, unicode.BOMOverride(transform.Nop))
 	}
 	l.scanner = bufio.NewScanner(readerFunc(func(b []byte) (int, error) {
+		if err := l.beforeRead(); err != nil {
+			l.noteFailure(err)
+			return 0, err
+		}
 		n, err := text.Read(b)
 		l.noteFailure(err)
 		return n, err
 	}))
-	l.scanner.Buffer(make([]byte, 64<<10), maxRawLine)
+	l.scanner.Buffer(make([]byte, readSize), readSize)
 	l.scanner.Split(l.split)
 }
 

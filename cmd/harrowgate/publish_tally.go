@@ -54,6 +54,11 @@ func (t *tally) recovered(w client.Write, r client.Result, err error) {
 	t.add(lineOf(w.Tag), true, r, err)
 }
 
+// of returns the callback for a line of this run.
+func (t *tally) of(line uint64) func(client.Result, error) {
+	return func(r client.Result, err error) { t.add(line, false, r, err) }
+}
+
 func (t *tally) add(line uint64, recovered bool, r client.Result, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
