@@ -13,10 +13,6 @@ type Ref uint32
 // view shares. Small pages keep that write short.
 const pageLen = 32
 
-// Beyond sparesFrom pages, each new page comes with a spare. Otherwise the first
-// view would make the owner fault in a second copy of the pool all at once.
-const sparesFrom = 64
-
 // Pool is a growable set of T in copy-on-write pages. The zero Pool is empty.
 type Pool[T any] struct {
 	pages  []*[pageLen]T
@@ -49,11 +45,6 @@ func (p *Pool[T]) Alloc() Ref {
 	p.used++
 	if int(p.used/pageLen) == len(p.pages) {
 		p.pages, p.shared = append(p.pages, new([pageLen]T)), append(p.shared, false)
-		if len(p.pages) > sparesFrom {
-			spare := new([pageLen]T)
-			*spare = *p.pages[0] // so that the system maps it now
-			p.spare = append(p.spare, spare)
-		}
 	}
 	return p.used
 }
