@@ -80,7 +80,7 @@ func (ad *admission) admit(now time.Duration, cmd *command) {
 		ad.forward(now, cmd)
 		return
 	}
-	if len(a.waiters) == 0 && !cred.account.contested(now) {
+	if cmd.tenure != wire.Lease && len(a.waiters) == 0 && !cred.account.contested(now) {
 		ad.forward(now, cmd)
 		return
 	}
@@ -324,8 +324,8 @@ func (ad *admission) registrationAnswered(now time.Duration, cmd *command, answe
 		cred.account.contest(now)
 		return false
 	}
-	if cmd.lostRaces == 0 {
-		return false // the client asks again, and whoever comes first gets the slot
+	if cmd.tenure != wire.Lease && !answer.Pressure {
+		return false // what it lacks is not a slot
 	}
 
 	// Other edges took the slots first. Wait for the primary's next word.
