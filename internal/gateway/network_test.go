@@ -17,6 +17,7 @@ const (
 // A carrier is what a device's link does beside delaying and losing frames.
 type carrier struct {
 	blocksUDP    bool
+	datagramLoss float64       // of requests
 	refusals     int           // so many more datagrams are refused for their mark
 	maxDatagram  int           // if set, larger ones are lost
 	byteTime     time.Duration // of what a stream uploads
@@ -77,7 +78,8 @@ func (d *device) sendOn(to route.Path, frame wire.Frame) {
 	case to.Datagram && len(frame) > fakeMaxFrame, !to.Datagram && conn == 0:
 		d.t.Fatalf("%s sent %d bytes on %+v, with the connections %v", d.name, len(frame), to, d.conns)
 	case to.Datagram:
-		if conn, d.datagramsOut = datagramConn, d.datagramsOut+1; d.blocksUDP || d.maxDatagram > 0 && len(frame) > d.maxDatagram {
+		if conn, d.datagramsOut = datagramConn, d.datagramsOut+1; d.blocksUDP || d.datagramLoss > 0 && d.random.Float64() < d.datagramLoss ||
+			d.maxDatagram > 0 && len(frame) > d.maxDatagram {
 			return
 		}
 	case d.byteTime > 0:

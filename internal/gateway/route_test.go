@@ -375,3 +375,46 @@ func TestAnUploadLeavesADeadEdge(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+// As in the scenario worst-links, the gateways are new, so their first handshakes count.
+func TestNewGatewaysOnAwfulLinks(t *testing.T) {
+	const trip = 6 * time.Second
+	f := newFleet(t, true, 6, 2000, 30*time.Second, func(d *device) {
+		d.rttMin, d.rttMax, d.in.loss, d.out.loss = 2*time.Second, 10*time.Second, 0.134, 0.134
+	})
+	q := f.measure(4 * time.Minute)
+	p50, p99, dials := float64(q(0.5))/float64(trip), float64(q(0.99))/float64(trip), 0
+	for _, d := range f.devices {
+		dials += d.dials
+	}
+	t.Logf("p50 %.2f and p99 %.1f round trips; %.2f dials and %.2f handshakes a gateway; %.2f submits a write",
+		p50, p99, float64(dials)/2000, float64(f.handshakes)/2000, float64(f.submits)/float64(f.made))
+	if p50 > 1.5 || p99 > 10 {
+		t.Error("the targets are 1.5 and 10")
+	}
+}
+
+func TestSlowHandshakesAreNotAbandoned(t *testing.T) {
+	f := newFleet(t, true, 10, 200, 2*time.Second, func(d *device) { d.edgeDelay = 20 * time.Second })
+	if worst := f.measure(time.Minute)(1); worst > 22*time.Second {
+		t.Errorf("a write took %v", worst)
+	}
+	if f.handshakes != 200 {
+		t.Errorf("200 gateways finished %d handshakes", f.handshakes)
+	}
+}
+
+func TestEdgesThatDropDatagramsSetOffNoStormOfHandshakes(t *testing.T) {
+	f := newFleet(t, true, 6, 300, 2*time.Second, nil)
+	f.run(30 * time.Second)
+	for _, d := range f.devices {
+		d.datagramLoss = 0.5
+	}
+	before := f.handshakes
+	f.run(2 * time.Minute)
+	each := float64(f.handshakes-before) / 300
+	if t.Logf("%.1f handshakes a gateway", each); each > 1 {
+		t.Error("that is too many")
+	}
+	f.measure(0)
+}

@@ -30,8 +30,10 @@ type Door struct {
 	desk    *datagrams.Desk // guarded by the hub
 	sockets []*socket
 
-	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
-	second atomic.Uint32             // likewise
+	ring atomic.Pointer[seal.Ring] // changed only with the hub locked
+	// The cluster's time was origin, in Unix milliseconds, when the hub's clock started.
+	started time.Time
+	origin  atomic.Uint64
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
@@ -39,7 +41,8 @@ type Door struct {
 
 // New returns a door that has no keys and no socket yet.
 func New(h *hub.Hub, cluster [16]byte) *Door {
-	d := &Door{hub: h}
+	d := &Door{hub: h, started: time.Now().Add(-h.Lock())}
+	h.Unlock()
 	d.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(d) })
 	d.ring.Store(&seal.Ring{Cluster: cluster})
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
@@ -71,8 +74,7 @@ func (d *Door) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticks.C:
-			now := d.hub.Lock()
-			d.desk.Tick(now, d.readClock(now))
+			d.desk.Tick(d.hub.Lock(), d.readClock())
 			d.hub.Unlock()
 		case <-erasures.C:
 			d.hub.Lock()

@@ -9,12 +9,18 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// unix returns the cluster's time as of the last tick, or 0 if the edge has yet to hear it.
-func (d *Door) unix() uint32 { return d.second.Load() }
+// unix returns the cluster's time without the hub's lock, or 0 if the edge has yet to hear it.
+func (d *Door) unix() uint32 {
+	origin := d.origin.Load()
+	if origin == 0 {
+		return 0
+	}
+	return uint32((origin + uint64(time.Since(d.started).Milliseconds())) / 1000)
+}
 
 // readClock is called with the hub locked.
-func (d *Door) readClock(now time.Duration) uint32 {
-	d.second.Store(uint32(d.hub.Core.Uplink.Clock(now) / 1000))
+func (d *Door) readClock() uint32 {
+	d.origin.Store(d.hub.Core.Uplink.Clock(0))
 	return d.unix()
 }
 
@@ -25,12 +31,12 @@ func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
 func (d *Door) AppendKeys(frames []byte) []byte { return d.ring.Load().Append(frames) }
 
 // TakeKeys implements links.Keys.
-func (d *Door) TakeKeys(now time.Duration, frame wire.Frame) error {
+func (d *Door) TakeKeys(frame wire.Frame) error {
 	theirs, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err
 	}
-	d.readClock(now)
+	d.readClock()
 	d.merge(theirs)
 	return nil
 }

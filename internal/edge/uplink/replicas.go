@@ -48,7 +48,7 @@ type cluster struct {
 	format   wire.Format // the highest heard of
 	commit   uint64      // the highest heard of
 	informed uint64      // see Heard
-	origin   time.Time   // the cluster's time when the host's clock was 0
+	clock    clock
 	lease    uint32
 	full     bool
 }
@@ -67,22 +67,13 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}
 	u.followPrimary()
-	if m.Clock != 0 && (from == cl.primary || cl.origin.IsZero()) {
-		cl.origin = time.UnixMilli(int64(m.Clock)).Add(-now) //nolint:gosec // 48 bits.
+	if m.Clock != 0 && (from == cl.primary || cl.clock.origin.IsZero()) {
+		cl.clock.read(now, time.UnixMilli(int64(m.Clock))) //nolint:gosec // 48 bits.
 	}
 	if from == cl.primary {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
 		u.clients.PrimaryHeard(now, m)
 	}
-}
-
-// Clock returns the cluster's time in Unix milliseconds, less its way here. It is
-// 0 until a serving replica in format 2 has been heard.
-func (u *Uplink) Clock(now time.Duration) uint64 {
-	if u.cluster.origin.IsZero() {
-		return 0
-	}
-	return uint64(u.cluster.origin.Add(now).UnixMilli()) //nolint:gosec // After 1970.
 }
 
 // Heard returns a commit number through which the edge knows every revocation,

@@ -5,7 +5,9 @@ import "time"
 const (
 	// MaxDatagrams is about how many datagrams a window may take.
 	MaxDatagrams = 4
-	// After maxMisses silent timeouts in a row, a stream is dialled as well.
+	// After maxMisses silent timeouts in a row, a stream is dialled as well. If datagrams
+	// then prove to work, it takes twice as many for needlessMemory: an edge that drops
+	// them because it is busy is not helped by handshakes.
 	maxMisses = 4
 	// leastHeldWait is the least wait before repeating what an edge holds.
 	leastHeldWait = 750 * time.Millisecond
@@ -57,11 +59,13 @@ type datagrams struct {
 	heldAt     time.Duration // when an edge last said Held
 	held       bool          // that is the last thing heard
 	misses     uint8         // silent timeouts in a row
+	calmUntil  time.Duration // see maxMisses
 	confirming bool          // Confirm awaits its pong
 
-	blocked bool // not known to work, so a stream is kept and preferred
-	probes  uint8
-	probeAt time.Duration
+	fellBackAt time.Duration // when a stream last took over from them
+	blocked    bool          // not known to work, so a stream is kept and preferred
+	probes     uint8
+	probeAt    time.Duration
 
 	large       bool  // a frame above safeFrame has been sent in this silence
 	largeMisses uint8 // such silences in a row that ended on a stream
@@ -116,10 +120,15 @@ func (r *Router) fits() bool {
 // streamWantedAt returns from when the gateway should have a stream.
 func (r *Router) streamWantedAt() time.Duration {
 	d := &r.datagrams
-	if !r.hasTicket() || d.blocked || d.misses >= maxMisses || r.now < d.bulkUntil {
+	if !r.hasTicket() || d.blocked || r.datagramsFailing() || r.now < d.bulkUntil {
 		return 0
 	}
 	return min(d.ticket.Renew, d.ticket.End)
+}
+
+func (r *Router) datagramsFailing() bool {
+	d := &r.datagrams
+	return d.misses >= 2*maxMisses || d.misses >= maxMisses && r.now >= d.calmUntil
 }
 
 // streamGained takes a greeting while datagrams go unanswered as a sign that they are blocked.
@@ -134,7 +143,7 @@ func (r *Router) streamGained(now time.Duration) {
 			d.largeMisses, d.narrowUntil = 0, now+narrowFor
 		}
 	}
-	d.blocked, d.waiting, d.misses, d.probes, d.probeAt = true, false, 0, 0, now
+	d.blocked, d.waiting, d.misses, d.probes, d.probeAt, d.fellBackAt = true, false, 0, 0, now, now
 	r.dialer.silences = saturate(r.dialer.silences)
 }
 
@@ -181,7 +190,7 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	}
 	r.edges.failed(r.edges.home)
 	d.triedAt, d.held, d.better = now, false, none
-	if d.misses >= maxMisses && r.stream.up() {
+	if r.datagramsFailing() && r.stream.up() {
 		r.streamGained(now) // it is left from earlier, so no greeting will come
 	}
 }
@@ -224,6 +233,9 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 		if d.answers, r.pace.backoff = d.answers+1, 0; d.large {
 			d.largeMisses = 0
 		}
+	}
+	if d.misses >= maxMisses || d.blocked && now < d.fellBackAt+minPatience && d.fellBackAt != 0 {
+		d.calmUntil = now + needlessMemory
 	}
 	r.edges.home = edge
 	d.waiting, d.held, d.misses, d.blocked, d.confirming = false, reply == Held, 0, false, false
@@ -268,7 +280,7 @@ func (r *Router) Probe(now time.Duration) (Path, bool) {
 		if d.probes > 1 { // only the stream's edge may lack them
 			edge = int(e.order[int(r.random()%uint64(len(e.order)))])
 		}
-		d.probes, d.probeAt = saturate(d.probes), now+min(r.pace.datagramBase()<<d.probes, maxProbeWait)
+		d.probes, d.probeAt = saturate(d.probes), now+r.probeWait(d.probes)
 	default:
 		if d.waiting {
 			r.Overdue(now)
@@ -301,6 +313,14 @@ func (r *Router) AskTicket(now time.Duration) (Path, bool) {
 	if now < r.askAt() {
 		return Path{}, false
 	}
-	s.asks, s.askAt = saturate(s.asks), now+min(r.pace.base()<<s.asks, maxProbeWait)
+	s.asks, s.askAt = saturate(s.asks), now+r.probeWait(s.asks)
 	return Path{Edge: s.edge}, true
+}
+
+// probeWait is the wait after a probe, or a request for a ticket, that follows so many in vain.
+func (r *Router) probeWait(vain uint8) time.Duration {
+	if r.pace.mean > slowTrip {
+		vain -= min(vain, slowRepeats)
+	}
+	return min(r.pace.datagramBase()<<vain, maxProbeWait)
 }

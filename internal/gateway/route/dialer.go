@@ -7,6 +7,9 @@ const (
 	maxRedial = 5 * time.Second
 	// dialTimeout bounds a dial. It doubles while dials time out, to suit a very slow link.
 	dialTimeout = 10 * time.Second
+	// While a dial leaves some edge free to be tried, it has patientDial. Giving up a
+	// handshake that is only slow wastes it, and makes a busy edge busier.
+	patientDial = 30 * time.Second
 	// handshakeTrips is the number of round trips from a dial to the greeting.
 	handshakeTrips = 3
 	// minGreetingWait is the least wait for a greeting on an open connection.
@@ -111,8 +114,8 @@ func (r *Router) Link(now time.Duration) (Action, int) {
 		return Stay, 0
 	}
 	if len(d.dials) == maxDials {
-		edge := d.dials[0].edge
-		d.remove(0)
+		edge := d.dials[maxDials-1].edge // the newest has come least far
+		d.remove(maxDials - 1)
 		r.edges.failed(edge)
 		return HangUp, edge
 	}
@@ -127,6 +130,9 @@ func (r *Router) startDial(now time.Duration) int {
 	}
 	handshake := 2*r.pace.base() + r.pace.mean
 	timeout := min(max(doubled(dialTimeout, d.slowDials), 2*handshake), doubled(dialTimeout, maxDoublings))
+	if r.hasSpareEdge() {
+		timeout = max(timeout, patientDial)
+	}
 	d.dials = append(d.dials, dial{edge: edge, began: now, opened: Never, until: now + timeout})
 	race := handshake
 	if !r.stream.up() && d.silences == 0 {
@@ -137,15 +143,25 @@ func (r *Router) startDial(now time.Duration) int {
 	return edge
 }
 
+// hasSpareEdge reports whether one more dial would still leave an edge without a connection.
+func (r *Router) hasSpareEdge() bool { return r.freeEdges() > 1 }
+
+func (r *Router) freeEdges() int {
+	free := len(r.edges.order) - len(r.dialer.dials)
+	if r.stream.up() {
+		free--
+	}
+	return free
+}
+
 // dialAt returns when to start a dial.
 func (r *Router) dialAt() time.Duration {
-	free := len(r.edges.order) - len(r.dialer.dials)
+	if r.freeEdges() == 0 {
+		return Never
+	}
 	at := max(r.dialer.next, r.streamWantedAt())
 	if r.stream.up() {
-		free, at = free-1, max(at, r.doubtAt())
-	}
-	if free == 0 {
-		return Never
+		at = max(at, r.doubtAt())
 	}
 	return at
 }
@@ -174,10 +190,17 @@ func (r *Router) linkAt() time.Duration {
 // away, and the dial took at least two.
 func (r *Router) Opened(now time.Duration, edge int) {
 	d := &r.dialer
-	if i := d.find(edge); i != none {
-		x := &d.dials[i]
-		beyondLeast := max(0, now-x.began-minGreetingWait)
-		x.opened, x.until = now, now+min(doubled(minGreetingWait, d.lostGreetings)+beyondLeast, maxTrip)
+	i := d.find(edge)
+	if i == none {
+		return
+	}
+	x := &d.dials[i]
+	beyondLeast := max(0, now-x.began-minGreetingWait)
+	wait := min(doubled(minGreetingWait, d.lostGreetings)+beyondLeast, maxTrip)
+	if x.opened = now; r.freeEdges() == 0 {
+		x.until = now + wait
+	} else { // the work is done, so it is kept while another edge is tried
+		x.until, d.next = max(x.until, now+wait), now+max(wait/2, leastRace)
 	}
 }
 

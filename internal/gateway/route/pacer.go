@@ -15,7 +15,7 @@ const (
 	maxBackedOff = 3 * time.Second
 	// maxBackoffSteps is more than it takes to reach that cap.
 	maxBackoffSteps = 10
-	// On a link slower than slowTrip, a datagram is repeated slowRepeats times
+	// On a link slower than slowTrip, a request is repeated slowRepeats times
 	// before its timeout grows. Those repeats are still over a round trip apart.
 	slowTrip    = time.Second
 	slowRepeats = 2
@@ -58,7 +58,9 @@ func (p *pacer) sample(trip time.Duration) {
 func (p *pacer) timedOut(noise uint8) { p.backoff, p.noise = min(p.backoff+1, maxBackoffSteps), noise }
 
 // base is how long an answer on a stream may take without being late.
-func (p *pacer) base() time.Duration { return p.mean + max(4*p.deviation, p.mean/2, minSlack) }
+func (p *pacer) base() time.Duration {
+	return p.mean + max(min(4*p.deviation, max(p.mean, slowTrip)), p.mean/2, minSlack)
+}
 
 // datagramBase is the same for a datagram. Every reply to one is a sample, so a
 // repeat that comes too soon does not blind the estimate, and can be risked.
@@ -66,15 +68,16 @@ func (p *pacer) datagramBase() time.Duration {
 	if p.mean == 0 {
 		return unknownTimeout
 	}
-	return p.mean + max(min(4*p.deviation, p.mean), p.mean/4, minDatagramSlack)
+	return p.mean + max(min(4*p.deviation, p.mean, max(p.mean/2, slowTrip)), p.mean/4, minDatagramSlack)
 }
 
 func (p *pacer) timeout(datagram bool) time.Duration {
 	base, q := p.base(), *p
 	if datagram {
-		if base = p.datagramBase(); p.mean > slowTrip {
-			q.backoff -= min(q.backoff, slowRepeats)
-		}
+		base = p.datagramBase()
+	}
+	if p.mean > slowTrip {
+		q.backoff -= min(q.backoff, slowRepeats)
 	}
 	return q.grown(base, max(maxBackedOff, 2*base))
 }

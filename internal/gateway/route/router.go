@@ -100,7 +100,7 @@ func (r *Router) Pick() (path Path, moved, ok bool) {
 		r.edges.home, d.better = d.better, none
 	}
 	byDatagram := r.hasTicket() && r.fits()
-	holdsWindow := r.need.Awaiting && r.path == Path{Edge: s.edge}
+	holdsWindow := r.need.Awaiting && r.path == Path{Edge: s.edge} && r.pace.backoff == 0 // a repeat may as well move
 	switch {
 	case s.up() && (!byDatagram || d.blocked || (holdsWindow || r.now < d.bulkUntil) && r.now < r.doubtAt()):
 		path = Path{Edge: s.edge}

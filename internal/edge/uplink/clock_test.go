@@ -1,0 +1,25 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+)
+
+func TestClockIsSetBackOnlyByReadingsThatPersist(t *testing.T) {
+	const beat = 50 * time.Millisecond
+	start, now := time.Unix(1_800_000_000, 0), time.Minute
+	var c clock
+	c.read(0, start)
+	for waited := now; waited >= 0; waited -= beat {
+		if c.read(now, start.Add(now-waited)); start.Sub(c.origin) > lateReading {
+			t.Fatalf("a reading that had waited %v set the clock back", waited)
+		}
+	}
+	start = start.Add(-time.Hour)
+	for end := now + setBackAfter; now <= end; now += beat {
+		c.read(now, start.Add(now))
+	}
+	if !c.origin.Equal(start) {
+		t.Errorf("the clock is %v ahead of one that was really set back", c.origin.Sub(start))
+	}
+}
