@@ -25,6 +25,9 @@ const (
 	MaxKeepAlive            = 25 * time.Minute
 )
 
+// stretchBytes is how much each connection of a consumer that is far behind reads in its turn.
+const stretchBytes = 8 << 20
+
 // Errors that end a [Consumer], for errors.Is. So do [ErrRejected] and [ErrClosed].
 var (
 	ErrTruncated    = consumer.ErrTruncated
@@ -98,8 +101,9 @@ type Batch struct {
 	Hint string
 }
 
-// A Consumer follows a topic prefix in commit order. It reads ahead, and
-// reconnects by itself. Calls of Next must not overlap; the other methods may
+// A Consumer follows a topic prefix in commit order. It reads ahead, over
+// several connections while it is far behind, and reconnects by itself.
+// Calls of Next must not overlap; the other methods may
 // be called at any time.
 type Consumer struct {
 	cfg  ConsumerConfig
@@ -108,12 +112,11 @@ type Consumer struct {
 	mu      sync.Mutex
 	core    *consumer.Core
 	changed chan struct{} // closed when the core may have a batch or a finished operation; nil if nobody waits
-	frames  []*[]byte     // behind the core's batches
 	closed  bool
 	consumerLink
 
 	// Next's own.
-	frame   *[]byte // behind the last batch
+	frame   []byte // behind the last batch
 	records []Record
 	hint    string // until it has been given, or a record has come
 	broken  error
@@ -131,9 +134,9 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	case cfg.KeepAlive != 0 && (cfg.KeepAlive < MinKeepAlive || cfg.KeepAlive > MaxKeepAlive):
 		return nil, fmt.Errorf("a keep-alive is from %v to %v, not %v", MinKeepAlive, MaxKeepAlive, cfg.KeepAlive)
 	}
-	role, keepAlive := pki.RoleConsumer, DefaultKeepAlive
+	role, keepAlive, stretch := pki.RoleConsumer, DefaultKeepAlive, stretchBytes
 	if cred := cfg.Credential; cred != nil && len(cred.inner.Follow) > 0 {
-		role, keepAlive = pki.RoleGateway, DefaultGatewayKeepAlive
+		role, keepAlive, stretch = pki.RoleGateway, DefaultGatewayKeepAlive, 0
 	}
 	edges, err := newEdges(cfg.Edges, cfg.Credential, role, cfg.Transport)
 	if err != nil {
@@ -141,7 +144,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	}
 	config := consumer.Config{
 		Prefix: cfg.Prefix, Name: cfg.Name, After: cfg.After, Since: wire.Since(cfg.Since),
-		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), Rejected: ErrRejected, Random: rand.Uint64,
+		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
 	}
 	if cfg.Replica != nil {
 		config.Replica = uint8(*cfg.Replica + 1)
@@ -161,7 +164,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		}
 	}
 	c := &Consumer{cfg: cfg, born: time.Now(), core: consumer.New(config), hint: wire.WildcardHint(cfg.Prefix)}
-	c.edges = edges
+	c.lanes[0] = &lane{edges: edges}
 	return c, nil
 }
 
@@ -169,20 +172,17 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 // up is returned promptly, and later ones at least once in each KeepAlive. If ctx
 // ends, nothing is skipped and Next can be called again. Other errors are final.
 func (c *Consumer) Next(ctx context.Context) (Batch, error) {
-	if c.frame != nil {
-		recycle(c.frame)
-		c.frame = nil
-	}
-	if c.broken != nil {
+	recycle(c.frame)
+	if c.frame = nil; c.broken != nil {
 		return Batch{}, c.broken
 	}
 	var taken consumer.Batch
 	var cluster [16]byte
 	err := c.await(ctx, c.core.Start, func() (ok bool, err error) {
 		if taken, ok, err = c.core.Take(c.now()); ok {
-			c.frame, c.frames[0], c.frames, cluster = c.frames[0], nil, c.frames[1:], c.core.Cluster()
-			c.drive()
+			c.frame, cluster = taken.Frame, c.core.Cluster()
 		}
+		c.drive()
 		return ok, err
 	})
 	if err != nil {
@@ -213,7 +213,7 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 		case c.closed:
 			return ErrClosed
 		case ctx.Err() != nil:
-			return explain(ctx.Err(), c.edges.trouble)
+			return explain(ctx.Err(), c.lanes[0].edges.trouble)
 		}
 		if ok, err := done(); ok || err != nil {
 			return err
@@ -273,7 +273,11 @@ func (c *Consumer) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	c.hangUp()
+	for _, l := range c.lanes {
+		if l != nil {
+			l.hangUp()
+		}
+	}
 	if c.timer != nil {
 		c.timer.Stop()
 	}

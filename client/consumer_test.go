@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -85,6 +86,7 @@ func TestCatchingUpSkipsAndRepeatsNothingThoughAnAnswerIsLost(t *testing.T) {
 				next++
 			}
 		}
+		time.Sleep(10 * time.Second) // for the connections that helped to end
 		open := 0
 		f.with(func() {
 			for _, conn := range f.conns {
@@ -95,7 +97,7 @@ func TestCatchingUpSkipsAndRepeatsNothingThoughAnAnswerIsLost(t *testing.T) {
 				}
 			}
 		})
-		if next != records || f.followed < 20 || len(f.conns) != 2 || open != 1 {
+		if next != records || f.followed < 20 || len(f.conns) != consumer.Lanes+1 || open != 1 {
 			t.Errorf("%d records over %d connections, of which %d are still open", next, len(f.conns), open)
 		}
 	})

@@ -22,28 +22,34 @@ var largeFrames spare.Buffers
 
 const largeFrame = 128 << 10
 
-func recycle(frame *[]byte) {
-	if len(*frame) >= largeFrame {
-		largeFrames.Put(frame)
+func recycle(frame []byte) {
+	if len(frame) >= largeFrame {
+		largeFrames.Put(new(frame))
 	}
 }
 
 // consumerLink is how a Consumer does what its core asks. It has no goroutine
 // while it is idle, other than its transport's.
 type consumerLink struct {
-	edges  edges
-	stream *stream // nil while disconnected
-	timer  *time.Timer
-	due    time.Duration // when the timer fires
+	lanes [consumer.Lanes]*lane // nil until first used
+	timer *time.Timer
+	due   time.Duration // when the timer fires
 
 	reportAt time.Duration // when its trouble is next reported; 0 while it has none
 	reported bool
+}
+
+// A lane is one of the connections that the core may ask for.
+type lane struct {
+	edges  edges
+	stream *stream // nil while disconnected
 }
 
 // A stream is one dial of a Consumer, and its [Receiver]. What it reports once it
 // is no longer the current one is ignored.
 type stream struct {
 	consumer *Consumer
+	lane     int
 	cancel   context.CancelFunc // of the dial
 	conn     Conn               // nil until that is over
 	unsent   [][]byte
@@ -56,17 +62,8 @@ func (c *Consumer) now() time.Duration { return time.Since(c.born) }
 func (c *Consumer) drive() {
 	now := c.now()
 	effects, deadline := c.core.Poll(now)
-	if effects.HangUp != nil {
-		c.failed(effects.HangUp)
-	}
-	if effects.Dial {
-		ctx, cancel := context.WithCancel(context.Background())
-		c.stream = &stream{consumer: c, cancel: cancel}
-		go c.stream.dial(ctx, c.edges.transport, c.edges.next())
-	}
-	if s := c.stream; s != nil {
-		s.unsent = append(s.unsent, effects.Frames...)
-		s.flush()
+	for i := range effects {
+		c.perform(i, &effects[i])
 	}
 	if c.watchTrouble(now); c.reportAt != 0 {
 		deadline = min(deadline, c.reportAt)
@@ -88,23 +85,47 @@ func (c *Consumer) tick() {
 	}
 }
 
-// failed ends the connection, and notes why.
-func (c *Consumer) failed(why error) {
-	c.hangUp()
-	if err := c.edges.failed(why); err != nil {
+func (c *Consumer) perform(i int, effects *consumer.Effects) {
+	if effects.HangUp != nil {
+		c.failed(i, effects.HangUp)
+	}
+	if effects.Dial {
+		if c.lanes[i] == nil { // each begins at another edge
+			first := &c.lanes[0].edges
+			c.lanes[i] = &lane{edges: edges{transport: first.transport, addrs: first.addrs, greeted: true, order: first.order, current: first.current + i - 1}}
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		l := c.lanes[i]
+		l.stream = &stream{consumer: c, lane: i, cancel: cancel}
+		go l.stream.dial(ctx, l.edges.transport, l.edges.next())
+	}
+	if len(effects.Frames) > 0 {
+		s := c.lanes[i].stream
+		s.unsent = append(s.unsent, effects.Frames...)
+		s.flush()
+	}
+}
+
+// failed ends a lane's connection, and notes why.
+func (c *Consumer) failed(i int, why error) {
+	c.lanes[i].hangUp()
+	if err := c.lanes[i].edges.failed(why); err != nil {
 		c.core.Fail(err)
 		c.broadcast()
 	}
 }
 
-func (c *Consumer) hangUp() {
-	if s := c.stream; s != nil {
+func (l *lane) hangUp() {
+	if s := l.stream; s != nil {
 		if s.cancel(); s.conn != nil {
 			go closeConn(s.conn)
 		}
-		c.stream = nil
+		l.stream = nil
 	}
 }
+
+// current reports whether the stream is still its lane's. The consumer is locked.
+func (s *stream) current() bool { return s.consumer.lanes[s.lane].stream == s }
 
 func (c *Consumer) watchTrouble(now time.Duration) {
 	switch {
@@ -117,7 +138,7 @@ func (c *Consumer) watchTrouble(now time.Duration) {
 		c.reportAt = now + troubleAfter
 	case now >= c.reportAt:
 		c.reportAt, c.reported = now+troubleEvery, true
-		go c.cfg.OnTrouble(cmp.Or(c.edges.trouble, consumer.ErrRefused))
+		go c.cfg.OnTrouble(cmp.Or(c.lanes[0].edges.trouble, consumer.ErrRefused))
 	}
 }
 
@@ -130,7 +151,7 @@ func (s *stream) dial(ctx context.Context, transport Transport, addr string) {
 	c := s.consumer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stream != s {
+	if !s.current() {
 		go closeConn(conn)
 		return
 	}
@@ -168,25 +189,23 @@ func (s *stream) Frame(frame []byte) {
 		s.Closed(errors.Join(wire.ErrMalformed, err))
 		return
 	}
-	buf := new([]byte)
+	var buf []byte
 	if len(frame) >= largeFrame {
-		buf = largeFrames.Get()
+		buf = *largeFrames.Get()
 	}
-	*buf = append(spare.Grow(*buf, len(frame)), frame...)
+	buf = append(spare.Grow(buf, len(frame)), frame...)
 
 	c := s.consumer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stream != s {
+	if !s.current() {
 		return
 	}
-	if c.core.Receive(c.now(), *buf) {
-		c.frames = append(c.frames, buf)
-	}
-	if wire.Frame(frame).Type() == wire.TypeGreeting || !c.core.Failing() {
-		trouble := c.edges.trouble
-		if c.edges.succeeded(); c.core.Failing() {
-			c.edges.trouble = trouble // a greeting does not end it
+	c.core.Receive(c.now(), s.lane, buf)
+	if edges := &c.lanes[s.lane].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !c.core.Failing() {
+		trouble := edges.trouble
+		if edges.succeeded(); c.core.Failing() {
+			edges.trouble = trouble // a greeting does not end it
 		}
 	}
 	c.drive()
@@ -198,9 +217,9 @@ func (s *stream) Closed(err error) {
 	c := s.consumer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stream == s {
-		c.core.Closed(c.now())
-		c.failed(cmp.Or(err, errors.New("the connection was closed")))
+	if s.current() {
+		c.core.Closed(c.now(), s.lane)
+		c.failed(s.lane, cmp.Or(err, errors.New("the connection was closed")))
 		c.drive()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -129,6 +130,54 @@ func TestAnIdleListenerUsesLittleData(t *testing.T) {
 	}
 }
 
+// A cappedConn receives so many bytes a second, as one stream of a real network does.
+type cappedConn struct {
+	net.Conn
+	limiter *rate.Limiter
+}
+
+func (c cappedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b[:min(len(b), c.limiter.Burst())])
+	time.Sleep(c.limiter.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
+// cappedTransport asks capOf for each new connection's bytes a second.
+func (c *cluster) cappedTransport(capOf func(addr string) int) client.Transport {
+	return &client.TLSTransport{
+		Config: c.issue("reader", pki.RoleConsumer).ClientTLS(pki.RoleEdge),
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			bytes := capOf(addr)
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			return cappedConn{conn, rate.NewLimiter(rate.Limit(bytes), bytes/100)}, err
+		},
+	}
+}
+
+// The slow edge answers in time, but would take longer than the test's patience.
+func TestAConsumerThatIsFarBehindLeavesAnEdgeThatTrickles(t *testing.T) {
+	const records, size = 1600, 64 << 10
+	c := start(t, local.Options{Replicas: 3})
+	c.publishAt(c.Gateways()[0], "meter", records, size)
+	var slow atomic.Pointer[string]
+	consumer := c.consumer(client.ConsumerConfig{Transport: c.cappedTransport(func(addr string) int {
+		if slow.CompareAndSwap(nil, &addr); addr == *slow.Load() {
+			return 1 << 20
+		}
+		return 1 << 30
+	})})
+	for ctx, offset := c.ctx(), uint64(0); offset < records; {
+		batch, err := consumer.Next(ctx)
+		c.must(err)
+		for _, r := range batch.Records {
+			if r.Offset != offset {
+				t.Fatalf("offset %d came in place of %d", r.Offset, offset)
+			}
+			offset++
+		}
+	}
+}
+
 // fillLog writes records of 256 bytes to 300,000 topics, and among them 100 to "needle".
 func (c *cluster) fillLog(records int) {
 	const writers = 200
@@ -174,6 +223,7 @@ func BenchmarkReading(b *testing.B) {
 	}
 	prefix, since := read(client.ConsumerConfig{Prefix: "needle"}, 100), read(client.ConsumerConfig{Since: recent}, 100)
 	b.Run("everything", read(client.ConsumerConfig{}, *readingRecords+100))
+	b.Run("everything at 100 MB a stream", read(client.ConsumerConfig{Transport: c.cappedTransport(func(string) int { return 100e6 })}, *readingRecords+100))
 	b.Run("prefix", prefix)
 	b.Run("time", since)
 	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))

@@ -94,7 +94,7 @@ func (c *Core) deliver(r *reader, a *Answer) {
 	a.plain, a.client, a.since, a.untaken = r.Plain, r.client, c.now, c.untaken.PushBack(a)
 	c.held += a.bytes
 	r.client.answer = a
-	if r.ID++; !a.More() || r.Ahead == 0 {
+	if r.ID++; !a.More() || r.Ahead == 0 || r.reachedUntil() {
 		c.end(r)
 	}
 	a.client.sink.Deliver(a)

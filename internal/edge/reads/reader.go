@@ -58,11 +58,16 @@ func newReader(now time.Duration, client *Client, request *Request) *reader {
 	return r
 }
 
+func (r *reader) reachedUntil() bool { return r.Until != 0 && r.After >= r.Until }
+
 func (c *Core) stepAll(readers []*reader) {
 	for _, r := range readers {
 		c.step(r)
 	}
 }
+
+// feedable reports whether the feed may serve the reader.
+func (r *reader) feedable() bool { return r.Replica == 0 && r.Until == 0 }
 
 // step does all that can be done for a reader now. It may be called at any time.
 func (c *Core) step(r *reader) {
@@ -85,6 +90,10 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	}
 	if len(r.pieces) > 0 && r.pieces[0].answered {
 		c.takePiece(r)
+		return 0, true
+	}
+	if r.reachedUntil() {
+		c.answer(r, &Answer{})
 		return 0, true
 	}
 	r.Fresh = r.Fresh && c.proof.number < r.client.barrier

@@ -58,7 +58,7 @@ func (c *Core) scan(r *reader, wait bool) {
 		size = usualAnswer
 	}
 	size = max(smallAnswer, min(cmp.Or(size, 4*smallAnswer), usualAnswer, c.share()))
-	m := wire.Fetch{After: r.After, MaxBytes: uint32(min(size, c.answerBytes(r)))}
+	m := wire.Fetch{After: r.After, Until: r.Until, MaxBytes: uint32(min(size, c.answerBytes(r)))}
 	if m.Room = uint32(size + min(size/2, wire.MaxClientFrame)); r.cramped {
 		m.Room += wire.MaxClientFrame
 	}
@@ -197,10 +197,11 @@ func (c *Core) readAhead(r *reader, last *piece) {
 		if n := len(r.pieces); n > 0 {
 			after = r.pieces[n-1].until
 		}
-		if after+span > r.head {
+		until := min(after+span, cmp.Or(r.Until, after+span))
+		if until > r.head || until <= after {
 			return
 		}
-		p := ask(after, after+span)
+		p := ask(after, until)
 		if p == nil {
 			return
 		}

@@ -58,7 +58,7 @@ func (s *subscription) forget(through uint64) {
 // subscribed reports whether the feed has all that follows a reader's position.
 func (c *Core) subscribed(r *reader) bool {
 	s := r.subscription
-	if s == nil && r.Replica == 0 {
+	if s == nil && r.feedable() {
 		s = c.feed.subscriptions.Get(r.Prefix)
 	}
 	if s == nil || !s.active || r.After < s.since {
@@ -72,7 +72,7 @@ func (c *Core) subscribed(r *reader) bool {
 // should wait for that to begin; if not, a scan must serve it.
 func (c *Core) subscribe(r *reader) bool {
 	f := &c.feed
-	if r.Replica != 0 {
+	if !r.feedable() {
 		return false
 	}
 	s := f.subscriptions.Get(r.Prefix)

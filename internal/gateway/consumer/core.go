@@ -1,6 +1,7 @@
 // Package consumer is the logic of a client that follows a prefix, without I/O:
-// what to ask for, when an edge has failed it, and what is final. One connection
-// carries both its reads and the operations on its named position.
+// what to ask for, when an edge has failed it, and what is final. Connection 0
+// carries its reads and the operations on its named position (lane.go). The
+// others help while it is far behind (stretch.go).
 //
 // After each call on a Core the host calls Poll, and does what that returns. A
 // Core is not safe for concurrent use. Times are on the host's monotonic clock.
@@ -8,7 +9,6 @@ package consumer
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -18,18 +18,8 @@ import (
 // Never is the deadline of a Core that waits for nothing.
 const Never = time.Duration(math.MaxInt64)
 
-const (
-	// patience is how late an answer may be before its connection counts as dead.
-	// It doubles while answers time out, to suit a slow link.
-	patience    = 5 * time.Second
-	maxDoubling = 5
-	// The pause after a failure doubles from minPause to maxPause, or for a
-	// listener to an eighth of its keep-alive, since a whole fleet may be pausing.
-	minPause = 10 * time.Millisecond
-	maxPause = 2 * time.Second
-	// refusalsPerEdge answers of retry_later in a row make it try the next edge.
-	refusalsPerEdge = 2
-)
+// Lanes is the most connections that a consumer has.
+const Lanes = 4
 
 // Errors that end the reading.
 var (
@@ -40,6 +30,8 @@ var (
 // Why it leaves an edge.
 var (
 	ErrSilent  = errors.New("no answer in time")
+	ErrSlow    = errors.New("other edges are much faster")
+	ErrIdle    = errors.New("one connection is enough")
 	ErrCutOff  = errors.New("it is cut off from the cluster")
 	ErrRefused = errors.New("the cluster cannot show that its records are current, or is too busy")
 )
@@ -54,12 +46,15 @@ type Config struct {
 	KeepAlive    time.Duration
 	MaxBytes     uint32 // as in wire.Fetch
 	Edges        int
+	// StretchBytes is how much one connection reads in its turn, while the consumer is
+	// so far behind that it uses several. With 0 it never does.
+	StretchBytes int
 	// Rejected is wrapped by the errors that say that the client has no right to what it asks.
 	Rejected error
 	Random   func() uint64
 }
 
-// Effects is what the host must do, in this order.
+// Effects is what the host must do for one connection, in this order.
 type Effects struct {
 	// HangUp, if set, is why the connection must be closed. The Core has forgotten it.
 	HangUp error
@@ -70,194 +65,69 @@ type Effects struct {
 
 // A Core is one consumer.
 type Core struct {
-	config  Config
-	now     time.Duration
-	effects Effects
-
-	connected, greeted bool
-	greetingDue        time.Duration
-	heard              time.Duration
-	resume             time.Duration // nothing is sent or dialled before then
-	lastID             uint64
-
-	// In a row:
-	failures, refusals, timeouts int
-	foreign, puzzled             int // edges of another cluster, and those that did not understand
-
-	reading
-	operations []*Operation // in order; only the first is sent
-	opened     bool         // the named position has been made or found
+	lanes [Lanes]*lane // all but the first are nil until they are needed
+	stretches
 }
 
 // New returns a consumer that does nothing until Start or Operate.
 func New(config Config) *Core {
-	return &Core{config: config, reading: reading{position: config.After, since: config.Since}}
+	return &Core{lanes: [Lanes]*lane{{config: config, reading: reading{position: config.After, since: config.Since}}}}
 }
 
+// Start begins the reading. It may be repeated.
+func (c *Core) Start() { c.lanes[0].start() }
+
+// Operate queues an operation.
+func (c *Core) Operate(op *Operation) { c.lanes[0].operate(op) }
+
+// Abandon stops repeating an operation. It may still take effect.
+func (c *Core) Abandon(op *Operation) { c.lanes[0].abandon(op) }
+
 // Cluster returns the cluster's id, once there has been a batch.
-func (c *Core) Cluster() [16]byte { return *c.config.Cluster }
+func (c *Core) Cluster() [16]byte { return *c.lanes[0].config.Cluster }
 
-// Failing reports whether its latest attempt failed.
-func (c *Core) Failing() bool { return c.failures > 0 && c.busy() }
+// Failing reports whether its latest attempt at what it needs next failed.
+func (c *Core) Failing() bool {
+	if len(c.open) > 0 {
+		return c.open[0].lane != nil && c.open[0].lane.failing()
+	}
+	return c.lanes[0].failing()
+}
 
-func (c *Core) busy() bool { return len(c.operations) > 0 || c.started && c.err == nil }
-
-// Poll returns what is due, and when Poll must next be called.
-func (c *Core) Poll(now time.Duration) (effects Effects, deadline time.Duration) {
-	c.now = now
-	if c.connected && now >= c.answerDue() {
-		c.timeOut()
+// Poll returns what is due on each connection, and when Poll must next be called.
+func (c *Core) Poll(now time.Duration) (effects [Lanes]Effects, deadline time.Duration) {
+	deadline = c.shareOut(now)
+	for i, l := range c.lanes {
+		if l != nil {
+			var due time.Duration
+			effects[i], due = l.poll(now)
+			deadline = min(deadline, due)
+		}
 	}
-	switch {
-	case now < c.resume:
-	case !c.connected && (len(c.operations) > 0 || c.wantsRecords()):
-		c.connected, c.greetingDue, c.effects.Dial = true, now+c.patience(), true
-	case c.greeted:
-		c.sendOperation()
-		c.sendFetch()
-	}
-	if deadline = c.answerDue(); now < c.resume && c.busy() {
-		deadline = min(deadline, c.resume)
-	}
-	effects, c.effects = c.effects, Effects{}
 	return effects, deadline
 }
 
-func (c *Core) patience() time.Duration { return patience << min(c.timeouts, maxDoubling) }
-
-// answerDue returns when the edge will have been silent for too long.
-func (c *Core) answerDue() time.Duration {
-	due := Never
-	if c.connected && !c.greeted {
-		due = c.greetingDue
-	}
-	if c.expected != 0 && c.expected <= c.allowed {
-		due = min(due, c.deliveryDue)
-	}
-	if op := c.sentOperation(); op != nil {
-		due = min(due, op.sentAt+c.patience())
-	}
-	return due
+// Receive takes a frame of a lane's present connection, and may keep it as a Batch's.
+func (c *Core) Receive(now time.Duration, lane int, frame wire.Frame) {
+	c.lanes[lane].receive(now, frame)
 }
 
-func (c *Core) timeOut() {
-	if op := c.sentOperation(); op != nil && c.now >= op.sentAt+c.patience() && c.heard > op.sentAt {
-		if op.id = 0; c.now < c.answerDue() {
-			return // the connection works, so only ask again
-		}
-	}
-	c.timeouts++
-	c.hangUp(ErrSilent)
-}
-
-func (c *Core) send(m wire.Message) { c.effects.Frames = append(c.effects.Frames, m.Append(nil)) }
-
-// newID leaves room for the answers that follow the first.
-func (c *Core) newID() uint64 {
-	c.lastID += 1 << 32
-	return c.lastID
-}
-
-// Receive takes a frame of the present connection. It returns true if it has
-// made a batch of the frame, whose bytes must then last until that is done with.
-func (c *Core) Receive(now time.Duration, frame wire.Frame) (kept bool) {
-	c.now, c.heard = now, now
-	var err error
-	switch frame.Type() {
-	case wire.TypeGreeting:
-		err = c.greet(frame.Body())
-	case wire.TypeDelivery:
-		kept, err = c.delivered(frame.Body())
-	case wire.TypePositioned:
-		err = c.positioned(frame.Body())
-	case wire.TypeError:
-		refusal := new(wire.Error)
-		if err = refusal.Decode(frame.Body()); err == nil {
-			err = refusal
-		}
-		if refusal.Code == wire.CodeMalformed {
-			if c.puzzled++; c.puzzled >= c.config.Edges {
-				c.Fail(fmt.Errorf("%w: no edge understands this client, which may be newer than they are: %w", c.config.Rejected, err))
-			}
-		}
-	}
-	if err != nil {
-		c.hangUp(err)
-	}
-	return kept
-}
-
-func (c *Core) greet(body []byte) error {
-	var m wire.Greeting
-	if err := m.Decode(body); err != nil {
-		return err
-	}
-	if want := c.config.Cluster; want != nil && *want != m.Cluster {
-		// One edge that is left over from before a salvage does not speak for the rest.
-		err := fmt.Errorf("it serves cluster %x, not %x", m.Cluster, *want)
-		if c.foreign++; c.foreign >= c.config.Edges {
-			c.Fail(fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, m.Cluster, *want))
-		}
-		return err
-	}
-	c.config.Cluster, c.greeted, c.foreign = &m.Cluster, true, 0
-	return nil
-}
-
-// Closed reports that the present connection has ended, or could not be made.
-func (c *Core) Closed(now time.Duration) {
-	c.now, c.foreign = now, 0
-	c.disconnect()
-}
-
-func (c *Core) hangUp(why error) {
-	c.effects = Effects{HangUp: why}
-	c.disconnect()
-}
-
-func (c *Core) disconnect() {
-	if op := c.sentOperation(); op != nil {
-		op.id = 0
-	}
-	c.connected, c.greeted, c.expected, c.refusals, c.atEnd = false, false, 0, 0, false
-	c.pause()
-}
-
-func (c *Core) pause() {
-	longest := min(minPause<<min(c.failures, 16), max(maxPause, c.config.KeepAlive/8))
-	c.failures++
-	c.resume = c.now + longest - c.upTo(longest/2)
-}
-
-func (c *Core) upTo(d time.Duration) time.Duration {
-	return time.Duration(c.config.Random() % uint64(d+1))
-}
-
-// refused follows an answer of retry_later.
-func (c *Core) refused(elsewhere bool) {
-	why := ErrRefused
-	if elsewhere {
-		why = ErrCutOff
-	}
-	if c.refusals++; elsewhere || c.refusals >= refusalsPerEdge {
-		c.hangUp(why)
-	} else {
-		c.pause()
-	}
-}
-
-// succeeded follows a useful answer that took so long beyond its wait.
-func (c *Core) succeeded(took time.Duration) {
-	c.failures, c.refusals, c.puzzled = 0, 0, 0
-	if took < c.patience()/4 {
-		c.timeouts = max(0, c.timeouts-1)
-	}
-}
+// Closed reports that a lane's present connection has ended, or could not be made.
+func (c *Core) Closed(now time.Duration, lane int) { c.lanes[lane].closed(now) }
 
 // Fail ends the reading, and every operation so far, with an error that no edge will mend.
-func (c *Core) Fail(err error) {
-	c.stopReading(err)
-	for len(c.operations) > 0 {
-		c.finish(err)
+func (c *Core) Fail(err error) { c.lanes[0].fail(err) }
+
+// Take returns the next batch, if there is one, or else why there will be no more.
+func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
+	if c.collect(now); len(c.open) > 0 {
+		batch, ok = c.takeFromStretch()
+		return batch, ok, nil
 	}
+	if batch, ok, err = c.lanes[0].take(now); ok {
+		c.gauge(&batch)
+	} else if err == nil {
+		c.spreadIfBehind(now)
+	}
+	return batch, ok, err
 }

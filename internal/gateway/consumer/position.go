@@ -24,15 +24,14 @@ type Operation struct {
 	serves      *Operation // it opens the position for this one
 }
 
-// Operate queues an operation.
-func (c *Core) Operate(op *Operation) {
-	if op.Op == wire.PositionAdvance && !c.opened {
-		c.operations = append(c.operations, &Operation{Op: wire.PositionOpen, Commit: c.config.After, serves: op})
+func (l *lane) operate(op *Operation) {
+	if op.Op == wire.PositionAdvance && !l.opened {
+		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, serves: op})
 	}
 	if op.Op == wire.PositionDelete {
 		op.Commit = askWhenMade
 	}
-	c.operations = append(c.operations, op)
+	l.operations = append(l.operations, op)
 }
 
 // A delete spares a position that was made after its Commit, and answers with when
@@ -40,70 +39,69 @@ func (c *Core) Operate(op *Operation) {
 // copy of either can delete one that is made later.
 const askWhenMade = 1
 
-// Abandon stops repeating an operation. It may still take effect.
-func (c *Core) Abandon(op *Operation) {
-	c.operations = slices.DeleteFunc(c.operations, func(other *Operation) bool { return other == op || other.serves == op })
+func (l *lane) abandon(op *Operation) {
+	l.operations = slices.DeleteFunc(l.operations, func(other *Operation) bool { return other == op || other.serves == op })
 }
 
-func (c *Core) sentOperation() *Operation {
-	if len(c.operations) > 0 && c.operations[0].id != 0 {
-		return c.operations[0]
+func (l *lane) sentOperation() *Operation {
+	if len(l.operations) > 0 && l.operations[0].id != 0 {
+		return l.operations[0]
 	}
 	return nil
 }
 
-func (c *Core) sendOperation() {
-	if len(c.operations) > 0 && c.operations[0].id == 0 {
-		op := c.operations[0]
-		op.id, op.sentAt = c.newID(), c.now
-		c.send(&wire.Position{ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(c.config.Name), Prefix: []byte(c.config.Prefix)})
+func (l *lane) sendOperation() {
+	if len(l.operations) > 0 && l.operations[0].id == 0 {
+		op := l.operations[0]
+		op.id, op.sentAt = l.newID(), l.now
+		l.send(&wire.Position{ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix)})
 	}
 }
 
-func (c *Core) positioned(body []byte) error {
+func (l *lane) positioned(body []byte) error {
 	var m wire.Positioned
-	op := c.sentOperation()
+	op := l.sentOperation()
 	if err := m.Decode(body); err != nil || op == nil || m.ID != op.id {
 		return err
 	}
 	switch m.Result {
 	case wire.OK:
-		c.succeeded(c.now - op.sentAt)
+		l.succeeded(l.now - op.sentAt)
 		if op.Op == wire.PositionDelete && op.Commit == askWhenMade && m.Commit != 0 {
 			op.id, op.Commit = 0, m.Commit
 			break
 		}
-		if op.unlessMoved != nil && m.Commit <= c.position {
-			c.finish(op.unlessMoved)
+		if op.unlessMoved != nil && m.Commit <= l.position {
+			l.finish(op.unlessMoved)
 			break
 		}
-		if c.opened = true; op.places && c.config.After == 0 {
-			c.position = m.Commit
+		if l.opened = true; op.places && l.config.After == 0 {
+			l.position = m.Commit
 		}
-		c.placed = c.placed || op.places
-		c.finish(nil)
+		l.placed = l.placed || op.places
+		l.finish(nil)
 	case wire.RetryLater:
 		op.id = 0
-		c.refused(false)
+		l.refused(false)
 	default:
-		c.finish(fmt.Errorf("position %q: %w", c.config.Name, c.positionError(m.Result, op.Commit)))
+		l.finish(fmt.Errorf("position %q: %w", l.config.Name, l.positionError(m.Result, op.Commit)))
 	}
 	return nil
 }
 
 // finish ends the first operation.
-func (c *Core) finish(err error) {
-	op := c.operations[0]
-	op.Done, op.Err, c.operations = true, err, c.operations[1:]
+func (l *lane) finish(err error) {
+	op := l.operations[0]
+	op.Done, op.Err, l.operations = true, err, l.operations[1:]
 	if err != nil && op.places {
-		c.stopReading(err)
+		l.stopReading(err)
 	}
 	if err != nil && op.serves != nil {
-		c.finish(err)
+		l.finish(err)
 	}
 }
 
-func (c *Core) positionError(result wire.Result, commit uint64) error {
+func (l *lane) positionError(result wire.Result, commit uint64) error {
 	switch result {
 	case wire.NotFound:
 		return errors.New("it has been deleted")
@@ -116,5 +114,5 @@ func (c *Core) positionError(result wire.Result, commit uint64) error {
 	case wire.Refused:
 		return errors.New("the cluster, or this credential, holds as many positions as it may")
 	}
-	return fmt.Errorf("%w: %s", c.config.Rejected, result)
+	return fmt.Errorf("%w: %s", l.config.Rejected, result)
 }

@@ -14,12 +14,18 @@ const (
 	slowLinkBytes = 16 << 10
 	// staleAfter is how long a batch may wait to be taken and still say that it has caught up.
 	staleAfter = 500 * time.Millisecond
+	// After briskStreak answers with records, each within briskGap of the last, a fetch
+	// waits only that long, and an edge that is briskPatience later still is left.
+	briskStreak   = 8
+	briskGap      = 250 * time.Millisecond
+	briskPatience = 750 * time.Millisecond
 )
 
 // A Batch is one answer.
 type Batch struct {
 	wire.Delivery
-	After   uint64 // the position that it follows
+	Frame   wire.Frame // that Data lies in
+	After   uint64     // the position that it follows
 	arrived time.Duration
 }
 
@@ -27,135 +33,158 @@ type reading struct {
 	started  bool
 	placed   bool // position is known
 	position uint64
+	until    uint64 // the end of its stretch; 0 if it follows the log
+	spoiled  bool   // the stretch cannot be read
 	since    int64
 	onward   bool // see wire.Delivery.Onward
 	err      error
 
-	expected, allowed uint64 // the ID of the next answer, or 0 if none is asked for; and the last that may come
-	deliveryDue       time.Duration
-	atEnd             bool // so the next fetch waits for a record
+	expected, allowed uint64        // the ID of the next answer, or 0 if none is asked for; and the last that may come
+	awaited           time.Duration // since when the edge has had no reason to hold that answer back
+	answered          time.Duration // last
+	streak            int           // see briskStreak
+	atEnd             bool          // so the next fetch waits for a record
 
 	batches  []Batch
 	caughtUp bool // a batch that was taken has said so
 }
 
-// Start begins the reading. It may be repeated.
-func (c *Core) Start() {
-	if c.started {
+func (l *lane) start() {
+	if l.started {
 		return
 	}
-	if c.started, c.placed = true, c.config.Name == ""; !c.placed {
-		c.operations = append(c.operations, &Operation{Op: wire.PositionOpen, Commit: c.config.After, places: true})
+	if l.started, l.placed = true, l.config.Name == ""; !l.placed {
+		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, places: true})
 	}
 }
 
-func (c *Core) wantsRecords() bool { return c.placed && c.err == nil && len(c.batches) < window }
+// assign has the lane read a stretch, or with until 0 follow the log. It forgets what it was reading.
+func (l *lane) assign(after, until uint64) {
+	l.position, l.until, l.spoiled, l.expected, l.atEnd, l.streak, l.batches = after, until, false, 0, false, 0, nil
+}
 
-func (c *Core) sendFetch() {
-	if !c.wantsRecords() {
+func (l *lane) finished() bool { return l.until != 0 && l.position >= l.until }
+
+func (l *lane) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
+
+func (l *lane) wantsRecords() bool {
+	return l.placed && l.err == nil && len(l.batches) < window && !l.finished()
+}
+
+func (l *lane) sendFetch() {
+	if !l.wantsRecords() {
 		return
 	}
-	ahead := uint64(window - 1 - len(c.batches))
-	if c.expected != 0 {
+	ahead := uint64(window - 1 - len(l.batches))
+	if l.expected != 0 {
 		// More is allowed in good time, but not for each batch.
-		if c.allowed < c.expected+ahead/2 && !c.atEnd {
-			if c.allowed < c.expected {
-				c.deliveryDue = c.now + c.patience()
+		if l.allowed < l.expected+ahead/2 && !l.atEnd {
+			if l.allowed < l.expected {
+				l.awaited = l.now
 			}
-			c.allowed = c.expected + ahead
-			c.send(&wire.Continue{ID: c.allowed})
+			l.allowed = l.expected + ahead
+			l.send(&wire.Continue{ID: l.allowed})
 		}
 		return
 	}
 	var wait time.Duration
-	if c.atEnd {
-		wait = c.config.KeepAlive - c.upTo(c.config.KeepAlive/8) // so that a fleet drifts apart
+	if l.atEnd {
+		wait = l.config.KeepAlive - l.upTo(l.config.KeepAlive/8) // so that a fleet drifts apart
+	}
+	if l.brisk() {
+		wait = min(wait, briskGap)
 	}
 	m := wire.Fetch{
-		ID: c.newID(), After: c.position, Since: c.since, MaxBytes: c.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
-		Ahead: uint8(ahead), Replica: c.config.Replica, Onward: c.onward, Prefix: []byte(c.config.Prefix),
+		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.since, MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
+		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Prefix: []byte(l.config.Prefix),
 	}
-	if c.timeouts > 0 {
+	if l.timeouts > 0 {
 		m.MaxBytes = slowLinkBytes
 	}
 	if ahead == 0 {
 		m.Ahead = 1 // with none the edge would end the fetch, rather than wait for a Continue
 	}
-	c.expected, c.allowed, c.deliveryDue = m.ID, m.ID+uint64(m.Ahead), c.now+wait+c.patience()
-	c.send(&m)
+	l.expected, l.allowed, l.awaited = m.ID, m.ID+uint64(m.Ahead), l.now+wait
+	l.send(&m)
 }
 
-func (c *Core) delivered(body []byte) (kept bool, err error) {
+func (l *lane) delivered(frame wire.Frame) error {
 	var m wire.Delivery
-	if err := m.Decode(body); err != nil || c.expected == 0 || m.ID < c.expected {
-		return false, err
+	if err := m.Decode(frame.Body()); err != nil || l.expected == 0 || m.ID < l.expected {
+		return err
 	}
-	if m.ID != c.expected {
-		c.expected = 0 // one was lost, and the next would skip its records
-		return false, nil
+	if m.ID != l.expected {
+		l.expected = 0 // one was lost, and the next would skip its records
+		return nil
 	}
-	c.expected = 0
+	l.expected = 0
 	switch {
 	case m.Result == wire.RetryLater:
-		c.atEnd = false
-		c.refused(m.Elsewhere)
+		l.atEnd = false
+		l.refused(m.Elsewhere)
+	case m.Result != wire.OK && l.until != 0:
+		l.spoiled = true
 	case m.Result == wire.Truncated:
-		c.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, c.position, m.Floor))
-	case m.Result == wire.Invalid && c.config.Replica != 0:
-		c.stopReading(fmt.Errorf("the cluster has no replica %d", c.config.Replica-1))
+		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, l.position, m.Floor))
+	case m.Result == wire.Invalid && l.config.Replica != 0:
+		l.stopReading(fmt.Errorf("the cluster has no replica %d", l.config.Replica-1))
 	case m.Result != wire.OK:
-		c.stopReading(fmt.Errorf("%w: reading prefix %q is %s", c.config.Rejected, c.config.Prefix, m.Result))
-	case m.CaughtUp && m.Head < c.config.After:
-		c.stopReading(fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, c.config.After, m.Head))
+		l.stopReading(fmt.Errorf("%w: reading prefix %q is %s", l.config.Rejected, l.config.Prefix, m.Result))
+	case m.CaughtUp && m.Head < l.config.After:
+		l.stopReading(fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, l.config.After, m.Head))
 	default:
-		c.accept(&m)
-		return true, nil
+		l.accept(&m, frame)
 	}
-	return false, nil
+	return nil
 }
 
-func (c *Core) accept(m *wire.Delivery) {
-	c.succeeded(c.now - (c.deliveryDue - c.patience()))
+func (l *lane) accept(m *wire.Delivery, frame wire.Frame) {
+	l.succeeded(l.now - l.awaited)
 	if m.Count > 0 {
-		c.since = 0 // times never fall
+		l.since = 0 // times never fall
 	}
-	m.Through = max(c.position, m.Through)
-	c.batches = append(c.batches, Batch{*m, c.position, c.now})
-	c.position, c.atEnd, c.onward = m.Through, m.CaughtUp, m.Onward
-	if m.More() {
-		c.expected, c.deliveryDue = m.ID+1, c.now+c.patience()
+	if l.streak++; m.Count == 0 || l.now-l.answered > briskGap {
+		l.streak = 0
+	}
+	more := m.More()
+	if m.Through = max(l.position, m.Through); l.until != 0 {
+		m.Through, m.CaughtUp = min(m.Through, l.until), false
+	}
+	l.batches = append(l.batches, Batch{*m, frame, l.position, l.now})
+	l.position, l.atEnd, l.onward, l.answered = m.Through, m.CaughtUp, m.Onward, l.now
+	if more && !l.finished() {
+		l.expected, l.awaited = m.ID+1, l.now
 	}
 }
 
 // truncated ends the reading, unless it goes by the named position and that has
 // moved on: an earlier run's last Commit may take effect after this run has begun.
-func (c *Core) truncated(err error) {
-	if c.config.Name == "" || c.config.After != 0 {
-		c.stopReading(err)
+func (l *lane) truncated(err error) {
+	if l.config.Name == "" || l.config.After != 0 {
+		l.stopReading(err)
 		return
 	}
-	c.placed = false
-	c.operations = append(c.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
+	l.placed = false
+	l.operations = append(l.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
 }
 
-func (c *Core) stopReading(err error) {
-	if c.expected = 0; c.err == nil && c.started {
-		c.err = err
+func (l *lane) stopReading(err error) {
+	if l.expected = 0; l.err == nil && l.started {
+		l.err = err
 	}
 }
 
-// Take returns the next batch, if there is one, or else why there will be no more.
-func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
-	if len(c.batches) == 0 {
-		return Batch{}, false, c.err
+func (l *lane) take(now time.Duration) (batch Batch, ok bool, err error) {
+	if len(l.batches) == 0 {
+		return Batch{}, false, l.err
 	}
-	batch, c.batches[0], c.batches = c.batches[0], Batch{}, c.batches[1:]
+	batch, l.batches[0], l.batches = l.batches[0], Batch{}, l.batches[1:]
 	// The first to catch up speaks of when the reading started, which stays true.
-	if batch.CaughtUp && c.caughtUp && now-batch.arrived > staleAfter {
-		if batch.CaughtUp = false; len(c.batches) == 0 && c.atEnd {
-			c.expected, c.atEnd = 0, false // ask again, without waiting
+	if batch.CaughtUp && l.caughtUp && now-batch.arrived > staleAfter {
+		if batch.CaughtUp = false; len(l.batches) == 0 && l.atEnd {
+			l.expected, l.atEnd = 0, false // ask again, without waiting
 		}
 	}
-	c.caughtUp = c.caughtUp || batch.CaughtUp
+	l.caughtUp = l.caughtUp || batch.CaughtUp
 	return batch, true, nil
 }

@@ -32,7 +32,7 @@ type follower struct {
 	// Of its present run.
 	proc      *process
 	core      *consumer.Core
-	conn      *connection
+	conns     [consumer.Lanes]*connection
 	wake      time.Duration
 	started   time.Duration
 	asked     map[uint64]time.Duration // when each fetch was sent
@@ -47,6 +47,7 @@ func newFollower(w *World, i int) *follower {
 	f.config = consumer.Config{
 		Prefix: []string{"", "a/", "a/0", "b/"}[i%4], KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second),
 		MaxBytes: pick[uint32](w.rand, 0, 0, 1, 600), Edges: len(w.edges), Rejected: errors.New("rejected"), Random: w.rand.Uint64,
+		StretchBytes: pick(w.rand, 0, 200, 1500),
 	}
 	named := i < 2
 	if w.plan.Strays > 0 {
@@ -70,7 +71,7 @@ func (f *follower) start() {
 	if config.After = f.position; config.Name != "" && w.chance(0.3) {
 		config.After = 0 // and it goes on from the named position
 	}
-	f.proc, f.core, f.conn, f.commit = w.spawn(), consumer.New(config), nil, nil
+	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
 	if f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
@@ -88,7 +89,9 @@ func (f *follower) start() {
 
 func (f *follower) restart() {
 	f.proc.dead = true
-	f.hangUp()
+	for lane := range f.conns {
+		f.hangUp(lane)
+	}
 	f.start()
 }
 
@@ -111,10 +114,10 @@ func (w *World) follower(name string) *follower {
 	return w.consumers[slices.IndexFunc(w.consumers, func(f *follower) bool { return f.config.Name == name })]
 }
 
-func (f *follower) hangUp() {
-	if f.conn != nil {
-		f.conn.hangUp()
-		f.conn = nil
+func (f *follower) hangUp(lane int) {
+	if f.conns[lane] != nil {
+		f.conns[lane].hangUp()
+		f.conns[lane] = nil
 	}
 }
 
@@ -161,28 +164,8 @@ func (f *follower) drive() {
 	}
 
 	effects, deadline := f.core.Poll(now)
-	if effects.HangUp != nil {
-		w.count("consumer: left an edge", 1)
-		f.hangUp()
-	}
-	if effects.Dial {
-		f.conn = w.connect(f.proc, f.identity, f.receive, func() {
-			f.conn = nil
-			f.core.Closed(f.proc.Now())
-			f.drive()
-		})
-	}
-	for _, frame := range effects.Frames {
-		var m wire.Fetch
-		if frame := wire.Frame(frame); frame.Type() == wire.TypeFetch && m.Decode(frame.Body()) == nil {
-			f.asked[m.ID>>32] = w.now
-		}
-		f.conn.send(frame)
-		if conn := f.conn; f.deleting && !w.healed { // copies of it come much later
-			for range 2 {
-				w.self.after(2*w.while(), func() { conn.send(frame) })
-			}
-		}
+	for lane := range effects {
+		f.perform(lane, &effects[lane])
 	}
 	if deadline < f.wake {
 		f.wake = deadline
@@ -195,9 +178,35 @@ func (f *follower) drive() {
 	}
 }
 
-func (f *follower) receive(frame wire.Frame) {
-	f.core.Receive(f.proc.Now(), frame)
-	f.drive()
+func (f *follower) perform(lane int, effects *consumer.Effects) {
+	w := f.w
+	if effects.HangUp != nil {
+		if w.count("consumer: left an edge", 1); errors.Is(effects.HangUp, consumer.ErrSlow) {
+			w.count("consumer: took a stretch from a slow edge", 1)
+		}
+		f.hangUp(lane)
+	}
+	if effects.Dial {
+		f.conns[lane] = w.connect(f.proc, f.identity, func(frame wire.Frame) {
+			f.core.Receive(f.proc.Now(), lane, frame)
+			f.drive()
+		}, func() {
+			f.conns[lane] = nil
+			f.core.Closed(f.proc.Now(), lane)
+			f.drive()
+		})
+	}
+	for _, frame := range effects.Frames {
+		var m wire.Fetch
+		if frame := wire.Frame(frame); frame.Type() == wire.TypeFetch && m.Decode(frame.Body()) == nil {
+			if m.Until == 0 {
+				f.asked[m.ID>>32] = w.now
+			} else {
+				w.count("consumer: fetched a stretch", 1)
+			}
+		}
+		f.conns[lane].send(frame)
+	}
 }
 
 // take checks a batch against the history.

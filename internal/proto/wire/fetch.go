@@ -31,7 +31,7 @@ const Unasked = math.MaxUint8
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
 	After    uint64 // records above this commit number; 0 starts at the oldest retained record
-	Until    uint64 // and not above this one; 0 for no bound. Only a replica heeds it
+	Until    uint64 // and not above this one; 0 for no bound
 	AtLeast  uint64 // the answer is not caught up before this commit number
 	Since    int64  // only records with this time or a later one, in Unix nanoseconds
 	Limit    uint32 // most records; 0 for no limit

@@ -265,7 +265,7 @@ var bugs = []bug{
 	{
 		"a stale replica shows that a position is another cluster's", "internal/gateway/consumer/reading.go",
 		"case m.Result == wire.RetryLater:\n",
-		"case m.Head != 0 && m.Head < c.config.After:\n		c.stopReading(ErrOtherCluster)\n	case m.Result == wire.RetryLater:\n",
+		"case m.Head != 0 && m.Head < l.config.After:\n		l.stopReading(ErrOtherCluster)\n	case m.Result == wire.RetryLater:\n",
 	},
 	{
 		"the feed serves a reader from before it watched the prefix", "internal/edge/reads/subscription.go",
@@ -277,7 +277,7 @@ var bugs = []bug{
 	},
 	{
 		"a consumer passes over a lost answer", "internal/gateway/consumer/reading.go",
-		"if m.ID != c.expected {", "if m.ID>>32 != c.expected>>32 {",
+		"if m.ID != l.expected {", "if m.ID>>32 != l.expected>>32 {",
 	},
 	{
 		"a merge of the index loses a part's entries", "internal/replica/logindex/run.go",
@@ -330,6 +330,18 @@ var bugs = []bug{
 	{
 		"unread: a first read does not say that records were released", "internal/replica/logread/kept.go",
 		"= v.Floor, lost, lost", "= v.Floor, false, lost",
+	},
+	{
+		"stretch: a lane that takes one over skips a commit number", "internal/gateway/consumer/stretch.go",
+		"l.assign(s.lane.position, s.until)", "l.assign(s.lane.position+1, s.until)",
+	},
+	{
+		"stretch: giving them up passes over those not yet taken", "internal/gateway/consumer/stretch.go",
+		"c.lanes[0].assign(c.taken, 0)", "c.lanes[0].assign(max(c.taken, c.lanes[0].position), 0)",
+	},
+	{
+		"stretch: an edge reads past its end", "internal/edge/reads/scan.go",
+		"After: r.After, Until: r.Until,", "After: r.After,",
 	},
 	{
 		"a duplicate is shown to a consumer", "internal/replica/broker/decode.go",

@@ -1,0 +1,207 @@
+package consumer
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// patience is how late an answer may be before its connection counts as dead.
+	// It doubles while answers time out, to suit a slow link.
+	patience    = 5 * time.Second
+	maxDoubling = 5
+	// The pause after a failure doubles from minPause to maxPause, or for a
+	// listener to an eighth of its keep-alive, since a whole fleet may be pausing.
+	minPause = 10 * time.Millisecond
+	maxPause = 2 * time.Second
+	// refusalsPerEdge answers of retry_later in a row make it try the next edge.
+	refusalsPerEdge = 2
+)
+
+// A lane is one of a consumer's connections, and what it reads there.
+type lane struct {
+	config  Config
+	now     time.Duration
+	effects Effects
+
+	connected, greeted bool
+	greetingDue        time.Duration
+	heard              time.Duration
+	resume             time.Duration // nothing is sent or dialled before then
+	lastID             uint64
+
+	// In a row:
+	failures, refusals, timeouts int
+	foreign, puzzled             int // edges of another cluster, and those that did not understand
+
+	reading
+	operations []*Operation // in order; only the first is sent
+	opened     bool         // the named position has been made or found
+}
+
+// failing reports whether its latest attempt failed.
+func (l *lane) failing() bool { return l.failures > 0 && l.busy() }
+
+func (l *lane) busy() bool { return len(l.operations) > 0 || l.started && l.err == nil }
+
+// poll returns what is due, and when it must next be called.
+func (l *lane) poll(now time.Duration) (effects Effects, deadline time.Duration) {
+	l.now = now
+	if l.connected && now >= l.answerDue() {
+		l.timeOut()
+	}
+	switch {
+	case now < l.resume:
+	case !l.connected && (len(l.operations) > 0 || l.wantsRecords()):
+		l.connected, l.greetingDue, l.effects.Dial = true, now+l.patience(), true
+	case l.greeted:
+		l.sendOperation()
+		l.sendFetch()
+	}
+	if deadline = l.answerDue(); now < l.resume && l.busy() {
+		deadline = min(deadline, l.resume)
+	}
+	effects, l.effects = l.effects, Effects{}
+	return effects, deadline
+}
+
+func (l *lane) patience() time.Duration { return patience << min(l.timeouts, maxDoubling) }
+
+// answerDue returns when the edge will have been silent for too long.
+func (l *lane) answerDue() time.Duration {
+	due := Never
+	if l.connected && !l.greeted {
+		due = l.greetingDue
+	}
+	if l.expected != 0 && l.expected <= l.allowed {
+		if due = min(due, l.awaited+l.patience()); l.brisk() {
+			due = min(due, l.awaited+briskPatience)
+		}
+	}
+	if op := l.sentOperation(); op != nil {
+		due = min(due, op.sentAt+l.patience())
+	}
+	return due
+}
+
+func (l *lane) timeOut() {
+	if op := l.sentOperation(); op != nil && l.now >= op.sentAt+l.patience() && l.heard > op.sentAt {
+		if op.id = 0; l.now < l.answerDue() {
+			return // the connection works, so only ask again
+		}
+	}
+	l.timeouts++
+	l.hangUp(ErrSilent)
+}
+
+func (l *lane) send(m wire.Message) { l.effects.Frames = append(l.effects.Frames, m.Append(nil)) }
+
+// newID leaves room for the answers that follow the first.
+func (l *lane) newID() uint64 {
+	l.lastID += 1 << 32
+	return l.lastID
+}
+
+// receive takes a frame of the present connection.
+func (l *lane) receive(now time.Duration, frame wire.Frame) {
+	l.now, l.heard = now, now
+	var err error
+	switch frame.Type() {
+	case wire.TypeGreeting:
+		err = l.greet(frame.Body())
+	case wire.TypeDelivery:
+		err = l.delivered(frame)
+	case wire.TypePositioned:
+		err = l.positioned(frame.Body())
+	case wire.TypeError:
+		refusal := new(wire.Error)
+		if err = refusal.Decode(frame.Body()); err == nil {
+			err = refusal
+		}
+		if refusal.Code == wire.CodeMalformed {
+			if l.puzzled++; l.puzzled >= l.config.Edges {
+				l.fail(fmt.Errorf("%w: no edge understands this client, which may be newer than they are: %w", l.config.Rejected, err))
+			}
+		}
+	}
+	if err != nil {
+		l.hangUp(err)
+	}
+}
+
+func (l *lane) greet(body []byte) error {
+	var m wire.Greeting
+	if err := m.Decode(body); err != nil {
+		return err
+	}
+	if want := l.config.Cluster; want != nil && *want != m.Cluster {
+		// One edge that is left over from before a salvage does not speak for the rest.
+		err := fmt.Errorf("it serves cluster %x, not %x", m.Cluster, *want)
+		if l.foreign++; l.foreign >= l.config.Edges {
+			l.fail(fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, m.Cluster, *want))
+		}
+		return err
+	}
+	l.config.Cluster, l.greeted, l.foreign = &m.Cluster, true, 0
+	return nil
+}
+
+// closed reports that the present connection has ended, or could not be made.
+func (l *lane) closed(now time.Duration) {
+	l.now, l.foreign = now, 0
+	l.disconnect()
+}
+
+func (l *lane) hangUp(why error) {
+	l.effects = Effects{HangUp: why}
+	l.disconnect()
+}
+
+func (l *lane) disconnect() {
+	if op := l.sentOperation(); op != nil {
+		op.id = 0
+	}
+	l.connected, l.greeted, l.expected, l.refusals, l.atEnd, l.streak = false, false, 0, 0, false, 0
+	l.pause()
+}
+
+func (l *lane) pause() {
+	longest := min(minPause<<min(l.failures, 16), max(maxPause, l.config.KeepAlive/8))
+	l.failures++
+	l.resume = l.now + longest - l.upTo(longest/2)
+}
+
+func (l *lane) upTo(d time.Duration) time.Duration {
+	return time.Duration(l.config.Random() % uint64(d+1))
+}
+
+// refused follows an answer of retry_later.
+func (l *lane) refused(elsewhere bool) {
+	why := ErrRefused
+	if elsewhere {
+		why = ErrCutOff
+	}
+	if l.refusals++; elsewhere || l.refusals >= refusalsPerEdge {
+		l.hangUp(why)
+	} else {
+		l.pause()
+	}
+}
+
+// succeeded follows a useful answer that took so long beyond its wait.
+func (l *lane) succeeded(took time.Duration) {
+	l.failures, l.refusals, l.puzzled = 0, 0, 0
+	if took < l.patience()/4 {
+		l.timeouts = max(0, l.timeouts-1)
+	}
+}
+
+// fail ends the reading, and every operation so far, with an error that no edge will mend.
+func (l *lane) fail(err error) {
+	l.stopReading(err)
+	for len(l.operations) > 0 {
+		l.finish(err)
+	}
+}

@@ -1,0 +1,52 @@
+package consumer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// silenceBorne answers a consumer's fetches with a record each, so far apart, and
+// then no more. It returns how long the consumer stays after the last.
+func silenceBorne(t *testing.T, edges int, gap time.Duration) time.Duration {
+	t.Helper()
+	c := New(Config{KeepAlive: time.Minute, Edges: edges, Random: func() uint64 { return 0 }})
+	c.Start()
+	c.Poll(0)
+	c.Receive(0, 0, (&wire.Greeting{Commit: 1}).Append(nil))
+	var now time.Duration
+	for commit := uint64(1); commit < 20; commit++ {
+		effects, _ := c.Poll(now)
+		var m wire.Fetch
+		if err := m.Decode(wire.Frame(effects[0].Frames[0]).Body()); err != nil {
+			t.Fatal(err)
+		}
+		now += gap
+		c.Receive(now, 0, (&wire.Delivery{ID: m.ID, Result: wire.OK, CaughtUp: true, Through: commit, Head: commit, Count: 1}).Append(nil))
+		if _, ok, err := c.Take(now); !ok {
+			t.Fatalf("no batch: %v", err)
+		}
+	}
+	_, due := c.Poll(now)
+	if effects, _ := c.Poll(due); !errors.Is(effects[0].HangUp, ErrSilent) {
+		t.Fatalf("at its deadline it did %+v", effects[0])
+	}
+	return due - now
+}
+
+func TestOnlyABusyConsumerWithAnotherEdgeLeavesAfterASecond(t *testing.T) {
+	for _, c := range []struct {
+		edges     int
+		gap, want time.Duration
+	}{
+		{2, 10 * time.Millisecond, time.Second},
+		{1, 10 * time.Millisecond, time.Minute + patience},
+		{2, time.Second, time.Minute + patience},
+	} {
+		if got := silenceBorne(t, c.edges, c.gap); got != c.want {
+			t.Errorf("with %d edges and records %v apart it stayed %v, want %v", c.edges, c.gap, got, c.want)
+		}
+	}
+}
