@@ -12,16 +12,17 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
 	"corvale.example/harrowgate/internal/lab/promisecheck/load"
 	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
 	"corvale.example/harrowgate/internal/lab/promisecheck/verify"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 func main() {
@@ -45,6 +46,7 @@ type options struct {
 
 func command() *cobra.Command {
 	var o options
+	var skew time.Duration
 	root := &cobra.Command{
 		Use:          "promisecheck",
 		Short:        "Start a cluster, break it under load, and check every promise",
@@ -69,6 +71,7 @@ func command() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				o.Skew = skew
 				return load.Record(cmd.Context(), cluster, o.Options)
 			})
 		},
@@ -86,6 +89,7 @@ func command() *cobra.Command {
 	root.Flags().IntVar(&o.slots, "sessions", 16, "slots in the session table")
 	root.Flags().DurationVar(&o.lease, "lease", time.Second, "the lease")
 	record.Flags().StringVar(&o.dir, "dir", "", "the cluster's folder, with its authority")
+	record.Flags().DurationVar(&skew, "skew", time.Second, "how far the cluster's clock may be from this machine's")
 	cobra.CheckErr(errors.Join(record.MarkFlagRequired("dir"), record.MarkFlagRequired("out")))
 	root.AddCommand(record, &cobra.Command{
 		Use:   "check FILE",
@@ -125,16 +129,19 @@ func (o *options) inScratch(cmd *cobra.Command, f func() error) (err error) {
 
 func (o *options) recordLocal(ctx context.Context) error {
 	// The budget is small so that replicas take checkpoints, and yet the log never fills it.
-	budget := fmt.Sprint(128+o.Gateways*int(o.Duration.Seconds())/40, "MiB")
-	local, err := rig.Up(o.binary, filepath.Join(o.Scratch, "cluster"), "--sessions", strconv.Itoa(o.slots), "--lease", o.lease.String(), "--disk-budget", budget)
+	budget := config.Size(128+o.Gateways*max(120, int(o.Duration.Seconds()))/40) << 20
+	cluster, err := rig.Up(ctx, local.Options{
+		Binary: o.binary, Dir: filepath.Join(o.Scratch, "cluster"), Sessions: o.slots, Lease: o.lease, DiskBudget: budget, Seed: o.Seed,
+	})
 	if err != nil {
 		return err
 	}
-	o.Faults = func(log *history.Writer, acked func() uint64) {
-		breaker := rig.Breaker{Local: local, Log: log, Acked: acked, Random: rand.New(rand.NewPCG(o.Seed, 1<<32))}
+	o.Rebuild = cluster.Rebuild
+	o.Faults = func(log *history.Writer, clients rig.Load) {
+		breaker := rig.Breaker{Local: cluster, Log: log, Load: clients, Random: rand.New(rand.NewPCG(o.Seed, 1<<32))}
 		breaker.Run(ctx, o.faults, o.Duration)
 	}
-	return errors.Join(load.Record(ctx, local.Cluster, o.Options), local.Stop())
+	return errors.Join(load.Record(ctx, cluster.Cluster, o.Options), cluster.Stop())
 }
 
 func readFile(path string) (*history.History, error) {

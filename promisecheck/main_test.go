@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
 	"corvale.example/harrowgate/internal/lab/promisecheck/verify"
 )
@@ -33,7 +35,7 @@ func TestRealClusters(t *testing.T) {
 	}
 
 	t.Run("the promises hold", func(t *testing.T) {
-		report, err := run(t, "--sessions", "8", "--duration", "15s", "--faults", "kill-two,pause-primary,kill-edge,handover,cut-wipe,cut-roll-back,cut-flip")
+		report, err := run(t, "--sessions", "8", "--duration", "15s", "--faults", "kill-two,pause-primary,kill-edge,handover,cut-wipe,cut-roll-back,cut-flip,hog,strand")
 		if err != nil {
 			t.Error(err)
 		}
@@ -52,16 +54,16 @@ func TestRealClusters(t *testing.T) {
 	})
 
 	t.Run("a running cluster is recorded twice", func(t *testing.T) {
-		local, err := rig.Up(binary, filepath.Join(t.TempDir(), "cluster"), "--lease", "1s")
+		cluster, err := rig.Up(t.Context(), local.Options{Binary: binary, Lease: time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}
 		for range 2 {
-			if report, err := run(t, "record", "--dir", local.Dir, "--duration", "2s"); err != nil || len(report.Violations) > 0 {
+			if report, err := run(t, "record", "--dir", cluster.Dir, "--duration", "2s"); err != nil || len(report.Violations) > 0 {
 				t.Error(err, report.Violations)
 			}
 		}
-		if err := local.Stop(); err != nil {
+		if err := cluster.Stop(); err != nil {
 			t.Error(err)
 		}
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is that of the file: gzipped JSON lines, each an Event, the first a Header.
-const Version = 1
+const Version = 2
 
 // An Event is one line of the file. One field is set.
 type Event struct {
@@ -28,6 +28,13 @@ type Event struct {
 	Table      *Table      `json:",omitzero"`
 	Access     *Access     `json:",omitzero"`
 	Fault      *Fault      `json:",omitzero"`
+	Packet     *Packet     `json:",omitzero"`
+	Put        *Put        `json:",omitzero"`
+	Tag        *Tag        `json:",omitzero"`
+	Damage     *Damage     `json:",omitzero"`
+	Command    *Command    `json:",omitzero"`
+	Setting    *Setting    `json:",omitzero"`
+	Reopening  *Reopening  `json:",omitzero"`
 	End        *End        `json:",omitzero"`
 }
 
@@ -158,6 +165,13 @@ func (h *History) add(e Event) error {
 	keep(&h.Tables, e.Table)
 	keep(&h.Accesses, e.Access)
 	keep(&h.Faults, e.Fault)
+	keep(&h.Packets, e.Packet)
+	keep(&h.Puts, e.Put)
+	keep(&h.Tags, e.Tag)
+	keep(&h.Damages, e.Damage)
+	keep(&h.Commands, e.Command)
+	keep(&h.Settings, e.Setting)
+	keep(&h.Reopenings, e.Reopening)
 	if e.End != nil {
 		h.End = e.End
 	}

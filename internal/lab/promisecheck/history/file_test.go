@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-const golden = `{"Header":{"Version":1,"Replicas":5}}
+const golden = `{"Header":{"Version":2,"Replicas":5}}
 {"Call":{"ID":1,"At":5,"Credential":"g","Session":2,"First":1,"Writes":[{"ID":"g.1","Topic":"t","Sum":7}]}}
 {"Answer":{"Call":1,"At":9,"Result":"ok","Replies":[{"Result":"applied","Commit":3}]}}
 {"Record":{"Commit":3,"Session":2,"Request":1,"Credential":"g","Topic":"t","ID":"g.1","Sum":7}}
@@ -24,7 +24,7 @@ func zipped(t *testing.T, text string) *bytes.Buffer {
 	return &b
 }
 
-func TestReadsVersion1(t *testing.T) {
+func TestReadsVersion2(t *testing.T) {
 	h, err := Read(zipped(t, golden))
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func TestReadsVersion1(t *testing.T) {
 
 func TestRefusesABadRecord(t *testing.T) {
 	for cause, text := range map[string]string{
-		"version 2":              strings.Replace(golden, `"Version":1`, `"Version":2`, 1),
+		"version 1":              strings.Replace(golden, `"Version":2`, `"Version":1`, 1),
 		"header":                 "{}",
 		"no call 2":              strings.Replace(golden, `"Call":1`, `"Call":2`, 1),
 		"no record 1":            strings.Replace(golden, `[0]`, `[1]`, 1),

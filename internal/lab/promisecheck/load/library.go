@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
+	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
 )
 
 // A device is a gateway that uses the client library, over a link that can go deaf.
@@ -20,39 +24,20 @@ type device struct {
 	outbox *client.FileOutbox
 	client *client.Client
 	link   link
+
+	// These count its writes, as their IDs do.
+	handed, ran atomic.Int64
+	damagedAt   int64
 }
 
-// link drops what the edges send while it is deaf.
-type link struct {
-	client.TLSTransport
-	deaf atomic.Bool
-}
-
-type linkReceiver struct {
-	client.Receiver
-	link *link
-}
-
-func (l *link) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
-	return l.TLSTransport.Dial(ctx, addr, linkReceiver{r, l})
-}
-
-func (r linkReceiver) Frame(frame []byte) {
-	if !r.link.deaf.Load() {
-		r.Receiver.Frame(frame)
-	}
-}
-
-// runLibrary publishes until load ends, and then waits for its writes.
-// Of every four devices, one has no outbox and one has its outbox in a file.
-func runLibrary(ctx, load context.Context, a *author, index int) error {
-	credential, err := client.LoadCredential(a.pem("gateway", a.name))
-	if err != nil {
-		return err
-	}
+// newDevice returns one of a mix. Of every four, one has no outbox and one has its outbox
+// in a file. Most use datagrams, and a sixth do not yield.
+func newDevice(a *author, index int) *device {
 	d := &device{author: a}
-	d.link.Config = credential.TLSConfig()
-	d.config = client.Config{Edges: a.cluster.Edges, Credential: credential, Transport: &d.link, Window: pick(a.random, []int{1, 4, 16, 16}), MaxQueued: 64}
+	d.config = client.Config{Edges: a.cluster.Edges, Transport: &d.link, Window: pick(a.random, []int{1, 4, 16, 16}), MaxQueued: 64, Lease: index%6 == 3}
+	if index%4 != 0 {
+		d.config.Transport = datagramLink{&d.link, a.run}
+	}
 	switch index % 5 {
 	case 1:
 	case 2:
@@ -60,6 +45,15 @@ func runLibrary(ctx, load context.Context, a *author, index int) error {
 	default:
 		d.config.Outbox = new(client.MemoryOutbox)
 	}
+	return d
+}
+
+// run publishes until load ends, and then waits for its writes.
+func (d *device) run(ctx, load context.Context) (err error) {
+	if d.config.Credential, err = client.LoadCredential(d.pem("gateway", d.name)); err != nil {
+		return err
+	}
+	d.link.transport.Config = d.config.Credential.TLSConfig()
 	if err := d.boot(); err != nil {
 		return err
 	}
@@ -70,9 +64,22 @@ func runLibrary(ctx, load context.Context, a *author, index int) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.Settle)
+	ctx, cancel := context.WithTimeout(ctx, d.Settle)
 	defer cancel()
 	return errors.Join(d.client.Close(ctx), d.closeOutbox())
+}
+
+// AwaitEveryone implements rig.Load.
+func (r *run) AwaitEveryone(ctx context.Context) {
+	var before []int64
+	for _, d := range r.yielding {
+		before = append(before, d.handed.Load())
+	}
+	for i, d := range r.yielding {
+		for d.ran.Load() <= before[i] && ctx.Err() == nil {
+			rig.Sleep(ctx, 20*time.Millisecond)
+		}
+	}
 }
 
 func (d *device) boot() (err error) {
@@ -84,8 +91,11 @@ func (d *device) boot() (err error) {
 	}
 	if d.config.Outbox != nil {
 		d.config.Recovered = func(w client.Write, result client.Result, err error) {
-			id, _, _ := bytes.Cut(w.Payload, []byte("\n"))
-			d.report(string(id), result, err, true)
+			if id, _, _ := bytes.Cut(w.Payload, []byte("\n")); len(id) == 0 && errors.Is(err, client.ErrOutboxDamaged) {
+				d.noteDamage(history.LostWrite)
+			} else {
+				d.report(string(id), result, err, true)
+			}
 		}
 	}
 	d.client, err = client.New(d.config)
@@ -108,13 +118,52 @@ func (d *device) crash(load context.Context) error {
 	cancel()
 	d.client.Kill()
 	d.link.deaf.Store(false)
-	if err := d.closeOutbox(); err != nil {
+	if err := errors.Join(d.closeOutbox(), d.damage()); err != nil {
 		return err
 	}
 	if d.chance(60) {
 		d.outlast(load)
 	}
-	return d.boot()
+	if err := d.boot(); err != nil || d.config.Outbox != nil || d.chance(50) {
+		return err
+	}
+	asked := d.log.Now()
+	tag, err := d.client.LastAppliedTag(load)
+	if err == nil {
+		d.log.Add(history.Event{Tag: &history.Tag{Asked: asked, Credential: d.name, Tag: tag}})
+	} else if load.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// damage spoils the outbox's file, unless it has not been in use since the last time.
+func (d *device) damage() error {
+	const page = 4096
+	if d.file == "" || d.ran.Load() <= d.damagedAt || d.chance(30) {
+		return nil
+	}
+	stored, err := os.ReadFile(d.file)
+	if err != nil {
+		return err
+	}
+	used := max(2*page, len(bytes.TrimRight(stored, "\x00")))
+	kind := pick(d.random, []string{history.FlippedBit, history.LostPage, history.CutShort})
+	switch kind {
+	case history.FlippedBit:
+		stored[d.random.IntN(used)] ^= 1 << d.random.IntN(8)
+	case history.LostPage:
+		clear(stored[d.random.IntN(2)*page:][:page])
+	default:
+		stored = stored[:2*page+d.random.IntN(used-2*page+1)]
+	}
+	d.damagedAt = d.handed.Load()
+	d.noteDamage(kind)
+	return os.WriteFile(d.file, stored, 0o600)
+}
+
+func (d *device) noteDamage(kind string) {
+	d.log.Add(history.Event{Damage: &history.Damage{At: d.log.Now(), Credential: d.name, Kind: kind}})
 }
 
 func (d *device) burst(ctx context.Context) {
@@ -124,13 +173,18 @@ func (d *device) burst(ctx context.Context) {
 			size = client.MaxPayload
 		}
 		w := d.write(size)
-		d.log.Add(history.Event{Handed: &history.Handed{At: d.log.Now(), Credential: d.name, Write: w, Outbox: d.config.Outbox != nil}})
+		d.handed.Store(int64(d.written))
+		write := client.Write{Topic: w.Topic, Payload: w.Payload, Tag: w.Tag}
+		if w.Deadline != 0 {
+			write.Deadline = time.UnixMilli(w.Deadline)
+		}
+		d.log.Add(history.Event{Handed: &history.Handed{At: d.log.Now(), Credential: d.name, Write: w, Outbox: d.config.Outbox != nil, Leases: d.config.Lease}})
 		done := func(result client.Result, err error) { d.report(w.ID, result, err, false) }
 		if d.config.Outbox == nil && d.chance(20) {
 			impatient, cancel := context.WithTimeout(ctx, time.Duration(d.random.IntN(20_000))*time.Microsecond)
-			done(d.client.Publish(impatient, w.Topic, w.Payload))
+			done(d.client.PublishWrite(impatient, write))
 			cancel()
-		} else if err := d.client.PublishAsync(ctx, client.Write{Topic: w.Topic, Payload: w.Payload}, done); err != nil {
+		} else if err := d.client.PublishAsync(ctx, write, done); err != nil {
 			done(client.Result{}, err)
 			return
 		}
@@ -144,10 +198,12 @@ func (d *device) report(id string, r client.Result, err error, recovered bool) {
 		o.Result = history.Unknown
 	}
 	if err != nil {
-		o.Error = err.Error()
+		o.Error, o.Late = err.Error(), errors.Is(err, client.ErrLate)
 	} else if !r.ReplyLost {
 		d.acked.Add(1)
 		d.newest.Store(r.Commit)
+		n, _ := strconv.ParseInt(strings.TrimPrefix(id, d.short+"."), 10, 64) // a wrong ID shows in the record
+		d.ran.Store(max(d.ran.Load(), n))
 	}
 	d.log.Add(history.Event{Outcome: &o})
 }

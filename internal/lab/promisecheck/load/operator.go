@@ -5,17 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
 	"corvale.example/harrowgate/internal/lab/promisecheck/raw"
 	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
 )
-
-// spares is how many credentials a run has for revoking. The first is left alone, as a control.
-const spares = 20
-
-func (r *run) spare(i int) string { return fmt.Sprint(r.name, "-spare-", i) }
 
 // tables asks every replica how it stands. A cluster with no primary fails the command, and still answers.
 func (r *run) tables(ctx context.Context) (tables []history.Table, err error) {
@@ -55,14 +52,25 @@ func (r *run) awaitReplicas(ctx context.Context) {
 	}
 }
 
-// revoke spreads revocations over the load, and returns the names of those that were acknowledged.
-func (r *run) revoke(ctx context.Context) (revoked []string) {
-	for i := 1; i < spares && rig.Sleep(ctx, r.Duration/spares); i++ {
-		if r.cluster.Command(ctx, nil, "credential", "revoke", r.spare(i), "--timeout", "3s") == nil {
-			revoked = append(revoked, r.spare(i))
+// raiseLimit keeps raising the limit on topics, with too little patience for a fault, and reads it back.
+func (r *run) raiseLimit(ctx context.Context) {
+	for topics := 1 << 22; rig.Sleep(ctx, 100*time.Millisecond); topics++ {
+		for _, flags := range [][]string{{"--topics", strconv.Itoa(topics)}, nil} {
+			var limits struct{ Topics uint64 }
+			if r.cluster.Command(ctx, &limits, append([]string{"limits", "--timeout", "300ms"}, flags...)...) == nil {
+				r.log.Add(history.Event{Setting: &history.Setting{At: r.log.Now(), Shown: limits.Topics}})
+			}
 		}
 	}
-	return revoked
+}
+
+// misspell revokes a name that differs from the control's in its case. It does the same
+// with one that was issued, to show that the command could have succeeded.
+func (r *run) misspell(ctx context.Context) {
+	name := strings.ToUpper(r.spare(0))
+	err := r.cluster.Command(ctx, nil, "credential", "revoke", name)
+	r.log.Add(history.Event{Command: &history.Command{At: r.log.Now(), Name: history.Revoke, OK: err == nil, Obstacle: "the unknown name " + name}})
+	r.problem("a last revocation", r.cluster.Command(ctx, nil, "credential", "revoke", r.spare(spares-1), "--timeout", r.Settle.String()))
 }
 
 // tryCredential records whether each replica and edge shuts a credential out.

@@ -3,7 +3,8 @@ package load
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
@@ -11,14 +12,16 @@ import (
 	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
 )
 
-// A rawGateway goes through one session after another, over both protocols and
-// every edge, and mixes its writes with calls that must be turned away.
+// A rawGateway goes through one session after another, over every transport and
+// edge, and mixes its writes with calls that must be turned away.
 type rawGateway struct {
 	*author
 	ctx    context.Context
 	config *tls.Config
 	https  *raw.HTTPS
 	conn   *raw.Conn
+	ticket *raw.Ticket
+	steady bool // it keeps to one connection, and so keeps its place in the edge's queue
 	seen   uint64
 	past   []*life // oldest first, and all ended
 }
@@ -32,14 +35,25 @@ type life struct {
 	ended        bool
 }
 
-func runRaw(ctx context.Context, a *author) error {
+func newRawGateway(ctx context.Context, a *author) (*rawGateway, error) {
 	config, err := raw.LoadTLS(a.pem("gateway", a.name))
+	if err != nil {
+		return nil, err
+	}
+	return &rawGateway{author: a, ctx: ctx, config: config, https: raw.NewHTTPS(config, a.log)}, nil
+}
+
+func (g *rawGateway) close() {
+	g.hangUp()
+	g.https.Close()
+}
+
+func runRaw(ctx context.Context, a *author) error {
+	g, err := newRawGateway(ctx, a)
 	if err != nil {
 		return err
 	}
-	g := &rawGateway{author: a, ctx: ctx, config: config, https: raw.NewHTTPS(config, a.log)}
-	defer g.https.Close()
-	defer g.hangUp()
+	defer g.close()
 	var previous *life
 	for ctx.Err() == nil {
 		l := g.register(previous)
@@ -64,7 +78,10 @@ func runRaw(ctx context.Context, a *author) error {
 // date on purpose, or does not say that the previous session is finished.
 func (g *rawGateway) register(previous *life) *life {
 	l := &life{}
-	c := history.Call{Nonce: fmt.Sprintf("%016x%016x", g.random.Uint64(), g.random.Uint64()), Since: g.seen, Window: pick(g.random, []int{1, 2, 4, 16})}
+	c := history.Call{Nonce: g.nonce(), Since: g.seen, Window: pick(g.random, []int{1, 2, 4, 16})}
+	if !g.released {
+		c.Tenure, c.AsksTag = pick(g.random, []int{history.Lease, history.Yield, history.Yield, history.Yield, history.LeaseOrYield}), g.chance(40)
+	}
 	if previous != nil && g.chance(5) {
 		c.Since = previous.session - 1
 	}
@@ -75,12 +92,14 @@ func (g *rawGateway) register(previous *life) *life {
 		c.First, c.Writes = 1, g.numbered(l, 0, 1+g.random.IntN(min(c.Window, 3)))
 	}
 	l.registration = c
-	if g.chance(20) {
+	if !g.steady && g.chance(20) {
 		g.fire(c)
 	}
 	for l.session == 0 && !l.ended && g.ctx.Err() == nil {
 		if a := g.ask(l, c); a.Result == "registered" {
 			l.session = a.Session
+		} else if a.Receipt != nil {
+			l.session = a.Receipt.Session // an earlier copy was granted
 		}
 	}
 	return l
@@ -110,9 +129,9 @@ func (g *rawGateway) step(l *life) {
 		g.ask(l, g.submit(l, l.done, 1))
 	case roll < 38:
 		g.ask(l, g.submit(l, l.done, 1+g.random.IntN(window)))
-	case roll < 46: // two copies race
+	case roll < 46: // two copies race, and the second may have more
 		g.fire(g.submit(l, l.done, 1))
-		g.ask(l, g.submit(l, l.done, 1))
+		g.ask(l, g.submit(l, l.done, pick(g.random, []int{1, min(window, 3)})))
 	case roll < 66 && l.done > 0: // a retry
 		g.ask(l, g.submit(l, earlier, 1))
 	case roll < 73 && l.done > 0: // another write under a used number
@@ -125,6 +144,11 @@ func (g *rawGateway) step(l *life) {
 		g.ask(l, l.registration)
 	case roll < 89:
 		g.trespass(l)
+	case roll < 92 && g.ticket != nil:
+		c := g.probe(l.session, l.done)
+		if c.Credential = g.name; g.ticket.Fits(&c) {
+			g.ticket.Misdate(pick(g.random, g.cluster.Edges), c, pick(g.random, []time.Duration{-40 * time.Second, time.Hour}))
+		}
 	case roll < 99 && len(g.past) > 0:
 		g.revisit(pick(g.random, g.past))
 	case roll == 99:
@@ -190,53 +214,13 @@ func (g *rawGateway) ask(l *life, c history.Call) history.Answer {
 	if a.Result == "registered" {
 		g.seen = max(g.seen, a.Session)
 	}
-	l.ended = l.ended || a.Result == "stale" || a.Result == "session_ended" || a.Result == "closed"
+	l.ended = l.ended || a.Result == "stale" || a.Result == "session_ended" || a.Result == "closed" || !g.released && a.Flags&history.FlagEnded != 0
 	for i, reply := range a.Replies {
 		if reply.Final() {
-			l.done = max(l.done, int(c.First)+i)
+			l.done = max(l.done, int(a.First)+i)
 		}
 	}
 	return a
-}
-
-func (g *rawGateway) exchange(c history.Call) (history.Answer, error) {
-	c.Credential = g.name
-	if raw.Fits(&c) && (g.chance(40) || g.conn != nil && g.conn.Ambiguous(&c)) {
-		return g.https.Do(g.ctx, pick(g.random, g.cluster.HTTPS), c)
-	}
-	if err := g.connect(&c); err != nil {
-		return history.Answer{}, err
-	}
-	a, err := g.conn.Do(c)
-	if err != nil {
-		g.hangUp()
-	}
-	return a, err
-}
-
-// fire sends a call and does not wait for the answer. Half the time it drops the connection too.
-func (g *rawGateway) fire(c history.Call) {
-	c.Credential = g.name
-	if g.connect(&c) != nil || g.conn.Send(c) != nil || g.chance(50) {
-		g.hangUp()
-	}
-}
-
-func (g *rawGateway) connect(c *history.Call) (err error) {
-	if g.conn != nil && (g.conn.Ambiguous(c) || g.chance(3)) {
-		g.hangUp()
-	}
-	if g.conn == nil {
-		g.conn, err = raw.Dial(pick(g.random, g.cluster.Edges), g.config, g.log)
-	}
-	return err
-}
-
-func (g *rawGateway) hangUp() {
-	if g.conn != nil {
-		g.conn.Close()
-		g.conn = nil
-	}
 }
 
 // inspect records what session each replica that answers has for the credential.
@@ -259,4 +243,35 @@ func (g *rawGateway) inspect() {
 			At: g.log.Now(), Credential: g.name, Replica: r.Index, Commit: r.Commit, Session: r.Session.Number, Nonce: r.Session.Nonce,
 		}})
 	}
+}
+
+// Hog implements rig.Load.
+func (r *run) Hog(ctx context.Context) (release func()) {
+	holding, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var hogs sync.WaitGroup
+	var held atomic.Int64
+	for _, a := range r.hogs {
+		hogs.Go(func() {
+			g, err := newRawGateway(holding, a)
+			if r.problem(a.name, err); err != nil {
+				return
+			}
+			defer g.close()
+			g.steady = true
+			for holding.Err() == nil {
+				l := g.register(nil)
+				if l.ended {
+					continue
+				}
+				held.Add(1)
+				for !l.ended && rig.Sleep(holding, r.header.Lease/5) {
+					g.ask(l, history.Call{Session: l.session})
+				}
+				held.Add(-1)
+			}
+		})
+	}
+	for rig.Sleep(ctx, 20*time.Millisecond) && held.Load() < int64(len(r.hogs)) {
+	}
+	return func() { stop(); hogs.Wait() }
 }

@@ -1,11 +1,12 @@
 package load
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"time"
 
@@ -17,13 +18,81 @@ import (
 
 func (r *run) anHTTPS() string { return r.cluster.HTTPS[rand.IntN(len(r.cluster.HTTPS))] }
 
-// follow records what the library's consumer delivers while the faults go on.
-func (r *run) follow(ctx context.Context) error {
+// recent returns a position a little before the end of the log.
+func (r *run) recent() uint64 {
+	const overlap = 50 // commit numbers
+	return max(r.newest.Load(), overlap) - overlap
+}
+
+func (r *run) consumer(after uint64, edges ...string) (*client.Consumer, error) {
 	credential, err := client.LoadCredential(r.pem("consumer", r.name))
+	if err != nil {
+		return nil, err
+	}
+	return client.NewConsumer(client.ConsumerConfig{Edges: edges, Credential: credential, Prefix: r.header.Prefix, After: after, OnTrouble: func(error) {}})
+}
+
+func (r *run) extend(reading *history.Reading, batch client.Batch) {
+	for _, got := range batch.Records {
+		record := history.Record{Commit: got.Commit, Offset: got.Offset, Session: got.Session, Request: got.Request, Credential: got.Credential, Topic: got.Topic, Tag: got.Tag}
+		reading.Records = append(reading.Records, r.log.Intern((&raw.Line{Record: record, Time: got.Time, Payload: got.Payload}).Sighting()))
+	}
+	reading.Through = batch.Through
+}
+
+// catchUp keeps starting consumers that know one edge, and records them until they say that they have caught up.
+func (r *run) catchUp(ctx context.Context) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for i := 0; rig.Sleep(ctx, time.Duration(r.slow*float64(150*time.Millisecond))); i++ {
+		read := []func(context.Context, string, *history.Reading) error{r.readByLibrary, r.readByLibrary, r.readByCommand}[i%3]
+		readers.Go(func() {
+			limited, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			edge, after := r.cluster.Edges[rand.IntN(len(r.cluster.Edges))], r.recent()
+			reading := history.Reading{Reader: "a consumer at " + edge, Asked: r.log.Now(), After: after, Through: after}
+			r.problem(reading.Reader, read(limited, edge, &reading))
+			r.log.Add(history.Event{Reading: &reading})
+		})
+	}
+}
+
+func (r *run) readByLibrary(ctx context.Context, edge string, reading *history.Reading) error {
+	consumer, err := r.consumer(reading.After, edge)
 	if err != nil {
 		return err
 	}
-	consumer, err := client.NewConsumer(client.ConsumerConfig{Edges: r.cluster.Edges, Credential: credential, Prefix: r.header.Prefix})
+	for err == nil && !reading.CaughtUp {
+		var batch client.Batch
+		if batch, err = consumer.Next(ctx); err == nil {
+			r.extend(reading, batch)
+			reading.CaughtUp = batch.CaughtUp
+		}
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, consumer.Close())
+}
+
+func (r *run) readByCommand(ctx context.Context, edge string, reading *history.Reading) error {
+	out, err := r.cluster.Output(ctx, "consume", r.header.Prefix, "--edges", edge, "--credential", r.pem("consumer", r.name), "--after", fmt.Sprint(reading.After))
+	if reading.CaughtUp = err == nil; !reading.CaughtUp {
+		return nil // as it may during a fault
+	}
+	for text := range bytes.Lines(out) {
+		var line raw.Line
+		if err := json.Unmarshal(text, &line); err != nil {
+			return err
+		}
+		reading.Records, reading.Through = append(reading.Records, r.log.Intern(line.Sighting())), line.Commit
+	}
+	return nil
+}
+
+// follow records what the library's consumer delivers while the faults go on.
+func (r *run) follow(ctx context.Context) error {
+	consumer, err := r.consumer(0, r.cluster.Edges...)
 	if err != nil {
 		return err
 	}
@@ -37,59 +106,36 @@ func (r *run) follow(ctx context.Context) error {
 			}
 			return errors.Join(err, consumer.Close())
 		}
-		for _, got := range batch.Records {
-			record := history.Record{Commit: got.Commit, Offset: got.Offset, Session: got.Session, Request: got.Request, Credential: got.Credential, Topic: got.Topic}
-			reading.Records = append(reading.Records, r.log.Intern(raw.Sighting(record, got.Payload)))
-		}
-		reading.Through = batch.Through
+		r.extend(&reading, batch)
 		r.followed.Store(int64(len(reading.Records)))
 	}
 }
 
-// poll reads the newest records over HTTPS, as often from the primary as from a
-// named replica. No read waits for another, so some reach a node as it wakes.
+// poll reads the newest records over HTTPS, as often from any replica as from a
+// named one. No read waits for another, so some reach a node as it wakes.
 func (r *run) poll(ctx context.Context, reader *raw.HTTPS) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	for rig.Sleep(ctx, time.Duration(r.slow*float64(40*time.Millisecond))) {
 		reads.Go(func() {
-			const overlap = 50 // commit numbers
 			limited, cancel := context.WithTimeout(ctx, 2*time.Second)
 			defer cancel()
-			after, replica := max(r.newest.Load(), overlap)-overlap, max(-1, rand.IntN(2*r.cluster.Replicas)-r.cluster.Replicas)
-			if reading, err := reader.Read(limited, r.anHTTPS(), r.header.Prefix, after, replica); err == nil || len(reading.Records) > 0 {
+			ask, replica := history.Reading{After: r.recent()}, max(-1, rand.IntN(2*r.cluster.Replicas)-r.cluster.Replicas)
+			if rand.IntN(10) == 0 {
+				ask = history.Reading{Since: time.Now().UnixMilli() - rand.Int64N(200)}
+			}
+			if reading, err := reader.Read(limited, r.anHTTPS(), r.header.Prefix, replica, ask); err == nil || len(reading.Records) > 0 {
 				r.log.Add(history.Event{Reading: &reading})
 			}
 		})
 	}
 }
 
-// movePosition raises and reopens a named position. Its prefix has no records,
-// so that it lets retention drop none.
-func (r *run) movePosition(ctx, load context.Context, reader *raw.HTTPS) error {
-	target := fmt.Sprintf("%s?prefix=%snone/", r.name, r.header.Prefix)
-	var highest uint64
-	for rig.Sleep(load, 100*time.Millisecond) {
-		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPost, target); err == nil {
-			r.log.Add(history.Event{Position: &history.Position{Commit: commit, Highest: highest}})
-		}
-		to := r.newest.Load()
-		highest = max(highest, to)
-		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPut, fmt.Sprint(target, "&commit=", to)); err == nil {
-			r.log.Add(history.Event{Position: &history.Position{Raised: to, Commit: commit, Highest: highest}})
-		}
-	}
-	return r.insist(ctx, func(ctx context.Context) error {
-		_, err := reader.Position(ctx, r.anHTTPS(), http.MethodDelete, r.name)
-		return err
-	})
-}
-
-// awaitFollower waits until the following consumer has as many records as the primary, or the settling time is up.
+// awaitFollower waits until the following consumer has as many records as the log, or the settling time is up.
 func (r *run) awaitFollower(ctx context.Context, reader *raw.HTTPS) {
 	var all history.Reading
 	r.problem("counting the records", r.insist(ctx, func(ctx context.Context) (err error) {
-		all, err = reader.Read(ctx, r.anHTTPS(), r.header.Prefix, 0, -1)
+		all, err = reader.Read(ctx, r.anHTTPS(), r.header.Prefix, -1, history.Reading{})
 		return err
 	}))
 	ctx, cancel := context.WithTimeout(ctx, r.Settle)
@@ -102,12 +148,12 @@ func (r *run) awaitFollower(ctx context.Context, reader *raw.HTTPS) {
 func (r *run) readReplicas(ctx context.Context, reader *raw.HTTPS) {
 	for replica := range r.cluster.Replicas {
 		r.problem(fmt.Sprint("reading replica ", replica), r.insist(ctx, func(ctx context.Context) error {
-			reading, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, 0, replica)
+			reading, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, replica, history.Reading{})
 			if err != nil {
 				return err
 			}
-			// A long answer ends at its last record. Only a short one tells where the log ends.
-			rest, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, reading.Through, replica)
+			// An answer ends at its last record. Only an empty one tells where the log ends.
+			rest, err := reader.Read(ctx, r.anHTTPS(), r.header.Prefix, replica, history.Reading{After: reading.Through})
 			if err == nil {
 				reading.Records, reading.Through, reading.Final = append(reading.Records, rest.Records...), rest.Through, true
 				r.log.Add(history.Event{Reading: &reading})

@@ -30,11 +30,15 @@ type Options struct {
 	Out      string        // the record
 	Scratch  string        // an empty folder for credentials and outboxes
 	Seed     uint64        // fixes each client's choices, but not their timing
-	Gateways int           // a fifth speak the protocols directly, and the rest use the library
+	Gateways int           // a fifth speak the first release's protocols directly, and the rest use the library
 	Duration time.Duration // of the load
 	Settle   time.Duration // most to wait afterwards for writes to finish, and then for each replica
+	Skew     time.Duration // how far the cluster's clock may be from this machine's
 	// Faults, if set, runs beside the load, which lasts until it returns.
-	Faults func(log *history.Writer, acked func() uint64)
+	Faults func(log *history.Writer, load rig.Load)
+	// Rebuild replaces every replica's disk. If it is set, the cluster is the run's
+	// own: the run changes its limits, and in the end has it drop the log.
+	Rebuild func(ctx context.Context) error
 }
 
 // A run is what the clients of one recording share.
@@ -46,10 +50,13 @@ type run struct {
 	name    string  // sets the run's credentials and topics apart from any other's
 	slow    float64 // stretches every pause
 
-	acked    atomic.Uint64
-	newest   atomic.Uint64 // some recently acknowledged commit number
-	foreign  atomic.Uint64 // some raw gateway's session
-	followed atomic.Int64  // how many records the following consumer has
+	acked     atomic.Uint64
+	newest    atomic.Uint64 // some recently acknowledged commit number
+	foreign   atomic.Uint64 // some raw gateway's session
+	followed  atomic.Int64  // how many records the following consumer has
+	datagrams atomic.Uint64 // that the library has sent
+	yielding  []*device     // the library's gateways that are willing to
+	hogs      []*author
 
 	mu       sync.Mutex
 	problems []string
@@ -66,19 +73,9 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	if err := cluster.Command(ctx, &limits, "limits", "--timeout", o.Settle.String()); err != nil {
 		return err
 	}
-	r.header = history.Header{Seed: o.Seed, Prefix: r.name + "/", Replicas: cluster.Replicas, Slots: limits.Sessions, Lease: time.Duration(limits.LeaseMS) * time.Millisecond}
-	var names []string
-	for i := range o.Gateways {
-		names = append(names, fmt.Sprint(r.name, "-", i))
-	}
-	issued := slices.Clone(names)
-	for i := range spares {
-		issued = append(issued, r.spare(i))
-	}
-	err := errors.Join(
-		cluster.Issue(ctx, filepath.Join(o.Scratch, "gateway"), "gateway", r.header.Prefix+"ok/", issued...),
-		cluster.Issue(ctx, filepath.Join(o.Scratch, "consumer"), "consumer", r.header.Prefix, r.name))
-	if err != nil {
+	r.header = history.Header{Seed: o.Seed, Prefix: r.name + "/", Replicas: cluster.Replicas, Slots: limits.Sessions, Lease: time.Duration(limits.LeaseMS) * time.Millisecond, Skew: o.Skew}
+	gateways := r.cast()
+	if err := r.issue(ctx, gateways); err != nil {
 		return err
 	}
 	config, err := raw.LoadTLS(r.pem("consumer", r.name))
@@ -94,7 +91,7 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	following, stopFollowing := context.WithCancel(ctx)
 	var follower sync.WaitGroup
 	follower.Go(func() { r.problem("the following consumer", r.follow(following)) })
-	revoked := r.drive(ctx, names, reader)
+	revoked := r.drive(ctx, gateways, reader)
 	r.awaitReplicas(ctx)
 	r.awaitFollower(ctx, reader)
 	stopFollowing()
@@ -104,28 +101,92 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	for _, name := range revoked {
 		r.problem(name, r.tryCredential(ctx, name, true))
 	}
-	r.log.Add(history.Event{End: &history.End{At: r.log.Now(), Problems: r.problems}})
+	r.misspell(ctx)
+	if o.Rebuild != nil {
+		r.problem("releasing the log", r.release(ctx, reader))
+	}
+	r.log.Add(history.Event{End: &history.End{At: r.log.Now(), Datagrams: r.datagrams.Load(), Problems: r.problems}})
 	return errors.Join(r.log.Close(), ctx.Err())
 }
 
+// A gateway is a credential, and what it does until the load ends.
+type gateway struct {
+	*author
+	run func(ctx, load context.Context) error
+}
+
+// cast returns Options.Gateways gateways, and about a third as many that use what the first release lacked.
+func (r *run) cast() (gateways []gateway) {
+	next := func() *author {
+		return r.author(fmt.Sprint(r.name, "-", len(gateways)), fmt.Sprint("g", len(gateways)))
+	}
+	add := func(a *author, run func(context.Context, *author) error) {
+		gateways = append(gateways, gateway{a, func(_, load context.Context) error { return run(load, a) }})
+	}
+	for i := range r.Gateways {
+		a := next()
+		if a.released = i%5 == 0; a.released {
+			add(a, runRaw)
+			continue
+		}
+		d := newDevice(a, i)
+		if gateways = append(gateways, gateway{a, d.run}); !d.config.Lease {
+			r.yielding = append(r.yielding, d)
+		}
+	}
+	for i := range r.Gateways / 5 {
+		if add(next(), runRaw); i%3 == 0 {
+			add(next(), runOneCall)
+		}
+	}
+	add(next(), runPublisher)
+	return gateways
+}
+
+// issue makes the run's credentials. A third of the gateways get theirs twice, as in a rotation.
+func (r *run) issue(ctx context.Context, gateways []gateway) error {
+	var names []string
+	for i, g := range gateways {
+		if names = append(names, g.name); i%3 == 0 {
+			r.header.Reissued = append(r.header.Reissued, g.name)
+		}
+	}
+	for i := range spares {
+		names = append(names, r.spare(i))
+	}
+	for i := 0; r.Faults != nil && i < r.header.Slots-r.header.Slots/64; i++ { // a 64th is for priority credentials
+		hog := r.author(fmt.Sprint(r.name, "-hog-", i), fmt.Sprint("h", i))
+		hog.released, r.hogs, names = true, append(r.hogs, hog), append(names, hog.name)
+	}
+	return errors.Join(
+		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "gateway"), names, "--role", "gateway", "--topics", r.header.Prefix+allowedTopics),
+		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "reissued"), r.header.Reissued, "--role", "gateway"),
+		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "consumer"), []string{r.name}, "--role", "consumer", "--topics", r.header.Prefix))
+}
+
+// Acked implements rig.Load.
+func (r *run) Acked() uint64 { return r.acked.Load() }
+
 // drive runs the load, and returns the credentials that it revoked.
-func (r *run) drive(ctx context.Context, names []string, reader *raw.HTTPS) (revoked []string) {
+func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) (revoked []string) {
 	load, stop := context.WithCancel(ctx)
 	defer stop()
 	var clients sync.WaitGroup
 	launch := func(who string, f func() error) { clients.Go(func() { r.problem(who, f()) }) }
-	for i, name := range names {
-		a := &author{run: r, name: name, short: fmt.Sprint("g", i), random: rand.New(rand.NewPCG(r.Seed, uint64(i)))}
-		if i%5 == 0 {
-			launch(name, func() error { return runRaw(load, a) })
-		} else {
-			launch(name, func() error { return runLibrary(ctx, load, a, i) })
-		}
+	for _, g := range gateways {
+		launch(g.name, func() error { return g.run(ctx, load) })
 	}
 	launch("the named position", func() error { return r.movePosition(ctx, load, reader) })
+	for i := range 6 { // so that some call is on its way when an edge is cut off
+		launch("the reopened positions", func() error { return r.reopenPositions(ctx, load, reader, fmt.Sprint(r.name, "-", i, "-")) })
+	}
 	clients.Go(func() { r.poll(load, reader) })
+	clients.Go(func() { r.catchUp(load) })
 	clients.Go(func() { r.watchReplicas(load) })
-	clients.Go(func() { revoked = r.revoke(load) })
+	clients.Go(func() { revoked = r.barSpares(ctx, load) })
+	if r.Rebuild != nil {
+		clients.Go(func() { r.raiseLimit(load) })
+	}
 	launch("the record", func() error {
 		for rig.Sleep(load, 200*time.Millisecond) {
 			if size, err := r.log.Size(); err != nil || size > maxFile {
@@ -136,7 +197,7 @@ func (r *run) drive(ctx context.Context, names []string, reader *raw.HTTPS) (rev
 		return nil
 	})
 	if r.Faults != nil {
-		r.Faults(r.log, r.acked.Load)
+		r.Faults(r.log, r)
 	} else {
 		rig.Sleep(load, r.Duration)
 	}
@@ -153,47 +214,9 @@ func (r *run) problem(who string, err error) {
 	}
 }
 
-func (r *run) pem(role, name string) string { return filepath.Join(r.Scratch, role, name+".pem") }
-
-func pick[T any](random *rand.Rand, list []T) T { return list[random.IntN(len(list))] }
-
-// An author makes up one gateway's writes.
-type author struct {
-	*run
-	name, short string
-	random      *rand.Rand
-	written     int
-}
-
-func (a *author) chance(percent int) bool { return a.random.IntN(100) < percent }
-
-// rest pauses for a random time with the given mean.
-func (a *author) rest(ctx context.Context, mean time.Duration) bool {
-	return rig.Sleep(ctx, time.Duration(a.random.ExpFloat64()*a.slow*float64(mean)))
-}
-
-// outlast stays silent for about a lease: sometimes less, mostly more.
-func (a *author) outlast(ctx context.Context) {
-	rig.Sleep(ctx, time.Duration((0.7+a.random.Float64())*float64(a.header.Lease)))
-}
-
-// write returns a new write, padded to size bytes or, for 0, to a random few.
-func (a *author) write(size int) history.Write {
-	a.written++
-	w := history.Write{ID: fmt.Sprint(a.short, ".", a.written), Topic: a.header.Prefix + "ok/" + a.short}
-	switch {
-	case a.chance(3):
-		w.Topic, w.Forbidden = a.header.Prefix+"no", true
-	case a.chance(50):
-		w.Topic = fmt.Sprint(a.header.Prefix, "ok/é &", a.random.IntN(3))
+func (r *run) pem(role, name string) string {
+	if slices.Contains(r.header.Reissued, name) {
+		role = "reissued"
 	}
-	if size == 0 {
-		size = a.random.IntN(800)
-	}
-	w.Payload = []byte(w.ID + "\n")
-	for len(w.Payload) < size {
-		w.Payload = append(w.Payload, byte(a.random.Uint32()))
-	}
-	w.Sum = raw.Checksum(w.Topic, w.Payload)
-	return w
+	return filepath.Join(r.Scratch, role, name+".pem")
 }

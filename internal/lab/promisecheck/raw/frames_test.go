@@ -30,10 +30,10 @@ func FuzzAnswer(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, _, err := decodeAnswer(body); err != nil {
+		if _, _, err := decodeAnswer(body, true); err != nil {
 			return
 		}
-		if _, _, err := decodeAnswer(body[:len(body)-1]); err == nil {
+		if _, _, err := decodeAnswer(body[:len(body)-1], true); err == nil {
 			t.Errorf("%x decodes without its last byte", body)
 		}
 	})

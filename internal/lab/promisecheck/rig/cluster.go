@@ -4,6 +4,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,30 +59,34 @@ func Open(binary, dir string) (*Cluster, error) {
 	return c, nil
 }
 
-// Command runs an operator's command, and decodes what it prints into result, unless that is nil.
-// A command that fails may have printed a result too.
-func (c *Cluster) Command(ctx context.Context, result any, args ...string) error {
+// Output runs the command, and returns what it prints. One that fails may have printed something too.
+func (c *Cluster) Output(ctx context.Context, args ...string) ([]byte, error) {
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, c.Binary, append(args, "--dir", c.Dir, "--json")...)
+	cmd := exec.CommandContext(ctx, c.Binary, append(args, "--json")...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
-	var decoding error
-	if result != nil {
-		decoding = json.Unmarshal(out, result)
-	}
 	if err != nil {
-		return fmt.Errorf("harrowgate %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+		err = fmt.Errorf("harrowgate %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return decoding
+	return out, err
+}
+
+// Command runs an operator's command, and decodes what it prints into result, unless that is nil.
+func (c *Cluster) Command(ctx context.Context, result any, args ...string) error {
+	out, err := c.Output(ctx, append(args, "--dir", c.Dir)...)
+	if result != nil {
+		return cmp.Or(err, json.Unmarshal(out, result))
+	}
+	return err
 }
 
 // Issue writes NAME.pem for each name into the new folder out.
-func (c *Cluster) Issue(ctx context.Context, out, role, topics string, names ...string) error {
+func (c *Cluster) Issue(ctx context.Context, out string, names []string, flags ...string) error {
 	list := out + ".txt"
 	if err := os.WriteFile(list, []byte(strings.Join(names, "\n")+"\n"), 0o600); err != nil {
 		return err
 	}
-	return c.Command(ctx, nil, "credential", "issue", "--list", list, "--role", role, "--topics", topics, "--out", out)
+	return c.Command(ctx, nil, append([]string{"credential", "issue", "--list", list, "--out", out}, flags...)...)
 }
 
 // Status is the part of "harrowgate status" that is used here.
@@ -95,7 +100,7 @@ type Status struct {
 	}
 }
 
-// Settle waits until every replica is normal.
+// Settle waits until every node is sound.
 func (c *Cluster) Settle(ctx context.Context, limit time.Duration) (Status, error) {
 	var status Status
 	err := c.Command(ctx, &status, "status", "--wait", "--timeout", limit.String())

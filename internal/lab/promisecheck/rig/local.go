@@ -1,118 +1,135 @@
 package rig
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
-	"fmt"
+	"io"
+	"net"
 	"os"
-	"os/exec"
-	"slices"
-	"syscall"
+	"path/filepath"
+	"strings"
+	"sync"
 	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
 )
 
-// Local is a cluster from "harrowgate up", whose processes and files are ours to break.
+// Local is a cluster on this machine, whose processes and files are ours to break.
+// Package local only starts and breaks them. All that is judged comes from outside.
 type Local struct {
 	*Cluster
-	up       *exec.Cmd
-	replicas []*node
-	edges    []*node
+	nodes  *local.Cluster
+	relays []*relay // between edge 0 and each replica
 }
 
-// A node is a process as "harrowgate up --json" describes it.
-type node struct {
-	Index   int
-	PID     int
-	Data    string
-	Command []string
-	Log     string
-
-	process *os.Process
-	copied  bool // there is an old copy of its folder
-}
-
-// Up starts a new cluster in dir, with further flags for "harrowgate up".
-func Up(binary, dir string, flags ...string) (*Local, error) {
-	l := &Local{up: exec.Command(binary, append([]string{"up", "--json", "--dir", dir}, flags...)...)}
-	notes, err := os.Create(dir + ".log")
+// Up starts a new cluster.
+func Up(ctx context.Context, options local.Options) (*Local, error) {
+	options.Edges, options.Faults = 3, true
+	nodes, err := local.Launch(options)
 	if err != nil {
 		return nil, err
 	}
-	l.up.Stderr = notes
-	stdout, err := l.up.StdoutPipe()
-	if err == nil {
-		err = l.up.Start()
-	}
-	if err = errors.Join(err, notes.Close()); err != nil {
-		return nil, err
-	}
-	var ready struct{ Replicas, Edges []*node }
-	err = json.NewDecoder(stdout).Decode(&ready)
-	for _, n := range slices.Concat(ready.Replicas, ready.Edges) {
-		if err == nil {
-			n.process, err = os.FindProcess(n.PID)
-		}
+	l := &Local{nodes: nodes}
+	if err = l.reroute(); err == nil {
+		l.Cluster, err = Open(options.Binary, nodes.Dir)
 	}
 	if err == nil {
-		l.replicas, l.edges = ready.Replicas, ready.Edges
-		l.Cluster, err = Open(binary, dir)
+		_, err = l.Settle(ctx, patience)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("harrowgate up (see %s): %w", notes.Name(), err), l.Stop())
+		return nil, errors.Join(err, l.Stop())
 	}
 	return l, nil
 }
 
 // Stop ends every process of the cluster.
 func (l *Local) Stop() error {
-	for _, n := range slices.Concat(l.replicas, l.edges) {
-		_ = n.process.Kill() // it may be down already
+	for _, r := range l.relays {
+		r.listener.Close()
 	}
-	err := l.up.Process.Signal(syscall.SIGTERM)
-	_ = l.up.Wait() // how it takes the death of its nodes is of no interest
-	return err
+	return errors.Join(each(l.nodes.Edges, (*local.Node).Kill), l.nodes.EachReplica((*local.Replica).Kill), l.nodes.Close())
 }
 
-func signal(sig syscall.Signal, nodes ...*node) (err error) {
-	for _, n := range nodes {
-		if failure := n.process.Signal(sig); failure != nil {
-			err = errors.Join(err, fmt.Errorf("%v has exited by itself (see %s): %w", n.Command, n.Log, failure))
+// Rebuild empties every replica's disk in turn, so that all it then holds came from a peer.
+func (l *Local) Rebuild(ctx context.Context) error {
+	for _, r := range l.nodes.Replicas {
+		if err := errors.Join(r.Kill(), r.EmptyDisk(), r.Start()); err != nil {
+			return err
 		}
-	}
-	return err
-}
-
-// end signals all the nodes at once, and waits until they are gone.
-func end(sig syscall.Signal, nodes ...*node) error {
-	if err := signal(sig, nodes...); err != nil {
-		return err
-	}
-	deadline := time.Now().Add(patience)
-	for _, n := range nodes {
-		for n.process.Signal(syscall.Signal(0)) == nil {
-			if time.Now().After(deadline) {
-				return fmt.Errorf("%v outlived %v by %v", n.Command, sig, patience)
-			}
-			time.Sleep(5 * time.Millisecond)
+		if _, err := l.Settle(ctx, patience); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// start runs the nodes' printed commands.
-func start(nodes ...*node) error {
-	for _, n := range nodes {
-		log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+// reroute restarts edge 0 with a relay in place of each replica's address.
+func (l *Local) reroute() error {
+	edge := l.nodes.Edges[0]
+	file := filepath.Join(edge.Dir, "node.toml")
+	stored, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	text := string(stored)
+	for _, replica := range l.nodes.Config.Replicas {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
 		}
-		cmd := exec.Command(n.Command[0], n.Command[1:]...)
-		cmd.Stderr = log
-		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
-			return err
-		}
-		n.process = cmd.Process
-		go cmd.Wait() //nolint:errcheck // only reaps it: an early exit shows at the next signal or status
+		r := &relay{listener: listener, to: replica.Link}
+		r.setCut(false)
+		go r.serve()
+		l.relays, text = append(l.relays, r), strings.ReplaceAll(text, replica.Link, listener.Addr().String())
 	}
-	return nil
+	return errors.Join(edge.Kill(), os.WriteFile(file, []byte(text), 0o600), edge.Start())
+}
+
+// A relay passes connections on, unless it is cut.
+type relay struct {
+	listener net.Listener
+	to       string
+
+	mu   sync.Mutex
+	open context.Context
+	cut  context.CancelFunc
+}
+
+func (r *relay) setCut(cut bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if cut {
+		r.cut()
+	} else if r.open == nil || r.open.Err() != nil {
+		r.open, r.cut = context.WithCancel(context.Background())
+	}
+}
+
+func (r *relay) serve() {
+	for near, err := r.listener.Accept(); err == nil; near, err = r.listener.Accept() {
+		r.mu.Lock()
+		open := r.open
+		r.mu.Unlock()
+		go func() {
+			defer near.Close()
+			far, err := (&net.Dialer{Timeout: time.Second}).DialContext(open, "tcp", r.to)
+			if err != nil {
+				return
+			}
+			defer context.AfterFunc(open, func() { far.Close() })()
+			go func() { _, _ = io.Copy(far, near); far.Close() }()
+			_, _ = io.Copy(near, far)
+		}()
+	}
+}
+
+// each does something to all the nodes at once.
+func each[T any](nodes []T, do func(T) error) error {
+	errs := make([]error, len(nodes))
+	var all sync.WaitGroup
+	for i, n := range nodes {
+		all.Go(func() { errs[i] = do(n) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
 }

@@ -18,6 +18,7 @@ type checker struct {
 	log     []history.Record // the longest of the replicas' final readings
 	through uint64           // where that ends
 	byID    map[string]history.Record
+	tagged  map[string][]history.Record // by credential
 	acks    []ack
 
 	lives     map[string][]*life // by credential, oldest first
@@ -35,6 +36,8 @@ type ack struct {
 type life struct {
 	first    *history.Call // its first registration
 	session  uint64        // 0 if no answer named one
+	yields   bool          // some answer said so
+	leased   bool          // some answer said that it does not
 	writes   map[uint64]history.Write
 	sent     map[uint64]history.Time // when each request was first sent
 	finished map[uint64]history.Time // when each request first had a final reply
@@ -62,9 +65,11 @@ func (c *checker) indexLog() bool {
 	c.require(Complete, len(readers) == c.Header.Replicas, "%d of %d replicas were read", len(readers), c.Header.Replicas)
 	c.require(Complete, len(c.log) > 0, "no write took effect")
 	c.Seen["records"] = len(c.log)
-	c.byID = map[string]history.Record{}
+	c.byID, c.tagged = map[string]history.Record{}, map[string][]history.Record{}
 	for _, r := range c.log {
-		c.byID[r.ID] = r
+		if c.byID[r.ID] = r; r.Tag != 0 {
+			c.tagged[r.Credential] = append(c.tagged[r.Credential], r)
+		}
 	}
 	return len(readers) > 0
 }
@@ -109,11 +114,15 @@ func (c *checker) indexSessions() {
 		}
 	}
 	for call, a := range c.answered {
-		if l := c.byNonce[call.Nonce]; l != nil && a.Result == "registered" {
-			if l.session == 0 && c.bySession[a.Session] == nil {
-				l.session, c.bySession[a.Session] = a.Session, l
+		session := a.Session
+		if a.Result == "stale" && a.Receipt != nil {
+			session = a.Receipt.Session
+		}
+		if l := c.byNonce[call.Nonce]; l != nil && (a.Result == "registered" || a.Result == "stale" && session != 0) {
+			if l.session == 0 && c.bySession[session] == nil {
+				l.session, c.bySession[session] = session, l
 			}
-			c.require(OneNumber, l.session == a.Session && a.Session > call.Since, "%s, but the nonce's session is %d", describe(call, a), l.session)
+			c.require(OneNumber, l.session == session && session > call.Since, "%s, but the nonce's session is %d", describe(call, a), l.session)
 		}
 	}
 	for i := range c.Calls {
@@ -154,11 +163,17 @@ func (l *life) noteAnswer(call *history.Call, a *history.Answer) {
 	switch a.Result {
 	case "ok", "registered":
 		l.renewals = append(l.renewals, renewal{call.At, a.At})
+		if call.Format2 {
+			l.yields, l.leased = l.yields || yielded(a), l.leased || !yielded(a)
+		}
+		if call.Format2 && a.Flags&history.FlagEnded != 0 {
+			l.ended = min(l.ended, a.At)
+		}
 	case "stale", "session_ended", "closed":
 		l.ended = min(l.ended, a.At)
 	}
 	for i, reply := range a.Replies {
-		n := call.First + uint64(i)
+		n := a.First + uint64(i)
 		if at, ok := l.finished[n]; reply.Final() && (!ok || a.At < at) {
 			l.finished[n] = a.At
 		}
@@ -179,4 +194,9 @@ func (l *life) watermark(t history.Time) (mark uint64) {
 func (c *checker) ran(l *life, n uint64) bool {
 	_, ok := c.byID[l.writes[n].ID]
 	return ok
+}
+
+// mayBeRefused reports whether a life's request n is one that can use up its number and leave no record.
+func (c *checker) mayBeRefused(l *life, n uint64) bool {
+	return l.writes[n].Forbidden || l.writes[n].Deadline != 0 && !c.ran(l, n)
 }

@@ -1,6 +1,9 @@
 package verify
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
@@ -17,26 +20,73 @@ func (c *checker) checkLibrary() {
 	for _, o := range c.Outcomes {
 		outcomes[o.ID] = append(outcomes[o.ID], o)
 	}
+	settled := c.settledAt(outcomes)
 	last := map[string]history.Record{}
+	unsettled := map[string]int{} // by credential: the writes that its outbox may have lost
 	for _, h := range c.Handed {
 		if servedAt[h.Credential] == nil {
 			servedAt[h.Credential] = map[int]bool{}
 		}
-		definite := false
+		definite, damages := false, c.damagesTo(h, settled[h.Write.ID])
+		mayBeLost := slices.Contains(damages, history.CutShort)
 		for _, o := range outcomes[h.Write.ID] {
+			c.require(Known, o.Result != history.Unknown || mayBeLost, "%+v, though no other client has used %s", o, h.Credential)
 			c.checkOutcome(h, o)
 			definite = definite || o.Result == history.Ran || o.Result == history.DidNotRun
 			if o.Result == history.Ran {
 				served[second(o.At)], servedAt[h.Credential][second(o.At)] = true, true
 			}
 		}
-		c.require(Settled, definite || !h.Outbox && len(outcomes[h.Write.ID]) > 0, "%s, handed over at %v, has the outcomes %+v", h.Write.ID, h.At, outcomes[h.Write.ID])
+		what := fmt.Sprintf("%s, handed over at %v, has the outcomes %+v", h.Write.ID, h.At, outcomes[h.Write.ID])
+		switch {
+		case len(damages) == 0:
+			c.require(Settled, definite || !h.Outbox && len(outcomes[h.Write.ID]) > 0, "%s", what)
+		case !mayBeLost:
+			c.require(Outbox, definite, "%s, after the damage %q", what, damages)
+		case !definite && !slices.ContainsFunc(outcomes[h.Write.ID], func(o history.Outcome) bool { return o.Recovered }):
+			unsettled[h.Credential]++
+		}
 		if r, ok := c.byID[h.Write.ID]; ok {
 			c.require(HandedOrder, r.Commit > last[h.Credential].Commit, "%+v was handed over after %+v", r, last[h.Credential])
 			last[h.Credential] = r
 		}
 	}
+	reported := map[string]int{}
+	for _, d := range c.Damages {
+		if c.Seen["outbox "+d.Kind]++; d.Kind == history.LostWrite {
+			reported[d.Credential]++
+		}
+	}
+	for _, credential := range sortedKeys(unsettled) {
+		c.require(Outbox, unsettled[credential] <= reported[credential], "%s lost %d writes, and reported %d", credential, unsettled[credential], reported[credential])
+	}
 	c.checkTurns(outcomes, served, servedAt)
+	c.checkHardships(outcomes)
+}
+
+// settledAt returns, for each write, when it or a later one of its gateway was first reported to have run.
+func (c *checker) settledAt(outcomes map[string][]history.Outcome) map[string]history.Time {
+	settled, next := map[string]history.Time{}, map[string]history.Time{}
+	for _, h := range slices.Backward(c.Handed) {
+		at := cmp.Or(next[h.Credential], never)
+		for _, o := range outcomes[h.Write.ID] {
+			if o.Result == history.Ran {
+				at = min(at, o.At)
+			}
+		}
+		settled[h.Write.ID], next[h.Credential] = at, at
+	}
+	return settled
+}
+
+// damagesTo returns what was done to a write's outbox while the write can have been in it.
+func (c *checker) damagesTo(h history.Handed, until history.Time) (kinds []string) {
+	for _, d := range c.Damages {
+		if d.Credential == h.Credential && d.Kind != history.LostWrite && h.At < d.At && d.At < until {
+			kinds = append(kinds, d.Kind)
+		}
+	}
+	return kinds
 }
 
 func second(t history.Time) int { return int(t / time.Second) }
@@ -47,7 +97,9 @@ func (c *checker) checkOutcome(h history.Handed, o history.Outcome) {
 	if o.Recovered {
 		c.Seen["library outcome after a reboot"]++
 	}
-	c.require(Known, o.Result != history.Unknown, "%+v, though no other client has used %s", o, h.Credential)
+	if o.Late {
+		c.require(Deadlines, h.Write.Deadline != 0 && o.Result == history.DidNotRun, "%+v, of %+v", o, h)
+	}
 	switch {
 	case o.Result == history.DidNotRun:
 		c.require(NeverRan, !ran, "%+v, but the log has %+v", o, r)
@@ -56,7 +108,8 @@ func (c *checker) checkOutcome(h history.Handed, o history.Outcome) {
 		c.require(Kept, ran && r.Session == o.Session && r.Request == o.Request, "%+v, but the log has %+v", o, r)
 	case o.Result == history.Ran:
 		c.require(Kept, ran && r.Session == o.Session && r.Request == o.Request && r.Commit == o.Commit && r.Offset == o.Offset, "%+v, but the log has %+v", o, r)
-		c.acks = append(c.acks, ack{o.At, o.Commit})
+		r.Commit = o.Commit
+		c.acknowledged(o.At, r)
 	}
 }
 
@@ -65,6 +118,12 @@ func (c *checker) checkTurns(outcomes map[string][]history.Outcome, served map[i
 	if c.End == nil {
 		return
 	}
+	hogged := map[int]bool{} // P8 assumes that those who hold leases take turns
+	for _, f := range c.Faults {
+		for s := second(f.From); f.Name == history.Hog && s <= second(f.To); s++ {
+			hogged[s] = true
+		}
+	}
 	for _, h := range c.Handed {
 		until := c.End.At
 		if list := outcomes[h.Write.ID]; len(list) > 0 {
@@ -72,7 +131,7 @@ func (c *checker) checkTurns(outcomes map[string][]history.Outcome, served map[i
 		}
 		passed := 0
 		for s := second(h.At) + 1; s < second(until) && !servedAt[h.Credential][s]; s++ {
-			if served[s] {
+			if served[s] && (!h.Leases || !hogged[s]) {
 				passed++
 			}
 		}

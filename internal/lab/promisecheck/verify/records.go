@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
 )
@@ -12,20 +13,35 @@ import (
 type origin struct {
 	write      history.Write
 	credential string
-	call       *history.Call // nil if it was handed to the library
+	at         history.Time  // when it was first sent or handed over
+	handed     bool          // to the library
+	call       *history.Call // if it has a request number that we know
 	request    uint64
 }
 
 func (c *checker) origins() map[string]origin {
 	origins := map[string]origin{}
+	add := func(o origin) {
+		if _, ok := origins[o.write.ID]; !ok {
+			origins[o.write.ID] = o
+		}
+	}
 	for i := range c.Calls {
 		call := &c.Calls[i]
 		for j, w := range call.Writes {
-			origins[w.ID] = origin{w, call.Credential, call, call.First + uint64(j)}
+			add(origin{write: w, credential: call.Credential, at: call.At, call: call, request: call.First + uint64(j)})
 		}
 	}
 	for _, h := range c.Handed {
-		origins[h.Write.ID] = origin{write: h.Write, credential: h.Credential}
+		add(origin{write: h.Write, credential: h.Credential, at: h.At, handed: true})
+	}
+	for _, p := range c.Puts {
+		add(origin{write: p.Write, credential: p.Credential, at: p.At})
+	}
+	for _, command := range c.Commands {
+		for _, w := range command.Writes {
+			add(origin{write: w, credential: command.Credential, at: command.At})
+		}
 	}
 	return origins
 }
@@ -35,6 +51,7 @@ func (c *checker) checkLog() {
 	offsets, ids, requests := map[string]uint64{}, map[string]uint64{}, map[[2]uint64]uint64{}
 	last := map[string]history.Record{} // by credential
 	var commit uint64
+	var clock int64
 	for _, r := range c.log {
 		c.require(Numbering, r.Commit > commit && r.Commit > r.Session && r.Offset == offsets[r.Topic], "%+v follows commit %d, and offset %d is due", r, commit, offsets[r.Topic])
 		commit, offsets[r.Topic] = r.Commit, r.Offset+1
@@ -48,12 +65,14 @@ func (c *checker) checkLog() {
 		last[r.Credential] = r
 		if l := c.bySession[r.Session]; l != nil {
 			n := r.Request - 1
-			for l.writes[n].Forbidden {
+			for c.mayBeRefused(l, n) {
 				n--
 			}
 			c.require(RequestOrder, n == 0 || c.ran(l, n), "%+v ran without request %d", r, n)
 		}
 		c.checkOrigin(r, origins[r.ID])
+		c.checkTime(r, origins[r.ID], clock)
+		clock = r.Time
 	}
 }
 
@@ -66,6 +85,9 @@ func (c *checker) checkOrigin(r history.Record, o origin) {
 	}
 	c.require(Genuine, genuine, "%+v was sent by %q as %+v, request %d", r, o.credential, o.write, o.request)
 	c.require(Rights, !o.write.Forbidden, "%+v is outside its credential's topics", r)
+	if o.write.Forbidden && slices.Contains(c.Header.Reissued, r.Credential) {
+		c.require(NoWider, false, "%+v is outside the topics that its credential had first", r)
+	}
 }
 
 // checkReadings runs last, when every acknowledgement is known.
@@ -78,7 +100,18 @@ func (c *checker) checkReadings() {
 		return sort.Search(len(c.log), func(i int) bool { return c.log[i].Commit > commit })
 	}
 	for _, r := range c.Readings {
-		got, want := c.recordsOf(r), c.log[above(r.After):max(above(r.After), above(r.Through))]
+		if r.Released {
+			c.checkReleased(r)
+			continue
+		}
+		if r.Truncated {
+			c.require(Retained, false, "%s, asked at %v, was truncated after %d before anything was read", r.Reader, r.Asked, r.After)
+		}
+		first := max(above(r.After), sort.Search(len(c.log), func(i int) bool { return c.log[i].Time >= r.Since }))
+		got, want := c.recordsOf(r), c.log[first:max(first, above(r.Through))]
+		if r.Header != 0 {
+			c.require(Resumes, above(r.Header) <= first, "%s, asked at %v after %d, has the header %d, which passes a record", r.Reader, r.Asked, r.After, r.Header)
+		}
 		same := 0
 		for same < min(len(got), len(want)) && got[same] == want[same] {
 			same++
@@ -89,8 +122,30 @@ func (c *checker) checkReadings() {
 		if r.Follows {
 			c.require(CatchesUp, len(got) >= len(c.log), "%s stopped at %d, with %d of %d records", r.Reader, r.Through, len(got), len(c.log))
 		}
-		if n := sort.Search(len(c.acks), func(i int) bool { return c.acks[i].at >= r.Asked }); r.Fresh && n > 0 {
-			c.require(Fresh, r.Through >= c.acks[n-1].commit, "%s, asked at %v, ends at %d, but %d had been acknowledged", r.Reader, r.Asked, r.Through, c.acks[n-1].commit)
+		rule := Fresh
+		if r.CaughtUp {
+			rule = CaughtUp
+		}
+		if n := sort.Search(len(c.acks), func(i int) bool { return c.acks[i].at >= r.Asked }); (r.Fresh || r.CaughtUp) && n > 0 {
+			c.require(rule, r.Through >= c.acks[n-1].commit, "%s, asked at %v, ends at %d, but %d had been acknowledged", r.Reader, r.Asked, r.Through, c.acks[n-1].commit)
 		}
 	}
+}
+
+// checkReleased takes a reading from after the log was released. It must have every
+// record, or be told that it has not, and only where a named position has let them go.
+func (c *checker) checkReleased(r history.Reading) {
+	got, want := c.recordsOf(r), slices.DeleteFunc(slices.Clone(c.log), func(record history.Record) bool {
+		return record.Commit <= r.After || !strings.HasPrefix(record.Topic, c.Header.Prefix+r.Prefix)
+	})
+	ok := slices.Equal(got, want) && !r.Truncated && !r.Gone
+	switch {
+	case r.Unread:
+		c.Seen["records kept"] = len(want)
+	case r.After == 0:
+		ok = ok || r.Gone && len(got) <= len(want) && slices.Equal(got, want[len(want)-len(got):])
+	default:
+		ok = ok || r.Truncated
+	}
+	c.require(Retained, ok, "%s gave %d records of %s after %d (truncated: %t, released: %t), and the log had %d", r.Reader, len(got), r.Prefix, r.After, r.Truncated, r.Gone, len(want))
 }

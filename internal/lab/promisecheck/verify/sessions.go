@@ -18,17 +18,19 @@ const (
 )
 
 // checkGrant requires that a granted nonce was drawn knowing of the credential's earlier sessions.
-func (c *checker) checkGrant(l *life, a *history.Answer, what string) {
+func (c *checker) checkGrant(l *life, call *history.Call, a *history.Answer, what string) {
 	if a.Result != "registered" {
 		return
 	}
-	var latest uint64
+	latest := &life{first: l.first}
 	for _, other := range c.lives[l.first.Credential] {
-		if other.session < a.Session {
-			latest = max(latest, other.session)
+		if other.session < a.Session && other.session > latest.session {
+			latest = other
 		}
 	}
-	c.require(Outdated, l.first.Since >= latest, "%s, after session %d", what, latest)
+	c.require(Outdated, l.first.Since >= latest.session, "%s, after session %d", what, latest.session)
+	c.checkHeldOff(latest, a, what)
+	c.checkLastTag(l, call, a, what)
 }
 
 // checkEndings requires a reason for each session's end, by the time that it was first seen to be over.
@@ -46,12 +48,7 @@ func (c *checker) checkEndings() {
 
 // mayHaveEnded says what could have ended a session by time t, and the longest that it can have been idle.
 func (c *checker) mayHaveEnded(l *life, t history.Time) (reason string, idle time.Duration) {
-	renewed := l.first.At
-	for _, r := range l.renewals {
-		if r.answered < t {
-			renewed = max(renewed, r.asked)
-		}
-	}
+	renewed := l.renewed(t)
 	idle = t - renewed
 	for _, f := range c.Faults {
 		idle -= max(0, min(t, f.Outage[1])-max(renewed, f.Outage[0])-overrun)
@@ -66,7 +63,10 @@ func (c *checker) mayHaveEnded(l *life, t history.Time) (reason string, idle tim
 			return "its owner", idle
 		}
 	}
-	if idle >= c.Header.Lease {
+	switch {
+	case l.first.Tenure != history.Lease && !l.leased:
+		return "yielding", idle
+	case idle >= c.Header.Lease:
 		return "its lease", idle
 	}
 	return "nothing", idle
@@ -102,16 +102,17 @@ func (c *checker) checkReceipt(l *life, call *history.Call, a *history.Answer, w
 	var refused []uint64
 	for n := uint64(1); n <= uint64(len(l.writes)); n++ {
 		w := l.writes[n]
-		ok = ok && c.ran(l, n) == (n <= through && !w.Forbidden)
+		ok = ok && c.ran(l, n) == (n <= through && !c.mayBeRefused(l, n))
 		if n <= through {
 			digest = raw.Extend(digest, w.Sum)
 		}
-		if n <= through && n+16 > through && w.Forbidden {
+		if n <= through && n+16 > through && c.mayBeRefused(l, n) {
 			refused = append(refused, n)
 		}
 	}
 	ok = ok && digest == a.Receipt.Digest && slices.Equal(refused, slices.Sorted(slices.Values(a.Receipt.Refused)))
 	c.require(TrueReceipt, ok, "%s, with receipt %+v; by the log, its digest is %d and it refused %v", what, *a.Receipt, digest, refused)
+	c.checkKeptReplies(l, call, a, what)
 }
 
 // mayBeForgotten reports whether, by time t, the credential can have lost a
@@ -123,7 +124,7 @@ func (c *checker) mayBeForgotten(l *life, call *history.Call, t history.Time) bo
 	}
 	wrote := 0
 	for _, other := range c.lives[call.Credential] {
-		if other.session >= from && other.first.At < t && (c.ran(other, 1) || other.writes[1].Forbidden) {
+		if other.session >= from && other.first.At < t && (c.ran(other, 1) || c.mayBeRefused(other, 1)) {
 			wrote++
 		}
 	}

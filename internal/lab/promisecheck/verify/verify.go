@@ -41,15 +41,37 @@ const (
 	PositionKept Rule = "reading: a named position never falls, nor rises unasked"
 	Rights       Rule = "security: a write is refused exactly if its topic is not allowed"
 	StaysRevoked Rule = "security: an acknowledged revocation holds on every node, and for no other name"
+	Tenure       Rule = "P5: a session yields only if it asked to, and its tenure never changes"
+	HeldOff      Rule = "P7: a yielded session's receipt holds off its own credential"
+	KeptReplies  Rule = "P2, P10: a receipt keeps the original replies while they are owed"
+	Served       Rule = "P10: every gateway that yields is served while slots or an edge are of no use"
+	OneCall      Rule = "P2, P7: the answer to a write in one call says what became of it"
+	Outbox       Rule = "P7: a damaged outbox loses nothing, or reports each write that it lost"
+	Deadlines    Rule = "deadlines: no record is made after its deadline, and none is refused before"
+	Tags         Rule = "tags: a record has its write's, and the last tag is the log's"
+	Times        Rule = "reading: a record's time never falls, and lies between its write and its answer"
+	CaughtUp     Rule = "reading: a consumer that has caught up has every write acknowledged before it began"
+	Resumes      Rule = "reading: resuming from the header of a broken HTTPS answer skips nothing"
+	Retained     Rule = "retention: unread records outlast the log and every disk, and only a lost prefix is truncated"
+	Sealed       Rule = "datagrams: a reply is sealed as documented, and at most three times its request"
+	Replays      Rule = "datagrams: a copy, a damaged one and one with the wrong time are not served"
+	StaysOut     Rule = "security: no write sent after its revocation runs, by any transport"
+	Expires      Rule = "security: no write sent after its certificate's end runs, by any transport"
+	NoWider      Rule = "security: issuing a name again does not widen its rights"
+	NotLate      Rule = "commands: one that arrives late undoes no later one"
+	Published    Rule = "commands: publish --resume succeeds only with every line stored"
+	KnownName    Rule = "commands: credential revoke succeeds only for a known name"
+	Sound        Rule = "commands: status --wait succeeds only with every node sound"
 	Documented   Rule = "protocol: an answer has a documented result and status"
 	Complete     Rule = "record: every client finished, and every replica was read"
 )
 
 // Rules lists every rule.
 var Rules = []Rule{
-	Kept, Recovers, Once, Remembered, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan, Active, Capped, RequestOrder,
-	HandedOrder, TrueReceipt, Known, Settled, Turns, SameRecords, SameState, CatchesUp, Fresh, Numbering, Genuine, PositionKept,
-	Rights, StaysRevoked, Documented, Complete,
+	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
+	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags,
+	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Sealed, Replays,
+	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
 }
 
 // A Report is the verdict on a record.
@@ -65,6 +87,8 @@ func Check(h *history.History) *Report {
 	c := &checker{History: h, Report: &Report{Checked: map[Rule]int{}, Violations: map[Rule][]string{}, Seen: map[string]int{}}}
 	c.checkRun()
 	c.checkReplicas()
+	c.checkPackets()
+	c.checkLateCommands()
 	if !c.indexLog() {
 		return c.Report
 	}
@@ -74,6 +98,10 @@ func Check(h *history.History) *Report {
 	c.checkEndings()
 	c.checkInspections()
 	c.checkLibrary()
+	c.checkRebootTags()
+	c.checkPuts()
+	c.checkBarred()
+	c.checkCommands()
 	c.checkReadings()
 	c.findStalls()
 	return c.Report
@@ -115,7 +143,7 @@ func (r *Report) Print(w io.Writer) {
 func (c *checker) checkRun() {
 	c.require(Complete, c.End != nil, "the recording did not end")
 	if c.End != nil {
-		c.Seen["seconds"] = int(c.End.At.Seconds())
+		c.Seen["seconds"], c.Seen["library datagram"] = int(c.End.At.Seconds()), int(c.End.Datagrams)
 		for _, problem := range c.End.Problems {
 			c.require(Complete, false, "%s", problem)
 		}

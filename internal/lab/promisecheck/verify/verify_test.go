@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,8 +25,8 @@ func (s *story) reply(name string) *history.Reply   { return &s.answer(name).Rep
 
 func (s *story) exchange(name string, at history.Time, c history.Call, a history.Answer) {
 	s.named[name] = len(s.Calls)
-	c.ID, c.At, c.Credential = len(s.Calls)+1, at, "raw"
-	a.Call, a.At = c.ID, at+ms
+	c.ID, c.At, c.Credential = len(s.Calls)+1, at, cmp.Or(c.Credential, "raw")
+	a.Call, a.At, a.First = c.ID, at+ms, c.First
 	s.Calls, s.Answers = append(s.Calls, c), append(s.Answers, a)
 }
 
@@ -45,11 +46,13 @@ func (s *story) append(r history.Record) { s.setLog(append(s.Records, r)...) }
 func (s *story) lose(i int)              { s.setLog(slices.Delete(s.Records, i, i+1)...) }
 
 func write(id string) history.Write {
-	return history.Write{ID: id, Topic: "t/" + id, Sum: raw.Checksum("t/"+id, []byte(id)), Forbidden: id == "no"}
+	w := history.Write{ID: id, Topic: "t/" + id, Sum: raw.Checksum("t/"+id, []byte(id)), Forbidden: id == "no"}
+	w.Tag, w.Deadline = map[string]uint64{"x": 7, "f": 8}[id], map[string]int64{"g": 10_100, "late": 10_000}[id]
+	return w
 }
 
 func record(commit, session, request uint64, credential, id string) history.Record {
-	return history.Record{Commit: commit, Session: session, Request: request, Credential: credential, Topic: write(id).Topic, ID: id, Sum: write(id).Sum}
+	return history.Record{Commit: commit, Session: session, Request: request, Credential: credential, Topic: write(id).Topic, ID: id, Sum: write(id).Sum, Time: 20, Tag: write(id).Tag}
 }
 
 func submit(session, n uint64, id string) history.Call {
@@ -62,7 +65,7 @@ func replied(result string, commit uint64) history.Answer {
 
 func newStory() *story {
 	s := &story{named: map[string]int{}}
-	s.Header = history.Header{Replicas: 3, Slots: 2, Lease: time.Second}
+	s.Header = history.Header{Replicas: 3, Slots: 2, Lease: time.Second, Start: time.UnixMilli(0), Reissued: []string{"raw"}}
 	receipt := func() *history.Receipt {
 		r := &history.Receipt{Through: 4, Refused: []uint64{2}}
 		for _, id := range []string{"a", "no", "b", "c"} {
@@ -75,6 +78,7 @@ func newStory() *story {
 	s.exchange("register again", 10*ms, first, history.Answer{Result: "registered", Session: 10})
 	s.exchange("write", 20*ms, submit(10, 1, "a"), replied("applied", 11))
 	s.exchange("forbidden", 30*ms, submit(10, 2, "no"), replied("refused", 12))
+	s.reply("forbidden").Offset = history.NoRight
 	s.exchange("gap", 40*ms, submit(10, 4, "c"), replied("gap", 0))
 	s.exchange("third", 50*ms, submit(10, 3, "b"), replied("applied", 14))
 	s.exchange("retry latest", 60*ms, submit(10, 3, "b"), replied("replayed", 14))
@@ -101,8 +105,10 @@ func newStory() *story {
 	}
 	s.setLog(record(11, 10, 1, "raw", "a"), record(14, 10, 3, "raw", "b"), record(16, 10, 4, "raw", "c"),
 		record(21, 20, 1, "library", "x"), record(22, 20, 2, "library", "y"), record(41, 40, 1, "raw", "e"))
+	s.Records[5].Time = 2030
+	s.addYielding()
 	s.Readings = append(s.Readings, history.Reading{Reader: "the primary", Asked: 55 * ms, After: 11, Through: 14, Records: []int{1}, Fresh: true})
-	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 41, Records: []int{0, 1, 2, 3, 4, 5}, Follows: true})
+	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 59, Records: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, Follows: true})
 	s.Inspections = []history.Inspection{{At: 120 * ms, Credential: "raw", Commit: 16, Session: 10, Nonce: "n1"}}
 	s.Positions = []history.Position{{Raised: 14, Commit: 14}, {Commit: 14, Highest: 16}}
 	s.Tables = []history.Table{
@@ -111,15 +117,18 @@ func newStory() *story {
 	}
 	s.Accesses = []history.Access{{Credential: "thief", Revoked: true, Refused: true}, {Credential: "control"}}
 	s.Faults = []history.Fault{{Name: "cut"}}
+	s.addObservations()
 	s.End = &history.End{At: time.Minute}
 	return s
 }
 
-var doctorings = []struct {
+type doctoring struct {
 	name   string
 	rule   Rule
 	doctor func(s *story)
-}{
+}
+
+var doctorings = []doctoring{
 	{"a raw write is lost", Kept, func(s *story) { s.lose(2) }},
 	{"a library write is lost", Kept, func(s *story) { s.lose(3) }},
 	{"a write proved by a receipt is lost", Kept, func(s *story) { s.lose(4) }},
@@ -173,7 +182,7 @@ var doctorings = []struct {
 	{"a consumer sees a record twice", SameRecords, func(s *story) { s.Readings[3].Records = []int{1, 1} }},
 	{"a consumer saw a record that is then gone", SameRecords, func(s *story) {
 		s.Records = append(s.Records, record(13, 10, 2, "raw", "ghost"))
-		s.Readings[3].Records = []int{6, 1}
+		s.Readings[3].Records = []int{len(s.Records) - 1, 1}
 	}},
 	{"a read is behind", Fresh, func(s *story) { s.Readings[3].Asked = 75 * ms }},
 	{"an offset is skipped", Numbering, func(s *story) { s.Records[4].Offset++ }},
@@ -217,7 +226,7 @@ func TestStallsAreListed(t *testing.T) {
 
 func TestEveryRuleCatchesADoctoredRecord(t *testing.T) {
 	tried := map[Rule]bool{}
-	for _, d := range doctorings {
+	for _, d := range slices.Concat(doctorings, format2Doctorings) {
 		tried[d.rule] = true
 		s := newStory()
 		d.doctor(s)
