@@ -25,7 +25,7 @@ const (
 )
 
 // A Client publishes under one credential. It is safe for concurrent use.
-// It holds one goroutine for each socket that it has open, and no other.
+// It holds a goroutine for each TLS connection that it has open, and on Linux no other.
 type Client struct {
 	outbox      Outbox
 	saved       saved // what goes into the outbox beside the writes

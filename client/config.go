@@ -3,7 +3,7 @@ package client
 // Config describes a [Client]. Edges and Credential are required.
 type Config struct {
 	// Edges are host:port addresses of the edges' binary listeners. The client
-	// starts at a random one and moves on when a connection fails.
+	// starts at a random one, and moves on when that is silent.
 	Edges []string
 	// Credential is the gateway's identity. It is not needed with a Transport.
 	Credential *Credential
