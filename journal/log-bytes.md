@@ -1,0 +1,49 @@
+# Fewer bytes of log for a write
+
+## The problem
+
+A 256-byte write took 430 bytes of log. Every one of them crosses the replicas' network four times and is synced five times, and the network is what
+limits the highest rate. With more gateways than slots nearly every write brings its own registration, so what had been sized as a cost for each session had become one for each write.
+
+| for a visit with one write | format 1 | packed |
+|---|---|---|
+| the close, with its own key and name | 34 and the name | none: sessions yield |
+| length, kind, flags, and the commit number that the edge had heard of | 9 and the name | 9 to 11 and the name |
+| the credential's key | 16 | none: it is a hash of the name |
+| session, nonce, `since`, window, first request and count | 42 | 21 |
+| the finished nonce | 16 | 4 |
+| checksum and lengths | 13 and the topic | 10 and the topic |
+
+## Options
+
+| option | outcome |
+|---|---|
+| Yielding alone | Measured below. It is not enough. |
+| **Varints, no key, and four bytes of the finished nonce** | Built. |
+| Keep the key and drop the name | Not built. Readers need the name for each record, and would have to look it up in state that a checkpoint may no longer have. |
+| Number the credentials | Not built. It would save about 10 bytes, for a table that every edge and reader must hold. |
+| Drop the checksum | Not built. Eight bytes, for a SHA-256 of each payload in every replica's apply loop. |
+| [Compress the batches](compression.md) | Tried. It saves nothing on encrypted payloads. |
+
+The finished nonce is only ever compared with its own credential's last one. A false match, one in 2^32, lets a gateway displace its own session a few seconds early.
+The edge packs, not the primary: edges can be added, and the bytes are then saved on the way to the primary too. Clients' frames did not change.
+
+## Figures
+
+Bytes on a replica's disk for each write, less checkpoints, over 15 s of a drill with 60,000 gateways, 13,107 slots and 30,000 random 256-byte writes a second.
+88% of the writes brought a registration. Three runs each, on a shared machine.
+
+| | bytes a write |
+|---|---|
+| `0f406fd` | 431.5, 432.0, 430.0 |
+| yielding, not packed | 389.6; and 519 and 802 in two runs that the machine's other work overloaded, so that writes were repeated |
+| packed (`bd6549c`) | 333.1, 331.6, 333.0 |
+
+With a registration on every write, 13-byte names and topics, and 150 writes to an entry, `go test ./internal/replica/broker -bench ApplyYielding` counts 383 bytes unpacked and 331 packed.
+
+## What went wrong
+
+- **The first run gave 351.** At 15,000 writes/s the primary made an entry for every five writes, and each entry costs about 130 bytes of its own. The figure is under 340 only from about 10 writes to an entry, which is
+  where bytes begin to matter.
+- An edge keeps no copy of a command but the packed one, and may have to queue a registration again. Unpacked, it has only part of the finished nonce. The edge's probe for such a registration was not packed, so
+  the table would have compared that part with a whole nonce, and said that the credential was in use. Probes are now packed too.
