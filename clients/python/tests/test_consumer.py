@@ -56,6 +56,10 @@ class ConsumerTest(unittest.TestCase):
                     batch = consumer.next(timeout=60)
                     self.assertEqual([r.payload for r in batch.records], [payload])
                     consumer.commit(batch.through)
+        self.assertIn(b"commands/gw/", self.cluster.run("consumers"))
+        with Consumer(edges, own, "commands/gw/", name="commands") as consumer:
+            consumer.delete_position()
+        self.assertNotIn(b"commands/gw/", self.cluster.run("consumers"))
         with Consumer(edges, own, "commands/") as consumer, self.assertRaisesRegex(ReadError, "no right"):
             consumer.next(timeout=60)
 

@@ -25,11 +25,11 @@ const (
 	packedCountShift = iota
 )
 
-// Pack makes the command a packed s. Heard must be set. The body is appended to buf.
-func (m *Command) Pack(s *Submit, buf []byte) {
+// Pack makes the command a packed s. Heard must be set. The body is appended to b.
+func (m *Command) Pack(s *Submit, b []byte) {
 	finished := flat.Abridge(&s.Finished)
 	flags := Flag(s.Session == 0, packedRegisters) | Flag(finished != Nonce{}, packedFinished) | Flag(s.First == 1, packedFirstIsOne)
-	b := append(buf, flags|byte(len(s.Writes))<<packedCountShift)
+	b = append(b, flags|byte(len(s.Writes))<<packedCountShift)
 	if s.Session != 0 {
 		b = binary.AppendVarint(b, int64(m.Heard-s.Session))
 	} else {
