@@ -210,14 +210,18 @@ func (c *Cluster) addNodes() {
 			cluster: c, injected: c.options.Faults,
 		}
 	}
+	// Nodes that each take every core for their own spend their time waking threads,
+	// and each one's collector crowds out all the others.
+	cores := runtime.GOMAXPROCS(0)
+	share := min(cores, max(4, cores/5))
 	for i, a := range c.Config.Replicas {
 		n := node(pki.ReplicaName(i), "replica", c.Config.ReplicaDir(i))
+		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", share)}
 		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
 	}
 	for i := range c.Config.Edges {
 		n := node(pki.EdgeName(i), "edge", c.Config.EdgeDir(i))
-		// Edges that each take every core for their own spend their time waking threads.
-		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/len(c.Config.Edges)))}
+		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", min(share, max(2, cores/len(c.Config.Edges))))}
 		c.Edges = append(c.Edges, n)
 	}
 }
