@@ -45,6 +45,23 @@ A 250 kB write on a 3 kB/s link was cut for ever: the client allowed 30 s, and m
 long enough for that link would leave a fast gateway at a dead edge for minutes. So the edge sends a pong each second while a frame
 is arriving, and a large window is repeated only after a pong shows that the edge has read it all.
 
+## When a stream is better
+
+A datagram holds three writes of 256 bytes, and a TLS record a whole window. So 2,000 clients with 16 in flight (W2) cost the servers 26 µs a write
+on datagrams, and 9 on streams. A client has to notice that it is such a one, and a handshake is wasted on one that is not.
+
+| a client dials after | result |
+|---|---|
+| 256 writes in a second (`5758157`) | 965, 948, 885 thousand writes/s in seconds 1 to 4, against 1,250, 1,376, 1,345 at `0f406fd`. The move came late. |
+| 64 writes in 250 ms (`8351da0`) | Quicker, but on a machine starved by other work: 186 thousand against 512. No client reached that rate, so all stayed on the dearer way. |
+| **that, or 256 writes without a pause** | On a starved machine 394 against 786 over 8 s, of which the move takes about three. [Against peers](against-peers.md#datagrams-by-default) has a quiet one. |
+
+The lesson of the second row: a rule by rate switches the cheap way off just when an overload needs it. The last rule counts only writes in windows of several
+datagrams, so a gateway with bursts, or with one write in flight at any rate, never dials.
+
+Keeping the connection that gave the ticket for some seconds would spare W2 the move, since its clients start at once. It was not built: an edge that takes 2,500
+handshakes a second would hold 60 MB for each of those seconds, in the middle of a storm.
+
 ## Wrong guesses
 
 - **An answer's time is the round trip.** With datagrams, answers that had been held for 3 s made the link look slow, a ping to another edge

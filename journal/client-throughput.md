@@ -7,8 +7,8 @@ far below what it can do. The variants were run alternately; compare them with e
 ## No goroutine for the logic
 
 A drill holds 300,000 clients. The core sits behind a mutex, and whoever brings news (a caller, the reader,
-the timer) does the work, handing it to a fresh goroutine only if it could block. An idle client has one
-goroutine and takes 17 to 19 KB, TLS and its credential included. The transport pushes frames to the client
+the timer) does the work, handing it to a fresh goroutine only if it could block. An idle client on TLS has one
+goroutine and takes 17 to 19 KB, its credential included. The transport pushes frames to the client
 for the same reason: a link emulator that had to be pulled from would need a second goroutine.
 
 ## Sixteen callers, one system call
@@ -28,6 +28,22 @@ makes its own system call.
 Yielding lets the group split whenever another core takes some of the callers. Counting them does not
 depend on the scheduler, uses no timer, and leaves a lone caller to send for itself with no hand-off. With
 one caller a client, the cost is mostly the kernel's and the scheduler's: 38 to 45 µs a write under this load.
+
+## Thousands of sockets in one process
+
+Sealed datagrams took a write's cost in the client from 43 to 30 µs, and W1 became no faster. One goroutine learnt of every socket's answer from one
+epoll set, at about 3 µs each. On a quiet machine, with 2,000 clients and one write in flight on each:
+
+| epoll sets | thousand writes/s | client CPU a write, µs |
+|---|---|---|
+| 1 | 226, 240, 241, 239 | 30, 29, 30, 27 |
+| **4**, one for every eight processors | 293, 272, 283, 294 | 32, 36, 35, 33 |
+
+More sets cost more, since each wakes threads for smaller batches. Each answer still gets a goroutine of its own. Serving it on the set's would save making one, but a slow
+callback would then stall other clients, and the client's memory would move between processors twice for each write.
+
+Of the 30 µs, the kernel takes 12: `sendto` 6.7, `recvfrom` 2.8 and epoll 2.1. The rest has no peak. It is a cache miss at each of a client's objects, and Go's scheduler.
+One socket for all of a process's clients would halve the kernel's part. A gateway has one client, so that would only flatter the benchmark.
 
 ## A consumer that is far behind
 
