@@ -76,6 +76,50 @@ project's other checks turned out to prove nothing:
 | `TestDamageUnderARunningReplicaIsNeverServed` | Its few entries were served from memory, so it passed 3 of 3 runs with the entries' body checksum disabled. | It writes past that cache, and requires the repair. Without the checksum it fails 3 of 3. |
 | The planted bug "a replica votes before it rejoins" | `7fc7be0` added a second check of membership, so removing the first planted nothing, and it was reported as missed. | It defeats both, and a story catches it. |
 
+## Format 2
+
+Format 2 added promises about yielding, deadlines, tags, datagrams, late commands, readers and exit codes, and the check grew from 30 rules to 51.
+The model that added them wrote no product code. It had read the edge's and the frames' code for [another review](datagram-review.md), so this
+encoder is less independent than the first: it shares no code with the product, and its layouts were checked against the documents.
+
+| question | chosen | instead of, and why not |
+|---|---|---|
+| Old clients | Twelve gateways still speak the first release's protocol, under its rules | One dialect that accepts both: it would have hidden the first fault below. |
+| Starting the cluster | Package `local`, which the tests use | The check's own rig, which repeated it and could not cut power or links. It judges nothing, so sharing it costs no independence. |
+| P10 | Hold the fault until every gateway is served, for a minute at most | A latency limit, which would measure the machine. |
+| Kept records | Release the log after the final readings | Retention during the load, which drops the evidence for every other rule. |
+
+It found these, each since mended:
+
+| fault | seen |
+|---|---|
+| An edge cut a repeated `Submit` down to its new writes, so a client of the first release got an answer with another `first`, or too few replies. | In 1 of 4 runs of the unchanged check |
+| A refused write in one HTTPS call, repeated after the next, was answered "ran once; its reply is gone". | 10 to 15 times in each of 3 runs |
+| After `Kill`, a write that had its reply was reported with session 0 and request 0. | 3 times in one run |
+| An edge that woke from a freeze ran a write that was sent after its certificate had expired, over HTTPS. | Once in each of 3 runs |
+
+A doctored record shows that a rule can fail, but not that the load ever reaches the case. So bugs were also planted in the product,
+several to a build:
+
+| planted | times that its rule broke |
+|---|---|
+| A lease is made to yield; a receipt does not hold off its credential | 115; 33 |
+| A registration that yields waits for a slot | 40, which is every gateway |
+| A write may run 100 ms late; the last tag is the first; records are a second older | 553; 392; 46,545 |
+| An edge takes copies, others' and old datagrams; a second reply has the wrong echo | 136; 87 |
+| A write that its edge took before a revocation runs; a ticket outlives its certificate | 6; 16 |
+| A replica's own word says "caught up"; the header passes the first line | 72; 925 |
+| Other topics truncate a reader; a checkpoint forgets the kept records | 5; 8 |
+| A late delete takes a newer position | 45 |
+| Issuing again grants every topic; `revoke` accepts any name; `status --wait` ignores edges; `--resume` ignores the topic | 140; 1; 5; 1,520 |
+| The library does not report writes that its outbox lost | 7 |
+| Replicas acknowledge before they sync, which the first rig could not show | 2 writes lost |
+
+The rule for one-call writes needed no planted bug, having caught a real one. The rule for kept replies broke 10 times in the build that took old
+datagrams. No bug was planted for it alone, and none that made an operator's `limits` arrive late was caught.
+
+RUNS
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
@@ -85,3 +129,5 @@ project's other checks turned out to prove nothing:
 - Letting the following consumer run on past the final readings made a sound run fail: it ended at a commit number
   that they had not reached. The rule stayed, and the replicas are now read last. That was half of it: a long
   HTTPS answer tells of nothing beyond its last record, so each final reading now takes a second call.
+- With gateways that leased every slot, P8 failed for those that do not yield: one waited 39 s. P8 assumes that holders take turns, so that time is
+  now left out for them, and for nobody else. The hogs were also slow to gather the slots, because they changed edges and lost their place in the queue.
