@@ -25,7 +25,6 @@ type Conn struct {
 	credential  *credential
 	allowance   *allowance
 	id          uint64
-	opened      time.Duration
 	heard       time.Duration
 	knew        uint64        // what the uplink had heard when it opened, or was last answered about a position
 	silentUntil time.Duration // see leaving.go
@@ -85,7 +84,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		c.unconnected--
 	}
 	c.lastConn++
-	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, opened: now, heard: now, knew: c.Uplink.Heard()}
+	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now, knew: c.Uplink.Heard()}
 	conn.allowance = c.allowanceOf(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
@@ -208,13 +207,11 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	}
 	for i := len(cred.conns) - 1; i >= 0; i-- {
 		conn := cred.conns[i]
-		if remaining := conn.identity.Remaining; remaining > 0 {
-			if now >= conn.opened+remaining {
-				// Its client may have a new one by now, and a handshake will tell.
-				c.disconnect(now, conn, &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("this certificate of %q has expired", cred.name)})
-				continue
-			}
-			c.timers.wake(cred, conn.opened+remaining)
+		if c.expire(now, conn) {
+			continue
+		}
+		if conn.identity.Ends > 0 {
+			c.timers.wake(cred, conn.identity.Ends)
 		}
 		timeout := conn.terms.Silence
 		if timeout == 0 {
@@ -237,6 +234,16 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	default:
 		c.forget(cred)
 	}
+}
+
+// expire closes a connection if its certificate has ended, and reports whether it did.
+func (c *Core) expire(now time.Duration, conn *Conn) bool {
+	if conn.identity.Ends == 0 || now < conn.identity.Ends {
+		return false
+	}
+	// Its client may have a new one by now, and a handshake will tell.
+	c.disconnect(now, conn, &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("this certificate of %q has expired", conn.identity.Name)})
+	return true
 }
 
 func (c *Core) forget(cred *credential) {

@@ -172,3 +172,17 @@ func TestAGatewayThatListensKeepsBothItsConnections(t *testing.T) {
 		t.Fatalf("closed: the writer %v, the listener %v", writer.conn.closed, listener.conn.closed)
 	}
 }
+
+func TestARequestAfterItsCertificatesEndIsRefusedBeforeAnyTick(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	g := w.open(Identity{Name: "g", Role: Gateway, Ends: w.now + time.Second}, StreamTerms)
+	g.submit(1)
+	w.settle()
+	g.expect("1:applied")
+	w.now += time.Second
+	g.submit(2)
+	w.settle()
+	if g.expect(""); g.reason == nil || g.reason.Code != wire.CodeBusy {
+		t.Errorf("the connection ended with %v", g.reason)
+	}
+}

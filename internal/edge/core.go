@@ -125,6 +125,9 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	if conn.closed {
 		return out
 	}
+	if c.expire(now, conn) { // Tick may be late
+		return out
+	}
 	conn.heard = now
 	switch r.frameType {
 	case wire.TypePing:

@@ -24,9 +24,9 @@ type Identity struct {
 	Follow   []string // the prefixes that a gateway may read
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
-	// Remaining is how much longer the certificate is valid. A door that checks
+	// Ends is when the certificate does, on the host's clock. A door that checks
 	// that with each request leaves it 0.
-	Remaining time.Duration
+	Ends time.Duration
 	// Speaks is the newest format that the client understands, from its handshake.
 	Speaks wire.Format
 }

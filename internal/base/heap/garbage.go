@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// maxGarbage is how far the heap may grow between collections.
+	// maxGarbage is how far the heap may grow between collections, unless more than that holds
+	// pointers. Those are what a collection costs, so it then waits for as much garbage.
 	maxGarbage = 128 << 20
 	// steps is how finely the collector's setting follows the live heap. The lowest step lets a
 	// very large heap grow by that share, so that collecting stays in proportion to allocating.
@@ -26,9 +27,10 @@ func LimitGarbage() {
 
 // pace runs again after each collection.
 func pace(usual, current int) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	step := min(max(steps*maxGarbage/(live[0].Value.Uint64()+1), 1), steps)
+	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(sizes)
+	live, scanned := sizes[0].Value.Uint64(), sizes[1].Value.Uint64()
+	step := min(max(steps*max(maxGarbage, scanned)/(live+1), 1), steps)
 	percent := usual * int(step) / steps
 	if percent != current { // a change stops the world
 		debug.SetGCPercent(percent)

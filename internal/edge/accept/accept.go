@@ -43,12 +43,13 @@ const useTLS = "HTTP/1.0 400 Bad Request\r\n\r\nThis is a Harrowgate edge: use T
 //     left, the party that holds the most gives one up;
 //   - unfinished handshakes, which bounds their memory. One address may have half;
 //   - handshakes computing at this instant, so that a storm leaves processors
-//     for established connections. Waiting for the peer does not count.
+//     for established connections. Waiting for the peer does not count. When those
+//     need more, few handshakes begin: see gate.
 type Acceptor struct {
 	maxSockets    int64
 	maxHandshakes int64
 	processors    chan struct{}
-	turnstile     chan struct{} // see claim
+	gate          gate // see claim
 	log           *sparselog.Log
 
 	sockets    atomic.Int64
@@ -76,13 +77,13 @@ func Listen(ctx context.Context, name, address string) (*net.TCPListener, error)
 	return l.(*net.TCPListener), nil
 }
 
-// New returns an acceptor with the given limits.
-func New(maxSockets, maxHandshakes int, log *sparselog.Log) *Acceptor {
+// New returns an acceptor with the given limits. While behind reports true, it begins few handshakes.
+func New(maxSockets, maxHandshakes int, behind func() bool, log *sparselog.Log) *Acceptor {
 	return &Acceptor{
 		maxSockets:    int64(maxSockets),
 		maxHandshakes: int64(maxHandshakes),
 		processors:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		turnstile:     make(chan struct{}, 1),
+		gate:          gate{behind: behind, interval: time.Second / time.Duration(strainedRate*runtime.GOMAXPROCS(0))},
 		log:           log,
 		parties:       parties{holders: make(map[party]*holder), crowded: make(map[*holder]struct{})},
 	}
@@ -238,8 +239,12 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	return conn
 }
 
-// evictStalled closes a handshake that is stalled, if there is one.
+// evictStalled closes a handshake that is stalled, or has waited long to begin, if there is one.
 func (a *Acceptor) evictStalled() bool {
+	if a.gate.shed() {
+		a.evicted.Add(1)
+		return true
+	}
 	var stalled *handshake
 	a.mu.Lock()
 	for stage := range a.waiting {

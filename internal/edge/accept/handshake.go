@@ -2,8 +2,13 @@ package accept
 
 import (
 	"container/list"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The stages at which a handshake waits for its peer.
@@ -22,7 +27,10 @@ var stalledAfter = [stageCount]time.Duration{250 * time.Millisecond, 11 * time.S
 // holds a certificate with the longest topics; crypto/tls would take 256 KiB.
 const maxHandshakeBytes = 32 << 10
 
-var errLongHandshake = fmt.Errorf("the handshake is over %d KiB", maxHandshakeBytes>>10)
+var (
+	errLongHandshake = fmt.Errorf("the handshake is over %d KiB", maxHandshakeBytes>>10)
+	errShed          = errors.New("the edge has more handshakes than time for them; add an edge")
+)
 
 // A handshake holds a processor except while it is blocked on its socket.
 type handshake struct {
@@ -38,13 +46,21 @@ type handshake struct {
 // claim waits for a processor. Only one new handshake at a time stands in line with those that
 // are finishing: a client that has sent its last message expects its greeting within a round
 // trip, and would otherwise hang up on work that is nearly done.
-func (h *handshake) claim() {
-	if h.stage != awaitingFinished {
-		h.acceptor.turnstile <- struct{}{}
-		defer func() { <-h.acceptor.turnstile }()
+func (h *handshake) claim() error {
+	if g := &h.acceptor.gate; h.stage != awaitingFinished {
+		if !g.enter() {
+			return errShed
+		}
+		defer g.leave()
+		// In a storm many clients have tried another edge by the time their turn comes.
+		if h.socket != nil && hungUp(h.socket.TCPConn) {
+			return io.EOF
+		}
+		g.pace()
 	}
 	h.acceptor.processors <- struct{}{}
 	h.computing = true
+	return nil
 }
 
 func (h *handshake) yield() {
@@ -84,7 +100,21 @@ func (h *handshake) Read(p []byte) (int, error) {
 	h.waited = time.Since(h.waitingSince)
 	a.mu.Unlock()
 	if err == nil {
-		h.claim()
+		err = h.claim()
 	}
-	return n, err
+	if err != nil {
+		return 0, err
+	}
+	return n, nil
+}
+
+// hungUp reports that the peer has closed a connection, and that all it sent has been read.
+func hungUp(tcp *net.TCPConn) (closed bool) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // if it fails, so will the next write
+			n, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			closed = n == 0 && err == nil || errors.Is(err, unix.ECONNRESET)
+		})
+	}
+	return closed
 }

@@ -1,6 +1,9 @@
 package accept
 
 import (
+	"errors"
+	"io"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -8,15 +11,15 @@ import (
 
 func TestAFinishingHandshakeDoesNotWaitBehindAStorm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := New(100, 100, nil)
+		d := New(100, 100, func() bool { return false }, nil)
 		d.processors = make(chan struct{}, 1)
 		busy := &handshake{acceptor: d}
-		busy.claim()
+		_ = busy.claim()
 		var served []int
 		for _, stage := range append(make([]int, 50), awaitingFinished) {
 			go func() {
 				h := &handshake{acceptor: d, stage: stage}
-				h.claim()
+				_ = h.claim()
 				served = append(served, stage)
 				h.yield()
 			}()
@@ -28,4 +31,29 @@ func TestAFinishingHandshakeDoesNotWaitBehindAStorm(t *testing.T) {
 			t.Errorf("it was served after %d of %d", place, len(served))
 		}
 	})
+}
+
+func TestAHelloWhoseClientHasGoneIsNotWorkedOn(t *testing.T) {
+	l, err := Listen(t.Context(), "test", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, gone := range []bool{false, true} {
+		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		tcp, err := l.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err = io.WriteString(client, "hello"); gone {
+			err = errors.Join(err, client.(*net.TCPConn).SetLinger(5), client.Close()) // it returns once the close has arrived
+		}
+		h := &handshake{acceptor: New(100, 100, func() bool { return false }, nil), socket: &Socket{TCPConn: tcp}}
+		if n, readErr := h.Read(make([]byte, 100)); err != nil || (n == 0) != gone || (readErr != nil) != gone {
+			t.Errorf("gone %v: read %d bytes, %v, %v", gone, n, readErr, err)
+		}
+		_, _ = client.Close(), tcp.Close()
+	}
 }

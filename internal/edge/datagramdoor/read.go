@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/edge/hub"
 )
 
 const (
@@ -61,6 +62,7 @@ func (d *Door) read(ctx context.Context) {
 			d.serve(in)
 		}
 	}
+	lag := hub.Lag{Hub: d.hub}
 	for pace := (pace{began: time.Now()}); ctx.Err() == nil; {
 		if ready, _ := unix.Poll(polled, int(stopCheck/time.Millisecond)); ready <= 0 {
 			continue
@@ -80,6 +82,7 @@ func (d *Door) read(ctx context.Context) {
 			share()
 		}
 		d.serve(in)
+		lag.Turn(began, drained)
 		if rest := pace.turn(began, total) - time.Since(began); drained && rest >= minRest {
 			nap := unix.NsecToTimeval(rest.Nanoseconds()) // time.Sleep would round up to a millisecond
 			_, _ = unix.Select(0, nil, nil, nil, &nap)

@@ -157,7 +157,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	l.Keys = datagrams
 	return &server{
 		config: cfg, hub: h, links: l, datagrams: datagrams, relay: reading.NewRelay(ctx, h, l, rand.Uint64()),
-		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Sparse),
+		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Behind, h.Sparse),
 	}, nil
 }
 

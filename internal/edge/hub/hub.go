@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
@@ -26,6 +27,9 @@ type Outlet interface {
 	HandOver() (send func())
 }
 
+// started is the zero of the clock that cores are given.
+var started = time.Now()
+
 // A Hub is an edge's core with its lock.
 type Hub struct {
 	// Core may be used only between Lock and Unlock.
@@ -38,8 +42,8 @@ type Hub struct {
 	// Workers counts the goroutines that work for one connection or read.
 	Workers sync.WaitGroup
 
-	started time.Time
-	due     []chan struct{} // by replica
+	behindUntil atomic.Int64    // since started
+	due         []chan struct{} // by replica
 
 	mu      sync.Mutex
 	outlets []Outlet // have been given answers since mu was locked
@@ -47,7 +51,7 @@ type Hub struct {
 
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
-	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), started: time.Now()}
+	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log)}
 	for range config.Replicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}
@@ -57,7 +61,7 @@ func New(config edge.Config, log *slog.Logger) *Hub {
 // Lock gives the caller the core, and the time to pass to it.
 func (h *Hub) Lock() time.Duration {
 	h.mu.Lock()
-	return time.Since(h.started)
+	return time.Since(started)
 }
 
 // Flush has the next Unlock send what an outlet holds. A door calls it, with
@@ -94,6 +98,6 @@ func Identify(conn *tls.Conn) (edge.Identity, error) {
 	}
 	return edge.Identity{
 		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued,
-		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Remaining: max(1, time.Until(state.PeerCertificates[0].NotAfter)),
+		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Ends: max(1, time.Since(started)+time.Until(state.PeerCertificates[0].NotAfter)),
 	}, nil
 }

@@ -48,7 +48,7 @@ func New(ctx context.Context, h *hub.Hub, relay *reading.Relay, ticket Ticketer)
 }
 
 // Run reads the connections until the door's context ends.
-func (d *Door) Run() error { return d.poller.run(d.ctx) }
+func (d *Door) Run() error { return d.poller.run(d.ctx, &hub.Lag{Hub: d.hub}) }
 
 // Close ends every connection. It must follow Run and the last Admit.
 func (d *Door) Close() {

@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/edge/hub"
 )
 
 const (
@@ -74,7 +75,7 @@ func (p *poller) add(st *stream) {
 // remove must come before the stream's socket is closed.
 func (p *poller) remove(st *stream) { p.sockets.Forget(st.socket.raw.Socket) }
 
-func (p *poller) run(ctx context.Context) error {
+func (p *poller) run(ctx context.Context, lag *hub.Lag) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	began := time.Now() // the latest turn
@@ -103,6 +104,7 @@ func (p *poller) run(ctx context.Context) error {
 			})
 		}
 		p.read(turn)
+		lag.Turn(began, p.ready.len() == 0)
 
 		if len(events) < 2 || p.ready.len() > 0 {
 			continue

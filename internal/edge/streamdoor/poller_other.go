@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"corvale.example/harrowgate/internal/edge/hub"
 )
 
 // Without epoll, each stream has a goroutine that reads it.
@@ -43,4 +45,4 @@ func (p *poller) add(st *stream) {
 
 func (*poller) remove(*stream) {}
 
-func (*poller) run(context.Context) error { return nil }
+func (*poller) run(context.Context, *hub.Lag) error { return nil }

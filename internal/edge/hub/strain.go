@@ -1,0 +1,31 @@
+package hub
+
+import "time"
+
+const (
+	// A door that has had input waiting for behindAfter without a break is behind.
+	behindAfter = 4 * time.Millisecond
+	// behindFor is how long the edge then counts as behind. It bridges the door's turns.
+	behindFor = 20 * time.Millisecond
+)
+
+// A Lag follows whether one door's reader keeps up.
+type Lag struct {
+	Hub   *Hub
+	since time.Time // the start of the turns that have all left input waiting
+}
+
+// Turn takes a turn of reading that began at the given time, and whether it left none waiting.
+func (l *Lag) Turn(began time.Time, drained bool) {
+	switch {
+	case drained:
+		l.since = time.Time{}
+	case l.since.IsZero():
+		l.since = began
+	case began.Sub(l.since) >= behindAfter:
+		l.Hub.behindUntil.Store(int64(began.Sub(started) + behindFor))
+	}
+}
+
+// Behind reports that requests are waiting for the edge's processors. It needs no lock.
+func (h *Hub) Behind() bool { return int64(time.Since(started)) < h.behindUntil.Load() }
