@@ -12,7 +12,18 @@ const (
 	fakeMaxFrame  = 1050
 	fakeTicketFor = 48 * time.Hour
 	datagramConn  = -1
+
+	// A handshake costs an edge as much as so many packets.
+	handshakePackets = 30
+	// An edge with this much work waiting drops packets, having paid for their arrival.
+	socketHolds = 100 * time.Millisecond
 )
+
+// work returns how long it will be until the edge has done what waits and this.
+func (e *fakeEdge) work(now time.Duration, packets int) time.Duration {
+	e.busyUntil = min(max(e.busyUntil, now)+time.Duration(packets)*e.cost, now+3*socketHolds)
+	return e.busyUntil - now
+}
 
 // A carrier is what a device's link does beside delaying and losing frames.
 type carrier struct {
@@ -34,9 +45,10 @@ func (d *device) dial(edge int) {
 	}
 	conn, e := d.conn, &d.edges[edge]
 	d.after(d.edgeDelay+2*e.delay+d.between(d.rttMin, d.rttMax)*5/2, func() {
-		if conn != d.conns[edge] || e.dead {
+		if conn != d.conns[edge] || e.dead || e.work(d.now, 2) > socketHolds {
 			return
 		}
+		e.work(d.now, handshakePackets)
 		d.handshakes++
 		d.core.Opened(d.now, edge)
 		if e.refuses {
@@ -86,6 +98,9 @@ func (d *device) sendOn(to route.Path, frame wire.Frame) {
 		upload = d.upload(to.Edge, conn, len(frame))
 	}
 	d.carry(conn, d.out, upload, func() {
+		if d.edges[to.Edge].work(d.now, 1) > socketHolds {
+			return
+		}
 		if to.Datagram && d.refusals > 0 {
 			d.refusals--
 			d.carry(conn, d.in, 0, func() { d.core.Resend(d.now, to.Edge); d.step() })
@@ -149,6 +164,12 @@ func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 
 func (d *device) answer(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 	e, core := d.edges[edge], d.core
+	if cost := 2; e.cost > 0 {
+		if conn != datagramConn {
+			cost++ // TCP acknowledges it
+		}
+		e.delay += d.edges[edge].work(d.now, cost)
+	}
 	if e.loss > 0 && d.random.Float64() < e.loss {
 		return
 	}

@@ -19,6 +19,7 @@ type fleet struct {
 	waits   []wait
 	made    int
 	stopped bool
+	padding string // of each payload
 }
 
 type wait struct{ due, took time.Duration }
@@ -39,7 +40,7 @@ func newFleet(t testing.TB, tickets bool, edges, size int, every time.Duration, 
 			tick = func() {
 				if !f.stopped {
 					due, f.made = append(due, f.now), f.made+1
-					d.write(fmt.Sprint(d.name, " ", f.made))
+					d.write(fmt.Sprint(d.name, " ", f.made, f.padding))
 					f.after(f.between(every/2, every*3/2), tick)
 				}
 			}

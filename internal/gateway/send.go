@@ -49,7 +49,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 		v.retrying, v.paused = false, false
 	}
 	repeat := asked && v.retrying && now >= v.retryAt
-	if v.paused && !repeat {
+	if !repeat && (v.paused || c.path.Datagram && c.route.Window() == 1 && a.Numbered > 0) {
 		return buf
 	}
 	from := a.Numbered
@@ -76,7 +76,7 @@ func (c *Core) number(now time.Duration) {
 			break
 		}
 		size := c.queue.at(a.Numbered).Size()
-		if limit := c.maxFrame(); c.path.Datagram && (submitOverhead+size > limit || v.bytes+size > route.MaxDatagrams*(limit-submitOverhead)) {
+		if limit := c.maxFrame(); c.path.Datagram && (submitOverhead+size > limit || v.bytes+size > c.route.Window()*(limit-submitOverhead)) {
 			break
 		}
 		v.bytes += size
@@ -99,14 +99,18 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	for c.queue.at(end-1).outcome.Status != 0 {
 		end--
 	}
-	size := submitOverhead
+	size, frames := submitOverhead, 1
 	for i := from; i < end; i++ {
 		e := c.queue.at(i)
-		e.sent(now)
 		if size += e.Size(); size > c.maxFrame() {
+			if c.path.Datagram && frames == c.route.Window() && frames < route.MaxDatagrams {
+				end = i // the rest are overdue as soon as these are answered
+				break
+			}
 			buf = c.submit(now, buf, from, i)
-			from, size = i, submitOverhead+e.Size()
+			from, size, frames = i, submitOverhead+e.Size(), frames+1
 		}
+		e.sent(now)
 	}
 	return c.submit(now, buf, from, end)
 }

@@ -33,11 +33,13 @@ type world struct {
 
 // A fakeEdge is how an edge misbehaves.
 type fakeEdge struct {
-	dead    bool          // it says nothing
-	mute    bool          // it greets, and says nothing more
-	refuses bool          // it is cut off, and hangs up after each handshake
-	delay   time.Duration // of what it sends
-	loss    float64       // of the same
+	dead      bool          // it says nothing
+	mute      bool          // it greets, and says nothing more
+	refuses   bool          // it is cut off, and hangs up after each handshake
+	delay     time.Duration // of what it sends
+	loss      float64       // of the same
+	cost      time.Duration // of its processor, for each packet in or out
+	busyUntil time.Duration
 }
 
 type event struct {

@@ -3,12 +3,19 @@ package route
 import "time"
 
 const (
-	// MaxDatagrams is about how many datagrams a window may take.
+	// MaxDatagrams is about how many datagrams a window may take at most.
 	MaxDatagrams = 4
 	// After maxMisses silent timeouts in a row, a stream is dialled as well. If datagrams
-	// then prove to work, it takes twice as many for needlessMemory: an edge that drops
-	// them because it is busy is not helped by handshakes.
-	maxMisses = 4
+	// have lately got through after lossyMisses, that takes a silence of lossyPatience:
+	// an edge that drops them because it is busy is not helped by handshakes.
+	lossyMisses   = 2
+	lossyPatience = 20 * time.Second
+	maxMisses     = 4
+	// Such an exchange also leaves up to maxStrainStep steps of back-off for those after it.
+	maxStrainStep = 3
+	// In a long silence, repeats are a silenceShare of it apart, up to maxSilentWait.
+	silenceShare  = 4
+	maxSilentWait = 15 * time.Second
 	// leastHeldWait is the least wait before repeating what an edge holds.
 	leastHeldWait = 750 * time.Millisecond
 	// maxProbeWait is the longest wait between tries of datagrams that are blocked, or for a ticket.
@@ -59,13 +66,13 @@ type datagrams struct {
 	heldAt     time.Duration // when an edge last said Held
 	held       bool          // that is the last thing heard
 	misses     uint8         // silent timeouts in a row
-	calmUntil  time.Duration // see maxMisses
+	lossyUntil time.Duration // see maxMisses
+	shrunk     uint8         // taken from MaxDatagrams
 	confirming bool          // Confirm awaits its pong
 
-	fellBackAt time.Duration // when a stream last took over from them
-	blocked    bool          // not known to work, so a stream is kept and preferred
-	probes     uint8
-	probeAt    time.Duration
+	blocked bool // not known to work, so a stream is kept and preferred
+	probes  uint8
+	probeAt time.Duration
 
 	large       bool  // a frame above safeFrame has been sent in this silence
 	largeMisses uint8 // such silences in a row that ended on a stream
@@ -113,6 +120,11 @@ func (r *Router) MaxFrame() int {
 	return d.ticket.MaxFrame
 }
 
+// Window returns how many full datagrams may be unanswered. A silent timeout halves it, and an
+// answer that needed none adds one. At 1, new writes wait for an answer and share a datagram,
+// so a fleet sends an overloaded edge fewer than usual, and none that follows a lost one.
+func (r *Router) Window() int { return MaxDatagrams - int(r.datagrams.shrunk) }
+
 func (r *Router) fits() bool {
 	return r.need.Largest <= r.MaxFrame() && r.need.Bytes <= MaxDatagrams*r.MaxFrame()
 }
@@ -128,7 +140,7 @@ func (r *Router) streamWantedAt() time.Duration {
 
 func (r *Router) datagramsFailing() bool {
 	d := &r.datagrams
-	return d.misses >= 2*maxMisses || d.misses >= maxMisses && r.now >= d.calmUntil
+	return d.misses >= maxMisses && (r.now >= d.lossyUntil || d.triedAt-d.quietSince >= lossyPatience)
 }
 
 // streamGained takes a greeting while datagrams go unanswered as a sign that they are blocked.
@@ -143,7 +155,7 @@ func (r *Router) streamGained(now time.Duration) {
 			d.largeMisses, d.narrowUntil = 0, now+narrowFor
 		}
 	}
-	d.blocked, d.waiting, d.misses, d.probes, d.probeAt, d.fellBackAt = true, false, 0, 0, now, now
+	d.blocked, d.waiting, d.misses, d.probes, d.probeAt = true, false, 0, 0, now
 	r.dialer.silences = saturate(r.dialer.silences)
 }
 
@@ -182,7 +194,7 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	d := &r.datagrams
 	switch {
 	case d.waiting && now-d.triedAt >= r.pace.datagramBase():
-		d.misses = saturate(d.misses)
+		d.misses, d.shrunk = saturate(d.misses), uint8(MaxDatagrams-max(r.Window()/2, 1))
 	case now >= r.stallAt:
 		r.stalled()
 	default:
@@ -234,11 +246,20 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 			d.largeMisses = 0
 		}
 	}
-	if d.misses >= maxMisses || d.blocked && now < d.fellBackAt+minPatience && d.fellBackAt != 0 {
-		d.calmUntil = now + needlessMemory
-	}
+	r.weighLoss(now, reply)
 	r.edges.home = edge
 	d.waiting, d.held, d.misses, d.blocked, d.confirming = false, reply == Held, 0, false, false
+}
+
+// weighLoss adapts to how many timeouts it took to get a reply.
+func (r *Router) weighLoss(now time.Duration, reply Reply) {
+	d, p := &r.datagrams, &r.pace
+	switch {
+	case d.misses >= lossyMisses:
+		d.lossyUntil, p.strain = now+needlessMemory, min(p.strain+min(d.misses-1, maxStrainStep), maxBackoffSteps)
+	case d.misses == 0 && reply == Answer:
+		d.shrunk, p.strain = d.shrunk-min(d.shrunk, 1), p.strain-min(p.strain, 1)
+	}
 }
 
 func (r *Router) scouted(edge int, trip time.Duration) {

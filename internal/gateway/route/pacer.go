@@ -31,6 +31,7 @@ type pacer struct {
 	mean, deviation time.Duration
 	measured        bool  // by a request, and not just guessed
 	backoff         uint8 // timeouts since the last sample
+	strain          uint8 // steps of back-off that outlast an answer by datagram
 	noise           uint8 // this many 2048ths of a timeout are added to it
 }
 
@@ -74,7 +75,7 @@ func (p *pacer) datagramBase() time.Duration {
 func (p *pacer) timeout(datagram bool) time.Duration {
 	base, q := p.base(), *p
 	if datagram {
-		base = p.datagramBase()
+		base, q.backoff = p.datagramBase(), q.backoff+p.strain
 	}
 	if p.mean > slowTrip {
 		q.backoff -= min(q.backoff, slowRepeats)

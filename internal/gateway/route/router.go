@@ -79,7 +79,9 @@ func (r *Router) Memory() Memory {
 
 // Update takes what the gateway now has to send.
 func (r *Router) Update(now time.Duration, need Need) {
-	r.now, r.need = now, need
+	if r.now, r.need = now, need; now >= r.datagrams.lossyUntil {
+		r.pace.strain = 0
+	}
 	if !need.Awaiting {
 		r.stallAt, r.stream.largeAt = Never, 0
 		r.datagrams.idleSince = min(r.datagrams.idleSince, now)
@@ -140,6 +142,8 @@ func (r *Router) RepeatAt(sentAt time.Duration) time.Duration {
 		return Never
 	case r.path.Datagram && d.held && sentAt <= d.heldAt:
 		return d.heldAt + max(2*r.pace.timeout(true), r.pace.grown(leastHeldWait, maxBackedOff))
+	case r.path.Datagram && d.misses > maxMisses:
+		return sentAt + max(r.pace.timeout(true), min((d.triedAt-d.quietSince)/silenceShare, maxSilentWait))
 	case r.path.Datagram:
 		return sentAt + r.pace.timeout(true)
 	case r.need.Bytes > smallWindow && s.uploading():
@@ -209,9 +213,9 @@ func (r *Router) Trip() time.Duration { return r.pace.mean }
 // LinkUp notes that the network is back, so that every stream and dial is dead.
 func (r *Router) LinkUp(now time.Duration) {
 	r.stream, r.dialer, r.path = stream{edge: none}, dialer{next: now}, Path{Edge: none}
-	r.pace.backoff, r.stallAt = 0, Never
+	r.pace.backoff, r.pace.strain, r.stallAt = 0, 0, Never
 	d := &r.datagrams
-	d.waiting, d.misses, d.probes, d.probeAt = false, 0, 0, now
+	d.waiting, d.misses, d.probes, d.probeAt, d.shrunk, d.lossyUntil = false, 0, 0, now, 0, 0
 }
 
 // Deadline returns when Link or a probe is next due.

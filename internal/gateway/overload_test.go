@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// The costs are in the proportions measured at a real edge. It is 55% busy, then for
+// half a minute it is offered more than it can do, and then it has its speed again.
+func TestOverloadedEdgesKeepTheirPaceAndRecover(t *testing.T) {
+	const gateways, edges, every, usual = 450, 3, 2 * time.Second, 2400 * time.Microsecond
+	for _, slower := range []time.Duration{2, 4} {
+		capacity := float64(every*edges) / float64(gateways*3*usual*slower) // as a share of what is offered
+		f := newFleet(t, true, edges, gateways, every, nil)
+		f.padding = strings.Repeat("x", 256)
+		phase := func(cost, length time.Duration) (writes, datagrams float64) {
+			for i := range f.edges {
+				f.edges[i].cost = cost
+			}
+			sent := func() (n int) {
+				for _, d := range f.devices {
+					n += d.datagramsOut
+				}
+				return n
+			}
+			done, before := len(f.waits), sent()
+			f.run(length)
+			offered := float64(gateways * length / every)
+			return float64(len(f.waits)-done) / offered, float64(sent()-before) / offered
+		}
+		phase(0, 10*time.Second)
+		phase(usual, 10*time.Second)
+		handshakes := f.handshakes
+		writes, datagrams := phase(slower*usual, 30*time.Second)
+		recovery := time.Duration(0)
+		for ; f.made-len(f.waits) > gateways/5 && recovery < time.Minute; recovery += time.Second {
+			phase(usual, time.Second)
+		}
+		each := float64(f.handshakes-handshakes) / gateways
+		t.Logf("%d times slower: %.0f%% of the writes, in %.2f times the usual datagrams; %.2f handshakes a gateway; recovery in %v",
+			slower, 100*writes, datagrams, each, recovery)
+		if writes < capacity*2/3 || datagrams > 1.6 || each > 0.3 || recovery > 25*time.Second {
+			t.Errorf("one datagram for each write would carry %.0f%%", 100*capacity)
+		}
+		phase(0, 0)
+		f.measure(0)
+	}
+}
