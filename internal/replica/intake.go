@@ -36,7 +36,7 @@ type waitingBatch struct {
 	arrival  uint64 // its place among all
 }
 
-var pipelineWindow = window.Window{Floor: 512 << 10, Ceiling: 12 << 20, Slack: 8 * time.Millisecond}
+var pipelineWindow = window.Window{Floor: 2 << 20, Ceiling: 12 << 20, Slack: 16 * time.Millisecond}
 
 // take accepts an edge's batch for the log.
 func (n *Node) take(s sender, b *wire.Batch) {

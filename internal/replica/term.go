@@ -18,6 +18,9 @@ const (
 	largeEntries = 8
 	largeBytes   = 16 << 10
 	gatherTime   = time.Millisecond
+	// An entry takes no further batch beyond fullBytes. It crosses each hop whole and on
+	// one connection, so only many small ones keep all the connections busy.
+	fullBytes = 96 << 10
 
 	// idleEvery is the distance between entries that only move log time.
 	idleEvery = 250 * time.Millisecond
@@ -88,7 +91,7 @@ func (n *Node) followView() {
 // enqueue copies commands into the next entry that has room for them.
 func (n *Node) enqueue(s sender, commands []byte) {
 	t := n.term
-	if last := len(t.queue) - 1; last < 0 || len(t.queue[last].buf)+len(commands) > vsr.HeaderSize+n.config.EntryBytes {
+	if last := len(t.queue) - 1; last < 0 || len(t.queue[last].buf)+len(commands) > vsr.HeaderSize+min(n.config.EntryBytes, fullBytes) {
 		t.queue = append(t.queue, t.newProposal())
 	}
 	p := t.queue[len(t.queue)-1]

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/base/congestion"
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
@@ -93,6 +94,7 @@ func (s *Links) Dial(ctx context.Context, index int) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	congestion.UseCubic(tcp)
 	conn := tls.Client(tcp, s.tls)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = s.checkReplica(conn, index)

@@ -27,7 +27,7 @@ const (
 
 // bulkWindow allows for more delay than the primary's own window, so that the
 // primary always has some bulk waiting.
-var bulkWindow = window.Window{Floor: 128 << 10, Ceiling: 8 << 20, Slack: 20 * time.Millisecond}
+var bulkWindow = window.Window{Floor: 256 << 10, Ceiling: 8 << 20, Slack: 30 * time.Millisecond}
 
 // HasBulkRoom reports whether another command may be added to BulkLane now. The
 // lane takes about as much as keeps the primary busy, so the rest of a backlog

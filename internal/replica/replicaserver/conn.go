@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/congestion"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -34,6 +35,7 @@ type conn struct {
 func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	congestion.UseCubic(raw)
 	c := &conn{socket: &socket{Conn: raw}}
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)

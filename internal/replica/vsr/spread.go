@@ -93,7 +93,7 @@ func (r *Replica) audience() (order []int, prompt int) {
 		i := (r.cfg.Index + step) % n
 		switch peer := &r.peers[i]; {
 		case !r.live(i) || peer.Far && peer.View == r.meta.View:
-		case !peer.Member || r.lag(p.acked[i]) > 2*r.cfg.Heartbeat:
+		case !peer.Member || peer.Starved || r.paces[i].degraded || r.lag(p.acked[i]) > 2*r.cfg.Heartbeat:
 			slow = append(slow, i)
 		default:
 			quick = append(quick, i)

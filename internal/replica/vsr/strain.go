@@ -49,6 +49,7 @@ type strain struct {
 	began     time.Duration
 	quickest  time.Duration // from proposal to commit
 	congested average
+	held      average       // the share of the time in which it told bulk traffic to wait
 	calm      time.Duration // in all
 	fine      time.Duration // when it last had no reason to give way
 }
@@ -87,6 +88,11 @@ func (r *Replica) watchStrain(elapsed time.Duration) {
 		congested = 1
 	}
 	s.congested.add(congested, elapsed, congestedAt)
+	held := 0.0
+	if r.primary.flow.holding {
+		held = 1
+	}
+	s.held.add(held, elapsed, strainFor/2)
 	switch settling := r.now-s.began < settlingTime && s.calm < strainFor; {
 	case s.congested < 0.1:
 		g.easy, s.calm = max(g.easy, min(g.steady, g.rate)), s.calm+elapsed
@@ -100,7 +106,7 @@ func (r *Replica) watchStrain(elapsed time.Duration) {
 		cause = SlowProcessor
 	case r.lag(r.writer.synced) > MaxLag:
 		cause = SlowDisk
-	case s.congested > 0.5 && g.rate < max(shareOfEasy*g.easy, shareOfRecord*g.record):
+	case s.congested > 0.5 && g.rate < (1-s.held)*max(shareOfEasy*g.easy, shareOfRecord*g.record):
 		cause = SlowFlow
 	default:
 		s.fine = r.now
@@ -121,15 +127,13 @@ func (r *Replica) congested() bool {
 	if queued > congestedAt/2 && !r.entriesAwaited() {
 		return false // the backups have the entries, and their disks are slow
 	}
-	if r.primary.flow.credit < longestHold {
-		return queued > congestedAt // whatever else waits may have been told to
-	}
 	return max(queued, r.lag(r.applier.finished), r.gauge.waiting) > congestedAt
 }
 
+// fitBackups allows for the lag that this primary may have caused while the evidence mounted.
 func (r *Replica) fitBackups() (fit int) {
 	for i := range r.cfg.Replicas {
-		if p := &r.peers[i]; r.live(i) && p.Member && p.Able && !p.Starved && !r.paces[i].degraded {
+		if p := &r.peers[i]; r.live(i) && p.Member && p.Able && !p.Starved && r.paces[i].lag <= 2*strainFor {
 			fit++
 		}
 	}

@@ -91,7 +91,7 @@ var bugs = []bug{
 	},
 	{
 		"a primary that is offered too much gives way", "internal/replica/vsr/strain.go",
-		" && g.rate < max(shareOfEasy*g.easy, shareOfRecord*g.record):", ":",
+		" && g.rate < (1-s.held)*max(shareOfEasy*g.easy, shareOfRecord*g.record):", ":",
 	},
 	{
 		"a replica that lags counts towards the margin", "internal/replica/vsr/margin.go",

@@ -1,0 +1,2 @@
+// Package congestion chooses how a connection between two nodes paces itself.
+package congestion
