@@ -17,8 +17,8 @@ const (
 	// A busy reader rests until about gatherCount datagrams should have come, since
 	// waking it costs more than several of them do. It does so only if at least a
 	// quarter as many come within maxGather, so a few gateways never wait for it.
-	gatherCount = 32
-	maxGather   = 400 * time.Microsecond
+	gatherCount = 12
+	maxGather   = 150 * time.Microsecond
 	// shareCount is how many datagrams are worth another goroutine.
 	shareCount = 24
 	minRest    = 30 * time.Microsecond
