@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/route"
@@ -115,9 +116,15 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	return c.submit(now, buf, from, end)
 }
 
+// frameWrites keeps a frame's writes off the stack, where they would take every
+// publishing goroutine from 4 to 8 KiB.
+var frameWrites = sync.Pool{New: func() any { return new([wire.MaxWindow]wire.Write) }}
+
 // submit appends one frame with the writes at indexes from to end, exclusive.
 func (c *Core) submit(now time.Duration, buf []byte, from, end int) []byte {
-	var writes [wire.MaxWindow]wire.Write
+	writes := frameWrites.Get().(*[wire.MaxWindow]wire.Write)
+	defer frameWrites.Put(writes)
+	defer clear(writes[:end-from])
 	for i := from; i < end; i++ {
 		if writes[i-from] = c.queue.at(i).Write.Write; c.oldEdge {
 			writes[i-from].Tag = 0
