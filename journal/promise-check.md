@@ -96,7 +96,7 @@ It found these, each since mended:
 | An edge cut a repeated `Submit` down to its new writes, so a client of the first release got an answer with another `first`, or too few replies. | In 1 of 4 runs of the unchanged check |
 | A refused write in one HTTPS call, repeated after the next, was answered "ran once; its reply is gone". | 10 to 15 times in each of 3 runs |
 | After `Kill`, a write that had its reply was reported with session 0 and request 0. | 3 times in one run |
-| An edge that woke from a freeze ran a write that was sent after its certificate had expired, over HTTPS. | Once in each of 3 runs |
+| An edge that woke from a freeze ran a write that was sent after its certificate had expired, over HTTPS. | Once in each of 4 runs |
 
 A doctored record shows that a rule can fail, but not that the load ever reaches the case. So bugs were also planted in the product,
 several to a build:
@@ -118,7 +118,16 @@ several to a build:
 The rule for one-call writes needed no planted bug, having caught a real one. The rule for kept replies broke 10 times in the build that took old
 datagrams. No bug was planted for it alone, and none that made an operator's `limits` arrive late was caught.
 
-RUNS
+The runs since, on a shared 32-core machine, in which all 51 rules applied and held:
+
+| commit | arguments | faults | records |
+|---|---|---|---|
+| `02a8eb7` | seeds 5, 6 and 7 | 25, 25, 25 | 69,234, 79,545, 69,674 |
+| `c00538d` | `--seed 22 --sessions 70 --lease 7s --gateways 150` | 25 | 172,123 |
+| `5c3d4e3`, with every fix | seeds 1, 2 and 4 | 25, 25, 25 | 86,706, 63,095, 61,634 |
+
+With `--sessions 2`, seed 21 broke P8: a gateway that does not yield waited 34 s, against a limit of 32. There 32 gateways wanted leases on two slots,
+many held theirs for over a second, and all of them were served in turn, about every 20 s. The limit was left as it is.
 
 ## Wrong guesses
 
