@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/route"
@@ -116,15 +115,22 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	return c.submit(now, buf, from, end)
 }
 
-// frameWrites keeps a frame's writes off the stack, where they would take every
-// publishing goroutine from 4 to 8 KiB.
-var frameWrites = sync.Pool{New: func() any { return new([wire.MaxWindow]wire.Write) }}
-
 // submit appends one frame with the writes at indexes from to end, exclusive.
 func (c *Core) submit(now time.Duration, buf []byte, from, end int) []byte {
-	writes := frameWrites.Get().(*[wire.MaxWindow]wire.Write)
-	defer frameWrites.Put(writes)
-	defer clear(writes[:end-from])
+	if end-from > 1 {
+		return c.submitSeveral(now, buf, from, end)
+	}
+	return c.submitIn(make([]wire.Write, 1), now, buf, from, end)
+}
+
+// submitSeveral stands apart because its room takes a goroutine's stack from 4 to 8 KiB.
+//
+//go:noinline
+func (c *Core) submitSeveral(now time.Duration, buf []byte, from, end int) []byte {
+	return c.submitIn(make([]wire.Write, wire.MaxWindow), now, buf, from, end)
+}
+
+func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from, end int) []byte {
 	for i := from; i < end; i++ {
 		if writes[i-from] = c.queue.at(i).Write.Write; c.oldEdge {
 			writes[i-from].Tag = 0
