@@ -50,6 +50,8 @@ linters:
             - "**/internal/gateway/consumer/*.go"
             - "**/internal/gateway/route/*.go"
             - "!$test"
+          list-mode: lax
+          allow: [net/netip] # values only
           deny:
             - { pkg: net, desc: a core does no I/O }
             - { pkg: os, desc: a core does no I/O }

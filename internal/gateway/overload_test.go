@@ -10,8 +10,9 @@ import (
 // half a minute it is offered more than it can do, and then it has its speed again.
 func TestOverloadedEdgesKeepTheirPaceAndRecover(t *testing.T) {
 	const gateways, edges, every, usual = 450, 3, 2 * time.Second, 2400 * time.Microsecond
-	for _, slower := range []time.Duration{2, 4} {
-		capacity := float64(every*edges) / float64(gateways*3*usual*slower) // as a share of what is offered
+	for _, slower := range []int{2, 4} {
+		slow := time.Duration(slower) * usual
+		capacity := edges * every.Seconds() / (gateways * 3 * slow.Seconds()) // as a share of what is offered
 		f := newFleet(t, true, edges, gateways, every, nil)
 		f.padding = strings.Repeat("x", 256)
 		phase := func(cost, length time.Duration) (writes, datagrams float64) {
@@ -32,7 +33,7 @@ func TestOverloadedEdgesKeepTheirPaceAndRecover(t *testing.T) {
 		phase(0, 10*time.Second)
 		phase(usual, 10*time.Second)
 		handshakes := f.handshakes
-		writes, datagrams := phase(slower*usual, 30*time.Second)
+		writes, datagrams := phase(slow, 30*time.Second)
 		recovery := time.Duration(0)
 		for ; f.made-len(f.waits) > gateways/5 && recovery < time.Minute; recovery += time.Second {
 			phase(usual, time.Second)

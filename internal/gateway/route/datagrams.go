@@ -3,23 +3,8 @@ package route
 import "time"
 
 const (
-	// MaxDatagrams is about how many datagrams a window may take at most.
-	MaxDatagrams = 4
-	// After maxMisses silent timeouts in a row, a stream is dialled as well. If datagrams
-	// have lately got through after lossyMisses, that takes a silence of lossyPatience:
-	// an edge that drops them because it is busy is not helped by handshakes.
-	lossyMisses   = 2
-	lossyPatience = 20 * time.Second
-	maxMisses     = 4
-	// Such an exchange also leaves up to maxStrainStep steps of back-off for those after it.
-	maxStrainStep = 3
-	// In a long silence, repeats are a silenceShare of it apart, up to maxSilentWait.
-	silenceShare  = 4
-	maxSilentWait = 15 * time.Second
 	// leastHeldWait is the least wait before repeating what an edge holds.
 	leastHeldWait = 750 * time.Millisecond
-	// maxProbeWait is the longest wait between tries of datagrams that are blocked, or for a ticket.
-	maxProbeWait = 10 * time.Minute
 	// leastRenewal is how old a ticket must be before an unsealed hint can have it replaced.
 	leastRenewal = 10 * time.Second
 
@@ -40,13 +25,6 @@ const (
 	// It then uses the stream for bulkFor, and keeps it for keepFor.
 	bulkFor = 2 * time.Second
 	keepFor = 30 * time.Second
-
-	// Another edge is pinged after every scoutAnswers answers and scoutEvery, so that
-	// a fleet spreads back over edges that have returned. While the round trip is
-	// above suspectTrip the first pings come sooner: the edge may be the cause.
-	scoutAnswers = 256
-	scoutEvery   = time.Minute
-	suspectTrip  = 700 * time.Millisecond
 )
 
 // A Ticket is what the router needs to know of the host's ticket.
@@ -120,11 +98,6 @@ func (r *Router) MaxFrame() int {
 	return d.ticket.MaxFrame
 }
 
-// Window returns how many full datagrams may be unanswered. A silent timeout halves it, and an
-// answer that needed none adds one. At 1, new writes wait for an answer and share a datagram,
-// so a fleet sends an overloaded edge fewer than usual, and none that follows a lost one.
-func (r *Router) Window() int { return MaxDatagrams - int(r.datagrams.shrunk) }
-
 func (r *Router) fits() bool {
 	return r.need.Largest <= r.MaxFrame() && r.need.Bytes <= MaxDatagrams*r.MaxFrame()
 }
@@ -136,11 +109,6 @@ func (r *Router) streamWantedAt() time.Duration {
 		return 0
 	}
 	return min(d.ticket.Renew, d.ticket.End)
-}
-
-func (r *Router) datagramsFailing() bool {
-	d := &r.datagrams
-	return d.misses >= maxMisses && (r.now >= d.lossyUntil || d.triedAt-d.quietSince >= lossyPatience)
 }
 
 // streamGained takes a greeting while datagrams go unanswered as a sign that they are blocked.
@@ -249,99 +217,4 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 	r.weighLoss(now, reply)
 	r.edges.home = edge
 	d.waiting, d.held, d.misses, d.blocked, d.confirming = false, reply == Held, 0, false, false
-}
-
-// weighLoss adapts to how many timeouts it took to get a reply.
-func (r *Router) weighLoss(now time.Duration, reply Reply) {
-	d, p := &r.datagrams, &r.pace
-	switch {
-	case d.misses >= lossyMisses:
-		d.lossyUntil, p.strain = now+needlessMemory, min(p.strain+min(d.misses-1, maxStrainStep), maxBackoffSteps)
-	case d.misses == 0 && reply == Answer:
-		d.shrunk, p.strain = d.shrunk-min(d.shrunk, 1), p.strain-min(p.strain, 1)
-	}
-}
-
-func (r *Router) scouted(edge int, trip time.Duration) {
-	d := &r.datagrams
-	switch d.scout = none; {
-	case 2*trip+minSlack < r.pace.mean:
-		r.edges.home, r.pace = edge, pacer{}
-		r.pace.sample(trip)
-		d.waiting = false
-	case trip <= r.pace.mean+r.pace.deviation:
-		d.better = edge
-	}
-}
-
-// Confirm asks for some frame from an edge, although there may be nothing to send.
-func (r *Router) Confirm(now time.Duration) { r.datagrams.confirming, r.datagrams.probeAt = true, now }
-
-func (r *Router) probeAt() time.Duration {
-	d := &r.datagrams
-	if r.hasTicket() && (d.blocked && r.stream.up() || d.confirming && r.path.Datagram) {
-		return d.probeAt
-	}
-	return Never
-}
-
-// Probe reports whether to send a ping as a datagram now: to see whether
-// datagrams get through, or whether another edge is as good.
-func (r *Router) Probe(now time.Duration) (Path, bool) {
-	d, e := &r.datagrams, &r.edges
-	edge := e.home
-	switch {
-	case now < r.probeAt():
-		if !r.scoutDue(now) {
-			return Path{}, false
-		}
-		edge = (e.home + 1 + int(r.random()%uint64(len(e.order)-1))) % len(e.order)
-		d.scout, d.scouts, d.scoutedAt, d.answers = edge, d.scouts+1, now, 0
-	case r.stream.up():
-		if d.probes > 1 { // only the stream's edge may lack them
-			edge = int(e.order[int(r.random()%uint64(len(e.order)))])
-		}
-		d.probes, d.probeAt = saturate(d.probes), now+r.probeWait(d.probes)
-	default:
-		if d.waiting {
-			r.Overdue(now)
-		}
-		d.sent(now, 0)
-		edge, d.probeAt = e.home, now+r.pace.timeout(true)
-	}
-	return Path{Edge: edge, Datagram: true}, true
-}
-
-func (r *Router) scoutDue(now time.Duration) bool {
-	d := &r.datagrams
-	if !r.path.Datagram || d.waiting && d.misses > 0 || len(r.edges.order) == 1 {
-		return false
-	}
-	return d.answers >= scoutAnswers && now-d.scoutedAt >= scoutEvery ||
-		r.pace.mean > suspectTrip && d.scouts < 4 && d.answers >= 1<<(2*d.scouts)
-}
-
-func (r *Router) askAt() time.Duration {
-	if s := &r.stream; s.up() && s.tickets && r.datagrams.enabled {
-		return max(s.askAt, min(r.datagrams.ticket.Renew, r.datagrams.ticket.End))
-	}
-	return Never
-}
-
-// AskTicket reports whether to ask for a ticket on the stream now.
-func (r *Router) AskTicket(now time.Duration) (Path, bool) {
-	s := &r.stream
-	if now < r.askAt() {
-		return Path{}, false
-	}
-	s.asks, s.askAt = saturate(s.asks), now+r.probeWait(s.asks)
-	return Path{Edge: s.edge}, true
-}
-
-// probeWait is the wait after a probe, or a request for a ticket, that follows so many in vain.
-func (r *Router) probeWait(vain uint8) time.Duration {
-	if r.pace.mean > slowTrip {
-		vain -= min(vain, slowRepeats)
-	}
-	return min(r.pace.datagramBase()<<vain, maxProbeWait)
 }

@@ -142,10 +142,8 @@ func (r *Router) RepeatAt(sentAt time.Duration) time.Duration {
 		return Never
 	case r.path.Datagram && d.held && sentAt <= d.heldAt:
 		return d.heldAt + max(2*r.pace.timeout(true), r.pace.grown(leastHeldWait, maxBackedOff))
-	case r.path.Datagram && d.misses > maxMisses:
-		return sentAt + max(r.pace.timeout(true), min((d.triedAt-d.quietSince)/silenceShare, maxSilentWait))
 	case r.path.Datagram:
-		return sentAt + r.pace.timeout(true)
+		return sentAt + max(r.pace.timeout(true), d.silentWait())
 	case r.need.Bytes > smallWindow && s.uploading():
 		return Never // a second copy would only queue behind the first
 	case r.need.Bytes > smallWindow:

@@ -1,0 +1,49 @@
+package route
+
+import "time"
+
+// Congestion control for datagrams, as RFC 8085 asks.
+const (
+	// MaxDatagrams is about how many datagrams a window may take at most.
+	MaxDatagrams = 4
+	// After maxMisses silent timeouts in a row, a stream is dialled as well. If datagrams
+	// have lately got through after lossyMisses, that takes a silence of lossyPatience:
+	// an edge that drops them because it is busy is not helped by handshakes.
+	lossyMisses   = 2
+	lossyPatience = 20 * time.Second
+	maxMisses     = 4
+	// Such an exchange also leaves up to maxStrainStep steps of back-off for those after it.
+	maxStrainStep = 3
+	// In a long silence, repeats are a silenceShare of it apart, up to maxSilentWait.
+	silenceShare  = 4
+	maxSilentWait = 15 * time.Second
+)
+
+// Window returns how many full datagrams may be unanswered. A silent timeout halves it, and an
+// answer that needed none adds one. At 1, new writes wait for an answer and share a datagram,
+// so a fleet sends an overloaded edge fewer than usual, and none that follows a lost one.
+func (r *Router) Window() int { return MaxDatagrams - int(r.datagrams.shrunk) }
+
+func (r *Router) datagramsFailing() bool {
+	d := &r.datagrams
+	return d.misses >= maxMisses && (r.now >= d.lossyUntil || d.triedAt-d.quietSince >= lossyPatience)
+}
+
+// weighLoss adapts to how many timeouts it took to get a reply.
+func (r *Router) weighLoss(now time.Duration, reply Reply) {
+	d, p := &r.datagrams, &r.pace
+	switch {
+	case d.misses >= lossyMisses:
+		d.lossyUntil, p.strain = now+needlessMemory, min(p.strain+min(d.misses-1, maxStrainStep), maxBackoffSteps)
+	case d.misses == 0 && reply == Answer:
+		d.shrunk, p.strain = d.shrunk-min(d.shrunk, 1), p.strain-min(p.strain, 1)
+	}
+}
+
+// silentWait is the least time between repeats after many misses in a row.
+func (d *datagrams) silentWait() time.Duration {
+	if d.misses <= maxMisses {
+		return 0
+	}
+	return min((d.triedAt-d.quietSince)/silenceShare, maxSilentWait)
+}
