@@ -6,7 +6,7 @@ const (
 	Window = 30
 	// maxAhead is how far it may be ahead, which allows for edges that differ.
 	maxAhead = 10
-	// maxRemembered bounds the ids of the past that a Guard keeps, at about 20 bytes
+	// maxRemembered bounds the ids of the past that a Guard keeps, at about 15 bytes
 	// each. Beyond it the oldest second is forgotten, and its requests count as stale.
 	maxRemembered = 4 << 20
 )
@@ -29,10 +29,18 @@ type Guard struct {
 	// mark tells this run of this edge from others, which would take a copy of a
 	// request for new.
 	mark    uint16
-	latest  uint32                         // the highest time that it has been given
-	floor   uint32                         // earlier requests are stale
-	seconds map[uint32]map[uint64]struct{} // the ids taken, by their requests' time
+	latest  uint32                     // the highest time that it has been given
+	floor   uint32                     // earlier requests are stale
+	seconds map[uint32]map[id]struct{} // the ids taken, by their requests' time
 	count   int
+}
+
+// An id is an echo as bytes. A map would pad an integer to twice its size.
+type id [echoSize]byte
+
+func idOf(r *Request) (b id) {
+	le.PutUint64(b[:], r.Echo)
+	return b
 }
 
 // NewGuard returns a guard with a new mark.
@@ -43,7 +51,7 @@ func NewGuard(random Random) *Guard {
 }
 
 func (g *Guard) restart() {
-	*g = Guard{random: g.random, mark: g.mark, seconds: make(map[uint32]map[uint64]struct{})}
+	*g = Guard{random: g.random, mark: g.mark, seconds: make(map[uint32]map[id]struct{})}
 	for old := g.mark; g.mark == 0 || g.mark == old; {
 		var b [2]byte
 		g.random(b[:])
@@ -87,7 +95,7 @@ func (g *Guard) Check(now uint32, r *Request) Freshness {
 	if r.Time < g.floor || r.Time > now+maxAhead || r.Edge != 0 && r.Edge != g.mark {
 		return Stale
 	}
-	if _, seen := g.seconds[r.Time][r.Echo]; seen {
+	if _, seen := g.seconds[r.Time][idOf(r)]; seen {
 		return Duplicate
 	}
 	return Fresh
@@ -97,10 +105,10 @@ func (g *Guard) Check(now uint32, r *Request) Freshness {
 func (g *Guard) Remember(r *Request) {
 	ids := g.seconds[r.Time]
 	if ids == nil {
-		ids = make(map[uint64]struct{})
+		ids = make(map[id]struct{})
 		g.seconds[r.Time] = ids
 	}
-	ids[r.Echo] = struct{}{}
+	ids[idOf(r)] = struct{}{}
 	if g.count++; g.count > maxRemembered {
 		g.forget(min(g.floor+1, g.latest-maxAhead/2))
 	}

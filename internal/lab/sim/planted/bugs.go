@@ -361,7 +361,7 @@ var bugs = []bug{
 	},
 	{
 		"an edge forgets the datagrams that it has taken", "internal/proto/seal/guard.go",
-		"[r.Echo]; seen {", "[r.Echo]; seen && false {",
+		"[idOf(r)]; seen {", "[idOf(r)]; seen && false {",
 	},
 	{
 		"an edge takes a datagram that was meant for another", "internal/proto/seal/guard.go",
