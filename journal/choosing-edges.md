@@ -39,6 +39,24 @@ A stream cannot do better than two timeouts, a handshake and a round trip.
 | edges hear no majority, go silent and refuse to greet | 5.2 | 3.3 |
 | edges of the first release, which go silent and greet | 6.0 | |
 
+## Round trips of seconds
+
+`worst-links` has round trips of 2-10 s, 6 on average, and loses a quarter of all exchanges. Settled gateways met the targets of 1.5 round trips at p50
+and 10 at p99, but new ones did not: a handshake takes 15 s there, and a dial was given up after 10. On the fake clock
+(`-run NewGatewaysOnAwfulLinks`), each row adding to the one above:
+
+| change | p99, in round trips | dials a gateway |
+|---|---|---|
+| none | 12.5 | 5.1 |
+| keep slow dials for 30 s, and replace only the newest | 12.2 | 3.7 |
+| a datagram's margin is at most half the mean | 11.6 | 3.7 |
+| a stream's margin is at most the mean, and probes do not back off at once | 10.0 | 3.7 |
+| a late request moves to datagrams as soon as they are known to work | 9.5 | 3.7 |
+| a stream's first two timeouts do not grow either | 8.9 | 3.7 |
+
+We had expected the first change to be enough. But the abandoned dials had been covered by their hedges, and the time went in
+timeouts of three round trips, drawn from a first guess at the deviation. The price is 1.37 requests a write, from 1.24.
+
 ## Slow uploads
 
 A 250 kB write on a 3 kB/s link was cut for ever: the client allowed 30 s, and meanwhile queued copies of it behind the first. A timer
