@@ -64,6 +64,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 	}
 	u.batches.retire(i)
 	u.clients.BatchAnswered(now)
+	u.watchBacklog(now)
 	return nil
 }
 

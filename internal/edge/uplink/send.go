@@ -27,7 +27,7 @@ const (
 
 // bulkWindow allows for more delay than the primary's own window, so that the
 // primary always has some bulk waiting.
-var bulkWindow = window.Window{Floor: 256 << 10, Ceiling: 8 << 20, Slack: 30 * time.Millisecond}
+var bulkWindow = window.Window{Floor: 128 << 10, Ceiling: 8 << 20, Slack: 30 * time.Millisecond}
 
 // HasBulkRoom reports whether another command may be added to BulkLane now. The
 // lane takes about as much as keeps the primary busy, so the rest of a backlog
@@ -83,7 +83,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		head := wire.Batch{
 			ID: s.firstID + uint64(s.sent), View: u.cluster.view, //nolint:gosec // An index.
 			Probe: b.lane == ProbeLane, Control: b.lane == ControlLane, Priority: b.lane == PriorityLane, Bulk: b.lane == BulkLane,
-			Waited: uint32(max(0, now-min(b.oldest, s.numbered[0].oldest)).Milliseconds()), //nolint:gosec // Under 49 days.
+			Waited: uint32(u.waited(now, b).Milliseconds()), //nolint:gosec // Under 49 days.
 		}
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
 		s.flying++
@@ -91,6 +91,23 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		u.stats.Batches++
 	}
 	return frames
+}
+
+// waited returns what a batch tells the primary of this edge's queue. A backlog serves
+// newcomers first, so it counts by how long it has stood, not by the age of what leaves it.
+func (u *Uplink) waited(now time.Duration, b *batch) time.Duration {
+	since := min(now, b.oldest, u.batches.numbered[0].oldest)
+	if u.bulkFull {
+		since = min(since, u.bulkFilled)
+	}
+	return now - since
+}
+
+// watchBacklog follows an answer, when the caller has had its chance to refill BulkLane.
+func (u *Uplink) watchBacklog(now time.Duration) {
+	if full := u.batches.bulkBytes >= u.bulk.Size(); full != u.bulkFull {
+		u.bulkFull, u.bulkFilled = full, now
+	}
 }
 
 // timeTrip learns from the answer to a batch that the present primary was sent.

@@ -47,6 +47,10 @@ type Uplink struct {
 	cluster cluster
 	batches batches
 	bulk    window.Window
+
+	bulkFull   bool          // that window was, after the last answer,
+	bulkFilled time.Duration // and has been since then
+
 	answers []answer // scratch space
 	tickets []any    // likewise
 	stats   Stats

@@ -31,7 +31,8 @@ type Batch struct {
 	Priority bool `format:"2"` // it may pass other batches
 	Bulk     bool `format:"2"` // it may wait for other batches, and for backups that lag
 	// Waited is how many milliseconds the edge's oldest unanswered command has
-	// waited. It arrives rounded down to a power of two, and at most as 16,384.
+	// waited, or its backlog has stood.
+	// It arrives rounded down to a power of two, and at most as 16,384.
 	Waited uint32 `format:"2"`
 }
 

@@ -52,7 +52,7 @@ func (r *Replica) due(gap span, waited time.Duration) uint64 {
 	b := &r.backup
 	patience := max(r.cfg.Heartbeat/2+b.lateness, b.transit)
 	if Op(gap.from) <= b.commit {
-		patience *= 4 // no write waits for it
+		patience = max(patience, min(4*patience, holdLag/2)) // no write waits for it yet
 	}
 	if waited >= patience {
 		return gap.end

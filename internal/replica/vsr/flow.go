@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// holdLag is the lag of a healthy backup at which bulk traffic waits for it.
-	holdLag = 80 * time.Millisecond
+	holdLag = 160 * time.Millisecond
 	// Bulk traffic waits for at most longestHold at a time, and only after it has
 	// flowed for at least shortestFlow.
 	longestHold  = 120 * time.Millisecond

@@ -51,7 +51,11 @@ func (r *Replica) turn(i int) int {
 // would be full long before its disk or its processor if it sent every copy.
 func (r *Replica) spread(s *slot) {
 	half := r.cfg.Replicas / 2
-	order, prompt := r.audience()
+	if r.log.bytesAfter(r.commit) > r.cfg.StripeBytes {
+		r.primary.stripes.until = r.now + stripeFor
+	}
+	striping := r.now < r.primary.stripes.until
+	order, prompt := r.audience(striping)
 	send := func(to int, onward ...int) {
 		m := &Prepare{View: r.meta.View, Commit: r.commit, Entries: []Entry{s.Entry}}
 		for _, i := range onward {
@@ -61,9 +65,6 @@ func (r *Replica) spread(s *slot) {
 		}
 		r.host.Send(to, m)
 	}
-	if r.log.bytesAfter(r.commit) > r.cfg.StripeBytes {
-		r.primary.stripes.until = r.now + stripeFor
-	}
 	switch {
 	case s.Kind == KindRoster:
 		r.broadcast(&Prepare{View: r.meta.View, Commit: r.commit, Entries: []Entry{s.Entry}})
@@ -71,7 +72,7 @@ func (r *Replica) spread(s *slot) {
 		for _, i := range order {
 			send(i)
 		}
-	case r.now < r.primary.stripes.until:
+	case striping:
 		// Two copies are too many. Each backup in turn passes one entry to the rest,
 		// which uses every link. They ask the primary for one that comes late.
 		s.striped, s.via = true, r.primary.stripes.next(order[:prompt], s.Size())
@@ -86,14 +87,18 @@ func (r *Replica) spread(s *slot) {
 
 // audience lists the backups that can use a new entry, in turn. First come the prompt
 // ones, so many, which may be relied on to pass it on.
-func (r *Replica) audience() (order []int, prompt int) {
+//
+// A backup that trails keeps its stripes while it is heard. Without them it would get
+// more through each of the others, over the very links that made it trail.
+func (r *Replica) audience(striping bool) (order []int, prompt int) {
 	p, n := &r.primary, r.cfg.Replicas
 	quick, slow := p.order[:0], p.slow[:0]
 	for step := 1; step < n; step++ {
 		i := (r.cfg.Index + step) % n
 		switch peer := &r.peers[i]; {
 		case !r.live(i) || peer.Far && peer.View == r.meta.View:
-		case !peer.Member || peer.Starved || r.paces[i].degraded || r.lag(p.acked[i]) > 2*r.cfg.Heartbeat:
+		case !peer.Member || peer.Starved || r.paces[i].degraded,
+			r.lag(p.acked[i]) > 2*r.cfg.Heartbeat && (!striping || r.now-peer.heard > 2*r.cfg.Heartbeat):
 			slow = append(slow, i)
 		default:
 			quick = append(quick, i)
