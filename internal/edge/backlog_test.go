@@ -94,7 +94,7 @@ func TestBacklogsGetEqualBytesWhateverTheirWrites(t *testing.T) {
 	p := newSlowPrimary(t, Config{})
 	uploaders := append(p.uploaders(8, 250_000, 16), p.uploaders(8, 20_000, 16)...)
 	uploaders = append(uploaders, p.uploaders(8, 100_000, 4)...)
-	for range 600 {
+	for end := p.now + 3*time.Second; p.now < end; {
 		p.step(uploaders...)
 	}
 	var shares []int

@@ -53,7 +53,7 @@ type Config struct {
 const (
 	DefaultMaxPendingBytes = 64 << 20
 	DefaultMaxWaitingBytes = 32 << 20
-	DefaultMaxBatchBytes   = 256 << 10
+	DefaultMaxBatchBytes   = 48 << 10
 	DefaultLightBytes      = 2 << 10
 )
 

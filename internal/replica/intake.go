@@ -16,18 +16,18 @@ const bulkTurn = 50 * time.Millisecond
 // delays every later write, so batches wait here, in three classes:
 //
 //   - priority and control batches do not wait;
-//   - light ones enter while the pipeline holds less than twice the window;
-//   - bulk ones enter while it holds less than the window, and no backup lags.
+//   - light ones enter while the pipeline holds less than twice their window;
+//   - bulk ones enter while it holds less than theirs, and no backup lags.
 //
 // No batch passes an earlier one of its own class or of a more urgent one, so a
 // gateway's writes keep their order. The edges send little bulk before it is
 // answered, which leaves most of a backlog with them, to be shared out by gateway.
 type intake struct {
-	window      window.Window
-	light, bulk []waitingBatch
-	bytes       int           // of those
-	bulkEntered time.Duration // last
-	arrivals    uint64
+	lightWindow, bulkWindow window.Window
+	light, bulk             []waitingBatch
+	bytes                   int           // of those
+	bulkEntered             time.Duration // last
+	arrivals                uint64
 }
 
 type waitingBatch struct {
@@ -36,7 +36,18 @@ type waitingBatch struct {
 	arrival  uint64 // its place among all
 }
 
-var pipelineWindow = window.Window{Floor: 2 << 20, Ceiling: 12 << 20, Slack: 16 * time.Millisecond}
+// Bulk's window has a low floor, since on a slow cluster the floor alone would be a long
+// queue in front of everybody. The other's lets a new primary take all that has waited.
+var (
+	lightWindow = window.Window{Floor: 2 << 20, Ceiling: 12 << 20, Slack: 16 * time.Millisecond}
+	bulkWindow  = window.Window{Floor: 128 << 10, Ceiling: 12 << 20, Slack: 20 * time.Millisecond}
+)
+
+// passed takes the length of an entry's trip through the pipeline.
+func (in *intake) passed(now, trip time.Duration) {
+	in.lightWindow.Passed(now, trip)
+	in.bulkWindow.Passed(now, trip)
+}
 
 // take accepts an edge's batch for the log.
 func (n *Node) take(s sender, b *wire.Batch) {
@@ -59,9 +70,9 @@ func (n *Node) hasPipelineRoom(bulk bool) bool {
 	in := &n.term.intake
 	inside := int(n.budget.unwritten) - in.bytes
 	if bulk {
-		return n.vsr.BulkMayFlow() && in.window.Admits(inside)
+		return n.vsr.BulkMayFlow() && in.bulkWindow.Admits(inside)
 	}
-	return in.window.Admits(inside / 2)
+	return in.lightWindow.Admits(inside / 2)
 }
 
 // admitWaiting moves batches from the intake to the queue of entries.

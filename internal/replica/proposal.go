@@ -48,7 +48,7 @@ func (n *Node) deliver(p *proposal) {
 	if t := n.term; t != nil {
 		now := n.host.Now()
 		t.delivered = now
-		t.intake.window.Passed(now, now-p.proposed)
+		t.intake.passed(now, now-p.proposed)
 	}
 	for i, s := range p.senders {
 		switch {

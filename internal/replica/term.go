@@ -77,7 +77,8 @@ func (n *Node) followView() {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: n.Format(), heldBack: now}
-		n.term.intake.window = pipelineWindow.FixedAt(n.config.IntakeBytes)
+		n.term.intake.lightWindow = lightWindow.FixedAt(n.config.IntakeBytes)
+		n.term.intake.bulkWindow = bulkWindow.FixedAt(n.config.IntakeBytes)
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
