@@ -77,6 +77,8 @@ type runner struct {
 	cluster config.Cluster
 	own     *local.Cluster // nil if the cluster was already running
 	outside []record.Fault
+	// wholeLog, if set, is a disk budget under which the replicas can be read after the run.
+	wholeLog config.Size
 }
 
 func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
@@ -92,11 +94,12 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	}
 	edges := cmp.Or(r.Edges, r.edges())
 	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", cmp.Or(r.Replicas, 5), edges, r.Gateways())
+	r.wholeLog = r.budgetForWholeLog(r.work, cmp.Or(r.Replicas, 5))
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	r.own, err = local.Start(starting, local.Options{
 		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Replicas: r.Replicas, Edges: edges,
-		Sessions: r.TableCap, Lease: r.Lease, Faults: r.needsInjection(), Seed: r.Seed,
+		DiskBudget: r.wholeLog, Sessions: r.TableCap, Lease: r.Lease, Faults: r.needsInjection(), Seed: r.Seed,
 	})
 	if err != nil {
 		return nil, err
@@ -125,6 +128,9 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 	if err != nil {
 		cause := parts.Wait()
 		return nil, cmp.Or(ctx.Err(), cause, err)
+	}
+	if r.wholeLog > 0 {
+		observer.Postpone()
 	}
 	observer.Start(ctx, start)
 	defer showProgress(r.Progress, r.Plan, observer, start)()

@@ -1,18 +1,22 @@
 package drill
 
 import (
+	"cmp"
 	"runtime"
+	"slices"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/drill/fleet"
 	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 // Good loads for a process, where there are cores to spare.
 const (
 	gatewaysPerEdge  = 4000
 	gatewaysPerShard = 2000
-	writesPerEdge    = 250_000 // a second
-	writesPerShard   = 80_000
+	writesPerEdge    = 500_000 // a second
+	writesPerShard   = 120_000
 )
 
 // shards is how many processes play the fleet on one machine.
@@ -48,4 +52,28 @@ func (p *Plan) peakRate() int {
 		}
 	}
 	return int(min(total, 1e9))
+}
+
+// heavyRate is the rate from which reading every replica during a run would slow the cluster on its machine.
+const heavyRate = 50_000
+
+// budgetForWholeLog returns a disk budget that holds all of a heavy run's log twice over, or 0 if the
+// replicas must be read as it goes: one of them may be lost, or their logs would not fit in dir.
+func (p *Plan) budgetForWholeLog(dir string, replicas int) config.Size {
+	free, err := vfs.OS(dir).Free()
+	disturbed := slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool { return e.Action != scenario.Cap })
+	if err != nil || disturbed || p.peakRate() < heavyRate {
+		return 0
+	}
+	// About what the log spends beside payloads, on a write and on a frame with a registration.
+	const perWrite, perFrame = 32, 100
+	var bytes float64
+	for d := range p.Devices(0, 1) {
+		g := &p.Groups[d.ID.Group()]
+		largest := slices.MaxFunc(g.Payload, func(a, b scenario.Range) int { return cmp.Compare(a.Hi, b.Hi) })
+		if bytes += float64(d.Writes()) * (largest.Hi + perWrite + perFrame/max(1, g.Burst)); bytes*float64(replicas) > float64(free)*3/4 {
+			return 0
+		}
+	}
+	return max(config.DefaultDiskBudget, config.Size(2.5*bytes))
 }

@@ -57,6 +57,8 @@ type Observer struct {
 	rover  *follower
 	notice notice
 
+	postponing atomic.Bool // see Postpone
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -112,6 +114,10 @@ func (o *Observer) setUp(ctx context.Context, replicas int) error {
 
 func (o *Observer) now() time.Duration { return time.Since(o.start) }
 
+// Postpone leaves the reading of all replicas but one until the run has ended, or their log has
+// taken half its budget. It is for runs that lose no replica, and comes before Start.
+func (o *Observer) Postpone() { o.postponing.Store(true) }
+
 // Start begins to watch a run that starts at the time given. Close ends it.
 func (o *Observer) Start(ctx context.Context, start time.Time) {
 	o.start = start
@@ -119,8 +125,12 @@ func (o *Observer) Start(ctx context.Context, start time.Time) {
 	for i := range o.replicas {
 		o.running.Go(func() { o.sample(ctx, i) })
 	}
-	for _, f := range o.followers() {
-		o.running.Go(func() { f.run(ctx) })
+	live := o.status.nextBackup(o.status.progress().Primary)
+	for i, f := range o.followers() {
+		o.running.Go(func() {
+			await(ctx, func() bool { return i == live || !o.postponing.Load() || o.status.logExceeds(2) })
+			f.run(ctx)
+		})
 	}
 	if o.rover != nil {
 		o.running.Go(func() { o.rove(ctx) })
@@ -154,7 +164,11 @@ func (o *Observer) Close() {
 // Finish is called once the gateways have stopped. It waits for the readers to reach the end of
 // the log, leaving out the replicas that are gone, and returns the record.
 func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
-	ctx, cancel := context.WithTimeout(ctx, max(leastGrace, scenario.Seconds(o.s.Duration+o.s.Drain)-o.now()))
+	grace := max(leastGrace, scenario.Seconds(o.s.Duration+o.s.Drain)-o.now())
+	if o.postponing.Swap(false) {
+		grace += time.Duration(len(o.replicas)) * o.now() // each may take as long as the run did
+	}
+	ctx, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
 	noPrimary := o.setEnd(ctx) != nil
 	await(ctx, func() bool { return o.rover == nil || o.rover.through.Load() >= o.end })
