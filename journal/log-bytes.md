@@ -40,6 +40,7 @@ Bytes on a replica's disk for each write, less checkpoints, over 15 s of a drill
 | packed (`bd6549c`) | 333.1, 331.6, 333.0 |
 
 With a registration on every write, 13-byte names and topics, and 150 writes to an entry, `go test ./internal/replica/broker -bench ApplyYielding` counts 383 bytes unpacked and 331 packed.
+Applying costs a SHA-256 of the name more. Five runs of that benchmark on a busy machine could not separate the two: 0.98 to 1.54 million writes/s unpacked, and 0.77 to 1.23 packed.
 
 ## What went wrong
 
