@@ -38,7 +38,6 @@ func (t *Table) Advance(now time.Duration) {
 	for i := 0; i < shedPerAdvance && t.slots.Len() > t.limits.Slots && t.victim() != 0; i++ {
 		t.evict(t.victim())
 	}
-	t.dropEarlier(shedPerAdvance)
 	t.countLapsed(countPerAdvance)
 }
 

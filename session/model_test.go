@@ -17,9 +17,8 @@ type model struct {
 	horizon session.ID
 
 	upgraded bool
-	deep     []*modelCredential // those that keep more than one reply, oldest first
-	passing  *modelSession      // has no slot
-	toPass   int                // requests until it ends
+	passing  *modelSession // has no slot
+	toPass   int           // requests until it ends
 
 	all []*modelSession // the truth, against which receipts are checked
 }
@@ -80,11 +79,8 @@ func (m *model) end(s *modelSession, waiting, protect bool) {
 	if len(s.ran) > 0 {
 		c.receipts = append(c.receipts, s)
 		c.protected, c.asked = protect && s.yielded, s.lastUse
-		m.keep(c, 0)
-		if m.upgraded && waiting && (c.protected || m.hasDeepRoom()) {
-			m.keep(c, min(len(s.ran), s.window))
-		} else if m.upgraded && waiting {
-			m.keep(c, 1)
+		if c.replies = 0; m.upgraded && waiting {
+			c.replies = min(len(s.ran), s.window)
 		}
 	}
 	if len(c.receipts) > 2 {
@@ -95,27 +91,11 @@ func (m *model) end(s *modelSession, waiting, protect bool) {
 	if added {
 		m.forget(1)
 	}
-	m.makeDeepRoom(1)
-}
-
-func (m *model) keep(c *modelCredential, replies int) {
-	if c.replies, m.deep = replies, without(m.deep, c); replies > 1 {
-		m.deep = append(m.deep, c)
-	}
-}
-
-func (m *model) hasDeepRoom() bool { return 4*len(m.deep) < m.limits.Receipts }
-
-func (m *model) makeDeepRoom(limit int) {
-	for ; limit > 0 && len(m.deep) > 0 && !m.hasDeepRoom() && !m.deep[0].protected; limit-- {
-		m.keep(m.deep[0], 1)
-	}
 }
 
 func (m *model) forget(limit int) {
 	for _, c := range slices.Clone(m.known) {
 		if limit > 0 && len(m.known) > m.limits.Receipts && !c.protected {
-			m.keep(c, 0)
 			m.horizon, m.known, limit = max(m.horizon, c.latest), without(m.known, c), limit-1
 		}
 	}
@@ -126,7 +106,7 @@ func (m *model) release(c *modelCredential, finished bool) {
 		c.protected, m.known = false, append(without(m.known, c), c)
 	}
 	if finished {
-		m.keep(c, 0)
+		c.replies = 0
 	}
 }
 
@@ -141,7 +121,6 @@ func (c *modelCredential) newest() *modelSession {
 func (m *model) askAfter(key session.Key, id session.ID) {
 	if c := m.credential(key); c.protected && c.newest().id == id {
 		c.asked, m.known = m.clock, append(without(m.known, c), c)
-		m.keep(c, c.replies)
 	}
 }
 
@@ -181,7 +160,6 @@ func (m *model) advance(by time.Duration) {
 	for len(m.live) > m.limits.Slots && m.victim() != nil {
 		m.end(m.victim(), true, true)
 	}
-	m.makeDeepRoom(len(m.deep))
 }
 
 func (m *model) register(at session.Commit, r session.Registration) session.Admission {
@@ -229,7 +207,7 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 		m.live[s.key] = s
 		return a
 	}
-	s.yielded, m.passing, m.toPass = true, s, a.Requests+1
+	s.yielded, m.passing, m.toPass = true, s, r.Requests+1
 	m.passed()
 	return a
 }
@@ -256,22 +234,19 @@ func (m *model) place(r session.Registration) (_ session.Admission, victim *mode
 	}
 	lease, victim := m.lease(r)
 	_, leased := m.oldest(false)
-	keepsAll := r.Window == 1 || m.hasDeepRoom()
 	switch {
 	case !m.upgraded || r.Tenure == session.Lease || promises+m.limits.Receipts/32 >= m.limits.Receipts:
 		return lease, victim
-	case r.Tenure == session.LeaseOrYield && lease.Decision != session.Full && (2*leased < m.limits.Slots || !keepsAll):
+	case r.Tenure == session.LeaseOrYield && lease.Decision != session.Full && 2*leased < m.limits.Slots:
 		return lease, victim
-	case keepsAll && (m.live[r.Credential] != nil || len(m.live) < m.limits.Slots):
+	case m.live[r.Credential] != nil || len(m.live) < m.limits.Slots:
 		return session.Admission{Decision: session.Opened, Yielded: true}, nil
-	case keepsAll && len(m.live) == m.limits.Slots && m.victim() != nil:
+	case len(m.live) == m.limits.Slots && m.victim() != nil:
 		return session.Admission{Decision: session.Opened, Yielded: true}, m.victim()
 	case r.Requests > 0 && r.First != 1:
 		return session.Admission{Decision: session.NeedsFirst}, nil
-	case keepsAll:
-		return session.Admission{Decision: session.Passing, Requests: r.Requests}, nil
 	default:
-		return session.Admission{Decision: session.Passing, Requests: min(r.Requests, 1)}, nil
+		return session.Admission{Decision: session.Passing}, nil
 	}
 }
 

@@ -185,10 +185,11 @@ func (x *trial) send(t *rapid.T, key session.Key, id session.ID, first, count in
 		x.owed[key] = debt{d.modelSession, x.model.clock}
 	}
 	checksum, refusals := rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "content"), rapid.Uint32().Draw(t, "refusals")
+	spread := rapid.SampledFrom([]uint64{1, 3000, 0x9e3779b97f4a7c15}).Draw(t, "spread") // the values pack into one piece, or several
 	for i := range count {
 		passing := x.model.passing != nil
 		r := session.Request{Credential: key, Session: id, Number: session.RequestNum(first + i), Checksum: session.Checksum((first+i)*2 + checksum)}
-		reply := session.Reply{Commit: x.next(), Value: uint64(x.commit) * 3, Refused: refusals>>i&1 == 1}
+		reply := session.Reply{Commit: x.next(), Value: uint64(x.commit) * spread, Refused: refusals>>i&1 == 1}
 		want := x.model.request(r, reply)
 		for _, table := range x.tables {
 			peeked := want

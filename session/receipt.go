@@ -117,12 +117,12 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	}
 	m.latest = s.id
 	if s.watermark > 0 {
+		t.dropReplies(m)
 		m.horizon = max(m.horizon, m.kept[1].id)
 		m.kept = [2]stub{{s.nonce, s.id, s.watermark, s.digest}, m.kept[0]}
 		m.refused = [2]uint16{s.refused, m.refused[0]}
-		t.dropReplies(credential, m)
 		if t.upgraded && how != finished {
-			t.keepReplies(credential, m, s)
+			t.keepReplies(m, s)
 		}
 	}
 	if s.ring != 0 {
@@ -132,7 +132,6 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	if added && t.overfull() {
 		t.forgetOldest()
 	}
-	t.dropEarlier(1)
 }
 
 // overfull reports whether a credential has to be forgotten, and one may be.
@@ -140,9 +139,9 @@ func (t *Table) overfull() bool { return t.history.Len() > max(t.limits.Receipts
 
 func (t *Table) forgetOldest() {
 	r := t.history.Oldest()
-	credential, m := t.history.Key(r), t.history.Edit(r)
+	m := t.history.Edit(r)
 	t.horizon = max(t.horizon, m.latest)
-	t.dropReplies(&credential, m)
+	t.dropReplies(m)
 	t.history.Remove(r)
 	t.counts.Forgotten++
 	t.fold(uint64(t.horizon), t.counts.Forgotten)

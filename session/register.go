@@ -45,7 +45,7 @@ const (
 	// BadWindow: Window is out of range.
 	BadWindow
 	// Passing: a new session has no slot. It ends with the last of
-	// Admission.Requests calls to Request, which must come next.
+	// Registration.Requests calls to Request, which must come next.
 	Passing
 	// NeedsFirst: the session would be Passing, and request 1 is missing. Nothing opened.
 	NeedsFirst
@@ -57,7 +57,6 @@ type Admission struct {
 	Session    ID            // Opened, TookOver, Resumed, Passing
 	Window     int           // Opened, TookOver, Resumed, Passing
 	Yielded    bool          // Opened, TookOver, Resumed: it ends whenever its slot is wanted
-	Requests   int           // Passing: how many of the registration's requests it takes
 	Receipt    Receipt       // Outdated: what ran under this nonce
 	RetryAfter time.Duration // Busy, Full: when the session in the way could be displaced
 }
@@ -83,7 +82,7 @@ func (t *Table) Register(at Commit, r Registration) Admission {
 		a.Session = t.open(&r, a.Yielded)
 	case Passing:
 		t.makeRoom(&r, o)
-		a.Session = t.pass(&r, a.Requests)
+		a.Session = t.pass(&r)
 	case Outdated:
 		t.askedAfter(&r.Credential, a.Receipt.Session)
 		t.counts.Outdated++

@@ -29,8 +29,8 @@ import (
 //
 //	the counts:   | yielded | passed | upgraded at |
 //	a session:    | yielded | last ran | name's length | name |
-//	a credential: | protected | last use, if so | keeps replies | commit and value of the last, if so |
-//	the whole:    | e | e times: key 16, k, and the commit and value of k earlier replies, newest first |
+//	a credential: | protected | last use, if so | replies kept | commit and value of the last, if any |
+//	the whole:    | e | e times: session, place, length, and a piece of its packed replies (see replies.go) |
 const (
 	firstVersion    = 1
 	upgradedVersion = 2
@@ -43,7 +43,7 @@ type Snapshot struct {
 	rings   flat.View[ring]
 	names   flat.View[name]
 	history flat.LRUView[memory]
-	earlier flat.LRUView[earlier]
+	earlier flat.LRUView[piece]
 }
 
 // Snapshot returns an image of the table without copying its contents: the

@@ -1,6 +1,10 @@
 package session
 
-import "corvale.example/harrowgate/internal/base/flat"
+import (
+	"encoding/binary"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
 
 // What version 2 adds to a snapshot. snapshot.go has the layout.
 
@@ -29,7 +33,7 @@ func (m *memory) encodeProtection(e *flat.Encoder) {
 	if e.Bool(m.protected); m.protected {
 		e.Uint(uint64(m.lastUse))
 	}
-	if e.Bool(m.replies > 0); m.replies > 0 {
+	if e.Uint(uint64(m.replies)); m.replies > 0 {
 		m.last.encode(e)
 	}
 }
@@ -43,39 +47,30 @@ func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory) {
 			d.Fail("credential %x has a session and a protected receipt", credential)
 		}
 	}
-	if d.Bool() {
-		m.replies, m.last = 1, decodeOutcome(d)
+	if m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark)))); m.replies > 0 {
+		m.last = decodeOutcome(d)
 	}
 }
 
 func (s *Snapshot) encodeEarlier(e *flat.Encoder) {
 	e.Uint(uint64(s.earlier.Len()))
-	for key, kept := range s.earlier.All() {
-		e.Raw(key[:])
-		e.Uint(uint64(kept.count))
-		for _, o := range kept.outcomes[:kept.count] {
-			o.encode(e)
-		}
+	for key, p := range s.earlier.All() {
+		e.Uints(binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:]))
+		e.Bytes(p.bytes())
 	}
 }
 
 func (t *Table) decodeEarlier(d *flat.Decoder) {
-	for range d.List("receipts with earlier replies", MaxReceipts) {
-		ref, kept := add(d, &t.earlier)
-		kept.count = int(d.AtMost("a receipt's earlier replies", MaxWindow-1))
-		for i := range kept.count {
-			kept.outcomes[i] = decodeOutcome(d)
-		}
-		if ref == 0 {
+	for range d.List("pieces of replies", MaxReceipts*maxPieces) {
+		id := ID(d.AtMost("a session number", uint64(t.commit)))
+		key := pieceKey(id, int(d.AtMost("a piece's place", maxPieces-1)))
+		if t.earlier.Find(&key) != 0 {
+			d.Fail("replies of session %d appear twice", id)
 			return
 		}
-		credential := t.earlier.Key(ref)
-		r := t.history.Find(&credential)
-		if m := t.memoryAt(r); m.replies == 0 || kept.count == 0 || RequestNum(kept.count) >= m.kept[0].watermark {
-			d.Fail("credential %x has replies that its receipt does not account for", credential)
-			return
-		}
-		t.history.Edit(r).replies += uint8(kept.count)
+		_, p := t.earlier.Add(&key)
+		p.length = uint8(d.AtMost("a piece's length", pieceBytes))
+		d.Raw(p.bytes())
 	}
 }
 

@@ -25,11 +25,11 @@ type (
 // Table is the client table. Make one with New or Load.
 type Table struct {
 	header
-	slots   flat.LRU[slot]    // live sessions, by last activity; the yielded ones are set aside
-	rings   flat.Pool[ring]   // earlier replies of the sessions that have any
-	names   flat.Pool[name]   // of the credentials that hold leases
-	history flat.LRU[memory]  // credentials, by when a session last ended; those with a protected receipt are set aside
-	earlier flat.LRU[earlier] // replies before the last, of the receipts that keep any
+	slots   flat.LRU[slot]   // live sessions, by last activity; the yielded ones are set aside
+	rings   flat.Pool[ring]  // earlier replies of the sessions that have any
+	names   flat.Pool[name]  // of the credentials that hold leases
+	history flat.LRU[memory] // credentials, by when a session last ended; those with a protected receipt are set aside
+	earlier flat.LRU[piece]  // the receipts' replies before the last
 	lapse   lapseCount
 
 	yielded, protected int // how many are set aside in slots, and in history

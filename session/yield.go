@@ -24,24 +24,20 @@ type passing struct {
 
 // decideYield admits a registration that is willing to yield, and whose receipt can be protected.
 func (t *Table) decideYield(r *Registration, o occupants) (Admission, occupants) {
-	keepsAll := r.Window == 1 || t.earlier.Len() < t.earlierLimit()
-	if r.Tenure == LeaseOrYield && (2*t.leased() < t.limits.Slots || !keepsAll) {
+	if r.Tenure == LeaseOrYield && 2*t.leased() < t.limits.Slots {
 		if a, o := t.decideLease(r, o); a.Decision != Full {
 			return a, o
 		}
 	}
 	a := Admission{Decision: Opened, Window: r.Window, Yielded: true}
 	switch {
-	case !keepsAll:
-		// A receipt always has room for one reply.
-		return decidePassing(r, min(r.Requests, 1)), o
 	case o.own != 0:
 		a.Decision = TookOver
 	case t.slots.Len() < t.limits.Slots:
 	case t.slots.Len() == t.limits.Slots && t.victim() != 0:
 		o.victim = t.victim()
 	default:
-		return decidePassing(r, r.Requests), o
+		return decidePassing(r), o
 	}
 	return a, o
 }
@@ -49,18 +45,18 @@ func (t *Table) decideYield(r *Registration, o occupants) (Admission, occupants)
 // decidePassing needs request 1 or none. A session opened for later requests
 // alone would end with nothing run, and use up the nonce under which the first
 // is still on its way.
-func decidePassing(r *Registration, requests int) Admission {
+func decidePassing(r *Registration) Admission {
 	if r.Requests > 0 && r.First != 1 {
 		return Admission{Decision: NeedsFirst}
 	}
-	return Admission{Decision: Passing, Window: r.Window, Requests: requests}
+	return Admission{Decision: Passing, Window: r.Window}
 }
 
-// pass opens a session that ends after so many requests.
-func (t *Table) pass(r *Registration, requests int) ID {
+// pass opens a session that ends after the registration's requests.
+func (t *Table) pass(r *Registration) ID {
 	t.passing = passing{
 		slot:       slot{nonce: r.Nonce, id: ID(t.commit), window: uint8(r.Window), yielded: true, lastUse: t.clock},
-		credential: r.Credential, requests: requests,
+		credential: r.Credential, requests: r.Requests,
 	}
 	t.counts.Registered++
 	t.counts.Passed++

@@ -124,6 +124,24 @@ func TestYieldingLevelsOff(t *testing.T) {
 	}
 }
 
+// A fleet with backlogs has several writes in every visit, and must not be held to fewer.
+func TestEveryReceiptMayKeepAWindowOfReplies(t *testing.T) {
+	const fleet = 1900
+	d := upgraded(t, session.Limits{Slots: 100, Lease: time.Minute, Receipts: 2000})
+	var sessions [fleet]session.ID
+	for visit := range 2 * fleet {
+		a := d.ask(visit%fleet, session.MaxWindow, yield)
+		if sessions[visit%fleet] = a.Session; !a.Yielded {
+			t.Fatalf("visit %d: %+v", visit, a)
+		}
+	}
+	for c, id := range sessions[:fleet-100] {
+		if replies := d.AppendReplies(nil, key(c), id); len(replies) != session.MaxWindow || replies[0].Commit != session.Commit(id)+1 {
+			t.Fatalf("session %d keeps %v", id, replies)
+		}
+	}
+}
+
 func goldenUpgradedTable(t failer) *session.Table {
 	d := upgraded(t, session.Limits{Slots: 3, Lease: time.Second, Receipts: 16})
 	for i := range 12 {

@@ -14,30 +14,30 @@ import (
 var hugePages = sync.OnceFunc(heap.PreferHugePages) // as a replica's process does
 
 // newMillion returns a broker that remembers a million gateways, which yield and
-// make 600,000 visits a second. Each visit takes the slot of another.
-func newMillion(topics int, tagged bool) *bench {
+// make 600,000 writes a second. Each visit takes the slot of another.
+func newMillion(topics, writes int, tagged bool) *bench {
 	hugePages()
 	f := newFleet(1_000_000, topics).yield(true)
-	f.rate, f.tagged = 600_000, tagged
+	f.rate, f.writes, f.tagged = 600_000/writes, writes, tagged
 	x := newBench(f, DefaultLimits())
-	x.run(4_000_000)
+	x.run(max(2_000_000, 4_000_000/writes))
 	return x
 }
 
 // BenchmarkMillion is the primary's apply loop under that load. An op is a write.
 func BenchmarkMillion(b *testing.B) {
 	for _, c := range []struct {
-		topics int
-		tagged bool
-	}{{10_000, false}, {1_000_000, true}} {
-		b.Run(fmt.Sprintf("topics=%d/tagged=%t", c.topics, c.tagged), func(b *testing.B) {
-			x := newMillion(c.topics, c.tagged)
+		topics, writes int
+		tagged         bool
+	}{{10_000, 1, false}, {10_000, 4, false}, {1_000_000, 1, true}} {
+		b.Run(fmt.Sprintf("topics=%d/writes=%d/tagged=%t", c.topics, c.writes, c.tagged), func(b *testing.B) {
+			x := newMillion(c.topics, c.writes, c.tagged)
 			spent, from := time.Duration(0), x.turn
 			for b.Loop() {
 				spent += x.applyNext()
 			}
 			x.requireAllApplied(b)
-			b.ReportMetric(float64(spent)/float64(x.turn-from), "ns/op")
+			b.ReportMetric(float64(spent)/float64((x.turn-from)*c.writes), "ns/op")
 		})
 	}
 }
@@ -45,7 +45,7 @@ func BenchmarkMillion(b *testing.B) {
 // BenchmarkMillionCheckpoint writes checkpoints under that load. An entry falls
 // due every millisecond, and its wait is from then until it has been applied.
 func BenchmarkMillionCheckpoint(b *testing.B) {
-	x := newMillion(10_000, false)
+	x := newMillion(10_000, 1, false)
 	var capture, write, wait []time.Duration
 	var size int64
 	for b.Loop() {

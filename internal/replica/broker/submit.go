@@ -17,9 +17,9 @@ func (b *Broker) submit(out *[]byte) {
 	switch {
 	case id == 0:
 		o.Admission = b.table.Register(session.Commit(w.at), w.registration())
-		if id = uint64(o.Admission.Session); id == 0 || o.Admission.Decision == session.Passing {
-			writes = o.Admission.Requests
-		} else if !o.Admission.Yielded {
+		if id = uint64(o.Admission.Session); id == 0 {
+			writes = 0
+		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
 			b.table.NameHolder(*key, w.command.Name)
 		}
 	case writes == 0:

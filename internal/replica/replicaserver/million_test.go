@@ -43,7 +43,7 @@ const (
 //
 //	go test ./internal/replica/replicaserver -run - -bench Million -benchtime 1x
 func BenchmarkMillion(b *testing.B) {
-	for _, c := range []*crowd{{rate: 600_000, window: 1}, {rate: 500_000, window: 1, marked: true}, {rate: 200_000, window: 2, marked: true}} {
+	for _, c := range []*crowd{{rate: 600_000, window: 1}, {rate: 500_000, window: 1, marked: true}, {rate: 170_000, window: 4}, {rate: 170_000, window: 4, marked: true}} {
 		b.Run(fmt.Sprintf("visits=%d/writes=%d/marked=%t", c.rate, c.window, c.marked), func(b *testing.B) {
 			for b.Loop() {
 				c.bench(b)
@@ -147,7 +147,10 @@ func (c *crowd) receive(b *testing.B, conn net.Conn, began time.Time, sent <-cha
 			one, rest, err = wire.NextAnswer(rest)
 			must(0, err)
 			must(0, a.Decode(one.Body()))
-			ran := a.Result == wire.Registered && len(a.Replies) > 0 && a.Replies[0].Result == wire.Applied && a.Replies[0].Commit == a.Session+1
+			ran := a.Result == wire.Registered && len(a.Replies) == c.window
+			for i, r := range a.Replies {
+				ran = ran && r.Result == wire.Applied && r.Commit == a.Session+1+uint64(i)
+			}
 			switch {
 			case !ran && a.Result != wire.RetryLater && a.Result != wire.Stale:
 				b.Errorf("unexpected answer %+v", a)

@@ -204,7 +204,7 @@ var bugs = []bug{
 	},
 	{
 		"a registration that yields waits for a slot", "session/yield.go",
-		"		return decidePassing(r, r.Requests), o\n", "		return t.decideLease(r, o)\n",
+		"		return decidePassing(r), o\n", "		return t.decideLease(r, o)\n",
 	},
 	{
 		"a registration that asked for a lease yields", "session/register.go",
@@ -219,8 +219,8 @@ var bugs = []bug{
 		"if r == 0 || t.clock-t.history.At(r).lastUse < t.limits.Lease {", "if r == 0 {",
 	},
 	{
-		"yield is honoured without room for its replies", "session/protect.go",
-		"if s.replies() == 1 || !m.protected && t.earlier", "if s.replies() == 1 || t.earlier",
+		"a receipt keeps only its last reply", "session/replies.go",
+		"uint8(s.replies()), outcome{", "1, outcome{",
 	},
 	{
 		"asking again does not renew a receipt's protection", "session/register.go",

@@ -29,7 +29,11 @@ var tableBugs = []bug{
 	},
 	{
 		"a gateway that may lease or yield leases while slots are scarce", "session/yield.go",
-		"(2*t.leased() < t.limits.Slots || !keepsAll)", "(t.leased() < t.limits.Slots || !keepsAll)",
+		"2*t.leased() < t.limits.Slots", "t.leased() < t.limits.Slots",
+	},
+	{
+		"a receipt's replies end with their first piece", "session/replies.go",
+		"more = t.earlier.At(r).length == pieceBytes", "more = false",
 	},
 	{
 		"every receipt may be promised", "session/protect.go",
