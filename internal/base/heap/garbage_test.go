@@ -29,3 +29,12 @@ func TestGarbageFollowsTheLiveHeap(t *testing.T) {
 		runtime.KeepAlive(held)
 	}
 }
+
+func TestOnlyABusyProcessLetsASmallHeapMoreThanDouble(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct{ live, rate, garbage uint64 }{{40, 10, 40}, {40, 100, 80}, {40, 1000, 120}, {100, 1000, 100}, {1, 1000, 8}} {
+		if got := c.live * uint64(allowance(c.live*mib, 0, c.rate*mib)) / steps; got != c.garbage {
+			t.Errorf("%d MiB live and %d a second allow %d MiB of garbage, want %d", c.live, c.rate, got, c.garbage)
+		}
+	}
+}
