@@ -190,3 +190,25 @@ passed its audit. On another, the two alternated, each with its own drill (`time
 | `f11af73` | 5.6, 6.1, 6.6 | 83, 89, 88 |
 
 Both kept the machine equally busy. Which commit made the difference, and whether it is in the servers, the client or the drill, **was not traced**.
+
+## Datagrams by default
+
+Did sealed datagrams, yielding and fair queues slow these workloads? At first, all three. `5758157` against `0f406fd`, each with its own client and generator, alternately, in 3 s windows:
+
+| | W1 k/s | W1 CPU s/M, servers + generator | W2 k/s | W2 p99 ms | W3 p99 ms |
+|---|---|---|---|---|---|
+| `0f406fd` | 244, 262, 268 | 43 + 44, 41 + 43, 40 + 42 | 1,250, 1,376, 1,345 | 49, 40, 44 | 13.7, 7.9, 8.6 |
+| `5758157` | 226, 240, 241 | 40 + 30, 39 + 29, 40 + 30 | 965, 948, 885 | 77, 80, 79 | 19.3, 10.2, 72 |
+
+Yielding is not among the causes, since the generator registers each client, which leases. They were [one reader for all of a process's sockets](client-throughput.md#thousands-of-sockets-in-one-process),
+[a late move to streams](choosing-edges.md#when-a-stream-is-better), and [windows that held back bursts](write-path.md#with-datagrams). With those mended (`c989110`), in 5 s windows:
+
+| | W1 k/s | W1 CPU s/M | W2 k/s | W2 p99 ms | W3 p50 ms | W3 p99 ms |
+|---|---|---|---|---|---|---|
+| `0f406fd` | 208, 239, 252 | 45, 42, 41 | 1,133, 1,185, 1,297 | 51, 44, 41 | 4.7, 7.1, 4.4 | 14.5, 14.3, 8.4 |
+| `c989110` | 293, 249, 294 | 39, 41, 39 | 1,003, 1,039, 1,157 | 66, 54, 47 | 5.4, 3.7, 3.4 | 13.6, 7.2, 6.5 |
+| `dragonboat-noop` | 157, 336, 357 | 37, 21, 20 | 264, 355, 404 | 216, 193, 133 | 4.0, 3.6, 3.4 | 6.6, 5.4, 5.0 |
+| `dragonboat-noop-tls` | 156, 204, 234 | 65, 60, 57 | 321, 355, 378 | 165, 110, 116 | 7.7, 6.5, 6.2 | 16.1, 10.8, 9.9 |
+
+The machine waited 97, 78 and 11 s for its host's processors in the three rounds, so the last is the fairest. W2 is still 11% slower than before. Its clients spend about their first 256 writes on
+datagrams and then shake hands again, which reaches into the window. With a warm-up of 4 s it was 8% (1,177 against 1,280, one run on a shared machine): a replica now takes 0.34 µs to apply a write, against 0.22-0.25.

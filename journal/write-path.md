@@ -109,3 +109,56 @@ each of a connection's objects.
 - That the disk was the limit, because it is a third of the round trip and 86% busy. Without it the rate was the same.
 - That the second goroutine in `Publish` was the client's cost. Writing from the callback, with none, took 45 µs against 48 (one run, *shared*).
 - That the replicas' 18 µs came from small entries. Their profile is flat: about 30% switching threads, 25% sockets and TLS, 17% applying, 12% the disk's calls and 8% allocating.
+
+## With datagrams
+
+Sealed datagrams were expected to lift W1, since no write needs a TLS record any more. They made it 8% slower at first ([figures](against-peers.md#datagrams-by-default)).
+`perf record -g` of all the processes, at 237,000 writes/s (*shared*), gave:
+
+| µs a write | |
+|---|---|
+| the edge's `sendmmsg`, which on loopback also delivers the reply and wakes its reader | 7.9 |
+| the edge's `recvmmsg` | 1.3 |
+| the client's `sendto`, `recvfrom` and epoll | 11.6 |
+| five replicas: links, syncs and applying | 13 |
+| the servers' Go schedulers | 5.8 |
+| the rest of the edge: tickets, ciphers, its core, its link | 13 |
+| the rest of the client, and the generator | 17 |
+| **all** | **70** |
+
+**The roofline.** The machine gives about 22 cores. Twice dragonboat is about 700,000 writes/s, which leaves 31 µs a write, and the socket calls take 21 of them. With
+replicas at their cost in W2, about 5, all of the edge's and the client's logic would have to fit in 5. Likewise 20 µs for the servers would leave the edge and five replicas
+11 beside its socket calls. Neither is in reach while each gateway has its own socket, on the same machine.
+
+What was tried, on a quiet machine, in windows of 2 s for W1 and 4 s for W3. A cell is one run, and its rows ran one after another. The settings were changes of a line or two.
+
+| W1, thousand writes/s | | | kept |
+|---|---|---|---|
+| one epoll set in the client | | 239 | |
+| [four](client-throughput.md#thousands-of-sockets-in-one-process) | | 293 | yes |
+| that, and windows fixed at 8 MiB, as in all the rows below | | 290 | |
+| scheduler slices of 100 µs for the servers (`sched_setattr`), so that they preempt | 263 | 292 | no |
+| 4 processors for each replica | 275 | 292 | |
+| and 6 for each edge | 288 | 312 | yes, as 6 each, where nodes share a machine |
+| the edge never rests to gather datagrams | 281 | 292 | |
+| one small or two large entries in flight, in place of two or eight | 264 | 281 | no |
+
+| W3: p50; p99 from 3 s on, ms | | | kept |
+|---|---|---|---|
+| as it was | 4.0; 7.8 | 3.7; 7.8 | |
+| `GOGC=400` | 4.0; 7.8 | 3.8; 7.1 | |
+| 4 processors for each replica and 6 for each edge | 3.9; 7.1 | 3.3; 7.2 | yes |
+| both, and six small entries in flight | 3.7; 6.5 | 3.2; 5.8 | the first two: a small heap that fills fast is collected once a second |
+| both, and no gathering at this rate | 3.3; 6.0 | 2.8; 5.2 | 150 µs in place of 400 |
+| both, and slices of 100 µs | 3.6; 6.6 | 3.1; 5.7 | no |
+
+More entries in flight were left out, because [many edges already load the primary with packets](separate-machines.md#small-batches).
+
+- **The windows that keep backlogs out of the pipeline held back ordinary traffic.** A window faded until it hugged its traffic, and dipped to a quarter every hundred rounds, so each burst waited
+  for it to grow. With windows fixed at 8 MiB, W2 made 1,120 and 1,106 thousand writes/s against 1,001 and 1,045, and W3's p99 was 6.4 ms against 8.7. A window now fades only to what its measured rate passes
+  in the time allowed, and skips the dip while a whole trip takes less than its slack.
+- **The edge's lock was held for 3.6 µs a write**, mostly in cache misses. Loading a batch's records first, in loops whose misses overlap, made that 2.4 (*shared*).
+- **Three quarters of an edge's garbage in W3 is expanded ciphers**, since its 5,000 gateways overflow the cache of 4,096. A larger cache would help only fleets of about this size, and Go's AES cannot
+  expand a key without allocating. ChaCha20-Poly1305 needs no expansion, and was not tried.
+- **W3's first second stalled**, at times for 0.8 s. A quarter of the generator's time there went to growing 40,000 stacks to 8 KiB, for one array in the client. A lone write now needs 4.
+- **A wait that ignores its context** would save a client at most 0.5 µs of 10 in W2 (*shared*), so `Publish` keeps its `select`.
