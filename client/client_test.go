@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -61,7 +61,7 @@ func TestErrorsSayWhatBecameOfTheWrite(t *testing.T) {
 		check(t, publish("t", "1"))
 		wantError(t, publish("", "no topic"), DidNotRun, ErrInvalid)
 		wantError(t, publish("t", strings.Repeat("x", MaxPayload+1)), DidNotRun, ErrInvalid)
-		for topic, why := range map[string]string{gatewaytest.DeniedPrefix: "no right", "second": "as many as"} {
+		for topic, why := range map[string]string{standin.DeniedPrefix: "no right", "second": "as many as"} {
 			err := publish(topic, "refused")
 			if wantError(t, err, DidNotRun, ErrRefused); !strings.Contains(err.Error(), why) {
 				t.Errorf("%v does not say %q", err, why)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
-	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -26,7 +26,7 @@ type fake struct {
 
 	mu sync.Mutex
 	faults
-	cluster *gatewaytest.Cluster
+	cluster *standin.Cluster
 	dialled []string
 	conns   []*fakeConn
 	submits []int // the writes in each Submit
@@ -41,7 +41,7 @@ type faults struct {
 }
 
 func newFake(t *testing.T, limits func(*broker.Limits)) *fake {
-	return &fake{t: t, born: time.Now(), cluster: gatewaytest.New(limits)}
+	return &fake{t: t, born: time.Now(), cluster: standin.NewCluster(limits)}
 }
 
 func (f *fake) with(do func()) {

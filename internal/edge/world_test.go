@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge/edgetest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -17,7 +17,7 @@ const testReplicas = 5
 type world struct {
 	t       testing.TB
 	core    *Core
-	primary *edgetest.Primary
+	primary *standin.Primary
 	view    uint64
 	now     time.Duration
 	nonces  uint64
@@ -25,7 +25,7 @@ type world struct {
 
 func newWorld(t testing.TB, slots int, config Config) *world {
 	config.Replicas = testReplicas
-	w := &world{t: t, core: New(config), primary: edgetest.New(slots), now: time.Hour}
+	w := &world{t: t, core: New(config), primary: standin.NewPrimary(slots), now: time.Hour}
 	w.announce()
 	return w
 }

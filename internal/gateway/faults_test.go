@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -67,7 +67,7 @@ func TestReceiptTellsWhichWritesRan(t *testing.T) {
 			w.run(time.Second)
 		}
 		d.add("t", "ran")
-		d.add(gatewaytest.DeniedPrefix+"t", "refused")
+		d.add(standin.DeniedPrefix+"t", "refused")
 		d.unheard("ran too")
 		d.write("never arrived")
 		w.cluster.EndSession(w.now, "gw")
@@ -282,7 +282,7 @@ func TestAnotherClusterMakesWritesInFlightUnknown(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	d := w.connected("gw")
 	d.unheard(numbered("w", 17)...)
-	w.cluster = gatewaytest.New(nil)
+	w.cluster = standin.NewCluster(nil)
 	w.cluster.ID[0]++
 	d.heal()
 	d.wantOutcomes(append(times(16, Unknown), Acknowledged)...)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -70,7 +70,7 @@ func (d *device) misbehave(written int) (payloads []string) {
 		for i := range 1 + d.random.IntN(6) {
 			topic := "t"
 			if d.random.IntN(8) == 0 {
-				topic = gatewaytest.DeniedPrefix
+				topic = standin.DeniedPrefix
 			}
 			payloads = append(payloads, fmt.Sprint(d.name, " ", written+i))
 			d.add(topic, payloads[i])

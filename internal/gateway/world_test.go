@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway/gatewaytest"
 	"corvale.example/harrowgate/internal/gateway/route"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -19,7 +19,7 @@ type world struct {
 	t       testing.TB
 	now     time.Duration
 	random  *rand.Rand
-	cluster *gatewaytest.Cluster
+	cluster *standin.Cluster
 	events  events
 	order   int
 
@@ -63,7 +63,7 @@ func (e *events) Pop() any {
 }
 
 func newWorld(t testing.TB, seed uint64, limits func(*broker.Limits)) *world {
-	return &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: gatewaytest.New(limits), edges: make([]fakeEdge, 1)}
+	return &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: standin.NewCluster(limits), edges: make([]fakeEdge, 1)}
 }
 
 // leasing returns a world whose devices never yield.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway/gatewaytest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -65,7 +65,7 @@ func TestALostAnswerEndsInTheOriginalReplies(t *testing.T) {
 	for _, w := range []*world{newWorld(t, 1, slots(1)), holdEverySlot(t)} {
 		d, other := w.connected("gw"), w.connected("other")
 		d.add("t", "1")
-		d.add(gatewaytest.DeniedPrefix, "2")
+		d.add(standin.DeniedPrefix, "2")
 		d.unheard("3")
 		other.write("takes the slot")
 		w.run(time.Second)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
-	"corvale.example/harrowgate/internal/edge/edgetest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -26,12 +26,12 @@ type bench struct {
 	ring    *seal.Ring
 	core    *edge.Core
 	desk    *Desk
-	primary *edgetest.Primary
+	primary *standin.Primary
 	cutOff  bool
 }
 
 func newBench(t testing.TB) *bench {
-	b := &bench{t: t, ring: new(seal.Ring).Draw(firstSecond, random), core: edge.New(edge.Config{Replicas: 1}), primary: edgetest.New(1 << 16)}
+	b := &bench{t: t, ring: new(seal.Ring).Draw(firstSecond, random), core: edge.New(edge.Config{Replicas: 1}), primary: standin.NewPrimary(1 << 16)}
 	b.desk, b.primary.Forget = NewDesk(b.core, random, func() {}), true
 	b.pass(edge.TickInterval)
 	return b

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/prefixes"
-	"corvale.example/harrowgate/internal/edge/edgetest"
+	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -48,7 +48,7 @@ type cluster struct {
 	addresses []string
 
 	mu      sync.Mutex
-	primary *edgetest.Primary
+	primary *standin.Primary
 	view    uint64
 	mute    bool   // commit batches, but answer none
 	cutRead uint64 // the link of the fetch with this number ends in the middle of its answer
@@ -56,7 +56,7 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, slots int) *cluster {
-	c := &cluster{t: t, authority: must(pki.NewAuthority(false)), primary: edgetest.New(slots), ticketKey: config.TicketKey{1}}
+	c := &cluster{t: t, authority: must(pki.NewAuthority(false)), primary: standin.NewPrimary(slots), ticketKey: config.TicketKey{1}}
 	for index := range 3 {
 		replica := c.issue(pki.Identity{Name: pki.ReplicaName(index), Role: pki.RoleReplica})
 		config := replica.ServerTLS(pki.RoleEdge)

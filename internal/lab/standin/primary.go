@@ -1,7 +1,11 @@
-// Package edgetest stands in for the replicas in tests of an edge.
-package edgetest
+// Package standin is the real broker over a log in memory, with no replication and no
+// network. A Primary stands in for the replicas in tests of an edge, and a Cluster
+// for the edges too in tests of a client.
+package standin
 
 import (
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -11,8 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A Primary is the real state machine over a log in memory, which commits each
-// batch at once. Only Serve may run beside other calls.
+// A Primary commits each batch at once. Only Serve may run beside other calls.
 type Primary struct {
 	Broker *broker.Broker
 	// Now is the log time of the next entry.
@@ -22,19 +25,27 @@ type Primary struct {
 	// Logged counts the commands that edges have put in the log.
 	Logged int
 
+	clock   func() uint64 // the cluster's time, in Unix milliseconds
 	log     memoryLog
 	last    vsr.Header
 	buffer  []byte
 	settled vsr.Op
 }
 
-// New returns a primary whose table has the given number of slots.
-func New(sessions int) *Primary {
-	p := &Primary{Broker: broker.New()}
-	limits := broker.DefaultLimits()
-	limits.Sessions = sessions
-	p.Control(broker.AppendInitialLimits(nil, limits))
+// NewPrimary returns a primary whose table has the given number of slots.
+func NewPrimary(sessions int) *Primary {
+	p := &Primary{clock: func() uint64 { return uint64(time.Now().UnixMilli()) }}
+	p.start(func(limits *broker.Limits) { limits.Sessions = sessions })
 	return p
+}
+
+func (p *Primary) start(adjust func(*broker.Limits)) {
+	limits := broker.DefaultLimits()
+	if adjust != nil {
+		adjust(&limits)
+	}
+	p.Broker = broker.New()
+	p.Control(broker.AppendInitialLimits(nil, limits))
 }
 
 // Control commits one of the primary's own commands.
@@ -43,8 +54,7 @@ func (p *Primary) Control(command []byte) { p.commit(command, 1, nil) }
 func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	header := vsr.Header{
 		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat),
-		Clock: uint64(time.Now().UnixMilli()),                          //nolint:gosec // After 1970.
-		Last:  p.last.Last + uint64(numbers), Numbers: uint32(numbers), //nolint:gosec // A count.
+		Clock: p.clock(), Last: p.last.Last + uint64(numbers), Numbers: uint32(numbers),
 	}
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
 	entry := vsr.Seal(header, p.buffer)
@@ -57,7 +67,7 @@ func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 
 // Answer appends the Answers frame for a batch.
 func (p *Primary) Answer(dst []byte, batch *wire.Batch) ([]byte, error) {
-	numbers, err := wire.CheckCommands(batch.Commands)
+	survey, err := wire.SurveyCommands(batch.Commands)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +79,7 @@ func (p *Primary) Answer(dst []byte, batch *wire.Batch) ([]byte, error) {
 		rest, _ = new(wire.Command).Next(rest)
 	}
 	parts := []broker.Part{{Size: len(batch.Commands), Answers: frame}}
-	p.commit(batch.Commands, numbers, parts)
+	p.commit(batch.Commands, survey.Numbers, parts)
 	if p.Forget && p.last.Op > p.settled+64 {
 		var verdicts []byte
 		if verdicts, p.settled = p.Broker.AppendVerdicts(nil, p.settled, 1<<20); len(verdicts) > 0 {
@@ -85,8 +95,8 @@ func (p *Primary) State(view uint64) wire.State {
 	reserved := min(a.Room.Reserved, a.Room.Available)
 	return wire.State{
 		Format: a.Format, View: view, Commit: p.last.Last, Serving: true, Primary: true, Pressure: a.Pressure,
-		Lease:   uint32(a.Limits.Lease.Milliseconds()),                                  //nolint:gosec // Validated.
-		Credits: uint32(a.Room.Available - reserved), PriorityCredits: uint32(reserved), //nolint:gosec // Counts.
+		Lease:   uint32(a.Limits.Lease.Milliseconds()),
+		Credits: uint32(a.Room.Available - reserved), PriorityCredits: uint32(reserved),
 	}
 }
 
@@ -116,16 +126,11 @@ func (l *memoryLog) add(entry vsr.Entry) {
 func (l *memoryLog) Read(from vsr.Op, _ int) ([]vsr.Entry, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.entries[from-1 : from : from], nil
+	return slices.Clip(l.entries[from-1:]), nil
 }
 
 func (l *memoryLog) Locate(number uint64) vsr.Op {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i := range l.entries {
-		if l.entries[i].Last >= number {
-			return l.entries[i].Op
-		}
-	}
-	return 0
+	return vsr.Op(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].Last >= number }) + 1)
 }
