@@ -184,6 +184,9 @@ func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*
 	if len(files) == 0 {
 		files = make([]string, p.parallel)
 	}
+	if len(files) > 1 {
+		cfg.MaxQueued = turnLines // deeper queues would only move the input into memory
+	}
 	run, names := strings.ToLower(rand.Text()[:8]), map[string]bool{}
 	for i, file := range files {
 		if cfg.Credential, err = p.credential(file, fmt.Sprintf("publish-%s-%d", run, i), pki.RoleGateway); err != nil {
