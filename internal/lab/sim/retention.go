@@ -31,6 +31,14 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	}
 	limits := o.reference.Stats().Limits
 	o.positions = known
+	// A limit may also take a record that was read before a position was made over it,
+	// and in format 1 one of another prefix. Either truncates that position.
+	for _, c := range positions {
+		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
+		if next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
+			o.w.follower(c.Name).exposed = true
+		}
+	}
 	unread := o.unread[:0]
 	for _, wr := range o.unread {
 		covered, passed := false, true
