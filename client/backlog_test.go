@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -223,11 +224,11 @@ func TestABacklogIsNotHeldInMemory(t *testing.T) {
 // A meteredFile counts the bytes that reach the disk, which takes whole pages.
 type meteredFile struct {
 	vfs.File
-	written int64
+	written atomic.Int64
 }
 
 func (m *meteredFile) WriteAt(b []byte, at int64) (int, error) {
-	m.written += (at+int64(len(b))+4095)&^4095 - at&^4095
+	m.written.Add((at+int64(len(b))+4095)&^4095 - at&^4095)
 	return m.File.WriteAt(b, at)
 }
 
@@ -243,11 +244,11 @@ func TestALoneWriteCostsThreePagesOfFlash(t *testing.T) {
 			_, err := c.Publish(t.Context(), "t", make([]byte, 50))
 			check(t, err)
 			if time.Sleep(time.Second); i == 0 {
-				meter.written = 0
+				meter.written.Store(0)
 			}
 		}
-		if meter.written > 10*3*4096 {
-			t.Errorf("ten writes cost %d bytes", meter.written)
+		if written := meter.written.Load(); written > 10*3*4096 {
+			t.Errorf("ten writes cost %d bytes", written)
 		}
 	})
 }

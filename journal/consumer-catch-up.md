@@ -22,7 +22,7 @@ Not built: the replica pushing too. It would need its own flow control, and the 
 round trip as long as one answer takes longer than that to send, which is why answers grow to 3 MiB.
 
 `go run ./bench/edgeload -binary B -edges 2 -connections 500 -depth 16 -rate R -consume -rtt T -warmup 2500ms -duration 1500ms`
-(removed after `0f406fd`) puts a delay and a cap of 100 MB/s on each connection of both hops. Thousands of 256-byte records/s, three
+(present at `0f406fd`, removed in `e844eec`) puts a delay and a cap of 100 MB/s on each connection of both hops. Thousands of 256-byte records/s, three
 alternating runs on a busy shared machine; about 330 would fill one capped connection:
 
 | round trip, writes/s | one at a time | guessed | **`Follow`** |

@@ -21,7 +21,7 @@ the time went to waking threads, which is dear in a VM. The edge's own logic was
 The last two keep `crypto/tls`: the socket under it reports a temporary error when the bytes of this turn run out.
 They take the descriptor away from Go's own poller, which would otherwise wake a thread for each packet as well.
 
-`go run ./bench/edgeload -binary B FLAGS` (removed after `0f406fd`) at `3044cee` on a quiet 32-core VM, which also ran the five replicas and the
+`go run ./bench/edgeload -binary B FLAGS` (present at `0f406fd`, removed in `e844eec`) at `3044cee` on a quiet 32-core VM, which also ran the five replicas and the
 load. Payloads have 256 bytes, one to a frame. In open loops the busiest gateway writes 19 times as much as the
 quietest. Ranges of three alternating runs:
 
