@@ -199,7 +199,7 @@ func (c *Client) fail(k *call, err error) {
 	k.err = err
 	c.report([]gateway.Finished{{Write: gateway.Write{Ref: k}}})
 	c.reported = seq
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 // feedFresh finds room in the file for as many new writes as it can.
@@ -231,7 +231,7 @@ func (c *Client) feedFresh() {
 	}
 	b.adding = content[:fit]
 	b.fresh, b.content = append([]*call(nil), b.fresh[fit:]...), append([]outbox.Write(nil), b.content[fit:]...)
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 // saveBacklog commits. A file system that copies on write may need room even to

@@ -37,7 +37,7 @@ type Client struct {
 	core    *gateway.Core
 	edges   edges
 	conns   []*connection // one in use, and any being dialled
-	changed chan struct{} // closed when something that await may test has changed
+	changed change        // of anything that await may test
 	alarm   alarm
 
 	datagrams datagrams
@@ -227,7 +227,7 @@ func (c *Client) Close(ctx context.Context) error {
 		return nil
 	}
 	c.closing = true
-	c.broadcast()
+	c.changed.broadcast()
 	c.core.Leave()
 	c.kick()
 	err := c.await(ctx, c.drained)
@@ -283,25 +283,9 @@ func (c *Client) await(ctx context.Context, done func() bool) error {
 		if ctx.Err() != nil {
 			return explain(ctx.Err(), c.trouble())
 		}
-		if c.changed == nil {
-			c.changed = make(chan struct{})
-		}
-		changed := c.changed
-		c.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		c.mu.Lock()
+		c.changed.wait(ctx, &c.mu)
 	}
 	return nil
-}
-
-func (c *Client) broadcast() {
-	if c.changed != nil {
-		close(c.changed)
-		c.changed = nil
-	}
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.born) }

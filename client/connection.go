@@ -40,7 +40,7 @@ func (n *connection) Frame(frame []byte) {
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {
-		c.broadcast() // otherwise reporting does it
+		c.changed.broadcast() // otherwise reporting does it
 	}
 	c.pumpHere(true)
 }
@@ -136,7 +136,7 @@ func (c *Client) edgeFailed(edge int, err error) {
 		c.rejection = rejection
 		c.kick()
 	}
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 func (c *Client) hangUp(n *connection) {

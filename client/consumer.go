@@ -111,7 +111,7 @@ type Consumer struct {
 
 	mu      sync.Mutex
 	core    *consumer.Core
-	changed chan struct{} // closed when the core may have a batch or a finished operation; nil if nobody waits
+	changed change // the core may have a batch or a finished operation
 	closed  bool
 	consumerLink
 
@@ -218,23 +218,7 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		if c.changed == nil {
-			c.changed = make(chan struct{})
-		}
-		changed := c.changed
-		c.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		c.mu.Lock()
-	}
-}
-
-func (c *Consumer) broadcast() {
-	if c.changed != nil {
-		close(c.changed)
-		c.changed = nil
+		c.changed.wait(ctx, &c.mu)
 	}
 }
 
@@ -281,6 +265,6 @@ func (c *Consumer) Close() error {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
-	c.broadcast()
+	c.changed.broadcast()
 	return nil
 }

@@ -111,7 +111,7 @@ func (c *Consumer) failed(i int, why error) {
 	c.lanes[i].hangUp()
 	if err := c.lanes[i].edges.failed(why); err != nil {
 		c.core.Fail(err)
-		c.broadcast()
+		c.changed.broadcast()
 	}
 }
 
@@ -209,7 +209,7 @@ func (s *stream) Frame(frame []byte) {
 		}
 	}
 	c.drive()
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 // Closed implements [Receiver].

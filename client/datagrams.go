@@ -60,7 +60,7 @@ func (c *Client) receiveDatagram(datagram []byte) {
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {
-		c.broadcast() // otherwise reporting does it
+		c.changed.broadcast() // otherwise reporting does it
 	}
 	c.pumpHere(true)
 }

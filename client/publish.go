@@ -126,7 +126,7 @@ func (c *Client) forget(k *call, cause error) error {
 	if c.outbox == nil && c.core.Withdraw(k) {
 		err.Outcome = DidNotRun
 		c.uncount(k)
-		c.broadcast()
+		c.changed.broadcast()
 	}
 	k.forgot = true
 	return err

@@ -69,7 +69,7 @@ func (c *Client) reportFinished() {
 	c.report(finished)
 	clear(finished)
 	c.spare, c.reported = finished, last
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 // step saves and sends once, and reports whether it let go of the lock.
@@ -126,7 +126,7 @@ func (c *Client) finish() {
 		c.abandonBacklog()
 	}
 	c.stopped = true
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 // An alarm is a timer that is seldom reset: ringing early does no harm.

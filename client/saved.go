@@ -158,7 +158,7 @@ func (c *Client) save(remove int) {
 
 func (c *Client) storedThrough(seq, tag uint64) {
 	c.stored, c.lastTag = seq, tag
-	c.broadcast()
+	c.changed.broadcast()
 }
 
 func (c *Client) outboxFailed(err error) {

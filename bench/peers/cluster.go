@@ -8,8 +8,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
 const replicas = 5
@@ -83,24 +84,20 @@ func (c *cluster) cpuSeconds() (sum float64) {
 
 func (c *cluster) peakRSSMiB() (peak int64) {
 	for _, pid := range c.pids {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		if _, rest, ok := strings.Cut(string(status), "VmHWM:"); ok {
-			kib, _ := strconv.ParseInt(strings.Fields(rest)[0], 10, 64)
-			peak = max(peak, kib>>10)
+		if proc, err := procfs.NewProc(pid); err == nil {
+			status, _ := proc.NewStatus() // zero for one that has ended
+			peak = max(peak, int64(status.VmHWM>>20))
 		}
 	}
 	return peak
 }
 
-// cpuSeconds returns a process's user plus system time.
+// cpuSeconds returns a process's user plus system time, or 0 if it has ended.
 func cpuSeconds(pid int) float64 {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	_, rest, ok := strings.Cut(string(stat), ") ")
-	if !ok {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
 		return 0
 	}
-	f := strings.Fields(rest)
-	user, _ := strconv.ParseFloat(f[11], 64)
-	system, _ := strconv.ParseFloat(f[12], 64)
-	return (user + system) / 100 // USER_HZ
+	stat, _ := proc.Stat()
+	return stat.CPUTime()
 }
