@@ -10,7 +10,7 @@ TCP had been the client's congestion control, and datagrams had only a back-off.
 
 - A timeout repeated the whole window, and each new write went at once. A datagram behind a lost one can only be answered `gap`.
 - One lucky answer reset the back-off, and a gateway with a backlog then sent at the pace of its round trip.
-- Four timeouts started a handshake, which costs an edge about as much as ten writes.
+- Four timeouts started a handshake, which costs an edge as much as ten to twenty writes.
 - A slow handshake was given up after 10 s, or after 600 ms without a greeting, and begun again elsewhere.
 
 ## A model
@@ -28,7 +28,7 @@ writes that finished meanwhile, and the time to catch up.
 | the same with 2*n* steps | 79%; 5 s | 35%; 13 s |
 | **the same with *n* - 1, at most three** | 77%; 5 s | 33%; 16 s |
 
-The second row had 1,200 gateways, and the later ones 450. The limit of three keeps one long outage from making the next several losses cost 3 s each.
+The client as it was had 1,200 gateways, and the others 450. The limit of three keeps one long outage from making the next several losses cost 3 s each.
 A single loss changes no timer, so the p99 at 2% loss stayed at 255 ms. On links that lose a quarter of all exchanges it went from 8.9 round trips to 9.2.
 
 ## With real packets
