@@ -42,6 +42,20 @@ this shows the client's side alone. One run each, on a busy machine.
 | repeats | 35,400 | 24,100 |
 | dials beyond each gateway's first | 4,050 | 2,320 |
 
+## When the primary is the limit
+
+With larger edges the same fleet collapsed again. Edges answered `retry_later` 97 million times, and each answer reset the client's back-off, since it
+was an answer. The client then repeated its whole window within a second or so, and a window that is let in only in part wastes the primary's time.
+In `-run RefusedGatewaysSendLittle` the primary can do half of what is offered for a minute, and then twice it:
+
+| client | writes finished; 50% is the most | datagrams, against the usual | recovery; 30 s is the least |
+|---|---|---|---|
+| as it was | 25% | 4.3 | 47 s, and a handshake for each gateway |
+| a refusal shrinks the window to one datagram, and its wait outlasts an answer | 35% | 0.6 | over two minutes |
+| **and the window stays so until that wait has gone** | 50% | 0.4 | 34 s |
+
+The second row was a surprise. One answer reopened the window, and at the limit a second datagram mostly arrives without the first.
+
 ## What remains
 
 Overload that comes at once still costs a handshake for two gateways in five. Their first four misses come before they have learnt that

@@ -144,6 +144,13 @@ func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 	if dropped {
 		return
 	}
+	if m := new(wire.Submit); d.writeCost > 0 && frame.Type() == wire.TypeSubmit && m.Decode(frame.Body()) == nil {
+		if d.primaryBusyUntil > d.now+socketHolds {
+			d.answer(edge, conn, sentAt, (&wire.Answer{Result: wire.RetryLater, Session: m.Session, Nonce: m.Nonce, RetryAfter: 100}).Append(nil))
+			return
+		}
+		d.primaryBusyUntil = max(d.primaryBusyUntil, d.now) + time.Duration(len(m.Writes))*d.writeCost
+	}
 	d.submits++
 	answer := d.cluster.Handle(d.now, d.name, frame)
 	if answer == nil {

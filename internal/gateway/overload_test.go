@@ -19,16 +19,7 @@ func TestOverloadedEdgesKeepTheirPaceAndRecover(t *testing.T) {
 			for i := range f.edges {
 				f.edges[i].cost = cost
 			}
-			sent := func() (n int) {
-				for _, d := range f.devices {
-					n += d.datagramsOut
-				}
-				return n
-			}
-			done, before := len(f.waits), sent()
-			f.run(length)
-			offered := float64(gateways * length / every)
-			return float64(len(f.waits)-done) / offered, float64(sent()-before) / offered
+			return f.shares(length, every)
 		}
 		phase(0, 10*time.Second)
 		phase(usual, 10*time.Second)
@@ -47,4 +38,38 @@ func TestOverloadedEdgesKeepTheirPaceAndRecover(t *testing.T) {
 		phase(0, 0)
 		f.measure(0)
 	}
+}
+
+// shares runs for a while, and returns the writes finished and the datagrams sent, for each write that fell due.
+func (f *fleet) shares(length, every time.Duration) (writes, datagrams float64) {
+	sent := func() (n int) {
+		for _, d := range f.devices {
+			n += d.datagramsOut
+		}
+		return n
+	}
+	done, before := len(f.waits), sent()
+	f.run(length)
+	offered := float64(len(f.devices)) * length.Seconds() / every.Seconds()
+	return float64(len(f.waits)-done) / offered, float64(sent()-before) / offered
+}
+
+// The primary can do half of what is offered for a minute, and then twice it.
+func TestRefusedGatewaysSendLittle(t *testing.T) {
+	const gateways, every = 500, 2 * time.Second
+	f := newFleet(t, true, 3, gateways, every, nil)
+	f.padding = strings.Repeat("x", 256)
+	f.run(10 * time.Second)
+	f.writeCost = 2 * every / gateways
+	f.run(20 * time.Second)
+	writes, datagrams := f.shares(40*time.Second, every)
+	began := f.now
+	for f.writeCost /= 4; f.made-len(f.waits) > gateways/5 && f.now < began+2*time.Minute; {
+		f.run(time.Second)
+	}
+	t.Logf("%.0f%% of the writes, in %.2f times the usual datagrams; recovery in %v", 100*writes, datagrams, f.now-began)
+	if writes < 0.45 || datagrams > 1 || f.now-began > 50*time.Second || f.handshakes > gateways {
+		t.Errorf("with %d handshakes, that is too slow or too costly", f.handshakes)
+	}
+	f.measure(0)
 }

@@ -105,7 +105,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 	case wire.Gap:
 		c.fillGap(now)
 	default: // retry-later, or a since that this primary has yet to see committed
-		c.pause(now, m.RetryAfter)
+		c.pause(now, m)
 	}
 }
 
@@ -169,7 +169,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	}
 	switch {
 	case busy:
-		c.pause(now, m.RetryAfter)
+		c.pause(now, m)
 	case gap:
 		c.fillGap(now)
 	}
@@ -208,14 +208,17 @@ func (c *Core) finishAnswered() (progress bool) {
 
 // pause stops all sending until the time that the cluster named, plus up to
 // half as much again so that a herd spreads out.
-func (c *Core) pause(now time.Duration, hintMillis uint32) {
+func (c *Core) pause(now time.Duration, m *wire.Answer) {
 	v := &c.visit
 	c.stats.Refusals++
 	if v.paused {
 		return
 	}
 	own := min(minPause<<min(v.refusals, 10), maxOwnPause)
-	wait := min(max(time.Duration(hintMillis)*time.Millisecond, own), maxPause)
+	if awaitsSlot := c.state.Session == 0 && (m.Taken || c.tenure() == wire.Lease); !awaitsSlot {
+		own = max(own, c.route.Refused(now))
+	}
+	wait := min(max(time.Duration(m.RetryAfter)*time.Millisecond, own), maxPause)
 	v.retry(now + wait + c.jitter(wait/2))
 	v.paused = true
 	v.refusals++

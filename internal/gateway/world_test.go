@@ -29,6 +29,8 @@ type world struct {
 	commitTime time.Duration // that every answer takes
 	submits    int           // that reached the cluster
 	handshakes int
+	// If writeCost is set, the primary takes that long for each write, and edges refuse what would wait for it.
+	writeCost, primaryBusyUntil time.Duration
 }
 
 // A fakeEdge is how an edge misbehaves.

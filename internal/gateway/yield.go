@@ -39,7 +39,7 @@ func (c *Core) chooseTenure() wire.Tenure {
 	switch {
 	case c.hold || c.cfg.Lease:
 		return wire.Lease
-	case c.queue.len() > c.cfg.Window || c.route.Trip() > max(slowTrip, c.forecast.stay):
+	case c.queue.len() > c.cfg.Window && !c.route.Congested() || c.route.Trip() > max(slowTrip, c.forecast.stay):
 		return wire.LeaseOrYield
 	default:
 		return wire.Yield

@@ -46,6 +46,7 @@ type datagrams struct {
 	misses     uint8         // silent timeouts in a row
 	lossyUntil time.Duration // see maxMisses
 	shrunk     uint8         // taken from MaxDatagrams
+	refused    uint8         // steps; see leastRefusedWait
 	confirming bool          // Confirm awaits its pong
 
 	blocked bool // not known to work, so a stream is kept and preferred

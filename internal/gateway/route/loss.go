@@ -14,6 +14,11 @@ const (
 	maxMisses     = 4
 	// Such an exchange also leaves up to maxStrainStep steps of back-off for those after it.
 	maxStrainStep = 3
+	// The wait after "retry later" starts at leastRefusedWait. Each refusal adds two steps of
+	// a half, and each other answer takes one away, so a fleet settles at a third refused.
+	leastRefusedWait = 100 * time.Millisecond
+	maxRefusedWait   = 10 * time.Second
+	maxRefusedSteps  = 14
 	// In a long silence, repeats are a silenceShare of it apart, up to maxSilentWait.
 	silenceShare  = 4
 	maxSilentWait = 15 * time.Second
@@ -23,6 +28,25 @@ const (
 // answer that needed none adds one. At 1, new writes wait for an answer and share a datagram,
 // so a fleet sends an overloaded edge fewer than usual, and none that follows a lost one.
 func (r *Router) Window() int { return MaxDatagrams - int(r.datagrams.shrunk) }
+
+// Congested reports that requests go by datagram, one at a time.
+func (r *Router) Congested() bool { return r.path.Datagram && r.Window() == 1 }
+
+// Refused notes that an answer said the cluster is too busy, and returns the least
+// time to wait. A stream needs none: its edge can leave it unread.
+func (r *Router) Refused(now time.Duration) time.Duration {
+	d := &r.datagrams
+	if !r.path.Datagram {
+		return 0
+	}
+	if now >= d.lossyUntil {
+		d.refused = 0
+	}
+	wait := (&pacer{backoff: d.refused}).grown(leastRefusedWait, maxRefusedWait)
+	// One of the steps is what this answer has just taken away.
+	d.refused, d.shrunk, d.lossyUntil = min(d.refused+3, maxRefusedSteps), MaxDatagrams-1, now+needlessMemory
+	return wait
+}
 
 func (r *Router) datagramsFailing() bool {
 	d := &r.datagrams
@@ -36,7 +60,10 @@ func (r *Router) weighLoss(now time.Duration, reply Reply) {
 	case d.misses >= lossyMisses:
 		d.lossyUntil, p.strain = now+needlessMemory, min(p.strain+min(d.misses-1, maxStrainStep), maxBackoffSteps)
 	case d.misses == 0 && reply == Answer:
-		d.shrunk, p.strain = d.shrunk-min(d.shrunk, 1), p.strain-min(p.strain, 1)
+		if d.refused -= min(d.refused, 1); d.refused == 0 || now >= d.lossyUntil {
+			d.shrunk -= min(d.shrunk, 1)
+		}
+		p.strain -= min(p.strain, 1)
 	}
 }
 
