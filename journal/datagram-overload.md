@@ -54,7 +54,7 @@ In `-run RefusedGatewaysSendLittle` the primary can do half of what is offered f
 | a refusal shrinks the window to one datagram, and its wait outlasts an answer | 35% | 0.6 | over two minutes |
 | **and the window stays so until that wait has gone** | 50% | 0.4 | 34 s |
 
-The second row was a surprise. One answer reopened the window, and at the limit a second datagram mostly arrives without the first.
+The second row was a surprise. One answer reopened the window, and a datagram that arrives without the one before it is wasted.
 
 ## What remains
 
