@@ -39,10 +39,14 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		if conn.terms.Pipelined && conn.identity.Speaks < wire.Format2 {
 			asInFormat1(m, cmd)
 		}
+		c.stats.Logged += uint64(cmd.writes)
 		c.stats.Applied += cred.account.refund(m)
 		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
 		cred.inFlight.answered(now, cmd, m)
 		c.sequencer.learn(now, cred, m)
+		if conn.terms.Pipelined && conn.identity.Speaks >= wire.Format2 {
+			c.commands.dropEnded(cmd, m)
+		}
 	case *wire.Positioned:
 		if conn.knew = c.Uplink.Heard(); m.Result == wire.OK {
 			cred.account.requests.refund(commandCost)
@@ -51,6 +55,7 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	if m != nil && !conn.closed {
 		cmd.asker.Answer(m)
 	}
+	c.commands.crowd.served += cmd.size
 	c.commands.finish(cmd)
 }
 
@@ -63,7 +68,7 @@ func asInFormat1(m *wire.Answer, cmd *command) {
 }
 
 func (c downlink) BatchAnswered(now time.Duration) {
-	c.commands.drain()
+	c.commands.drain(now)
 	c.admission.grant(now)
 }
 

@@ -45,13 +45,38 @@ type flow struct {
 	bytes       int
 	served      service // where the first of them starts, or else the last one ended
 
+	// A registration that goes on to the log begins a turn, in which the rest of its window
+	// follows at once. After a wait of its own, that would find the session gone.
+	turnEnds time.Duration
+	turnLeft int
+
 	shed shedding
 }
 
+// turnTime allows for the datagrams of one window to arrive apart.
+const turnTime = 100 * time.Millisecond
+
+// went notes that a command is going on to the log.
+func (f *flow) went(now time.Duration, cmd *command) {
+	if cmd.registers() && cmd.first == 1 {
+		f.turnEnds, f.turnLeft = now+turnTime, turnBytes
+	}
+	f.turnLeft -= cmd.size
+}
+
+func (f *flow) inTurn(now time.Duration, cmd *command) bool {
+	return cmd.registers() && cmd.first > 1 && f.first == nil && now < f.turnEnds && cmd.size <= f.turnLeft
+}
+
+// allows reports whether a command is within its credential's allowance.
+func (f *flow) allows(now time.Duration, a *allowance, size int) bool {
+	return max(f.spent, now)+a.cost(size) <= now+time.Second
+}
+
 // laneFor returns the lane of a credential's next command.
-func (f *flow) laneFor(now time.Duration, a *allowance, size int) uplink.Lane {
-	lane := a.lane
-	if max(f.spent, now)+a.cost(size) > now+time.Second {
+func (cs *commands) laneFor(now time.Duration, conn *Conn, size int) uplink.Lane {
+	f, lane := &conn.credential.flow, conn.allowance.lane
+	if !f.allows(now, conn.allowance, size) || lane == uplink.LightLane && cs.crowd.present {
 		lane = uplink.BulkLane
 	}
 	if f.unanswered > 0 {
@@ -83,7 +108,17 @@ const ageing = 8
 // answered together comes back together, in fewer packets.
 const turnBytes = 8 << 10
 
+// leastTurn is what any command counts as in the order of flows, so that those of about a
+// datagram go in the order of their arrival. Otherwise the smallest, which cost the
+// cluster most for each write, would keep all others waiting.
+const leastTurn = 1400
+
 func (cmd *command) service() service { return service(cmd.size / cmd.conn.allowance.weight) }
+
+// end returns the flow's place among the others.
+func (f *flow) end() service {
+	return f.served + service(max(f.first.size, leastTurn)/f.first.conn.allowance.weight)
+}
 
 // forward sends a command on to the log, by the lane that its credential has earned.
 func (cs *commands) forward(now time.Duration, cmd *command) {
@@ -94,10 +129,14 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 	}
 	cred, a, b := cmd.conn.credential, cmd.conn.allowance, &cs.backlog
 	f := &cred.flow
-	f.lane = f.laneFor(now, a, cmd.size)
+	inTurn := f.inTurn(now, cmd)
+	if !inTurn {
+		f.lane = cs.laneFor(now, cmd.conn, cmd.size)
+	}
 	f.spent = min(max(f.spent, now)+a.cost(cmd.size), now+time.Second+maxOverdraft)
 	f.unanswered++
-	if cmd.flowing = true; f.lane != uplink.BulkLane || b.bytes == 0 && cs.uplink.HasBulkRoom() {
+	if cmd.flowing = true; inTurn || f.lane != uplink.BulkLane || b.bytes == 0 && cs.uplink.HasBulkRoom() {
+		f.went(now, cmd)
 		cs.send(f.lane, cmd)
 		return
 	}
@@ -106,7 +145,7 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 	cmd.body = append(*cmd.buffer, cmd.body...)
 	if f.first == nil {
 		f.first, f.served = cmd, max(f.served, b.level)
-		b.flows.set(cred, f.served+cmd.service())
+		b.flows.set(cred, f.end())
 	} else {
 		f.last.next = cmd
 	}
@@ -125,17 +164,17 @@ func (cmd *command) returned() {
 }
 
 // drain gives the uplink as much of the backlog as it has room for.
-func (cs *commands) drain() {
+func (cs *commands) drain(now time.Duration) {
 	for b := &cs.backlog; b.bytes > 0 && cs.uplink.HasBulkRoom(); {
 		cred := b.flows.first()
 		f := &cred.flow
 		start, before := f.served, f.bytes
-		for cs.sendFirst(f); f.first != nil && before-f.bytes+f.first.size <= turnBytes; {
-			cs.sendFirst(f)
+		for cs.sendFirst(now, f); f.first != nil && before-f.bytes+f.first.size <= turnBytes; {
+			cs.sendFirst(now, f)
 		}
 		b.level = max(start, b.level+(f.served-start)/service(ageing*b.flows.Len())+1)
 		if f.first != nil {
-			b.flows.set(cred, f.served+f.first.service())
+			b.flows.set(cred, f.end())
 		} else {
 			f.last = nil
 			b.flows.remove(cred)
@@ -143,13 +182,43 @@ func (cs *commands) drain() {
 	}
 }
 
-func (cs *commands) sendFirst(f *flow) {
-	cmd := f.first
-	f.first, cmd.next = cmd.next, nil
+func (cs *commands) sendFirst(now time.Duration, f *flow) {
+	cmd := cs.takeFirst(f)
+	f.went(now, cmd)
+	if !cs.crowd.present && now-cmd.arrived > turnTime {
+		f.spent = max(f.spent, now+time.Second+maxOverdraft/2) // waiting here earns no allowance
+	}
 	f.served += cmd.service()
-	f.bytes -= cmd.size
-	cs.backlog.bytes -= cmd.size
 	cs.send(uplink.BulkLane, cmd)
 	spare.Return(cmd.buffer)
 	cmd.buffer = nil
+}
+
+func (cs *commands) takeFirst(f *flow) *command {
+	cmd := f.first
+	f.first, cmd.next = cmd.next, nil
+	f.bytes -= cmd.size
+	cs.backlog.bytes -= cmd.size
+	return cmd
+}
+
+// dropEnded takes an answer for a pipelined client. If it says that the session is over, it
+// also serves for that session's waiting writes, which would be logged only to hear the same.
+func (cs *commands) dropEnded(answered *command, a *wire.Answer) {
+	cred := answered.conn.credential
+	f := &cred.flow
+	if f.first == nil || !a.Ended && a.Result != wire.Stale && a.Result != wire.SessionEnded {
+		return
+	}
+	for f.first != nil && f.first.conn == answered.conn && f.first.writes > 0 &&
+		f.first.session == answered.session && f.first.nonce == answered.nonce && !f.first.credit {
+		cmd := cs.takeFirst(f)
+		spare.Return(cmd.buffer)
+		cmd.returned()
+		cs.finish(cmd)
+	}
+	if f.first == nil {
+		f.last = nil
+		cs.backlog.flows.remove(cred)
+	}
 }

@@ -47,6 +47,7 @@ type commands struct {
 	spare                            []*command
 
 	backlog backlog
+	crowd   crowd
 	booked  time.Duration // the latest time at which a bulk request was told to return
 
 	// Scratch space.

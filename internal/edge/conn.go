@@ -15,6 +15,10 @@ const (
 	// outlive its last connection, for at most maxUnconnected credentials.
 	remembered     = time.Minute
 	maxUnconnected = 1 << 16
+	// Beyond maxVisits connections, a new visit is remembered only for briefVisit. In an
+	// overload every gateway of a fleet may try every edge.
+	maxVisits  = 100_000
+	briefVisit = 3 * time.Second
 )
 
 // A Conn is one client's connection, or what stands for one at a door that has none.
@@ -219,6 +223,9 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 		}
 		if conn != latest && conn.identity.Role == Gateway && !conn.listens {
 			timeout = cmp.Or(conn.terms.Superseded, timeout)
+		}
+		if conn.closer == nil && cred.pending == 0 && c.stats.Connections > maxVisits {
+			timeout = min(timeout, briefVisit)
 		}
 		if deadline := conn.heard + timeout; deadline > now {
 			c.timers.wake(cred, deadline)

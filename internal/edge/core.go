@@ -168,7 +168,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		c.stats.RetriesDropped++
 		c.admission.heardFromApplicant(now, cred, r)
 		out.Repeat = true
-	case cred.adopt(conn, r, asker):
+	case cred.adopt(conn, r, asker), cred.straggles(conn, r):
 		c.stats.RetriesDropped++
 	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++
@@ -186,6 +186,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 	c.commands.trim(conn, r)
 	if wait := c.commands.shed(now, conn, r); wait > 0 {
 		c.stats.Overloaded++
+		c.sequencer.dropAfter(conn, &r.summary)
 		c.commands.retryLater(asker, &r.summary, wait-overloadHint+c.jitter.around(overloadHint))
 		return Outcome{Pause: cred.account.chargeChatter(now), Backlog: true}
 	}
@@ -201,6 +202,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
+	c.commands.judgeCrowd(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {

@@ -24,20 +24,22 @@ type order struct {
 // turning to that session if it is a newer one.
 func (o *order) follows(s *summary) bool {
 	switch {
-	case s.kind != wire.KindSubmit:
+	case s.kind != wire.KindSubmit || o.superseded(s):
 		return false
 	case s.registers() && s.nonce != o.nonce:
-		if s.since < max(o.since, o.session) {
-			return false
-		}
 		o.nonce, o.since, o.session, o.next = s.nonce, s.since, 0, 1
 	case !s.registers() && s.session != o.session:
-		if s.session < o.session || s.session <= o.since {
-			return false
-		}
 		o.nonce, o.since, o.session, o.next = wire.Nonce{}, 0, s.session, 0
 	}
 	return s.writes > 0
+}
+
+// superseded reports whether a submit belongs to a session before the one being followed.
+func (o *order) superseded(s *summary) bool {
+	if s.registers() {
+		return s.nonce != o.nonce && s.since < max(o.since, o.session)
+	}
+	return s.session != o.session && (s.session < o.session || s.session <= o.since)
 }
 
 func (o *order) early(s *summary) bool {
@@ -100,6 +102,20 @@ func (q *sequencer) release(now time.Duration, cred *credential) {
 	}
 	if len(o.held) == 0 {
 		o.held = nil
+	}
+}
+
+// dropAfter forgets the writes that are held for one that has been turned away. They could
+// only be answered gap, and their client repeats them with it.
+func (q *sequencer) dropAfter(conn *Conn, refused *summary) {
+	if o := &conn.credential.order; conn.terms.Pipelined && refused.writes > 0 {
+		o.held = slices.DeleteFunc(o.held, func(cmd *command) bool {
+			later := cmd.conn == conn && cmd.first > refused.first
+			if later {
+				q.commands.finish(cmd)
+			}
+			return later
+		})
 	}
 }
 

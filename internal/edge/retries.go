@@ -113,6 +113,14 @@ func (cred *credential) adopt(conn *Conn, r *Request, asker Asker) bool {
 	return true
 }
 
+// straggles reports whether r has writes of an earlier session than those that wait in the
+// backlog from its connection. Its client has moved on, or will repeat it once those have gone.
+func (cred *credential) straggles(conn *Conn, r *Request) bool {
+	last := cred.flow.last
+	return last != nil && last.conn == conn && conn.terms.Pipelined && r.writes > 0 &&
+		cred.order.superseded(&r.summary) && !cred.order.superseded(&last.summary)
+}
+
 // mark notes that r awaits its answer, and returns the slots that it took.
 func (f *inFlight) mark(conn *Conn, r *Request) (slots uint32) {
 	if r.kind != wire.KindSubmit {

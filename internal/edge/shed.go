@@ -15,7 +15,7 @@ const (
 
 	// A request that finds no room is told to wait from overloadHint to maxOverloadHint.
 	overloadHint    = 100 * time.Millisecond
-	maxOverloadHint = 3 * time.Second
+	maxOverloadHint = 15 * time.Second
 
 	// A connection is left unread while its credential has pauseBytes in the
 	// backlog, if those will take minPause, and for at most maxPause at a time.
@@ -37,12 +37,16 @@ func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.ba
 // shed returns 0 if a request fits in memory, and otherwise when to try again.
 func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.Duration) {
 	f, size := &conn.credential.flow, len(r.body)+uplink.CommandOverhead
+	if r.kind == wire.KindSubmit && conn.allowance.lane == uplink.LightLane && f.allows(now, conn.allowance, size) {
+		cs.crowd.offered += size
+	}
 	if r.writes > 0 && conn.terms.Pipelined && now < f.shed.until && r.first > f.shed.first {
+		cs.book(now, size)
 		return f.shed.until - now
 	}
 	lane := uplink.ControlLane
 	if r.kind == wire.KindSubmit {
-		lane = f.laneFor(now, conn.allowance, size)
+		lane = cs.laneFor(now, conn, size)
 	}
 	if cs.hasRoom(conn, lane, size) {
 		if r.writes > 0 {
@@ -51,9 +55,7 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 		return 0
 	}
 	if wait = overloadHint; lane == uplink.BulkLane {
-		// Each is given the next free time, so that they return no faster than they can be served.
-		cs.booked = min(max(cs.booked, now)+cs.uplink.BulkTime(size), now+maxOverloadHint)
-		wait = max(wait, cs.booked-now)
+		wait = max(wait, cs.book(now, size))
 	}
 	if r.writes > 0 {
 		f.shed = shedding{first: r.first, until: now + wait}
@@ -61,9 +63,17 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 	return wait
 }
 
+// book returns the wait until the next free time, so that those who are turned away
+// return no faster than they can be served.
+func (cs *commands) book(now time.Duration, size int) time.Duration {
+	cs.booked = min(max(cs.booked, now)+cs.uplink.BulkTime(size), now+maxOverloadHint)
+	return cs.booked - now
+}
+
 // hasRoom keeps the last eighth for what frees resources and for priority
 // credentials, and the one before for light gateways. Of the one before that, a
-// backlog may use the more, the less it has waiting compared with the others.
+// backlog may use the more, the less it has waiting compared with the others, and
+// all of it for the rest of a small window that has been let in.
 func (cs *commands) hasRoom(conn *Conn, lane uplink.Lane, size int) bool {
 	cred, eighth := conn.credential, cs.maxPendingBytes/8
 	limit := cs.maxPendingBytes
@@ -71,11 +81,11 @@ func (cs *commands) hasRoom(conn *Conn, lane uplink.Lane, size int) bool {
 	case lane < uplink.LightLane:
 	case lane == uplink.LightLane:
 		limit -= eighth
-	case conn.identity.Priority || cs.backlog.bytes == 0:
+	case conn.identity.Priority || cs.backlog.bytes == 0 || cred.pending > 0 && cred.pendingBytes+size <= turnBytes:
 		limit -= 2 * eighth
 	default:
 		ofMean := float64(cred.flow.bytes+size) * float64(cs.backlog.flows.Len()) / float64(cs.backlog.bytes)
-		limit -= 2*eighth + int(min(ofMean, 1)*float64(eighth))
+		limit -= 2*eighth + int(min(max(ofMean, 0.25), 1)*float64(eighth))
 	}
 	return cs.pendingBytes() < limit && cred.pending < maxCredentialCommands && cred.pendingBytes < maxCredentialBytes
 }

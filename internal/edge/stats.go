@@ -25,6 +25,7 @@ type Stats struct {
 
 	Requests       uint64 `json:"requests"` // submits, closes and positions
 	Applied        uint64 `json:"applied"`  // writes
+	Logged         uint64 `json:"logged"`   // writes, whatever became of them
 	Reads          uint64 `json:"reads"`
 	Batches        uint64 `json:"batches"`
 	Resubmitted    uint64 `json:"resubmitted"` // batches

@@ -34,7 +34,12 @@ func (c *Core) resendAt() time.Duration {
 	if c.state.Numbered > 0 {
 		oldest = c.queue.at(0).request
 	}
-	return c.route.RepeatAt(oldest.sentAt)
+	at := c.route.RepeatAt(oldest.sentAt)
+	if c.path.Datagram && oldest.sentAt >= v.repeatedAt && at <= v.activeAt {
+		// An edge has held the window and begun to answer it. The other answers are close behind.
+		return v.activeAt + c.route.Trip()
+	}
+	return at
 }
 
 // transmit numbers what the window allows and sends it, in one frame with
@@ -144,7 +149,10 @@ func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from
 	if end > from {
 		m.First = s.Done + 1 + uint64(from)
 	}
-	c.visit.used, c.visit.usedAt = true, now
+	// A repeat does not count: its first copy may still be queued, and would then be the one to run.
+	if !c.visit.used || end > from && c.queue.at(end-1).sends == 1 {
+		c.visit.used, c.visit.usedAt = true, now
+	}
 	return c.sent(now, buf, m.Append(buf), end-from)
 }
 

@@ -87,6 +87,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Gauge("edge_credits", "New registrations that the edge may have in flight.", s.Credits),
 		telemetry.Counter("edge_requests_total", "Submits, closes and positions received.", s.Requests),
 		telemetry.Counter("edge_writes_applied_total", "Writes acknowledged as applied.", s.Applied),
+		telemetry.Counter("edge_writes_logged_total", "Writes passed to the primary and answered. Far more than were applied is waste.", s.Logged),
 		telemetry.Counter("edge_reads_total", "Reads permitted.", s.Reads),
 		telemetry.Gauge("edge_readers", "Reads that await an answer, listeners included.", s.Reading.Readers),
 		telemetry.Gauge("edge_watched_prefixes", "Prefixes for which the edge follows the end of the log.", s.Reading.Watched),

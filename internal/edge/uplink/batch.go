@@ -162,3 +162,6 @@ func (s *batches) retire(i int) {
 		s.spare = append(s.spare, b)
 	}
 }
+
+// UrgentBytes is the part of PendingBytes that is not in BulkLane.
+func (u *Uplink) UrgentBytes() int { return u.batches.bytes - u.batches.bulkBytes }
