@@ -44,7 +44,7 @@ Two more were planted, and at first missed:
 On real processes, `go test ./test -run UnreadRecordsOutlive` follows the install guide, writes 20 times a 16 MiB budget with strays and an absent consumer, replaces
 all five disks in turn, kills all five replicas, and reads every such record from each. It fails if the disk is ever full.
 
-It did fail, and we blamed the keeper's pace. A trace showed the floor rising on time, and the files staying: the log was released once a second, and the test writes most of the
+It did fail, and we blamed the keeper's pace. A trace showed the floor rising on time, and the files staying: the log was released every 0.6 s, and the test writes half the
 budget in that time. Starting at half the budget had only used up the slack. The log is now also released after each checkpoint.
 
 ## What it costs
