@@ -2,12 +2,14 @@ package test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -178,6 +180,9 @@ func TestAConsumerThatIsFarBehindLeavesAnEdgeThatTrickles(t *testing.T) {
 	}
 }
 
+// feeders is how many prefixes fillLog shares its topics among.
+const feeders = 1000
+
 // fillLog writes records of 256 bytes to 300,000 topics, and among them 100 to "needle".
 func (c *cluster) fillLog(records int) {
 	const writers = 200
@@ -188,7 +193,7 @@ func (c *cluster) fillLog(records int) {
 		group.Go(func() error {
 			random := rand.NewChaCha8([32]byte{byte(w)})
 			for i := range records / writers {
-				write := client.Write{Topic: fmt.Sprint("meters/", random.Uint64()%300_000), Payload: make([]byte, 256)}
+				write := client.Write{Topic: fmt.Sprintf("meters/%d/%d", random.Uint64()%feeders, random.Uint64()%300), Payload: make([]byte, 256)}
 				if _, _ = random.Read(write.Payload); w == 0 && i%(records/writers/100) == 0 {
 					write.Topic = "needle"
 				}
@@ -200,6 +205,38 @@ func (c *cluster) fillLog(records int) {
 		})
 	}
 	c.must(group.Wait())
+}
+
+func (c *cluster) readEveryFeeder() int {
+	var group errgroup.Group
+	var records atomic.Int64
+	for i := range feeders {
+		group.Go(func() error {
+			consumer, err := client.NewConsumer(client.ConsumerConfig{
+				Edges: c.Gateways(), Credential: c.clientCredential(fmt.Sprint("feeder-", i), pki.RoleConsumer), Prefix: fmt.Sprintf("meters/%d/", i),
+			})
+			if err != nil {
+				return err
+			}
+			n, err := readToEnd(c.t.Context(), consumer)
+			records.Add(int64(n))
+			return errors.Join(err, consumer.Close())
+		})
+	}
+	c.must(group.Wait())
+	return int(records.Load())
+}
+
+// diskReads returns how many bytes the replicas have read from the device, where Linux says.
+func (c *cluster) diskReads() (total int64) {
+	for _, r := range c.Replicas {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", r.PID()))
+		_, rest, _ := strings.Cut(string(text), "\nread_bytes:")
+		var n int64
+		_, _ = fmt.Sscan(rest, &n)
+		total += n
+	}
+	return total
 }
 
 // BenchmarkReading times whole reads, from connecting to having caught up.
@@ -224,6 +261,16 @@ func BenchmarkReading(b *testing.B) {
 	prefix, since := read(client.ConsumerConfig{Prefix: "needle"}, 100), read(client.ConsumerConfig{Since: recent}, 100)
 	b.Run("everything", read(client.ConsumerConfig{}, *readingRecords+100))
 	b.Run("everything at 100 MB a stream", read(client.ConsumerConfig{Transport: c.cappedTransport(func(string) int { return 100e6 })}, *readingRecords+100))
+	b.Run("1000 prefixes at once", func(b *testing.B) {
+		before := c.diskReads()
+		for b.Loop() {
+			if n := c.readEveryFeeder(); n != *readingRecords-100 {
+				b.Fatalf("%d records", n)
+			}
+		}
+		b.ReportMetric(float64(*readingRecords*b.N)/b.Elapsed().Seconds(), "records/s")
+		b.ReportMetric(float64(c.diskReads()-before)/float64(c.status(c.Replicas[0]).Log.Bytes)/float64(b.N), "logs-read/op")
+	})
 	b.Run("prefix", prefix)
 	b.Run("time", since)
 	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
