@@ -2,8 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -28,24 +26,15 @@ var maxPasses = [classes]int{feeds: 1, near: 1, far: 3}
 // host that runs them all at once keeps the classes of reads apart.
 const SpawnedJobs = 5 + maxLoading + 3
 
-const (
-	// A read is near if nearHops reads of the log, each of four full
-	// entries, would take it to the end. The store has that much in memory.
-	nearHops = 4
-	// passNumbers is about how many commit numbers a shared pass covers.
-	passNumbers = 1 << 17
-	// A read that is behind waits for others that are further behind by up to
-	// 1/convoyShare of its own distance, so that from then on they share passes.
-	// It waits no longer than convoyPatience.
-	convoyShare    = 4
-	convoyPatience = 300 * time.Millisecond
-	maxConvoy      = 4096
-)
+// A read is near if nearHops reads of the log, each of four full entries, would
+// take it to the end. The store has that much in memory.
+const nearHops = 4
 
 type reads struct {
 	waiting  []*read // for the log
 	ready    [classes][]*read
 	running  [classes]int
+	convoys  []*convoy
 	scanners []*scanner
 	ahead    readAhead
 	indexing
@@ -76,53 +65,28 @@ func (n *Node) startPasses() {
 	s := &n.reads
 	for class := range classes {
 		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] {
-			var batch []*read
-			if class == far {
-				batch = n.takeConvoy()
-			} else {
-				batch, s.ready[class] = s.ready[class], nil
+			batch, c := s.ready[class], &convoy{}
+			if class != far {
+				s.ready[class] = nil
+			} else if batch, c = n.takeConvoy(); c == nil {
+				break
 			}
-			n.pass(class, batch)
+			n.pass(class, batch, c)
 		}
 	}
 }
 
-// takeConvoy takes the read that has waited longest, and those that lie near it.
-func (n *Node) takeConvoy() (convoy []*read) {
-	ready := n.reads.ready[far]
-	oldest := ready[0]
-	for _, r := range ready {
-		if r.ready < oldest.ready {
-			oldest = r
-		}
-	}
-	// One stretch of a reader's many gains nothing from company, nor does a feed;
-	// and where a time lies is not yet known.
-	alone := func(r *read) bool { return r.Until != 0 || r.Set != nil || r.Since != 0 }
-	at := n.position(oldest)
-	reach := (n.applied.commit - at) / convoyShare
-	low, high := at-min(at, reach), at+max(reach, passNumbers)
-	if n.host.Now()-oldest.ready > convoyPatience {
-		low = at
-	}
-	n.reads.ready[far] = slices.DeleteFunc(ready, func(r *read) bool {
-		joins := r == oldest || !alone(oldest) && !alone(r) && low <= n.position(r) && n.position(r) <= high && len(convoy) < maxConvoy
-		if joins {
-			convoy = append(convoy, r)
-		}
-		return joins
-	})
-	return convoy
-}
-
-func (n *Node) pass(class class, batch []*read) {
+func (n *Node) pass(class class, batch []*read, c *convoy) {
 	s := n.takeScanner()
 	s.next, s.run = 0, 0
 	n.reads.running[class]++
 	n.host.Spawn(func() { s.serve(batch) }, func() {
 		n.reads.running[class]--
+		if class == far {
+			n.halt(c)
+		}
 		if r := batch[0]; r.Until == 0 && r.Answer.Through < r.Answer.Head && s.run >= n.config.EntryBytes/2 {
-			n.prefetch(s.next, aheadChunks)
+			n.prefetch(s.next, min(aheadChunks*len(batch), convoyChunks))
 		}
 		n.reads.scanners = append(n.reads.scanners, s)
 		for _, r := range batch {

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// aheadChunks are kept read beyond where a consumer has got to, and
-	// maxChunks for all consumers together. The oldest gives way.
-	aheadChunks = 4
-	maxChunks   = 24
+	// aheadChunks are kept read beyond where a consumer has got to, convoyChunks
+	// beyond a convoy, and maxChunks for all together. The oldest gives way.
+	aheadChunks  = 4
+	convoyChunks = 16
+	maxChunks    = 24
 	// maxLoading chunks are read at once. Further consumers go without.
 	maxLoading = 2
 	// chunkLife is how long chunks outlast the last consumer that was behind.

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// Reads that are far behind, and close together, go through the log as a convoy.
+// Each pass ends in answers, and its readers come back one by one. If the first
+// of them set off at once, the convoy would fall into as many as may run, and
+// each would read the whole log.
+const (
+	// passNumbers is about how many commit numbers a shared pass covers.
+	passNumbers = 1 << 17
+	// A read waits for others that are further behind by up to 1/convoyShare of its own
+	// distance, so that from then on they share passes. It waits no longer than convoyPatience.
+	convoyShare    = 4
+	convoyPatience = 600 * time.Millisecond
+	maxConvoy      = 4096
+	// regroupTime is how long after a pass its readers are waited for.
+	regroupTime = 25 * time.Millisecond
+)
+
+// A convoy is the reads of a far pass that is running, or has just ended.
+type convoy struct {
+	low, high uint64 // the positions of those that belong with it
+	size      int
+	running   bool
+	ended     time.Duration
+}
+
+// alone reports whether a read gains nothing from company: it is one stretch of
+// a reader's many, or a feed, or where its time lies is not yet known.
+func (r *read) alone() bool { return r.Until != 0 || r.Set != nil || r.Since != 0 }
+
+func (n *Node) belongs(r *read, c *convoy) bool {
+	return !r.alone() && c.low <= n.position(r) && n.position(r) <= c.high
+}
+
+func (n *Node) readyFor(c *convoy) (count int) {
+	for _, r := range n.reads.ready[far] {
+		if n.belongs(r, c) {
+			count++
+		}
+	}
+	return count
+}
+
+// halt follows a convoy's pass. Those that came meanwhile are to go on with it.
+func (n *Node) halt(c *convoy) {
+	c.running, c.ended, c.size = false, n.host.Now(), c.size+n.readyFor(c)
+}
+
+// regrouped reports whether a convoy has halted, and its readers are back or late.
+func (n *Node) regrouped(c *convoy) bool {
+	return !c.running && (n.host.Now()-c.ended >= regroupTime || n.readyFor(c) >= c.size)
+}
+
+// takeConvoy takes the read that has waited longest, and those that lie near it.
+// It passes over those whose convoy is still out, and may take none.
+func (n *Node) takeConvoy() (batch []*read, c *convoy) {
+	s, now := &n.reads, n.host.Now()
+	s.convoys = slices.DeleteFunc(s.convoys, n.regrouped)
+	var oldest *read
+	for _, r := range s.ready[far] {
+		if (oldest == nil || r.ready < oldest.ready) &&
+			(now-r.ready > convoyPatience || !slices.ContainsFunc(s.convoys, func(c *convoy) bool { return n.belongs(r, c) })) {
+			oldest = r
+		}
+	}
+	if oldest == nil {
+		return nil, nil
+	}
+	at := n.position(oldest)
+	reach := (n.applied.commit - at) / convoyShare
+	c = &convoy{low: at - min(at, reach), high: at + max(reach, 2*passNumbers), running: true}
+	if now-oldest.ready > convoyPatience {
+		c.low = at
+	}
+	s.ready[far] = slices.DeleteFunc(s.ready[far], func(r *read) bool {
+		joins := r == oldest || !oldest.alone() && n.belongs(r, c) && len(batch) < maxConvoy
+		if joins {
+			batch = append(batch, r)
+		}
+		return joins
+	})
+	if c.size = len(batch); !oldest.alone() {
+		s.convoys = append(s.convoys, c)
+	}
+	return batch, c
+}
