@@ -45,8 +45,56 @@ The same network. One edge machine of 4 cores, 15,000 gateways, 15,000 writes/s,
 
 Datagrams are not cheaper for each write at this rate: they carry a ticket, and the edge opens it every time. Their cost falls with
 load, as batches grow. The same machine carried 80,000 gateways and 40,000 writes/s at a p99 of 111 ms, with 20 µs a write and 48% busy.
+Offered 80,000 writes/s, with 2,000 new gateways a second, it saturated at 85,000 to 99,000 writes/s while it caught up.
+
+With those 80,000 gateways its live heap was 154 MiB, or 2.0 KiB each, and its resident memory grew by 3.8 KiB each, the collector's allowance
+included. The ids kept against replay took 29 bytes each, since Go pads a set of integers. As byte arrays they take half, and one more gateway
+now adds 1.3 KiB to the live heap (`go test ./internal/edge/datagrams -run MemoryForEachGateway -v`). So the target of 2 KiB is met as live memory and missed as
+resident memory. Meeting that too would mean forgetting a gateway between its writes, and with it its throttle and its order. We did not build that.
+
+## A metered link
+
+One 8-byte reading every five minutes through `publish --outbox`, with a name of 12 bytes and a topic of 17. `nft` counted IPv4 packets in both
+directions, in a network namespace. Two intervals each, which agreed.
+
+| | packets | bytes |
+|---|---|---|
+| datagrams | 2 | 426 |
+| TLS alone, with a ping every 30 s | 30 | 2,580 |
+| UDP blocked, so TLS with probes | 31 | 2,764 |
+
+The first contact, with its reading, takes 5,403 bytes. A ticket is renewed about every three days, which adds about 6 bytes to a reading.
+IPv6 headers would add 40, and pass the target of 450.
+
+## UDP blocked
+
+`steady` with 1,000 gateways on one machine, and an `nft` rule that drops datagrams to the edges. p99 in ms of each 10 s, one run each.
+
+| | 20-30 s | 30-40 s | 40-50 s | 50-60 s | 60-70 s |
+|---|---|---|---|---|---|
+| the first release, on TLS | 180 | 124 | 123 | 162 | 156 |
+| blocked from the start | 182 | 124 | 122 | 164 | 150 |
+| blocked at 31 s | 184 | 1,933 | 129 | 164 | 154 |
+
+A new gateway stays on its first connection until a datagram has come back, so a firewall costs it nothing. Midway, each pays once for four timeouts and a handshake.
 
 ## The choice
 
 Datagrams, with TLS as the fallback. QUIC missed the quarter by a factor of three on a lost edge, and by more on memory. Its trial is commit
 `6e218d1`, and has been removed.
+
+What datagrams cost us is what TCP had given for nothing: [congestion control](datagram-overload.md), and a protocol of our own that needed [a review](datagram-review.md).
+
+## Smaller choices
+
+| question | chosen | why |
+|---|---|---|
+| The time in a request, after the wall clock jumps ahead | Count on the monotonic clock | A postdated request could be withheld. A gateway that was suspended pays one more round trip. |
+| A reply that corrects the time or the mark | Repeat at once, but once for each timeout | Without the limit, a balancer that sprays packets made an endless loop. |
+
+## Wrong guesses
+
+- **Datagrams would save an edge most of its CPU.** An echo server had suggested that. But once sessions yield, a write on TLS is three packets and not five,
+  and at a moderate rate it is the cheaper of the two. The gain is in the tail, the memory and the idle bytes.
+- **QUIC would lose on a lossy link.** At p99 it tied.
+- **The first count of bytes was of the transports.** It was 1,600 a write or more for all three, since the audit reads the log through the same ports. The table of costs comes from runs in which it had an edge of its own.
