@@ -97,8 +97,8 @@ had hidden. Here the consumer shares its process with the load, its cores with e
 logs on one disk. Which of these the writers feel was not traced. In the trace above, reads often waited 5-12 ms for a
 chunk of log, so the disk is the next thing to look at.
 
-Not built: striping one consumer over several connections, with an upper bound in `Read`. It is the only way past one
-stream's bandwidth on a real network, but needs a new frame at edges and replicas.
+Striping one consumer over several connections [came later](read-side.md#one-reader-that-is-far-behind), with an upper bound in a new frame. It is the only way past one
+stream's bandwidth on a real network.
 
 ## Reading what has been acknowledged
 

@@ -1,0 +1,61 @@
+# A read should cost what it returns
+
+## The problem
+
+At `0f406fd` each read was its own scan of the log, on a link of its own, and an edge had 432 links. So 300 narrow consumers that paused for 10 s at
+25,000 writes/s never caught up, and took a valve's consumer from 40 ms of lag to 57 s. Of 100 commands to 8,000 listening gateways, 77 arrived.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| More links, and more scans at once | An idle reader would still examine every entry: 300,000 of them times 150,000 records a second. |
+| Replicas keep each reader's subscription | A replica would hold the fleet's state, and a failover would have to move it. Edges exist to spare them that. |
+| Each edge follows the whole log | 50 MB/s out of the backups for every edge, to deliver a thousand small commands a second. |
+| **Each edge follows the prefixes that its readers wait on** | One pass at a backup serves all the edges' feeds. Readers that are behind share passes of another class, on other links. |
+
+## A thousand readers that are behind
+
+Sharing passes was not enough. On a quiet machine the paused consumers took 14.9 s of the 15 allowed, though one consumer reads that much log in two.
+`go test ./test -run '^$' -bench Reading/1000 -benchtime 1x -count 3 -reading-records 4000000` showed the backups reading the log twelve times, where four is the least for four backups.
+
+A pass ends in answers, and its readers come back one by one. The first to return started a pass alone, and soon there were as many convoys as may run at once. On a shared machine:
+
+| a far pass starts | logs read | seconds |
+|---|---|---|
+| whenever a read is ready | 12.3, 13.0, 12.6 | 6.0, 7.1, 7.1 |
+| when as many are back as set out, or after 25 ms | 9.3, 8.5, 8.1 | 6.0, 6.6, 7.6 |
+| the same, counting those that arrived meanwhile as extra | 5.7, 5.6, 5.6 | 7.6, 7.2, 7.2 |
+| **and with the next 32 MiB read ahead** | 4.6, 5.3, 6.6 | 4.2, 4.1, 6.4 |
+
+The second row's mistake showed in a trace of the passes: 153 readers and 99 took turns for ever, since the waiting 99 counted towards the 153.
+The third read less and was no faster, because one convoy has nobody to overlap its disk reads with.
+
+## One reader that is far behind
+
+On real machines one TCP stream carries 50-130 MB/s, and 500,000 writes/s make 165. And a consumer stayed with an overloaded edge that gave it 10,000
+records a second, since every answer came in time, until the disks were full.
+
+| option | |
+|---|---|
+| Tell users to split the prefix | It gives up the order between the parts, and does nothing about a slow edge. |
+| A fixed number of connections, each with every Nth block of commit numbers | A quiet stream would wait for all of them before it could hand over one record. |
+| Leave an edge below some rate | No rate suits both a modem and a data centre. |
+| **Stretches on four connections, only while far behind** | The others show what a stretch should take, so a slow edge gives itself away. At the end of the log there is one connection, as before. |
+
+With each stream capped at 100 MB/s, which one connection would turn into 0.3 million records/s, a consumer read 1.1 million. Beside 150,000 writes/s on one
+machine, catching up went from 1.63 and 1.60 million records/s (`27f54dc`) to 2.41, 2.28 and 2.47.
+
+## An idle listener
+
+Three `consume --follow --name` processes of each build idled for twelve minutes, and the kernel counted their bytes and segments. All three agreed within 0.1%.
+
+| build | bytes | segments | MB in 30 days, with IPv4 and TCP headers |
+|---|---|---|---|
+| `0f406fd`, a consumer: a poll every 2 s, and a second connection for its position | 85,320 | 2,164 | 712 |
+| now, a gateway: one fetch and one stored position every 3 minutes | 1,040 | 28 | 9.0 (11.0 with IPv6) |
+
+A listener that stores its position only after records makes one exchange, not two: `go test ./test -run IdleListener -v` puts it at 7.1 MB with IPv6 headers and every packet acknowledged.
+Reconnecting is not included. It costs about 4.5 kB.
