@@ -95,7 +95,7 @@ func (t *Table) Stay() time.Duration {
 	if oldest == 0 {
 		return 0
 	}
-	idle := min(t.idle(t.slots.At(oldest)), t.limits.Lease)/time.Millisecond + 1
-	room := time.Duration(max(0, t.limits.Slots-t.leased()))
-	return min(idle*room/time.Duration(t.yielded), t.limits.Lease/time.Millisecond) * time.Millisecond
+	idle := min(t.idle(t.slots.At(oldest)), t.limits.Lease).Milliseconds() + 1
+	room := int64(max(0, t.limits.Slots-t.leased()))
+	return time.Duration(min(idle*room/int64(t.yielded), t.limits.Lease.Milliseconds())) * time.Millisecond
 }

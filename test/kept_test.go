@@ -133,7 +133,7 @@ func TestAFirstReadSaysThatRecordsWereReleased(t *testing.T) {
 		for _, name := range []string{"", "late " + prefix} {
 			payloads, _, released, err := payloadsToEnd(c.ctx(), c.consumer(client.ConsumerConfig{Prefix: prefix, Name: name}))
 			payloads = slices.DeleteFunc(payloads, func(p string) bool { return p == "" || len(p) > 20 })
-			if c.must(err); strings.HasPrefix("stray", prefix) && !slices.Equal(payloads, f.unread["stray"]) {
+			if c.must(err); strings.HasPrefix("stray", prefix) && !slices.Equal(payloads, f.unread["stray"]) { //nolint:gocritic // The prefix varies, not the topic.
 				t.Errorf("a read of %q has %d of the %d unread records", prefix, len(payloads), len(f.unread["stray"]))
 			}
 			told["the client named "+name] = released

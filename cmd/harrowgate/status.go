@@ -203,11 +203,12 @@ func (s clusterStatus) writeReplicas(w io.Writer) {
 			continue
 		}
 		var note string // without a primary, the first line has said it all
-		if s.Primary != nil && *s.Primary == r.Index {
+		switch {
+		case s.Primary != nil && *s.Primary == r.Index:
 			note = "primary"
-		} else if r.Degraded {
+		case r.Degraded:
 			note = cmp.Or(r.Waiting, "degraded")
-		} else if s.Primary != nil {
+		case s.Primary != nil:
 			note = r.Waiting
 		}
 		tableRow(w, r.Index, r.Status.Status, r.View, r.Commit, r.Lag, r.Sessions, config.Size(r.Log.Bytes).Rounded(), note)

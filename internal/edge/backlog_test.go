@@ -135,7 +135,7 @@ func TestPriorityPassesALightOverloadButNotForEver(t *testing.T) {
 	for i := range 5000 {
 		w.gateway(fmt.Sprint("g", i)).submitWrites(1, writeOf("t", strings.Repeat("x", 1000)))
 	}
-	for len(w.take()) > 0 { //nolint:revive // The link takes all that it may.
+	for len(w.take()) > 0 { // the link takes all that it may
 	}
 	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
 	urgent.submit(1)

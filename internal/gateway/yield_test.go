@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,7 +157,7 @@ func TestWhatARegistrationAsksFor(t *testing.T) {
 		w := newWorld(t, 1, nil)
 		d := w.connected("gw")
 		c.prepare(d)
-		if w.run(time.Second); fmt.Sprint(d.tenures()) != fmt.Sprint([]wire.Tenure{c.want}) {
+		if w.run(time.Second); !slices.Equal(d.tenures(), []wire.Tenure{c.want}) {
 			t.Errorf("%s: asked for %v, want %v", name, d.tenures(), c.want)
 		}
 	}

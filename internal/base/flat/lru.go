@@ -81,7 +81,7 @@ func (l *LRU[T]) Remove(r Ref) {
 // Bytes returns the memory held.
 func (l *LRU[T]) Bytes() int64 {
 	pages := int64(len(l.cells.pages)) * cellsPerPage * int64(unsafe.Sizeof(*l.cells.pages[0]))
-	return pages + int64(cap(l.cells.free))*4 + l.order.bytes() + l.views.bytes() + l.index.Bytes()
+	return pages + int64(cap(l.cells.free))*4 + l.bytes() + l.views.bytes() + l.index.Bytes()
 }
 
 type element[T any] struct {

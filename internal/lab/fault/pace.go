@@ -68,8 +68,9 @@ func (c *cappedConn) Read(p []byte) (int, error) {
 
 func (c *cappedConn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		part, n := c.turn(p[written:]), 0
+		part := c.turn(p[written:])
 		c.wait(len(part), &c.of.out, &c.out)
+		var n int
 		n, err = c.Conn.Write(part)
 		written += n
 	}

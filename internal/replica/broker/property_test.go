@@ -92,7 +92,7 @@ func (x *trial) traffic(t *rapid.T) {
 
 func (x *trial) learn(t *rapid.T, c *wire.Command, a *wire.Answer) {
 	g := &x.gateways[c.Name[2]-'0']
-	if *g = (trialGateway{}); !(a.Result == wire.OK || a.Result == wire.Registered) {
+	if *g = (trialGateway{}); a.Result != wire.OK && a.Result != wire.Registered {
 		return
 	}
 	*g = trialGateway{a.Session, a.Next}

@@ -59,7 +59,7 @@ func open(fs vfs.FS, name string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close() //nolint:errcheck // only read
+	defer f.Close()
 	size, err := f.Size()
 	trailer := make([]byte, trailerSize)
 	if err != nil || size < trailerSize {

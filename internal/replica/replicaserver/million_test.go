@@ -143,7 +143,8 @@ func (c *crowd) receive(b *testing.B, conn net.Conn, began time.Time, sent <-cha
 		frame = await(conn, frame, wire.TypeAnswers)
 		must(0, m.Decode(frame.Body()))
 		wait := time.Since(began) - time.Duration(m.ID)
-		for rest, err := m.Frames, error(nil); len(rest) > 0; {
+		for rest := m.Frames; len(rest) > 0; {
+			var err error
 			one, rest, err = wire.NextAnswer(rest)
 			must(0, err)
 			must(0, a.Decode(one.Body()))

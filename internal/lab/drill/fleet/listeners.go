@@ -73,7 +73,7 @@ func newAudience(shard *Shard, index, of int, authority *pki.Authority) (*audien
 	}
 	gateways := map[scenario.ID]*tls.Config{}
 	for _, g := range shard.gateways {
-		gateways[g.tally.Device.ID] = g.tls
+		gateways[g.tally.ID] = g.tls
 	}
 	var err error
 	for table, spec := range s.Listeners {
