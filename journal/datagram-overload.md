@@ -56,6 +56,15 @@ In `-run RefusedGatewaysSendLittle` the primary can do half of what is offered f
 
 The second row was a surprise. One answer reopened the window, and a datagram that arrives without the one before it is wasted.
 
+A drill agreed. 16,000 gateways offered 16,000 writes/s of 460 bytes to one edge, whose links to the replicas were capped at about half that for 35 s.
+One run each, side by side on one machine:
+
+| | before | after |
+|---|---|---|
+| writes/s under the cap | 7,000, falling to under 1,000 | 6,000 to 7,000 throughout |
+| `retry_later` answers | 471,000 | 36,000 |
+| dials beyond each gateway's first | 15,900 | 3,600 |
+
 ## What remains
 
 Overload that comes at once still costs a handshake for two gateways in five. Their first four misses come before they have learnt that
