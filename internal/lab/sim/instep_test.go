@@ -28,6 +28,9 @@ type feed struct {
 // feedRate is about the bytes of log in a second, for a feed of four commands.
 const feedRate = 55_000
 
+// linkRate is about what that takes of a backup's link.
+const linkRate = 80_000
+
 func (w *World) feed(commands int) *feed {
 	f := &feed{commands: commands}
 	w.self.every(4*ms, func() {
@@ -90,6 +93,22 @@ func TestBackupCatchesUpFromSeveralPeersAndIsSentNothingElse(t *testing.T) {
 		w.expect(cast[0].node.Status().Margin == 2, "it was in step by about the time foretold")
 		w.expect(needless < 20, fmt.Sprintf("it was not sent %d entries that it could not use", needless))
 		w.network.intercept = nil
+	})
+}
+
+func TestBackupCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
+	p := busyPlan()
+	p.VSR.PipelineBytes = 1 << 20 // many seconds of the log
+	script(t, p, func(w *World, cast []*machine) {
+		behind := cast[4]
+		w.feed(4)
+		w.network.narrow[behind.index] = linkRate * 5 / 4
+		w.isolate(behind.index)
+		w.runFor(time.Second)
+		w.isolate()
+		w.runFor(6 * time.Second)
+		s := w.standing(behind)
+		w.expect(s.Trouble == "", fmt.Sprintf("it was in step, not %+v", s))
 	})
 }
 
@@ -160,6 +179,22 @@ func TestBulkTrafficWaitsForABackupForAtMostHalfTheTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBulkTrafficDoesNotWaitForABackupThatGainsByItself(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		behind := cast[4]
+		w.feed(4)
+		w.isolate(behind.index)
+		w.runFor(2 * time.Second)
+		w.isolate()
+		w.network.narrow[behind.index] = feedRate * 5 / 4
+		w.runFor(time.Second)
+		w.network.narrow[behind.index] = 3 * feedRate
+		w.until("it was in step", func() bool { return w.standing(behind).Trouble == "" })
+		held := cast[0].node.Status().BulkHeld
+		w.expect(held <= 130*ms, fmt.Sprintf("bulk was not held for %v", held))
+	})
 }
 
 func TestBulkTrafficDoesNotWaitForAStarvedBackup(t *testing.T) {

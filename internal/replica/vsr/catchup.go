@@ -25,7 +25,9 @@ func (r *Replica) catchUp() {
 		return
 	}
 	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
-	b.far = r.transfer.active || lacks > r.cfg.PipelineBytes || b.far && lacks > r.cfg.PipelineBytes/2
+	// Far behind, it only fetches. New entries would queue on its link until it fetched them too.
+	behind := max(float64(lacks)/float64(r.cfg.PipelineBytes), float64(r.lag(b.match))/float64(MaxLag))
+	b.far = r.transfer.active || behind > 1 || b.far && behind > 0.5
 	if b.far {
 		b.overdue = b.head
 	}

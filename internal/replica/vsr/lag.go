@@ -12,6 +12,8 @@ const (
 	MaxLag = 250 * time.Millisecond
 	// trendEvery is the distance between the readings that show whether a lag is shrinking.
 	trendEvery = 500 * time.Millisecond
+	// helpAfter readings show that a replica is too slow, and has not just been getting under way.
+	helpAfter = 4
 	// When there are maxMilestones, those are merged that span at most this part of their age.
 	// That leaves under 900 for ten years.
 	maxMilestones = 1024
@@ -72,6 +74,7 @@ type pace struct {
 	lag      time.Duration
 	degraded bool    // it has lagged by more than MaxLag, and is not yet well within it
 	trend    float64 // seconds of lag gained in a second: 1 if it stands still, negative if it is catching up
+	losing   int     // readings that called for help, less those that did not
 	helped   bool    // it is degraded, and bulk traffic is being slowed for it
 
 	readLag, readAt time.Duration
@@ -84,13 +87,14 @@ func (p *pace) observe(now, lag time.Duration) {
 		*p = pace{lag: lag, degraded: p.degraded, trend: 1, readLag: lag, readAt: now}
 	case span >= trendEvery:
 		p.trend, p.readLag, p.readAt = float64(lag-p.readLag)/float64(span), lag, now
-		// Slowing bulk traffic to half helps a replica that takes more than half of the
-		// log's rate, and is needless for one that gains quickly by itself.
-		if p.helped {
-			p.helped = p.trend < 0.1
+		// Slowing bulk traffic to half helps only a replica that takes more than half of the
+		// log's rate, and is needless for one that gains by itself.
+		if p.trend < 0.5 && (p.helped || p.trend > -0.05) {
+			p.losing = min(p.losing+1, helpAfter+1)
 		} else {
-			p.helped = p.trend > -0.2 && p.trend < 0.4
+			p.losing = max(p.losing-1, 0)
 		}
+		p.helped = p.losing >= helpAfter
 	}
 }
 

@@ -28,7 +28,6 @@ type window[T any] struct {
 
 	failed     [MaxReplicas]bool // lacked a piece, or did not answer
 	lastFailed time.Duration
-	answeredAt [MaxReplicas]time.Duration
 }
 
 // A piece is a request that has yet to be answered.
@@ -36,6 +35,9 @@ type piece struct {
 	span
 	to   int
 	sent time.Duration
+	// moved is when it was sent, or one ahead of it at that peer was answered. Answers
+	// to later ones do not count, or they would keep a lost piece waiting for ever.
+	moved time.Duration
 }
 
 // A want is what a window should fetch just now.
@@ -83,7 +85,7 @@ func (w *window[T]) pull(r *Replica, want *want) {
 			return
 		}
 		gap.end = min(gap.end, want.reach(to, &r.peers[to]), gap.from+uint64(max(1, int64(w.pieceBytes)/want.unit)))
-		w.asked = slices.Insert(w.asked, at, piece{gap, to, r.now})
+		w.asked = slices.Insert(w.asked, at, piece{gap, to, r.now, r.now})
 		r.host.Send(to, want.request(gap, w.pieceBytes))
 	}
 }
@@ -92,7 +94,7 @@ func (w *window[T]) pull(r *Replica, want *want) {
 func (w *window[T]) expire(r *Replica, from uint64) {
 	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
 		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
-		if r.live(p.to) && r.now-max(p.sent, w.answeredAt[p.to]) < 3*r.timeout()+2*r.backup.transit {
+		if r.live(p.to) && r.now-p.moved < 3*r.timeout()+2*r.backup.transit {
 			return p.end <= from
 		}
 		w.fail(r, p.to)
@@ -133,8 +135,14 @@ func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) boo
 	if at < 0 {
 		return false
 	}
-	took := r.now - w.asked[at].sent
-	w.asked, w.answeredAt[peer] = slices.Delete(w.asked, at, at+1), r.now
+	sent := w.asked[at].sent
+	took := r.now - sent
+	w.asked = slices.Delete(w.asked, at, at+1)
+	for i := range w.asked {
+		if p := &w.asked[i]; p.to == peer && p.sent >= sent {
+			p.moved = r.now
+		}
+	}
 	if !useful {
 		w.fail(r, peer)
 		return true

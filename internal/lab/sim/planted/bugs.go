@@ -86,6 +86,14 @@ var bugs = []bug{
 		"f.holding = wanted && f.credit > 0", "f.holding = wanted",
 	},
 	{
+		"bulk traffic waits for a backup that is only getting under way", "internal/replica/vsr/lag.go",
+		"p.losing >= helpAfter", "p.losing >= 1",
+	},
+	{
+		"a backup that is seconds behind fetches what is also sent to it", "internal/replica/vsr/catchup.go",
+		"float64(r.lag(b.match))/float64(MaxLag))", "0)",
+	},
+	{
 		"a slow primary stays", "internal/replica/vsr/strain.go",
 		"r.now-s.fine >= strainFor &&", "r.now-s.fine >= time.Hour &&",
 	},
