@@ -10,6 +10,8 @@ const (
 	// stripeFor is how long the primary keeps to one copy after the log was last crowded.
 	// Going back to two whenever the queue had drained would fill it again.
 	stripeFor = 500 * time.Millisecond
+	// thinQueue is how much longer than the quickest an entry takes, to count as queueing.
+	thinQueue = 8 * time.Millisecond
 	// A backup through which an entry comes late keeps blameShare of its turns, but at
 	// least leastShare of a full share, and has them back within about forgiveAfter.
 	blameShare   = 0.7
@@ -20,6 +22,11 @@ const (
 // stripes is how the primary shares out the passing on of entries.
 type stripes struct {
 	until time.Duration
+	// See thinNetwork. Once it is thin, it stays so for as long as writes wait.
+	queueing average
+	judged   time.Duration
+	thin     bool
+
 	blame [MaxReplicas]average // 0 gives a full share, and 1 none
 	ahead [MaxReplicas]float64 // bytes that it has had beyond its share
 }
@@ -51,7 +58,8 @@ func (r *Replica) turn(i int) int {
 // would be full long before its disk or its processor if it sent every copy.
 func (r *Replica) spread(s *slot) {
 	half := r.cfg.Replicas / 2
-	if r.log.bytesAfter(r.commit) > r.cfg.StripeBytes {
+	thin := r.thinNetwork()
+	if thin || r.log.bytesAfter(r.commit) > r.cfg.StripeBytes {
 		r.primary.stripes.until = r.now + stripeFor
 	}
 	striping := r.now < r.primary.stripes.until
@@ -68,7 +76,7 @@ func (r *Replica) spread(s *slot) {
 	switch {
 	case s.Kind == KindRoster:
 		r.broadcast(&Prepare{View: r.meta.View, Commit: r.commit, Entries: []Entry{s.Entry}})
-	case prompt < half || s.Size() < r.cfg.RelayBytes:
+	case prompt < half || s.Size() < r.cfg.RelayBytes && !thin:
 		for _, i := range order {
 			send(i)
 		}
@@ -83,6 +91,19 @@ func (r *Replica) spread(s *slot) {
 			send(via, order[min(half+k, len(order)):min(half+k+1, len(order))]...)
 		}
 	}
+}
+
+// thinNetwork reports that writes wait to reach the primary while its entries queue on their way
+// to the backups. The pipeline is then kept too short to hold StripeBytes, or large entries.
+func (r *Replica) thinNetwork() bool {
+	s, backlog := &r.primary.stripes, r.gauge.waiting > congestedAt
+	queueing := 0.0
+	if backlog && r.InFlight() > 1 && r.now-r.log.at(r.commit+1).proposed > r.primary.strain.quickest+thinQueue && r.entriesAwaited() {
+		queueing = 1
+	}
+	s.queueing.add(queueing, min(r.now-s.judged, thinQueue), congestedAt)
+	s.judged, s.thin = r.now, backlog && (s.thin || s.queueing > 0.5)
+	return s.thin
 }
 
 // audience lists the backups that can use a new entry, in turn. First come the prompt
