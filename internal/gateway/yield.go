@@ -60,13 +60,14 @@ func (c *Core) tenure() wire.Tenure {
 //
 // Behind writes in flight it would otherwise wait for their answers, so it goes
 // for as long as the odds are good. With none in flight a new registration
-// costs no time at all, so the session has to be much more certain.
+// costs no time at all, so the session has to be much more certain. So it has
+// too when those in flight are queued at an edge, since the next wait may be longer.
 func (c *Core) mayHaveYielded(now time.Duration) bool {
 	v, a := &c.visit, &c.state.Attempt
 	if !v.used || !a.Yielded && (a.Session != 0 || c.tenure() == wire.Lease) {
 		return false
 	}
-	if a.Numbered > 0 {
+	if a.Numbered > 0 && now-v.usedAt < 2*c.route.Trip() {
 		return now-v.usedAt >= c.forecast.stay/10*9
 	}
 	return now-v.usedAt >= c.forecast.stay/2

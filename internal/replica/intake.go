@@ -107,7 +107,8 @@ func (in *intake) bulkOverdue(now time.Duration) bool {
 // waiting returns how long writes wait to reach the primary, at the median edge
 // of those that are sending. It is 0 when they wait for something else.
 func (n *Node) waiting() time.Duration {
-	const recent = time.Second
+	// Less than a primary takes to give way, or it would do so whenever a backlog ended in silence.
+	const recent = 300 * time.Millisecond
 	if n.term == nil || n.term.full || n.applied.Pressure {
 		return 0
 	}
