@@ -1,0 +1,36 @@
+# Catching up faster than the log grows
+
+## The problem
+
+On separate machines a backup fell behind under load and stayed there, with `status` saying `normal`. When the primary and one other were cut off, nothing was
+committed for 27 s. The backup fetched one chunk at a time from one peer, which is no faster than the log, and was sent new entries that it had to drop.
+
+## Choice
+
+| option | why or why not |
+|---|---|
+| Larger chunks | Not built. One stream carries 45 MB/s between some machines, and the log grows by 44 at 150,000 writes/s. |
+| Always take a checkpoint | The retained records must still be fetched. It is used as a short cut when a quorum needs the laggard. |
+| A window of requests, on four streams to each of several peers | Chosen. Catching up, repair and checkpoint transfer share it. |
+
+It starts with the least loaded backup, since [sparing the quorum](rebuilding.md) was right, and widens only if that one keeps it waiting. A checkpoint has one source, because no two replicas' files are the same.
+
+A backup that was 33-35 s behind at 150,000 writes/s was in step in 4.1, 5.4 and 6.1 s, which is about seven to ten times the log's rate ([the runs](faults-at-peak.md)).
+We did not time the rebuilding of an empty replica on separate machines.
+
+## A link with little to spare
+
+At first a backup was sent no new entries only while it lacked over 32 MiB. We capped one at 21 MB/s under a log of about 17, and paused it for 2 s, on one busy machine.
+
+| rule | its lag, in three runs | writers' worst p99, ms |
+|---|---|---|
+| only by bytes | still 1.6-2.2 s after 25 s | 115, 110, 114 |
+| also when 250 ms behind (`9100350`) | in step in 8, 10, 10 s | 17, 133, 16 |
+
+Under the limit it fetched entries that were also queued for it, and the copies used up the spare quarter. The writers gained mostly from [a second change](flow-control.md) in that commit.
+
+## What failed
+
+- The new rule made ten of 600 simulator seeds hang, and the fault was older. A request counted as alive while its peer answered *any* request, so a lost one
+  could wait for as long as new entries trickled in. Now only answers to earlier requests count.
+- A beat can overtake entries. On a narrow link a backup took queued entries for lost, and asked again. The primary's beat now says how long entries take.

@@ -1,0 +1,32 @@
+# Pacing bulk traffic for the backups
+
+## The problem
+
+A commit needs three replicas, so a backlog can run at the pace of the fastest three and leave the other two behind. The cluster is then one failure from a stall.
+
+## Options
+
+| option | why or why not |
+|---|---|
+| Wait for every backup | One slow machine sets the pace for everybody. Not built. |
+| Wait for none | That was the first release: backups fell up to 20 s behind. |
+| Hold only bulk traffic, for at most half of the time | Chosen. It needs no estimate of anybody's capacity, and the bound holds however slow a backup is. |
+
+With one backup's network, disk or processor cut to a third, light gateways' p99 was at most 15% above the baseline ([the runs](faults-at-peak.md)). In ramps to 500,000 writes/s no
+backup lagged by more than 127 ms. We did not run this build without pacing.
+
+## Whom it should not wait for
+
+Each of these was first waited for, and cost bulk writers their tail for nothing.
+
+| backup | what we saw | now |
+|---|---|---|
+| One that runs for 7 ms in each 100 | Bulk was held for 42% of the time. The backup lags by its 93 ms at any rate. | It says that it is starved, and is ignored. |
+| One that stalls for about 100 ms | At a threshold of 80 ms, each stall held bulk for 120 ms. | The threshold is 160 ms. |
+| One that has just come back | At 400,000 writes/s its first slow half second began a hold that lasted until it was in step. Bulk's p99 was 1.5-5.4 s. | It is helped only after failing to gain for 2 s. |
+
+The last change (`9100350`) was tried only in the simulator and [on one machine](catching-up.md#a-link-with-little-to-spare).
+
+## A limit
+
+Holding bulk traffic delays it, and does not remove it. If gateways keep offering more than a backup can take, their backlog grows, and returns when the hold ends.
