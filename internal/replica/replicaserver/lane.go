@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,9 @@ type lane struct {
 	jobs []job
 }
 
+// maxUnfinished is how far a lane's work may be ahead of its dones.
+const maxUnfinished = 8
+
 func newLane() *lane { return &lane{wake: make(chan struct{}, 1)} }
 
 func (l *lane) add(j job) {
@@ -43,9 +47,21 @@ func (l *lane) add(j job) {
 	signal(l.wake)
 }
 
-// run works until ctx ends. It calls each job's done through enter.
+// run works until ctx ends. It calls each job's done through enter, in order. While
+// more jobs wait another goroutine does that, so that they do not wait for the lock.
 func (l *lane) run(ctx context.Context, enter func(func()), timing prometheus.Observer) {
 	var jobs []job
+	var unfinished atomic.Int32
+	var finisher sync.WaitGroup
+	finished := make(chan func(), maxUnfinished)
+	finisher.Go(func() {
+		for done := range finished {
+			enter(done)
+			unfinished.Add(-1)
+		}
+	})
+	defer finisher.Wait()
+	defer close(finished)
 	for {
 		select {
 		case <-ctx.Done():
@@ -55,14 +71,19 @@ func (l *lane) run(ctx context.Context, enter func(func()), timing prometheus.Ob
 		l.mu.Lock()
 		jobs, l.jobs = l.jobs, jobs[:0]
 		l.mu.Unlock()
-		for _, j := range jobs {
+		for i, j := range jobs {
 			if ctx.Err() != nil {
 				return
 			}
 			began := time.Now()
 			j.work()
 			timing.Observe(time.Since(began).Seconds())
-			enter(j.done)
+			if i == len(jobs)-1 && len(l.wake) == 0 && unfinished.Load() == 0 {
+				enter(j.done)
+			} else {
+				unfinished.Add(1)
+				finished <- j.done
+			}
 		}
 		clear(jobs)
 	}
