@@ -123,7 +123,6 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.verdict.reset(b.commit)
 
 	partStart := 0
-	defer b.ahead.scout.recall()
 	for b.ahead.start(&e); b.next(); {
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]

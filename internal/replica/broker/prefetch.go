@@ -14,9 +14,7 @@ import (
 // they will need. That arrives while the ones before them run.
 type lookahead struct {
 	walk      walker
-	scout     scout
-	steps     [flat.Lead + 1]*step // command i is at i % len
-	own       [flat.Lead + 1]step  // likewise, if the scout did not decode it
+	steps     [flat.Lead + 1]step // command i is at i % len
 	read, ran uint
 	topics    topicPipeline
 	tags      flat.Pipeline
@@ -24,7 +22,6 @@ type lookahead struct {
 
 func (a *lookahead) start(e *vsr.Entry) {
 	a.walk.start(e)
-	a.scout.send(a.walk)
 	a.read, a.ran = 0, 0
 }
 
@@ -43,24 +40,9 @@ func (b *Broker) next() bool {
 	if b.readAhead(); a.ran == a.read {
 		return false
 	}
-	b.walk = a.steps[a.ran%uint(len(a.steps))]
+	b.walk = &a.steps[a.ran%uint(len(a.steps))]
 	a.ran++
 	return true
-}
-
-// decode returns one more command, or nil.
-func (a *lookahead) decode() *step {
-	if s := a.scout.step(int(a.read), a.walk.body); s != nil {
-		a.walk.pass(s)
-		return s
-	}
-	s := &a.own[a.read%uint(len(a.own))]
-	if !a.walk.read(s) {
-		return nil
-	}
-	flat.FetchBytes(a.walk.rest)
-	s.command.FillKey()
-	return s
 }
 
 // readAhead decodes one more command, if there is one, and takes every prefetch a step further.
@@ -68,9 +50,10 @@ func (b *Broker) readAhead() {
 	a := &b.ahead
 	var writes []wire.Write
 	var tagged uint64
-	if s := a.decode(); s != nil {
-		a.steps[a.read%uint(len(a.steps))] = s
+	if s := &a.steps[a.read%uint(len(a.steps))]; a.walk.read(s) {
 		a.read++
+		flat.FetchBytes(a.walk.rest)
+		s.command.FillKey()
 		switch key := &s.command.Key; {
 		case s.command.Kind == wire.KindClose:
 			b.table.Expect(session.WillClose, key)

@@ -23,7 +23,6 @@ type step struct {
 	at         uint64      // its first commit number
 	numbers    uint64      // how many it uses
 	offset     int         // where it starts in the body
-	size       int
 }
 
 func (w *walker) start(e *vsr.Entry) {
@@ -50,7 +49,7 @@ func (w *walker) read(s *step) bool {
 	if w.rest = nil; err != nil {
 		return false
 	}
-	s.at, s.numbers, s.size = w.used+1, 1, len(w.body)-len(rest)-s.offset
+	s.at, s.numbers = w.used+1, 1
 	s.wellFormed = s.command.Kind == wire.KindSubmit && s.command.DecodeSubmit(&s.submit) == nil
 	if s.wellFormed {
 		s.numbers = uint64(s.submit.Numbers())
@@ -61,9 +60,6 @@ func (w *walker) read(s *step) bool {
 	w.rest = rest
 	return true
 }
-
-// pass moves on past s, which another walker of the same commands has read.
-func (w *walker) pass(s *step) { w.rest, w.used = w.body[s.offset+s.size:], s.end() }
 
 // end returns the command's last commit number.
 func (s *step) end() uint64 { return s.at + s.numbers - 1 }
