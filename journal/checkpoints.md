@@ -10,6 +10,8 @@ All figures are from an AMD EPYC machine that was heavily shared (load average 6
 
 ## Capture
 
+Sessions and receipts have since left these pages, and large checkpoints have become rarer: see [the apply loop](apply-loop.md).
+
 Records lie in pages of 32. A snapshot copies the page pointers, and apply copies a page when it first
 changes it. Another goroutine encodes the records in order of use, with no indexes or links, so the bytes do
 not depend on memory layout and loading needs few checks.

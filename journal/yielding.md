@@ -37,11 +37,27 @@ in its drill, so the new drill ran against its cluster. That cannot audit it, an
 - **Commit numbers** were 2.87 to 2.98 a write with turns. With yield they were 2.04 to 2.13 at scale 0.02, and 1.99 to 2.04 at 0.1. An eighth of the
   writes ride on a session that is still there, and each entry's verdicts take a number, which matters less as entries fill.
 
-## What it costs
+`evicted` at 0.01 cuts gateways off with answers outstanding, for longer than a lease. With turns, 256, 256 and 260 writes were known only by
+their receipts. With yield none was: all had their commit numbers and offsets.
 
-- Every visit now ends another's session, and touches its own receipt twice. That made [apply](apply-loop.md) the replica's limit.
-- When more than a quarter of the receipts keep several replies, a visit runs only its first write, and the rest take another round trip.
-  That needs 262,144 gateways whose last visits all had several writes.
+The price is that every visit ends another's session, and touches its own receipt twice. That made [apply](apply-loop.md) the replica's limit.
+
+## A limit that was a cliff
+
+A receipt's earlier replies first took 264 bytes, however few they were. To bound that, only a quarter of the receipts could keep any. Beyond that
+a visit got no slot and ran just its first write. It looked like a gentle fallback, and no drill on one machine reaches it: it takes 262,144 gateways
+whose last visits had several writes.
+
+A million gateways that fall behind are just that. On real machines such a fleet collapsed, with 44.9 million commit numbers for 10.9 million writes.
+`BenchmarkMillion` with four writes a visit showed what this rule adds to that: of 9,799,800 logged writes, 5,231,946 ran. So the further behind a fleet was, the less a visit did.
+
+| option | memory for 1,000,000 receipts with several replies |
+|---|---|
+| keep the limit | 76 MiB, and the cliff |
+| lift it | 290 MiB |
+| **pack the replies as differences, in pieces of 47 bytes** (`5a58241`) | 99 MiB with one piece each, which holds a whole window for one topic |
+
+Those are arithmetic. With the pieces every write of that benchmark runs, and the rule, its eviction order and its case in the model are gone.
 
 ## The queue for leases stays
 
@@ -64,5 +80,5 @@ Without it the slots are a lottery, and each losing ticket carries its writes in
 - **A refused write was reported as run.** Repeated over HTTPS after its reply had gone, it got `stale` with `applied_through` 1. The receipt knew better, and now that is used.
   The promise check found it.
 - **The simulator's oracle asked too much.** It demanded the reply to a write that had been reported once already, before damage undid the client's save.
-- **The model test had never seen the reserve.** Its tables had at most four slots, and a reserve needs 64. With a larger case it catches all eleven bugs planted for it, though one
+- **The model test had never seen the reserve.** Its tables had at most four slots, and a reserve needs 64. With a larger case it caught all eleven bugs then planted for it, though one
   only after leases and yields were made to alternate at the table's edge.

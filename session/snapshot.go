@@ -46,8 +46,9 @@ type Snapshot struct {
 	earlier flat.LRUView[piece]
 }
 
-// Snapshot returns an image of the table without copying its contents: the
-// table copies a page when it first changes it. Release the image when done.
+// Snapshot returns an image of the table without copying its records: the
+// table copies one when it first changes it. Release the image when done, or
+// the table goes on growing by those copies.
 func (t *Table) Snapshot() *Snapshot {
 	t.requireNonePassing()
 	return &Snapshot{

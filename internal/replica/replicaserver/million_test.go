@@ -43,7 +43,10 @@ const (
 //
 //	go test ./internal/replica/replicaserver -run - -bench Million -benchtime 1x
 func BenchmarkMillion(b *testing.B) {
-	for _, c := range []*crowd{{rate: 600_000, window: 1}, {rate: 500_000, window: 1, marked: true}, {rate: 170_000, window: 4}, {rate: 170_000, window: 4, marked: true}} {
+	for _, c := range []*crowd{
+		{rate: 400_000, window: 1}, {rate: 600_000, window: 1}, {rate: 500_000, window: 1, marked: true},
+		{rate: 170_000, window: 4, marked: true},
+	} {
 		b.Run(fmt.Sprintf("visits=%d/writes=%d/marked=%t", c.rate, c.window, c.marked), func(b *testing.B) {
 			for b.Loop() {
 				c.bench(b)
