@@ -298,6 +298,9 @@ func (w *World) reset() {
 func (w *World) replace(d *device) {
 	d.vanish()
 	d.cred.shared = true
+	if slices.Index(w.oracle.credentials, d.cred) >= w.plan.Gateways {
+		return // it was a clone of a holder, which would rightly keep a successor out for good
+	}
 	if next := w.addDevice(d.cred); w.chance(w.plan.Marks * 2) {
 		next.askTag()
 	}

@@ -205,7 +205,12 @@ func (f *follower) perform(lane int, effects *consumer.Effects) {
 				w.count("consumer: fetched a stretch", 1)
 			}
 		}
-		f.conns[lane].send(frame)
+		conn := f.conns[lane]
+		if conn.send(frame); f.deleting && !w.healed { // copies of it come much later
+			for range 2 {
+				w.self.after(2*w.while(), func() { conn.send(frame) })
+			}
+		}
 	}
 }
 
