@@ -50,6 +50,7 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	case *wire.Positioned:
 		if conn.knew = c.Uplink.Heard(); m.Result == wire.OK {
 			cred.account.requests.refund(commandCost)
+			conn.positioned = true
 		}
 	}
 	if m != nil && !conn.closed {

@@ -34,6 +34,7 @@ type Conn struct {
 	silentUntil time.Duration // see leaving.go
 	refused     diskRefusal
 	listens     bool // it has read, and so may be silent for as long as it waits
+	positioned  bool // it has been answered about a named position
 	closed      bool
 }
 

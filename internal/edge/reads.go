@@ -19,9 +19,9 @@ func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 	case int(r.read.Replica) > c.config.Replicas:
 		asker.Answer(r.read.Refusal(wire.Invalid))
 	default:
-		conn.listens = true
 		c.stats.Reads++
 		permitted := r.read
+		permitted.Placed, conn.listens = conn.positioned && !conn.listens, true
 		permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
 		return &permitted
 	}

@@ -133,6 +133,9 @@ type Request struct {
 	Plain bool
 	// Fresh holds back all records until a barrier sent after this request has returned.
 	Fresh bool
+	// Placed says that it may start at a named position that was just made. Only a
+	// replica that has applied that knows whether to say wire.Delivery.Released.
+	Placed bool
 }
 
 // Refusal returns the answer that refuses the request.
@@ -163,11 +166,11 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
 	if len(client.readers) >= MaxClientReads {
 		return false
 	}
-	if client.barrier == 0 || request.Fresh {
+	r := newReader(now, client, request)
+	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1
 		c.proof.wanted = true
 	}
-	r := newReader(now, client, request)
 	r.Onward = r.Onward || c.bookmarks.has(now, &r.Fetch)
 	client.readers = append(client.readers, r)
 	heap.Push(&c.timers, r)

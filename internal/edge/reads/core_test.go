@@ -315,6 +315,27 @@ func TestAReadThatNamesAReplicaGoesToNoOther(t *testing.T) {
 	}
 }
 
+func TestAReadFromANewPositionAsksACurrentReplicaThoughTheFeedHasItsRecords(t *testing.T) {
+	w := newWorld(t)
+	w.follow("t", 1)
+	w.pass(time.Second)
+	after := w.head()
+	w.write("t", 1)
+	w.pass(2 * tick)
+	c := &client{w: w}
+	c.Client, w.clients, w.holdScans = NewClient(c), append(w.clients, c), true
+	w.core.Ask(w.now, c.Client, &Request{Placed: true, Fetch: wire.Fetch{After: after, Prefix: []byte("t")}})
+	w.pass(5 * tick)
+	asked := slices.ContainsFunc(w.links, func(l *link) bool { return !l.Feed && len(l.asked) == 1 && l.asked[0].AtLeast == w.head() })
+	if !asked || c.records != 0 {
+		t.Fatalf("%d records, and a current replica was asked: %t", c.records, asked)
+	}
+	w.holdScans = false
+	if w.pass(2 * tick); c.records != 1 {
+		t.Fatalf("%d records", c.records)
+	}
+}
+
 func TestWithoutAQuorumRecordsComeButNobodyHasCaughtUp(t *testing.T) {
 	w := newWorld(t)
 	w.write("t", 1)

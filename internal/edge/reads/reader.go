@@ -32,7 +32,7 @@ type reader struct {
 	floor      uint64        // and where it begins
 	sourced    bool          // it has had such a source
 	released   bool          // its next answer says wire.Delivery.Released
-	doubted    bool          // a replica has said truncated, so only a current one may serve it
+	doubted    bool          // it is Placed, or a replica has said truncated, so only a current one may serve it
 	deadline   time.Duration // the end of its wait
 	stalled    time.Duration // since when it has waited for its client; never while it does not
 	needsProof time.Duration // since when; never until then
@@ -52,6 +52,8 @@ func newReader(now time.Duration, client *Client, request *Request) *reader {
 		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After,
 		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
+	r.doubted = r.Placed && r.Replica == 0
+	r.Fresh = r.Fresh || r.doubted
 	if r.replica = -1; request.Ahead == wire.Unasked || r.allowed < request.ID {
 		r.allowed = math.MaxUint64
 	}
@@ -97,7 +99,7 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 		return 0, true
 	}
 	r.Fresh = r.Fresh && c.proof.number < r.client.barrier
-	fed := !r.Fresh && len(r.pieces) == 0 && c.subscribed(r)
+	fed := !r.Fresh && !r.doubted && len(r.pieces) == 0 && c.subscribed(r)
 	if fed && c.takeFromFeed(r) {
 		return 0, true
 	}
