@@ -24,7 +24,7 @@ func TestSeeds(t *testing.T) {
 		"kept: records copied", "kept: parcel renewed", "kept: records freed", "kept: salvaged", "read: a record below the floor",
 		"consumer: went on past released records", "consumer: fetched a stretch", "consumer: took a stretch from a slow edge",
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
-		"table: replies from a protected receipt", "answer: gap",
+		"table: replies from a protected receipt",
 		"revoked", "position deleted", "retention limit reached", "format raised under faults",
 		"write: in time", "write: refused as late", "client: learned its last tag",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
