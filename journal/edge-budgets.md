@@ -27,10 +27,11 @@ Only the last was built (`3c7864d`). Readers have [their own room](read-side.md)
 
 | load | binary | HTTPS |
 |---|---|---|
-| 8,000 unfinished uploads | MEM1 | MEM2 |
-| 2,000 consumers that stop reading | MEM3 | MEM4 |
+| 8,000 unfinished uploads | 468, 477, 442 | 792, 718, 720 |
+| 2,000 consumers that stop reading | 315, 306, 309 | 647, 625, 647 |
 
-The uploads hold at most 128 MiB of that. The rest is for each connection, and `net/http` spends the most.
+The uploads hold at most 128 MiB of that. The rest is for each connection, and `net/http` spends the most. Beside the stalled consumers, one that
+does read took 15-19 s for 32 MiB (4 s beside those on HTTPS), since it takes turns with them for the readers' room.
 
 ## Without a primary
 

@@ -38,6 +38,8 @@ name = "meters"
 count = 16000
 start = [0, 12]
 interval = 4
+topics = 1024
+loss = [0.001, 0.001]
 payload = [[1, 192, 320]]
 depth = 8
 rtt = [0.04, 0.12]
