@@ -26,8 +26,10 @@ At first a backup was sent no new entries only while it lacked over 32 MiB. We c
 |---|---|---|
 | only by bytes | still 1.6-2.2 s after 25 s | 115, 110, 114 |
 | also when 250 ms behind (`9100350`) | in step in 8, 10, 10 s | 17, 133, 16 |
+| the same, beside the fault suite | 10, 8, 8 s | 8,782, 55, 33 |
 
 Under the limit it fetched entries that were also queued for it, and the copies used up the spare quarter. The writers gained mostly from [a second change](flow-control.md) in that commit.
+In the worst run the machine was starved, the view changed, and [the capped replica became primary](slow-primary.md#a-limit).
 
 ## What failed
 

@@ -28,3 +28,4 @@ In [the runs](faults-at-peak.md), all 16 slowed primaries were replaced within 1
 ## A limit
 
 The successor is the replica with the newest log, not the fastest. Once it was a machine that could carry 335,000 of 400,000 writes/s. Being congested from the start, it stayed for 21 s.
+On one machine a replica with a capped link stayed for 10 s in the same way. We would next try to let a replica that was lately degraded stand last.

@@ -212,9 +212,9 @@ func TestPrimaryThatWasFrozenIsNotCalledSlow(t *testing.T) {
 		w.feed(4)
 		w.isolate(cast[0].index) // so that it wakes to its own timers, not to news of its successor
 		w.runFor(10 * ms)
-		cast[0].process.paused = true
+		cast[0].paused = true
 		w.runFor(2 * time.Second)
-		cast[0].process.resume()
+		cast[0].resume()
 		w.runFor(time.Second)
 		w.expect(w.slowResignations() == 0, "nobody gave way")
 	})

@@ -47,7 +47,8 @@ func (ms *milestones) note(op Op, now time.Duration) {
 		}
 		list = merged
 	}
-	*ms = append(list, milestone{op, now, now})
+	list = append(list, milestone{op, now, now})
+	*ms = list
 }
 
 // age returns for how long the op after this one has been committed.
