@@ -85,8 +85,12 @@ func (o *Observer) advancePositions(ctx context.Context) {
 		trail = append(trail, o.readThrough())
 		if o.rover == nil || o.status.logExceeds(3) {
 			trail = trail[len(trail)-1:]
-		} else if len(trail) <= witnessLead {
-			continue
+		} else {
+			// A replica that lags would skip what is freed, and its witness with it.
+			newest := &trail[len(trail)-1]
+			if *newest = max(o.freed, min(*newest, o.status.appliedByAll())); len(trail) <= witnessLead {
+				continue
+			}
 		}
 		o.freed, trail = trail[0], trail[1:]
 		for _, p := range o.positions {

@@ -133,6 +133,19 @@ func (m *monitor) highestCommit() uint64 {
 	return m.commit
 }
 
+// appliedByAll is the highest commit number that every replica has, those that are away aside.
+func (m *monitor) appliedByAll() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	least := m.commit
+	for _, s := range m.latest {
+		if s.Status == admin.Normal || s.Status == admin.ViewChange {
+			least = min(least, s.Commit)
+		}
+	}
+	return least
+}
+
 // logExceeds reports whether the log has taken more than so many quarters of its budget.
 func (m *monitor) logExceeds(quarters int64) bool {
 	m.mu.Lock()
