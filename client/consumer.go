@@ -164,7 +164,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		}
 	}
 	c := &Consumer{cfg: cfg, born: time.Now(), core: consumer.New(config), hint: wire.WildcardHint(cfg.Prefix)}
-	c.lanes[0] = &lane{edges: edges}
+	c.tracks[0] = &track{edges: edges}
 	return c, nil
 }
 
@@ -213,7 +213,7 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 		case c.closed:
 			return ErrClosed
 		case ctx.Err() != nil:
-			return explain(ctx.Err(), c.lanes[0].edges.trouble)
+			return explain(ctx.Err(), c.tracks[0].edges.trouble)
 		}
 		if ok, err := done(); ok || err != nil {
 			return err
@@ -257,7 +257,7 @@ func (c *Consumer) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	for _, l := range c.lanes {
+	for _, l := range c.tracks {
 		if l != nil {
 			l.hangUp()
 		}

@@ -97,7 +97,7 @@ func TestCatchingUpSkipsAndRepeatsNothingThoughAnAnswerIsLost(t *testing.T) {
 				}
 			}
 		})
-		if next != records || f.followed < 20 || len(f.conns) != consumer.Lanes+1 || open != 1 {
+		if next != records || f.followed < 20 || len(f.conns) != consumer.Tracks+1 || open != 1 {
 			t.Errorf("%d records over %d connections, of which %d are still open", next, len(f.conns), open)
 		}
 	})

@@ -31,16 +31,16 @@ func recycle(frame []byte) {
 // consumerLink is how a Consumer does what its core asks. It has no goroutine
 // while it is idle, other than its transport's.
 type consumerLink struct {
-	lanes [consumer.Lanes]*lane // nil until first used
-	timer *time.Timer
-	due   time.Duration // when the timer fires
+	tracks [consumer.Tracks]*track // nil until first used
+	timer  *time.Timer
+	due    time.Duration // when the timer fires
 
 	reportAt time.Duration // when its trouble is next reported; 0 while it has none
 	reported bool
 }
 
-// A lane is one of the connections that the core may ask for.
-type lane struct {
+// A track is one of the connections that the core may ask for.
+type track struct {
 	edges  edges
 	stream *stream // nil while disconnected
 }
@@ -49,7 +49,7 @@ type lane struct {
 // is no longer the current one is ignored.
 type stream struct {
 	consumer *Consumer
-	lane     int
+	track    int
 	cancel   context.CancelFunc // of the dial
 	conn     Conn               // nil until that is over
 	unsent   [][]byte
@@ -90,32 +90,32 @@ func (c *Consumer) perform(i int, effects *consumer.Effects) {
 		c.failed(i, effects.HangUp)
 	}
 	if effects.Dial {
-		if c.lanes[i] == nil { // each begins at another edge
-			first := &c.lanes[0].edges
-			c.lanes[i] = &lane{edges: edges{transport: first.transport, addrs: first.addrs, greeted: true, order: first.order, current: first.current + i - 1}}
+		if c.tracks[i] == nil { // each begins at another edge
+			first := &c.tracks[0].edges
+			c.tracks[i] = &track{edges: edges{transport: first.transport, addrs: first.addrs, greeted: true, order: first.order, current: first.current + i - 1}}
 		}
 		ctx, cancel := context.WithCancel(context.Background())
-		l := c.lanes[i]
-		l.stream = &stream{consumer: c, lane: i, cancel: cancel}
+		l := c.tracks[i]
+		l.stream = &stream{consumer: c, track: i, cancel: cancel}
 		go l.stream.dial(ctx, l.edges.transport, l.edges.next())
 	}
 	if len(effects.Frames) > 0 {
-		s := c.lanes[i].stream
+		s := c.tracks[i].stream
 		s.unsent = append(s.unsent, effects.Frames...)
 		s.flush()
 	}
 }
 
-// failed ends a lane's connection, and notes why.
+// failed ends a track's connection, and notes why.
 func (c *Consumer) failed(i int, why error) {
-	c.lanes[i].hangUp()
-	if err := c.lanes[i].edges.failed(why); err != nil {
+	c.tracks[i].hangUp()
+	if err := c.tracks[i].edges.failed(why); err != nil {
 		c.core.Fail(err)
 		c.changed.broadcast()
 	}
 }
 
-func (l *lane) hangUp() {
+func (l *track) hangUp() {
 	if s := l.stream; s != nil {
 		if s.cancel(); s.conn != nil {
 			go closeConn(s.conn)
@@ -124,8 +124,8 @@ func (l *lane) hangUp() {
 	}
 }
 
-// current reports whether the stream is still its lane's. The consumer is locked.
-func (s *stream) current() bool { return s.consumer.lanes[s.lane].stream == s }
+// current reports whether the stream is still its track's. The consumer is locked.
+func (s *stream) current() bool { return s.consumer.tracks[s.track].stream == s }
 
 func (c *Consumer) watchTrouble(now time.Duration) {
 	switch {
@@ -138,7 +138,7 @@ func (c *Consumer) watchTrouble(now time.Duration) {
 		c.reportAt = now + troubleAfter
 	case now >= c.reportAt:
 		c.reportAt, c.reported = now+troubleEvery, true
-		go c.cfg.OnTrouble(cmp.Or(c.lanes[0].edges.trouble, consumer.ErrRefused))
+		go c.cfg.OnTrouble(cmp.Or(c.tracks[0].edges.trouble, consumer.ErrRefused))
 	}
 }
 
@@ -201,8 +201,8 @@ func (s *stream) Frame(frame []byte) {
 	if !s.current() {
 		return
 	}
-	c.core.Receive(c.now(), s.lane, buf)
-	if edges := &c.lanes[s.lane].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !c.core.Failing() {
+	c.core.Receive(c.now(), s.track, buf)
+	if edges := &c.tracks[s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !c.core.Failing() {
 		trouble := edges.trouble
 		if edges.succeeded(); c.core.Failing() {
 			edges.trouble = trouble // a greeting does not end it
@@ -218,8 +218,8 @@ func (s *stream) Closed(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.current() {
-		c.core.Closed(c.now(), s.lane)
-		c.failed(s.lane, cmp.Or(err, errors.New("the connection was closed")))
+		c.core.Closed(c.now(), s.track)
+		c.failed(s.track, cmp.Or(err, errors.New("the connection was closed")))
 		c.drive()
 	}
 }

@@ -96,7 +96,7 @@ func flood(conn net.Conn, m message, most int) error {
 			return nil
 		}
 		if _, err := conn.Write(frames); err != nil {
-			return nil //nolint:nilerr // being refused is the right outcome
+			return nil
 		}
 	}
 	return fmt.Errorf("the edge took %d messages from a client that reads no answer", most)

@@ -9,23 +9,23 @@ import (
 // downlink is the Core as its uplink sees it: it implements uplink.Clients.
 type downlink struct{ *Core }
 
-func (c downlink) Answered(now time.Duration, ticket any, body []byte, m wire.Message) {
+func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Message) {
 	answer, _ := m.(*wire.Answer)
-	switch ticket := ticket.(type) {
+	switch waiter := waiter.(type) {
 	case barrier:
-		ticket.answered(answer)
+		waiter.answered(answer)
 	case *probe:
 		if answer != nil && answer.Result != wire.RetryLater {
 			answer = nil
 		}
-		c.admission.probed(now, ticket.credential, ticket.nonce, answer)
+		c.admission.probed(now, waiter.credential, waiter.nonce, answer)
 	case *command:
-		ticket.returned()
+		waiter.returned()
 		if answer != nil && answer.Result == wire.RetryLater {
-			ticket.body = c.commands.unpack(ticket, body) // it may wait for another try
+			waiter.body = c.commands.unpack(waiter, body) // it may wait for another try
 		}
-		if !c.admission.answered(now, ticket, answer) {
-			c.complete(now, ticket, m)
+		if !c.admission.answered(now, waiter, answer) {
+			c.complete(now, waiter, m)
 		}
 	}
 }

@@ -11,12 +11,12 @@ import (
 // An allowance is what a credential may send before it counts as having a backlog.
 // Its bytes are those of command.size: a 256-byte write has about 430.
 type allowance struct {
-	lane   uplink.Lane // for what is within it
-	bytes  int         // at once, and in each second
-	weight int         // of the credential's backlog, against others
+	class  uplink.Class // for what is within it
+	bytes  int          // at once, and in each second
+	weight int          // of the credential's backlog, against others
 }
 
-var priorityAllowance = allowance{lane: uplink.PriorityLane, bytes: 1 << 20, weight: 16}
+var priorityAllowance = allowance{class: uplink.PriorityClass, bytes: 1 << 20, weight: 16}
 
 // maxOverdraft is how long a backlog that has ended still counts.
 const maxOverdraft = time.Second
@@ -35,9 +35,9 @@ func (c *Core) allowanceOf(id *Identity) *allowance {
 // A flow is one credential's commands on their way to the log.
 type flow struct {
 	spent time.Duration // until when its allowance is spent
-	// lane is that of its latest command, while it has unanswered ones. A later
-	// command must not take a quicker lane, or it would overtake.
-	lane       uplink.Lane
+	// class is that of its latest command, while it has unanswered ones. A later
+	// command must not take a quicker class, or it would overtake.
+	class      uplink.Class
 	unanswered int32
 
 	// Its commands in the backlog.
@@ -73,16 +73,16 @@ func (f *flow) allows(now time.Duration, a *allowance, size int) bool {
 	return max(f.spent, now)+a.cost(size) <= now+time.Second
 }
 
-// laneFor returns the lane of a credential's next command.
-func (cs *commands) laneFor(now time.Duration, conn *Conn, size int) uplink.Lane {
-	f, lane := &conn.credential.flow, conn.allowance.lane
-	if !f.allows(now, conn.allowance, size) || lane == uplink.LightLane && cs.crowd.present {
-		lane = uplink.BulkLane
+// classFor returns the class of a credential's next command.
+func (cs *commands) classFor(now time.Duration, conn *Conn, size int) uplink.Class {
+	f, class := &conn.credential.flow, conn.allowance.class
+	if !f.allows(now, conn.allowance, size) || class == uplink.LightClass && cs.crowd.present {
+		class = uplink.BulkClass
 	}
 	if f.unanswered > 0 {
-		return max(lane, f.lane)
+		return max(class, f.class)
 	}
-	return lane
+	return class
 }
 
 // A service counts the bytes that a backlog has had, as a credentialHeap's key.
@@ -120,24 +120,24 @@ func (f *flow) end() service {
 	return f.served + service(max(f.first.size, leastTurn)/f.first.conn.allowance.weight)
 }
 
-// forward sends a command on to the log, by the lane that its credential has earned.
+// forward sends a command on to the log, by the class that its credential has earned.
 func (cs *commands) forward(now time.Duration, cmd *command) {
 	cmd.arrived = now
 	if cmd.kind == wire.KindPosition || cmd.kind == wire.KindClose && cs.uplink.Full() {
-		cs.send(uplink.ControlLane, cmd)
+		cs.send(uplink.ControlClass, cmd)
 		return
 	}
 	cred, a, b := cmd.conn.credential, cmd.conn.allowance, &cs.backlog
 	f := &cred.flow
 	inTurn := f.inTurn(now, cmd)
 	if !inTurn {
-		f.lane = cs.laneFor(now, cmd.conn, cmd.size)
+		f.class = cs.classFor(now, cmd.conn, cmd.size)
 	}
 	f.spent = min(max(f.spent, now)+a.cost(cmd.size), now+time.Second+maxOverdraft)
 	f.unanswered++
-	if cmd.flowing = true; inTurn || f.lane != uplink.BulkLane || b.bytes == 0 && cs.uplink.HasBulkRoom() {
+	if cmd.flowing = true; inTurn || f.class != uplink.BulkClass || b.bytes == 0 && cs.uplink.HasBulkRoom() {
 		f.went(now, cmd)
-		cs.send(f.lane, cmd)
+		cs.send(f.class, cmd)
 		return
 	}
 
@@ -189,7 +189,7 @@ func (cs *commands) sendFirst(now time.Duration, f *flow) {
 		f.spent = max(f.spent, now+time.Second+maxOverdraft/2) // waiting here earns no allowance
 	}
 	f.served += cmd.service()
-	cs.send(uplink.BulkLane, cmd)
+	cs.send(uplink.BulkClass, cmd)
 	spare.Return(cmd.buffer)
 	cmd.buffer = nil
 }

@@ -151,9 +151,9 @@ func (cs *commands) discardFrom(conn *Conn, waiting []*command) []*command {
 }
 
 // send gives a command to the uplink.
-func (cs *commands) send(lane uplink.Lane, cmd *command) {
+func (cs *commands) send(class uplink.Class, cmd *command) {
 	m := cs.forPrimary(cmd, cmd.body)
-	cs.uplink.Add(cmd.arrived, lane, &m, cmd)
+	cs.uplink.Add(cmd.arrived, class, &m, cmd)
 	cmd.body = nil
 }
 
@@ -192,7 +192,7 @@ func (cs *commands) unpack(cmd *command, body []byte) []byte {
 // probe sends a probe for a waiting registration.
 func (cs *commands) probe(now time.Duration, cmd *command) {
 	m := cs.forPrimary(cmd, cs.withoutWrites(cmd.body))
-	cs.uplink.Add(now, uplink.ProbeLane, &m, &probe{credential: cmd.conn.credential, nonce: cmd.nonce})
+	cs.uplink.Add(now, uplink.ProbeClass, &m, &probe{credential: cmd.conn.credential, nonce: cmd.nonce})
 }
 
 // turnAway ends a command with retry_later.
@@ -209,7 +209,7 @@ func (cs *commands) retryLater(asker Asker, s *summary, after time.Duration) {
 		asker.Answer(&wire.Positioned{ID: s.id, Result: wire.RetryLater})
 	default:
 		cs.answer = wire.Answer{
-			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())), //nolint:gosec // Seconds at most.
+			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())),
 			Session: s.session, Nonce: s.nonce, First: s.first, Commit: cs.uplink.Commit(),
 		}
 		asker.Answer(&cs.answer)

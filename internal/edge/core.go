@@ -83,10 +83,10 @@ type Core struct {
 
 // New returns an edge that has not heard from any replica.
 func New(config Config) *Core {
-	random := rand.New(rand.NewPCG(config.Seed, 0)) //nolint:gosec // Jitter, which a seed must reproduce.
+	random := rand.New(rand.NewPCG(config.Seed, 0))
 	c := &Core{
 		config: config, jitter: jitter{random},
-		light:       allowance{lane: uplink.LightLane, bytes: cmp.Or(config.LightBytes, DefaultLightBytes), weight: 1},
+		light:       allowance{class: uplink.LightClass, bytes: cmp.Or(config.LightBytes, DefaultLightBytes), weight: 1},
 		credentials: make(map[wire.Key]*credential),
 		timers:      credentialHeap{which: timerHeap},
 		revoked:     make(map[wire.Key]uint64),
@@ -196,7 +196,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 		return Outcome{Pause: commandCost, Backlog: true}
 	}
 	c.sequencer.take(now, c.commands.accept(conn, r, asker))
-	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.flow.lane == uplink.BulkLane}
+	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.flow.class == uplink.BulkClass}
 }
 
 // Tick releases early arrivals whose predecessors never came, tells waiting

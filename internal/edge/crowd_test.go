@@ -92,11 +92,11 @@ func TestAWriteThatIsHeldGoesWithTheOneThatIsTurnedAway(t *testing.T) {
 
 func TestLightGatewaysJoinTheBacklogsOnlyWhileTheyAreACrowd(t *testing.T) {
 	p := newSlowPrimary(t, Config{MaxPendingBytes: 1 << 20, BulkBytes: 50_000})
-	laneOfANewcomer := func() uplink.Lane {
+	laneOfANewcomer := func() uplink.Class {
 		p.core.Tick(p.now)
 		g := p.gateway(fmt.Sprint("newcomer-", p.nonces))
 		g.submit(1)
-		return g.conn.credential.flow.lane
+		return g.conn.credential.flow.class
 	}
 	var crowd []*client
 	for i := range 1200 {
@@ -104,12 +104,12 @@ func TestLightGatewaysJoinTheBacklogsOnlyWhileTheyAreACrowd(t *testing.T) {
 	}
 	p.now += time.Second
 	for i, g := range crowd {
-		if i == len(crowd)/4 && laneOfANewcomer() != uplink.LightLane {
+		if i == len(crowd)/4 && laneOfANewcomer() != uplink.LightClass {
 			t.Fatal("a short queue was taken for a crowd")
 		}
 		g.submitWrites(1, writeOf("t", strings.Repeat("x", 400)))
 	}
-	if laneOfANewcomer() != uplink.BulkLane {
+	if laneOfANewcomer() != uplink.BulkClass {
 		t.Fatal("the light queue went on growing")
 	}
 	uploaders := p.uploaders(4, 10_000, 16) // whose backlog outlasts the crowd
@@ -117,7 +117,7 @@ func TestLightGatewaysJoinTheBacklogsOnlyWhileTheyAreACrowd(t *testing.T) {
 		p.step(uploaders...)
 		p.now += time.Millisecond
 	}
-	if p.core.commands.backlog.bytes == 0 || laneOfANewcomer() != uplink.LightLane {
+	if p.core.commands.backlog.bytes == 0 || laneOfANewcomer() != uplink.LightClass {
 		t.Fatalf("light gateways still wait with %d bytes of backlog", p.core.commands.backlog.bytes)
 	}
 }

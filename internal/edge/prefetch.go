@@ -17,7 +17,7 @@ type prefetcher struct {
 }
 
 func load[T any](p *prefetcher, v *T) {
-	p.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v))) //nolint:gosec // It is only read.
+	p.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)))
 }
 
 // Prefetch makes the next requests of these credentials quicker.
@@ -45,10 +45,10 @@ func (c *Core) Prefetch(keys []wire.Key) {
 	p.credentials = p.credentials[:0]
 }
 
-func (c downlink) Expect(tickets []any) {
+func (c downlink) Expect(waiters []any) {
 	p := &c.prefetcher
-	for _, ticket := range tickets {
-		if cmd, ok := ticket.(*command); ok {
+	for _, waiter := range waiters {
+		if cmd, ok := waiter.(*command); ok {
 			load(p, cmd)
 			p.commands = append(p.commands, cmd)
 		}

@@ -162,7 +162,7 @@ func (r *Request) noteSubmit(id *Identity) {
 	m := &r.submit
 	r.summary = summary{
 		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since, tenure: m.Tenure, offered: m.Tenure != wire.Lease,
-		first: m.First, writes: uint8(len(m.Writes)), //nolint:gosec // At most wire.MaxWindow.
+		first: m.First, writes: uint8(len(m.Writes)),
 	}
 	for i := range m.Writes {
 		if !id.covers(m.Writes[i].Topic) {

@@ -57,7 +57,7 @@ func (f *inFlight) expire(now time.Duration) {
 func (f *inFlight) fresh(conn *Conn, r *Request) (from, to int) {
 	base := sessionPrint(conn, &r.summary)
 	awaited := func(i int) bool {
-		n := r.first + uint64(i) //nolint:gosec // An index.
+		n := r.first + uint64(i)
 		return f.prints[n%wire.MaxWindow] == mix(mix(base, n), r.submit.Writes[i].Checksum)
 	}
 	for to = len(r.submit.Writes); from < to && awaited(from); {
@@ -82,9 +82,9 @@ func (cs *commands) trim(conn *Conn, r *Request) {
 	}
 	if from, to := cred.inFlight.fresh(conn, r); to-from < int(r.writes) {
 		m := &r.submit
-		m.First, m.Writes = m.First+uint64(from), slices.Delete(m.Writes[:to], 0, from) //nolint:gosec // At most wire.MaxWindow.
+		m.First, m.Writes = m.First+uint64(from), slices.Delete(m.Writes[:to], 0, from)
 		cs.trimmed = m.AppendBody(cs.trimmed[:0])
-		r.body, r.first, r.writes = cs.trimmed, m.First, uint8(to-from) //nolint:gosec // The same.
+		r.body, r.first, r.writes = cs.trimmed, m.First, uint8(to-from)
 		r.denied = r.denied >> from & (1<<r.writes - 1)
 	}
 }
@@ -93,7 +93,7 @@ func (cs *commands) trim(conn *Conn, r *Request) {
 func (f *inFlight) answered(now time.Duration, cmd *command, a *wire.Answer) {
 	waited := now - cmd.arrived
 	ran := len(a.Replies) > 0 && a.Replies[len(a.Replies)-1].Result == wire.Applied
-	if ran && waited >= minCrossing && cmd.conn.terms.Pipelined && cmd.conn.credential.flow.lane == uplink.BulkLane {
+	if ran && waited >= minCrossing && cmd.conn.terms.Pipelined && cmd.conn.credential.flow.class == uplink.BulkClass {
 		f.expire(now)
 		f.crossing, f.crossed, cmd.slots = f.crossing|cmd.slots, now+min(waited, maxCrossing), 0
 	}

@@ -37,24 +37,24 @@ func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.ba
 // shed returns 0 if a request fits in memory, and otherwise when to try again.
 func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.Duration) {
 	f, size := &conn.credential.flow, len(r.body)+uplink.CommandOverhead
-	if r.kind == wire.KindSubmit && conn.allowance.lane == uplink.LightLane && f.allows(now, conn.allowance, size) {
+	if r.kind == wire.KindSubmit && conn.allowance.class == uplink.LightClass && f.allows(now, conn.allowance, size) {
 		cs.crowd.offered += size
 	}
 	if r.writes > 0 && conn.terms.Pipelined && now < f.shed.until && r.first > f.shed.first {
 		cs.book(now, size)
 		return f.shed.until - now
 	}
-	lane := uplink.ControlLane
+	class := uplink.ControlClass
 	if r.kind == wire.KindSubmit {
-		lane = cs.laneFor(now, conn, size)
+		class = cs.classFor(now, conn, size)
 	}
-	if cs.hasRoom(conn, lane, size) {
+	if cs.hasRoom(conn, class, size) {
 		if r.writes > 0 {
 			f.shed = shedding{}
 		}
 		return 0
 	}
-	if wait = overloadHint; lane == uplink.BulkLane {
+	if wait = overloadHint; class == uplink.BulkClass {
 		wait = max(wait, cs.book(now, size))
 	}
 	if r.writes > 0 {
@@ -74,12 +74,12 @@ func (cs *commands) book(now time.Duration, size int) time.Duration {
 // credentials, and the one before for light gateways. Of the one before that, a
 // backlog may use the more, the less it has waiting compared with the others, and
 // all of it for the rest of a small window that has been let in.
-func (cs *commands) hasRoom(conn *Conn, lane uplink.Lane, size int) bool {
+func (cs *commands) hasRoom(conn *Conn, class uplink.Class, size int) bool {
 	cred, eighth := conn.credential, cs.maxPendingBytes/8
 	limit := cs.maxPendingBytes
 	switch {
-	case lane < uplink.LightLane:
-	case lane == uplink.LightLane:
+	case class < uplink.LightClass:
+	case class == uplink.LightClass:
 		limit -= eighth
 	case conn.identity.Priority || cs.backlog.bytes == 0 || cred.pending > 0 && cred.pendingBytes+size <= turnBytes:
 		limit -= 2 * eighth

@@ -92,7 +92,7 @@ func (w *world) pass(d time.Duration) {
 func (w *world) requireIdle() {
 	w.t.Helper()
 	c := w.core
-	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().FlyingBytes != 0 || c.commands.waitingBytes != 0 || c.commands.backlog.bytes != 0 ||
+	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().InFlightBytes != 0 || c.commands.waitingBytes != 0 || c.commands.backlog.bytes != 0 ||
 		c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}

@@ -104,7 +104,7 @@ type Core struct {
 	vouched  bool // the last visit was granted, and yielded before it could write
 
 	commitAt time.Duration // when state.Commit was last known to be recent
-	wary     int           // registrations still to be made without writes
+	emptyDue int           // registrations still to be made without writes
 	hold     bool          // Register wants a session, even with nothing to write
 	leaving  bool          // Leave was called
 	goodbye  request       // the close that Leave waits to have confirmed
@@ -131,7 +131,7 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	}
 	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
 	if saved.Commit == 0 {
-		c.wary = 1 // a greeting may come from an edge that lags
+		c.emptyDue = 1 // a greeting may come from an edge that lags
 	}
 	for _, w := range writes {
 		c.Add(w)
@@ -218,10 +218,10 @@ func (c *Core) Leave() { c.leaving, c.hold = true, false }
 func (c *Core) Left() bool { return c.Pending() == 0 && !c.state.active() && c.open == 0 }
 
 // State returns what Effects.Save asks the host to store. It has no commit
-// number while the core is wary, so that a reboot does not end the wariness.
+// number while any empty registration is due, so that a reboot does not skip it.
 func (c *Core) State() State {
 	s := c.state
-	if c.wary > 0 {
+	if c.emptyDue > 0 {
 		s.Commit = 0
 	}
 	return s

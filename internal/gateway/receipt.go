@@ -15,7 +15,7 @@ func (c *Core) ended(m *wire.Answer) {
 		c.stats.SessionsLost++
 	}
 	if !m.Known && a.Session == 0 {
-		c.wary = waryRegistrations
+		c.emptyDue = emptyRegistrations
 	}
 	if !m.Known || !c.agrees(&m.Receipt) {
 		c.giveUp()
@@ -84,7 +84,7 @@ func (c *Core) changeCluster(id [16]byte) {
 	if c.state.active() {
 		c.giveUp()
 	}
-	c.state, c.open, c.wary = State{Cluster: id}, 0, max(c.wary, 1)
+	c.state, c.open, c.emptyDue = State{Cluster: id}, 0, max(c.emptyDue, 1)
 	c.forecast, c.vouched = forecast{stay: Never}, false
 }
 

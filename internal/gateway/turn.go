@@ -16,8 +16,8 @@ const (
 	// maxSinceAge is how old a commit number may be for writes to ride on it.
 	// If the cluster has forgotten that far back, their outcome is unknown.
 	maxSinceAge = 2 * route.IdlePing
-	// waryRegistrations are made without writes after such a lapse.
-	waryRegistrations = 64
+	// emptyRegistrations are made without writes after such a lapse.
+	emptyRegistrations = 64
 	// idleShare divides the lease into the idle time after which a session is
 	// closed, or kept alive if it is being held.
 	idleShare = 3
@@ -62,8 +62,8 @@ func (c *Core) beginTurn() {
 		binary.LittleEndian.PutUint64(a.Nonce[8:], c.cfg.Random())
 	}
 	c.state.Attempt, c.visit, c.dirty = a, visit{tenure: c.chooseTenure()}, true
-	if c.wary > 0 && !c.vouched {
-		c.wary--
+	if c.emptyDue > 0 && !c.vouched {
+		c.emptyDue--
 	} else if a.Since > 0 {
 		c.visit.trustUntil = c.commitAt + c.forecast.sinceAge()
 	}

@@ -85,7 +85,7 @@ func TestALostAnswerEndsInTheOriginalReplies(t *testing.T) {
 func TestANewClientIsServedWithoutASlot(t *testing.T) {
 	w := holdEverySlot(t)
 	d := w.connected("gw")
-	d.core.wary = waryRegistrations
+	d.core.emptyDue = emptyRegistrations
 	d.write("1")
 	w.run(2 * d.rttMax)
 	d.wantOutcomes(Acknowledged)

@@ -128,7 +128,7 @@ func (n *Node) tell(e *Edge) {
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
 	}
 	if r.serving && e.speaks >= wire.Format2 {
-		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load()) //nolint:gosec // 3 or 5.
+		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load())
 		m.Leaderless = n.edges.leaderless
 	}
 	if r.format >= wire.Format2 {

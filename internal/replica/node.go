@@ -138,7 +138,7 @@ func (n *Node) Tick() {
 	n.keep()
 	n.raiseFormat()
 	n.pollReads()
-	n.settle()
+	n.proceed()
 	n.catchUpEdges()
 	n.announceRegularly()
 }
@@ -146,18 +146,18 @@ func (n *Node) Tick() {
 // Step handles a message from another replica.
 func (n *Node) Step(from int, m vsr.Message) {
 	n.vsr.Step(from, m)
-	n.settle()
+	n.proceed()
 }
 
 // PeerDown says that the connection carrying a peer's beats has closed.
 func (n *Node) PeerDown(peer int) {
 	n.formats.peers[peer] = 0 // its clock still counts, or this node's own could be left to decide alone
 	n.vsr.PeerDown(peer)
-	n.settle()
+	n.proceed()
 }
 
-// settle ends every event with whatever the new state allows.
-func (n *Node) settle() {
+// proceed ends every event with whatever the new state allows.
+func (n *Node) proceed() {
 	n.followView()
 	n.announceChanges()
 	n.propose()
@@ -175,7 +175,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 	if lane != vsr.LaneApply {
 		o.Host.Run(lane, work, func() {
 			done()
-			n.settle()
+			n.proceed()
 		})
 		return
 	}
@@ -193,7 +193,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 		}
 		done()
 		n.absorb(report)
-		n.settle()
+		n.proceed()
 	})
 }
 

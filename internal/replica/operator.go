@@ -63,7 +63,7 @@ func (n *Node) Handover(to int) error {
 	if n.term == nil {
 		return ErrNotPrimary
 	}
-	defer n.settle()
+	defer n.proceed()
 	return n.vsr.Handover(to)
 }
 

@@ -308,8 +308,8 @@ class Publisher:
             session.turn_ends_at = now + TURN_SECONDS
             session.last_request = session.done + len(session.in_flight) + TURN_WRITES
 
-        setbacks = self._record(session, answer, now)
-        if Result.CONFLICT in setbacks or Result.STALE in setbacks:
+        not_final = self._record(session, answer, now)
+        if Result.CONFLICT in not_final or Result.STALE in not_final:
             self._abandon("another client has used this session's request numbers")
             return
         progressed = self._finish_answered(session)
@@ -322,9 +322,9 @@ class Publisher:
                 self._holding, self._repeat_at = False, math.inf
             elif not self._holding:
                 self._repeat_at = now + self.round_trip.timeout()
-        if Result.RETRY_LATER in setbacks:
+        if Result.RETRY_LATER in not_final:
             self._wait(answer, now)
-        elif Result.GAP in setbacks:
+        elif Result.GAP in not_final:
             self._fill_gap()
 
     def _fill_gap(self) -> None:
@@ -333,7 +333,7 @@ class Publisher:
 
     def _record(self, session: _Session, answer: wire.Answer, now: float) -> set[Result]:
         """Keep the final replies to unanswered writes, and return the results of the others."""
-        setbacks: set[Result] = set()
+        not_final: set[Result] = set()
         sent_at = None
         for index, reply in enumerate(answer.replies, answer.first - session.done - 1):
             if not 0 <= index < len(session.in_flight) or (entry := session.in_flight[index]).reply:
@@ -341,10 +341,10 @@ class Publisher:
             if reply.result in _FINAL:
                 entry.reply, sent_at = _outcome(reply), entry.sent_once_at
             else:
-                setbacks.add(reply.result)
+                not_final.add(reply.result)
         if sent_at is not None:
             self.round_trip.sample(now - sent_at)
-        return setbacks
+        return not_final
 
     def _finish_answered(self, session: _Session) -> bool:
         before = session.done

@@ -82,7 +82,7 @@ func (p *Poller[Owner]) Again(s *Socket) error {
 }
 
 func (p *Poller[Owner]) event(fd int) unix.EpollEvent {
-	return unix.EpollEvent{Events: p.watches[fd].events, Fd: int32(fd), Pad: p.watches[fd].serial} //nolint:gosec // A descriptor.
+	return unix.EpollEvent{Events: p.watches[fd].events, Fd: int32(fd), Pad: p.watches[fd].serial}
 }
 
 func (p *Poller[Owner]) control(s *Socket, f func(set, fd int) error) error {

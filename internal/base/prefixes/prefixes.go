@@ -58,7 +58,7 @@ func (m *Map[V]) Matches(topic []byte) (found bool) {
 // Each calls f with the value of every prefix that topic begins with, shortest first.
 func (m *Map[V]) Each(topic []byte, f func(V)) {
 	if m.tree != nil {
-		m.tree.WalkPath(view(topic), func(_ string, value any) bool { f(value.(V)); return false }) //nolint:forcetypeassert // Set by Put.
+		m.tree.WalkPath(view(topic), func(_ string, value any) bool { f(value.(V)); return false })
 	}
 }
 
@@ -66,7 +66,7 @@ func (m *Map[V]) Each(topic []byte, f func(V)) {
 func (m *Map[V]) All() iter.Seq2[string, V] {
 	return func(yield func(string, V) bool) {
 		if m.tree != nil {
-			m.tree.Walk(func(prefix string, value any) bool { return !yield(prefix, value.(V)) }) //nolint:forcetypeassert // Set by Put.
+			m.tree.Walk(func(prefix string, value any) bool { return !yield(prefix, value.(V)) })
 		}
 	}
 }

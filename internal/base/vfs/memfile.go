@@ -83,7 +83,7 @@ func (f *inode) replayTorn(b []byte, rng *rand.Rand) []byte {
 	return b
 }
 
-func (f *inode) settle(durable []byte) {
+func (f *inode) makeDurable(durable []byte) {
 	f.durable, f.ops, f.opData = durable, f.ops[:0], f.opData[:0]
 }
 
@@ -167,10 +167,10 @@ func (f *memFile) Sync() error {
 	}
 	if f.m.failSync {
 		f.m.failSync, f.inode.stale = false, true
-		f.inode.settle(f.inode.replayTorn(f.inode.durable, f.m.rng))
+		f.inode.makeDurable(f.inode.replayTorn(f.inode.durable, f.m.rng))
 		return syscall.EIO
 	}
-	f.inode.settle(f.inode.replay(f.inode.durable))
+	f.inode.makeDurable(f.inode.replay(f.inode.durable))
 	return nil
 }
 

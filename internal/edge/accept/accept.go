@@ -218,7 +218,7 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	h := &handshake{acceptor: a, socket: s}
 	s.transport = h
 	conn := tls.Server(s, config)
-	err := conn.Handshake() //nolint:noctx // AfterFunc above ends it without a goroutine per handshake.
+	err := conn.Handshake()
 	h.yield()
 	s.transport = s.TCPConn
 	if err != nil {

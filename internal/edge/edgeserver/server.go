@@ -132,7 +132,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, fmt.Errorf("read the open-file limit: %w", err)
 	}
-	limit := int(min(files.Cur, 1<<24)) //nolint:gosec // Bounded.
+	limit := int(min(files.Cur, 1<<24))
 	reserved := min(reservedFiles, limit/4)
 	maxSockets := limit - reserved
 	if options.MaxConnections > 0 {
@@ -150,7 +150,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 
 	h := hub.New(edge.Config{
 		Cluster: cfg.Cluster, Replicas: len(cfg.Replicas),
-		Seed: rand.Uint64(), //nolint:gosec // For jitter.
+		Seed: rand.Uint64(),
 	}, options.Logger)
 	l := links.New(h, cfg.Replicas, cfg.Credential, options.Dial)
 	datagrams := datagramdoor.New(h, cfg.Cluster)

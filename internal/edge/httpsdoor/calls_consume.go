@@ -33,14 +33,14 @@ func (c *call) records() error {
 	l := listing{
 		call: c, pending: make(chan *reads.Answer, 1), left: c.queryNumber("limit", 1, math.MaxUint64),
 		after: c.queryNumber("after", 0, math.MaxUint64),
-		wait:  uint32(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second)) * 1000), //nolint:gosec // Bounded.
+		wait:  uint32(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second)) * 1000),
 	}
 	l.fetch = wire.Fetch{Prefix: c.prefix(), After: l.after, Since: c.since()}
 	if l.left == 0 {
 		l.left, l.fetch.Ahead = math.MaxUint64, wire.Unasked
 	}
 	if c.query.Has("replica") {
-		l.fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1) //nolint:gosec // Bounded.
+		l.fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1)
 	}
 	// Another cluster's position would skip records.
 	if cluster := c.door.Cluster; c.query.Has("cluster") && c.query.Get("cluster") != cluster {
@@ -100,7 +100,7 @@ func (l *listing) close() {
 // write that was acknowledged before the call.
 func (l *listing) next() (done bool, err error) {
 	if l.fetch.ID += 1 << 32; l.fetch.Ahead == 0 {
-		l.fetch.Limit = uint32(min(l.left, math.MaxUint32)) //nolint:gosec // Bounded.
+		l.fetch.Limit = uint32(min(l.left, math.MaxUint32))
 	}
 	refusal, read, err := ask[wire.Delivery](l.call, (*edge.Request).SetFetch, &l.fetch)
 	if err != nil {

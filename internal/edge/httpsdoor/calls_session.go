@@ -32,7 +32,7 @@ func (c *call) register() error {
 		Finished string `json:"finished"`
 	}{Window: 1}
 	c.jsonBody(&body)
-	m := wire.Submit{Nonce: c.nonce("nonce", body.Nonce), Since: body.Since, Window: uint8(body.Window), AsksTag: true} //nolint:gosec // Checked below.
+	m := wire.Submit{Nonce: c.nonce("nonce", body.Nonce), Since: body.Since, Window: uint8(body.Window), AsksTag: true}
 	if body.Window < 1 || body.Window > wire.MaxWindow {
 		c.complain("window is %d, not from 1 to %d", body.Window, wire.MaxWindow)
 	}

@@ -25,7 +25,7 @@ func (c *call) deadline() uint64 {
 	if !c.query.Has("deadline") && !c.query.Has("timeout") {
 		return 0
 	}
-	now := time.UnixMilli(int64(c.clusterTime())) //nolint:gosec // 48 bits.
+	now := time.UnixMilli(int64(c.clusterTime()))
 	at := now.AddDate(100, 0, 0)
 	if text := c.query.Get("deadline"); c.query.Has("deadline") {
 		var err error
@@ -45,7 +45,7 @@ func (c *call) deadline() uint64 {
 			at = end
 		}
 	}
-	return uint64(max(1, at.UnixMilli())) //nolint:gosec // Positive.
+	return uint64(max(1, at.UnixMilli()))
 }
 
 // tellTime answers with the time by which deadlines are judged.

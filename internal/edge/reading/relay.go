@@ -18,7 +18,7 @@ import (
 // A Relay serves the readers of all an edge's doors. Its methods must not be
 // called with the hub locked.
 type Relay struct {
-	ctx     context.Context //nolint:containedctx // The relay's lifetime, for the links that its core starts.
+	ctx     context.Context
 	hub     *hub.Hub
 	dialer  *links.Links
 	started time.Time
@@ -110,7 +110,7 @@ func (h host) Send(id reads.Link, frames []byte) {
 	r := h.relay
 	l := r.links[id]
 	if l == nil {
-		ctx, cancel := context.WithCancel(r.ctx) //nolint:gosec // Close cancels it.
+		ctx, cancel := context.WithCancel(r.ctx)
 		l = &link{relay: r, id: id, cancel: cancel, due: make(chan struct{}, 1)}
 		r.links[id] = l
 		r.hub.Workers.Go(func() { l.run(ctx) })

@@ -142,7 +142,7 @@ func (c *Core) admitQueued() {
 // dropStalled makes room for those who wait, at the cost of those who do not read.
 func (c *Core) dropStalled() {
 	for freed := 0; len(c.queued) > 0 && c.held-freed > wire.MaxFetchRoom*3/4 && c.untaken.Len() > 0; {
-		a := c.untaken.Front().Value.(*Answer) //nolint:forcetypeassert // Nothing else is listed.
+		a := c.untaken.Front().Value.(*Answer)
 		if c.now-a.since < dropAfter {
 			return
 		}

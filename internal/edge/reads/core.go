@@ -294,7 +294,7 @@ func (t timers) Swap(i, j int) {
 }
 
 func (t *timers) Push(x any) {
-	r := x.(*reader) //nolint:forcetypeassert // Nothing else is pushed.
+	r := x.(*reader)
 	r.timer, *t = len(*t), append(*t, r)
 }
 

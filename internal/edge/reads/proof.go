@@ -18,11 +18,11 @@ const (
 )
 
 type proof struct {
-	asked   uint64 // barriers so far
-	askedAt time.Duration
-	flying  bool
-	wanted  bool
-	resume  time.Duration
+	asked    uint64 // barriers so far
+	askedAt  time.Duration
+	inFlight bool
+	wanted   bool
+	resume   time.Duration
 
 	// The latest barrier that passed.
 	number uint64
@@ -35,7 +35,7 @@ type proof struct {
 func (c *Core) Confirmed(now time.Duration, commit uint64) {
 	defer c.begin(now)()
 	p := &c.proof
-	if p.flying = false; commit == 0 {
+	if p.inFlight = false; commit == 0 {
 		p.resume = now + barrierPause
 	} else {
 		p.number, p.sentAt, p.commit = p.asked, p.askedAt, commit
@@ -45,8 +45,8 @@ func (c *Core) Confirmed(now time.Duration, commit uint64) {
 }
 
 func (c *Core) askBarrier() {
-	if p := &c.proof; p.wanted && !p.flying && c.now >= p.resume {
-		p.asked, p.askedAt, p.flying = p.asked+1, c.now, true
+	if p := &c.proof; p.wanted && !p.inFlight && c.now >= p.resume {
+		p.asked, p.askedAt, p.inFlight = p.asked+1, c.now, true
 		c.host.Barrier()
 	}
 }

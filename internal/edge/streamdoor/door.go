@@ -17,7 +17,7 @@ import (
 
 // A Door serves the connections that it is given.
 type Door struct {
-	ctx    context.Context //nolint:containedctx // The door's lifetime.
+	ctx    context.Context
 	hub    *hub.Hub
 	relay  *reading.Relay
 	poller *poller

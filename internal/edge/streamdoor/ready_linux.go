@@ -59,6 +59,6 @@ func (r *ready) take(turn []*stream) []*stream {
 			r.queues[class] = queue[:0]
 		}
 	}
-	r.count.Add(int32(-len(turn))) //nolint:gosec // Small.
+	r.count.Add(int32(-len(turn)))
 	return turn
 }

@@ -40,23 +40,23 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		return err
 	}
 	for _, it := range b.items {
-		u.tickets = append(u.tickets, it.ticket)
+		u.waiters = append(u.waiters, it.waiter)
 	}
-	u.clients.Expect(u.tickets)
-	clear(u.tickets)
-	u.tickets = u.tickets[:0]
+	u.clients.Expect(u.waiters)
+	clear(u.waiters)
+	u.waiters = u.waiters[:0]
 	for j, it := range b.items {
 		var message wire.Message
 		switch a := &u.answers[j]; a.frameType {
 		case wire.TypeAnswer:
-			if message = &a.session; b.lane != ProbeLane {
+			if message = &a.session; b.class != ProbeClass {
 				u.cluster.commit = max(u.cluster.commit, a.session.Commit)
 			}
 		case wire.TypePositioned:
 			message = &a.positioned
 		default:
 		}
-		u.clients.Answered(now, it.ticket, b.frame[it.body:it.end], message)
+		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message)
 	}
 	u.stats.AnswerTimes.add(now-b.oldest, len(b.items))
 	if i < u.batches.sent {

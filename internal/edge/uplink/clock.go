@@ -33,5 +33,5 @@ func (u *Uplink) Clock(now time.Duration) uint64 {
 	if origin.IsZero() {
 		return 0
 	}
-	return uint64(origin.Add(now).UnixMilli()) //nolint:gosec // After 1970.
+	return uint64(origin.Add(now).UnixMilli())
 }

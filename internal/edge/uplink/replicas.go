@@ -68,7 +68,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 	}
 	u.followPrimary()
 	if m.Clock != 0 && (from == cl.primary || cl.clock.origin.IsZero()) {
-		cl.clock.read(now, time.UnixMilli(int64(m.Clock))) //nolint:gosec // 48 bits.
+		cl.clock.read(now, time.UnixMilli(int64(m.Clock)))
 	}
 	if from == cl.primary {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
@@ -92,7 +92,7 @@ func (u *Uplink) followPrimary() {
 	}
 	if primary != cl.primary || view != cl.view {
 		cl.primary, cl.view = primary, view
-		u.stats.Resubmitted += uint64(u.batches.flying) //nolint:gosec // A count.
+		u.stats.Resubmitted += uint64(u.batches.inFlight)
 		u.batches.rewind()
 	}
 }

@@ -10,10 +10,10 @@ import (
 const (
 	// maxOutbound is about the most that one call of AppendOutbound adds.
 	maxOutbound = 1 << 20
-	// maxFlyingBytes is about the most that the primary is sent before it
+	// maxInFlightBytes is about the most that the primary is sent before it
 	// answers: less than it will keep for one link. The last eighth is for the
-	// urgent lanes.
-	maxFlyingBytes = 12 << 20
+	// urgent classes.
+	maxInFlightBytes = 12 << 20
 	// lightBytes may be sent beyond twice the bulk window. What exceeds that
 	// waits here, where an urgent batch can pass it, and not in the link.
 	lightBytes = 2 << 20
@@ -29,8 +29,8 @@ const (
 // primary always has some bulk waiting.
 var bulkWindow = window.Window{Floor: 128 << 10, Ceiling: 8 << 20, Slack: 30 * time.Millisecond}
 
-// HasBulkRoom reports whether another command may be added to BulkLane now. The
-// lane takes about as much as keeps the primary busy, so the rest of a backlog
+// HasBulkRoom reports whether another command may be added to BulkClass now. The
+// class takes about as much as keeps the primary busy, so the rest of a backlog
 // waits with the caller, who can share it out. Room returns when a batch is answered.
 func (u *Uplink) HasBulkRoom() bool { return u.bulk.Admits(u.batches.bulkBytes) }
 
@@ -46,13 +46,13 @@ func (u *Uplink) Due() (replica int, ok bool) {
 
 func (u *Uplink) urgentDue() bool {
 	s := &u.batches
-	return (len(s.urgent) > 0 || s.isOpen(PriorityLane, ProbeLane)) && s.flyingBytes < maxFlyingBytes
+	return (len(s.urgent) > 0 || s.isOpen(PriorityClass, ProbeClass)) && s.inFlightBytes < maxInFlightBytes
 }
 
 func (u *Uplink) ordinaryDue() bool {
 	s := &u.batches
-	return (len(s.ordinary) > 0 || s.isOpen(LightLane, BulkLane)) &&
-		s.flyingBytes < min(2*u.bulk.Size()+lightBytes, maxFlyingBytes-maxFlyingBytes/8)
+	return (len(s.ordinary) > 0 || s.isOpen(LightClass, BulkClass)) &&
+		s.inFlightBytes < min(2*u.bulk.Size()+lightBytes, maxInFlightBytes-maxInFlightBytes/8)
 }
 
 // AppendOutbound appends the Batch frames that are due on a replica's link. The
@@ -66,11 +66,11 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		switch {
 		case s.sent < len(s.numbered):
 		case u.urgentDue():
-			s.close(ProbeLane)
+			s.close(ProbeClass)
 			s.number(&s.urgent)
 		case u.ordinaryDue():
 			if len(s.ordinary) == 0 {
-				s.close(BulkLane)
+				s.close(BulkClass)
 			}
 			s.number(&s.ordinary)
 		default:
@@ -81,13 +81,13 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 			continue
 		}
 		head := wire.Batch{
-			ID: s.firstID + uint64(s.sent), View: u.cluster.view, //nolint:gosec // An index.
-			Probe: b.lane == ProbeLane, Control: b.lane == ControlLane, Priority: b.lane == PriorityLane, Bulk: b.lane == BulkLane,
-			Waited: uint32(u.waited(now, b).Milliseconds()), //nolint:gosec // Under 49 days.
+			ID: s.firstID + uint64(s.sent), View: u.cluster.view,
+			Probe: b.class == ProbeClass, Control: b.class == ControlClass, Priority: b.class == PriorityClass, Bulk: b.class == BulkClass,
+			Waited: uint32(u.waited(now, b).Milliseconds()),
 		}
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
-		s.flying++
-		s.flyingBytes += b.size()
+		s.inFlight++
+		s.inFlightBytes += b.size()
 		u.stats.Batches++
 	}
 	return frames
@@ -103,7 +103,7 @@ func (u *Uplink) waited(now time.Duration, b *batch) time.Duration {
 	return now - since
 }
 
-// watchBacklog follows an answer, when the caller has had its chance to refill BulkLane.
+// watchBacklog follows an answer, when the caller has had its chance to refill BulkClass.
 func (u *Uplink) watchBacklog(now time.Duration) {
 	if full := u.batches.bulkBytes >= u.bulk.Size(); full != u.bulkFull {
 		u.bulkFull, u.bulkFilled = full, now
@@ -113,8 +113,8 @@ func (u *Uplink) watchBacklog(now time.Duration) {
 // timeTrip learns from the answer to a batch that the present primary was sent.
 func (u *Uplink) timeTrip(now time.Duration, b *batch) {
 	switch {
-	case b.lane == ProbeLane || u.cluster.full: // not by way of the log
-	case b.lane == BulkLane:
+	case b.class == ProbeClass || u.cluster.full: // not by way of the log
+	case b.class == BulkClass:
 		u.bulk.Passed(now, now-b.sent)
 	default:
 		u.bulk.Overtook(now - b.sent)
@@ -131,7 +131,7 @@ func (u *Uplink) Rest(now time.Duration, sent int) time.Duration {
 	}
 	waited := now - s.numbered[0].oldest
 	// An edge that fills ample batches within MinRest would only hold its clients up.
-	if waited/2 < MinRest || s.flyingBytes >= AmpleBytes*int(waited/MinRest) {
+	if waited/2 < MinRest || s.inFlightBytes >= AmpleBytes*int(waited/MinRest) {
 		return 0
 	}
 	return min(waited/2, maxRest)

@@ -13,7 +13,7 @@ func TestBatchSaysHowLongTheBacklogHasStood(t *testing.T) {
 	// exchange sends a new command and takes its answer. A backlog has the next one ready by then.
 	exchange := func(now time.Duration, refilled bool) uint32 {
 		var batch wire.Batch
-		u.Add(now, BulkLane, &wire.Command{Kind: wire.KindSubmit}, nil)
+		u.Add(now, BulkClass, &wire.Command{Kind: wire.KindSubmit}, nil)
 		if refilled {
 			u.watchBacklog(now)
 		}

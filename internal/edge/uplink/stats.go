@@ -8,18 +8,18 @@ type Stats struct {
 	View    uint64
 	Links   int // replicas heard from
 
-	BulkWindow  int // bytes
-	FlyingBytes int // sent to the primary, and not answered
-	Batches     uint64
-	Resubmitted uint64 // batches
-	AnswerTimes Histogram
+	BulkWindow    int // bytes
+	InFlightBytes int // sent to the primary, and not answered
+	Batches       uint64
+	Resubmitted   uint64 // batches
+	AnswerTimes   Histogram
 }
 
 // Stats returns the uplink's state and counts.
 func (u *Uplink) Stats() Stats {
 	s := u.stats
 	s.BulkWindow = u.bulk.Size()
-	s.Primary, s.View, s.FlyingBytes = u.cluster.primary, u.cluster.view, u.batches.flyingBytes
+	s.Primary, s.View, s.InFlightBytes = u.cluster.primary, u.cluster.view, u.batches.inFlightBytes
 	for i := range u.cluster.replicas {
 		if u.cluster.replicas[i].up {
 			s.Links++
@@ -41,7 +41,7 @@ type Histogram struct {
 func (*Histogram) Bound(i int) time.Duration { return 500 * time.Microsecond << i }
 
 func (h *Histogram) add(took time.Duration, commands int) {
-	n := uint64(commands) //nolint:gosec // A count.
+	n := uint64(commands)
 	h.Count += n
 	h.Seconds += took.Seconds() * float64(n)
 	for i := range h.Counts {

@@ -15,12 +15,12 @@ import (
 
 // Clients is the other side of the edge. Its methods may call Add.
 type Clients interface {
-	// Expect gives the tickets that are about to be answered. It must not keep them.
-	Expect(tickets []any)
-	// Answered gives the outcome of a command, with the ticket and the body that
+	// Expect gives the waiters that are about to be answered. It must not keep them.
+	Expect(waiters []any)
+	// Answered gives the outcome of a command, with the waiter and the body that
 	// Add was given. The answer is nil for a command that has none. Neither it nor
 	// the body may be kept.
-	Answered(now time.Duration, ticket any, body []byte, answer wire.Message)
+	Answered(now time.Duration, waiter any, body []byte, answer wire.Message)
 	// BatchAnswered follows the last answer of each batch.
 	BatchAnswered(now time.Duration)
 	// PrimaryHeard gives each State of the primary.
@@ -37,7 +37,7 @@ type Config struct {
 	FirstID uint64
 	// MaxBatchBytes is the size at which a batch is full.
 	MaxBatchBytes int
-	// BulkBytes, if set, fixes the size of BulkLane's window.
+	// BulkBytes, if set, fixes the size of BulkClass's window.
 	BulkBytes int
 }
 
@@ -52,7 +52,7 @@ type Uplink struct {
 	bulkFilled time.Duration // and has been since then
 
 	answers []answer // scratch space
-	tickets []any    // likewise
+	waiters []any    // likewise
 	stats   Stats
 }
 

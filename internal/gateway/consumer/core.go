@@ -1,6 +1,6 @@
 // Package consumer is the logic of a client that follows a prefix, without I/O:
 // what to ask for, when an edge has failed it, and what is final. Connection 0
-// carries its reads and the operations on its named position (lane.go). The
+// carries its reads and the operations on its named position (track.go). The
 // others help while it is far behind (stretch.go).
 //
 // After each call on a Core the host calls Poll, and does what that returns. A
@@ -18,8 +18,8 @@ import (
 // Never is the deadline of a Core that waits for nothing.
 const Never = time.Duration(math.MaxInt64)
 
-// Lanes is the most connections that a consumer has.
-const Lanes = 4
+// Tracks is the most connections that a consumer has.
+const Tracks = 4
 
 // Errors that end the reading.
 var (
@@ -65,39 +65,39 @@ type Effects struct {
 
 // A Core is one consumer.
 type Core struct {
-	lanes [Lanes]*lane // all but the first are nil until they are needed
+	tracks [Tracks]*track // all but the first are nil until they are needed
 	stretches
 }
 
 // New returns a consumer that does nothing until Start or Operate.
 func New(config Config) *Core {
-	return &Core{lanes: [Lanes]*lane{{config: config, reading: reading{position: config.After, since: config.Since}}}}
+	return &Core{tracks: [Tracks]*track{{config: config, reading: reading{position: config.After, since: config.Since}}}}
 }
 
 // Start begins the reading. It may be repeated.
-func (c *Core) Start() { c.lanes[0].start() }
+func (c *Core) Start() { c.tracks[0].start() }
 
 // Operate queues an operation.
-func (c *Core) Operate(op *Operation) { c.lanes[0].operate(op) }
+func (c *Core) Operate(op *Operation) { c.tracks[0].operate(op) }
 
 // Abandon stops repeating an operation. It may still take effect.
-func (c *Core) Abandon(op *Operation) { c.lanes[0].abandon(op) }
+func (c *Core) Abandon(op *Operation) { c.tracks[0].abandon(op) }
 
 // Cluster returns the cluster's id, once there has been a batch.
-func (c *Core) Cluster() [16]byte { return *c.lanes[0].config.Cluster }
+func (c *Core) Cluster() [16]byte { return *c.tracks[0].config.Cluster }
 
 // Failing reports whether its latest attempt at what it needs next failed.
 func (c *Core) Failing() bool {
 	if len(c.open) > 0 {
-		return c.open[0].lane != nil && c.open[0].lane.failing()
+		return c.open[0].track != nil && c.open[0].track.failing()
 	}
-	return c.lanes[0].failing()
+	return c.tracks[0].failing()
 }
 
 // Poll returns what is due on each connection, and when Poll must next be called.
-func (c *Core) Poll(now time.Duration) (effects [Lanes]Effects, deadline time.Duration) {
+func (c *Core) Poll(now time.Duration) (effects [Tracks]Effects, deadline time.Duration) {
 	deadline = c.shareOut(now)
-	for i, l := range c.lanes {
+	for i, l := range c.tracks {
 		if l != nil {
 			var due time.Duration
 			effects[i], due = l.poll(now)
@@ -107,16 +107,16 @@ func (c *Core) Poll(now time.Duration) (effects [Lanes]Effects, deadline time.Du
 	return effects, deadline
 }
 
-// Receive takes a frame of a lane's present connection, and may keep it as a Batch's.
-func (c *Core) Receive(now time.Duration, lane int, frame wire.Frame) {
-	c.lanes[lane].receive(now, frame)
+// Receive takes a frame of a track's present connection, and may keep it as a Batch's.
+func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
+	c.tracks[track].receive(now, frame)
 }
 
-// Closed reports that a lane's present connection has ended, or could not be made.
-func (c *Core) Closed(now time.Duration, lane int) { c.lanes[lane].closed(now) }
+// Closed reports that a track's present connection has ended, or could not be made.
+func (c *Core) Closed(now time.Duration, track int) { c.tracks[track].closed(now) }
 
 // Fail ends the reading, and every operation so far, with an error that no edge will mend.
-func (c *Core) Fail(err error) { c.lanes[0].fail(err) }
+func (c *Core) Fail(err error) { c.tracks[0].fail(err) }
 
 // Take returns the next batch, if there is one, or else why there will be no more.
 func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
@@ -124,7 +124,7 @@ func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
 		batch, ok = c.takeFromStretch()
 		return batch, ok, nil
 	}
-	if batch, ok, err = c.lanes[0].take(now); ok {
+	if batch, ok, err = c.tracks[0].take(now); ok {
 		c.gauge(&batch)
 	} else if err == nil {
 		c.spreadIfBehind(now)

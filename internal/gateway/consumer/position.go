@@ -24,7 +24,7 @@ type Operation struct {
 	serves      *Operation // it opens the position for this one
 }
 
-func (l *lane) operate(op *Operation) {
+func (l *track) operate(op *Operation) {
 	if op.Op == wire.PositionAdvance && !l.opened {
 		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, serves: op})
 	}
@@ -39,18 +39,18 @@ func (l *lane) operate(op *Operation) {
 // copy of either can delete one that is made later.
 const askWhenMade = 1
 
-func (l *lane) abandon(op *Operation) {
+func (l *track) abandon(op *Operation) {
 	l.operations = slices.DeleteFunc(l.operations, func(other *Operation) bool { return other == op || other.serves == op })
 }
 
-func (l *lane) sentOperation() *Operation {
+func (l *track) sentOperation() *Operation {
 	if len(l.operations) > 0 && l.operations[0].id != 0 {
 		return l.operations[0]
 	}
 	return nil
 }
 
-func (l *lane) sendOperation() {
+func (l *track) sendOperation() {
 	if len(l.operations) > 0 && l.operations[0].id == 0 {
 		op := l.operations[0]
 		op.id, op.sentAt = l.newID(), l.now
@@ -58,7 +58,7 @@ func (l *lane) sendOperation() {
 	}
 }
 
-func (l *lane) positioned(body []byte) error {
+func (l *track) positioned(body []byte) error {
 	var m wire.Positioned
 	op := l.sentOperation()
 	if err := m.Decode(body); err != nil || op == nil || m.ID != op.id {
@@ -90,7 +90,7 @@ func (l *lane) positioned(body []byte) error {
 }
 
 // finish ends the first operation.
-func (l *lane) finish(err error) {
+func (l *track) finish(err error) {
 	op := l.operations[0]
 	op.Done, op.Err, l.operations = true, err, l.operations[1:]
 	if err != nil && op.places {
@@ -101,7 +101,7 @@ func (l *lane) finish(err error) {
 	}
 }
 
-func (l *lane) positionError(result wire.Result, commit uint64) error {
+func (l *track) positionError(result wire.Result, commit uint64) error {
 	switch result {
 	case wire.NotFound:
 		return errors.New("it has been deleted")

@@ -49,7 +49,7 @@ type reading struct {
 	caughtUp bool // a batch that was taken has said so
 }
 
-func (l *lane) start() {
+func (l *track) start() {
 	if l.started {
 		return
 	}
@@ -58,20 +58,20 @@ func (l *lane) start() {
 	}
 }
 
-// assign has the lane read a stretch, or with until 0 follow the log. It forgets what it was reading.
-func (l *lane) assign(after, until uint64) {
+// assign has the track read a stretch, or with until 0 follow the log. It forgets what it was reading.
+func (l *track) assign(after, until uint64) {
 	l.position, l.until, l.spoiled, l.expected, l.atEnd, l.streak, l.batches = after, until, false, 0, false, 0, nil
 }
 
-func (l *lane) finished() bool { return l.until != 0 && l.position >= l.until }
+func (l *track) finished() bool { return l.until != 0 && l.position >= l.until }
 
-func (l *lane) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
+func (l *track) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
 
-func (l *lane) wantsRecords() bool {
+func (l *track) wantsRecords() bool {
 	return l.placed && l.err == nil && len(l.batches) < window && !l.finished()
 }
 
-func (l *lane) sendFetch() {
+func (l *track) sendFetch() {
 	if !l.wantsRecords() {
 		return
 	}
@@ -108,7 +108,7 @@ func (l *lane) sendFetch() {
 	l.send(&m)
 }
 
-func (l *lane) delivered(frame wire.Frame) error {
+func (l *track) delivered(frame wire.Frame) error {
 	var m wire.Delivery
 	if err := m.Decode(frame.Body()); err != nil || l.expected == 0 || m.ID < l.expected {
 		return err
@@ -138,7 +138,7 @@ func (l *lane) delivered(frame wire.Frame) error {
 	return nil
 }
 
-func (l *lane) accept(m *wire.Delivery, frame wire.Frame) {
+func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	l.succeeded(l.now - l.awaited)
 	if m.Count > 0 {
 		l.since = 0 // times never fall
@@ -159,7 +159,7 @@ func (l *lane) accept(m *wire.Delivery, frame wire.Frame) {
 
 // truncated ends the reading, unless it goes by the named position and that has
 // moved on: an earlier run's last Commit may take effect after this run has begun.
-func (l *lane) truncated(err error) {
+func (l *track) truncated(err error) {
 	if l.config.Name == "" || l.config.After != 0 {
 		l.stopReading(err)
 		return
@@ -168,13 +168,13 @@ func (l *lane) truncated(err error) {
 	l.operations = append(l.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
 }
 
-func (l *lane) stopReading(err error) {
+func (l *track) stopReading(err error) {
 	if l.expected = 0; l.err == nil && l.started {
 		l.err = err
 	}
 }
 
-func (l *lane) take(now time.Duration) (batch Batch, ok bool, err error) {
+func (l *track) take(now time.Duration) (batch Batch, ok bool, err error) {
 	if len(l.batches) == 0 {
 		return Batch{}, false, l.err
 	}

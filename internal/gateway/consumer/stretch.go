@@ -7,16 +7,16 @@ import (
 
 // One connection carries only so much, and its edge may be slow. So a consumer
 // that is far behind, and waits for records, cuts the log ahead of it into
-// stretches. Each free lane reads the next one. When no whole stretch is left,
-// the first lane follows the log again.
+// stretches. Each free track reads the next one. When no whole stretch is left,
+// the first track follows the log again.
 const (
 	// maxOpen stretches are held at once, each up to twice Config.StretchBytes.
-	maxOpen = Lanes + 2
-	// The stretch that is awaited goes to a free lane once it has taken
+	maxOpen = Tracks + 2
+	// The stretch that is awaited goes to a free track once it has taken
 	// slowFactor times as long as the last one did, and slowSlack more.
 	slowFactor = 3
 	slowSlack  = 250 * time.Millisecond
-	// helpersLinger is how long the other lanes stay connected after their last stretch.
+	// helpersLinger is how long the other tracks stay connected after their last stretch.
 	helpersLinger = 5 * time.Second
 )
 
@@ -31,14 +31,14 @@ type stretches struct {
 
 type stretch struct {
 	after, until uint64
-	lane         *lane // nil once it has all been read
+	track        *track // nil once it has all been read
 	began        time.Duration
 	batches      []Batch
 	held, read   int // bytes
 }
 
-// gauge learns from a batch of the first lane how far behind the consumer is.
-// Among released records it stays with that lane, which knows what it is owed.
+// gauge learns from a batch of the first track how far behind the consumer is.
+// Among released records it stays with that track, which knows what it is owed.
 func (c *Core) gauge(b *Batch) {
 	if c.head, c.span = b.Head, 0; b.Count > 0 && !b.CaughtUp && b.After >= b.Floor {
 		c.span = c.spanOf(b.Through-b.After, len(b.Data))
@@ -46,48 +46,48 @@ func (c *Core) gauge(b *Batch) {
 }
 
 func (c *Core) spanOf(numbers uint64, bytes int) uint64 {
-	return uint64(min(float64(numbers)*float64(c.lanes[0].config.StretchBytes)/float64(bytes), 1<<60))
+	return uint64(min(float64(numbers)*float64(c.tracks[0].config.StretchBytes)/float64(bytes), 1<<60))
 }
 
 func (c *Core) spreadIfBehind(now time.Duration) {
-	l := c.lanes[0]
+	l := c.tracks[0]
 	if c.span == 0 || !l.placed || l.timeouts > 0 || l.position+2*c.span > c.head {
 		return
 	}
 	config := l.config
 	config.Name, config.After = "", 0
-	for i := range c.lanes {
-		if c.lanes[i] == nil {
-			c.lanes[i] = &lane{config: config, reading: reading{started: true, placed: true, position: 1, until: 1}}
+	for i := range c.tracks {
+		if c.tracks[i] == nil {
+			c.tracks[i] = &track{config: config, reading: reading{started: true, placed: true, position: 1, until: 1}}
 		}
 	}
 	c.taken, c.took = l.position, 0
 	c.begin(now, l, l.position)
 }
 
-func (c *Core) begin(now time.Duration, l *lane, after uint64) {
+func (c *Core) begin(now time.Duration, l *track, after uint64) {
 	l.assign(after, after+c.span)
-	c.open = append(c.open, &stretch{after: after, until: l.until, lane: l, began: now})
+	c.open = append(c.open, &stretch{after: after, until: l.until, track: l, began: now})
 }
 
-// rejoin gives up the stretches, and has the first lane follow the log.
+// rejoin gives up the stretches, and has the first track follow the log.
 func (c *Core) rejoin(now time.Duration) {
-	for _, l := range c.lanes[1:] {
+	for _, l := range c.tracks[1:] {
 		l.assign(1, 1)
 	}
-	c.lanes[0].assign(c.taken, 0)
+	c.tracks[0].assign(c.taken, 0)
 	c.open, c.span, c.ended = nil, 0, now
 }
 
-// collect moves batches from the lanes to their stretches. Whatever is wrong
-// with one is left for the first lane to meet, in its place.
+// collect moves batches from the tracks to their stretches. Whatever is wrong
+// with one is left for the first track to meet, in its place.
 func (c *Core) collect(now time.Duration) {
 	if len(c.open) == 0 {
 		return
 	}
 	for _, s := range c.open {
-		l := s.lane
-		if c.lanes[0].err != nil || l != nil && (l.spoiled || l.err != nil) {
+		l := s.track
+		if c.tracks[0].err != nil || l != nil && (l.spoiled || l.err != nil) {
 			c.rejoin(now)
 			return
 		}
@@ -97,10 +97,10 @@ func (c *Core) collect(now time.Duration) {
 		}
 		if l != nil && l.finished() && len(l.batches) == 0 {
 			numbers := s.until - s.after
-			s.lane, c.took, c.span = nil, now-s.began+1, max(1, min(4*numbers, c.spanOf(numbers, s.read+1)))
+			s.track, c.took, c.span = nil, now-s.began+1, max(1, min(4*numbers, c.spanOf(numbers, s.read+1)))
 		}
 	}
-	if s := c.open[0]; s.lane == nil && len(s.batches) == 0 {
+	if s := c.open[0]; s.track == nil && len(s.batches) == 0 {
 		if c.open[0], c.open = nil, c.open[1:]; len(c.open) == 0 {
 			c.rejoin(now)
 		}
@@ -117,10 +117,10 @@ func (c *Core) takeFromStretch() (batch Batch, ok bool) {
 	return batch, true
 }
 
-// free returns a lane that has no stretch, or nil. It prefers one whose last attempt worked.
-func (c *Core) free() (best *lane) {
-	for _, l := range c.lanes {
-		busy := slices.ContainsFunc(c.open, func(s *stretch) bool { return s.lane == l })
+// free returns a track that has no stretch, or nil. It prefers one whose last attempt worked.
+func (c *Core) free() (best *track) {
+	for _, l := range c.tracks {
+		busy := slices.ContainsFunc(c.open, func(s *stretch) bool { return s.track == l })
 		if !busy && l.err == nil && (best == nil || l.failures < best.failures) {
 			best = l
 		}
@@ -128,22 +128,22 @@ func (c *Core) free() (best *lane) {
 	return best
 }
 
-// shareOut keeps the lanes at work, and returns when it is next due.
+// shareOut keeps the tracks at work, and returns when it is next due.
 func (c *Core) shareOut(now time.Duration) (due time.Duration) {
 	if c.collect(now); len(c.open) == 0 {
 		return c.dismissHelpers(now)
 	}
 	for l := c.free(); l != nil; l = c.free() {
 		s, end := c.open[0], c.open[len(c.open)-1].until
-		if due = Never; s.lane != nil && len(s.batches) == 0 && c.took > 0 {
+		if due = Never; s.track != nil && len(s.batches) == 0 && c.took > 0 {
 			due = s.began + slowFactor*c.took + slowSlack
 		}
 		switch {
 		case now >= due:
-			l.assign(s.lane.position, s.until)
-			s.lane.assign(1, 1)
-			s.lane.leave(now, ErrSlow)
-			s.lane, s.began, c.took = l, now, 2*c.took+slowSlack // in case it is the consumer's own link
+			l.assign(s.track.position, s.until)
+			s.track.assign(1, 1)
+			s.track.leave(now, ErrSlow)
+			s.track, s.began, c.took = l, now, 2*c.took+slowSlack // in case it is the consumer's own link
 		case len(c.open) < maxOpen && end+c.span <= c.head:
 			c.begin(now, l, end)
 		default:
@@ -155,7 +155,7 @@ func (c *Core) shareOut(now time.Duration) (due time.Duration) {
 
 func (c *Core) dismissHelpers(now time.Duration) (due time.Duration) {
 	due = Never
-	for _, l := range c.lanes[1:] {
+	for _, l := range c.tracks[1:] {
 		switch {
 		case l == nil || !l.connected:
 		case now >= c.ended+helpersLinger:
@@ -167,7 +167,7 @@ func (c *Core) dismissHelpers(now time.Duration) (due time.Duration) {
 	return due
 }
 
-func (l *lane) leave(now time.Duration, why error) {
+func (l *track) leave(now time.Duration, why error) {
 	if l.now = now; l.connected {
 		l.hangUp(why)
 	}

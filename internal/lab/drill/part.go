@@ -30,8 +30,8 @@ import (
 const (
 	// latestStart is how late a shard may be ready. It catches up, and the report shows the delay.
 	latestStart = 30 * time.Second
-	// settle is how long an observer goes on after the last write, in case one is run again.
-	settle = 10 * time.Second
+	// linger is how long an observer goes on after the last write, in case one is run again.
+	linger = 10 * time.Second
 )
 
 // Plan is a scenario with its overrides.
@@ -171,7 +171,7 @@ func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Ti
 	for err == nil && observer.Progress().Records < writes && time.Since(start) < scenario.Seconds(p.Duration+p.Drain) {
 		err = link.Sleep(ctx, 100*time.Millisecond)
 	}
-	if err := link.Sleep(ctx, settle); err != nil {
+	if err := link.Sleep(ctx, linger); err != nil {
 		return nil, err
 	}
 	r := p.record(cluster, start)

@@ -41,7 +41,7 @@ func (r *Replica) CopyDisk() (DiskCopy, error) {
 		defer r.process.signal(syscall.SIGCONT)
 	}
 	// A frozen process may still be inside a write: go on until nothing moves.
-	for settled := false; !settled; settled = !m.changed {
+	for still := false; !still; still = !m.changed {
 		if err := m.update(); err != nil {
 			return DiskCopy{}, err
 		}

@@ -18,7 +18,7 @@ func (o *oracle) answered(name string, f wire.Frame) {
 	if a.Nonce != (wire.Nonce{}) {
 		s = cred.byNonce[a.Nonce]
 	}
-	switch a.Result { //nolint:exhaustive // The other results claim nothing.
+	switch a.Result {
 	case wire.OK, wire.Registered:
 		if s == nil || s.cred != cred || s.number != a.Session {
 			o.w.failf("P3: %s was told of session %d, which the log does not give it", name, a.Session)
@@ -59,7 +59,7 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 	// reply and closed the session. Only the first telling is owed that reply.
 	toldBefore := wr.told
 	wr.told = true
-	switch out.Status { //nolint:exhaustive // The others come only from Abandon.
+	switch out.Status {
 	case gateway.Acknowledged:
 		if wr.commit == 0 || out.Commit != wr.commit || out.Offset != wr.offset {
 			o.w.failf("P1: write %d was acknowledged as %+v, and took effect at %d", wr.index, out, wr.commit)

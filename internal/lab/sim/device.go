@@ -128,7 +128,7 @@ func (d *device) drive() {
 	now := d.proc.Now()
 	for again := true; again; again = d.core.HasFinished() {
 		for _, f := range d.core.Finished(nil) {
-			d.w.oracle.finished(f.Ref.(*write), f.Outcome) //nolint:forcetypeassert // Set by write.
+			d.w.oracle.finished(f.Ref.(*write), f.Outcome)
 		}
 		for action, edge := d.core.Link(now); action != route.Stay; action, edge = d.core.Link(now) {
 			if d.hangUp(edge); action == route.Dial {
@@ -156,7 +156,7 @@ func (d *device) perform(effects gateway.Effects) {
 			d.undo = func() { d.saved, d.outbox = saved, outbox }
 		}
 		for _, queued := range d.added {
-			queued.Ref.(*write).saved = true //nolint:forcetypeassert // Set by write.
+			queued.Ref.(*write).saved = true
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
 		d.origin, _ = d.core.Origin()

@@ -32,7 +32,7 @@ type follower struct {
 	// Of its present run.
 	proc      *process
 	core      *consumer.Core
-	conns     [consumer.Lanes]*connection
+	conns     [consumer.Tracks]*connection
 	wake      time.Duration
 	started   time.Duration
 	asked     map[uint64]time.Duration // when each fetch was sent
@@ -89,8 +89,8 @@ func (f *follower) start() {
 
 func (f *follower) restart() {
 	f.proc.dead = true
-	for lane := range f.conns {
-		f.hangUp(lane)
+	for track := range f.conns {
+		f.hangUp(track)
 	}
 	f.start()
 }
@@ -114,10 +114,10 @@ func (w *World) follower(name string) *follower {
 	return w.consumers[slices.IndexFunc(w.consumers, func(f *follower) bool { return f.config.Name == name })]
 }
 
-func (f *follower) hangUp(lane int) {
-	if f.conns[lane] != nil {
-		f.conns[lane].hangUp()
-		f.conns[lane] = nil
+func (f *follower) hangUp(track int) {
+	if f.conns[track] != nil {
+		f.conns[track].hangUp()
+		f.conns[track] = nil
 	}
 }
 
@@ -164,8 +164,8 @@ func (f *follower) drive() {
 	}
 
 	effects, deadline := f.core.Poll(now)
-	for lane := range effects {
-		f.perform(lane, &effects[lane])
+	for track := range effects {
+		f.perform(track, &effects[track])
 	}
 	if deadline < f.wake {
 		f.wake = deadline
@@ -178,21 +178,21 @@ func (f *follower) drive() {
 	}
 }
 
-func (f *follower) perform(lane int, effects *consumer.Effects) {
+func (f *follower) perform(track int, effects *consumer.Effects) {
 	w := f.w
 	if effects.HangUp != nil {
 		if w.count("consumer: left an edge", 1); errors.Is(effects.HangUp, consumer.ErrSlow) {
 			w.count("consumer: took a stretch from a slow edge", 1)
 		}
-		f.hangUp(lane)
+		f.hangUp(track)
 	}
 	if effects.Dial {
-		f.conns[lane] = w.connect(f.proc, f.identity, func(frame wire.Frame) {
-			f.core.Receive(f.proc.Now(), lane, frame)
+		f.conns[track] = w.connect(f.proc, f.identity, func(frame wire.Frame) {
+			f.core.Receive(f.proc.Now(), track, frame)
 			f.drive()
 		}, func() {
-			f.conns[lane] = nil
-			f.core.Closed(f.proc.Now(), lane)
+			f.conns[track] = nil
+			f.core.Closed(f.proc.Now(), track)
 			f.drive()
 		})
 	}
@@ -205,7 +205,7 @@ func (f *follower) perform(lane int, effects *consumer.Effects) {
 				w.count("consumer: fetched a stretch", 1)
 			}
 		}
-		conn := f.conns[lane]
+		conn := f.conns[track]
 		if conn.send(frame); f.deleting && !w.healed { // copies of it come much later
 			for range 2 {
 				w.self.after(2*w.while(), func() { conn.send(frame) })

@@ -60,7 +60,7 @@ func (o *oracle) learnTenure(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 // learnRefusal checks a logged answer that ran nothing.
 func (o *oracle) learnRefusal(e vsr.Entry, cred *credential, submit *wire.Submit, answer *wire.Answer) {
 	s := cred.owed
-	switch answer.Result { //nolint:exhaustive // The others are about no yielded session.
+	switch answer.Result {
 	case wire.RetryLater:
 		if submit.Tenure != wire.Lease && answer.Pressure && o.w.plan.Limits.Receipts >= ampleReceipts {
 			o.w.failf("P10: %s was willing to yield, and was told to wait for a slot", cred.name)

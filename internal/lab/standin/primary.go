@@ -25,11 +25,11 @@ type Primary struct {
 	// Logged counts the commands that edges have put in the log.
 	Logged int
 
-	clock   func() uint64 // the cluster's time, in Unix milliseconds
-	log     memoryLog
-	last    vsr.Header
-	buffer  []byte
-	settled vsr.Op
+	clock  func() uint64 // the cluster's time, in Unix milliseconds
+	log    memoryLog
+	last   vsr.Header
+	buffer []byte
+	logged vsr.Op
 }
 
 // NewPrimary returns a primary whose table has the given number of slots.
@@ -80,9 +80,9 @@ func (p *Primary) Answer(dst []byte, batch *wire.Batch) ([]byte, error) {
 	}
 	parts := []broker.Part{{Size: len(batch.Commands), Answers: frame}}
 	p.commit(batch.Commands, survey.Numbers, parts)
-	if p.Forget && p.last.Op > p.settled+64 {
+	if p.Forget && p.last.Op > p.logged+64 {
 		var verdicts []byte
-		if verdicts, p.settled = p.Broker.AppendVerdicts(nil, p.settled, 1<<20); len(verdicts) > 0 {
+		if verdicts, p.logged = p.Broker.AppendVerdicts(nil, p.logged, 1<<20); len(verdicts) > 0 {
 			p.Control(verdicts)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 
 // Backup returns the load of a backup that is in step. Its place is 0 if commits
 // wait for it least, 1 if it is the next, and so on.
-func Backup(place, readers int) Load { return Load(min(1+placeStep*place+readers, int(Lagging)-1)) } //nolint:gosec // Bounded.
+func Backup(place, readers int) Load { return Load(min(1+placeStep*place+readers, int(Lagging)-1)) }
 
 // LastResort reports whether a reader should rather queue at a backup than come here.
 func (l Load) LastResort() bool { return l >= Lagging }

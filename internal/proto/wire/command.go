@@ -111,21 +111,14 @@ func (m *Command) Next(commands []byte) (rest []byte, err error) {
 	return c.Rest(), c.Finish("command")
 }
 
-// CheckCommands checks the shape of an edge's commands and returns how many
-// commit numbers they use: Submit.Numbers for a submit, and one for any other.
-func CheckCommands(commands []byte) (numbers int, err error) {
-	s, err := SurveyCommands(commands)
-	return s.Numbers, err
-}
-
 // A Survey is what a primary must know of commands before it logs them.
 type Survey struct {
-	Numbers   int
+	Numbers   int    // the commit numbers that they use: Submit.Numbers for a submit, and one for any other
 	Format    Format // the lowest that understands them all
 	Deadlines bool   // some write has one
 }
 
-// SurveyCommands is CheckCommands with more results.
+// SurveyCommands checks the shape of an edge's commands.
 func SurveyCommands(commands []byte) (s Survey, err error) {
 	var cmd Command
 	var writes [MaxWindow]Write

@@ -50,7 +50,7 @@ func (m *Batch) Seal(frame []byte) Frame {
 	return End(frame, 0)
 }
 
-// Decode reads a body. CheckCommands checks its commands.
+// Decode reads a body. SurveyCommands checks its commands.
 func (m *Batch) Decode(body []byte) error {
 	c := NewCursor(body)
 	id, view, flags := c.U64(), c.U64(), c.U8()

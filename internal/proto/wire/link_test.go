@@ -60,10 +60,10 @@ func TestCommandsUseOneNumberForEachOperation(t *testing.T) {
 	} {
 		commands = (&Command{Kind: KindSubmit, Body: s.AppendBody(nil)}).Append(commands)
 	}
-	if n, err := CheckCommands(goldenCommand.Append(commands)); n != 7 || err != nil {
-		t.Errorf("got %d, %v, want 7", n, err)
+	if s, err := SurveyCommands(goldenCommand.Append(commands)); s.Numbers != 7 || err != nil {
+		t.Errorf("got %d, %v, want 7", s.Numbers, err)
 	}
-	if _, err := CheckCommands((&Command{Kind: KindBroker}).Append(commands)); err == nil {
+	if _, err := SurveyCommands((&Command{Kind: KindBroker}).Append(commands)); err == nil {
 		t.Error("an edge may send the primary's own commands")
 	}
 }
@@ -99,8 +99,8 @@ func FuzzDecode(f *testing.F) {
 		case *Records:
 			_, _ = splitRecords(m.Data)
 		case *Batch:
-			if n, err := CheckCommands(m.Commands); err == nil && (n > 0) != (len(m.Commands) > 0) {
-				t.Errorf("%d bytes of commands use %d numbers", len(m.Commands), n)
+			if s, err := SurveyCommands(m.Commands); err == nil && (s.Numbers > 0) != (len(m.Commands) > 0) {
+				t.Errorf("%d bytes of commands use %d numbers", len(m.Commands), s.Numbers)
 			}
 		case *Answers:
 			for rest := m.Frames; len(rest) > 0 && err == nil; {

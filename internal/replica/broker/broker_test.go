@@ -33,7 +33,7 @@ func goldenPrimary() *primary {
 	p.now += time.Second
 	p.commitEntry(slices.Concat(
 		position(wire.PositionOpen, "billing", "meters/000001", 0), position(wire.PositionOpen, "audit", "", 0), lie,
-		AppendDropConsumer(nil, "audit"), AppendRevoke(nil, "stolen", 1234), AppendFull(nil, true),
+		AppendDropConsumer(nil, "audit", ""), AppendRevoke(nil, "stolen", 1234), AppendFull(nil, true),
 		AppendEndSession(nil, string(f.names[f.open[0].gateway]), 0), AppendConfigure(nil, Limits{MaxAge: time.Hour}, FieldMaxAge),
 	))
 	return p
@@ -122,7 +122,7 @@ func TestAnswersGoToTheirParts(t *testing.T) {
 	closing := func(session uint64) []byte {
 		return command("A", wire.KindClose, (&wire.Close{Session: session}).Append(nil)).Append(nil)
 	}
-	bodies := [][]byte{slices.Concat(closing(11), closing(12)), nil, AppendDropConsumer(nil, "x"), closing(13)}
+	bodies := [][]byte{slices.Concat(closing(11), closing(12)), nil, AppendDropConsumer(nil, "x", ""), closing(13)}
 	var parts []Part
 	for _, body := range bodies {
 		parts = append(parts, Part{Size: len(body)})
@@ -174,7 +174,7 @@ func TestFloorWaitsForTheSweep(t *testing.T) {
 	end := p.head.Last
 	p.commitEntry(slices.Concat(position(wire.PositionOpen, "all", "", 0), position(wire.PositionOpen, "most", "meters/00", end)))
 	idle(110)
-	p.commitEntry(slices.Concat(position(wire.PositionAdvance, "all", "", end), AppendDropConsumer(nil, "all")))
+	p.commitEntry(slices.Concat(position(wire.PositionAdvance, "all", "", end), AppendDropConsumer(nil, "all", "")))
 	idle(200)
 	if s := p.Stats(); s.Floor > 1 || !strings.HasPrefix(s.Pin.Topic, "meters/01") {
 		t.Fatalf("floor %d, pinned by %+v", s.Floor, s.Pin)

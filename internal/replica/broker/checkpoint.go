@@ -30,7 +30,7 @@ import (
 //	            from format 2 on, the list follows the last revocation of an edge
 //	mark:       | commit | last record | bytes | time |
 //	sweep:      | through | topic | through | topic | visited |
-//	pending:    | settled | items (op, verdicts) | voided (first, last, settled) |
+//	pending:    | logged | items (op, verdicts) | voided (first, last, logged) |
 const checkpointMagic = "HGBROKER"
 
 // A Snapshot is an unchanging image of the state. Any one goroutine may use it.
@@ -51,7 +51,7 @@ func (b *Broker) Snapshot() *Snapshot {
 	s := &Snapshot{
 		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(),
 		consumers: b.consumers.freeze(), revocations: b.revocations, retention: b.retention,
-		pending: pending{items: slices.Clone(b.pending.items), settled: b.pending.settled, voided: b.pending.voided},
+		pending: pending{items: slices.Clone(b.pending.items), logged: b.pending.logged, voided: b.pending.voided},
 	}
 	if b.format >= wire.Format2 {
 		s.sections = b.captureSections()
@@ -227,7 +227,7 @@ func (p *pending) encode(e *flat.Encoder) {
 	for items := p.items; len(items) > 0; count++ {
 		_, _, items = nextItem(items)
 	}
-	e.Uints(uint64(p.settled), count)
+	e.Uints(uint64(p.logged), count)
 	for items := p.items; len(items) > 0; {
 		op, verdicts, rest := nextItem(items)
 		e.Uint(uint64(op))
@@ -236,13 +236,13 @@ func (p *pending) encode(e *flat.Encoder) {
 	}
 	e.Uint(uint64(len(p.voided)))
 	for _, s := range p.voided {
-		e.Uints(s.first, s.last, uint64(s.settled))
+		e.Uints(s.first, s.last, uint64(s.logged))
 	}
 }
 
 func (p *pending) decode(d *flat.Decoder, applied vsr.Op) {
-	p.settled = vsr.Op(d.AtMost("the settled op", uint64(applied)))
-	previous := p.settled
+	p.logged = vsr.Op(d.AtMost("the logged op", uint64(applied)))
+	previous := p.logged
 	for range d.List("pending entries", uint64(applied)) {
 		op := vsr.Op(d.AtMost("a pending op", uint64(applied)))
 		if op <= previous {

@@ -73,12 +73,9 @@ func AppendEndSession(dst []byte, name string, id uint64) []byte {
 	return named(kindEndSession, name, le.AppendUint64(nil, id)).Append(dst)
 }
 
-// AppendDropConsumer appends the command that deletes a named position,
-// whoever owns it, unless it is a gateway's.
-func AppendDropConsumer(dst []byte, name string) []byte { return AppendDropOwned(dst, name, "") }
-
-// AppendDropOwned appends the command that deletes a named position of this owner.
-func AppendDropOwned(dst []byte, name, owner string) []byte {
+// AppendDropConsumer appends the command that deletes a named position of this
+// owner. Without an owner it deletes anyone's but a gateway's.
+func AppendDropConsumer(dst []byte, name, owner string) []byte {
 	return named(kindDropConsumer, name, []byte(owner)).Append(dst)
 }
 
@@ -115,7 +112,7 @@ func (b *Broker) control() error {
 	c := wire.NewCursor(cmd.Body)
 	switch {
 	case cmd.Kind == kindVerdicts:
-		return b.settle(at, cmd.Body)
+		return b.logVerdicts(at, cmd.Body)
 	case cmd.Kind == kindConfigure && c.Len() == 2+8*len(limitValues{}):
 		fields, initial := Fields(c.U8()), c.U8() != 0
 		var v limitValues

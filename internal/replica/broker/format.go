@@ -19,7 +19,7 @@ func (b *Broker) Err() error { return b.err }
 func (b *Broker) enterFormat2() {
 	b.format = wire.Format2
 	b.tags.began = b.commit
-	b.settleRevocations()
+	b.upgradeRevocations()
 	b.beginReleasing()
 	if b.limits.Topics == defaultTopics1 {
 		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics

@@ -102,7 +102,7 @@ func TestLateOperatorsCommandsUndoNothing(t *testing.T) {
 		return p.operatorNow(AppendConfigure(nil, Limits{MaxAge: d}, FieldMaxAge))
 	}
 	late := [][]byte{
-		maxAge(time.Second), p.operatorNow(AppendDropConsumer(nil, "x")), p.operatorNow(AppendEndSession(nil, "g", 0)),
+		maxAge(time.Second), p.operatorNow(AppendDropConsumer(nil, "x", "")), p.operatorNow(AppendEndSession(nil, "g", 0)),
 		p.operatorNow(AppendDropTopics(nil, "t", true)),
 	}
 	forEver := maxAge(0)

@@ -17,8 +17,8 @@ import (
 //	| op 8 | length 4 | verdicts |
 type pending struct {
 	items   []byte
-	settled vsr.Op // no entry up to this one is pending
-	carrier vsr.Op // the entry that last settled any, which may be partly applied; not replicated
+	logged  vsr.Op // no entry up to this one is pending
+	carrier vsr.Op // the entry that last carried any, which may be partly applied; not replicated
 	// voided lists the verdicts commands that readers must ignore. It is
 	// replaced, never changed. It is empty unless replicas have disagreed.
 	voided []span
@@ -27,7 +27,7 @@ type pending struct {
 // A span is a run of commit numbers in which no verdicts were accepted.
 type span struct {
 	first, last uint64
-	settled     vsr.Op // pending.settled throughout
+	logged      vsr.Op // pending.logged throughout
 }
 
 const itemHeadSize = 12
@@ -83,13 +83,13 @@ func (b *Broker) AppendVerdicts(dst []byte, after vsr.Op, maxBytes int) (_ []byt
 	return cmd.Append(dst), through
 }
 
-// settle runs a verdicts command. Items that are already settled are skipped.
+// logVerdicts runs a verdicts command. Items that are already logged are skipped.
 // The others must be the oldest pending ones, byte for byte, or the command is void.
-func (b *Broker) settle(at uint64, items []byte) error {
+func (b *Broker) logVerdicts(at uint64, items []byte) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	p := &b.pending
-	items = itemsAfter(items, p.settled)
+	items = itemsAfter(items, p.logged)
 	if !bytes.HasPrefix(p.items, items) {
 		b.mismatches++
 		b.fold(at, b.mismatches)
@@ -102,7 +102,7 @@ func (b *Broker) settle(at uint64, items []byte) error {
 		if op == 0 {
 			break
 		}
-		p.settled, accepted = op, accepted+itemHeadSize+len(verdicts)
+		p.logged, accepted = op, accepted+itemHeadSize+len(verdicts)
 	}
 	p.items, p.carrier = p.items[:copy(p.items, p.items[accepted:])], b.op
 	return nil
@@ -110,9 +110,9 @@ func (b *Broker) settle(at uint64, items []byte) error {
 
 func (p *pending) void(at, floor uint64) {
 	p.voided = slices.DeleteFunc(slices.Clone(p.voided), func(s span) bool { return s.last <= floor })
-	if n := len(p.voided); n > 0 && p.voided[n-1].settled == p.settled {
+	if n := len(p.voided); n > 0 && p.voided[n-1].logged == p.logged {
 		p.voided[n-1].last = at
 	} else {
-		p.voided = append(p.voided, span{at, at, p.settled})
+		p.voided = append(p.voided, span{at, at, p.logged})
 	}
 }

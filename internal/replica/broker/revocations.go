@@ -120,17 +120,17 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	return nil
 }
 
-// settleRevocations replaces each revocation of format 1 by what is in force of it.
-func (b *Broker) settleRevocations() {
-	var settled revocations
+// upgradeRevocations replaces each revocation of format 1 by what is in force of it.
+func (b *Broker) upgradeRevocations() {
+	var inForce revocations
 	for _, v := range b.revocations.list {
 		if v.IssuedBefore = v.InForce(b.clock); v.IssuedBefore != 0 {
-			settled.add(v)
+			inForce.add(v)
 		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.revocations = settled
+	b.revocations = inForce
 }
 
 // Revocations is the revocations in force at one moment, in commit order, and

@@ -166,7 +166,7 @@ func (s *script) command() []byte {
 		return s.configure(verb == "initial-limits")
 	case "barrier":
 		return wire.Barrier(s.Format()).Append(nil)
-	case "settle":
+	case "verdicts":
 		return s.verdicts()
 	case "disown":
 		return AppendDisown(nil)
@@ -177,7 +177,7 @@ func (s *script) command() []byte {
 	case "revoke":
 		return AppendRevoke(nil, s.args[1], s.number(s.args[2]))
 	case "drop":
-		return AppendDropConsumer(nil, s.args[1])
+		return AppendDropConsumer(nil, s.args[1], "")
 	}
 	c := s.clientCommand(s.args[0], s.args[1], s.args[2])
 	c.Denied, c.Priority = uint16(s.number(s.options["denied"])), s.options["priority"] != ""

@@ -64,7 +64,7 @@ func TestEachCredentialHasItsOwnShareOfPositions(t *testing.T) {
 	if taken, own, free := open("other", "0", false), open("gateway2", "0", true), open("other", "free", false); taken != wire.Forbidden || own != wire.OK || free != wire.OK {
 		t.Errorf("a shared name gave %v, a gateway's own %v, and a free one %v", taken, own, free)
 	}
-	if err := p.commitEntry(p.operatorNow(AppendDropOwned(nil, "0", "gateway"))).Err; err != nil || open("gateway", "more", true) != wire.OK {
+	if err := p.commitEntry(p.operatorNow(AppendDropConsumer(nil, "0", "gateway"))).Err; err != nil || open("gateway", "more", true) != wire.OK {
 		t.Errorf("a deleted position was not given back: %v", err)
 	}
 }

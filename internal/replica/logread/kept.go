@@ -61,7 +61,7 @@ const (
 	listedParcels = 1 << 13
 )
 
-func topicHash(topic []byte) uint32 { return uint32(xxh3.Hash(topic)) } //nolint:gosec // Any bits do.
+func topicHash(topic []byte) uint32 { return uint32(xxh3.Hash(topic)) }
 
 // lacks reports whether the parcel is known to have none of these topics.
 func (p *Parcel) lacks(topics []uint32) bool {

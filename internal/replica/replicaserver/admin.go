@@ -171,7 +171,7 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 	case change.EndSession != nil:
 		return broker.AppendEndSession(nil, change.EndSession.Name, change.EndSession.Session), 1
 	case change.DeleteConsumer != "":
-		return broker.AppendDropOwned(nil, change.DeleteConsumer, change.Owner), 1
+		return broker.AppendDropConsumer(nil, change.DeleteConsumer, change.Owner), 1
 	case change.DeleteTopics != nil:
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}

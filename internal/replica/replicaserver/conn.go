@@ -94,7 +94,7 @@ func (c *conn) trySend(parts [][]byte) bool {
 func (c *conn) close() { _ = c.socket.Close() }
 
 // duplex writes out to c while read runs, and returns the first failure of either.
-func duplex(out *outbox, read func() error) error {
+func duplex(out *sendQueue, read func() error) error {
 	c := out.conn
 	done, written := make(chan struct{}), make(chan error, 1)
 	go func() {

@@ -30,7 +30,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	if limit := min(maxLinks, lobby.Files()/2); s.links.Add(1) > int64(limit) {
 		return fmt.Errorf("edges already hold %d connections, which is the limit", limit)
 	}
-	out := newOutbox(c, linkQueue)
+	out := newSendQueue(c, linkQueue)
 	out.sent = replica.Sent
 	relieved := make(chan struct{}, 1)
 	var edge *replica.Edge
@@ -57,7 +57,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	return nil
 }
 
-func (s *server) readLink(c *conn, out *outbox, edge *replica.Edge, relieved <-chan struct{}) (err error) {
+func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved <-chan struct{}) (err error) {
 	var frame wire.Frame
 	var request replica.Request
 	var backlogged bool

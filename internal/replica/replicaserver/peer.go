@@ -77,7 +77,7 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
 			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
 		}
-		out := newOutbox(c, r.queue(c.speaks))
+		out := newSendQueue(c, r.queue(c.speaks))
 		out.put([]byte{peerVersion, r.number})
 		dispatch(out)
 		r.out.Store(out)
@@ -180,7 +180,7 @@ func (s *server) receive(c *conn, r *route) error {
 		if errors.Is(err, errOversize) {
 			return err
 		} else if err != nil {
-			return nil //nolint:nilerr // the dialling side reports a lost connection
+			return nil
 		}
 		if m, err = vsr.Decode(b); err != nil {
 			return err

@@ -36,16 +36,16 @@ type route struct {
 	peer    int
 	number  uint8
 	channel vsr.Channel
-	redial  chan struct{}          // cuts a pause between dials short
-	out     atomic.Pointer[outbox] // nil while not connected
-	in      *conn                  // the newest connection from the peer; guarded by the node's lock
+	redial  chan struct{}             // cuts a pause between dials short
+	out     atomic.Pointer[sendQueue] // nil while not connected
+	in      *conn                     // the newest connection from the peer; guarded by the node's lock
 }
 
 func newPeers(count int) []peer {
 	peers := make([]peer, count)
 	for i := range peers {
 		for number, channel := range routeChannels {
-			r := &route{peer: i, number: uint8(number), channel: channel, redial: make(chan struct{}, 1)} //nolint:gosec // There are few.
+			r := &route{peer: i, number: uint8(number), channel: channel, redial: make(chan struct{}, 1)}
 			peers[i].routes = append(peers[i].routes, r)
 		}
 	}
@@ -65,11 +65,11 @@ func (r *route) queue(speaks wire.Format) int {
 
 // choose returns where to send a message: of the channel's connected routes, the one
 // with the least waiting, and among those the next in turn.
-func (p *peer) choose(channel vsr.Channel, size int) *outbox {
+func (p *peer) choose(channel vsr.Channel, size int) *sendQueue {
 	if out := p.routes[channel].out.Load(); channel == vsr.ChannelControl || size < spreadBytes && out != nil {
 		return out
 	}
-	var best *outbox
+	var best *sendQueue
 	least, last := 0, p.last[channel]
 	for step := range p.routes {
 		r := p.routes[(last+1+step)%len(p.routes)]
@@ -82,7 +82,7 @@ func (p *peer) choose(channel vsr.Channel, size int) *outbox {
 	return best
 }
 
-func (o *outbox) waiting() int {
+func (o *sendQueue) waiting() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.bytes
@@ -98,7 +98,7 @@ func (s *server) Send(to int, m vsr.Message) {
 	if out.conn.speaks < wire.Format2 {
 		parts = vsr.Encode(m, 1)
 	}
-	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts))) //nolint:gosec // At most vsr.MaxMessage.
+	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts)))
 	if !s.post(out, slices.Insert(parts, 0, length)...) {
 		s.dropped.Add(1)
 	}

@@ -56,9 +56,9 @@ type server struct {
 	log     *slog.Logger
 	began   time.Time
 
-	mu      sync.Mutex // the node's lock
-	node    *replica.Node
-	stirred []*outbox // have been posted to since mu was locked
+	mu     sync.Mutex // the node's lock
+	node   *replica.Node
+	posted []*sendQueue // have been posted to since mu was locked
 
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
@@ -176,12 +176,12 @@ func (s *server) start(ctx context.Context, l listeners) {
 
 // enter runs an event on the node, and then sends what that produced.
 func (s *server) enter(event func()) {
-	var room [16]*outbox
+	var room [16]*sendQueue
 	dispatch(s.locked(event, room[:0])...)
 }
 
-// locked runs an event, and appends the outboxes that it posted to.
-func (s *server) locked(event func(), stirred []*outbox) []*outbox {
+// locked runs an event, and appends the queues that it posted to.
+func (s *server) locked(event func(), posted []*sendQueue) []*sendQueue {
 	s.mu.Lock()
 	defer s.mu.Unlock() // a panic's deferred calls enter too
 	event()
@@ -189,13 +189,13 @@ func (s *server) locked(event func(), stirred []*outbox) []*outbox {
 		s.halt(err)
 	}
 	s.revocations.watch()
-	stirred = append(stirred, s.stirred...)
-	for _, o := range stirred {
-		o.stirred = false
+	posted = append(posted, s.posted...)
+	for _, o := range posted {
+		o.posted = false
 	}
-	clear(s.stirred)
-	s.stirred = s.stirred[:0]
-	return stirred
+	clear(s.posted)
+	s.posted = s.posted[:0]
+	return posted
 }
 
 func (s *server) status() (status replica.Status) {

@@ -40,7 +40,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
 			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.SlowResignations,
-			BulkHeldMS: uint64(node.BulkHeld.Milliseconds()), //nolint:gosec // It only rises.
+			BulkHeldMS: uint64(node.BulkHeld.Milliseconds()),
 		},
 	}
 	if stats.Full && !node.DiskFull {

@@ -14,7 +14,7 @@ import (
 // in return. So they outlast a failover, and a restart of either sort of node.
 
 // tradeKeys takes an edge's TicketKeys frame, and answers with this replica's.
-func (s *server) tradeKeys(c *conn, out *outbox, frame wire.Frame) (err error) {
+func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error) {
 	theirs, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err

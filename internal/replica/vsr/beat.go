@@ -41,7 +41,7 @@ func (r *Replica) PeerDown(i int) {
 		if i == r.cfg.primaryOf(r.meta.View) {
 			r.backup.patience = r.now
 		}
-		r.settle()
+		r.proceed()
 	}
 }
 
@@ -91,7 +91,7 @@ func (r *Replica) beat() {
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Gauged: true, Far: r.backup.far, Starved: r.starved(), Stalled: r.diskStalled(),
-		Done: r.done(), Readers: uint64(r.readersAndFetchers()), //nolint:gosec // A count.
+		Done: r.done(), Readers: uint64(r.readersAndFetchers()),
 	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())

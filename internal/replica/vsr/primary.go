@@ -88,7 +88,7 @@ func (r *Replica) Propose(buf []byte, numbers int, tag any) {
 	}
 	r.enter()
 	r.propose(KindBatch, buf, numbers, tag)
-	r.settle()
+	r.proceed()
 }
 
 // Stop ends the replica's work for a reason of the state machine's, which Err returns.
@@ -233,7 +233,7 @@ func (r *Replica) Handover(to int) error {
 	switch {
 	case heir >= 0:
 		p.heir, p.heirUntil, p.heirTold = heir, r.now+r.timeout(), false
-		r.settle()
+		r.proceed()
 		return nil
 	case to < 0:
 		return errors.New("no backup is ready to lead")

@@ -115,7 +115,7 @@ func (r *Replica) Tick() {
 		r.scrub()
 		r.release()
 		r.applier.rested = true
-		r.settle()
+		r.proceed()
 	}
 }
 
@@ -152,7 +152,7 @@ func (r *Replica) Step(from int, m Message) {
 	case *FetchedChunk:
 		r.onChunk(from, m)
 	}
-	r.settle()
+	r.proceed()
 }
 
 // enter begins an event, and reports whether the replica still runs.
@@ -161,10 +161,10 @@ func (r *Replica) enter() bool {
 	return r.err == nil
 }
 
-// settle ends every event: it starts whatever the new state allows. No handler
+// proceed ends every event: it starts whatever the new state allows. No handler
 // needs to know what its change sets off.
-func (r *Replica) settle() {
-	for _, step := range settleSteps {
+func (r *Replica) proceed() {
+	for _, step := range proceedSteps {
 		if r.err != nil {
 			return
 		}
@@ -172,10 +172,10 @@ func (r *Replica) settle() {
 	}
 }
 
-var settleSteps []func(*Replica)
+var proceedSteps []func(*Replica)
 
 func init() {
-	settleSteps = []func(*Replica){
+	proceedSteps = []func(*Replica){
 		(*Replica).checkMembership, (*Replica).considerStanding, (*Replica).campaign,
 		(*Replica).advanceCommit, (*Replica).handOver, (*Replica).catchUp, (*Replica).advanceTransfer,
 		(*Replica).acknowledge, (*Replica).flush, (*Replica).apply, (*Replica).saveCheckpoint,
@@ -197,7 +197,7 @@ func (r *Replica) run(lane Lane, what string, work func() error, done, missing f
 		default:
 			r.stop(fmt.Errorf("%s: %w", what, err))
 		}
-		r.settle()
+		r.proceed()
 	})
 }
 

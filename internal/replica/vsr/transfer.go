@@ -75,7 +75,7 @@ func (r *Replica) advanceTransfer() {
 	default:
 		r.storeChunks()
 		t.window.pull(r, &want{
-			span: span{uint64(t.offset), uint64(t.size)}, unit: 1, room: stashChunks * int64(r.cfg.ChunkBytes), //nolint:gosec // Not negative.
+			span: span{uint64(t.offset), uint64(t.size)}, unit: 1, room: stashChunks * int64(r.cfg.ChunkBytes),
 			reach: func(i int, _ *peer) uint64 {
 				if i != t.source {
 					return 0
@@ -83,7 +83,7 @@ func (r *Replica) advanceTransfer() {
 				return math.MaxUint64
 			},
 			request: func(piece span, _ int) Message {
-				return &FetchChunk{Op: t.op, Offset: int64(piece.from), Bytes: int64(piece.end - piece.from)} //nolint:gosec // Below size.
+				return &FetchChunk{Op: t.op, Offset: int64(piece.from), Bytes: int64(piece.end - piece.from)}
 			},
 		})
 	}
@@ -140,11 +140,11 @@ func (r *Replica) storeChunks() {
 	if t.busy {
 		return
 	}
-	chunks, end := t.window.take(uint64(t.offset), r.cfg.ChunkBytes) //nolint:gosec // Not negative.
+	chunks, end := t.window.take(uint64(t.offset), r.cfg.ChunkBytes)
 	if len(chunks) == 0 {
 		return
 	}
-	t.offset, t.busy = int64(end), true //nolint:gosec // About size.
+	t.offset, t.busy = int64(end), true
 	r.run(LaneBulk, "store a peer's checkpoint", func() error {
 		for _, chunk := range chunks {
 			if err := r.disk.ReceiveCheckpoint(chunk); err != nil {

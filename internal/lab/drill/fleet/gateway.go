@@ -183,7 +183,7 @@ func (g *gateway) acknowledged() {
 	ready := max(at, g.cameBack)
 	g.shard.meter.write(g.device.ID.Group(), at, now, ready, max(ready, g.lastAck))
 	g.lastAck = now
-	g.settleReturn(now - g.cameBack)
+	g.measureReturn(now - g.cameBack)
 }
 
 // giveUp ends the oldest unfinished write without an acknowledgement.
@@ -193,7 +193,7 @@ func (g *gateway) giveUp(outcome record.Outcome) {
 		g.returned.unanswered, g.returned.backlog = false, 0
 	} else {
 		g.shard.meter.failed(g.device.ID.Group(), at, outcome == record.Pending)
-		g.settleReturn(record.Forever)
+		g.measureReturn(record.Forever)
 	}
 }
 
@@ -206,8 +206,8 @@ func (g *gateway) giveUpAll(outcome record.Outcome) {
 	g.handed = g.made
 }
 
-// settleReturn measures a gateway's return, given how long after it a write has just ended.
-func (g *gateway) settleReturn(took time.Duration) {
+// measureReturn measures a gateway's return, given how long after it a write has just ended.
+func (g *gateway) measureReturn(took time.Duration) {
 	r := &g.returned
 	first, last := r.unanswered, r.backlog > 0 && (g.tally.Writes >= r.backlog || took == record.Forever)
 	if first || last {

@@ -143,7 +143,7 @@ func TestVerdictCountsOnlyReplicasThatWereRead(t *testing.T) {
 	set := golden(t)
 	set.Observer.Replicas[2].Through = 0
 	set.Observer.Faults = []record.Fault{{What: "kill replica 2", Forever: true}}
-	if verdict := New(set).Verdict(); !strings.Contains(verdict, "the 4 replicas that were not lost") {
-		t.Error(verdict)
+	if conclusion := New(set).Conclusion(); !strings.Contains(conclusion, "the 4 replicas that were not lost") {
+		t.Error(conclusion)
 	}
 }

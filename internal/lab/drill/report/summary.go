@@ -121,8 +121,8 @@ func (r *Report) Facts(faults int) []Fact {
 	return facts
 }
 
-// Verdict is the audit in a sentence.
-func (r *Report) Verdict() string {
+// Conclusion is the audit in a sentence.
+func (r *Report) Conclusion() string {
 	if len(r.Violations) > 0 {
 		return "AUDIT FAILED."
 	}
@@ -149,7 +149,7 @@ func (r *Report) Summary() string {
 	for _, fact := range r.Facts(maxFaultLines) {
 		fmt.Fprintf(&b, "%-9s %s\n", fact.Label, fact.Text)
 	}
-	fmt.Fprintf(&b, "\n%s\n", r.Verdict())
+	fmt.Fprintf(&b, "\n%s\n", r.Conclusion())
 	for _, v := range r.Violations {
 		fmt.Fprintf(&b, "  %s: %s\n", v.Kind, number(v.Count))
 		for _, example := range v.Examples {

@@ -340,12 +340,12 @@ var bugs = []bug{
 		"= v.Floor, lost, lost", "= v.Floor, false, lost",
 	},
 	{
-		"stretch: a lane that takes one over skips a commit number", "internal/gateway/consumer/stretch.go",
-		"l.assign(s.lane.position, s.until)", "l.assign(s.lane.position+1, s.until)",
+		"stretch: a track that takes one over skips a commit number", "internal/gateway/consumer/stretch.go",
+		"l.assign(s.track.position, s.until)", "l.assign(s.track.position+1, s.until)",
 	},
 	{
 		"stretch: giving them up passes over those not yet taken", "internal/gateway/consumer/stretch.go",
-		"c.lanes[0].assign(c.taken, 0)", "c.lanes[0].assign(max(c.taken, c.lanes[0].position), 0)",
+		"c.tracks[0].assign(c.taken, 0)", "c.tracks[0].assign(max(c.taken, c.tracks[0].position), 0)",
 	},
 	{
 		"stretch: an edge reads past its end", "internal/edge/reads/scan.go",

@@ -20,8 +20,8 @@ const (
 	refusalsPerEdge = 2
 )
 
-// A lane is one of a consumer's connections, and what it reads there.
-type lane struct {
+// A track is one of a consumer's connections, and what it reads there.
+type track struct {
 	config  Config
 	now     time.Duration
 	effects Effects
@@ -42,12 +42,12 @@ type lane struct {
 }
 
 // failing reports whether its latest attempt failed.
-func (l *lane) failing() bool { return l.failures > 0 && l.busy() }
+func (l *track) failing() bool { return l.failures > 0 && l.busy() }
 
-func (l *lane) busy() bool { return len(l.operations) > 0 || l.started && l.err == nil }
+func (l *track) busy() bool { return len(l.operations) > 0 || l.started && l.err == nil }
 
 // poll returns what is due, and when it must next be called.
-func (l *lane) poll(now time.Duration) (effects Effects, deadline time.Duration) {
+func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration) {
 	l.now = now
 	if l.connected && now >= l.answerDue() {
 		l.timeOut()
@@ -67,10 +67,10 @@ func (l *lane) poll(now time.Duration) (effects Effects, deadline time.Duration)
 	return effects, deadline
 }
 
-func (l *lane) patience() time.Duration { return patience << min(l.timeouts, maxDoubling) }
+func (l *track) patience() time.Duration { return patience << min(l.timeouts, maxDoubling) }
 
 // answerDue returns when the edge will have been silent for too long.
-func (l *lane) answerDue() time.Duration {
+func (l *track) answerDue() time.Duration {
 	due := Never
 	if l.connected && !l.greeted {
 		due = l.greetingDue
@@ -86,7 +86,7 @@ func (l *lane) answerDue() time.Duration {
 	return due
 }
 
-func (l *lane) timeOut() {
+func (l *track) timeOut() {
 	if op := l.sentOperation(); op != nil && l.now >= op.sentAt+l.patience() && l.heard > op.sentAt {
 		if op.id = 0; l.now < l.answerDue() {
 			return // the connection works, so only ask again
@@ -96,16 +96,16 @@ func (l *lane) timeOut() {
 	l.hangUp(ErrSilent)
 }
 
-func (l *lane) send(m wire.Message) { l.effects.Frames = append(l.effects.Frames, m.Append(nil)) }
+func (l *track) send(m wire.Message) { l.effects.Frames = append(l.effects.Frames, m.Append(nil)) }
 
 // newID leaves room for the answers that follow the first.
-func (l *lane) newID() uint64 {
+func (l *track) newID() uint64 {
 	l.lastID += 1 << 32
 	return l.lastID
 }
 
 // receive takes a frame of the present connection.
-func (l *lane) receive(now time.Duration, frame wire.Frame) {
+func (l *track) receive(now time.Duration, frame wire.Frame) {
 	l.now, l.heard = now, now
 	var err error
 	switch frame.Type() {
@@ -131,7 +131,7 @@ func (l *lane) receive(now time.Duration, frame wire.Frame) {
 	}
 }
 
-func (l *lane) greet(body []byte) error {
+func (l *track) greet(body []byte) error {
 	var m wire.Greeting
 	if err := m.Decode(body); err != nil {
 		return err
@@ -149,17 +149,17 @@ func (l *lane) greet(body []byte) error {
 }
 
 // closed reports that the present connection has ended, or could not be made.
-func (l *lane) closed(now time.Duration) {
+func (l *track) closed(now time.Duration) {
 	l.now, l.foreign = now, 0
 	l.disconnect()
 }
 
-func (l *lane) hangUp(why error) {
+func (l *track) hangUp(why error) {
 	l.effects = Effects{HangUp: why}
 	l.disconnect()
 }
 
-func (l *lane) disconnect() {
+func (l *track) disconnect() {
 	if op := l.sentOperation(); op != nil {
 		op.id = 0
 	}
@@ -167,18 +167,18 @@ func (l *lane) disconnect() {
 	l.pause()
 }
 
-func (l *lane) pause() {
+func (l *track) pause() {
 	longest := min(minPause<<min(l.failures, 16), max(maxPause, l.config.KeepAlive/8))
 	l.failures++
 	l.resume = l.now + longest - l.upTo(longest/2)
 }
 
-func (l *lane) upTo(d time.Duration) time.Duration {
+func (l *track) upTo(d time.Duration) time.Duration {
 	return time.Duration(l.config.Random() % uint64(d+1))
 }
 
 // refused follows an answer of retry_later.
-func (l *lane) refused(elsewhere bool) {
+func (l *track) refused(elsewhere bool) {
 	why := ErrRefused
 	if elsewhere {
 		why = ErrCutOff
@@ -191,7 +191,7 @@ func (l *lane) refused(elsewhere bool) {
 }
 
 // succeeded follows a useful answer that took so long beyond its wait.
-func (l *lane) succeeded(took time.Duration) {
+func (l *track) succeeded(took time.Duration) {
 	l.failures, l.refusals, l.puzzled = 0, 0, 0
 	if took < l.patience()/4 {
 		l.timeouts = max(0, l.timeouts-1)
@@ -199,7 +199,7 @@ func (l *lane) succeeded(took time.Duration) {
 }
 
 // fail ends the reading, and every operation so far, with an error that no edge will mend.
-func (l *lane) fail(err error) {
+func (l *track) fail(err error) {
 	l.stopReading(err)
 	for len(l.operations) > 0 {
 		l.finish(err)

@@ -9,14 +9,14 @@ const (
 	inlineBytes = socketSize
 )
 
-// An outbox holds the bytes that wait for one connection, so that no event ever
+// A sendQueue holds the bytes that wait for one connection, so that no event ever
 // waits for the network.
-type outbox struct {
-	conn    *conn
-	limit   int
-	wake    chan struct{}     // hands the sending to the writer
-	sent    func(part []byte) // if set, it is given each part that has been written
-	stirred bool              // it is in server.stirred; guarded by the node's lock
+type sendQueue struct {
+	conn   *conn
+	limit  int
+	wake   chan struct{}     // hands the sending to the writer
+	sent   func(part []byte) // if set, it is given each part that has been written
+	posted bool              // it is in server.posted; guarded by the node's lock
 
 	mu      sync.Mutex
 	parts   [][]byte
@@ -28,13 +28,13 @@ type outbox struct {
 	takenBytes int
 }
 
-func newOutbox(c *conn, limit int) *outbox {
-	return &outbox{conn: c, limit: limit, wake: make(chan struct{}, 1)}
+func newSendQueue(c *conn, limit int) *sendQueue {
+	return &sendQueue{conn: c, limit: limit, wake: make(chan struct{}, 1)}
 }
 
 // put queues all the parts, which must not change afterwards, or none of them
-// if the outbox has reached its limit. They stay there until dispatch.
-func (o *outbox) put(parts ...[]byte) bool {
+// if the queue has reached its limit. They stay there until dispatch.
+func (o *sendQueue) put(parts ...[]byte) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	room := o.bytes < o.limit
@@ -46,17 +46,17 @@ func (o *outbox) put(parts ...[]byte) bool {
 }
 
 // post is put during an event, which dispatches when it ends.
-func (s *server) post(o *outbox, parts ...[]byte) bool {
-	if !o.stirred {
-		o.stirred, s.stirred = true, append(s.stirred, o)
+func (s *server) post(o *sendQueue, parts ...[]byte) bool {
+	if !o.posted {
+		o.posted, s.posted = true, append(s.posted, o)
 	}
 	return o.put(parts...)
 }
 
-// dispatch sees that what the outboxes hold is sent, and never waits. It overwrites its argument.
-func dispatch(outboxes ...*outbox) {
-	inline, room := outboxes[:0], inlineBytes
-	for _, o := range outboxes {
+// dispatch sees that what the queues hold is sent, and never waits. It overwrites its argument.
+func dispatch(queues ...*sendQueue) {
+	inline, room := queues[:0], inlineBytes
+	for _, o := range queues {
 		switch {
 		case !o.claim():
 		case len(inline) < inlineSends && o.takenBytes <= room:
@@ -74,14 +74,14 @@ func dispatch(outboxes ...*outbox) {
 }
 
 // claim takes what is queued and the duty to send it, unless somebody has that duty.
-func (o *outbox) claim() bool {
+func (o *sendQueue) claim() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return !o.sending && o.take()
 }
 
 // next follows a send. It takes what has been queued since, or else ends the duty.
-func (o *outbox) next() bool {
+func (o *sendQueue) next() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.bytes -= o.takenBytes
@@ -89,14 +89,14 @@ func (o *outbox) next() bool {
 }
 
 // take needs o.mu.
-func (o *outbox) take() bool {
+func (o *sendQueue) take() bool {
 	o.taken, o.parts, o.takenBytes = o.parts, o.taken, o.bytes
 	o.sending = o.bytes > 0
 	return o.sending
 }
 
 // forget lets go of parts that the connection has been given.
-func (o *outbox) forget() {
+func (o *sendQueue) forget() {
 	for i := 0; o.sent != nil && i < len(o.taken); i++ {
 		o.sent(o.taken[i])
 	}
@@ -105,7 +105,7 @@ func (o *outbox) forget() {
 }
 
 // drain is the writer. It sends what dispatch could not, until a write fails or done closes.
-func (o *outbox) drain(done <-chan struct{}) error {
+func (o *sendQueue) drain(done <-chan struct{}) error {
 	for {
 		select {
 		case <-done:

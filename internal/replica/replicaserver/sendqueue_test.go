@@ -31,7 +31,7 @@ func connect(t *testing.T) (near, far *conn) {
 
 func TestDispatchNeverWaitsAndKeepsOrder(t *testing.T) {
 	near, far := connect(t)
-	out := newOutbox(near, linkQueue)
+	out := newSendQueue(near, linkQueue)
 	data := make([]byte, 48<<20) // more than the kernel holds
 	rand.Read(data)
 	var mu sync.Mutex
@@ -78,8 +78,8 @@ func TestDispatchNeverWaitsAndKeepsOrder(t *testing.T) {
 	}
 }
 
-func TestFullOutboxRefusesWholeMessages(t *testing.T) {
-	out := newOutbox(nil, 10)
+func TestFullSendQueueRefusesWholeMessages(t *testing.T) {
+	out := newSendQueue(nil, 10)
 	if !out.put(make([]byte, 4), make([]byte, 8)) || out.put([]byte{1}, []byte{2}) || len(out.parts) != 2 {
 		t.Fatalf("it holds %d parts, of %d bytes", len(out.parts), out.bytes)
 	}
