@@ -136,7 +136,7 @@ func (c *Client) Register(ctx context.Context) (session uint64, err error) {
 		return 0, cmp.Or(c.cause, ErrClosed)
 	}
 	if session := c.core.Register(); session != 0 {
-		return session, nil
+		return uint64(session), nil
 	}
 	last, refusals := c.core.LastSession(), c.core.Stats().Refusals
 	c.kick()
@@ -147,7 +147,7 @@ func (c *Client) Register(ctx context.Context) (session uint64, err error) {
 	case c.core.LastSession() == last:
 		return 0, ErrBusy
 	}
-	return c.core.LastSession(), nil
+	return uint64(c.core.LastSession()), nil
 }
 
 // Sync waits until every write queued so far is in the outbox.

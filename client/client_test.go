@@ -39,7 +39,7 @@ func TestConcurrentPublishesEachGetTheirOwnReply(t *testing.T) {
 		check(t, c.Close(t.Context()))
 		records := f.cluster.Records()
 		for _, r := range records {
-			want := Result{Commit: r.Commit, Offset: r.Offset, Session: r.Session, Request: r.Request}
+			want := Result{Commit: uint64(r.Commit), Offset: r.Offset, Session: uint64(r.Session), Request: uint64(r.Request)}
 			if got, _ := results.LoadAndDelete(string(r.Payload)); got != want {
 				t.Fatalf("%q returned %v, but is stored as %v", r.Payload, got, want)
 			}
@@ -91,7 +91,7 @@ func TestEndedSessionGivesTheOriginalReplyOrUnknown(t *testing.T) {
 			check(t, c.Flush(t.Context()))
 			if receipts == 0 {
 				wantError(t, j.errs[0], MayHaveRun, ErrUnknown)
-			} else if r := f.cluster.Records()[0]; j.errs[0] != nil || j.results[0] != (Result{Commit: r.Commit, Offset: r.Offset, Session: r.Session, Request: 1}) {
+			} else if r := f.cluster.Records()[0]; j.errs[0] != nil || j.results[0] != (Result{Commit: uint64(r.Commit), Offset: r.Offset, Session: uint64(r.Session), Request: 1}) {
 				t.Errorf("got %+v, %v", j.results[0], j.errs[0])
 			}
 			f.wantStored("1")

@@ -143,7 +143,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		return nil, err
 	}
 	config := consumer.Config{
-		Prefix: cfg.Prefix, Name: cfg.Name, After: cfg.After, Since: wire.Since(cfg.Since),
+		Prefix: cfg.Prefix, Name: cfg.Name, After: wire.Commit(cfg.After), Since: wire.Since(cfg.Since),
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
 	}
 	if cfg.Replica != nil {
@@ -191,7 +191,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery); c.broken != nil {
 		return Batch{}, c.broken
 	}
-	batch := Batch{Records: c.records, Through: taken.Through, Cluster: hex.EncodeToString(cluster[:]), CaughtUp: taken.CaughtUp, Released: taken.Released}
+	batch := Batch{Records: c.records, Through: uint64(taken.Through), Cluster: hex.EncodeToString(cluster[:]), CaughtUp: taken.CaughtUp, Released: taken.Released}
 	if len(batch.Records) > 0 {
 		c.hint = ""
 	} else if batch.CaughtUp {
@@ -242,8 +242,8 @@ func decodeRecords(records []Record, m *wire.Delivery) ([]Record, error) {
 			stamp, at = r.Time, time.Unix(0, r.Time)
 		}
 		records = append(records, Record{
-			Commit: r.Commit, Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
-			Session: r.Session, Request: r.Request, Payload: r.Payload, Time: at, Tag: r.Tag,
+			Commit: uint64(r.Commit), Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
+			Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Time: at, Tag: r.Tag,
 		})
 	}
 	if len(records) != int(m.Count) {

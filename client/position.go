@@ -12,7 +12,7 @@ import (
 // [Record.Commit]. It never lowers it. After an error the position may or may
 // not have moved, and repeating the call is safe.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
-	return c.operate(ctx, &consumer.Operation{Op: wire.PositionAdvance, Commit: through})
+	return c.operate(ctx, &consumer.Operation{Op: wire.PositionAdvance, Commit: wire.Commit(through)})
 }
 
 // DeletePosition removes the named position, which then holds back retention

@@ -236,7 +236,7 @@ func (c *Client) resultOf(o *gateway.Outcome) (Result, error) {
 	switch o.Status {
 	case gateway.Acknowledged, gateway.ReplyLost:
 		return Result{
-			Commit: o.Commit, Offset: o.Offset, Session: o.Session, Request: o.Request,
+			Commit: uint64(o.Commit), Offset: o.Offset, Session: uint64(o.Session), Request: uint64(o.Request),
 			ReplyLost: o.Status == gateway.ReplyLost,
 		}, nil
 	case gateway.Refused:

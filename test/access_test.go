@@ -67,7 +67,7 @@ func TestGatewayKeepsToItsOwnSessionAndTopics(t *testing.T) {
 	other := c.gatewayWith(credential, 0)
 
 	other.session = owner.session
-	for _, request := range []uint64{1, 2} {
+	for _, request := range []wire.RequestNum{1, 2} {
 		a := other.insist(other.writes(request, "mine"))
 		other.expectResult(a, wire.SessionEnded)
 		if a.Receipt.Through != 0 {

@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // cluster is a local cluster whose helpers fail the test.
@@ -182,17 +183,17 @@ func (c *cluster) consumer(config client.ConsumerConfig) *client.Consumer {
 }
 
 // scan reads from the oldest record through the commit number end.
-func (c *cluster) scan(config client.ConsumerConfig, end uint64, visit func(client.Batch)) {
+func (c *cluster) scan(config client.ConsumerConfig, end wire.Commit, visit func(client.Batch)) {
 	c.t.Helper()
 	consumer, ctx := c.consumer(config), c.ctx()
-	for through := uint64(0); through < end; {
+	for through := wire.Commit(0); through < end; {
 		batch, err := consumer.Next(ctx)
 		if err != nil && config.Replica != nil {
 			err = fmt.Errorf("read from replica %d after commit %d: %w", *config.Replica, through, err)
 		}
 		c.must(err)
 		visit(batch)
-		through = batch.Through
+		through = wire.Commit(batch.Through)
 	}
 }
 
@@ -203,7 +204,7 @@ func (c *cluster) expectRecords(prefix string, want ...string) {
 	end := c.agree().Commit
 	for i := range c.Replicas {
 		var got []string
-		c.scan(client.ConsumerConfig{Prefix: prefix, Replica: &i}, end, func(b client.Batch) {
+		c.scan(client.ConsumerConfig{Prefix: prefix, Replica: &i}, wire.Commit(end), func(b client.Batch) {
 			for _, r := range b.Records {
 				got = append(got, string(r.Payload))
 			}

@@ -20,8 +20,8 @@ type gateway struct {
 	*cluster
 	credential *pki.Credential
 	conn       *tls.Conn
-	since      uint64 // from the latest greeting
-	session    uint64
+	since      wire.Commit // from the latest greeting
+	session    wire.SessionID
 }
 
 func (c *cluster) gateway(name string, topics ...string) *gateway {
@@ -135,7 +135,7 @@ func (g *gateway) register(window uint8) *gateway {
 }
 
 // writes numbers the payloads from first, on the topic that is the gateway's name.
-func (g *gateway) writes(first uint64, payloads ...string) *wire.Submit {
+func (g *gateway) writes(first wire.RequestNum, payloads ...string) *wire.Submit {
 	s := &wire.Submit{Session: g.session, First: first}
 	for _, payload := range payloads {
 		w := wire.Write{Topic: []byte(g.credential.Name), Payload: []byte(payload)}
@@ -153,13 +153,13 @@ func (g *gateway) keepAlive() {
 // write sends one request and requires its result.
 func (g *gateway) write(n uint64, payload string, want wire.Result) wire.Reply {
 	g.t.Helper()
-	return g.expectReplies(g.insist(g.writes(n, payload)), want)[0]
+	return g.expectReplies(g.insist(g.writes(wire.RequestNum(n), payload)), want)[0]
 }
 
 // retry sends a request that may have run before, and requires that it has run now.
 func (g *gateway) retry(n uint64, payload string) wire.Reply {
 	g.t.Helper()
-	a := g.insist(g.writes(n, payload))
+	a := g.insist(g.writes(wire.RequestNum(n), payload))
 	if len(a.Replies) == 1 && a.Replies[0].Result == wire.Replayed {
 		return a.Replies[0]
 	}
@@ -199,7 +199,7 @@ func (g *gateway) awaitApplied(replica int, n uint64) (reply wire.Reply) {
 		seen := g.Admin.Inspect(g.t.Context(), g.credential.Name)[replica]
 		if s := seen.Value.Session; s != nil && s.AppliedThrough == n {
 			last := s.Replies[len(s.Replies)-1]
-			reply = wire.Reply{Commit: last.Commit, Offset: last.Offset}
+			reply = wire.Reply{Commit: wire.Commit(last.Commit), Offset: last.Offset}
 			return nil
 		}
 		return fmt.Errorf("replica %d has %+v", replica, seen)

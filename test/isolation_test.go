@@ -142,7 +142,7 @@ func TestStalledEdgeAndBackupsHoldUpNobody(t *testing.T) {
 		for range bytes / len(payload) {
 			n++
 			if reply := g.retry(n, payload); n%16 == 0 {
-				c.must(sink.Commit(c.ctx(), reply.Commit))
+				c.must(sink.Commit(c.ctx(), uint64(reply.Commit)))
 			}
 		}
 	}

@@ -88,7 +88,7 @@ func TestLatePositionCommandsChangeNothing(t *testing.T) {
 	c.must(err)
 	var got []string
 	for _, p := range consumers {
-		got = append(got, fmt.Sprint(p.Name, " ", p.Position < written.Commit))
+		got = append(got, fmt.Sprint(p.Name, " ", wire.Commit(p.Position) < written.Commit))
 	}
 	if want := "advanced true, deleted true"; strings.Join(got, ", ") != want {
 		t.Errorf("the positions, and whether each has yet to read the record, are %q; want %q", got, want)

@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const loadPrefix = "load/"
@@ -242,7 +243,7 @@ func (l *load) finish() {
 	c.must(audit(l.outcomes(), l.seen))
 	for i := range c.Replicas {
 		var held []record
-		c.scan(client.ConsumerConfig{Prefix: loadPrefix, Replica: &i}, end, func(b client.Batch) { held = l.appendRecords(held, b) })
+		c.scan(client.ConsumerConfig{Prefix: loadPrefix, Replica: &i}, wire.Commit(end), func(b client.Batch) { held = l.appendRecords(held, b) })
 		if err := compare(held, l.seen, l.release); err != nil {
 			c.t.Fatalf("%s: %v", pki.ReplicaName(i), err)
 		}

@@ -69,10 +69,10 @@ type statusReport struct {
 	Problem  string `json:"problem"`
 	Waiting  int    `json:"waiting_registrations"`
 	Replicas []struct {
-		Index    int    `json:"index"`
-		Status   string `json:"status"`
-		Commit   uint64 `json:"commit"`
-		Sessions int    `json:"sessions"`
+		Index    int         `json:"index"`
+		Status   string      `json:"status"`
+		Commit   wire.Commit `json:"commit"`
+		Sessions int         `json:"sessions"`
 	} `json:"replicas"`
 }
 
@@ -154,7 +154,7 @@ func TestInspectAndEndASession(t *testing.T) {
 			Replicas []struct{ Outcome admin.Outcome }
 		}](c, "credential", "inspect", "meter", "--request", request)
 		for i := range c.Replicas {
-			if got := seen.Replicas[i].Outcome; got.Result != want || got.Session != g.session {
+			if got := seen.Replicas[i].Outcome; got.Result != want || wire.SessionID(got.Session) != g.session {
 				t.Errorf("replica %d says %+v, want %s", i, got, want)
 			}
 		}

@@ -156,7 +156,7 @@ func TestMajorityWithoutAnAcknowledgedWriteWaits(t *testing.T) {
 			other.send(other.writes(1, "meanwhile"))
 			c.throughout(waitingTime, func() error {
 				for _, r := range backups[1:] {
-					if s := c.status(r); s.IsPrimary || s.Commit >= original.Commit || r == forgetful && s.Status == admin.Normal {
+					if s := c.status(r); s.IsPrimary || wire.Commit(s.Commit) >= original.Commit || r == forgetful && s.Status == admin.Normal {
 						return fmt.Errorf("%s went ahead without the write's holders", r.Name)
 					}
 				}
@@ -270,7 +270,7 @@ func TestReplacementShutsOutThePredecessor(t *testing.T) {
 	c.must(ghost.Start())
 	after := g.write(2, "after", wire.Applied)
 	c.throughout(waitingTime, func() error {
-		if s, err := c.Admin.ReplicaStatus(t.Context(), r.Index); err == nil && (s.Status == admin.Normal || s.Commit >= after.Commit) {
+		if s, err := c.Admin.ReplicaStatus(t.Context(), r.Index); err == nil && (s.Status == admin.Normal || wire.Commit(s.Commit) >= after.Commit) {
 			return errors.New("the predecessor was let in")
 		}
 		return nil
@@ -319,14 +319,14 @@ func TestExhaustedBudgetRefusesWritesAndLosesNothing(t *testing.T) {
 	payload := func(n uint64) string { return fmt.Sprint(n, strings.Repeat(".", 64<<10)) }
 	var stored []string
 	var last wire.Reply
-	n := uint64(1)
+	n := wire.RequestNum(1)
 	for ; ; n++ {
-		a := g.ask(g.writes(n, payload(n)))
+		a := g.ask(g.writes(n, payload(uint64(n))))
 		if postponed(a) {
 			break
 		}
-		last, stored = g.expectReplies(a, wire.Applied)[0], append(stored, payload(n))
-		if len(stored)*len(payload(n)) > int(config.MinDiskBudget) {
+		last, stored = g.expectReplies(a, wire.Applied)[0], append(stored, payload(uint64(n)))
+		if len(stored)*len(payload(uint64(n))) > int(config.MinDiskBudget) {
 			t.Fatalf("%d writes were taken, which is more than the budget", n)
 		}
 	}
@@ -337,13 +337,13 @@ func TestExhaustedBudgetRefusesWritesAndLosesNothing(t *testing.T) {
 	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
 	c.expectRecords("meter", stored...)
 	g.connect(0)
-	g.expectSameReply(g.write(n-1, payload(n-1), wire.Replayed), last)
-	g.send(g.writes(n, payload(n)))
+	g.expectSameReply(g.write(uint64(n-1), payload(uint64(n-1)), wire.Replayed), last)
+	g.send(g.writes(n, payload(uint64(n))))
 	g.expectUndecided(waitingTime)
 
-	c.must(consumer.Commit(c.ctx(), last.Commit))
+	c.must(consumer.Commit(c.ctx(), uint64(last.Commit)))
 	g.connect(0)
-	g.retry(n, payload(n))
+	g.retry(uint64(n), payload(uint64(n)))
 }
 
 func TestDiskThatFillsBehindTheReplicasBacksLosesNothing(t *testing.T) {

@@ -34,9 +34,14 @@ type (
 	releasedCredential struct {
 		Replicas []struct {
 			Session *struct {
-				Number, Window uint64
-				Nonce          string
-				Replies        []struct{ Request, Commit, Offset uint64 }
+				Number  wire.SessionID
+				Window  uint64
+				Nonce   string
+				Replies []struct {
+					Request uint64
+					Commit  wire.Commit
+					Offset  uint64
+				}
 			}
 			Receipts []struct {
 				Session uint64

@@ -63,13 +63,13 @@ func TestSalvageKeepsWhatSurvivedAndDisownsTheRest(t *testing.T) {
 	c.must(c.EachReplica((*local.Replica).Kill))
 	oldOperator := c.issue("operator", pki.RoleAdmin)
 	dir, report := c.salvaged("2")
-	if report.Floor == 0 || report.Through < kept.Commit || report.Through >= lost.Commit {
+	if report.Floor == 0 || wire.Commit(report.Through) < kept.Commit || wire.Commit(report.Through) >= lost.Commit {
 		t.Fatalf("salvaged %+v, of a write kept at %d and one lost at %d", report, kept.Commit, lost.Commit)
 	}
 
 	next := c.launchSuccessor(dir)
 	next.ready()
-	if after := next.agree(); after.Sessions != 0 || after.Consumers != 1 || after.Revocations != 1 || after.Log.Floor > kept.Commit || after.Limits != before.Limits {
+	if after := next.agree(); after.Sessions != 0 || after.Consumers != 1 || after.Revocations != 1 || wire.Commit(after.Log.Floor) > kept.Commit || after.Limits != before.Limits {
 		t.Errorf("the successor is %+v", after)
 	}
 	// Neither a session that the survivor knew, nor one that it did not, is said not to have run.
@@ -81,7 +81,7 @@ func TestSalvageKeepsWhatSurvivedAndDisownsTheRest(t *testing.T) {
 			t.Errorf("%s was given the receipt %+v", old.credential.Name, a.Receipt)
 		}
 	}
-	if reply := next.gatewayWith(g.credential, 1).register(1).write(1, "new", wire.Applied); reply.Commit <= report.Resumes {
+	if reply := next.gatewayWith(g.credential, 1).register(1).write(1, "new", wire.Applied); reply.Commit <= wire.Commit(report.Resumes) {
 		t.Errorf("commit number %d may have been used before", reply.Commit)
 	}
 	next.expectRecords("meter", "kept", "new")

@@ -42,7 +42,7 @@ func TestEveryReplicaReportsTheSameSession(t *testing.T) {
 	c.ready()
 	c.agree()
 	for i, seen := range c.Admin.Inspect(c.ctx(), "meter") {
-		if seen.Err != nil || seen.Value.Session == nil || seen.Value.Session.Number != a.Session {
+		if seen.Err != nil || seen.Value.Session == nil || wire.SessionID(seen.Value.Session.Number) != a.Session {
 			t.Errorf("replica %d reports %+v, want session %d", i, seen, a.Session)
 		}
 	}
@@ -114,7 +114,7 @@ func TestEvictedSessionIsRejectedWithItsReceipt(t *testing.T) {
 	c.gateway("newcomer").register(1)
 
 	for n, payload := range []string{"once", "never"} {
-		a := quiet.insist(quiet.writes(uint64(n+1), payload))
+		a := quiet.insist(quiet.writes(wire.RequestNum(n+1), payload))
 		if quiet.expectResult(a, wire.SessionEnded); !a.Known || a.Receipt.Through != 1 {
 			t.Fatalf("got %+v, want a receipt through request 1", a)
 		}

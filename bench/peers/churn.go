@@ -99,7 +99,7 @@ func (ch *churner) feed(ctx context.Context) error {
 }
 
 func (ch *churner) appendVisit(commands []byte, n int64, payload []byte) []byte {
-	m := wire.Submit{Since: ch.commit.Load(), Window: wire.MaxWindow, First: 1}
+	m := wire.Submit{Since: wire.Commit(ch.commit.Load()), Window: wire.MaxWindow, First: 1}
 	binary.LittleEndian.PutUint64(m.Nonce[:], uint64(n))
 	topic := strconv.AppendInt([]byte("bench/"), n%int64(ch.topics), 10)
 	write := wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}
@@ -111,8 +111,8 @@ func (ch *churner) appendVisit(commands []byte, n int64, payload []byte) []byte 
 
 // check allows a refusal: a stale since, a table of sessions under a millisecond old, or a full queue.
 func (ch *churner) check(a *wire.Answer) error {
-	if a.Commit > ch.commit.Load() {
-		ch.commit.Store(a.Commit)
+	if uint64(a.Commit) > ch.commit.Load() {
+		ch.commit.Store(uint64(a.Commit))
 	}
 	if a.Result == wire.RetryLater || a.Result == wire.Stale {
 		ch.refused.Add(1)
@@ -120,7 +120,7 @@ func (ch *churner) check(a *wire.Answer) error {
 	}
 	ran := a.Result == wire.Registered && len(a.Replies) == ch.writes
 	for i, r := range a.Replies {
-		ran = ran && r.Result == wire.Applied && r.Commit == a.Session+1+uint64(i)
+		ran = ran && r.Result == wire.Applied && r.Commit == wire.Commit(a.Session)+1+wire.Commit(i)
 	}
 	if !ran {
 		return fmt.Errorf("unexpected answer %+v", *a)

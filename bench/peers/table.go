@@ -30,7 +30,7 @@ func (p *harrowgatePeer) fillTable(ctx context.Context) error {
 		var commands []byte
 		for i := first; i < min(first+perBatch, p.idleSessions); i++ {
 			name := "idle-" + strconv.Itoa(i)
-			commands = appendSubmit(commands, name, &wire.Submit{Nonce: wire.KeyOf(name), Since: commit, Window: wire.MaxWindow})
+			commands = appendSubmit(commands, name, &wire.Submit{Nonce: wire.KeyOf(name), Since: wire.Commit(commit), Window: wire.MaxWindow})
 		}
 		if err := errors.Join(link.send(uint64(first), commands), link.receive(registered)); err != nil {
 			return err

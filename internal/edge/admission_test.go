@@ -169,7 +169,7 @@ func TestBacklogsTooLargeToHoldStillWaitInLine(t *testing.T) {
 func TestAWindowThatGrowsInTheQueueIsLoggedOnce(t *testing.T) {
 	w := newWorld(t, 1, Config{})
 	holder, g := w.registered("holder"), w.gateway("g")
-	for _, window := range [][]uint64{{1}, {2}, {1, 2, 3}, {1, 2, 3, 4}, {5}} {
+	for _, window := range [][]wire.RequestNum{{1}, {2}, {1, 2, 3}, {1, 2, 3, 4}, {5}} {
 		g.submit(window...)
 		w.settle()
 	}

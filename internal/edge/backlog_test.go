@@ -13,7 +13,7 @@ import (
 type uploader struct {
 	*client
 	write          wire.Write
-	sent, applied  uint64
+	sent, applied  wire.RequestNum
 	window, turned int // turned counts retry_later
 }
 
@@ -115,7 +115,7 @@ func TestAWriteNeverOvertakesItsGatewaysBacklog(t *testing.T) {
 		w := newWorld(t, 100, Config{})
 		g := w.open(Identity{Name: "g", Role: Gateway, Priority: priority}, StreamTerms)
 		var want []string
-		for n := uint64(1); n <= 16; n++ {
+		for n := wire.RequestNum(1); n <= 16; n++ {
 			size := wire.MaxPayload
 			if n == 1 || n > 12 {
 				size = 1
@@ -142,7 +142,7 @@ func TestPriorityPassesALightOverloadButNotForEver(t *testing.T) {
 	if batches := w.take(); len(batches) != 1 || !batches[0].Priority {
 		t.Fatalf("%d batches were sent, want one of priority", len(batches))
 	}
-	for n := range uint64(10) {
+	for n := range wire.RequestNum(10) {
 		urgent.submitWrites(2+n, writeOf("t", strings.Repeat("x", wire.MaxPayload)))
 	}
 	if queued := w.core.Stats(w.now).BacklogBytes; queued < 5*wire.MaxPayload {

@@ -20,7 +20,7 @@ type command struct {
 	// body is borrowed unless the command waits, and nil while the uplink has it.
 	body    []byte
 	size    int
-	heard   uint64        // what the uplink had heard when it arrived
+	heard   wire.Commit   // what the uplink had heard when it arrived
 	arrived time.Duration // when it began to wait
 	waiting bool          // as an early arrival, or a registration without a credit
 	slots   uint32        // of the credential's inFlight

@@ -30,7 +30,7 @@ type Conn struct {
 	allowance   *allowance
 	id          uint64
 	heard       time.Duration
-	knew        uint64        // what the uplink had heard when it opened, or was last answered about a position
+	knew        wire.Commit   // what the uplink had heard when it opened, or was last answered about a position
 	silentUntil time.Duration // see leaving.go
 	refused     diskRefusal
 	listens     bool // it has read, and so may be silent for as long as it waits

@@ -25,7 +25,7 @@ func (w *world) current(name string) *client {
 func TestTheRestOfAWindowFollowsItsRegistration(t *testing.T) {
 	w, _ := backlogged(t, Config{})
 	g, write := w.current("g"), writeOf("t", strings.Repeat("x", 1000))
-	for n := range uint64(4) { // twice its allowance
+	for n := range wire.RequestNum(4) { // twice its allowance
 		g.submitWrites(1+n, write)
 		w.now += turnTime / 4
 	}

@@ -158,9 +158,9 @@ func TestAnEdgeWithoutAPrimaryLetsItsGatewaysGo(t *testing.T) {
 
 func TestOnlyTheLogPassesABarrier(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	var got []uint64
+	var got []wire.Commit
 	ask := func() wire.Batch {
-		w.core.Barrier(w.now, func(commit uint64) { got = append(got, commit) })
+		w.core.Barrier(w.now, func(commit wire.Commit) { got = append(got, commit) })
 		return w.take()[0]
 	}
 

@@ -14,8 +14,9 @@ const recheckFull = 10 * time.Second
 // no room for a session's writes from first on. Their repeats would take up the
 // primary's network, which consumers need in order to free the disk.
 type diskRefusal struct {
-	session, first uint64
-	until          time.Duration
+	session wire.SessionID
+	first   wire.RequestNum
+	until   time.Duration
 }
 
 // note takes each of the primary's answers on the connection.
@@ -26,7 +27,7 @@ func (r *diskRefusal) note(now time.Duration, full bool, a *wire.Answer) {
 	}
 	for i := range a.Replies {
 		if a.Replies[i].Result == wire.RetryLater {
-			*r = diskRefusal{session: a.Session, first: a.First + uint64(i), until: now + recheckFull}
+			*r = diskRefusal{session: a.Session, first: a.First + wire.RequestNum(i), until: now + recheckFull}
 			return
 		}
 	}

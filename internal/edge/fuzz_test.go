@@ -94,7 +94,7 @@ func TestRandomTrafficLeaksNothing(t *testing.T) {
 				w.pass(time.Duration(random.IntN(150)) * time.Millisecond)
 			case !calling[i]:
 				calling[i] = c.conn.terms == CallTerms
-				c.submit(1 + random.Uint64N(5))
+				c.submit(wire.RequestNum(1 + random.Uint64N(5)))
 			}
 		}
 		w.pass(time.Minute)

@@ -14,9 +14,9 @@ const maxHeld = wire.MaxWindow
 // expects. A wrong guess costs a hold or a gap answer.
 type order struct {
 	nonce   wire.Nonce
-	since   uint64
-	session uint64 // 0 until known
-	next    uint64 // 0 if unknown
+	since   wire.Commit
+	session wire.SessionID  // 0 until known
+	next    wire.RequestNum // 0 if unknown
 	held    []*command
 }
 
@@ -37,9 +37,9 @@ func (o *order) follows(s *summary) bool {
 // superseded reports whether a submit belongs to a session before the one being followed.
 func (o *order) superseded(s *summary) bool {
 	if s.registers() {
-		return s.nonce != o.nonce && s.since < max(o.since, o.session)
+		return s.nonce != o.nonce && s.since < max(o.since, wire.Commit(o.session))
 	}
-	return s.session != o.session && (s.session < o.session || s.session <= o.since)
+	return s.session != o.session && (s.session < o.session || s.session <= wire.SessionID(o.since))
 }
 
 func (o *order) early(s *summary) bool {
@@ -50,7 +50,7 @@ func (o *order) early(s *summary) bool {
 // passed notes that s has gone on to the log.
 func (o *order) passed(s *summary) {
 	if o.next == 0 || s.first <= o.next {
-		o.next = max(o.next, s.first+uint64(s.writes))
+		o.next = max(o.next, s.first+wire.RequestNum(s.writes))
 	}
 }
 
@@ -68,7 +68,7 @@ func (q *sequencer) take(now time.Duration, cmd *command) {
 	o := &cred.order
 	if o.follows(&cmd.summary) {
 		if o.early(&cmd.summary) && len(o.held) < maxHeld && q.commands.keep(now, cmd) {
-			at, _ := slices.BinarySearchFunc(o.held, cmd.first, func(held *command, first uint64) int {
+			at, _ := slices.BinarySearchFunc(o.held, cmd.first, func(held *command, first wire.RequestNum) int {
 				return cmp.Compare(held.first, first)
 			})
 			o.held = slices.Insert(o.held, at, cmd)
@@ -129,7 +129,7 @@ func (q *sequencer) expire(now time.Duration, cred *credential) {
 // learn corrects the guess from an answer.
 func (q *sequencer) learn(now time.Duration, cred *credential, a *wire.Answer) {
 	o := &cred.order
-	if a.Result == wire.Registered && a.Session > o.session && (a.Nonce == o.nonce || a.Session > o.since) {
+	if a.Result == wire.Registered && a.Session > o.session && (a.Nonce == o.nonce || a.Session > wire.SessionID(o.since)) {
 		if a.Nonce != o.nonce {
 			o.nonce, o.since, o.next = a.Nonce, 0, 0
 		}

@@ -46,12 +46,12 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 }
 
 // A barrier waits for the commit number of a wire.Barrier.
-type barrier func(commit uint64)
+type barrier func(commit wire.Commit)
 
 // Barrier passes a [wire.Barrier] through the log, and then calls done with its
 // commit number, or with 0 if the cluster had no room for it. done must neither
 // block nor call the Core.
-func (c *Core) Barrier(now time.Duration, done func(commit uint64)) {
+func (c *Core) Barrier(now time.Duration, done func(commit wire.Commit)) {
 	c.Uplink.Add(now, uplink.ControlClass, wire.Barrier(c.Uplink.Format()), barrier(done))
 }
 

@@ -10,10 +10,10 @@ import (
 
 // A summary is what the edge's stages need to know of a command.
 type summary struct {
-	session uint64
+	session wire.SessionID
 	nonce   wire.Nonce // set exactly for a registration
-	since   uint64
-	first   uint64
+	since   wire.Commit
+	first   wire.RequestNum
 	id      uint64 // of a position or ping
 	denied  uint16
 	writes  uint8
@@ -28,7 +28,7 @@ func (s *summary) registers() bool { return s.kind == wire.KindSubmit && s.sessi
 
 // includes reports whether s has every request number that other has.
 func (s *summary) includes(other *summary) bool {
-	return other.writes == 0 || s.first <= other.first && s.first+uint64(s.writes) >= other.first+uint64(other.writes)
+	return other.writes == 0 || s.first <= other.first && s.first+wire.RequestNum(s.writes) >= other.first+wire.RequestNum(other.writes)
 }
 
 // A Request is what a client asks, checked against its rights. Parse or a Set

@@ -57,8 +57,8 @@ func (f *inFlight) expire(now time.Duration) {
 func (f *inFlight) fresh(conn *Conn, r *Request) (from, to int) {
 	base := sessionPrint(conn, &r.summary)
 	awaited := func(i int) bool {
-		n := r.first + uint64(i)
-		return f.prints[n%wire.MaxWindow] == mix(mix(base, n), r.submit.Writes[i].Checksum)
+		n := r.first + wire.RequestNum(i)
+		return f.prints[n%wire.MaxWindow] == mix(mix(base, uint64(n)), r.submit.Writes[i].Checksum)
 	}
 	for to = len(r.submit.Writes); from < to && awaited(from); {
 		from++
@@ -82,7 +82,7 @@ func (cs *commands) trim(conn *Conn, r *Request) {
 	}
 	if from, to := cred.inFlight.fresh(conn, r); to-from < int(r.writes) {
 		m := &r.submit
-		m.First, m.Writes = m.First+uint64(from), slices.Delete(m.Writes[:to], 0, from)
+		m.First, m.Writes = m.First+wire.RequestNum(from), slices.Delete(m.Writes[:to], 0, from)
 		cs.trimmed = m.AppendBody(cs.trimmed[:0])
 		r.body, r.first, r.writes = cs.trimmed, m.First, uint8(to-from)
 		r.denied = r.denied >> from & (1<<r.writes - 1)
@@ -132,8 +132,8 @@ func (f *inFlight) mark(conn *Conn, r *Request) (slots uint32) {
 	}
 	base := sessionPrint(conn, &r.summary)
 	for i := range r.submit.Writes {
-		n := r.first + uint64(i)
-		f.prints[n%wire.MaxWindow] = mix(mix(base, n), r.submit.Writes[i].Checksum)
+		n := r.first + wire.RequestNum(i)
+		f.prints[n%wire.MaxWindow] = mix(mix(base, uint64(n)), r.submit.Writes[i].Checksum)
 		slots |= 1 << (n % wire.MaxWindow)
 	}
 	f.crossing &^= slots
@@ -155,8 +155,8 @@ func sessionPrint(conn *Conn, s *summary) uint64 {
 	return namePrint(conn, s.session, s.nonce)
 }
 
-func namePrint(conn *Conn, session uint64, nonce wire.Nonce) uint64 {
-	h := mix(mix(0, conn.id), session)
+func namePrint(conn *Conn, session wire.SessionID, nonce wire.Nonce) uint64 {
+	h := mix(mix(0, conn.id), uint64(session))
 	return mix(mix(h, binary.LittleEndian.Uint64(nonce[:])), binary.LittleEndian.Uint64(nonce[8:]))
 }
 

@@ -27,7 +27,7 @@ const (
 // shedding is the last write of a flow that found no room. The writes after it
 // could only be answered gap, once the cluster had stored them.
 type shedding struct {
-	first uint64
+	first wire.RequestNum
 	until time.Duration
 }
 

@@ -4,14 +4,15 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Stats is an edge's state at one moment, and its counts since it started.
 type Stats struct {
-	Primary int    `json:"primary"` // -1 if there is none
-	View    uint64 `json:"view"`
-	Commit  uint64 `json:"commit"`
-	Links   int    `json:"links"` // replicas heard from
+	Primary int         `json:"primary"` // -1 if there is none
+	View    uint64      `json:"view"`
+	Commit  wire.Commit `json:"commit"`
+	Links   int         `json:"links"` // replicas heard from
 
 	Connections       int   `json:"connections"`
 	PendingBytes      int   `json:"pending_bytes"`

@@ -83,7 +83,7 @@ func TestOneCredentialCannotFillTheEdge(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	greedy := w.registered("greedy")
 	big := strings.Repeat("x", wire.MaxPayload)
-	for n := range uint64(100) {
+	for n := range wire.RequestNum(100) {
 		greedy.submitWrites(100+n, writeOf("t", big))
 	}
 	if pending := w.core.Stats(w.now).PendingBytes; pending > maxCredentialBytes+wire.MaxClientFrame {
@@ -97,7 +97,7 @@ func TestACloneNeitherSlowsTheOriginalNorFillsTheLog(t *testing.T) {
 	w.settle()
 	original.expect("1:applied")
 	logged := w.primary.Logged
-	for n := uint64(2); n <= 300; n++ {
+	for n := wire.RequestNum(2); n <= 300; n++ {
 		clone.redraw()
 		clone.submit(1)
 		original.submit(n)

@@ -114,8 +114,8 @@ type client struct {
 	reason *wire.Error
 
 	nonce   wire.Nonce
-	since   uint64
-	session uint64
+	since   wire.Commit
+	session wire.SessionID
 }
 
 func (c *client) Answer(m wire.Message)    { c.frames = append(c.frames, m.Append(nil)) }
@@ -168,9 +168,9 @@ func writeOf(topic, payload string) wire.Write {
 }
 
 // submit sends consecutive requests in one frame.
-func (c *client) submit(requests ...uint64) time.Duration {
+func (c *client) submit(requests ...wire.RequestNum) time.Duration {
 	var writes []wire.Write
-	first := uint64(0)
+	first := wire.RequestNum(0)
 	for _, n := range requests {
 		first = requests[0]
 		writes = append(writes, writeOf("t", fmt.Sprint("payload ", n)))
@@ -178,7 +178,7 @@ func (c *client) submit(requests ...uint64) time.Duration {
 	return c.submitWrites(first, writes...)
 }
 
-func (c *client) submitWrites(first uint64, writes ...wire.Write) time.Duration {
+func (c *client) submitWrites(first wire.RequestNum, writes ...wire.Write) time.Duration {
 	m := wire.Submit{Session: c.session, Nonce: c.nonce, Since: c.since, Window: wire.MaxWindow, First: first, Writes: writes}
 	return c.send(m.Append(nil))
 }
@@ -211,7 +211,7 @@ func (c *client) heard() string {
 			words = append(words, a.Result.String())
 		}
 		for i, reply := range a.Replies {
-			words = append(words, fmt.Sprintf("%d:%v", a.First+uint64(i), reply.Result))
+			words = append(words, fmt.Sprintf("%d:%v", a.First+wire.RequestNum(i), reply.Result))
 		}
 	}
 	return strings.Join(words, " ")

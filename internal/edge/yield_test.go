@@ -57,7 +57,7 @@ func TestAClusterInFormat1IsAskedOnlyForLeases(t *testing.T) {
 }
 
 func TestOnlyAClientOfFormat2IsGivenKeptReplies(t *testing.T) {
-	for speaks, want := range map[wire.Format][2]uint64{wire.Format1: {2, 0}, wire.Format2: {1, 1}} {
+	for speaks, want := range map[wire.Format][2]wire.RequestNum{wire.Format1: {2, 0}, wire.Format2: {1, 1}} {
 		w := newWorld(t, 1, Config{})
 		c := w.open(Identity{Name: "g", Role: Gateway, Speaks: speaks}, StreamTerms)
 		c.visit()
@@ -66,7 +66,7 @@ func TestOnlyAClientOfFormat2IsGivenKeptReplies(t *testing.T) {
 		w.registered("takes the slot")
 		c.send((&wire.Submit{Session: session, First: 2, Writes: []wire.Write{writeOf("t", "2")}}).Append(nil))
 		w.settle()
-		if a := c.answers()[0]; a.Result != wire.SessionEnded || [2]uint64{a.First, uint64(len(a.Replies))} != want {
+		if a := c.answers()[0]; a.Result != wire.SessionEnded || [2]wire.RequestNum{a.First, wire.RequestNum(len(a.Replies))} != want {
 			t.Errorf("format %d: %+v", speaks, a)
 		}
 	}

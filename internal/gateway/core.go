@@ -108,8 +108,8 @@ type Core struct {
 	hold     bool          // Register wants a session, even with nothing to write
 	leaving  bool          // Leave was called
 	goodbye  request       // the close that Leave waits to have confirmed
-	granted  uint64
-	open     uint64 // a session that may still hold off the credential's next client, or 0
+	granted  wire.SessionID
+	open     wire.SessionID // a session that may still hold off the credential's next client, or 0
 }
 
 // New returns a core that carries on from a saved state and its writes, oldest
@@ -184,7 +184,7 @@ func (c *Core) Abandon() []Finished {
 		e := c.queue.at(i)
 		switch {
 		case e.outcome.Status != 0:
-			e.outcome.Session, e.outcome.Request = c.state.Session, c.state.Done+1+uint64(i)
+			e.outcome.Session, e.outcome.Request = c.state.Session, c.state.Done+1+wire.RequestNum(i)
 		case i < c.state.Numbered:
 			e.outcome.Status = Unfinished
 		default:
@@ -198,7 +198,7 @@ func (c *Core) Abandon() []Finished {
 
 // Register asks for a leased session and keeps it alive until others want its slot.
 // It returns the session's number if there already is one.
-func (c *Core) Register() (session uint64) {
+func (c *Core) Register() (session wire.SessionID) {
 	if c.hold = true; c.visit.trustUntil == 0 || c.state.Yielded {
 		return 0 // a session that has yielded, or was saved before a reboot, is given up
 	}
@@ -206,7 +206,7 @@ func (c *Core) Register() (session uint64) {
 }
 
 // LastSession returns the number of the session most recently leased.
-func (c *Core) LastSession() uint64 { return c.granted }
+func (c *Core) LastSession() wire.SessionID { return c.granted }
 
 // Deferred reports that the cluster's last word on the pending work was retry-later.
 func (c *Core) Deferred() bool { return c.visit.refusals > 0 && c.awaiting() }

@@ -159,7 +159,7 @@ func (c *Core) setLease(lease time.Duration) {
 	}
 }
 
-func (c *Core) sawCommit(now time.Duration, commit uint64) {
+func (c *Core) sawCommit(now time.Duration, commit wire.Commit) {
 	if commit > 0 {
 		c.state.Commit, c.commitAt = max(c.state.Commit, commit), now
 	}

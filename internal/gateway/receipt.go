@@ -25,12 +25,12 @@ func (c *Core) ended(m *wire.Answer) {
 	ran := int(r.Through - a.Done)
 	for i := range a.Numbered {
 		e := c.queue.at(i)
-		kept := a.Done + 1 + uint64(i) - m.First // wraps for a request before First
+		kept := a.Done + 1 + wire.RequestNum(i) - m.First // wraps for a request before First
 		switch {
 		case i >= ran:
 			e.request = request{}
 		case e.outcome.Status != 0:
-		case !m.Ended && kept < uint64(len(m.Replies)):
+		case !m.Ended && kept < wire.RequestNum(len(m.Replies)):
 			e.outcome = outcomeOf(m.Replies[kept])
 		case r.Refused>>(ran-1-i)&1 != 0:
 			e.outcome.Status = Refused
@@ -52,7 +52,7 @@ func (c *Core) ended(m *wire.Answer) {
 // and contradicts no reply that it has had.
 func (c *Core) agrees(r *wire.Receipt) bool {
 	a := &c.state.Attempt
-	if r.Through < a.Done || r.Through-a.Done > uint64(a.Numbered) {
+	if r.Through < a.Done || uint64(r.Through-a.Done) > uint64(a.Numbered) {
 		return false
 	}
 	digest, ran := a.Digest, int(r.Through-a.Done)

@@ -116,7 +116,7 @@ func (c *Core) live(now time.Duration, m *wire.Answer) {
 		if a.Session, a.Yielded, c.open = m.Session, m.Yielded || m.Ended, 0; !a.Yielded {
 			c.granted = m.Session
 		}
-		c.state.Commit = max(c.state.Commit, m.Session)
+		c.state.Commit = max(c.state.Commit, wire.Commit(m.Session))
 		c.stats.Registrations++
 		if v.bare.sends == 1 && len(m.Replies) == 0 {
 			c.route.Sample(now - v.bare.sentAt)
@@ -140,8 +140,8 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	var gap, busy bool
 	var timed *entry
 	for i, r := range m.Replies {
-		index := m.First + uint64(i) - a.Done - 1 // wraps for a finished request
-		if index >= uint64(a.Numbered) || c.queue.at(int(index)).outcome.Status != 0 {
+		index := m.First + wire.RequestNum(i) - a.Done - 1 // wraps for a finished request
+		if uint64(index) >= uint64(a.Numbered) || c.queue.at(int(index)).outcome.Status != 0 {
 			continue
 		}
 		e := c.queue.at(int(index))

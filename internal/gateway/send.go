@@ -147,7 +147,7 @@ func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from
 		AsksTag: c.askingTag && !c.oldEdge, Writes: writes[:end-from],
 	}
 	if end > from {
-		m.First = s.Done + 1 + uint64(from)
+		m.First = s.Done + 1 + wire.RequestNum(from)
 	}
 	// A repeat does not count: its first copy may still be queued, and would then be the one to run.
 	if !c.visit.used || end > from && c.queue.at(end-1).sends == 1 {

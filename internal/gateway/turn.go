@@ -40,7 +40,7 @@ type visit struct {
 
 	pressure  bool
 	turnStart time.Duration
-	turnLast  uint64 // the last request number of the turn
+	turnLast  wire.RequestNum // the last request number of the turn
 
 	repeatedAt time.Duration
 	retrying   bool // repeat at retryAt instead of at the timeout
@@ -74,7 +74,7 @@ func (c *Core) beginTurn() {
 func (c *Core) turnOver(now time.Duration) bool {
 	v, a := &c.visit, &c.state.Attempt
 	return v.spoiled || c.askingTag || now >= v.trustUntil || c.mayHaveYielded(now) ||
-		v.pressure && (a.Done+uint64(a.Numbered) >= v.turnLast || now >= v.turnStart+turnTime)
+		v.pressure && (a.Done+wire.RequestNum(a.Numbered) >= v.turnLast || now >= v.turnStart+turnTime)
 }
 
 // endTurn gives up a session that has nothing in flight and no reason to stay.

@@ -24,14 +24,16 @@ type vectors struct {
 		Digest    hexNumber
 	}
 	Receipts []struct {
-		Name          string
-		Session, Done uint64
-		Digest        hexNumber
-		InFlight      []hexNumber `json:"in_flight"`
-		Receipt       *struct {
-			Session, Through uint64
-			Refused          uint16
-			Digest           hexNumber
+		Name     string
+		Session  wire.SessionID
+		Done     wire.RequestNum
+		Digest   hexNumber
+		InFlight []hexNumber `json:"in_flight"`
+		Receipt  *struct {
+			Session wire.SessionID
+			Through wire.RequestNum
+			Refused uint16
+			Digest  hexNumber
 		}
 		Outcomes []string
 	}

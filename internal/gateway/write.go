@@ -32,10 +32,12 @@ const (
 
 // An Outcome is the end of a write.
 type Outcome struct {
-	Status           Status
-	Session, Request uint64
-	Commit, Offset   uint64
-	Reason           uint64 // with Refused: one of wire's reasons, RefusedByFormat, or 0 if only a receipt told
+	Status  Status
+	Session wire.SessionID
+	Request wire.RequestNum
+	Commit  wire.Commit
+	Offset  uint64
+	Reason  uint64 // with Refused: one of wire's reasons, RefusedByFormat, or 0 if only a receipt told
 }
 
 // Finished is a write with its outcome.

@@ -173,7 +173,7 @@ func TestRegisterTradesAYieldedSessionForALease(t *testing.T) {
 	}
 	d.step()
 	w.run(time.Second)
-	if live := w.cluster.Broker.Inspect("gw").Live; live.Yielded || uint64(live.ID) != d.core.LastSession() {
+	if live := w.cluster.Broker.Inspect("gw").Live; live.Yielded || live.ID != d.core.LastSession() {
 		t.Errorf("%+v", live)
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -50,7 +51,7 @@ type budget struct {
 
 	// As of the last checkpoint that was asked for to free space.
 	reclaimDue                      time.Duration
-	reclaimedFloor, reclaimedCommit uint64
+	reclaimedFloor, reclaimedCommit wire.Commit
 	leastUsed                       int64 // since then
 }
 

@@ -17,8 +17,8 @@ func TestReleasedLogAndSparesNeverFillAFileSystem(t *testing.T) {
 		d.fs.SetCapacity(fileSystem)
 	}
 	l := c.connect(c.primary())
-	for request := range uint64(2000) {
-		expect(t, "write "+strconv.FormatUint(request, 10), l.write("a", request+1, 10_000), wire.Applied)
+	for request := range wire.RequestNum(2000) {
+		expect(t, "write "+strconv.FormatUint(uint64(request), 10), l.write("a", request+1, 10_000), wire.Applied)
 		c.pass(8 * TickInterval)
 	}
 }
@@ -27,7 +27,7 @@ func TestSparesMakeWayForAnotherProgram(t *testing.T) {
 	const budget = 16 << 20
 	c := newCluster(t, func(c *Config) { c.DiskBudget = budget })
 	l := c.connect(c.primary())
-	request := uint64(1)
+	request := wire.RequestNum(1)
 	for ; l.write("a", request, 50_000) == wire.Applied; request++ {
 		c.pass(TickInterval)
 	}
@@ -81,7 +81,7 @@ func TestALargeStateIsCheckpointedLessOften(t *testing.T) {
 			c.pass(TickInterval)
 		}
 		before := l.node.Status().Checkpoints
-		for request := range uint64(writes) {
+		for request := range wire.RequestNum(writes) {
 			expect(t, "a write", l.write("a", request+1, size), wire.Applied)
 			c.pass(4 * TickInterval)
 		}

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Reads that are far behind, and close together, go through the log as a convoy.
@@ -23,7 +25,7 @@ const (
 
 // A convoy is the reads of a far pass that is running, or has just ended.
 type convoy struct {
-	low, high uint64 // the positions of those that belong with it
+	low, high wire.Commit // the positions of those that belong with it
 	size      int
 	running   bool
 	ended     time.Duration

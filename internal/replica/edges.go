@@ -18,8 +18,8 @@ type Edge struct {
 	place  int                // in edges.list
 
 	pinged      bool
-	revocations uint64 // it has those through this commit number
-	behind      bool   // it lacks too many to be sent at once
+	revocations wire.Commit // it has those through this commit number
+	behind      bool        // it lacks too many to be sent at once
 
 	queuedBytes int
 	peekBytes   int
@@ -42,7 +42,7 @@ type role struct {
 	view                   uint64
 	format                 wire.Format
 	serving, primary, full bool
-	news                   uint64
+	news                   wire.Commit
 }
 
 func (n *Node) role() role {

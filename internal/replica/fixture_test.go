@@ -176,7 +176,7 @@ func (l *link) send(batch wire.Batch, kind wire.Kind, name string, frame wire.Fr
 
 // submit sends write number request of name's one session, which it registers
 // if need be, and returns the batch's id.
-func (l *link) submit(name string, request uint64, size int) uint64 {
+func (l *link) submit(name string, request wire.RequestNum, size int) uint64 {
 	topic, payload := []byte("t/"+name), make([]byte, size)
 	s := wire.Submit{
 		Nonce: wire.KeyOf(name), Since: 1, Window: wire.MaxWindow, First: request,
@@ -200,7 +200,7 @@ func (l *link) outcome(id uint64) wire.Result {
 	return a.Result
 }
 
-func (l *link) write(name string, request uint64, size int) wire.Result {
+func (l *link) write(name string, request wire.RequestNum, size int) wire.Result {
 	id := l.submit(name, request, size)
 	l.drain()
 	return l.outcome(id)

@@ -18,7 +18,7 @@ func (l *link) register(batch wire.Batch, name string) uint64 {
 func (l *link) logOrder(names map[uint64]string) string {
 	type place struct {
 		name    string
-		session uint64
+		session wire.SessionID
 	}
 	var places []place
 	for id, name := range names {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -43,10 +44,10 @@ type keeper struct {
 	resume    time.Duration // no step starts before then
 	blocked   bool          // unread records hold the log, and there is no room to keep them
 	retry     time.Duration // when they are looked at again
-	surveyed  uint64        // the unread records through here seemed to fit
+	surveyed  wire.Commit   // the unread records through here seemed to fit
 	tidyDue   time.Duration
-	tidyAfter uint64 // the parcels through this commit number have been looked at in this round; 0 between rounds
-	releases  uint64 // broker.Keeping.Releases when the last round began
+	tidyAfter wire.Commit // the parcels through this commit number have been looked at in this round; 0 between rounds
+	releases  uint64      // broker.Keeping.Releases when the last round began
 }
 
 // A keepStep works off the node's goroutine, on a state that may be a little old.
@@ -118,7 +119,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 		case len(commands) > 0:
 			k.busy = true
 			n.counts.KeptCopied += uint64(s.copied)
-			n.commit(sender{numbers: len(s.remains), control: true}, commands, func(uint64, error) { k.busy = false })
+			n.commit(sender{numbers: len(s.remains), control: true}, commands, func(wire.Commit, error) { k.busy = false })
 		}
 	})
 }
@@ -128,7 +129,7 @@ func (s *keepStep) add(r logread.Remains) {
 }
 
 // extend keeps what remains in the next stretch of the log, up to a commit number.
-func (s *keepStep) extend(until uint64, now time.Duration) error {
+func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 	after, examined := s.Through, 0
 	for after < until && s.copied < s.size && examined < keepExamines*s.size {
 		r, err := s.reader.LogRemains(after, until, s.parcel, s.room-s.copied, keepExamines*s.size-examined)
@@ -163,7 +164,7 @@ func (s *keepStep) survey() (fits bool, err error) {
 	end := min(max(s.Reaching(behind-2*int64(s.room)), s.Through+1), s.Swept)
 	var unread, examined int64
 	for i := range uint64(surveySamples) {
-		after := s.Through + ((end-s.Through)*i+s.random%(end-s.Through))/surveySamples
+		after := s.Through + ((end-s.Through)*wire.Commit(i)+wire.Commit(s.random%uint64(end-s.Through)))/surveySamples
 		r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, s.size/surveySamples)
 		if err != nil {
 			return false, err
@@ -178,7 +179,7 @@ func (s *keepStep) survey() (fits bool, err error) {
 
 // renew copies the oldest parcels of those that lie at or before a commit number.
 // Each takes in as many of those that follow it as fit.
-func (s *keepStep) renew(old uint64) error {
+func (s *keepStep) renew(old wire.Commit) error {
 	var due []int
 	for i := range s.Parcels {
 		if s.Parcels[i].At <= max(old, s.Oldest) {
@@ -211,7 +212,7 @@ func (s *keepStep) tidy() error {
 	if s.tidyAfter == 0 {
 		s.releases = s.Releases
 	}
-	next, _ := slices.BinarySearchFunc(s.Parcels, s.tidyAfter+1, func(p logread.Parcel, last uint64) int { return cmp.Compare(p.Last, last) })
+	next, _ := slices.BinarySearchFunc(s.Parcels, s.tidyAfter+1, func(p logread.Parcel, last wire.Commit) int { return cmp.Compare(p.Last, last) })
 	for examined := 0; next < len(s.Parcels) && examined < s.size; next++ {
 		r, err := s.reader.ParcelRemains(s.Parcels[next : next+1])
 		if err != nil {

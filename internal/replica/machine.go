@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -20,11 +21,11 @@ type machine struct {
 type applied struct {
 	broker.Admission
 	op                vsr.Op
-	commit            uint64
-	floor             uint64
+	commit            wire.Commit
+	floor             wire.Commit
 	keeping           broker.Keeping
 	revocations       broker.Revocations
-	news, edgeRevoked uint64
+	news, edgeRevoked wire.Commit
 	answered          []*proposal // by that job
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
@@ -56,7 +57,9 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 	}
 }
 
-func (m *machine) Summary() (digest, floor uint64) { return m.broker.Digest(), m.broker.Floor() }
+func (m *machine) Summary() (digest uint64, floor wire.Commit) {
+	return m.broker.Digest(), m.broker.Floor()
+}
 
 // snapshot keeps the digest too, or a cluster that restarts with nothing more
 // to commit could not show that its replicas agree.

@@ -121,7 +121,7 @@ func TestClusterWithoutSessionsGoesQuiet(t *testing.T) {
 func TestFullDiskRefusesWritesUntilTheyAreRead(t *testing.T) {
 	c := newCluster(t, nil)
 	l := c.connect(c.primary())
-	request := uint64(1)
+	request := wire.RequestNum(1)
 	for ; l.write("a", request, 20_000) == wire.Applied; request++ {
 		c.pass(TickInterval)
 	}
@@ -145,7 +145,7 @@ func TestPositionsOverTheBudgetAreSlowedAndStillFreeSpace(t *testing.T) {
 	c := newCluster(t, nil)
 	l := c.connect(c.primary())
 	disk, budget := c.disks[l.node.config.Index], l.node.config.DiskBudget
-	request := uint64(1)
+	request := wire.RequestNum(1)
 	for ; l.write("a", request, 20_000) == wire.Applied; request++ {
 		c.pass(TickInterval)
 	}
@@ -177,7 +177,7 @@ func TestPositionsOverTheBudgetAreSlowedAndStillFreeSpace(t *testing.T) {
 	}
 
 	outcome := errors.New("no answer")
-	l.node.Commit(broker.AppendRevoke(nil, "b", 5), 1, func(_ uint64, err error) { outcome = err })
+	l.node.Commit(broker.AppendRevoke(nil, "b", 5), 1, func(_ wire.Commit, err error) { outcome = err })
 	c.drain()
 	expect(t, "an operator's change", outcome, nil)
 
@@ -239,7 +239,7 @@ func TestRevocationsPrecedeTheState(t *testing.T) {
 	c := newCluster(t, nil)
 	early := c.connect(c.nodes[c.backup(1)])
 	outcome := errors.New("no answer")
-	c.primary().Commit(broker.AppendRevoke(nil, "a", 5), 1, func(_ uint64, err error) { outcome = err })
+	c.primary().Commit(broker.AppendRevoke(nil, "a", 5), 1, func(_ wire.Commit, err error) { outcome = err })
 	c.drain()
 	expect(t, "change", outcome, nil)
 	late := c.connect(early.node)
@@ -257,7 +257,7 @@ func TestDeposedPrimaryAnswersNoWriteAndFailsChanges(t *testing.T) {
 	l := c.connect(c.primary())
 	c.cut = true
 	var outcomes []error
-	l.node.Commit(broker.AppendRevoke(nil, "a", 5), 1, func(_ uint64, err error) { outcomes = append(outcomes, err) })
+	l.node.Commit(broker.AppendRevoke(nil, "a", 5), 1, func(_ wire.Commit, err error) { outcomes = append(outcomes, err) })
 	for i := range 10 {
 		l.submit(strconv.Itoa(i), 1, 10)
 	}
@@ -298,13 +298,13 @@ func TestCatchingUpReadsAheadAndMissesNothing(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.EntryBytes = 4000 })
 	w := c.connect(c.primary())
 	const writes = 300
-	for request := range uint64(writes) {
+	for request := range wire.RequestNum(writes) {
 		w.write("a", request+1, 1000)
 		w.write("a", request+1, 1000) // a duplicate, which is logged too
 	}
 	c.pass(TickInterval) // for the backup to apply them
 	r := c.connect(c.nodes[c.backup(1)])
-	for read, next := (wire.Read{MaxBytes: 5000}), uint64(1); next <= writes; {
+	for read, next := (wire.Read{MaxBytes: 5000}), wire.RequestNum(1); next <= writes; {
 		r.frame(read.Append(nil))
 		c.drain()
 		m := r.records[len(r.records)-1]

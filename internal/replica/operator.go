@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -18,10 +19,10 @@ var (
 )
 
 type change struct {
-	done func(commit uint64, err error) // nil once called
+	done func(commit wire.Commit, err error) // nil once called
 }
 
-func (c *change) finish(commit uint64, err error) {
+func (c *change) finish(commit wire.Commit, err error) {
 	if done := c.done; done != nil {
 		c.done = nil
 		done(commit, err)
@@ -31,11 +32,11 @@ func (c *change) finish(commit uint64, err error) {
 // Commit logs count of the broker's own commands, even on a full disk. It calls
 // done once, perhaps at once, with a commit number at or after theirs. done
 // must neither wait nor call the node.
-func (n *Node) Commit(commands []byte, count int, done func(commit uint64, err error)) {
+func (n *Node) Commit(commands []byte, count int, done func(commit wire.Commit, err error)) {
 	n.commit(sender{numbers: count}, commands, done)
 }
 
-func (n *Node) commit(s sender, commands []byte, done func(commit uint64, err error)) {
+func (n *Node) commit(s sender, commands []byte, done func(commit wire.Commit, err error)) {
 	t := n.term
 	if t == nil {
 		done(0, ErrNotPrimary)
@@ -74,7 +75,8 @@ type Status struct {
 	IsPrimary bool // and edges are told so
 	// Number is the highest commit number applied. Replicas at the same Number
 	// have the same Digest; it is 0 before the first commit.
-	Number, Digest uint64
+	Number wire.Commit
+	Digest uint64
 
 	// FormatAwaits lists the replicas that keep the cluster from a newer format,
 	// and OldEdgeLinks counts the links of edges that do.

@@ -41,7 +41,9 @@ type reads struct {
 }
 
 // position returns where a read's pass would start.
-func (n *Node) position(r *read) uint64 { return min(max(r.After, n.applied.floor), n.applied.commit) }
+func (n *Node) position(r *read) wire.Commit {
+	return min(max(r.After, n.applied.floor), n.applied.commit)
+}
 
 func (n *Node) isNear(r *read) bool {
 	op := n.disk.Locate(n.position(r) + 1)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -116,7 +117,7 @@ type scanner struct {
 	run   int    // bytes read in order, up to there
 }
 
-func (s *scanner) Locate(number uint64) vsr.Op { return s.ahead.disk.Locate(number) }
+func (s *scanner) Locate(number wire.Commit) vsr.Op { return s.ahead.disk.Locate(number) }
 
 func (s *scanner) Read(from vsr.Op, maxBytes int) (entries []vsr.Entry, err error) {
 	if c := s.ahead.find(from); c != nil {

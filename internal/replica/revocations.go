@@ -14,7 +14,7 @@ const (
 // Ping takes a ping from an edge. Only a link that pings is sent revocations, so
 // those for reads cost nothing. heard is a commit number through which the edge
 // has them all, or 0.
-func (n *Node) Ping(e *Edge, heard uint64) {
+func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	first := !e.pinged
 	e.pinged, e.revocations = true, max(e.revocations, heard)
 	if first && len(n.applied.revocations) > 0 && e.place >= 0 {
@@ -65,7 +65,7 @@ func (n *Node) Revoked(name string, issued uint64) bool {
 }
 
 // LastRevocation returns a number that changes with each revocation applied.
-func (n *Node) LastRevocation() uint64 {
+func (n *Node) LastRevocation() wire.Commit {
 	if list := n.applied.revocations; len(list) > 0 {
 		return list[len(list)-1].Commit
 	}
@@ -74,4 +74,4 @@ func (n *Node) LastRevocation() uint64 {
 
 // EdgeRevoked returns the commit number of the latest revocation of an edge, or 0.
 // Revoked never lags behind it.
-func (n *Node) EdgeRevoked() uint64 { return n.applied.edgeRevoked }
+func (n *Node) EdgeRevoked() wire.Commit { return n.applied.edgeRevoked }

@@ -121,7 +121,7 @@ func (g gateway) expect(what, want string) {
 	}
 }
 
-func write(topic string, request uint64) *wire.Submit {
+func write(topic string, request wire.RequestNum) *wire.Submit {
 	w := wire.Write{Topic: []byte(topic), Payload: []byte("42.5 kWh")}
 	w.Checksum = wire.Checksum(w.Topic, w.Payload)
 	return &wire.Submit{Nonce: wire.Nonce{1}, Since: 1, Window: 1, First: request, Writes: []wire.Write{w}}
@@ -279,7 +279,7 @@ func TestMemoryForEachGateway(t *testing.T) {
 	for i := range fleet {
 		fleet[i] = b.gateway(fmt.Sprintf("meters/%09d", i))
 	}
-	for request := range uint64(seal.Window/2 + 2) {
+	for request := range wire.RequestNum(seal.Window/2 + 2) {
 		for i, g := range fleet {
 			if b.arrive(g.seal(write(fmt.Sprintf("meters/%09d", i), request+1))); i%20 == 19 {
 				b.commit()

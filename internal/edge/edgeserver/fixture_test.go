@@ -224,7 +224,7 @@ type peer struct {
 	t testing.TB
 	*tls.Conn
 	greeting wire.Greeting
-	session  uint64
+	session  wire.SessionID
 }
 
 func (e *running) dial(config *tls.Config) *peer {
@@ -284,13 +284,13 @@ func (p *peer) receive(want wire.Type, into interface{ Decode([]byte) error }) {
 	}
 }
 
-func (p *peer) writeFrame(n uint64, payload []byte) []byte {
+func (p *peer) writeFrame(n wire.RequestNum, payload []byte) []byte {
 	topic := []byte("t")
 	w := wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}
 	return (&wire.Submit{Session: p.session, First: n, Writes: []wire.Write{w}}).Append(nil)
 }
 
-func (p *peer) expect(n uint64, want wire.Result) {
+func (p *peer) expect(n wire.RequestNum, want wire.Result) {
 	p.t.Helper()
 	var a wire.Answer
 	if p.receive(wire.TypeAnswer, &a); a.First != n || len(a.Replies) != 1 || a.Replies[0].Result != want {
@@ -298,7 +298,7 @@ func (p *peer) expect(n uint64, want wire.Result) {
 	}
 }
 
-func (p *peer) publish(n uint64, payload []byte) {
+func (p *peer) publish(n wire.RequestNum, payload []byte) {
 	p.t.Helper()
 	p.send(p.writeFrame(n, payload))
 	p.expect(n, wire.Applied)

@@ -63,9 +63,10 @@ func (w *web) register(nonce int, more string) string {
 }
 
 type recordLine struct {
-	Commit, Offset, Session, Request uint64
-	Topic, Credential                string
-	Payload                          []byte
+	Commit, Offset    uint64
+	Session, Request  uint64
+	Topic, Credential string
+	Payload           []byte
 }
 
 func (w *web) records(query string) (lines []recordLine, through string) {

@@ -27,7 +27,7 @@ func TestFramesMayBeCutAnywhere(t *testing.T) {
 	}
 	var frames []byte
 	for i, payload := range payloads {
-		frames = append(frames, g.writeFrame(uint64(i+1), payload)...)
+		frames = append(frames, g.writeFrame(wire.RequestNum(i+1), payload)...)
 	}
 	for size := 1; len(frames) > 0; size += 1 + size/4 {
 		n := min(size, len(frames))
@@ -35,7 +35,7 @@ func TestFramesMayBeCutAnywhere(t *testing.T) {
 		frames = frames[n:]
 	}
 	for i := range payloads {
-		g.expect(uint64(i+1), wire.Applied)
+		g.expect(wire.RequestNum(i+1), wire.Applied)
 	}
 
 	consumer := e.connect(e.credential("c", pki.RoleConsumer))
@@ -74,7 +74,7 @@ func TestBadBytesAreNamedAndHarmNobodyElse(t *testing.T) {
 			t.Errorf("%s: got %+v, want code %d and %q", test.name, reason, test.code, test.text)
 		}
 		requireClosed(t, p)
-		bystander.publish(uint64(i+1), nil)
+		bystander.publish(wire.RequestNum(i+1), nil)
 	}
 }
 
@@ -242,7 +242,7 @@ func TestAGatewayThatNeverReadsIsDroppedAndSlowsNobody(t *testing.T) {
 	_ = deaf.NetConn().(*net.TCPConn).SetReadBuffer(1)
 	_ = deaf.SetWriteDeadline(time.Time{})
 	connected := e.status().Connections
-	for n, round := uint64(1), uint64(1); e.status().Connections == connected; round++ {
+	for n, round := wire.RequestNum(1), wire.RequestNum(1); e.status().Connections == connected; round++ {
 		if round > 10000 {
 			t.Fatal("the edge keeps answers without limit")
 		}
@@ -261,7 +261,7 @@ func TestAGatewayThatNeverReadsIsDroppedAndSlowsNobody(t *testing.T) {
 func TestAConsumerThatStallsSlowsNobodyAndLosesNothing(t *testing.T) {
 	e := startEdge(t)
 	g := e.gateway("g")
-	for n := range uint64(8) {
+	for n := range wire.RequestNum(8) {
 		g.publish(n+1, make([]byte, wire.MaxPayload))
 	}
 	const consumers, reads = 3, 4
@@ -292,7 +292,7 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 	e := startEdge(t)
 	g := e.gateway("g")
 	const written = 40
-	for n := range uint64(written) {
+	for n := range wire.RequestNum(written) {
 		g.publish(n+1, make([]byte, n<<12))
 	}
 	// All are slow to begin with.
@@ -329,7 +329,7 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 func TestAnAnswerCutShortLeavesNoGapInAFollow(t *testing.T) {
 	e := startEdge(t)
 	g := e.gateway("g")
-	for n := range uint64(10) {
+	for n := range wire.RequestNum(10) {
 		g.publish(n+1, []byte("reading"))
 	}
 	const cut = 4

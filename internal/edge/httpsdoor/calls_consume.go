@@ -20,11 +20,11 @@ type listing struct {
 	reads   *reads.Client
 	pending chan *reads.Answer
 
-	after  uint64 // as the call gave it
-	wait   uint32 // until it has been used
-	left   uint64 // records still wanted
-	head   uint64 // where the log ended when the first read was answered
-	served int    // answers with records
+	after  wire.Commit // as the call gave it
+	wait   uint32      // until it has been used
+	left   uint64      // records still wanted
+	head   wire.Commit // where the log ended when the first read was answered
+	served int         // answers with records
 	writer recordline.Writer[[]byte]
 	lines  []byte // a buffer; nil until the response has begun
 }
@@ -32,7 +32,7 @@ type listing struct {
 func (c *call) records() error {
 	l := listing{
 		call: c, pending: make(chan *reads.Answer, 1), left: c.queryNumber("limit", 1, math.MaxUint64),
-		after: c.queryNumber("after", 0, math.MaxUint64),
+		after: wire.Commit(c.queryNumber("after", 0, math.MaxUint64)),
 		wait:  uint32(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second)) * 1000),
 	}
 	l.fetch = wire.Fetch{Prefix: c.prefix(), After: l.after, Since: c.since()}
@@ -175,7 +175,7 @@ func (l *listing) begin(a *reads.Answer) {
 	}
 	header.Set("Content-Type", "application/x-ndjson")
 	header["X-Content-Type-Options"] = noSniff
-	header.Set("Harrowgate-Through", strconv.FormatUint(through, 10))
+	header.Set("Harrowgate-Through", strconv.FormatUint(uint64(through), 10))
 	l.lines = []byte{}
 }
 
@@ -207,8 +207,8 @@ func (l *listing) writeLines(data []byte) (err error) {
 			return err
 		}
 		line := recordline.Record[[]byte]{
-			Commit: r.Commit, Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
-			Session: r.Session, Request: r.Request, Payload: r.Payload, Tag: r.Tag,
+			Commit: uint64(r.Commit), Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
+			Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Tag: r.Tag,
 		}
 		if r.Time != 0 {
 			line.Time = time.Unix(0, r.Time)

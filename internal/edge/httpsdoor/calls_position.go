@@ -28,7 +28,7 @@ var positionErrors = map[wire.Result]string{
 }
 
 func (c *call) position(op wire.PositionOp) error {
-	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Commit: c.queryNumber("commit", 0, math.MaxUint64)}
+	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Commit: wire.Commit(c.queryNumber("commit", 0, math.MaxUint64))}
 	if len(m.Name) == 0 || len(m.Name) > wire.MaxName {
 		c.complain("a position's name has 1 to %d bytes, not %d", wire.MaxName, len(m.Name))
 	}

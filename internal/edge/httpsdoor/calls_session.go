@@ -26,10 +26,10 @@ func (c *call) nonce(name, text string) wire.Nonce {
 
 func (c *call) register() error {
 	body := struct {
-		Nonce    string `json:"nonce"`
-		Since    uint64 `json:"since"`
-		Window   int    `json:"window"`
-		Finished string `json:"finished"`
+		Nonce    string      `json:"nonce"`
+		Since    wire.Commit `json:"since"`
+		Window   int         `json:"window"`
+		Finished string      `json:"finished"`
 	}{Window: 1}
 	c.jsonBody(&body)
 	m := wire.Submit{Nonce: c.nonce("nonce", body.Nonce), Since: body.Since, Window: uint8(body.Window), AsksTag: true}
@@ -43,7 +43,7 @@ func (c *call) register() error {
 }
 
 func (c *call) write() error {
-	m := wire.Submit{Session: c.session(), First: c.pathNumber("request", math.MaxInt64)}
+	m := wire.Submit{Session: c.session(), First: wire.RequestNum(c.pathNumber("request", math.MaxInt64))}
 	c.addWrite(&m)
 	return c.submit(&m)
 }
@@ -134,12 +134,12 @@ func describeEnding(a *wire.Answer) *Ending {
 	e := &Ending{AppliedThrough: &receipt.Through, Digest: fmt.Sprintf("%016x", receipt.Digest)}
 	for i := wire.MaxWindow - 1; i >= 0; i-- {
 		if receipt.Refused>>i&1 != 0 {
-			e.Refused = append(e.Refused, receipt.Through-uint64(i))
+			e.Refused = append(e.Refused, uint64(receipt.Through-wire.RequestNum(i)))
 		}
 	}
 	for i, r := range a.Replies {
 		if r.Result == wire.AlreadyApplied {
-			e.Replies = append(e.Replies, keptReply{a.First + uint64(i), r.Commit, r.Offset})
+			e.Replies = append(e.Replies, keptReply{a.First + wire.RequestNum(i), r.Commit, r.Offset})
 		}
 	}
 	return e

@@ -12,7 +12,7 @@ import (
 // write. The nonce names the write, so the call may be repeated.
 func (c *call) writeOnce() error {
 	m := wire.Submit{
-		Nonce: c.nonce("the nonce", c.r.PathValue("nonce")), Since: c.queryNumber("since", 1, math.MaxUint64),
+		Nonce: c.nonce("the nonce", c.r.PathValue("nonce")), Since: wire.Commit(c.queryNumber("since", 1, math.MaxUint64)),
 		Window: 1, Tenure: wire.Yield, First: 1,
 	}
 	if !c.query.Has("since") {

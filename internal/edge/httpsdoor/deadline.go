@@ -62,8 +62,8 @@ func (c *call) tellTime() error {
 
 // A LastTag is the tag of a credential's latest record that has one.
 type LastTag struct {
-	Tag    *uint64 `json:"last_tag"` // 0 if there is none, and null if that is not known
-	Commit uint64  `json:"last_tag_commit,omitempty"`
+	Tag    *uint64     `json:"last_tag"` // 0 if there is none, and null if that is not known
+	Commit wire.Commit `json:"last_tag_commit,omitempty"`
 }
 
 func describeLastTag(a *wire.Answer) *LastTag {

@@ -12,17 +12,17 @@ import (
 
 // A response is the JSON answer to any call but a successful read.
 type response struct {
-	Result     string  `json:"result"`
-	Error      string  `json:"error,omitempty"`
-	Session    uint64  `json:"session,omitempty"`
-	Commit     *uint64 `json:"commit,omitempty"`
-	Offset     *uint64 `json:"offset,omitempty"`
-	Expected   uint64  `json:"expected,omitempty"`
-	Floor      uint64  `json:"floor,omitempty"`
-	RetryAfter uint32  `json:"retry_after_ms,omitempty"`
-	Pressure   bool    `json:"pressure,omitempty"`
-	Late       bool    `json:"late,omitempty"`
-	Time       uint64  `json:"time_ms,omitempty"`
+	Result     string          `json:"result"`
+	Error      string          `json:"error,omitempty"`
+	Session    wire.SessionID  `json:"session,omitempty"`
+	Commit     *wire.Commit    `json:"commit,omitempty"`
+	Offset     *uint64         `json:"offset,omitempty"`
+	Expected   wire.RequestNum `json:"expected,omitempty"`
+	Floor      wire.Commit     `json:"floor,omitempty"`
+	RetryAfter uint32          `json:"retry_after_ms,omitempty"`
+	Pressure   bool            `json:"pressure,omitempty"`
+	Late       bool            `json:"late,omitempty"`
+	Time       uint64          `json:"time_ms,omitempty"`
 	*Ending
 	*LastTag
 }
@@ -30,17 +30,17 @@ type response struct {
 // Ending is what an ended session did. Its first field is null if that is no
 // longer known.
 type Ending struct {
-	AppliedThrough *uint64     `json:"applied_through"`
-	Refused        []uint64    `json:"refused_requests,omitempty"`
-	Digest         string      `json:"digest,omitempty"`
-	Replies        []keptReply `json:"replies,omitempty"`
+	AppliedThrough *wire.RequestNum `json:"applied_through"`
+	Refused        []uint64         `json:"refused_requests,omitempty"`
+	Digest         string           `json:"digest,omitempty"`
+	Replies        []keptReply      `json:"replies,omitempty"`
 }
 
 // A keptReply is the original reply to one of an ended session's last writes.
 type keptReply struct {
-	Request uint64 `json:"request"`
-	Commit  uint64 `json:"commit"`
-	Offset  uint64 `json:"offset"`
+	Request wire.RequestNum `json:"request"`
+	Commit  wire.Commit     `json:"commit"`
+	Offset  uint64          `json:"offset"`
 }
 
 var statusOf = map[wire.Result]int{

@@ -156,7 +156,9 @@ func (c *call) pathNumber(name string, most uint64) uint64 {
 	return c.number(name, c.r.PathValue(name), 1, most)
 }
 
-func (c *call) session() uint64 { return c.pathNumber("session", math.MaxUint64) }
+func (c *call) session() wire.SessionID {
+	return wire.SessionID(c.pathNumber("session", math.MaxUint64))
+}
 
 // queryNumber returns 0 for a parameter that is absent.
 func (c *call) queryNumber(name string, least, most uint64) uint64 {

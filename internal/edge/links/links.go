@@ -199,7 +199,7 @@ func (l *link) read(conn *tls.Conn) error {
 func (l *link) appendPing(frames []byte) []byte {
 	l.hub.Lock()
 	defer l.hub.Unlock()
-	return (&wire.Ping{Token: l.hub.Core.Uplink.Heard()}).Append(frames)
+	return (&wire.Ping{Token: uint64(l.hub.Core.Uplink.Heard())}).Append(frames)
 }
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Relay serves the readers of all an edge's doors. Its methods must not be
@@ -42,13 +43,13 @@ func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64)
 func (r *Relay) Run(ctx context.Context) {
 	ticker := time.NewTicker(edge.TickInterval)
 	defer ticker.Stop()
-	confirmed := make(chan uint64, 1) // there is one barrier at a time
+	confirmed := make(chan wire.Commit, 1) // there is one barrier at a time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.barrierDue:
-			r.hub.Core.Barrier(r.hub.Lock(), func(commit uint64) { confirmed <- commit })
+			r.hub.Core.Barrier(r.hub.Lock(), func(commit wire.Commit) { confirmed <- commit })
 			r.hub.Unlock()
 		case commit := <-confirmed:
 			r.core.Confirmed(r.lock(), commit)

@@ -45,7 +45,7 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) head() uint64 { return uint64(len(w.log)) }
+func (w *world) head() wire.Commit { return wire.Commit(len(w.log)) }
 
 func (w *world) write(topic string, size int) {
 	w.log = append(w.log, wire.Record{Commit: w.head() + 1, Topic: []byte(topic), Payload: make([]byte, size)})
@@ -145,7 +145,7 @@ type client struct {
 	last             wire.Delivery
 }
 
-func (w *world) follow(prefix string, after uint64) *client {
+func (w *world) follow(prefix string, after wire.Commit) *client {
 	c := &client{w: w, fetch: wire.Fetch{Prefix: []byte(prefix), After: after, Ahead: wire.Unasked}}
 	c.Client, w.clients = NewClient(c), append(w.clients, c)
 	c.ask()

@@ -29,8 +29,8 @@ type feed struct {
 	askedAt time.Duration
 	resume  time.Duration // it makes no link before then
 
-	position    uint64 // every active subscription has its records through here; 0 while closed
-	head, floor uint64
+	position    wire.Commit // every active subscription has its records through here; 0 while closed
+	head, floor wire.Commit
 	keptUp      time.Duration // when an answer last had room for all that there was
 
 	subscriptions prefixes.Map[*subscription]
@@ -43,7 +43,7 @@ type feed struct {
 
 // A chunk is one answer of the feed, which subscriptions' records point into.
 type chunk struct {
-	through uint64
+	through wire.Commit
 	at      time.Duration
 	bytes   int
 	takers  []*subscription

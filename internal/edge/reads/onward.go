@@ -16,8 +16,9 @@ const (
 )
 
 type bookmark struct {
-	reader, after uint64
-	prefix        string
+	reader uint64
+	after  wire.Commit
+	prefix string
 }
 
 type bookmarks struct {

@@ -1,6 +1,10 @@
 package reads
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // A barrier is a command that passes through the log and does nothing. Its
 // commit number is at or above every write that was acknowledged, at any edge,
@@ -27,12 +31,12 @@ type proof struct {
 	// The latest barrier that passed.
 	number uint64
 	sentAt time.Duration
-	commit uint64
+	commit wire.Commit
 }
 
 // Confirmed gives the commit number of the barrier that the host was last asked
 // for, or 0 if it did not pass.
-func (c *Core) Confirmed(now time.Duration, commit uint64) {
+func (c *Core) Confirmed(now time.Duration, commit wire.Commit) {
 	defer c.begin(now)()
 	p := &c.proof
 	if p.inFlight = false; commit == 0 {
@@ -61,7 +65,7 @@ func (c *Core) proved(r *reader) bool {
 }
 
 // endOfLog returns the highest commit number that a reader is known to have to reach.
-func (c *Core) endOfLog(r *reader) uint64 { return max(r.head, r.AtLeast, c.proof.commit) }
+func (c *Core) endOfLog(r *reader) wire.Commit { return max(r.head, r.AtLeast, c.proof.commit) }
 
 func (c *Core) caughtUp(r *reader) bool { return r.After >= c.endOfLog(r) && c.proved(r) }
 

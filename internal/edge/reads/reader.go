@@ -27,9 +27,9 @@ type reader struct {
 	Request
 	client     *Client
 	allowed    uint64        // the highest ID that it may be sent
-	told       uint64        // After, as its client knows it
-	head       uint64        // where its latest source said that the log ends
-	floor      uint64        // and where it begins
+	told       wire.Commit   // After, as its client knows it
+	head       wire.Commit   // where its latest source said that the log ends
+	floor      wire.Commit   // and where it begins
 	sourced    bool          // it has had such a source
 	released   bool          // its next answer says wire.Delivery.Released
 	doubted    bool          // it is Placed, or a replica has said truncated, so only a current one may serve it

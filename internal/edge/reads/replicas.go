@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/balance"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 // A Cluster is what an edge knows of the replicas.
 type Cluster struct {
 	Replicas []Replica
-	Commit   uint64 // the highest heard of
+	Commit   wire.Commit // the highest heard of
 	// CutOff says that another edge may do better.
 	CutOff bool
 }
@@ -26,7 +27,7 @@ type Cluster struct {
 // A Replica is what an edge last heard from one.
 type Replica struct {
 	Serves, Primary bool
-	Commit          uint64
+	Commit          wire.Commit
 	Load            uint8 // a balance.Load
 }
 
@@ -38,7 +39,7 @@ type replicas struct {
 	cutOffAt time.Duration // since when the edge has been cut off; 0 while it is not
 
 	// Commit as it was at the last two multiples of maxLag.
-	older, recent uint64
+	older, recent wire.Commit
 	nextMark      time.Duration
 }
 

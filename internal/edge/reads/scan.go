@@ -42,7 +42,7 @@ type scanning struct {
 // A piece is one read at a replica.
 type piece struct {
 	reader       *reader // nil if it is no longer wanted
-	after, until uint64
+	after, until wire.Commit
 	replica      int
 	bytes        int // counted in Core.held
 
@@ -172,7 +172,7 @@ func (c *Core) takePiece(r *reader) {
 // takes large answers. It judges their length by the piece that it has just had.
 func (c *Core) readAhead(r *reader, last *piece) {
 	size, found := 2*c.config.AnswerBytes, len(last.answer.Data)
-	ask := func(after, until uint64) *piece {
+	ask := func(after, until wire.Commit) *piece {
 		m := wire.Fetch{After: after, Until: until, AtLeast: until, MaxBytes: uint32(size + size/4)}
 		if m.Room = m.MaxBytes + wire.MaxClientFrame; len(c.queued) > 0 || c.held+int(m.Room) > wire.MaxFetchRoom*2/3 {
 			return nil
@@ -191,7 +191,7 @@ func (c *Core) readAhead(r *reader, last *piece) {
 	if r.Onward || r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found < size/8 || last.until == 0 && !last.answer.Full {
 		return
 	}
-	span := max(1, (r.After-last.after)*uint64(size)/uint64(found))
+	span := max(1, (r.After-last.after)*wire.Commit(size)/wire.Commit(found))
 	for len(r.pieces) < maxPieces {
 		after := r.After
 		if n := len(r.pieces); n > 0 {

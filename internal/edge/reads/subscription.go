@@ -22,7 +22,7 @@ type subscription struct {
 	// While it is active, records holds all of the prefix's after since and
 	// through the feed's position.
 	active  bool
-	since   uint64
+	since   wire.Commit
 	records []record
 	readers []*reader
 
@@ -34,17 +34,17 @@ type subscription struct {
 }
 
 type record struct {
-	commit uint64
+	commit wire.Commit
 	time   int64
 	bytes  []byte // within a chunk
 }
 
 // above returns the records above a commit number.
-func (s *subscription) above(commit uint64) []record {
+func (s *subscription) above(commit wire.Commit) []record {
 	return s.records[sort.Search(len(s.records), func(i int) bool { return s.records[i].commit > commit }):]
 }
 
-func (s *subscription) forget(through uint64) {
+func (s *subscription) forget(through wire.Commit) {
 	rest := s.above(through)
 	if gone := s.records[:len(s.records)-len(rest)]; len(gone) > 0 {
 		s.since = gone[len(gone)-1].commit

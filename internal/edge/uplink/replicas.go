@@ -46,8 +46,8 @@ type cluster struct {
 	primaryHeard time.Duration
 
 	format   wire.Format // the highest heard of
-	commit   uint64      // the highest heard of
-	informed uint64      // see Heard
+	commit   wire.Commit // the highest heard of
+	informed wire.Commit // see Heard
 	clock    clock
 	lease    uint32
 	full     bool
@@ -78,7 +78,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 
 // Heard returns a commit number through which the edge knows every revocation,
 // since a replica sends them before each State. It is 0 in format 1.
-func (u *Uplink) Heard() uint64 { return u.cluster.informed }
+func (u *Uplink) Heard() wire.Commit { return u.cluster.informed }
 
 // followPrimary turns to the replica that claims the highest view. A deposed
 // primary that has yet to find out is not followed again.
@@ -99,7 +99,7 @@ func (u *Uplink) followPrimary() {
 
 // Commit returns the highest commit number heard of, which is 0 until a serving
 // replica has been heard.
-func (u *Uplink) Commit() uint64 { return u.cluster.commit }
+func (u *Uplink) Commit() wire.Commit { return u.cluster.commit }
 
 // Format returns the highest cluster format heard of.
 func (u *Uplink) Format() wire.Format { return u.cluster.format }

@@ -39,7 +39,7 @@ var (
 // Config describes a Core.
 type Config struct {
 	Prefix, Name string
-	After        uint64
+	After        wire.Commit
 	Since        int64     // as in wire.Fetch
 	Replica      uint8     // as in wire.Fetch
 	Cluster      *[16]byte // in which After has its meaning; nil for the first that is met

@@ -17,7 +17,7 @@ func silenceBorne(t *testing.T, edges int, gap time.Duration) time.Duration {
 	c.Poll(0)
 	c.Receive(0, 0, (&wire.Greeting{Commit: 1}).Append(nil))
 	var now time.Duration
-	for commit := uint64(1); commit < 20; commit++ {
+	for commit := wire.Commit(1); commit < 20; commit++ {
 		effects, _ := c.Poll(now)
 		var m wire.Fetch
 		if err := m.Decode(wire.Frame(effects[0].Frames[0]).Body()); err != nil {

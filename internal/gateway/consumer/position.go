@@ -12,7 +12,7 @@ import (
 // An Operation is a change to the named position. It is repeated until it is answered.
 type Operation struct {
 	Op     wire.PositionOp
-	Commit uint64
+	Commit wire.Commit
 	// Done is set when it has finished, and Err if it failed.
 	Done bool
 	Err  error
@@ -101,7 +101,7 @@ func (l *track) finish(err error) {
 	}
 }
 
-func (l *track) positionError(result wire.Result, commit uint64) error {
+func (l *track) positionError(result wire.Result, commit wire.Commit) error {
 	switch result {
 	case wire.NotFound:
 		return errors.New("it has been deleted")

@@ -24,17 +24,17 @@ const (
 // A Batch is one answer.
 type Batch struct {
 	wire.Delivery
-	Frame   wire.Frame // that Data lies in
-	After   uint64     // the position that it follows
+	Frame   wire.Frame  // that Data lies in
+	After   wire.Commit // the position that it follows
 	arrived time.Duration
 }
 
 type reading struct {
 	started  bool
 	placed   bool // position is known
-	position uint64
-	until    uint64 // the end of its stretch; 0 if it follows the log
-	spoiled  bool   // the stretch cannot be read
+	position wire.Commit
+	until    wire.Commit // the end of its stretch; 0 if it follows the log
+	spoiled  bool        // the stretch cannot be read
 	since    int64
 	onward   bool // see wire.Delivery.Onward
 	err      error
@@ -59,7 +59,7 @@ func (l *track) start() {
 }
 
 // assign has the track read a stretch, or with until 0 follow the log. It forgets what it was reading.
-func (l *track) assign(after, until uint64) {
+func (l *track) assign(after, until wire.Commit) {
 	l.position, l.until, l.spoiled, l.expected, l.atEnd, l.streak, l.batches = after, until, false, 0, false, 0, nil
 }
 

@@ -3,6 +3,8 @@ package consumer
 import (
 	"slices"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // One connection carries only so much, and its edge may be slow. So a consumer
@@ -21,16 +23,16 @@ const (
 )
 
 type stretches struct {
-	open  []*stretch // consecutive
-	taken uint64     // the position after the last batch that was taken from them
-	head  uint64     // of the log
-	span  uint64     // commit numbers that hold about Config.StretchBytes; 0 if that is not known
+	open  []*stretch  // consecutive
+	taken wire.Commit // the position after the last batch that was taken from them
+	head  wire.Commit // of the log
+	span  uint64      // commit numbers that hold about Config.StretchBytes; 0 if that is not known
 	took  time.Duration
 	ended time.Duration // when the last were done with
 }
 
 type stretch struct {
-	after, until uint64
+	after, until wire.Commit
 	track        *track // nil once it has all been read
 	began        time.Duration
 	batches      []Batch
@@ -41,7 +43,7 @@ type stretch struct {
 // Among released records it stays with that track, which knows what it is owed.
 func (c *Core) gauge(b *Batch) {
 	if c.head, c.span = b.Head, 0; b.Count > 0 && !b.CaughtUp && b.After >= b.Floor {
-		c.span = c.spanOf(b.Through-b.After, len(b.Data))
+		c.span = c.spanOf(uint64(b.Through-b.After), len(b.Data))
 	}
 }
 
@@ -51,7 +53,7 @@ func (c *Core) spanOf(numbers uint64, bytes int) uint64 {
 
 func (c *Core) spreadIfBehind(now time.Duration) {
 	l := c.tracks[0]
-	if c.span == 0 || !l.placed || l.timeouts > 0 || l.position+2*c.span > c.head {
+	if c.span == 0 || !l.placed || l.timeouts > 0 || l.position+wire.Commit(2*c.span) > c.head {
 		return
 	}
 	config := l.config
@@ -65,8 +67,8 @@ func (c *Core) spreadIfBehind(now time.Duration) {
 	c.begin(now, l, l.position)
 }
 
-func (c *Core) begin(now time.Duration, l *track, after uint64) {
-	l.assign(after, after+c.span)
+func (c *Core) begin(now time.Duration, l *track, after wire.Commit) {
+	l.assign(after, after+wire.Commit(c.span))
 	c.open = append(c.open, &stretch{after: after, until: l.until, track: l, began: now})
 }
 
@@ -97,7 +99,7 @@ func (c *Core) collect(now time.Duration) {
 		}
 		if l != nil && l.finished() && len(l.batches) == 0 {
 			numbers := s.until - s.after
-			s.track, c.took, c.span = nil, now-s.began+1, max(1, min(4*numbers, c.spanOf(numbers, s.read+1)))
+			s.track, c.took, c.span = nil, now-s.began+1, uint64(max(1, min(4*numbers, wire.Commit(c.spanOf(uint64(numbers), s.read+1)))))
 		}
 	}
 	if s := c.open[0]; s.track == nil && len(s.batches) == 0 {
@@ -144,7 +146,7 @@ func (c *Core) shareOut(now time.Duration) (due time.Duration) {
 			s.track.assign(1, 1)
 			s.track.leave(now, ErrSlow)
 			s.track, s.began, c.took = l, now, 2*c.took+slowSlack // in case it is the consumer's own link
-		case len(c.open) < maxOpen && end+c.span <= c.head:
+		case len(c.open) < maxOpen && end+wire.Commit(c.span) <= c.head:
 			c.begin(now, l, end)
 		default:
 			return due

@@ -28,7 +28,7 @@ func (o *oracle) answered(name string, f wire.Frame) {
 		if s != nil && s == cred.live {
 			o.w.failf("P5: %s was told %v of session %d, which is live", name, a.Result, s.number)
 		}
-		if a.Known && (s == nil && a.Receipt.Through != 0 || s != nil && a.Receipt.Through != uint64(len(s.replies))) {
+		if a.Known && (s == nil && a.Receipt.Through != 0 || s != nil && a.Receipt.Through != wire.RequestNum(len(s.replies))) {
 			o.w.failf("P7: %s got a receipt through request %d that the log does not bear out", name, a.Receipt.Through)
 		}
 		if len(a.Replies) > 0 {
@@ -42,8 +42,8 @@ func (o *oracle) checkReplies(s *sessionHistory, a *wire.Answer) {
 		if r.Result != wire.Applied && r.Result != wire.Replayed && r.Result != wire.AlreadyApplied && r.Result != wire.Refused {
 			continue
 		}
-		n := a.First + uint64(i)
-		if n > uint64(len(s.replies)) {
+		n := a.First + wire.RequestNum(i)
+		if n > wire.RequestNum(len(s.replies)) {
 			o.w.failf("P4: request %d of session %d was answered %v, and has not run", n, s.number, r.Result)
 		}
 		if first := s.replies[n-1]; first.Commit != r.Commit || first.Offset != r.Offset ||
@@ -98,5 +98,5 @@ func (o *oracle) finish() {
 	table := o.reference.Stats().Table.Counts
 	o.w.count("table: takeover", table.TakenOver)
 	o.w.count("table: receipts forgotten", table.Forgotten)
-	o.w.count("retention moved the floor", min(1, o.reference.Floor()))
+	o.w.count("retention moved the floor", uint64(min(1, o.reference.Floor())))
 }

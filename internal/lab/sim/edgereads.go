@@ -35,7 +35,7 @@ func (s *readSide) tick() { s.core.Tick(s.proc.Now(), s.e.core.Cluster(s.proc.No
 // Barrier implements reads.Host.
 func (s *readSide) Barrier() {
 	s.proc.after(0, func() {
-		s.e.core.Barrier(s.proc.Now(), func(commit uint64) {
+		s.e.core.Barrier(s.proc.Now(), func(commit wire.Commit) {
 			s.proc.after(0, func() { s.core.Confirmed(s.proc.Now(), commit) })
 		})
 		s.e.flush()

@@ -21,13 +21,13 @@ type follower struct {
 	w        *World
 	identity edge.Identity
 	config   consumer.Config
-	position uint64 // it has every record through here
-	named    uint64 // as the cluster last confirmed
+	position wire.Commit // it has every record through here
+	named    wire.Commit // as the cluster last confirmed
 	lastTime int64
-	highest  uint64 // position, ever
-	deleting bool   // it has asked to delete its named position, and has no answer
-	guarded  bool   // that position was made in format 2, which knows when
-	exposed  bool   // its records have been without that position's protection
+	highest  wire.Commit // position, ever
+	deleting bool        // it has asked to delete its named position, and has no answer
+	guarded  bool        // that position was made in format 2, which knows when
+	exposed  bool        // its records have been without that position's protection
 
 	// Of its present run.
 	proc      *process
@@ -254,7 +254,7 @@ func (f *follower) take(b *consumer.Batch) {
 }
 
 // recordsBefore returns the last record that was committed before a time.
-func (o *oracle) recordsBefore(at time.Duration) uint64 {
+func (o *oracle) recordsBefore(at time.Duration) wire.Commit {
 	if n := sort.Search(len(o.records), func(i int) bool { return o.records[i].at >= at }); n > 0 {
 		return o.records[n-1].commit
 	}

@@ -57,7 +57,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 func (o *oracle) learnSession(e vsr.Entry, cred *credential, submit *wire.Submit, answer *wire.Answer) *sessionHistory {
 	s := o.sessions[answer.Session]
 	if s == nil {
-		if submit.Session != 0 || answer.Session < e.First() || answer.Session > e.Last || cred.byNonce[submit.Nonce] != nil {
+		if submit.Session != 0 || answer.Session < wire.SessionID(e.First()) || answer.Session > wire.SessionID(e.Last) || cred.byNonce[submit.Nonce] != nil {
 			o.w.failf("P3: op %d gives %s session %d, which no new registration made", e.Op, cred.name, answer.Session)
 		}
 		s = &sessionHistory{number: answer.Session, cred: cred, nonce: submit.Nonce, window: uint64(submit.Window)}
@@ -80,10 +80,10 @@ func (o *oracle) learnWrites(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 		o.w.failf("op %d answers %d writes with %d replies", e.Op, len(submit.Writes), len(answer.Replies))
 	}
 	for i, reply := range answer.Replies {
-		n, done := submit.First+uint64(i), uint64(len(s.replies))
+		n, done := submit.First+wire.RequestNum(i), wire.RequestNum(len(s.replies))
 		o.w.count("verdict: "+reply.Result.String(), 1)
 		if reply.Result != wire.Applied && (reply.Result != wire.Refused || n <= done) {
-			if n <= done && n+s.window > done && reply.Commit != s.replies[n-1].Commit {
+			if n <= done && n+wire.RequestNum(s.window) > done && reply.Commit != s.replies[n-1].Commit {
 				o.w.failf("P2: a retry of request %d of session %d got %v, not its original reply", n, s.number, reply.Result)
 			}
 			continue
@@ -103,7 +103,7 @@ func (o *oracle) learnWrites(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 	}
 }
 
-func (o *oracle) addRecord(e vsr.Entry, wr *write, s *sessionHistory, request uint64, reply wire.Reply) {
+func (o *oracle) addRecord(e vsr.Entry, wr *write, s *sessionHistory, request wire.RequestNum, reply wire.Reply) {
 	topic := string(wr.Topic)
 	switch last, any := o.lastWrite[wr.device.id]; {
 	case wr.commit != 0:

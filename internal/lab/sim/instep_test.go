@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -43,7 +44,7 @@ func (w *World) feed(commands int) *feed {
 			batch = broker.AppendEndSession(batch, "nobody at all", 0)
 		}
 		m.run(func() {
-			m.node.Commit(batch, f.commands, func(uint64, error) { f.longest = max(f.longest, w.now-due) })
+			m.node.Commit(batch, f.commands, func(wire.Commit, error) { f.longest = max(f.longest, w.now-due) })
 		})
 	})
 	w.runFor(3 * time.Second)

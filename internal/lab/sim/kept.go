@@ -56,7 +56,7 @@ func (o *oracle) tallyKept(before, after *broker.Stats) {
 }
 
 // checkReadable reads a successor's records through a commit number.
-func (s *successor) checkReadable(log logread.Log, through uint64) {
+func (s *successor) checkReadable(log logread.Log, through wire.Commit) {
 	reader, q := s.state.NewReader(log), logread.Query{Fetch: wire.Fetch{Until: through}}
 	for q.After < through {
 		var m wire.Records

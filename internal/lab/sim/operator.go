@@ -11,7 +11,7 @@ import (
 // command has the primary, if there is one, commit an operator's command.
 func (w *World) command(command []byte) {
 	if m := w.primary(); m != nil {
-		m.run(func() { m.node.Commit(command, 1, func(uint64, error) {}) })
+		m.run(func() { m.node.Commit(command, 1, func(wire.Commit, error) {}) })
 	}
 }
 

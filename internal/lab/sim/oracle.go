@@ -21,14 +21,14 @@ type oracle struct {
 	records      []*write        // in commit order
 	unread       []*write        // those of them that may not be released
 	positions    map[string]bool // the named ones
-	oldestParcel uint64
+	oldestParcel wire.Commit
 	offsets      map[string]uint64
 	bytes        int64                    // of the log
 	proposed     map[uint64]time.Duration // by an entry's sum
 
 	credentials []*credential
 	writes      []*write
-	sessions    map[uint64]*sessionHistory
+	sessions    map[wire.SessionID]*sessionHistory
 	changes     []limitChange // that an operator has asked for
 	lastWrite   map[int]int   // by device
 	views       map[vsr.View]viewHistory
@@ -40,7 +40,10 @@ type limitChange struct {
 	field   broker.Fields
 }
 
-type committed struct{ sum, digest, last uint64 }
+type committed struct {
+	sum, digest uint64
+	last        wire.Commit
+}
 
 // A write is one of a device's writes. Its payload starts with its index.
 type write struct {
@@ -51,9 +54,12 @@ type write struct {
 	due    time.Duration // its true deadline, or 0
 
 	// Where it took effect; commit is 0 if it has not.
-	commit, offset, session, request uint64
-	at, logTime                      time.Duration
-	loggedTag                        uint64
+	commit      wire.Commit
+	offset      uint64
+	session     wire.SessionID
+	request     wire.RequestNum
+	at, logTime time.Duration
+	loggedTag   uint64
 
 	read bool // so the cluster may release it
 	told bool // the client has reported its outcome
@@ -73,7 +79,7 @@ type credential struct {
 
 // A sessionHistory is what the log says of one session.
 type sessionHistory struct {
-	number  uint64
+	number  wire.SessionID
 	cred    *credential
 	nonce   wire.Nonce
 	window  uint64
@@ -87,7 +93,7 @@ type sessionHistory struct {
 func newOracle(w *World) *oracle {
 	return &oracle{
 		w: w, reference: broker.New(), offsets: map[string]uint64{}, proposed: map[uint64]time.Duration{},
-		sessions: map[uint64]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
+		sessions: map[wire.SessionID]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
 }
 
@@ -115,7 +121,7 @@ func (o *oracle) newWrite(d *device, topic string) *write {
 	return wr
 }
 
-func (o *oracle) lastRecord() uint64 {
+func (o *oracle) lastRecord() wire.Commit {
 	if len(o.records) == 0 {
 		return 0
 	}

@@ -9,7 +9,7 @@ import (
 // A prober reads everything from one replica after another, with no edge between.
 type prober struct {
 	w        *World
-	position uint64 // it has every record through here
+	position wire.Commit // it has every record through here
 	readers  []*reader
 }
 
@@ -65,7 +65,7 @@ type reader struct {
 func (r *reader) waiting() bool { return r.then != nil && r.link != nil && !r.link.broken }
 
 // read asks, and forgets any earlier question.
-func (r *reader) read(prefix string, after uint64, then func(*wire.Records)) {
+func (r *reader) read(prefix string, after wire.Commit, then func(*wire.Records)) {
 	r.request = wire.Read{
 		ID: r.request.ID + 1, After: after, Prefix: []byte(prefix),
 		Limit: pick[uint32](r.w.rand, 0, 0, 1, 7), MaxBytes: pick[uint32](r.w.rand, 0, 0, 600),
@@ -96,7 +96,7 @@ func (r *reader) receive(f wire.Frame) {
 
 // auditReplica reads everything that a replica retains.
 func (w *World) auditReplica(m *machine) {
-	r, position, asked := &reader{w: w, machine: m}, uint64(0), w.now-healLimit
+	r, position, asked := &reader{w: w, machine: m}, wire.Commit(0), w.now-healLimit
 	var next func(*wire.Records)
 	next = func(records *wire.Records) {
 		if records.Result == wire.Truncated {

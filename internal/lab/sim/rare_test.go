@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -64,7 +65,7 @@ func TestVoteOwedByAReplicaThatMustRejoinIsWithheld(t *testing.T) {
 func (w *World) configure(field broker.Fields, limits broker.Limits) {
 	command := broker.AppendConfigure(nil, limits, field)
 	w.oracle.changes = append(w.oracle.changes, limitChange{command, limits, field})
-	w.primary().node.Commit(command, 1, func(uint64, error) {})
+	w.primary().node.Commit(command, 1, func(wire.Commit, error) {})
 }
 
 // idleSessions gives two devices a session each, and then silences them.

@@ -64,7 +64,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 }
 
 // between returns the records of a prefix above one commit number and through another.
-func (o *oracle) between(prefix []byte, after, through uint64) (records []*write) {
+func (o *oracle) between(prefix []byte, after, through wire.Commit) (records []*write) {
 	for _, wr := range o.records[sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > after }):] {
 		if wr.commit <= through && bytes.HasPrefix(wr.Topic, prefix) {
 			records = append(records, wr)
@@ -74,7 +74,7 @@ func (o *oracle) between(prefix []byte, after, through uint64) (records []*write
 }
 
 // requireRead fails if something has passed over a record that may not be released.
-func (o *oracle) requireRead(what, prefix string, after, through uint64) {
+func (o *oracle) requireRead(what, prefix string, after, through wire.Commit) {
 	for _, wr := range o.between([]byte(prefix), after, through) {
 		if !wr.read {
 			o.w.failf("%s passed over record %d, which is unread", what, wr.commit)
@@ -83,7 +83,7 @@ func (o *oracle) requireRead(what, prefix string, after, through uint64) {
 }
 
 // truncated checks that a reader who is told so has missed something.
-func (o *oracle) truncated(prefix []byte, after, floor uint64) {
+func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
 	if o.w.plan.UpgradeBy > 0 && after < floor {
 		return // format 1 does not look at the prefix
 	}

@@ -21,7 +21,7 @@ type successor struct {
 	w        *World
 	state    *broker.Broker
 	head     vsr.Header
-	sessions map[uint64]*credential // that it has granted
+	sessions map[wire.SessionID]*credential // that it has granted
 }
 
 // salvageTwice copies a replica's disk as a power cut would leave it, and later
@@ -81,7 +81,7 @@ func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor
 	fs.PowerCut()
 
 	disk, carried := open(fs)
-	s := &successor{w: w, state: broker.New(), head: carried.Checkpoint, sessions: map[uint64]*credential{}}
+	s := &successor{w: w, state: broker.New(), head: carried.Checkpoint, sessions: map[wire.SessionID]*credential{}}
 	var err error
 	if s.head.Op > 0 {
 		err = disk.ReadCheckpoint(func(r io.Reader) (err error) {
@@ -129,7 +129,7 @@ func (s *successor) ask(cred *credential, m *wire.Submit) (a wire.Answer) {
 	command := wire.Command{Kind: wire.KindSubmit, Heard: s.head.Last, Key: wire.KeyOf(cred.name), Name: []byte(cred.name), Body: m.AppendBody(nil)}
 	numbers := uint32(m.Numbers())
 	e := vsr.Seal(vsr.Header{
-		Op: s.head.Op + 1, Time: s.head.Time, Last: s.head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch,
+		Op: s.head.Op + 1, Time: s.head.Time, Last: s.head.Last + wire.Commit(numbers), Numbers: numbers, Kind: vsr.KindBatch,
 	}, command.Append(make([]byte, vsr.HeaderSize)))
 	parts := []broker.Part{{Size: len(e.Body())}}
 	s.state.Apply(e, parts)
@@ -149,7 +149,7 @@ func (s *successor) visit(cred *credential) {
 }
 
 // requireUnknown asks after another cluster's session, as an HTTPS caller may.
-func (s *successor) requireUnknown(cred *credential, session uint64) {
+func (s *successor) requireUnknown(cred *credential, session wire.SessionID) {
 	if a := s.ask(cred, &wire.Submit{Session: session}); a.Result != wire.SessionEnded || a.Known {
 		s.w.failf("P7: a successor claims to know a session of %s that another cluster granted", cred.name)
 	}

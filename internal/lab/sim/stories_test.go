@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -25,7 +26,7 @@ func TestCommitPointOfALaterViewCommitsNothingInAnEarlierOne(t *testing.T) {
 		})
 		// One entry is on two replicas. The next primary puts its own at that op, and tells nobody.
 		w.isolate(first.index, source.index)
-		first.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(uint64, error) {})
+		first.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(wire.Commit, error) {})
 		op := first.node.Status().Head
 		var rival []envelope
 		w.network.intercept = func(from, to int, m vsr.Message) bool {
@@ -230,7 +231,7 @@ func TestSupersededRunHasNoAcknowledgement(t *testing.T) {
 		replaced.restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
 		w.settle()
 		w.isolate(primary.index, cast[1].index)
-		primary.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(uint64, error) {})
+		primary.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(wire.Commit, error) {})
 		w.runFor(50 * ms)
 		ghost.Op = primary.node.Status().Head
 		primary.node.Step(replaced.index, &ghost)
@@ -244,7 +245,7 @@ func TestPrimaryDeposedDuringAReadServesOnlyWhatIsCommitted(t *testing.T) {
 	script(t, p, func(w *World, cast []*machine) {
 		primary, asker := cast[0], cast[4]
 		w.isolate(primary.index)
-		primary.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(uint64, error) {})
+		primary.node.Commit(broker.AppendEndSession(nil, "nobody", 0), 1, func(wire.Commit, error) {})
 		w.runFor(20 * ms)
 		s := primary.node.Status()
 		primary.slowTil, primary.stalledTil = w.now+time.Second, w.now+2*time.Second

@@ -106,7 +106,7 @@ func denied(frame wire.Frame) (bits uint16) {
 
 // Records returns every write that took effect, in commit order.
 func (c *Cluster) Records() (records []wire.Record) {
-	for after := uint64(0); ; {
+	for after := wire.Commit(0); ; {
 		frame, head, err := c.Broker.NewReader(&c.log).Read(nil, &wire.Read{After: after})
 		must(err)
 		for data := frame[wire.RecordsHeadSize:]; len(data) > 0; {

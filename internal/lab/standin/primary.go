@@ -54,7 +54,7 @@ func (p *Primary) Control(command []byte) { p.commit(command, 1, nil) }
 func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	header := vsr.Header{
 		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat),
-		Clock: p.clock(), Last: p.last.Last + uint64(numbers), Numbers: uint32(numbers),
+		Clock: p.clock(), Last: p.last.Last + wire.Commit(numbers), Numbers: uint32(numbers),
 	}
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
 	entry := vsr.Seal(header, p.buffer)
@@ -129,7 +129,7 @@ func (l *memoryLog) Read(from vsr.Op, _ int) ([]vsr.Entry, error) {
 	return slices.Clip(l.entries[from-1:]), nil
 }
 
-func (l *memoryLog) Locate(number uint64) vsr.Op {
+func (l *memoryLog) Locate(number wire.Commit) vsr.Op {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return vsr.Op(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].Last >= number }) + 1)

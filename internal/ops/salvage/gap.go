@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -24,18 +25,18 @@ const maxExact = 1 << 53
 // seam returns the entries that follow the survivor's last: the gap, and then
 // the command that disowns its sessions.
 func seam(head vsr.Header, gap Gap, random uint64) ([]vsr.Entry, error) {
-	if head.Last+2*gap.Least+gap.Spread > maxExact {
+	if head.Last+wire.Commit(2*gap.Least)+wire.Commit(gap.Spread) > maxExact {
 		return nil, errors.New("the cluster has been salvaged too often: another gap would take its commit numbers past 2^53")
 	}
 	var entries []vsr.Entry
 	add := func(numbers uint32, buf []byte) {
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
-			Last: head.Last + uint64(numbers), Numbers: numbers, Kind: vsr.KindBatch, Format: head.Format, Clock: head.Clock,
+			Last: head.Last + wire.Commit(numbers), Numbers: numbers, Kind: vsr.KindBatch, Format: head.Format, Clock: head.Clock,
 		}, buf)
 		entries, head = append(entries, e), e.Header
 	}
-	for end := head.Last + gap.Least + random%gap.Spread; head.Last < end; {
+	for end := head.Last + wire.Commit(gap.Least) + wire.Commit(random%gap.Spread); head.Last < end; {
 		add(uint32(min(end-head.Last, math.MaxUint32)), make([]byte, vsr.HeaderSize))
 	}
 	add(1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))

@@ -59,7 +59,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, g
 		return Report{}, err
 	}
 	return Report{
-		Floor: stats.Floor, Through: found.Head.Last, Resumes: added[len(added)-1].Last, Damaged: found.Damaged || !found.Meta.Whole,
+		Floor: uint64(stats.Floor), Through: uint64(found.Head.Last), Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }

@@ -6,22 +6,24 @@ import "fmt"
 // reply's, for Applied, Replayed and AlreadyApplied. A refused write stays
 // Refused when it is repeated, and its Commit is where it was refused.
 type Reply struct {
-	Result         Result
-	Commit, Offset uint64
+	Result Result
+	Commit Commit
+	Offset uint64
 }
 
 // A Receipt says what an ended session did. Through 0 is proof that nothing ran.
 type Receipt struct {
-	Session uint64
-	Through uint64 // requests 1 to Through were applied or refused, and no others ever will be
-	Refused uint16 // bit i: request Through-i was refused
-	Digest  uint64 // running digest of the checksums of requests 1 to Through
+	Session SessionID
+	Through RequestNum // requests 1 to Through were applied or refused, and no others ever will be
+	Refused uint16     // bit i: request Through-i was refused
+	Digest  uint64     // running digest of the checksums of requests 1 to Through
 }
 
 // A LastTag is the tag of a credential's latest record that has one.
 type LastTag struct {
-	Tag, Commit uint64 // both 0 if there is none
-	Forgotten   bool   // there may have been one
+	Tag       uint64
+	Commit    Commit // both 0 if there is none
+	Forgotten bool   // there may have been one
 }
 
 // An Answer answers one Submit or Close.
@@ -38,13 +40,13 @@ type Answer struct {
 	// Closed, SessionEnded, RetryLater, or for a registration Stale, Invalid
 	// (since is not committed) or Gap (there is no slot, and request 1 is missing).
 	Result     Result
-	Pressure   bool   // others want a slot: finish and close
-	Taken      bool   // with RetryLater: what is in the way is the credential's own live session
-	Session    uint64 // 0 for a registration that was not granted
-	Commit     uint64 // a number already committed, for the next since; may be 0 with RetryLater
-	RetryAfter uint32 // milliseconds, with RetryLater here or in a reply
-	Next       uint64 // the request number that a live session expects
-	Nonce      Nonce  // set exactly when answering a registration
+	Pressure   bool       // others want a slot: finish and close
+	Taken      bool       // with RetryLater: what is in the way is the credential's own live session
+	Session    SessionID  // 0 for a registration that was not granted
+	Commit     Commit     // a number already committed, for the next since; may be 0 with RetryLater
+	RetryAfter uint32     // milliseconds, with RetryLater here or in a reply
+	Next       RequestNum // the request number that a live session expects
+	Nonce      Nonce      // set exactly when answering a registration
 
 	// With OK or Registered, the session is leased unless one of these is set.
 	Yielded bool   `format:"2"` // it ends whenever its slot is wanted
@@ -64,7 +66,7 @@ type Answer struct {
 
 	// Replies are for the requests from First. With SessionEnded or Stale they are
 	// those that the receipt keeps, and otherwise the Submit's.
-	First   uint64
+	First   RequestNum
 	Replies []Reply
 }
 
@@ -85,24 +87,24 @@ func (a *Answer) Append(b []byte) []byte {
 	b = append(Begin(b, TypeAnswer), byte(a.Result),
 		Flag(a.Pressure, answerPressure)|Flag(named, answerNonce)|Flag(a.Known, answerReceipt)|Flag(a.Taken, answerTaken)|
 			Flag(a.Yielded, answerYielded)|Flag(a.Ended, answerEnded)|Flag(a.Roomy, answerRoomy)|Flag(a.HasLastTag, answerLastTag))
-	b = le.AppendUint64(le.AppendUint64(b, a.Session), a.Commit)
-	b = le.AppendUint64(le.AppendUint32(b, a.RetryAfter), a.Next)
+	b = AppendU64(AppendU64(b, a.Session), a.Commit)
+	b = AppendU64(le.AppendUint32(b, a.RetryAfter), a.Next)
 	if named {
 		b = append(b, a.Nonce[:]...)
 	}
 	if r := &a.Receipt; a.Known {
-		b = le.AppendUint64(le.AppendUint64(b, r.Session), r.Through)
+		b = AppendU64(AppendU64(b, r.Session), r.Through)
 		b = le.AppendUint64(le.AppendUint16(b, r.Refused), r.Digest)
 	}
 	if a.Yielded {
 		b = le.AppendUint32(b, a.Stay)
 	}
 	if t := &a.LastTag; a.HasLastTag {
-		b = append(le.AppendUint64(le.AppendUint64(b, t.Tag), t.Commit), Flag(t.Forgotten, 1))
+		b = append(AppendU64(le.AppendUint64(b, t.Tag), t.Commit), Flag(t.Forgotten, 1))
 	}
-	b = append(le.AppendUint64(b, a.First), byte(len(a.Replies)))
+	b = append(AppendU64(b, a.First), byte(len(a.Replies)))
 	for _, r := range a.Replies {
-		b = le.AppendUint64(le.AppendUint64(append(b, byte(r.Result)), r.Commit), r.Offset)
+		b = le.AppendUint64(AppendU64(append(b, byte(r.Result)), r.Commit), r.Offset)
 	}
 	return End(b, start)
 }
@@ -114,27 +116,27 @@ func (a *Answer) Decode(body []byte) error {
 	*a = Answer{
 		Result: result, Pressure: flags&answerPressure != 0, Known: flags&answerReceipt != 0, Taken: flags&answerTaken != 0,
 		Yielded: flags&answerYielded != 0, Ended: flags&answerEnded != 0, Roomy: flags&answerRoomy != 0,
-		Session: c.U64(), Commit: c.U64(), RetryAfter: c.U32(), Next: c.U64(), Replies: a.Replies[:0],
+		Session: c.SessionID(), Commit: c.Commit(), RetryAfter: c.U32(), Next: c.RequestNum(), Replies: a.Replies[:0],
 	}
 	if flags&answerNonce != 0 {
 		a.Nonce = c.ID()
 	}
 	if a.Known {
-		a.Receipt = Receipt{Session: c.U64(), Through: c.U64(), Refused: c.U16(), Digest: c.U64()}
+		a.Receipt = Receipt{Session: c.SessionID(), Through: c.RequestNum(), Refused: c.U16(), Digest: c.U64()}
 	}
 	if a.Yielded {
 		a.Stay = c.U32()
 	}
 	if a.HasLastTag = flags&answerLastTag != 0; a.HasLastTag {
-		a.LastTag = LastTag{Tag: c.U64(), Commit: c.U64(), Forgotten: c.U8() != 0}
+		a.LastTag = LastTag{Tag: c.U64(), Commit: c.Commit(), Forgotten: c.U8() != 0}
 	}
-	a.First = c.U64()
+	a.First = c.RequestNum()
 	count := int(c.U8())
 	if count > MaxWindow {
 		return fmt.Errorf("%w: %d replies in one answer, and the limit is %d", ErrMalformed, count, MaxWindow)
 	}
 	for range count {
-		a.Replies = append(a.Replies, Reply{Result: Result(c.U8()), Commit: c.U64(), Offset: c.U64()})
+		a.Replies = append(a.Replies, Reply{Result: Result(c.U8()), Commit: c.Commit(), Offset: c.U64()})
 	}
 	return c.Finish("answer")
 }

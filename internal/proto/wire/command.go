@@ -49,7 +49,7 @@ type Command struct {
 	// Heard is a commit number. When the command reached its edge, that edge had
 	// checked it against every revocation through here, and nothing that was
 	// committed later can have been known to its sender. 0 means not said.
-	Heard uint64
+	Heard Commit
 	Key   Key
 	Name  []byte
 	Body  []byte
@@ -66,7 +66,7 @@ const (
 func (m *Command) Size() int {
 	size := 25 + len(m.Name) + len(m.Body)
 	if m.Heard != 0 {
-		size += (bits.Len64(m.Heard)+6)/7 - 3 + int(Flag(m.Denied != 0, 2)) - int(Flag(m.Packed, 16))
+		size += (bits.Len64(uint64(m.Heard))+6)/7 - 3 + int(Flag(m.Denied != 0, 2)) - int(Flag(m.Packed, 16))
 	}
 	return size
 }
@@ -82,7 +82,7 @@ func (m *Command) Append(b []byte) []byte {
 		if m.Denied != 0 {
 			b = le.AppendUint16(b, m.Denied)
 		}
-		b = binary.AppendUvarint(b, m.Heard)
+		b = binary.AppendUvarint(b, uint64(m.Heard))
 	}
 	if !m.Packed {
 		b = append(b, m.Key[:]...)
@@ -102,7 +102,7 @@ func (m *Command) Next(commands []byte) (rest []byte, err error) {
 		if flags&commandDenied != 0 {
 			m.Denied = c.U16()
 		}
-		m.Heard = c.Varint()
+		m.Heard = Commit(c.Varint())
 	}
 	if m.Key = (Key{}); !m.Packed {
 		m.Key = c.ID()

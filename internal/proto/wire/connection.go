@@ -7,7 +7,7 @@ import "fmt"
 //	| cluster 16 | commit 8 | lease 4 | format 1, only if the handshake chose ALPN |
 type Greeting struct {
 	Cluster [16]byte
-	Commit  uint64 // a recent commit number, above 0
+	Commit  Commit // a recent commit number, above 0
 	Lease   uint32 // milliseconds
 	Format  Format `format:"2"` // the cluster's; 0 leaves it out, and stands for Format1
 }
@@ -15,7 +15,7 @@ type Greeting struct {
 // Append appends the frame.
 func (m *Greeting) Append(b []byte) []byte {
 	out := append(Begin(b, TypeGreeting), m.Cluster[:]...)
-	out = le.AppendUint32(le.AppendUint64(out, m.Commit), m.Lease)
+	out = le.AppendUint32(AppendU64(out, m.Commit), m.Lease)
 	if m.Format != 0 {
 		out = append(out, byte(m.Format))
 	}
@@ -25,7 +25,7 @@ func (m *Greeting) Append(b []byte) []byte {
 // Decode reads a body.
 func (m *Greeting) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Greeting{Cluster: c.ID(), Commit: c.U64(), Lease: c.U32()}
+	*m = Greeting{Cluster: c.ID(), Commit: c.Commit(), Lease: c.U32()}
 	if c.Len() > 0 {
 		m.Format = Format(c.U8())
 	}
@@ -54,7 +54,7 @@ func (m *Ping) Decode(body []byte) error {
 //	| token 8 | commit 8 | [clock 8] |
 type Pong struct {
 	Token  uint64
-	Commit uint64 // a recent commit number
+	Commit Commit // a recent commit number
 	// Clock is the cluster's time in Unix milliseconds, or a little earlier. It is
 	// sent only from format 2 on, to a client that understands that.
 	Clock uint64 `format:"2"`
@@ -62,7 +62,7 @@ type Pong struct {
 
 // Append appends the frame.
 func (m *Pong) Append(b []byte) []byte {
-	out := le.AppendUint64(le.AppendUint64(Begin(b, TypePong), m.Token), m.Commit)
+	out := AppendU64(le.AppendUint64(Begin(b, TypePong), m.Token), m.Commit)
 	if m.Clock != 0 {
 		out = le.AppendUint64(out, m.Clock)
 	}
@@ -72,7 +72,7 @@ func (m *Pong) Append(b []byte) []byte {
 // Decode reads a body.
 func (m *Pong) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Pong{Token: c.U64(), Commit: c.U64()}
+	*m = Pong{Token: c.U64(), Commit: c.Commit()}
 	if c.Len() > 0 {
 		m.Clock = c.U64()
 	}

@@ -7,8 +7,8 @@ import "fmt"
 //	| id 8 | after 8 | at least 8 | limit 4 | max bytes 4 | wait 4 | replica 1 | prefix length 1 | prefix |
 type Read struct {
 	ID       uint64 // echoed in Records
-	After    uint64 // records above this commit number; 0 starts at the oldest retained record
-	AtLeast  uint64 // the replica first waits until it has applied this commit number
+	After    Commit // records above this commit number; 0 starts at the oldest retained record
+	AtLeast  Commit // the replica first waits until it has applied this commit number
 	Limit    uint32 // most records; 0 for no limit
 	MaxBytes uint32 // stop after about this many bytes; 0 for the server's limit
 	Wait     uint32 // milliseconds to wait while there is no such record
@@ -27,7 +27,7 @@ func (m *Read) Append(b []byte) []byte {
 	if m.Follow {
 		t = TypeFollow
 	}
-	out := le.AppendUint64(le.AppendUint64(le.AppendUint64(Begin(b, t), m.ID), m.After), m.AtLeast)
+	out := AppendU64(AppendU64(le.AppendUint64(Begin(b, t), m.ID), m.After), m.AtLeast)
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Limit), m.MaxBytes), m.Wait)
 	return End(AppendText(append(out, m.Replica), m.Prefix), len(b))
 }
@@ -36,7 +36,7 @@ func (m *Read) Append(b []byte) []byte {
 func (m *Read) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Read{
-		ID: c.U64(), After: c.U64(), AtLeast: c.U64(), Limit: c.U32(), MaxBytes: c.U32(), Wait: c.U32(),
+		ID: c.U64(), After: c.Commit(), AtLeast: c.Commit(), Limit: c.U32(), MaxBytes: c.U32(), Wait: c.U32(),
 		Replica: c.U8(), Prefix: c.Text(),
 	}
 	return c.Finish("read")
@@ -54,9 +54,9 @@ const RecordsHeadSize = HeaderSize + 37
 type Records struct {
 	ID      uint64
 	Result  Result // OK, Truncated, Forbidden or RetryLater
-	Through uint64 // every matching record up to here is included: the next After
-	Floor   uint64 // records at or below this commit number may be gone
-	Head    uint64 // the replica's highest applied commit number
+	Through Commit // every matching record up to here is included: the next After
+	Floor   Commit // records at or below this commit number may be gone
+	Head    Commit // the replica's highest applied commit number
 	Count   uint32
 	Data    []byte // the records; read them with Record.Next
 }
@@ -66,7 +66,7 @@ func (m *Records) More() bool { return m.Result == OK && m.Through < m.Head }
 
 func (m *Records) appendHead(b []byte) []byte {
 	b = append(le.AppendUint64(Begin(b, TypeRecords), m.ID), byte(m.Result))
-	return le.AppendUint32(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, m.Through), m.Floor), m.Head), m.Count)
+	return le.AppendUint32(AppendU64(AppendU64(AppendU64(b, m.Through), m.Floor), m.Head), m.Count)
 }
 
 // Append appends the frame.
@@ -82,7 +82,7 @@ func (m *Records) Seal(frame []byte) Frame {
 func (m *Records) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Records{
-		ID: c.U64(), Result: Result(c.U8()), Through: c.U64(), Floor: c.U64(), Head: c.U64(),
+		ID: c.U64(), Result: Result(c.U8()), Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(),
 		Count: c.U32(), Data: c.Rest(),
 	}
 	return c.Finish("records")
@@ -93,8 +93,11 @@ func (m *Records) Decode(body []byte) error {
 //	| commit 8 | offset 8 | session 8 | request 8 | payload length 4 |
 //	| topic length 1 | topic | credential length 1 | credential | payload |
 type Record struct {
-	Commit, Offset, Session, Request uint64
-	Topic, Credential, Payload       []byte
+	Commit                     Commit
+	Offset                     uint64
+	Session                    SessionID
+	Request                    RequestNum
+	Topic, Credential, Payload []byte
 
 	// Only a Delivery carries these.
 	Time int64  `format:"2"` // when it was logged, in Unix nanoseconds; 0 if that was in format 1
@@ -103,7 +106,7 @@ type Record struct {
 
 // Append appends the record.
 func (r *Record) Append(b []byte) []byte {
-	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, r.Commit), r.Offset), r.Session), r.Request)
+	b = AppendU64(AppendU64(le.AppendUint64(AppendU64(b, r.Commit), r.Offset), r.Session), r.Request)
 	b = AppendText(AppendText(le.AppendUint32(b, uint32(len(r.Payload))), r.Topic), r.Credential)
 	return append(b, r.Payload...)
 }
@@ -111,7 +114,7 @@ func (r *Record) Append(b []byte) []byte {
 // Next reads the first record of data and returns what follows it.
 func (r *Record) Next(data []byte) (rest []byte, err error) {
 	c := NewCursor(data)
-	r.Commit, r.Offset, r.Session, r.Request = c.U64(), c.U64(), c.U64(), c.U64()
+	r.Commit, r.Offset, r.Session, r.Request = c.Commit(), c.U64(), c.SessionID(), c.RequestNum()
 	size := c.U32()
 	r.Topic, r.Credential, r.Payload = c.Text(), c.Text(), c.Bytes(int(size))
 	return c.Rest(), c.Finish("record")
@@ -133,20 +136,20 @@ const (
 type Position struct {
 	ID           uint64 // echoed in Positioned
 	Op           PositionOp
-	Commit       uint64
+	Commit       Commit
 	Name, Prefix []byte
 }
 
 // Append appends the frame.
 func (m *Position) Append(b []byte) []byte {
-	out := le.AppendUint64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(m.Op)), m.Commit)
+	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(m.Op)), m.Commit)
 	return End(AppendText(AppendText(out, m.Name), m.Prefix), len(b))
 }
 
 // Decode reads a body.
 func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.U64(), Name: c.Text(), Prefix: c.Text()}
+	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text()}
 	switch err := c.Finish("position"); {
 	case err != nil:
 		return err
@@ -167,18 +170,18 @@ type Positioned struct {
 	// prefix), Invalid (Commit is not committed), Truncated, Refused (too many
 	// positions) or RetryLater.
 	Result Result
-	Commit uint64 // the position now
+	Commit Commit // the position now
 }
 
 // Append appends the frame.
 func (m *Positioned) Append(b []byte) []byte {
 	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
-	return End(le.AppendUint64(out, m.Commit), len(b))
+	return End(AppendU64(out, m.Commit), len(b))
 }
 
 // Decode reads a body.
 func (m *Positioned) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.U64()}
+	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit()}
 	return c.Finish("positioned")
 }

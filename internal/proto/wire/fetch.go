@@ -30,9 +30,9 @@ const Unasked = math.MaxUint8
 //	| ahead 1 | replica 1 | flags 1: onward 1, reader 2 | reader 8, if flagged | prefix length 1 | prefix |
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
-	After    uint64 // records above this commit number; 0 starts at the oldest retained record
-	Until    uint64 // and not above this one; 0 for no bound
-	AtLeast  uint64 // the answer is not caught up before this commit number
+	After    Commit // records above this commit number; 0 starts at the oldest retained record
+	Until    Commit // and not above this one; 0 for no bound
+	AtLeast  Commit // the answer is not caught up before this commit number
 	Since    int64  // only records with this time or a later one, in Unix nanoseconds
 	Limit    uint32 // most records; 0 for no limit
 	MaxBytes uint32 // stop after about this many bytes; 0 for the server's limit
@@ -51,7 +51,7 @@ type Fetch struct {
 // Append appends the frame.
 func (m *Fetch) Append(b []byte) []byte {
 	out := Begin(b, TypeFetch)
-	for _, v := range [...]uint64{m.ID, m.After, m.Until, m.AtLeast, uint64(m.Since)} {
+	for _, v := range [...]uint64{m.ID, uint64(m.After), uint64(m.Until), uint64(m.AtLeast), uint64(m.Since)} {
 		out = le.AppendUint64(out, v)
 	}
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
@@ -70,7 +70,7 @@ func ReaderOf(key Key) uint64 { return le.Uint64(key[:]) }
 func (m *Fetch) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Fetch{
-		ID: c.U64(), After: c.U64(), Until: c.U64(), AtLeast: c.U64(), Since: int64(c.U64()),
+		ID: c.U64(), After: c.Commit(), Until: c.Commit(), AtLeast: c.Commit(), Since: int64(c.U64()),
 		Limit: c.U32(), MaxBytes: c.U32(), Room: c.U32(), Wait: c.U32(), Ahead: c.U8(), Replica: c.U8(),
 	}
 	flags := c.U8()
@@ -132,9 +132,9 @@ type Delivery struct {
 	// Onward says that some of those lie above Through, between kept records.
 	// The next Fetch says Onward too, so that it is not truncated for them.
 	Onward  bool
-	Through uint64 // every matching record up to here is included: the next After
-	Floor   uint64 // records at or below this commit number may be gone
-	Head    uint64 // the highest commit number that the sender knows of
+	Through Commit // every matching record up to here is included: the next After
+	Floor   Commit // records at or below this commit number may be gone
+	Head    Commit // the highest commit number that the sender knows of
 	Count   uint32
 	Data    []byte // the records; read them with Record.NextStamped
 }
@@ -145,7 +145,7 @@ func (m *Delivery) More() bool { return m.Result == OK && !m.CaughtUp }
 func (m *Delivery) appendHead(b []byte) []byte {
 	b = le.AppendUint64(Begin(b, TypeDelivery), m.ID)
 	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16))
-	return le.AppendUint32(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, m.Through), m.Floor), m.Head), m.Count)
+	return le.AppendUint32(AppendU64(AppendU64(AppendU64(b, m.Through), m.Floor), m.Head), m.Count)
 }
 
 // Append appends the frame.
@@ -164,7 +164,7 @@ func (m *Delivery) Decode(body []byte) error {
 	*m = Delivery{
 		ID: id, Result: result, CaughtUp: flags&1 != 0, Full: flags&2 != 0, Elsewhere: flags&4 != 0,
 		Released: flags&8 != 0, Onward: flags&16 != 0,
-		Through: c.U64(), Floor: c.U64(), Head: c.U64(), Count: c.U32(), Data: c.Rest(),
+		Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(), Count: c.U32(), Data: c.Rest(),
 	}
 	return c.Finish("delivery")
 }
@@ -240,20 +240,21 @@ func (m *Watch) Decode(body []byte) error {
 //
 //	| id 8 | after 8 | max bytes 4 | wait 4 |
 type Tail struct {
-	ID, After      uint64
+	ID             uint64
+	After          Commit
 	MaxBytes, Wait uint32
 }
 
 // Append appends the frame.
 func (m *Tail) Append(b []byte) []byte {
-	out := le.AppendUint64(le.AppendUint64(Begin(b, TypeTail), m.ID), m.After)
+	out := AppendU64(le.AppendUint64(Begin(b, TypeTail), m.ID), m.After)
 	return End(le.AppendUint32(le.AppendUint32(out, m.MaxBytes), m.Wait), len(b))
 }
 
 // Decode reads a body.
 func (m *Tail) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Tail{ID: c.U64(), After: c.U64(), MaxBytes: c.U32(), Wait: c.U32()}
+	*m = Tail{ID: c.U64(), After: c.Commit(), MaxBytes: c.U32(), Wait: c.U32()}
 	return c.Finish("tail")
 }
 

@@ -110,7 +110,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
 	View            uint64
-	Commit          uint64 // highest applied commit number
+	Commit          Commit // highest applied commit number
 	Credits         uint32 // new registrations that this edge may have in flight
 	PriorityCredits uint32 // further ones, for priority credentials
 	Lease           uint32 // milliseconds
@@ -128,7 +128,7 @@ type State struct {
 
 // Append appends the frame.
 func (m *State) Append(b []byte) []byte {
-	out := le.AppendUint64(le.AppendUint64(Begin(b, TypeState), m.View), m.Commit)
+	out := AppendU64(le.AppendUint64(Begin(b, TypeState), m.View), m.Commit)
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
@@ -140,7 +140,7 @@ func (m *State) Append(b []byte) []byte {
 // Decode reads a body.
 func (m *State) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = State{View: c.U64(), Commit: c.U64(), Credits: c.U32(), PriorityCredits: c.U32(), Lease: c.U32()}
+	*m = State{View: c.U64(), Commit: c.Commit(), Credits: c.U32(), PriorityCredits: c.U32(), Lease: c.U32()}
 	flags := c.U8()
 	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	m.Format = Format(flags >> 4)

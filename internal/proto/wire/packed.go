@@ -31,7 +31,7 @@ func (m *Command) Pack(s *Submit, b []byte) {
 	flags := Flag(s.Session == 0, packedRegisters) | Flag(finished != Nonce{}, packedFinished) | Flag(s.First == 1, packedFirstIsOne)
 	b = append(b, flags|byte(len(s.Writes))<<packedCountShift)
 	if s.Session != 0 {
-		b = binary.AppendVarint(b, int64(m.Heard-s.Session))
+		b = binary.AppendVarint(b, int64(m.Heard-Commit(s.Session)))
 	} else {
 		b = append(binary.AppendVarint(append(b, s.Nonce[:]...), int64(m.Heard-s.Since)), s.windowByte())
 		if flags&packedFinished != 0 {
@@ -39,7 +39,7 @@ func (m *Command) Pack(s *Submit, b []byte) {
 		}
 	}
 	if s.First != 1 {
-		b = binary.AppendUvarint(b, s.First)
+		b = binary.AppendUvarint(b, uint64(s.First))
 	}
 	for i := range s.Writes {
 		w, size := &s.Writes[i], 0
@@ -64,14 +64,14 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 		return s.Decode(m.Body)
 	}
 	c := NewCursor(m.Body)
-	below := func() uint64 {
+	below := func() Commit {
 		v := c.Varint()
-		return m.Heard - (v>>1 ^ -(v & 1))
+		return m.Heard - Commit(v>>1^-(v&1))
 	}
 	flags := c.U8()
 	*s = Submit{First: 1, Writes: s.Writes[:0]}
 	if flags&packedRegisters == 0 {
-		s.Session = below()
+		s.Session = SessionID(below())
 	} else {
 		s.Nonce, s.Since = c.ID(), below()
 		if s.setWindowByte(c.U8()); flags&packedFinished != 0 {
@@ -79,7 +79,7 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 		}
 	}
 	if flags&packedFirstIsOne == 0 {
-		s.First = c.Varint()
+		s.First = RequestNum(c.Varint())
 	}
 	count := int(flags >> packedCountShift)
 	if count > MaxWindow {

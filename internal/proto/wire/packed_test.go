@@ -25,15 +25,15 @@ func TestPackedSubmitFormat(t *testing.T) {
 
 func TestPackingLosesOnlyPartOfFinished(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		number := func(least uint64) uint64 { return rapid.Uint64Min(least).Draw(t, "number") }
+		number := func(least uint64) Commit { return Commit(rapid.Uint64Min(least).Draw(t, "number")) }
 		text := func() []byte { return rapid.SliceOfN(rapid.Byte(), 0, 200).Draw(t, "text") }
-		s := Submit{Session: number(0) * (number(0) % 2), First: 1 + number(0)>>2}
+		s := Submit{Session: SessionID(number(0) * (number(0) % 2)), First: RequestNum(1 + number(0)>>2)}
 		if s.Session == 0 {
 			s.Nonce, s.Since, s.Window, s.AsksTag = KeyOf(string(text())), number(1), uint8(1+number(0)%16), number(0)%2 == 0
 			copy(s.Finished[:], text())
 		}
 		for range number(0) % (MaxWindow + 1) {
-			s.Writes = append(s.Writes, Write{Checksum: number(0), Topic: text(), Payload: text(), Tag: number(0), Deadline: number(0)})
+			s.Writes = append(s.Writes, Write{Checksum: uint64(number(0)), Topic: text(), Payload: text(), Tag: uint64(number(0)), Deadline: uint64(number(0))})
 		}
 		sent := Command{Heard: number(1), Denied: uint16(number(0)), Key: KeyOf("gw"), Name: []byte("gw")}
 		sent.Pack(&s, nil)

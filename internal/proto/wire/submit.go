@@ -94,16 +94,16 @@ const (
 //	write:        | checksum 8 | payload length + 2^30 * has tag + 2^31 * has deadline 4 |
 //	              | [tag 8] | [deadline 8] | topic length 1 | topic | payload |
 type Submit struct {
-	Session uint64
+	Session SessionID
 
 	Nonce    Nonce
-	Since    uint64
+	Since    Commit
 	Window   uint8
 	Tenure   Tenure `format:"2"`
 	AsksTag  bool   `format:"2"` // the answer is to give the credential's last tag
 	Finished Nonce  // the nonce of the last session that ran anything, if the client is done with it
 
-	First  uint64 // request number of Writes[0]; 0 without writes
+	First  RequestNum // request number of Writes[0]; 0 without writes
 	Writes []Write
 }
 
@@ -114,13 +114,13 @@ func (s *Submit) Append(b []byte) []byte {
 
 // AppendBody appends the frame's body alone.
 func (s *Submit) AppendBody(b []byte) []byte {
-	b = le.AppendUint64(b, s.Session)
+	b = AppendU64(b, s.Session)
 	if s.Session == 0 {
 		b = append(b, s.Nonce[:]...)
-		b = append(le.AppendUint64(b, s.Since), s.windowByte())
+		b = append(AppendU64(b, s.Since), s.windowByte())
 		b = append(b, s.Finished[:]...)
 	}
-	b = append(le.AppendUint64(b, s.First), byte(len(s.Writes)))
+	b = append(AppendU64(b, s.First), byte(len(s.Writes)))
 	for i := range s.Writes {
 		w := &s.Writes[i]
 		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload))|uint32(w.optional())<<writeShift)
@@ -146,12 +146,12 @@ func (s *Submit) setWindowByte(b uint8) {
 // Decode reads a body and checks its shape. Verify checks its content.
 func (s *Submit) Decode(body []byte) error {
 	c := NewCursor(body)
-	*s = Submit{Session: c.U64(), Writes: s.Writes[:0]}
+	*s = Submit{Session: c.SessionID(), Writes: s.Writes[:0]}
 	if s.Session == 0 {
-		s.Nonce, s.Since, s.Window, s.Finished = c.ID(), c.U64(), c.U8(), c.ID()
+		s.Nonce, s.Since, s.Window, s.Finished = c.ID(), c.Commit(), c.U8(), c.ID()
 		s.setWindowByte(s.Window)
 	}
-	s.First = c.U64()
+	s.First = c.RequestNum()
 	count := int(c.U8())
 	if count > MaxWindow {
 		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, count, MaxWindow)
@@ -202,7 +202,7 @@ func (s *Submit) Verify() error {
 			err = errors.New("the checksum does not match the topic and payload")
 		}
 		if err != nil {
-			return fmt.Errorf("%w: request %d: %w", ErrMalformed, s.First+uint64(i), err)
+			return fmt.Errorf("%w: request %d: %w", ErrMalformed, s.First+RequestNum(i), err)
 		}
 	}
 	return nil
@@ -229,18 +229,18 @@ func (s *Submit) Numbers() int {
 //
 //	| session 8 | flags 1: quiet 1 |
 type Close struct {
-	Session uint64
+	Session SessionID
 	Quiet   bool
 }
 
 // Append appends the frame.
 func (m *Close) Append(b []byte) []byte {
-	return End(append(le.AppendUint64(Begin(b, TypeClose), m.Session), Flag(m.Quiet, 1)), len(b))
+	return End(append(AppendU64(Begin(b, TypeClose), m.Session), Flag(m.Quiet, 1)), len(b))
 }
 
 // Decode reads a body.
 func (m *Close) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Close{Session: c.U64(), Quiet: c.U8()&1 != 0}
+	*m = Close{Session: c.SessionID(), Quiet: c.U8()&1 != 0}
 	return c.Finish("close")
 }

@@ -12,7 +12,7 @@ import (
 
 // An Outcome is what became of a submit.
 type Outcome struct {
-	Commit    uint64            // a number that is committed
+	Commit    wire.Commit       // a number that is committed
 	Admission session.Admission // of a registration
 	Ended     bool              // the session that the submit names by number is not live
 	LastTag   *wire.LastTag     // if the submit asks for it and was logged
@@ -29,7 +29,7 @@ type Writer struct {
 func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire.Submit, o *Outcome) []byte {
 	a := wire.Answer{Result: wire.OK, Session: s.Session, Commit: o.Commit, Nonce: s.Nonce, First: s.First, Replies: w.replies[:0]}
 	for _, r := range o.Requests {
-		a.Next, a.Replies = uint64(r.Expected), append(a.Replies, reply(r.Verdict, r.Reply))
+		a.Next, a.Replies = r.Expected, append(a.Replies, reply(r.Verdict, r.Reply))
 		if r.Verdict == session.Undecided {
 			a.RetryAfter = milliseconds(spread(key))
 		}
@@ -38,17 +38,17 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 	case 0:
 		if o.Ended {
 			a.Result = wire.SessionEnded
-			w.attachEnding(&a, table, key, table.Receipt(session.Commit(o.Commit), *key, session.ID(s.Session)))
+			w.attachEnding(&a, table, key, table.Receipt(o.Commit, *key, s.Session))
 		} else {
-			describeLive(&a, table, key, table.Yielded(*key, session.ID(s.Session)))
+			describeLive(&a, table, key, table.Yielded(*key, s.Session))
 		}
 	case session.Opened, session.TookOver, session.Resumed:
-		a.Result, a.Session = wire.Registered, uint64(admission.Session)
+		a.Result, a.Session = wire.Registered, admission.Session
 		describeLive(&a, table, key, admission.Yielded)
 	case session.Passing:
-		a.Result, a.Session, a.Next = wire.Registered, uint64(admission.Session), 0
+		a.Result, a.Session, a.Next = wire.Registered, admission.Session, 0
 		a.Ended, a.Roomy = true, table.Roomy()
-		attach(&a, table.Receipt(session.Commit(o.Commit), *key, admission.Session))
+		attach(&a, table.Receipt(o.Commit, *key, admission.Session))
 	case session.NeedsFirst:
 		a.Result, a.Next = wire.Gap, 1
 	case session.Outdated:
@@ -75,7 +75,7 @@ func describeLive(a *wire.Answer, table *session.Table, key *wire.Key, yielded b
 		a.Pressure = table.Pressure()
 	}
 	if a.Next == 0 {
-		a.Next = uint64(table.Expected(*key, session.ID(a.Session)))
+		a.Next = table.Expected(*key, a.Session)
 	}
 }
 
@@ -88,30 +88,30 @@ func (w *Writer) attachEnding(a *wire.Answer, table *session.Table, key *wire.Ke
 	}
 	kept := table.AppendReplies(w.kept[:0], *key, r.Session)
 	for _, original := range kept {
-		a.First, a.Replies = uint64(r.Watermark)-uint64(len(kept))+1, append(a.Replies, reply(session.AlreadyApplied, original))
+		a.First, a.Replies = r.Watermark-wire.RequestNum(len(kept))+1, append(a.Replies, reply(session.AlreadyApplied, original))
 	}
 }
 
 func attach(a *wire.Answer, r session.Receipt) {
 	a.Known = r.Known
-	a.Receipt = wire.Receipt{Session: uint64(r.Session), Through: uint64(r.Watermark), Refused: r.Refused, Digest: uint64(r.Digest)}
+	a.Receipt = wire.Receipt{Session: r.Session, Through: r.Watermark, Refused: r.Refused, Digest: uint64(r.Digest)}
 }
 
 // Closed appends the answer to the close of a session that is no longer live.
-func Closed(dst []byte, table *session.Table, key *wire.Key, id, commit uint64) []byte {
+func Closed(dst []byte, table *session.Table, key *wire.Key, id wire.SessionID, commit wire.Commit) []byte {
 	a := wire.Answer{Result: wire.Closed, Session: id, Commit: commit}
-	attach(&a, table.Receipt(session.Commit(commit), *key, session.ID(id)))
+	attach(&a, table.Receipt(commit, *key, id))
 	return a.Append(dst)
 }
 
 // Barrier appends the answer to a barrier that has this commit number.
-func Barrier(dst []byte, commit uint64) []byte {
+func Barrier(dst []byte, commit wire.Commit) []byte {
 	return (&wire.Answer{Result: wire.OK, Commit: commit}).Append(dst)
 }
 
 // Later appends retry_later for a command that was not decided. For a close, s
 // has only its Session, and for a barrier nothing.
-func Later(dst []byte, key *wire.Key, s *wire.Submit, commit uint64) []byte {
+func Later(dst []byte, key *wire.Key, s *wire.Submit, commit wire.Commit) []byte {
 	return (&wire.Answer{
 		Result: wire.RetryLater, RetryAfter: milliseconds(spread(key)), Session: s.Session, Commit: commit, Nonce: s.Nonce, First: s.First,
 	}).Append(dst)
@@ -140,7 +140,7 @@ var results = [...]wire.Result{
 
 func reply(verdict session.Verdict, r session.Reply) wire.Reply {
 	if r.Refused {
-		return wire.Reply{Result: wire.Refused, Commit: uint64(r.Commit), Offset: r.Value}
+		return wire.Reply{Result: wire.Refused, Commit: r.Commit, Offset: r.Value}
 	}
-	return wire.Reply{Result: results[verdict], Commit: uint64(r.Commit), Offset: r.Value}
+	return wire.Reply{Result: results[verdict], Commit: r.Commit, Offset: r.Value}
 }

@@ -58,25 +58,25 @@ type state struct {
 type header struct {
 	format     wire.Format
 	op         vsr.Op
-	commit     uint64
+	commit     wire.Commit
 	time       time.Duration
 	digest     uint64
 	limits     Limits
 	configured bool
-	bytes      uint64 // of every entry so far
-	lastRecord uint64 // the commit number of the latest record
-	malformed  uint64 // commands skipped
-	mismatches uint64 // verdict commands voided
+	bytes      uint64      // of every entry so far
+	lastRecord wire.Commit // the commit number of the latest record
+	malformed  uint64      // commands skipped
+	mismatches uint64      // verdict commands voided
 }
 
 // visible is the state after the last whole entry, as other goroutines see it.
 type visible struct {
 	op     vsr.Op
-	commit uint64
+	commit wire.Commit
 	floor  mark
 
 	// From format 2 on.
-	gone    uint64
+	gone    wire.Commit
 	ledger  *ledger
 	parcels []logread.Parcel
 }
@@ -139,7 +139,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.commit = e.Last
 	b.bytes += uint64(e.Size())
 	b.retain(elapsed, e.Size())
-	b.fold(b.commit+uint64(b.time), b.retention.floor.commit)
+	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 
 	b.mu.Lock()
 	if b.verdict.needed {
@@ -202,7 +202,7 @@ func (b *Broker) publish() {
 
 // Applied returns the last entry applied and the highest commit number used.
 // Any goroutine may call it.
-func (b *Broker) Applied() (op vsr.Op, commit uint64) {
+func (b *Broker) Applied() (op vsr.Op, commit wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.visible.op, b.visible.commit

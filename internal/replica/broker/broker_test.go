@@ -17,7 +17,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the golden files")
 
-func position(op wire.PositionOp, name, prefix string, commit uint64) []byte {
+func position(op wire.PositionOp, name, prefix string, commit wire.Commit) []byte {
 	p := wire.Position{Op: op, Name: []byte(name), Prefix: []byte(prefix), Commit: commit}
 	return command("reader", wire.KindPosition, p.Append(nil)).Append(nil)
 }
@@ -119,7 +119,7 @@ func TestSnapshotIgnoresLaterEntries(t *testing.T) {
 }
 
 func TestAnswersGoToTheirParts(t *testing.T) {
-	closing := func(session uint64) []byte {
+	closing := func(session wire.SessionID) []byte {
 		return command("A", wire.KindClose, (&wire.Close{Session: session}).Append(nil)).Append(nil)
 	}
 	bodies := [][]byte{slices.Concat(closing(11), closing(12)), nil, AppendDropConsumer(nil, "x", ""), closing(13)}
@@ -131,7 +131,7 @@ func TestAnswersGoToTheirParts(t *testing.T) {
 
 	var got []string
 	for _, part := range parts {
-		var sessions []uint64
+		var sessions []wire.SessionID
 		for frames := part.Answers; len(frames) > 0; {
 			var frame wire.Frame
 			var a wire.Answer
@@ -213,7 +213,7 @@ func TestOperatorsSeeCredentialsAndConsumers(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 	got := p.Consumers()()
-	if len(got) != 1 || got[0].Name != "billing" || got[0].Owner != "reader" || got[0].Position+got[0].Lag != p.lastRecord || got[0].LagBytes == 0 {
+	if len(got) != 1 || got[0].Name != "billing" || got[0].Owner != "reader" || got[0].Position+wire.Commit(got[0].Lag) != p.lastRecord || got[0].LagBytes == 0 {
 		t.Errorf("%+v", got)
 	}
 }
@@ -256,7 +256,7 @@ func FuzzLoad(f *testing.F) {
 	f.Add(checkpoint(f, New()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := Load(bytes.NewReader(data))
-		if err != nil || max(uint64(b.op), b.commit, uint64(b.time)) > 1<<62 {
+		if err != nil || max(wire.Commit(b.op), b.commit, wire.Commit(b.time)) > 1<<62 {
 			return
 		}
 		traffic := newFleet(48, 4)

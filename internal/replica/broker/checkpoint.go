@@ -145,7 +145,7 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	if b.table, err = session.Load(r); err != nil {
 		return err
 	}
-	if b.table.Limits() != b.limits.table() || uint64(b.table.Commit()) > b.commit {
+	if b.table.Limits() != b.limits.table() || b.table.Commit() > b.commit {
 		return errors.New("the client table belongs to another state")
 	}
 	if b.format >= wire.Format2 {
@@ -167,17 +167,17 @@ func text(d *flat.Decoder) []byte { return d.Bytes("a name's length", math.MaxUi
 func bounded(d *flat.Decoder) uint64 { return d.AtMost("a number", math.MaxInt64) }
 
 func (h *header) encode(e *flat.Encoder) {
-	e.Uints(uint64(h.op), h.commit, uint64(h.time))
+	e.Uints(uint64(h.op), uint64(h.commit), uint64(h.time))
 	e.Word(h.digest)
 	for _, v := range h.limits.values() {
 		e.Uint(uint64(v))
 	}
 	e.Bool(h.configured)
-	e.Uints(h.bytes, h.lastRecord, h.malformed, h.mismatches)
+	e.Uints(h.bytes, uint64(h.lastRecord), h.malformed, h.mismatches)
 }
 
 func (h *header) decode(d *flat.Decoder) {
-	h.op, h.commit, h.time, h.digest = vsr.Op(bounded(d)), bounded(d), time.Duration(bounded(d)), d.Word()
+	h.op, h.commit, h.time, h.digest = vsr.Op(bounded(d)), wire.Commit(bounded(d)), time.Duration(bounded(d)), d.Word()
 	var v limitValues
 	for i := range v {
 		v[i] = int64(d.Uint())
@@ -186,13 +186,15 @@ func (h *header) decode(d *flat.Decoder) {
 	if err := h.limits.Validate(); err != nil {
 		d.Fail("%w", err)
 	}
-	h.bytes, h.lastRecord, h.malformed, h.mismatches = d.Uint(), d.Uint(), d.Uint(), d.Uint()
+	h.bytes, h.lastRecord, h.malformed, h.mismatches = d.Uint(), wire.Commit(d.Uint()), d.Uint(), d.Uint()
 }
 
-func (m *mark) encode(e *flat.Encoder) { e.Uints(m.commit, m.lastRecord, m.bytes, uint64(m.time)) }
+func (m *mark) encode(e *flat.Encoder) {
+	e.Uints(uint64(m.commit), uint64(m.lastRecord), m.bytes, uint64(m.time))
+}
 
 func decodeMark(d *flat.Decoder) mark {
-	return mark{d.Uint(), d.Uint(), d.Uint(), time.Duration(bounded(d))}
+	return mark{wire.Commit(d.Uint()), wire.Commit(d.Uint()), d.Uint(), time.Duration(bounded(d))}
 }
 
 func encodeMarks(e *flat.Encoder, marks []mark) {
@@ -213,13 +215,13 @@ func (r *retention) encode(e *flat.Encoder) {
 	r.floor.encode(e)
 	encodeMarks(e, r.marks)
 	s := &r.sweep
-	e.Uints(s.done.through, uint64(s.done.topic), s.current.through, uint64(s.current.topic), uint64(s.visited))
+	e.Uints(uint64(s.done.through), uint64(s.done.topic), uint64(s.current.through), uint64(s.current.topic), uint64(s.visited))
 }
 
 func (r *retention) decode(d *flat.Decoder, topics uint64) {
 	r.floor, r.marks = decodeMark(d), decodeMarks(d)
 	topic := func() flat.Ref { return flat.Ref(d.AtMost("a topic number", topics)) }
-	r.sweep = sweep{done: finding{d.Uint(), topic()}, current: finding{d.Uint(), topic()}, visited: int(topic())}
+	r.sweep = sweep{done: finding{wire.Commit(d.Uint()), topic()}, current: finding{wire.Commit(d.Uint()), topic()}, visited: int(topic())}
 }
 
 func (p *pending) encode(e *flat.Encoder) {
@@ -236,7 +238,7 @@ func (p *pending) encode(e *flat.Encoder) {
 	}
 	e.Uint(uint64(len(p.voided)))
 	for _, s := range p.voided {
-		e.Uints(s.first, s.last, uint64(s.logged))
+		e.Uints(uint64(s.first), uint64(s.last), uint64(s.logged))
 	}
 }
 
@@ -252,6 +254,6 @@ func (p *pending) decode(d *flat.Decoder, applied vsr.Op) {
 		previous = op
 	}
 	for range d.List("voided commands", math.MaxInt32) {
-		p.voided = append(p.voided, span{d.Uint(), d.Uint(), vsr.Op(d.Uint())})
+		p.voided = append(p.voided, span{wire.Commit(d.Uint()), wire.Commit(d.Uint()), vsr.Op(d.Uint())})
 	}
 }

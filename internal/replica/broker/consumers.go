@@ -27,10 +27,10 @@ type consumer struct {
 	consumerName
 	prefix   string
 	owner    string // the credential that made it, and alone may use it; empty in a free element
-	position uint64
+	position wire.Commit
 	updated  time.Duration
-	created  uint64 // a commit number; 0 if it was made in format 1
-	waived   uint64 // see waiver
+	created  wire.Commit // a commit number; 0 if it was made in format 1
+	waived   wire.Commit // see waiver
 }
 
 // consumers holds the named positions. No operation's cost grows faster than the
@@ -85,7 +85,7 @@ func uncount(counts map[string]int, key string) {
 	}
 }
 
-func (c *consumers) advance(ref flat.Ref, position uint64, now time.Duration) {
+func (c *consumers) advance(ref flat.Ref, position wire.Commit, now time.Duration) {
 	v := c.pool.Edit(ref)
 	v.position, v.updated = max(v.position, position), now
 	heap.Fix(c.heapOf(v.prefix), int(c.place[ref-1]))
@@ -186,9 +186,9 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		e.Bytes([]byte(c.name))
 		e.Bytes([]byte(c.prefix))
 		e.Bytes([]byte(c.owner))
-		e.Uints(c.position, uint64(c.updated))
+		e.Uints(uint64(c.position), uint64(c.updated))
 		if format >= wire.Format2 {
-			e.Uints(c.created, c.waived)
+			e.Uints(uint64(c.created), uint64(c.waived))
 			e.Bool(c.gateway != "")
 		}
 	}
@@ -198,10 +198,10 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 	for range d.List("consumers", MaxConsumers) {
 		v := consumer{
 			consumerName: consumerName{name: string(text(d))}, prefix: string(text(d)), owner: string(text(d)),
-			position: d.Uint(), updated: time.Duration(bounded(d)),
+			position: wire.Commit(d.Uint()), updated: time.Duration(bounded(d)),
 		}
 		if format >= wire.Format2 {
-			if v.created, v.waived = d.Uint(), d.Uint(); d.Bool() {
+			if v.created, v.waived = wire.Commit(d.Uint()), wire.Commit(d.Uint()); d.Bool() {
 				v.gateway = v.owner
 			}
 		}
@@ -217,7 +217,7 @@ type Consumer struct {
 	Name, Prefix string
 	Owner        string // the credential that made it
 	Gateway      bool   // the owner is a gateway
-	Position     uint64
+	Position     wire.Commit
 	Idle         time.Duration // since it was made or last advanced
 	// Lag is the commit numbers from Position to the latest record of any
 	// topic. LagBytes is about how much log that is.
@@ -238,7 +238,7 @@ func (b *Broker) Consumers() func() []Consumer {
 				Truncated: truncated(c),
 			}
 			if c.position < h.lastRecord {
-				v.Lag, v.LagBytes = h.lastRecord-c.position, int64(h.bytes-r.before(c.position).bytes)
+				v.Lag, v.LagBytes = uint64(h.lastRecord-c.position), int64(h.bytes-r.before(c.position).bytes)
 			}
 			list = append(list, v)
 		}

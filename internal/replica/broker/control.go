@@ -69,8 +69,8 @@ func AppendRevoke(dst []byte, name string, issuedBefore uint64) []byte {
 
 // AppendEndSession appends the command that ends session id of the credential
 // called name. With id 0 it ends whichever session is live.
-func AppendEndSession(dst []byte, name string, id uint64) []byte {
-	return named(kindEndSession, name, le.AppendUint64(nil, id)).Append(dst)
+func AppendEndSession(dst []byte, name string, id wire.SessionID) []byte {
+	return named(kindEndSession, name, le.AppendUint64(nil, uint64(id))).Append(dst)
 }
 
 // AppendDropConsumer appends the command that deletes a named position of this
@@ -88,7 +88,7 @@ func AppendDropTopics(dst []byte, prefix string, discard bool) []byte {
 // Knowing returns an operator's commands with the commit number at which the
 // operator last saw the cluster. However late they run, they then undo nothing
 // that was done after it. It needs format 2.
-func Knowing(commit uint64, commands []byte) (marked []byte) {
+func Knowing(commit wire.Commit, commands []byte) (marked []byte) {
 	for cmd := new(wire.Command); len(commands) > 0; marked = cmd.Append(marked) {
 		commands, _ = cmd.Next(commands)
 		cmd.Heard = commit
@@ -133,12 +133,12 @@ func (b *Broker) control() error {
 		if id == 0 {
 			id = b.table.Live(cmd.Key)
 		}
-		if b.unseen(uint64(id)) || !b.table.End(session.Commit(at), cmd.Key, id) {
+		if b.unseen(wire.Commit(id)) || !b.table.End(at, cmd.Key, id) {
 			return ErrNoSession
 		}
 		return nil
 	case cmd.Kind == kindDisown && c.Len() == 0:
-		b.table.Disown(session.Commit(at))
+		b.table.Disown(at)
 		return nil
 	case cmd.Kind == kindDropConsumer:
 		return b.dropNamed(string(cmd.Name), string(cmd.Body))

@@ -60,7 +60,7 @@ func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) b
 			if write := &submit.Writes[i]; want(write.Topic) {
 				writes = append(writes, wire.Record{})
 				r := &writes[len(writes)-1]
-				r.Commit, r.Session, r.Request = walk.firstWrite()+uint64(i), submit.Session, submit.First+uint64(i)
+				r.Commit, r.Session, r.Request = walk.firstWrite()+wire.Commit(i), submit.Session, submit.First+wire.RequestNum(i)
 				r.Topic, r.Credential, r.Payload, r.Time, r.Tag = write.Topic, walk.command.Name, write.Payload, at, write.Tag
 			}
 		}
@@ -69,7 +69,7 @@ func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) b
 }
 
 // voided reports whether readers must ignore the verdicts command with this commit number.
-func (d *Decoder) voided(at uint64) bool {
+func (d *Decoder) voided(at wire.Commit) bool {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
 	return slices.ContainsFunc(d.broker.pending.voided, func(s span) bool { return s.first <= at && at <= s.last })

@@ -36,7 +36,7 @@ type fleet struct {
 
 type visit struct {
 	gateway int
-	session uint64
+	session wire.SessionID
 }
 
 func newFleet(gateways, topics int) *fleet {
@@ -62,7 +62,7 @@ func (f *fleet) appendYielding(buf []byte, g int) []byte {
 	s := &f.submit
 	s.Tenure, s.Finished, f.last[g] = wire.Yield, f.last[g], s.Nonce
 	cmd := wire.Command{Kind: wire.KindSubmit, Gateway: true, Heard: f.head.Last, Key: f.keys[g], Name: f.names[g]}
-	s.Since -= min(s.Since-1, uint64(len(f.names))) // from about its last visit
+	s.Since -= min(s.Since-1, wire.Commit(len(f.names))) // from about its last visit
 	if f.packed {
 		cmd.Pack(s, f.body[:0])
 	} else {
@@ -88,7 +88,7 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 	buf, at := append(buf[:0], make([]byte, vsr.HeaderSize)...), f.head.Last
 	add := func(gateway int, kind wire.Kind, numbers int) {
 		buf = (&wire.Command{Kind: kind, Key: f.keys[gateway], Name: f.names[gateway], Body: wire.Frame(f.body).Body()}).Append(buf)
-		at += uint64(numbers)
+		at += wire.Commit(numbers)
 	}
 	for range visits {
 		g := f.nextGateway()
@@ -103,10 +103,10 @@ func (f *fleet) entry(buf []byte, b *Broker, visits int) vsr.Entry {
 			f.submit.Writes = append(f.submit.Writes, write)
 		}
 		if f.last != nil {
-			buf, at = f.appendYielding(buf, g), at+uint64(f.submit.Numbers())
+			buf, at = f.appendYielding(buf, g), at+wire.Commit(f.submit.Numbers())
 			continue
 		}
-		f.open, f.body = append(f.open, visit{g, at + 1}), f.submit.Append(f.body[:0])
+		f.open, f.body = append(f.open, visit{g, wire.SessionID(at + 1)}), f.submit.Append(f.body[:0])
 		add(g, wire.KindSubmit, f.submit.Numbers())
 		if len(f.open) > f.held {
 			f.body = (&wire.Close{Session: f.open[0].session, Quiet: true}).Append(f.body[:0])

@@ -25,7 +25,7 @@ func (b *Broker) enterFormat2() {
 		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
 	}
 	b.table.Upgrade()
-	b.fold(uint64(b.format), b.commit)
+	b.fold(uint64(b.format), uint64(b.commit))
 }
 
 // stopAtUnknown stops at the command that b.walk is at.

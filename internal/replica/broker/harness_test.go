@@ -38,7 +38,7 @@ func (l *memoryLog) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 	return l.entries[start:end], nil
 }
 
-func (l *memoryLog) Locate(number uint64) vsr.Op {
+func (l *memoryLog) Locate(number wire.Commit) vsr.Op {
 	n := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].First() > number })
 	if n <= l.trimmed {
 		return 0
@@ -50,7 +50,7 @@ func (l *memoryLog) Locate(number uint64) vsr.Op {
 }
 
 // trim drops every entry that the floor has released.
-func (l *memoryLog) trim(floor uint64) {
+func (l *memoryLog) trim(floor wire.Commit) {
 	for l.trimmed < len(l.entries) && l.entries[l.trimmed].Last <= floor {
 		l.trimmed++
 	}
@@ -60,7 +60,7 @@ func (l *memoryLog) trim(floor uint64) {
 func seal(previous vsr.Header, now time.Duration, numbers int, body []byte) vsr.Entry {
 	h := vsr.Header{
 		Op: previous.Op + 1, Kind: vsr.KindBatch, Format: previous.Format, Clock: previous.Clock,
-		Time: now, Numbers: uint32(numbers), Last: previous.Last + uint64(numbers),
+		Time: now, Numbers: uint32(numbers), Last: previous.Last + wire.Commit(numbers),
 	}
 	return vsr.Seal(h, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(body)), body...))
 }

@@ -31,17 +31,17 @@ var ErrStaleKeep = errors.New("the stretch does not fit those that are kept")
 type kept struct {
 	// through is where the log is needed from: every record up to here has been
 	// released or is in a parcel.
-	through  uint64
+	through  wire.Commit
 	parcels  []logread.Parcel // in order of their records; replaced, never changed
 	releases uint64           // counts the times when kept records may have been released
 
 	// Of all the parcels.
 	records, bytes int64
-	oldest         uint64 // the lowest commit number of their commands
+	oldest         wire.Commit // the lowest commit number of their commands
 }
 
 // limit returns how far the floor may rise.
-func (k *kept) limit() uint64 {
+func (k *kept) limit() wire.Commit {
 	if len(k.parcels) == 0 {
 		return k.through
 	}
@@ -57,28 +57,28 @@ func (k *kept) set(parcels []logread.Parcel) {
 }
 
 // dropBefore drops the parcels whose records are all below a commit number.
-func (k *kept) dropBefore(commit uint64) {
+func (k *kept) dropBefore(commit wire.Commit) {
 	if i := k.search(commit - 1); i > 0 {
 		k.set(k.parcels[i:])
 	}
 }
 
 // search returns the place of the first parcel with a record above a commit number.
-func (k *kept) search(commit uint64) int {
+func (k *kept) search(commit wire.Commit) int {
 	return sort.Search(len(k.parcels), func(i int) bool { return k.parcels[i].Last > commit })
 }
 
 // AppendKeep appends the command that keeps a stretch's records. It needs format 2.
 func AppendKeep(dst []byte, s *logread.Remains) []byte {
-	body := append(le.AppendUint64(le.AppendUint64(nil, s.After), s.Through), s.Records...)
+	body := append(wire.AppendU64(wire.AppendU64(nil, s.After), s.Through), s.Records...)
 	return (&wire.Command{Kind: kindKeep, Body: body}).Append(dst)
 }
 
 // keep runs a keep command.
 func (b *Broker) keep(body []byte) error {
-	k, after, through := &b.release.kept, le.Uint64(body), le.Uint64(body[8:])
+	k, after, through := &b.release.kept, wire.Commit(le.Uint64(body)), wire.Commit(le.Uint64(body[8:]))
 	first, end := k.search(after), k.search(through)
-	splits := func(i int, commit uint64) bool { return i < len(k.parcels) && k.parcels[i].First <= commit }
+	splits := func(i int, commit wire.Commit) bool { return i < len(k.parcels) && k.parcels[i].First <= commit }
 	if after > k.through || through <= after || through > b.release.ledger.swept || splits(first, after) || splits(end, through) {
 		return ErrStaleKeep
 	}
@@ -100,12 +100,12 @@ func (b *Broker) keep(body []byte) error {
 		k.set(slices.Concat(k.parcels[:first], k.parcels[end:]))
 	}
 	k.through = max(k.through, through)
-	b.fold(k.through, uint64(k.bytes))
+	b.fold(uint64(k.through), uint64(k.bytes))
 	return nil
 }
 
 // Parcel implements logread.Decoder.
-func (d *Decoder) Parcel(e *vsr.Entry, at uint64) (records []byte, found bool) {
+func (d *Decoder) Parcel(e *vsr.Entry, at wire.Commit) (records []byte, found bool) {
 	for d.walk.start(e); d.walk.next(); {
 		if cmd := &d.walk.command; d.walk.at == at && cmd.Kind == kindKeep && len(cmd.Body) >= keepHeadSize {
 			return cmd.Body[keepHeadSize:], true
@@ -118,10 +118,10 @@ func (d *Decoder) Parcel(e *vsr.Entry, at uint64) (records []byte, found bool) {
 type Keeping struct {
 	// Every record through Through has been released or is in a parcel, and a
 	// keep command may take that as far as Swept. Both are 0 in format 1.
-	Through, Swept uint64
+	Through, Swept wire.Commit
 	Parcels        []logread.Parcel
-	Bytes          int64  // of their records
-	Oldest         uint64 // the lowest Parcel.At
+	Bytes          int64       // of their records
+	Oldest         wire.Commit // the lowest Parcel.At
 	// Releases changes whenever records in parcels may have been released.
 	Releases uint64
 
@@ -142,11 +142,13 @@ func (b *Broker) Keeping() Keeping {
 }
 
 // Behind returns about how many bytes of retained log follow a commit number.
-func (k *Keeping) Behind(commit uint64) int64 { return int64(k.bytes - k.log.before(commit).bytes) }
+func (k *Keeping) Behind(commit wire.Commit) int64 {
+	return int64(k.bytes - k.log.before(commit).bytes)
+}
 
 // Reaching returns a commit number that at least so many bytes of log follow,
 // or the floor if the log is shorter.
-func (k *Keeping) Reaching(bytes int64) uint64 {
+func (k *Keeping) Reaching(bytes int64) wire.Commit {
 	marks := k.log.marks
 	if i := sort.Search(len(marks), func(i int) bool { return int64(k.bytes-marks[i].bytes) < bytes }); i > 0 {
 		return marks[i-1].commit
@@ -157,21 +159,21 @@ func (k *Keeping) Reaching(bytes int64) uint64 {
 // kept:   | through | releases | parcels |
 // parcel: | first | last | time | op | at | count | bytes |
 func (k *kept) encode(e *flat.Encoder) {
-	e.Uints(k.through, k.releases, uint64(len(k.parcels)))
+	e.Uints(uint64(k.through), k.releases, uint64(len(k.parcels)))
 	for _, p := range k.parcels {
-		e.Uints(p.First, p.Last, uint64(p.Time), uint64(p.Op), p.At, uint64(p.Count), uint64(p.Bytes))
+		e.Uints(uint64(p.First), uint64(p.Last), uint64(p.Time), uint64(p.Op), uint64(p.At), uint64(p.Count), uint64(p.Bytes))
 	}
 }
 
 func (k *kept) decode(d *flat.Decoder) {
-	k.through, k.releases = d.Uint(), d.Uint()
+	k.through, k.releases = wire.Commit(d.Uint()), d.Uint()
 	var parcels []logread.Parcel
 	for i := range d.List("parcels", math.MaxInt32) {
 		first, last, at := d.Uint(), d.Uint(), int64(d.Uint())
-		p := logread.NewParcel(vsr.Op(d.Uint()), d.Uint())
-		p.First, p.Last, p.Time = first, last, at
+		p := logread.NewParcel(vsr.Op(d.Uint()), wire.Commit(d.Uint()))
+		p.First, p.Last, p.Time = wire.Commit(first), wire.Commit(last), at
 		p.Count, p.Bytes = int(d.AtMost("a parcel's records", vsr.MaxBody)), int(d.AtMost("a parcel's bytes", vsr.MaxBody))
-		if last < first || p.At <= last || i > 0 && first <= parcels[i-1].Last {
+		if last < first || p.At <= wire.Commit(last) || i > 0 && wire.Commit(first) <= parcels[i-1].Last {
 			d.Fail("the parcel at commit %d is out of order", p.At)
 		}
 		parcels = append(parcels, p)

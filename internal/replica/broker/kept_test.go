@@ -20,7 +20,7 @@ func (p *primary) pass(d time.Duration) {
 }
 
 // keptPrimary has three unread records, an hour apart, in one parcel.
-func keptPrimary(t *testing.T) (p *primary, commits []uint64) {
+func keptPrimary(t *testing.T) (p *primary, commits []wire.Commit) {
 	t.Helper()
 	p = newPrimary2(func(l *Limits) { l.KeepBytes = 0 })
 	for _, topic := range []string{"a/1", "b/1", "a/2"} {

@@ -14,20 +14,20 @@ import (
 
 // changes holds the commit numbers of such events. They are 0 in format 1.
 type changes struct {
-	limits   uint64 // an operator last changed them
-	position uint64 // one was last made or deleted
+	limits   wire.Commit // an operator last changed them
+	position wire.Commit // one was last made or deleted
 	// deletions says when a position was last deleted, by a hash of its name. Names
 	// that share an element can only cause each other a retry.
-	deletions [1024]uint64
+	deletions [1024]wire.Commit
 }
 
-func (c *changes) deletion(n consumerName) *uint64 {
+func (c *changes) deletion(n consumerName) *wire.Commit {
 	return &c.deletions[flat.Mix(xxh3.HashString(n.gateway), xxh3.HashString(n.name))%uint64(len(c.deletions))]
 }
 
 // numbers lists the fields in the checkpoint's order.
-func (c *changes) numbers() []*uint64 {
-	list := []*uint64{&c.limits, &c.position}
+func (c *changes) numbers() []*wire.Commit {
+	list := []*wire.Commit{&c.limits, &c.position}
 	for i := range c.deletions {
 		list = append(list, &c.deletions[i])
 	}
@@ -40,24 +40,24 @@ var changesSection = section{
 		c := b.changes
 		return image{write: func(e *flat.Encoder) {
 			for _, n := range c.numbers() {
-				e.Uint(*n)
+				e.Uint(uint64(*n))
 			}
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		for _, n := range b.changes.numbers() {
-			*n = d.AtMost("the commit number of a change", b.commit)
+			*n = wire.Commit(d.AtMost("the commit number of a change", uint64(b.commit)))
 		}
 	},
 }
 
 // News returns the commit number of the latest event that an edge must hear of
 // before its commands run again: a revocation, or a position made or deleted.
-func (b *Broker) News() uint64 { return max(b.changes.position, b.revocations.newest) }
+func (b *Broker) News() wire.Commit { return max(b.changes.position, b.revocations.newest) }
 
 // unseen reports whether the operator whose command is running cannot have known
 // of the event with this commit number. Tools of format 1 do not say what they know.
-func (b *Broker) unseen(event uint64) bool {
+func (b *Broker) unseen(event wire.Commit) bool {
 	heard := b.walk.command.Heard
 	return heard != 0 && event > heard
 }
@@ -89,7 +89,7 @@ func (b *Broker) uncheckedRevocation() bool {
 // putOff answers a client's command with retry_later, and does not run it.
 func (b *Broker) putOff(out *[]byte) {
 	w := b.walk
-	b.fold(flat.Hash(&w.command.Key), w.at)
+	b.fold(flat.Hash(&w.command.Key), uint64(w.at))
 	b.verdict.needed = b.verdict.needed || w.wellFormed && len(w.submit.Writes) > 0
 	if out == nil {
 		return

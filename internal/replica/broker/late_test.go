@@ -22,7 +22,7 @@ func newPrimary2(adjust func(*Limits)) *primary {
 }
 
 // positionNow makes a command as an edge that has heard of every commit so far.
-func (p *primary) positionNow(who string, op wire.PositionOp, name string, commit uint64) *wire.Command {
+func (p *primary) positionNow(who string, op wire.PositionOp, name string, commit wire.Commit) *wire.Command {
 	cmd := command(who, wire.KindPosition, (&wire.Position{Op: op, Name: []byte(name), Commit: commit}).Append(nil))
 	cmd.Heard = p.commit
 	return cmd
@@ -39,8 +39,8 @@ func (p *primary) positioned(t *testing.T, cmd *wire.Command) wire.Result {
 
 // visitNow makes a registration that brings writes and takes over from the last one.
 func (p *primary) visitNow(who string, writes ...wire.Write) *wire.Command {
-	s := wire.Submit{Since: p.commit, Window: wire.MaxWindow, First: min(1, uint64(len(writes))), Writes: writes}
-	le.PutUint64(s.Nonce[:], p.commit)
+	s := wire.Submit{Since: p.commit, Window: wire.MaxWindow, First: min(1, wire.RequestNum(len(writes))), Writes: writes}
+	le.PutUint64(s.Nonce[:], uint64(p.commit))
 	if live := p.Inspect(who).Live; live != nil {
 		s.Finished = live.Nonce
 	}
@@ -71,7 +71,7 @@ func (p *primary) requireRestartChangesNothing(t *testing.T) {
 }
 
 func TestLatePositionCommandsDoNotRun(t *testing.T) {
-	for op, commit := range map[wire.PositionOp]uint64{wire.PositionDelete: 0, wire.PositionAdvance: 2} {
+	for op, commit := range map[wire.PositionOp]wire.Commit{wire.PositionDelete: 0, wire.PositionAdvance: 2} {
 		p := newPrimary2(nil)
 		p.positioned(t, p.positionNow("r", wire.PositionOpen, "x", 0))
 		late := p.positionNow("r", op, "x", commit)

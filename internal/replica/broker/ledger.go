@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -25,8 +26,8 @@ type ledger struct {
 	forks  flat.Pool[node]
 	root   link
 
-	swept     uint64 // the horizon of the last whole pass of the sweep
-	cut       uint64 // the age and size limits have released every record up to here
+	swept     wire.Commit // the horizon of the last whole pass of the sweep
+	cut       wire.Commit // the age and size limits have released every record up to here
 	forgotten []forgotten
 	waivers   map[waiverKey][]waiver
 }
@@ -47,9 +48,9 @@ type node struct {
 // An extent sums up the records of one topic or many, by commit number.
 type extent struct {
 	// The released records lie from began through released, which is 0 if there are none.
-	began, released uint64
+	began, released wire.Commit
 	// Those that remain, as far as the ledger has swept, lie from oldest through newest.
-	oldest, newest uint64
+	oldest, newest wire.Commit
 }
 
 const none = math.MaxUint64
@@ -64,7 +65,7 @@ func (a extent) join(b extent) extent {
 // known of which topics: they were dropped, or that happened in format 1.
 type forgotten struct {
 	prefix   string
-	released uint64
+	released wire.Commit
 }
 
 // maxForgotten bounds those. Beyond it, the two oldest become their common prefix.
@@ -180,20 +181,20 @@ func (l *ledger) enter(ref flat.Ref) {
 }
 
 // passed records the end of a pass of the sweep.
-func (l *ledger) passed(horizon uint64) {
+func (l *ledger) passed(horizon wire.Commit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.swept = horizon
 }
 
-func (l *ledger) setCut(cut uint64) {
+func (l *ledger) setCut(cut wire.Commit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.cut = cut
 }
 
 // forget is for a ledger that no other goroutine has seen.
-func (l *ledger) forget(prefix string, released uint64) {
+func (l *ledger) forget(prefix string, released wire.Commit) {
 	if released == 0 {
 		return
 	}
@@ -223,7 +224,7 @@ func (l *ledger) prefix(prefix []byte) extent {
 }
 
 // Account implements logread.Ledger.
-func (l *ledger) Account(prefix []byte, reader, after uint64) logread.Account {
+func (l *ledger) Account(prefix []byte, reader uint64, after wire.Commit) logread.Account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := l.prefix(prefix)
@@ -235,7 +236,7 @@ func (l *ledger) Account(prefix []byte, reader, after uint64) logread.Account {
 }
 
 // Released implements logread.Ledger.
-func (l *ledger) Released(topic []byte) uint64 {
+func (l *ledger) Released(topic []byte) wire.Commit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if to := l.descend(topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).topic)) == string(topic) {

@@ -15,7 +15,7 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 		w := b.walk
 		o := answer.Outcome{Commit: b.commit}
 		if w.wellFormed && w.submit.Session == 0 {
-			o.Admission = b.table.PeekRegister(session.Commit(b.commit), w.registration())
+			o.Admission = b.table.PeekRegister(b.commit, w.registration())
 		}
 		switch decision := o.Admission.Decision; {
 		case decision == session.Opened && w.submit.Tenure == wire.Lease:
@@ -41,7 +41,7 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 		case w.wellFormed:
 			dst = b.peekSubmit(dst)
 		case kind == wire.KindClose && c.Decode(w.command.Body) == nil && !c.Quiet:
-			if c.Session > b.commit || b.isLive(c.Session) {
+			if c.Session > wire.SessionID(b.commit) || b.isLive(c.Session) {
 				dst = answer.Later(dst, key, &wire.Submit{Session: c.Session}, b.commit)
 			} else {
 				dst = answer.Closed(dst, b.table, key, c.Session, b.commit)
@@ -57,18 +57,18 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 	return dst
 }
 
-func (b *Broker) isLive(id uint64) bool {
-	return b.table.Expected(b.walk.command.Key, session.ID(id)) != 0
+func (b *Broker) isLive(id wire.SessionID) bool {
+	return b.table.Expected(b.walk.command.Key, id) != 0
 }
 
 func (b *Broker) peekSubmit(dst []byte) []byte {
-	w, applied := b.walk, session.Commit(b.commit)
+	w, applied := b.walk, b.commit
 	o, id := answer.Outcome{Commit: b.commit, Requests: b.decided[:0]}, w.submit.Session
 	// A session above the commit number may have been registered in a view that this replica has not seen.
-	undecided := id > b.commit
+	undecided := id > wire.SessionID(b.commit)
 	if id == 0 {
 		o.Admission = b.table.PeekRegister(applied, w.registration())
-		id, undecided = uint64(o.Admission.Session), o.Admission.Decision != session.Resumed && o.Admission.Decision != session.Outdated
+		id, undecided = o.Admission.Session, o.Admission.Decision != session.Resumed && o.Admission.Decision != session.Outdated
 	}
 	if undecided {
 		return answer.Later(dst, &w.command.Key, &w.submit, b.commit)

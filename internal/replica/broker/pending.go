@@ -26,7 +26,7 @@ type pending struct {
 
 // A span is a run of commit numbers in which no verdicts were accepted.
 type span struct {
-	first, last uint64
+	first, last wire.Commit
 	logged      vsr.Op // pending.logged throughout
 }
 
@@ -85,14 +85,14 @@ func (b *Broker) AppendVerdicts(dst []byte, after vsr.Op, maxBytes int) (_ []byt
 
 // logVerdicts runs a verdicts command. Items that are already logged are skipped.
 // The others must be the oldest pending ones, byte for byte, or the command is void.
-func (b *Broker) logVerdicts(at uint64, items []byte) error {
+func (b *Broker) logVerdicts(at wire.Commit, items []byte) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	p := &b.pending
 	items = itemsAfter(items, p.logged)
 	if !bytes.HasPrefix(p.items, items) {
 		b.mismatches++
-		b.fold(at, b.mismatches)
+		b.fold(uint64(at), b.mismatches)
 		p.void(at, b.Floor())
 		return ErrVerdictsDiffer
 	}
@@ -108,7 +108,7 @@ func (b *Broker) logVerdicts(at uint64, items []byte) error {
 	return nil
 }
 
-func (p *pending) void(at, floor uint64) {
+func (p *pending) void(at, floor wire.Commit) {
 	p.voided = slices.DeleteFunc(slices.Clone(p.voided), func(s span) bool { return s.last <= floor })
 	if n := len(p.voided); n > 0 && p.voided[n-1].logged == p.logged {
 		p.voided[n-1].last = at

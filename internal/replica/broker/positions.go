@@ -22,13 +22,13 @@ func (b *Broker) position(out *[]byte) {
 	}
 	a := wire.Positioned{ID: p.ID}
 	a.Result, a.Commit = b.movePosition(&p)
-	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), a.Commit)
+	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
 		*out = a.Append(*out)
 	}
 }
 
-func (b *Broker) movePosition(p *wire.Position) (wire.Result, uint64) {
+func (b *Broker) movePosition(p *wire.Position) (wire.Result, wire.Commit) {
 	cmd, name := &b.walk.command, consumerName{name: string(p.Name)}
 	if cmd.Gateway {
 		name.gateway = string(cmd.Name)
@@ -65,7 +65,7 @@ func (b *Broker) movePosition(p *wire.Position) (wire.Result, uint64) {
 	return wire.OK, c.position
 }
 
-func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, uint64) {
+func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	cmd := &b.walk.command
 	position, waived, whole := b.place(p.Prefix, p.Commit)
 	switch {
@@ -103,7 +103,7 @@ func (b *Broker) noteDeletion(name consumerName) {
 
 func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.pool.At(ref)
-	b.fold(xxh3.HashString(gone.name), b.walk.at)
+	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.waive(ref, 0)
 	b.consumers.remove(ref)
 	b.noteDeletion(gone.consumerName)

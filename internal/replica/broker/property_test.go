@@ -30,14 +30,17 @@ type trial struct {
 	offsets   map[string]uint64
 	positions map[string]trialPosition
 	limited   bool // an age or size limit is set
-	floor     uint64
+	floor     wire.Commit
 }
 
-type trialGateway struct{ session, next uint64 }
+type trialGateway struct {
+	session wire.SessionID
+	next    wire.RequestNum
+}
 
 type trialPosition struct {
 	prefix string
-	commit uint64
+	commit wire.Commit
 }
 
 func (x *trial) drawCommand(t *rapid.T) *wire.Command {
@@ -47,7 +50,7 @@ func (x *trial) drawCommand(t *rapid.T) *wire.Command {
 	if kind == 9 {
 		return command(name, wire.KindClose, (&wire.Close{Session: g.session}).Append(nil))
 	}
-	s := wire.Submit{Session: g.session, First: max(1, g.next+rapid.Uint64Range(0, 3).Draw(t, "skew"), 3) - 2}
+	s := wire.Submit{Session: g.session, First: max(1, g.next+wire.RequestNum(rapid.Uint64Range(0, 3).Draw(t, "skew")), 3) - 2}
 	if kind < 6 {
 		s.First = g.next
 	}
@@ -107,7 +110,7 @@ func (x *trial) learn(t *rapid.T, c *wire.Command, a *wire.Answer) {
 			}
 			x.offsets[string(w.Topic)]++
 			x.records = append(x.records, wire.Record{
-				Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: s.First + uint64(i),
+				Commit: r.Commit, Offset: r.Offset, Session: a.Session, Request: s.First + wire.RequestNum(i),
 				Topic: w.Topic, Credential: c.Name, Payload: w.Payload,
 			})
 		}
@@ -146,7 +149,7 @@ func (x *trial) consume(t *rapid.T) {
 	case back == 7:
 		p.Op = wire.PositionDelete
 	default:
-		p.Commit = x.head.Last - min(back, x.head.Last)
+		p.Commit = x.head.Last - wire.Commit(min(back, uint64(x.head.Last)))
 	}
 	var a wire.Positioned
 	if err := a.Decode(wire.Frame(x.commitEntry(command("reader", wire.KindPosition, p.Append(nil)).Append(nil)).Answers).Body()); err != nil || a.Result != wire.OK {
@@ -164,7 +167,7 @@ func (x *trial) wait(t *rapid.T) {
 
 func (x *trial) read(t *rapid.T) {
 	request := wire.Read{
-		Prefix: []byte(rapid.SampledFrom(trialPrefixes).Draw(t, "prefix")), After: rapid.Uint64Range(0, x.head.Last).Draw(t, "after"),
+		Prefix: []byte(rapid.SampledFrom(trialPrefixes).Draw(t, "prefix")), After: wire.Commit(rapid.Uint64Range(0, uint64(x.head.Last)).Draw(t, "after")),
 		Limit: rapid.Uint32Range(0, 3).Draw(t, "limit"), MaxBytes: rapid.SampledFrom([]uint32{0, 1, 30_000}).Draw(t, "bytes"),
 	}
 	for _, b := range []*Broker{x.Broker, x.backup} {

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -37,7 +38,7 @@ func (b *Broker) beginReleasing() {
 }
 
 // noteRecord is told of a record before its topic is.
-func (b *Broker) noteRecord(ref flat.Ref, t *topic, at uint64) {
+func (b *Broker) noteRecord(ref flat.Ref, t *topic, at wire.Commit) {
 	switch s, since := &b.release.silences, (silence{t.last, at}); {
 	case b.release.ledger == nil:
 		if t.last <= b.retention.floor.commit {
@@ -111,9 +112,9 @@ func (b *Broker) aim() {
 
 // releaseTopic releases what it can of a topic that is not empty. It returns a
 // commit number at or before its oldest unread record that is not a kept one.
-func (b *Broker) releaseTopic(ref flat.Ref) (unread uint64) {
+func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 	r, t := &b.release, *b.topics.pool.At(ref)
-	var read uint64
+	var read wire.Commit
 	if slowest := b.consumers.slowestOf(b.topics.names.of(ref)); slowest != nil {
 		read = slowest.position
 	}
@@ -168,7 +169,7 @@ func (b *Broker) passFloor() {
 }
 
 // gone returns a commit number above which no record has been released.
-func (b *Broker) gone() uint64 {
+func (b *Broker) gone() wire.Commit {
 	if l := b.release.ledger; l != nil {
 		return max(b.Floor(), l.prefix(nil).released)
 	}
@@ -181,7 +182,7 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 	r, old := &b.release, b.release.ledger
 	l := &ledger{swept: old.swept, cut: old.cut, forgotten: old.forgotten}
 	silent := silences{shift: r.silences.shift, eased: r.silences.eased}
-	var released uint64
+	var released wire.Commit
 	for ref, next := flat.Ref(1), 0; int(ref) <= b.topics.len(); ref++ {
 		e, entered := old.topic(ref)
 		if next == len(was) || was[next] != ref {
@@ -225,16 +226,16 @@ func captureRelease(b *Broker) image {
 		r.horizon.encode(e)
 		r.cut.encode(e)
 		encodeMarks(e, r.past)
-		e.Uints(swept, uint64(len(forgotten)))
+		e.Uints(uint64(swept), uint64(len(forgotten)))
 		for _, f := range forgotten {
 			e.Bytes([]byte(f.prefix))
-			e.Uint(f.released)
+			e.Uint(uint64(f.released))
 		}
 		e.Uint(uint64(count))
 		for i := range count {
 			n := leaves.At(flat.Ref(i + 1))
 			if e.Bool(n.topic != 0); n.topic != 0 {
-				e.Uints(n.released, n.began+1, n.oldest+1)
+				e.Uints(uint64(n.released), uint64(n.began+1), uint64(n.oldest+1))
 			}
 		}
 		r.silences.encode(e)
@@ -245,13 +246,13 @@ func captureRelease(b *Broker) image {
 func loadRelease(b *Broker, d *flat.Decoder) {
 	r := &b.release
 	r.horizon, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
-	l := &ledger{swept: d.AtMost("the swept commit number", b.commit), cut: r.cut.commit}
+	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.commit))), cut: r.cut.commit}
 	for range d.List("forgotten prefixes", maxForgotten) {
-		l.forget(string(text(d)), d.Uint())
+		l.forget(string(text(d)), wire.Commit(d.Uint()))
 	}
 	for i := range d.List("leaves", uint64(b.topics.len())) {
 		if ref := flat.Ref(i + 1); d.Bool() {
-			l.set(&b.topics.names, ref, extent{released: d.Uint(), began: d.Uint() - 1, oldest: d.Uint() - 1, newest: b.topics.pool.At(ref).last})
+			l.set(&b.topics.names, ref, extent{released: wire.Commit(d.Uint()), began: wire.Commit(d.Uint() - 1), oldest: wire.Commit(d.Uint() - 1), newest: b.topics.pool.At(ref).last})
 		}
 	}
 	r.ledger = l

@@ -19,15 +19,15 @@ type retention struct {
 
 // A mark is the end of an entry.
 type mark struct {
-	commit     uint64
-	lastRecord uint64 // the highest record at or below commit
-	bytes      uint64 // of the log up to here
+	commit     wire.Commit
+	lastRecord wire.Commit // the highest record at or below commit
+	bytes      uint64      // of the log up to here
 	time       time.Duration
 }
 
 // truncates reports whether a floor at m has released a record above after.
 // Position 0 stands for the oldest record that is retained.
-func (m *mark) truncates(after uint64) bool { return after != 0 && after < m.lastRecord }
+func (m *mark) truncates(after wire.Commit) bool { return after != 0 && after < m.lastRecord }
 
 // Marks lie a 256th of the retained log apart, in bytes or in time, so that
 // their number grows only with the logarithm of its size.
@@ -49,7 +49,7 @@ type sweep struct {
 
 // A finding says that no record up to through holds the log.
 type finding struct {
-	through uint64
+	through wire.Commit
 	topic   flat.Ref // has the record that ends the run; 0 if the pass's start does
 }
 
@@ -125,7 +125,7 @@ func (b *Broker) sweepTopics(n int) {
 }
 
 // before returns the last mark at or below commit, or the floor.
-func (r *retention) before(commit uint64) mark {
+func (r *retention) before(commit wire.Commit) mark {
 	if i := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > commit }); i > 0 {
 		return r.marks[i-1]
 	}
@@ -133,12 +133,12 @@ func (r *retention) before(commit uint64) mark {
 }
 
 // Floor returns the commit number at or below which no entry will be read again.
-func (b *Broker) Floor() uint64 { return b.retention.floor.commit }
+func (b *Broker) Floor() wire.Commit { return b.retention.floor.commit }
 
 // A Pin says what holds the log from Commit on. At most one of
 // Consumer and Topic is set; neither is if nothing pins the log.
 type Pin struct {
-	Commit   uint64
+	Commit   wire.Commit
 	Consumer string // the named consumer that is furthest behind
 	Topic    string // a topic with a record that no named consumer covers
 }

@@ -29,7 +29,7 @@ type Revocation struct {
 	wire.Revocation
 	// Commit is its commit number. One of format 1 has its place in the list
 	// instead, from 1, which is no higher.
-	Commit uint64
+	Commit wire.Commit
 }
 
 // InForce returns the time before which v refuses certificates. Format 1 let a
@@ -61,8 +61,8 @@ type revocations struct {
 	names []string // of each in list, in format 1, whose checkpoint holds them
 	// latest is written under Broker.mu.
 	latest map[wire.Key]revoked
-	newest uint64 // the last Commit in list
-	edge   uint64 // that of the last revocation of an edge in format 2
+	newest wire.Commit // the last Commit in list
+	edge   wire.Commit // that of the last revocation of an edge in format 2
 
 	// Once half of list has been replaced, each addition copies a little of the rest
 	// to fresh, which in the end takes its place.
@@ -70,7 +70,10 @@ type revocations struct {
 	sifted int
 }
 
-type revoked struct{ before, commit uint64 }
+type revoked struct {
+	before uint64
+	commit wire.Commit
+}
 
 func (r *revocations) add(v Revocation) {
 	if r.latest == nil {
@@ -142,10 +145,10 @@ func (b *Broker) Revocations() Revocations { return slices.Clip(b.revocations.li
 
 // EdgeRevoked returns the commit number of the latest revocation of an edge in
 // format 2, or 0.
-func (b *Broker) EdgeRevoked() uint64 { return b.revocations.edge }
+func (b *Broker) EdgeRevoked() wire.Commit { return b.revocations.edge }
 
 // After returns those whose Commit is above a number.
-func (list Revocations) After(commit uint64) Revocations {
+func (list Revocations) After(commit wire.Commit) Revocations {
 	return list[sort.Search(len(list), func(i int) bool { return list[i].Commit > commit }):]
 }
 
@@ -163,18 +166,18 @@ func (b *Broker) RevokedBefore(key wire.Key, now time.Time) uint64 {
 func (r *revocations) encode(e *flat.Encoder, format wire.Format) {
 	list := r.list
 	if format >= wire.Format2 {
-		last := make(map[wire.Key]uint64, len(list))
+		last := make(map[wire.Key]wire.Commit, len(list))
 		for _, v := range list {
 			last[v.Key] = v.Commit
 		}
 		list = slices.DeleteFunc(slices.Clone(list), func(v Revocation) bool { return last[v.Key] != v.Commit })
-		e.Uint(r.edge)
+		e.Uint(uint64(r.edge))
 	}
 	e.Uint(uint64(len(list)))
 	for i, v := range list {
 		e.Raw(v.Key[:])
 		if e.Uint(v.IssuedBefore); format >= wire.Format2 {
-			e.Uint(v.Commit)
+			e.Uint(uint64(v.Commit))
 		} else {
 			e.Bytes([]byte(r.names[i]))
 		}
@@ -183,13 +186,13 @@ func (r *revocations) encode(e *flat.Encoder, format wire.Format) {
 
 func (r *revocations) decode(d *flat.Decoder, format wire.Format) {
 	if format >= wire.Format2 {
-		r.edge = d.Uint()
+		r.edge = wire.Commit(d.Uint())
 	}
 	for range d.List("revocations", MaxRevokedNames) {
 		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1}
 		if format < wire.Format2 {
 			r.names = append(r.names, string(text(d)))
-		} else if v.Commit = d.Uint(); v.Commit <= r.newest {
+		} else if v.Commit = wire.Commit(d.Uint()); v.Commit <= r.newest {
 			d.Fail("the revocation at commit %d is out of order", v.Commit)
 		}
 		r.add(v)

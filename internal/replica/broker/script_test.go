@@ -30,7 +30,7 @@ func TestScripts(t *testing.T) {
 		for _, story := range strings.Split("\n"+string(text), "\n== ")[1:] {
 			title, steps, _ := strings.Cut(story, "\n")
 			t.Run(strings.TrimSuffix(filepath.Base(file), ".txt")+"/"+title, func(t *testing.T) {
-				s := &script{T: t, primary: newPrimary(), backup: New(), since: map[string]uint64{}, sessions: map[string]uint64{}}
+				s := &script{T: t, primary: newPrimary(), backup: New(), since: map[string]wire.Commit{}, sessions: map[string]wire.SessionID{}}
 				s.commitEntry(AppendInitialLimits(nil, DefaultLimits()))
 				for line := range strings.Lines(steps) {
 					s.step(strings.TrimSpace(line))
@@ -44,8 +44,8 @@ type script struct {
 	*testing.T
 	*primary
 	backup   *Broker
-	since    map[string]uint64 // by nonce
-	sessions map[string]uint64 // by nonce
+	since    map[string]wire.Commit    // by nonce
+	sessions map[string]wire.SessionID // by nonce
 
 	args    []string
 	options map[string]string
@@ -94,12 +94,12 @@ func matches(got, want []string) bool {
 	return len(want) > 0 || !slices.Contains(got, "error:")
 }
 
-func (s *script) number(text string) uint64 {
+func (s *script) number(text string) wire.Commit {
 	n, err := strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
 	if err != nil {
 		s.Fatal(err)
 	}
-	return uint64(n)
+	return wire.Commit(n)
 }
 
 func (s *script) duration(text string) time.Duration {
@@ -173,9 +173,9 @@ func (s *script) command() []byte {
 	case "full":
 		return AppendFull(nil, s.args[1] == "on")
 	case "end":
-		return AppendEndSession(nil, s.args[1], s.number(s.options["session"]))
+		return AppendEndSession(nil, s.args[1], wire.SessionID(s.number(s.options["session"])))
 	case "revoke":
-		return AppendRevoke(nil, s.args[1], s.number(s.args[2]))
+		return AppendRevoke(nil, s.args[1], uint64(s.number(s.args[2])))
 	case "drop":
 		return AppendDropConsumer(nil, s.args[1], "")
 	}
@@ -207,7 +207,7 @@ func (s *script) clientCommand(verb, name, label string) *wire.Command {
 		}
 	case "write", "keepalive", "close":
 		if submit.Session = s.sessions[label]; submit.Session == 0 {
-			submit.Session = s.number(label)
+			submit.Session = wire.SessionID(s.number(label))
 		}
 	default:
 		s.Fatalf("unknown step %q", verb)
@@ -217,8 +217,8 @@ func (s *script) clientCommand(verb, name, label string) *wire.Command {
 	}
 	if len(s.args) > 3 {
 		first, last, _ := strings.Cut(s.args[3], "-")
-		submit.First = s.number(first)
-		for n := submit.First; n <= s.number(cmp.Or(last, first)); n++ {
+		submit.First = wire.RequestNum(s.number(first))
+		for n := submit.First; n <= wire.RequestNum(s.number(cmp.Or(last, first))); n++ {
 			submit.Writes = append(submit.Writes, newWrite(cmp.Or(s.options["topic"], "t"), cmp.Or(s.options["body"], fmt.Sprint(name, n))))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // silences remembers the longest stretches between two retained records of one
@@ -21,7 +22,7 @@ type silences struct {
 }
 
 // A silence lies between the records with these commit numbers.
-type silence struct{ from, to uint64 }
+type silence struct{ from, to wire.Commit }
 
 const (
 	// With maxSilences, the least length doubles until a quarter of them have gone.
@@ -35,7 +36,7 @@ func (s *silences) long(v silence) bool { return v.to-v.from >= 2<<s.shift }
 
 // add records a silence. Those between kept records, which end at or before kept,
 // are the first to go: nobody is searching the log for those records.
-func (s *silences) add(ref flat.Ref, v silence, kept uint64) {
+func (s *silences) add(ref flat.Ref, v silence, kept wire.Commit) {
 	if s.byTopic == nil {
 		s.byTopic = map[flat.Ref][]silence{}
 	}
@@ -73,7 +74,7 @@ func (s *silences) ease(now time.Duration) {
 
 // around returns bounds on a topic's records on either side of a commit number:
 // none lies above from and below to.
-func (s *silences) around(ref flat.Ref, commit uint64) silence {
+func (s *silences) around(ref flat.Ref, commit wire.Commit) silence {
 	if list := after(s.byTopic[ref], commit); len(list) > 0 && list[0].from <= commit {
 		return list[0]
 	}
@@ -81,13 +82,13 @@ func (s *silences) around(ref flat.Ref, commit uint64) silence {
 }
 
 // forget drops the silences that end at or before a commit number.
-func (s *silences) forget(ref flat.Ref, commit uint64) {
+func (s *silences) forget(ref flat.Ref, commit wire.Commit) {
 	if old := s.byTopic[ref]; len(old) > 0 && old[0].to <= commit {
 		s.replace(ref, old, after(old, commit))
 	}
 }
 
-func after(list []silence, commit uint64) []silence {
+func after(list []silence, commit wire.Commit) []silence {
 	return list[sort.Search(len(list), func(i int) bool { return list[i].to > commit }):]
 }
 
@@ -101,7 +102,7 @@ func (s *silences) encode(e *flat.Encoder) {
 	e.Uints(uint64(s.shift), uint64(s.eased), uint64(s.count))
 	for _, ref := range slices.Sorted(maps.Keys(s.byTopic)) {
 		for _, v := range s.byTopic[ref] {
-			e.Uints(uint64(ref), v.from, v.to-v.from)
+			e.Uints(uint64(ref), uint64(v.from), uint64(v.to-v.from))
 		}
 	}
 }
@@ -110,6 +111,6 @@ func (s *silences) decode(d *flat.Decoder, topics uint64) {
 	s.shift, s.eased = uint(d.AtMost("a shift", maxShift)), time.Duration(bounded(d))
 	for range d.List("silences", maxSilences-1) {
 		ref, from := flat.Ref(d.AtMost("a topic number", topics)), bounded(d)
-		s.add(ref, silence{from, from + bounded(d)}, 0)
+		s.add(ref, silence{wire.Commit(from), wire.Commit(from + bounded(d))}, 0)
 	}
 }

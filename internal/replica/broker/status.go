@@ -32,7 +32,7 @@ func (b *Broker) Admission() Admission {
 type Stats struct {
 	Format wire.Format
 	Op     vsr.Op
-	Commit uint64
+	Commit wire.Commit
 	Time   time.Duration
 	Digest uint64
 	Limits Limits
@@ -43,7 +43,7 @@ type Stats struct {
 	Consumers   int
 	Revocations int
 
-	Floor                  uint64
+	Floor                  wire.Commit
 	RetainedBytes          int64         // of entries above the floor
 	RetainedAge            time.Duration // of the floor
 	Pin                    Pin
@@ -72,7 +72,7 @@ func (b *Broker) Stats() Stats {
 // A Credential is all that the state holds about one name.
 type Credential struct {
 	session.Record
-	Commit        uint64 // the state's
+	Commit        wire.Commit // the state's
 	LastTag       wire.LastTag
 	RevokedBefore uint64 // Unix nanoseconds; 0 if never revoked
 }

@@ -16,19 +16,19 @@ func (b *Broker) submit(out *[]byte) {
 	id, writes := s.Session, len(s.Writes)
 	switch {
 	case id == 0:
-		o.Admission = b.table.Register(session.Commit(w.at), w.registration())
-		if id = uint64(o.Admission.Session); id == 0 {
+		o.Admission = b.table.Register(w.at, w.registration())
+		if id = o.Admission.Session; id == 0 {
 			writes = 0
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
 			b.table.NameHolder(*key, w.command.Name)
 		}
 	case writes == 0:
-		o.Ended = !b.table.KeepAlive(session.Commit(w.at), *key, session.ID(id))
+		o.Ended = !b.table.KeepAlive(w.at, *key, id)
 		b.table.NameHolder(*key, w.command.Name) // its session may be older than format 2
 	}
 	for i := 0; i < writes && !o.Ended; i++ {
-		at := w.firstWrite() + uint64(i)
-		decided := b.table.Request(session.Commit(at), w.request(id, i), func() (uint64, bool) { return b.write(at, id, i) })
+		at := w.firstWrite() + wire.Commit(i)
+		decided := b.table.Request(at, w.request(id, i), func() (uint64, bool) { return b.write(at, id, i) })
 		if o.Ended = decided.Verdict == session.Ended; !o.Ended {
 			o.Requests = append(o.Requests, decided)
 		}
@@ -44,22 +44,22 @@ func (b *Broker) submit(out *[]byte) {
 func (w *step) registration() session.Registration {
 	s := &w.submit
 	return session.Registration{
-		Credential: w.command.Key, Nonce: s.Nonce, Since: session.Commit(s.Since),
+		Credential: w.command.Key, Nonce: s.Nonce, Since: s.Since,
 		Window: int(s.Window), Finished: s.Finished, Abridged: w.command.Packed, Priority: w.command.Priority,
-		Tenure: session.Tenure(s.Tenure), First: session.RequestNum(s.First), Requests: len(s.Writes),
+		Tenure: session.Tenure(s.Tenure), First: s.First, Requests: len(s.Writes),
 	}
 }
 
 // request describes write i of the submit, in session id.
-func (w *step) request(id uint64, i int) session.Request {
+func (w *step) request(id wire.SessionID, i int) session.Request {
 	return session.Request{
-		Credential: w.command.Key, Session: session.ID(id),
-		Number: session.RequestNum(w.submit.First + uint64(i)), Checksum: session.Checksum(w.submit.Writes[i].Checksum),
+		Credential: w.command.Key, Session: id,
+		Number: w.submit.First + wire.RequestNum(i), Checksum: session.Checksum(w.submit.Writes[i].Checksum),
 	}
 }
 
 // write makes a record of write i and returns its offset, or why it is refused.
-func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
+func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, refused bool) {
 	w := b.walk
 	if w.command.Denied>>i&1 == 1 {
 		return wire.RefusedForbidden, true
@@ -80,7 +80,7 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 
 	if write.Tag != 0 {
 		b.tags.set(&w.command.Key, lastTag{write.Tag, at})
-		b.fold(write.Tag, at)
+		b.fold(write.Tag, uint64(at))
 	}
 
 	v := verdict{commit: at, offset: offset}
@@ -88,7 +88,7 @@ func (b *Broker) write(at, id uint64, i int) (value uint64, refused bool) {
 		v.session = id
 	}
 	b.verdict.add(v)
-	b.fold(b.topicMark(ref, name)+offset, at)
+	b.fold(b.topicMark(ref, name)+offset, uint64(at))
 	return offset, false
 }
 
@@ -99,7 +99,7 @@ func (b *Broker) close(out *[]byte) {
 		b.skip(out)
 		return
 	}
-	b.table.Close(session.Commit(w.at), w.command.Key, session.ID(c.Session))
+	b.table.Close(w.at, w.command.Key, c.Session)
 	if c.Quiet {
 		noAnswer(out)
 	} else if out != nil {

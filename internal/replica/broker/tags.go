@@ -15,11 +15,14 @@ const MaxTagged = 1 << 22
 // tags holds the tag of each credential's latest record that has one.
 type tags struct {
 	last      flat.LRU[lastTag]
-	forgotten bool   // some credential has been displaced
-	began     uint64 // the last commit number of format 1, in which edges dropped tags
+	forgotten bool        // some credential has been displaced
+	began     wire.Commit // the last commit number of format 1, in which edges dropped tags
 }
 
-type lastTag struct{ tag, commit uint64 }
+type lastTag struct {
+	tag    uint64
+	commit wire.Commit
+}
 
 func (t *tags) set(key *wire.Key, v lastTag) {
 	if ref := t.last.Find(key); ref != 0 {
@@ -57,17 +60,17 @@ var tagsSection = section{
 		view, forgotten, began := b.tags.last.Freeze(), b.tags.forgotten, b.tags.began
 		return image{release: view.Release, write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
-			e.Uints(began, uint64(view.Len()))
+			e.Uints(uint64(began), uint64(view.Len()))
 			for key, v := range view.All() {
 				e.Raw(key[:])
-				e.Uints(v.tag, v.commit)
+				e.Uints(v.tag, uint64(v.commit))
 			}
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
-		b.tags.forgotten, b.tags.began = d.Bool(), d.AtMost("the end of format 1", b.commit)
+		b.tags.forgotten, b.tags.began = d.Bool(), wire.Commit(d.AtMost("the end of format 1", uint64(b.commit)))
 		for range d.List("tags", MaxTagged) {
-			b.tags.set(new(d.Key()), lastTag{d.Uint(), d.Uint()})
+			b.tags.set(new(d.Key()), lastTag{d.Uint(), wire.Commit(d.Uint())})
 		}
 	},
 }

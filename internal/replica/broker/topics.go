@@ -33,10 +33,10 @@ type topics struct {
 }
 
 type topic struct {
-	records uint64 // ever written, and so the next offset
-	first   uint64 // it has no retained record below this commit number
-	last    uint64 // the commit number of its latest record
-	maker   uint64 // a hash of the credential that first wrote to it; 0 in format 1
+	records uint64      // ever written, and so the next offset
+	first   wire.Commit // it has no retained record below this commit number
+	last    wire.Commit // the commit number of its latest record
+	maker   uint64      // a hash of the credential that first wrote to it; 0 in format 1
 }
 
 // names only grows, so a copy of it can be read while the original is added to.
@@ -114,7 +114,7 @@ func (b *Broker) dropTopics(prefix string, discard bool) {
 	}
 	b.renumber(prefix, &left, was)
 	b.topics, b.retention.sweep = left, sweep{}
-	b.fold(uint64(left.len()), b.walk.at)
+	b.fold(uint64(left.len()), uint64(b.walk.at))
 }
 
 func (t *topics) bytes() int64 {
@@ -126,7 +126,7 @@ func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.
 	for i := range names.spans {
 		t := view.At(flat.Ref(i + 1))
 		e.Bytes(names.of(flat.Ref(i + 1)))
-		if e.Uints(t.records, t.first, t.last); format >= wire.Format2 {
+		if e.Uints(t.records, uint64(t.first), uint64(t.last)); format >= wire.Format2 {
 			e.Word(t.maker)
 		}
 	}
@@ -138,7 +138,7 @@ func (t *topics) decode(d *flat.Decoder, format wire.Format) {
 		if t.find(name) != 0 {
 			d.Fail("topic %q appears twice", name)
 		}
-		v := topic{records: d.Uint(), first: d.Uint(), last: d.Uint()}
+		v := topic{records: d.Uint(), first: wire.Commit(d.Uint()), last: wire.Commit(d.Uint())}
 		if format >= wire.Format2 {
 			v.maker = d.Word()
 		}
@@ -149,8 +149,8 @@ func (t *topics) decode(d *flat.Decoder, format wire.Format) {
 // A Topic describes a topic to an operator.
 type Topic struct {
 	Name    string
-	Records uint64 // ever written; offsets run from 0 to Records-1
-	Last    uint64 // the commit number of the latest record
+	Records uint64      // ever written; offsets run from 0 to Records-1
+	Last    wire.Commit // the commit number of the latest record
 }
 
 // Topics captures the topics that begin with prefix, in order of first use.

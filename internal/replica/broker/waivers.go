@@ -16,7 +16,7 @@ import (
 // prefix, and starting no earlier than the position.
 type waiver struct {
 	consumer          flat.Ref
-	position, through uint64
+	position, through wire.Commit
 }
 
 type waiverKey struct {
@@ -26,7 +26,7 @@ type waiverKey struct {
 
 // misses reports whether a record of e above after has been released, other than
 // those that a waiver covers.
-func (l *ledger) misses(e extent, after, waived uint64) bool {
+func (l *ledger) misses(e extent, after, waived wire.Commit) bool {
 	return e.released > after && (e.released > waived || l.cut > after)
 }
 
@@ -48,7 +48,7 @@ func (l *ledger) fileWaiver(ref flat.Ref, c *consumer) {
 }
 
 // waive gives a position a waiver, or with 0 takes it away.
-func (b *Broker) waive(ref flat.Ref, through uint64) {
+func (b *Broker) waive(ref flat.Ref, through wire.Commit) {
 	if b.consumers.pool.At(ref).waived|through != 0 {
 		c := b.consumers.pool.Edit(ref)
 		c.waived = through
@@ -57,7 +57,7 @@ func (b *Broker) waive(ref flat.Ref, through uint64) {
 }
 
 // advanceConsumer raises a position.
-func (b *Broker) advanceConsumer(ref flat.Ref, position uint64) {
+func (b *Broker) advanceConsumer(ref flat.Ref, position wire.Commit) {
 	b.consumers.advance(ref, position, b.time)
 	if c := b.consumers.pool.At(ref); c.position < c.waived {
 		b.waive(ref, c.waived)
@@ -68,7 +68,7 @@ func (b *Broker) advanceConsumer(ref flat.Ref, position uint64) {
 
 // place returns where a new position starts, and its waiver. It reports false
 // if records of its prefix above after have been released.
-func (b *Broker) place(prefix []byte, after uint64) (position, waived uint64, ok bool) {
+func (b *Broker) place(prefix []byte, after wire.Commit) (position, waived wire.Commit, ok bool) {
 	// A read after 0 starts wherever the log does, so a position of 0 would hide
 	// records lost to an age or size limit. Commit number 1 is never a record.
 	floor, l := &b.retention.floor, b.release.ledger

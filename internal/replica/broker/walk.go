@@ -12,7 +12,7 @@ import (
 type walker struct {
 	step       // the latest from next
 	body, rest []byte
-	used, last uint64 // commit numbers
+	used, last wire.Commit // commit numbers
 }
 
 // A step is one command, decoded.
@@ -20,7 +20,7 @@ type step struct {
 	command    wire.Command
 	submit     wire.Submit // decoded, if wellFormed
 	wellFormed bool        // the command is a submit that decodes
-	at         uint64      // its first commit number
+	at         wire.Commit // its first commit number
 	numbers    uint64      // how many it uses
 	offset     int         // where it starts in the body
 }
@@ -33,7 +33,7 @@ func (w *walker) start(e *vsr.Entry) {
 	w.over(body, e.First(), e.Last)
 }
 
-func (w *walker) over(commands []byte, first, last uint64) {
+func (w *walker) over(commands []byte, first, last wire.Commit) {
 	w.body, w.rest, w.used, w.last = commands, commands, first-1, last
 }
 
@@ -62,7 +62,9 @@ func (w *walker) read(s *step) bool {
 }
 
 // end returns the command's last commit number.
-func (s *step) end() uint64 { return s.at + s.numbers - 1 }
+func (s *step) end() wire.Commit { return s.at + wire.Commit(s.numbers) - 1 }
 
 // firstWrite returns the commit number of a submit's first write.
-func (s *step) firstWrite() uint64 { return s.at + s.numbers - uint64(len(s.submit.Writes)) }
+func (s *step) firstWrite() wire.Commit {
+	return s.at + wire.Commit(s.numbers) - wire.Commit(len(s.submit.Writes))
+}

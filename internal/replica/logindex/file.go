@@ -32,7 +32,7 @@ func (s *stretch) name() string { return fmt.Sprintf("%s%016x-%016x", filePrefix
 // save makes a file of a run that nobody else has yet.
 func (r *run) save(fs vfs.FS) error {
 	directory := []byte{fileVersion, byte(r.level)}
-	for _, v := range [...]uint64{uint64(r.from), uint64(r.until), r.last, r.sum, uint64(r.logBytes)} {
+	for _, v := range [...]uint64{uint64(r.from), uint64(r.until), uint64(r.last), r.sum, uint64(r.logBytes)} {
 		directory = le.AppendUint64(directory, v)
 	}
 	for i := range r.pages {
@@ -75,7 +75,7 @@ func open(fs vfs.FS, name string) (*run, error) {
 
 	c := wire.NewCursor(directory)
 	version, r := c.U8(), &run{fileBytes: size}
-	r.stretch = stretch{level: int(c.U8()), from: vsr.Op(c.U64()), until: vsr.Op(c.U64()), last: c.U64(), sum: c.U64(), logBytes: int64(c.U64())}
+	r.stretch = stretch{level: int(c.U8()), from: vsr.Op(c.U64()), until: vsr.Op(c.U64()), last: c.Commit(), sum: c.U64(), logBytes: int64(c.U64())}
 	for offset := int64(0); c.Len() > 0; offset = r.pages[len(r.pages)-1].end {
 		r.pages = append(r.pages, page{offset: offset, end: offset + int64(c.U32()), sum: c.U64(), first: c.Text()})
 	}

@@ -22,7 +22,7 @@ const writeBytes = 200
 type world struct {
 	entries []vsr.Entry
 	topics  []string // by commit number, from 1
-	floor   uint64
+	floor   wire.Commit
 	read    int // bytes of the log
 	fs      *vfs.Mem
 	index   *Index
@@ -42,7 +42,7 @@ func (w *world) restart() {
 	w.builder = NewBuilder(w.index, w, w, w.unit)
 }
 
-func (w *world) Parcel(*vsr.Entry, uint64) ([]byte, bool) { return nil, false }
+func (w *world) Parcel(*vsr.Entry, wire.Commit) ([]byte, bool) { return nil, false }
 
 func (w *world) build() {
 	for w.builder.Step() {
@@ -58,7 +58,7 @@ func (w *world) add(topics ...string) {
 		parent = w.entries[len(w.entries)-1].Sum
 	}
 	w.topics = append(w.topics, topics...)
-	h := vsr.Header{Parent: parent, Op: vsr.Op(len(w.entries) + 1), Last: uint64(len(w.topics)), Numbers: uint32(len(topics))}
+	h := vsr.Header{Parent: parent, Op: vsr.Op(len(w.entries) + 1), Last: wire.Commit(len(w.topics)), Numbers: uint32(len(topics))}
 	w.entries = append(w.entries, vsr.Seal(h, buf))
 }
 
@@ -73,13 +73,13 @@ func (w *world) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 	return w.entries[from-1 : end], nil
 }
 
-func (w *world) Locate(number uint64) vsr.Op {
+func (w *world) Locate(number wire.Commit) vsr.Op {
 	op := sort.Search(len(w.entries), func(i int) bool { return w.entries[i].First() > number })
 	return vsr.Op(max(min(op, 1), op-op%4))
 }
 
 func (w *world) View() logread.View {
-	return logread.View{Op: vsr.Op(len(w.entries)), Commit: uint64(len(w.topics)), Floor: w.floor}
+	return logread.View{Op: vsr.Op(len(w.entries)), Commit: wire.Commit(len(w.topics)), Floor: w.floor}
 }
 
 func (w *world) Time(e *vsr.Entry) (int64, bool) { return int64(e.Op / 3), e.Numbers > 0 }
@@ -87,7 +87,7 @@ func (w *world) Time(e *vsr.Entry) (int64, bool) { return int64(e.Op / 3), e.Num
 func (w *world) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, _ func(vsr.Op, []byte)) []wire.Record {
 	for i := range uint64(e.Numbers) {
 		if topic := bytes.TrimRight(e.Body()[i*writeBytes:][:writeBytes], " "); want(topic) {
-			writes = append(writes, wire.Record{Commit: e.First() + i, Topic: topic, Time: int64(e.Op / 3)})
+			writes = append(writes, wire.Record{Commit: e.First() + wire.Commit(i), Topic: topic, Time: int64(e.Op / 3)})
 		}
 	}
 	return writes
@@ -101,17 +101,17 @@ func (w *world) Judge(writes []wire.Record, _ *vsr.Entry, _ []byte) []wire.Recor
 func (w *world) check(t *testing.T, fetches ...wire.Fetch) {
 	t.Helper()
 	reader := logread.New(w, w, w.index)
-	got := make([][]uint64, len(fetches))
+	got := make([][]wire.Commit, len(fetches))
 	var open []*logread.Query
 	for i, f := range fetches {
 		f.ID = uint64(i)
 		open = append(open, &logread.Query{Fetch: f})
 	}
-	end := func(f *wire.Fetch) uint64 {
+	end := func(f *wire.Fetch) wire.Commit {
 		if f.Until != 0 {
-			return min(f.Until, uint64(len(w.topics)))
+			return min(f.Until, wire.Commit(len(w.topics)))
 		}
-		return uint64(len(w.topics))
+		return wire.Commit(len(w.topics))
 	}
 	for len(open) > 0 {
 		if err := reader.Serve(open...); err != nil {
@@ -130,7 +130,7 @@ func (w *world) check(t *testing.T, fetches ...wire.Fetch) {
 		})
 	}
 	for i, f := range fetches {
-		var want []uint64
+		var want []wire.Commit
 		for _, e := range w.entries {
 			for commit := max(e.First(), f.After+1, w.floor+1); commit <= min(e.Last, end(&f)); commit++ {
 				if int64(e.Op/3) >= f.Since && strings.HasPrefix(w.topics[commit-1], string(f.Prefix)) {
@@ -173,13 +173,13 @@ func TestReadsMatchTheLogWhateverBefallsTheIndex(t *testing.T) {
 			case 2:
 				w.fs.FlipRandomBit()
 			case 3:
-				w.floor += random.Uint64N(1 + (uint64(len(w.topics))-w.floor)/4)
+				w.floor += wire.Commit(random.Uint64N(uint64(1 + (wire.Commit(len(w.topics))-w.floor)/4)))
 			}
 			for n := random.IntN(500); n > 0 && w.builder.Step(); n-- {
 			}
 			fetches := make([]wire.Fetch, 1+random.IntN(2)*random.IntN(20))
 			for i := range fetches {
-				name, sometimes := topic(), func(n int) uint64 { return uint64(random.IntN(2) * random.IntN(n+1)) }
+				name, sometimes := topic(), func(n int) wire.Commit { return wire.Commit(random.IntN(2) * random.IntN(n+1)) }
 				fetches[i] = wire.Fetch{
 					Prefix: []byte(name[:len(name)-random.IntN(1+random.IntN(len(name)+1))]), After: sometimes(len(w.topics)),
 					Until: sometimes(len(w.topics)), Since: int64(sometimes(len(w.entries) / 3)), Room: uint32(sometimes(1) * 2000),
@@ -236,7 +236,7 @@ func TestANarrowPrefixOrATimeCostsTheSameInALargerLog(t *testing.T) {
 	if size, log := large.index.FileBytes(), int64(len(large.topics)*writeBytes); size == 0 || size > log/20 {
 		t.Errorf("%d bytes of index for %d of log", size, log)
 	}
-	large.floor = uint64(len(large.topics))
+	large.floor = wire.Commit(len(large.topics))
 	if large.build(); len(large.files()) > 1 {
 		t.Errorf("a released log leaves %q", large.files())
 	}

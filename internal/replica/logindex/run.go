@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -39,8 +40,8 @@ type run struct {
 // A stretch is the part of the log that a run describes.
 type stretch struct {
 	from, until vsr.Op
-	last        uint64 // commit number
-	sum         uint64 // of its last entry, which vouches for all before it
+	last        wire.Commit // commit number
+	sum         uint64      // of its last entry, which vouches for all before it
 	logBytes    int64
 	level       int // how many times it has been merged
 	// unlisted says that the run has no pages, because they would be too large.

@@ -18,9 +18,9 @@ import (
 // View that it came with, and what it has released stays so.
 type Ledger interface {
 	// Account describes a prefix to a reader, as wire.Fetch names one.
-	Account(prefix []byte, reader, after uint64) Account
+	Account(prefix []byte, reader uint64, after wire.Commit) Account
 	// Released returns the commit number through which a topic's records are released.
-	Released(topic []byte) uint64
+	Released(topic []byte) wire.Commit
 	// Topics lists those of a prefix that may have kept records, or returns nil
 	// if they are more than most.
 	Topics(prefix []byte, most int) [][]byte
@@ -28,8 +28,8 @@ type Ledger interface {
 
 // An Account bounds the commit numbers of a prefix's records.
 type Account struct {
-	Began, Released uint64 // of those that have been released; Released is 0 if none has
-	Oldest, Newest  uint64 // of those that are kept
+	Began, Released wire.Commit // of those that have been released; Released is 0 if none has
+	Oldest, Newest  wire.Commit // of those that are kept
 	// Waived says that the reader has a named position which began after they
 	// were released, so that it has not missed them.
 	Waived bool
@@ -38,10 +38,10 @@ type Account struct {
 // A Parcel is kept records: copies, in a later entry, of those that remained in
 // a stretch of the log. Some may have been released since.
 type Parcel struct {
-	First, Last  uint64 // the commit numbers of its records
-	Time         int64  // of the last
-	Op           vsr.Op // the entry that holds it
-	At           uint64 // the commit number of its command there
+	First, Last  wire.Commit // the commit numbers of its records
+	Time         int64       // of the last
+	Op           vsr.Op      // the entry that holds it
+	At           wire.Commit // the commit number of its command there
 	Count, Bytes int
 
 	// topics is the sorted hashes of its topics, once this process has read it.
@@ -49,7 +49,7 @@ type Parcel struct {
 }
 
 // NewParcel returns a parcel with no records.
-func NewParcel(op vsr.Op, at uint64) Parcel {
+func NewParcel(op vsr.Op, at wire.Commit) Parcel {
 	return Parcel{Op: op, At: at, topics: new(atomic.Pointer[[]uint32])}
 }
 
@@ -74,7 +74,7 @@ func (p *Parcel) lacks(topics []uint32) bool {
 
 // unpacked is the parcel that a Reader read last.
 type unpacked struct {
-	at      uint64
+	at      wire.Commit
 	records []wire.Record
 }
 
@@ -186,7 +186,7 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 // Remains is the records above After and through Through that have not been
 // released, as wire.Record.AppendStamped gives them.
 type Remains struct {
-	After, Through uint64
+	After, Through wire.Commit
 	Records        []byte
 	Examined       int // bytes of log
 }
@@ -194,7 +194,7 @@ type Remains struct {
 // LogRemains reads the log from after towards until, which lie between the floor
 // and what the ledger has swept. It stops before a record that would take it past
 // room bytes, and once it has enough bytes or has examined so many.
-func (r *Reader) LogRemains(after, until uint64, enough, room, examine int) (Remains, error) {
+func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int) (Remains, error) {
 	defer r.reset()
 	r.view, r.only = r.window.decoder.View(), &Query{}
 	s := Remains{After: after, Through: after}

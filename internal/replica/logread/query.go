@@ -26,14 +26,14 @@ type Query struct {
 	Frame  []byte
 	Answer wire.Delivery
 
-	end         uint64 // the last commit number to look at
-	limit, room int    // on len(Frame)
+	end         wire.Commit // the last commit number to look at
+	limit, room int         // on len(Frame)
 	done        bool
 
 	// For one that starts among released records.
 	ledger Ledger
-	sift   uint64 // through here it passes over those that the log or a parcel still has
-	newest uint64 // no later kept record is of its prefix
+	sift   wire.Commit // through here it passes over those that the log or a parcel still has
+	newest wire.Commit // no later kept record is of its prefix
 }
 
 func (q *Query) begin(v *View) {

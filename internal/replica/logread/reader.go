@@ -24,9 +24,9 @@ type Reader struct {
 
 	view     View
 	unpacked unpacked
-	open     []*Query // by position; the first is not done
-	at       uint64   // every query that is not done has been served through here
-	only     *Query   // if the pass has just one query, and that has a prefix
+	open     []*Query    // by position; the first is not done
+	at       wire.Commit // every query that is not done has been served through here
+	only     *Query      // if the pass has just one query, and that has a prefix
 	byPrefix prefixes.Map[[]*Query]
 	bySet    []*Query
 	sought   [][]byte // what to ask the index for; nil if it cannot help

@@ -1,5 +1,7 @@
 package logread
 
+import "corvale.example/harrowgate/internal/proto/wire"
+
 // seek raises a query's position over the entries from before its Since, by
 // bisecting the log. It stops a little early, since take checks each record.
 func (r *Reader) seek(q *Query) error {
@@ -23,7 +25,7 @@ func (r *Reader) seek(q *Query) error {
 // ageAt looks at the first entry that has a time, from the one with commit
 // number look on. It reports whether the commit numbers through last are from
 // before since; if not, none from first on is.
-func (r *Reader) ageAt(look, high uint64, since int64) (first, last uint64, old bool, err error) {
+func (r *Reader) ageAt(look, high wire.Commit, since int64) (first, last wire.Commit, old bool, err error) {
 	w := &r.window
 	for op := w.log.Locate(look); op <= r.view.Op; {
 		entries, err := w.read(op, firstChunk, r.view.Op)

@@ -13,20 +13,20 @@ import (
 // A Log is the part of vsr.Disk that a Reader uses.
 type Log interface {
 	Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error)
-	Locate(number uint64) vsr.Op
+	Locate(number wire.Commit) vsr.Op
 }
 
 // A View is the state after the last entry that was applied whole.
 type View struct {
 	Op     vsr.Op
-	Commit uint64
-	Floor  uint64 // entries at or below this commit number may be gone
+	Commit wire.Commit
+	Floor  wire.Commit // entries at or below this commit number may be gone
 	// Released is the highest record at or below the floor.
-	Released uint64
+	Released wire.Commit
 
 	// From format 2 on records are released by topic, and those that remain
 	// below the floor are kept.
-	Gone    uint64 // no record above this commit number has been released; at least Floor
+	Gone    wire.Commit // no record above this commit number has been released; at least Floor
 	Ledger  Ledger
 	Parcels []Parcel // in order of their records
 }
@@ -45,7 +45,7 @@ type Decoder interface {
 	Decode(writes []wire.Record, e *vsr.Entry, want func(topic []byte) bool, carried func(op vsr.Op, verdicts []byte)) []wire.Record
 	// Parcel returns the records of the parcel whose command has commit number at.
 	// Their bytes stay valid.
-	Parcel(e *vsr.Entry, at uint64) (records []byte, found bool)
+	Parcel(e *vsr.Entry, at wire.Commit) (records []byte, found bool)
 	// Pending returns an entry's verdicts, valid until the next call, if no
 	// entry carries them yet. Otherwise one of those through applied does.
 	Pending(op vsr.Op) (verdicts []byte, found bool, applied vsr.Op)
@@ -66,6 +66,6 @@ type Stretch struct {
 	// Sparse says that only the entries in Ops, which rise, can hold a match.
 	Sparse bool
 	Ops    []vsr.Op
-	Last   uint64 // if Sparse: the last commit number before entry Until
-	Cost   int    // of finding out, as bytes of log that take as long to examine
+	Last   wire.Commit // if Sparse: the last commit number before entry Until
+	Cost   int         // of finding out, as bytes of log that take as long to examine
 }

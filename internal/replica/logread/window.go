@@ -97,7 +97,7 @@ func (w *window) carry(op vsr.Op, verdicts []byte) {
 
 // records returns the wanted records of e, the window's first entry, that lie
 // above after. They are valid until the next call on the window.
-func (w *window) records(e *vsr.Entry, after uint64) ([]wire.Record, error) {
+func (w *window) records(e *vsr.Entry, after wire.Commit) ([]wire.Record, error) {
 	w.taken += w.countThrough(max(after, e.First()-1))
 	count := w.countThrough(e.Last)
 	if count == 0 {
@@ -113,7 +113,7 @@ func (w *window) records(e *vsr.Entry, after uint64) ([]wire.Record, error) {
 	return w.decoder.Judge(writes, e, verdicts), nil
 }
 
-func (w *window) countThrough(commit uint64) int {
+func (w *window) countThrough(commit wire.Commit) int {
 	rest := w.writes[w.taken:]
 	return sort.Search(len(rest), func(i int) bool { return rest[i].Commit > commit })
 }

@@ -54,9 +54,9 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 	return served(b, func(state *broker.Broker) admin.Credential {
 		found, admission := state.Inspect(name), state.Admission()
 		c := admin.Credential{
-			Commit: found.Commit, LastEnded: uint64(found.Latest), Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
+			Commit: uint64(found.Commit), LastEnded: uint64(found.Latest), Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
-			LastTagCommit: found.LastTag.Commit,
+			LastTagCommit: uint64(found.LastTag.Commit),
 		}
 		if !found.LastTag.Forgotten && admission.Format >= wire.Format2 {
 			c.LastTag = &found.LastTag.Tag
@@ -67,7 +67,7 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 				AppliedThrough: uint64(s.Watermark), IdleMS: s.Idle.Milliseconds(), Replies: []admin.Reply{},
 			}
 			for _, held := range s.Replies {
-				c.Session.Replies = append(c.Session.Replies, describeReply(uint64(held.Number), held.Reply))
+				c.Session.Replies = append(c.Session.Replies, describeReply(held.Number, held.Reply))
 			}
 		}
 		for _, r := range found.Receipts {
@@ -77,14 +77,14 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 		}
 		for i, reply := range found.Replies {
 			newest := &c.Receipts[0]
-			newest.Replies = append(newest.Replies, describeReply(newest.AppliedThrough-uint64(len(found.Replies)-1-i), reply))
+			newest.Replies = append(newest.Replies, describeReply(wire.RequestNum(newest.AppliedThrough-uint64(len(found.Replies)-1-i)), reply))
 		}
 		return c
 	})
 }
 
-func describeReply(request uint64, r session.Reply) admin.Reply {
-	reply := admin.Reply{Request: request, Refused: r.Refused, Commit: uint64(r.Commit)}
+func describeReply(request wire.RequestNum, r session.Reply) admin.Reply {
+	reply := admin.Reply{Request: uint64(request), Refused: r.Refused, Commit: uint64(r.Commit)}
 	if !r.Refused {
 		reply.Offset = r.Value
 	}
@@ -99,7 +99,7 @@ func (b backend) Topics(_ context.Context, query admin.TopicQuery) ([]admin.Topi
 	topics := []admin.Topic{}
 	for t := range all {
 		if t.Name > query.After {
-			topics = append(topics, admin.Topic{Name: t.Name, Records: t.Records, LastCommit: t.Last})
+			topics = append(topics, admin.Topic{Name: t.Name, Records: t.Records, LastCommit: uint64(t.Last)})
 		}
 	}
 	slices.SortFunc(topics, func(a, b admin.Topic) int { return strings.Compare(a.Name, b.Name) })
@@ -114,7 +114,7 @@ func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
 	consumers := []admin.Consumer{}
 	for _, c := range list() {
 		consumers = append(consumers, admin.Consumer{
-			Name: c.Name, Prefix: c.Prefix, Position: c.Position, Lag: c.Lag,
+			Name: c.Name, Prefix: c.Prefix, Position: uint64(c.Position), Lag: c.Lag,
 			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
 		})
 	}
@@ -122,25 +122,25 @@ func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
 }
 
 func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed, error) {
-	var commit uint64
+	var commit wire.Commit
 	outcome := make(chan error, 1)
 	commands, count := commandsOf(change)
 	if change.Since != 0 {
-		commands = broker.Knowing(change.Since, commands)
+		commands = broker.Knowing(wire.Commit(change.Since), commands)
 	}
 	b.enter(func() {
 		if err := b.check(change); err != nil {
 			outcome <- err
 			return
 		}
-		b.node.Commit(commands, count, func(at uint64, err error) {
+		b.node.Commit(commands, count, func(at wire.Commit, err error) {
 			commit = at
 			outcome <- err
 		})
 	})
 	select {
 	case err := <-outcome:
-		return admin.Changed{Commit: commit}, operatorError(err)
+		return admin.Changed{Commit: uint64(commit)}, operatorError(err)
 	case <-ctx.Done():
 		return admin.Changed{}, fmt.Errorf("%w: the change may yet be committed: %w", admin.ErrNotServing, ctx.Err())
 	}
@@ -169,7 +169,7 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		limits, fields := limitsOf(change.Configure)
 		return broker.AppendConfigure(nil, limits, fields), 1
 	case change.EndSession != nil:
-		return broker.AppendEndSession(nil, change.EndSession.Name, change.EndSession.Session), 1
+		return broker.AppendEndSession(nil, change.EndSession.Name, wire.SessionID(change.EndSession.Session)), 1
 	case change.DeleteConsumer != "":
 		return broker.AppendDropConsumer(nil, change.DeleteConsumer, change.Owner), 1
 	case change.DeleteTopics != nil:

@@ -70,7 +70,7 @@ func benchLinks(b *testing.B, rate int, length time.Duration) {
 	b.ReportMetric(usage[backup].CPU.Seconds()/millions, "backup-s/M")
 
 	began := time.Now()
-	if read := readBack(dial(backup), status.Commit); read != status.Counters.Writes {
+	if read := readBack(dial(backup), wire.Commit(status.Commit)); read != status.Counters.Writes {
 		b.Fatalf("read %d records of %d", read, status.Counters.Writes)
 	}
 	b.ReportMetric(millions*1e6/time.Since(began).Seconds(), "read/s")
@@ -102,7 +102,7 @@ func offer(conn net.Conn, edge int, view uint64, rate int, length time.Duration)
 		now := time.Since(began)
 		frame = append(frame[:0], make([]byte, wire.BatchHeadSize)...)
 		for ; float64(count) < now.Seconds()*float64(rate) && len(frame) < wire.MaxBatch/2; count++ {
-			submit.First = uint64(count/benchSessions + 1)
+			submit.First = wire.RequestNum(count/benchSessions + 1)
 			body = submit.AppendBody(body[:0])
 			commands[count%benchSessions].Body = body
 			frame = commands[count%benchSessions].Append(frame)
@@ -116,7 +116,7 @@ func offer(conn net.Conn, edge int, view uint64, rate int, length time.Duration)
 	return <-answered
 }
 
-func readBack(conn net.Conn, through uint64) (count uint64) {
+func readBack(conn net.Conn, through wire.Commit) (count uint64) {
 	var frame wire.Frame
 	for m := (wire.Records{}); m.Through < through; count += uint64(m.Count) {
 		must(conn.Write((&wire.Read{After: m.Through, AtLeast: through}).Append(nil)))

@@ -76,7 +76,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		if frame.Type() == wire.TypePing {
 			var ping wire.Ping
 			if pinged, err = true, ping.Decode(frame.Body()); err == nil {
-				s.enter(func() { s.node.Ping(edge, ping.Token) })
+				s.enter(func() { s.node.Ping(edge, wire.Commit(ping.Token)) })
 			}
 			continue
 		}

@@ -107,7 +107,7 @@ func (c *crowd) send(conn net.Conn, edge int, began time.Time, sent chan<- struc
 	var frame, topic []byte
 	for turn, due := 0, time.Duration(0); due < crowdWarmup+crowdLength; time.Sleep(due + 500*time.Microsecond - time.Since(began)) {
 		batch, now := wire.Batch{ID: uint64(due), View: c.view}, time.Since(began)
-		frame, cmd.Heard = append(frame[:0], make([]byte, wire.BatchHeadSize)...), c.commit.Load()
+		frame, cmd.Heard = append(frame[:0], make([]byte, wire.BatchHeadSize)...), wire.Commit(c.commit.Load())
 		for ; due <= now && len(frame) < batchBytes; turn, due = turn+1, due+gap {
 			// No two rounds are alike, and a gateway's turns are at least two thirds of one apart.
 			i, back := turn%gateways, (turn+gateways-random.IntN(gateways/3))%gateways
@@ -153,7 +153,7 @@ func (c *crowd) receive(b *testing.B, conn net.Conn, began time.Time, sent <-cha
 			must(0, a.Decode(one.Body()))
 			ran := a.Result == wire.Registered && len(a.Replies) == c.window
 			for i, r := range a.Replies {
-				ran = ran && r.Result == wire.Applied && r.Commit == a.Session+1+uint64(i)
+				ran = ran && r.Result == wire.Applied && r.Commit == wire.Commit(a.Session+1+wire.SessionID(i))
 			}
 			switch {
 			case !ran && a.Result != wire.RetryLater && a.Result != wire.Stale:
@@ -165,7 +165,7 @@ func (c *crowd) receive(b *testing.B, conn net.Conn, began time.Time, sent <-cha
 				waits = append(waits, time.Minute)
 			}
 		}
-		c.commit.Store(max(a.Commit, c.commit.Load()))
+		c.commit.Store(uint64(max(a.Commit, wire.Commit(c.commit.Load()))))
 	}
 	return waits
 }

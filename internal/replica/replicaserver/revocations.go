@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 )
 
@@ -16,7 +17,7 @@ var errRevoked = errors.New("the certificate is revoked")
 // revocations keeps revoked nodes and operators out.
 type revocations struct {
 	node    *replica.Node
-	last    uint64 // the latest seen; guarded by the node's lock
+	last    wire.Commit // the latest seen; guarded by the node's lock
 	changed chan struct{}
 	conns   sync.Map // of *conn, the authenticated ones
 }
@@ -33,7 +34,7 @@ func (r *revocations) revoked(id pki.Identity) bool { return r.node.Revoked(id.N
 
 // edgeEpoch rises with each revocation of an edge, alike on every replica. The
 // caller holds the node's lock.
-func (r *revocations) edgeEpoch() uint64 { return r.node.EdgeRevoked() }
+func (r *revocations) edgeEpoch() wire.Commit { return r.node.EdgeRevoked() }
 
 // enforce closes the connections that each new revocation covers.
 func (r *revocations) enforce(ctx context.Context) {

@@ -21,7 +21,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
 		Format: int(stats.Format), FormatAwaits: node.FormatAwaits, OldEdgeLinks: node.OldEdgeLinks,
 		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
-		Commit: stats.Commit, Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
+		Commit: uint64(stats.Commit), Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
 		Synced: new(uint64(node.Synced)), WritingMS: node.Writing.Milliseconds(), Listen: b.config.Listen,
 		Yielded: table.Yielded, Lapsed: table.Lapsed,
 		Sessions: table.Sessions, SessionBytes: table.TableBytes, Receipts: table.Receipts, ReceiptBytes: table.ReceiptBytes,
@@ -29,7 +29,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Limits:    admin.Limits{Sessions: limits.Sessions, LeaseMS: limits.Lease.Milliseconds(), Receipts: limits.Receipts, Topics: limits.Topics},
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
 		Log: admin.Log{
-			Floor: stats.Floor, Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull,
+			Floor: uint64(stats.Floor), Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull,
 			FullBecause: string(node.Room.Shortage), CheckpointBytes: node.Room.Checkpoints, FreeBytes: node.Room.Free,
 			KeptRecords: stats.KeptRecords, KeptBytes: stats.KeptBytes, KeptLimit: replica.KeptLimit(int64(b.config.DiskBudget)), KeptFull: node.KeptFull,
 		},

@@ -27,7 +27,7 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 			return
 		}
 		now := uint32(s.node.Clock().Unix())
-		ring := s.ticketKeys.InEpoch(s.revocations.edgeEpoch()).Merge(now, theirs)
+		ring := s.ticketKeys.InEpoch(uint64(s.revocations.edgeEpoch())).Merge(now, theirs)
 		if s.node.Status().IsPrimary && s.node.Format() >= wire.Format2 {
 			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -53,7 +54,7 @@ func (c *cache) read(from vsr.Op, maxBytes int) []vsr.Entry {
 }
 
 // locate returns the last cached op whose First is at most number, or 0.
-func (c *cache) locate(number uint64) vsr.Op {
+func (c *cache) locate(number wire.Commit) vsr.Op {
 	i := sort.Search(len(c.entries), func(i int) bool { return c.entries[i].First() > number })
 	if i == 0 {
 		return 0

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -40,7 +41,7 @@ func child(parent vsr.Header, view vsr.View, body []byte) vsr.Entry {
 	numbers := uint32(len(body) % 4)
 	return vsr.Seal(vsr.Header{
 		Parent: parent.Sum, View: view, Op: parent.Op + 1, Kind: vsr.KindBatch,
-		Last: parent.Last + uint64(numbers), Numbers: numbers,
+		Last: parent.Last + wire.Commit(numbers), Numbers: numbers,
 	}, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(body)), body...))
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -22,7 +23,7 @@ func (s *Store) stride(logBytes int64) int64 {
 // A mark locates one entry. The bytes from a mark to the next are a span.
 type mark struct {
 	op     vsr.Op
-	number uint64 // the entry's First
+	number wire.Commit // the entry's First
 	off    int64
 }
 
@@ -115,7 +116,7 @@ func (s *Store) Hole(from, through vsr.Op) (first, last vsr.Op, found bool) {
 }
 
 // Locate implements vsr.Disk. It is exact for entries in the cache.
-func (s *Store) Locate(number uint64) vsr.Op {
+func (s *Store) Locate(number wire.Commit) vsr.Op {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if op := s.cache.locate(number); s.index.find(op) != nil {

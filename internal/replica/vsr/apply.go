@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // maxApplyJobs bounds the chunks of entries that wait for the state machine.
@@ -18,7 +20,7 @@ type applier struct {
 	started  Op   // handed to the lane
 	last     Header
 	finished Op
-	floor    uint64 // from Machine.Summary
+	floor    wire.Commit // from Machine.Summary
 	jobs     int
 	rested   bool // it has started no job since the last tick
 
@@ -103,7 +105,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 	}
 	a.jobs, a.rested = a.jobs+1, false
 	var marks []mark
-	var floor uint64
+	var floor wire.Commit
 	r.run(LaneApply, "apply", func() error {
 		for i, e := range entries {
 			r.machine.Apply(e, tags[i])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -152,7 +153,7 @@ func (w *words) Apply(e vsr.Entry, _ any) {
 	}
 }
 
-func (w *words) Summary() (digest, floor uint64) { return uint64(len(w.text)), 0 }
+func (w *words) Summary() (digest uint64, floor wire.Commit) { return uint64(len(w.text)), 0 }
 
 func (w *words) Snapshot() io.WriterTo { return strings.NewReader(w.text) }
 

@@ -3,6 +3,8 @@ package vsr
 import (
 	"errors"
 	"io"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // ErrMissing means that the disk does not hold what was asked for, whole. It
@@ -65,7 +67,7 @@ type Disk interface {
 	// Locate returns a held op, as late as its index allows, whose First is at
 	// most the commit number; 0 if there is none. Reading on from that op
 	// reaches the commit number soon.
-	Locate(number uint64) Op
+	Locate(number wire.Commit) Op
 	// Trim lets the disk drop entries before an op that the checkpoint covers.
 	Trim(before Op) error
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A View is a period with one primary: replica view mod n.
@@ -60,7 +62,7 @@ type Header struct {
 	Op      Op
 	Commit  Op            // the highest op that was known to be committed when this one was made
 	Time    time.Duration // log time
-	Last    uint64        // the highest commit number used by this entry or any before it
+	Last    wire.Commit   // the highest commit number used by this entry or any before it
 	Numbers uint32        // how many commit numbers this entry uses
 	Length  uint32        // of the body
 	Kind    Kind
@@ -77,7 +79,7 @@ type Header struct {
 func (h *Header) Stamp() Stamp { return Stamp{h.View, h.Op} }
 
 // First returns the commit number of the entry's first operation.
-func (h *Header) First() uint64 { return h.Last - uint64(h.Numbers) + 1 }
+func (h *Header) First() wire.Commit { return h.Last - wire.Commit(h.Numbers) + 1 }
 
 // Size returns the size of the whole entry.
 func (h *Header) Size() int { return HeaderSize + int(h.Length) }
@@ -85,7 +87,7 @@ func (h *Header) Size() int { return HeaderSize + int(h.Length) }
 // Append appends the header's bytes.
 func (h *Header) Append(b []byte) []byte {
 	for _, v := range [...]uint64{
-		h.Sum, h.BodySum, h.Parent, uint64(h.View), uint64(h.Op), uint64(h.Commit), uint64(h.Time), h.Last,
+		h.Sum, h.BodySum, h.Parent, uint64(h.View), uint64(h.Op), uint64(h.Commit), uint64(h.Time), uint64(h.Last),
 	} {
 		b = le.AppendUint64(b, v)
 	}
@@ -101,7 +103,7 @@ func DecodeHeader(b []byte) (Header, error) {
 	h := Header{
 		Sum: le.Uint64(b), BodySum: le.Uint64(b[8:]), Parent: le.Uint64(b[16:]), View: View(le.Uint64(b[24:])),
 		Op: Op(le.Uint64(b[32:])), Commit: Op(le.Uint64(b[40:])), Time: time.Duration(le.Uint64(b[48:])),
-		Last: le.Uint64(b[56:]), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]),
+		Last: wire.Commit(le.Uint64(b[56:])), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]),
 		Format: b[72], Kind: Kind(b[73]), Clock: le.Uint64(b[72:]) >> 16,
 	}
 	switch {

@@ -3,6 +3,8 @@ package vsr
 import (
 	"io"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Lane is a queue of slow work that runs in order, off the replica's goroutine.
@@ -39,7 +41,7 @@ type Machine interface {
 	Apply(e Entry, tag any)
 	// Summary describes the state, on LaneApply. Replicas compare digests.
 	// No commit number at or below floor will be read again.
-	Summary() (digest, floor uint64)
+	Summary() (digest uint64, floor wire.Commit)
 	// Snapshot captures the state, on LaneApply. It is written once, on
 	// LaneBulk, while applying goes on.
 	Snapshot() io.WriterTo

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // maxTimeLead is how far log time may run ahead of the last committed entry,
@@ -105,7 +107,7 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.primary.stamped = r.now
 	e := Seal(Header{
 		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
-		Last: head.Last + uint64(numbers), Numbers: uint32(numbers), Kind: kind,
+		Last: head.Last + wire.Commit(numbers), Numbers: uint32(numbers), Kind: kind,
 		Format: max(head.Format, r.primary.format), Clock: max(head.Clock, r.primary.clock),
 	}, buf)
 	r.log.push(e, tag)

@@ -15,9 +15,11 @@ const (
 
 // Counts are totals since the replica started.
 type Counts struct {
-	ViewsOpened, ColdStarts, CandidaciesLost, Resignations, Handovers uint64
-	VotesDiscarded, Rejoins, Truncations                              uint64
-	CatchUps, Transfers, Repairs, Checkpoints                         uint64
+	ViewsOpened, ColdStarts                  uint64
+	CandidaciesLost, Resignations, Handovers uint64
+	VotesDiscarded, Rejoins, Truncations     uint64
+	CatchUps, Transfers                      uint64
+	Repairs, Checkpoints                     uint64
 	// DamageRepairs are the Repairs that did not follow a received checkpoint.
 	DamageRepairs uint64
 	// Resends are requests for entries that were late, and Detours the times that a backup lost turns for that.

@@ -94,7 +94,7 @@ func (h *holder) send(conn client.Conn) error {
 }
 
 func (h *holder) register(since uint64) {
-	h.submit, h.asked = wire.Submit{Since: since, Window: 1}, false
+	h.submit, h.asked = wire.Submit{Since: wire.Commit(since), Window: 1}, false
 	_, _ = rand.Read(h.submit.Nonce[:]) // it never fails
 }
 
@@ -103,7 +103,7 @@ func (h *holder) take(frame wire.Frame) time.Duration {
 	var greeting wire.Greeting
 	if frame.Type() == wire.TypeGreeting && greeting.Decode(frame.Body()) == nil {
 		if h.lease = time.Duration(greeting.Lease) * time.Millisecond; h.submit.Session == 0 && h.submit.Window == 0 {
-			h.register(greeting.Commit)
+			h.register(uint64(greeting.Commit))
 		}
 		return 0
 	}
@@ -121,9 +121,9 @@ func (h *holder) take(frame wire.Frame) time.Duration {
 		if idle := shard.now() - h.activeAt; audit.WasActive(idle, h.lease) {
 			shard.meter.violation(audit.ActiveEvicted, "%s, kept alive %v before, of a %v lease", shard.s.Name(h.g.device.ID), idle, h.lease)
 		}
-		h.register(a.Commit)
+		h.register(uint64(a.Commit))
 	case a.Result == wire.Stale && !holds && a.Nonce == h.submit.Nonce:
-		h.register(a.Commit)
+		h.register(uint64(a.Commit))
 	case a.Result == wire.RetryLater && !holds:
 		h.asked = false
 	}

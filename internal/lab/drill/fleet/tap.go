@@ -60,7 +60,7 @@ func (t *tap) see(frame []byte) {
 	case wire.TypeClose:
 		var m wire.Close
 		if m.Decode(f.Body()) == nil {
-			t.tenancy.Closing(m.Session)
+			t.tenancy.Closing(uint64(m.Session))
 		}
 	case wire.TypeAnswer:
 		if room.answer.Decode(f.Body()) == nil {
@@ -76,7 +76,7 @@ func (t *tap) submitted(m *wire.Submit) {
 		t.tenancy.Registering(now, m.Nonce, m.Tenure != wire.Lease)
 	}
 	if len(m.Writes) > 0 {
-		t.tenancy.Sending(now, m.First+uint64(len(m.Writes))-1)
+		t.tenancy.Sending(now, uint64(m.First+wire.RequestNum(len(m.Writes))-1))
 	}
 }
 
@@ -84,7 +84,7 @@ func (t *tap) answered(a *wire.Answer) {
 	session := a.Session
 	switch a.Result {
 	case wire.Registered, wire.OK:
-		if !t.tenancy.Granted(a.Nonce, a.Session, a.Yielded || a.Ended) {
+		if !t.tenancy.Granted(a.Nonce, uint64(a.Session), a.Yielded || a.Ended) {
 			t.shard.meter.violation(audit.ActiveEvicted, "session %d of %s was denied the lease that it had, or had asked for", a.Session, t.shard.s.Name(t.id))
 		}
 	case wire.SessionEnded, wire.Stale:
@@ -97,8 +97,8 @@ func (t *tap) answered(a *wire.Answer) {
 		if r.Result != wire.Applied && r.Result != wire.Replayed && r.Result != wire.AlreadyApplied {
 			continue
 		}
-		newest = max(newest, r.Commit)
-		reply := audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: session, Request: a.First + uint64(i)}
+		newest = max(newest, uint64(r.Commit))
+		reply := audit.Reply{Commit: uint64(r.Commit), Offset: r.Offset, Session: uint64(session), Request: uint64(a.First + wire.RequestNum(i))}
 		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
 			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
 		}
@@ -108,7 +108,7 @@ func (t *tap) answered(a *wire.Answer) {
 
 func (t *tap) ended(a *wire.Answer) {
 	now := t.shard.now()
-	idle, lost := t.tenancy.Ended(now, a.Session, a.Nonce)
+	idle, lost := t.tenancy.Ended(now, uint64(a.Session), a.Nonce)
 	if !lost || now >= t.rivalAt {
 		return
 	}

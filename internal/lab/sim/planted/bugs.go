@@ -240,15 +240,15 @@ var bugs = []bug{
 	},
 	{
 		"the client takes a kept reply for the wrong request", "internal/gateway/receipt.go",
-		"kept := a.Done + 1 + uint64(i) - m.First", "kept := uint64(i)",
+		"kept := a.Done + 1 + wire.RequestNum(i) - m.First", "kept := wire.RequestNum(i)",
 	},
 	{
 		"two successors skip the same commit numbers", "internal/ops/salvage/gap.go",
-		" + random%gap.Spread;", ";",
+		" + wire.Commit(random%gap.Spread);", ";",
 	},
 	{
 		"a successor keeps the survivor's receipts", "internal/replica/broker/control.go",
-		"		b.table.Disown(session.Commit(at))\n", "",
+		"		b.table.Disown(at)\n", "",
 	},
 	{
 		"replies are left out of the checkpoint", "session/snapshot.go",
@@ -301,7 +301,7 @@ var bugs = []bug{
 	},
 	{
 		"unread: a record that no consumer covers counts as read", "internal/replica/broker/release.go",
-		"\tvar read uint64\n", "\tread := b.commit\n",
+		"\tvar read wire.Commit\n", "\tread := b.commit\n",
 	},
 	{
 		"unread: the fastest consumer of a topic releases it", "internal/replica/broker/consumers.go",
