@@ -29,6 +29,17 @@ wait of `meters` in ms, with that of the priority `controls` in brackets.
 With yield no write was lost, doubled or unknown, none was known only by its receipt, and `holders` had no eviction. `0f406fd` has no holders
 in its drill, so the new drill ran against its cluster. That cannot audit it, and gives only the waits.
 
+Three larger drills then ran together at `716d9e2`, with a load average of 100 to 130:
+
+| scenario, scale | p99 of `meters` | of `controls` |
+|---|---|---|
+| `holders`, 0.1 | 197, 233, 201 | 197, 223, 197 |
+| `vanishing`, 0.1 | 291, 373, 487 | 274, 385, 430 |
+| `crowded`, 0.03 | 1,311, 1,343, 1,343 | 1,376, 1,376, 1,442 |
+
+`vanishing` missed its 250 ms there. The slow seconds are those in which a wave of 7,000 clients shakes hands with two edges on the saturated machine. Between the waves,
+while the vanished clients hold every slot that can be leased, most seconds' p99 is 165 to 215 ms.
+
 - **Yield shortens the tail only when slots run out.** In `steady` both wait for the link.
 - **`crowded` is down to its links.** They lose 2% of exchanges, so the p99 is a repeat. The priority group, which never waited for a slot, has the same.
 - **A visit is two messages, and a run shows more.** Each gateway also has a greeting, a ticket, a first registration without writes and a few pings,
