@@ -36,3 +36,40 @@ prove "caught up" to replicas that have not switched yet. `wire.Barrier` is the 
 A search for runs of six or more repeated lines then found one piece of product logic written twice, the client's and the consumer's wait
 for a change, which is now shared. The rest were imports, lists of constants, test set-up, and examples that must each stand alone.
 `deadcode` found one unused function, and two that only tests called.
+
+## Types for numbers
+
+Session, commit and request numbers had their own types in `session`, and were `uint64` everywhere else. `wire` now names the same three
+types, and they run from the frames through the edge, the log and the client's core (`24b7a35`).
+
+| option | why or why not |
+|---|---|
+| Types in `wire`'s structs alone | Every use would convert to `uint64` at once, and nothing would be checked. |
+| Three more types, apart from `session`'s | The broker would go on converting between two names for one thing. |
+| Aliases of `session`'s, carried as far as the numbers flow | Chosen. `wire` imports `session`, which needs only `flat`. |
+
+The `client` package's fields stay `uint64`, so that programs keep compiling. So do the operator's JSON and the audits.
+
+The change touched 173 files, so a throwaway program made it. It gave each `uint64` in the source an identity, followed assignments, calls and comparisons
+outwards from the frames' fields, and added a conversion where two kinds met. Its first run made checksums, tags and counters into commit numbers, since
+they pass through the same encoders' lists. Those had to be excluded by name. The types found no bug. They do show each place that relies on a session number
+being a commit number, which now needs a conversion.
+
+## Words
+
+`settle` had four meanings, `outbox` and `lane` three, and `ticket` and `verdict` more than one. Each keeps the meaning in the [glossary](../docs/glossary.md), and the
+other uses were renamed (`4a87e6f`), as were `flying`, `wary` and `stirred`.
+
+## Size
+
+Lines of Go, with comments and blank lines. Tooling is `internal/lab`, `bench`, `promisecheck` and the simulator's command.
+
+| | product | tooling | tests |
+|---|---|---|---|
+| `0f406fd` | 28,656 | 16,936 | 18,191 |
+| `053c868`, the move alone | 28,656 | 16,936 | 18,086 |
+| `2830aef` | 49,357 | 21,905 | 28,915 |
+
+**The aim was less code than before, and it was missed.** The move saved 105 lines, and the edge's split added 569. The rest of the growth came with
+format 2: yielding, datagrams, deadlines, fair queues, kept records and the index. Tooling fell from 37% of the code outside tests to 31%, only because the product grew faster.
+The edge's core has 28 methods, where it had 73. The layout's effect on speed was not measured by itself.

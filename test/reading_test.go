@@ -116,7 +116,7 @@ func TestAnIdleListenerUsesLittleData(t *testing.T) {
 		}},
 	})
 	c.must(err)
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	least := int64(1 << 62) // a busy machine can only add to a cycle
 	for range cycles {
 		before := bytes.Load() + 2*headers*packets.Load()
