@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -27,6 +28,7 @@ type follower struct {
 	highest  wire.Commit // position, ever
 	deleting bool        // it has asked to delete its named position, and has no answer
 	guarded  bool        // that position was made in format 2, which knows when
+	robbed   bool        // a late delete has taken one of format 1, and it may yet be told so
 	exposed  bool        // its records have been without that position's protection
 
 	// Of its present run.
@@ -108,6 +110,7 @@ func (f *follower) lostPosition(e vsr.Entry) {
 	if f.w.count("position deleted", 1); !f.deleting && f.guarded {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
+	f.robbed = f.robbed || !f.deleting
 }
 
 func (w *World) follower(name string) *follower {
@@ -151,6 +154,11 @@ func (f *follower) drive() {
 		if errors.Is(err, consumer.ErrTruncated) && (f.config.Name == "" || f.exposed) {
 			w.count("consumer: truncated", 1)
 			f.position, f.lastTime, f.deleting = 0, 0, f.config.Name != ""
+			f.restart()
+			return
+		}
+		if err != nil && f.robbed && strings.HasSuffix(err.Error(), "it has been deleted") {
+			f.robbed, f.named = false, 0
 			f.restart()
 			return
 		}
