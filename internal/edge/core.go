@@ -157,7 +157,8 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	c.stats.Requests++
 	if c.Uplink.Format() < wire.Format2 && r.kind == wire.KindSubmit && r.submit.Format() >= wire.Format2 {
 		if err := r.downgrade(); err != nil {
-			c.Fail(now, conn, err)
+			// Its client read the time at another edge, so this one only lags.
+			c.Fail(now, conn, &wire.Error{Code: wire.CodeBusy, Text: err.Error()})
 			return out
 		}
 	}

@@ -110,6 +110,9 @@ func (f *follower) lostPosition(e vsr.Entry) {
 	if f.w.count("position deleted", 1); !f.deleting && f.guarded {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
+	if !f.deleting {
+		f.proc.after(0, f.restart) // as its operator would, on hearing that it has been deleted
+	}
 	f.robbed = f.robbed || !f.deleting
 }
 

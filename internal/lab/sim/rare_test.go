@@ -150,3 +150,29 @@ func TestWrongSizeMakesNoQuorum(t *testing.T) {
 		})
 	}
 }
+
+// A deposed primary learns of the entries that replace its own, while its disk is too slow to drop those.
+func TestReplacedEntriesAreNotReadFromASlowDisk(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		old := cast[0]
+		view := old.node.Status().View
+		w.isolate(old.index)
+		for _, d := range w.devices {
+			d.write(topics[1])
+			w.runFor(5 * ms)
+		}
+		w.put()
+		shared := old.node.Status().Applied
+		w.isolate()
+		w.until("it had saved the new view", func() bool { return old.savedView > view })
+		old.stalledTil = w.now + 3*time.Second
+		r := &reader{w: w, machine: old}
+		for range 50 {
+			r.read("", 0, func(*wire.Records) {})
+			w.runFor(40 * ms)
+		}
+		s := old.node.Status()
+		w.expect(s.Truncations > 0 && s.Commit > shared+1, "it had entries to drop, and knew that others were committed in their place")
+		w.expect(s.Applied == shared, "it applied none of those while its disk held its own")
+	})
+}
