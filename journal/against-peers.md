@@ -212,3 +212,22 @@ Yielding is not among the causes, since the generator registers each client, whi
 
 The machine waited 97, 78 and 11 s for its host's processors in the three rounds, so the last is the fairest. W2 is still 11% slower than before. Its clients spend about their first 256 writes on
 datagrams and then shake hands again, which reaches into the window. With a warm-up of 4 s it was 8% (1,177 against 1,280, one run on a shared machine): a replica now takes 0.34 µs to apply a write, against 0.22-0.25.
+
+### At the end
+
+`98c25cc` and `baseline` under one generator, in 5 s windows (`-window 5s -read-back=false`). The machine waited 171, 139 and 34 s for its host's processors.
+
+| | W1 k/s | W1 CPU s/M | W2 k/s | W2 p99 ms | W2 CPU s/M | W3 p50 ms | W3 p99 ms |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 194, 206, 220 | 48, 46, 47 | 1,036, 970, 1,125 | 46, 48, 41 | 11, 12, 11 | 10.6, 11.9, 8.3 | 1,033, 985, 496 |
+| `98c25cc` | 248, 228, 301 | 43, 44, 39 | 911, 901, 1,086 | 59, 80, 47 | 15, 15, 13 | 6.3, 4.8, 4.0 | 12.6, 9.7, 7.6 |
+| `dragonboat-noop` | 173, 306, 325 | 35, 24, 22 | 255, 346, 377 | 240, 118, 165 | 35, 24, 23 | 4.4, 4.0, 3.9 | 7.6, 6.3, 5.9 |
+| `dragonboat-noop-tls` | 165, 192, 211 | 66, 65, 62 | 312, 309, 343 | 218, 128, 113 | 45, 48, 45 | 8.4, 8.5, 7.5 | 15.1, 69, 13.7 |
+| `nats8-always` | 65, 65, 86 | 221, 217, 190 | | | | | |
+
+All the aims are missed: W1 is 0.75-1.4 times dragonboat and not 2, W2 2.6-3.6 times and not 4, and W3's p99 1.3-1.6 times dragonboat's. With dragonboat's clients behind TLS,
+W1 is 1.2-1.5 times it, and W3's p99 is the lower in every round. [The roofline](write-path.md#with-datagrams) says why W1 cannot double here. In W3 a write has four more hops
+between processes than dragonboat's, each of which wakes a thread.
+
+`baseline`'s W3 was still working off its first second inside the window, so do not read a gain from that p99: it was 24-34 ms in [an earlier sitting](#ten-second-windows). The cause was
+not traced. This generator gives each server six processors, which may suit the old edges badly.

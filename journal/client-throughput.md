@@ -32,7 +32,7 @@ one caller a client, the cost is mostly the kernel's and the scheduler's: 38 to 
 ## Thousands of sockets in one process
 
 Sealed datagrams took a write's cost in the client from 43 to 30 µs, and W1 became no faster. One goroutine learnt of every socket's answer from one
-epoll set, at about 3 µs each. On a quiet machine, with 2,000 clients and one write in flight on each:
+epoll set, at about 3 µs each. With 2,000 clients and one write in flight on each, over three sittings on quiet machines, of which only 239 and 293 were side by side:
 
 | epoll sets | thousand writes/s | client CPU a write, µs |
 |---|---|---|

@@ -66,3 +66,38 @@ the command wastes almost nothing. What remains changes the protocol, and was no
 - A window above 16 grows every session that uses it, and needs new formats for checkpoints and receipts.
 - Sending beyond the window works while nothing is lost, as requests apply strictly in order. But a retry may then get
   `stale`, and a receipt tells of only the last 16 refusals. So the command could no longer say what became of each line.
+
+## After format 2
+
+`db61df8` against `0f406fd`, alternately on a quiet machine. The commands are those of `bench/ways/run.sh` and `clients/python/benchmark.py`. One generator made the HTTPS calls of both.
+
+| writes/s | `0f406fd` | `db61df8` |
+|---|---|---|
+| HTTPS, 16 B, 500 connections | 108,724, 100,263, 116,752 | 95,498, 105,361, 93,774 |
+| HTTPS, 256 KiB, 16 connections | 1,497, 1,419, 1,491 | 1,316, 1,300, 1,190 |
+| Go, 16 B, 2,000 clients with 16 in flight, millions | 1.99, 1.80, 2.01 | 1.80, 1.95, 1.90 |
+| Go, 256 KiB, 16 clients | 1,372, 1,359, 1,397 | 1,242, 1,286, 1,266 |
+| Go, alone | 845, 813, 907 | 754, 788, 820 |
+| Python, 100 B, one at a time | 555, 642, 641 | 645, 600, 606 |
+| Python, 100 B, 16 in flight | 9,705, 10,595, 11,638 | 9,752, 10,172, 9,755 |
+| Python, 256 KiB | 901, 939, 966 | 867, 824, 793 |
+
+| ms | `0f406fd` | `db61df8` |
+|---|---|---|
+| `publish`, 1 line | 17, 17, 16 | 18, 20, 19 |
+| 50,000 in order | 4,116, 4,054, 3,857 | 3,977, 4,246, 4,152 |
+| 2,000,000, `--parallel 256` | 5,289, 5,058, 4,901 | **4,047, 4,133, 4,138** |
+| 1,000 of 256 KiB | 1,544, 1,459, 1,412 | 1,592, 1,496, 1,571 |
+| `consume`, 1 record among 2 million | 119, 125, 120 | **18, 16, 18** |
+| 50,000 | 190, 171, 173 | **91, 88, 96** |
+| 1,000 of 256 KiB | 1,176, 479, 434 | 507, 397, 472 |
+| 2,000,000 | 1,754, 928, 895 | 973, 861, 947 |
+| 2,000,000, `--json` | 1,911, 1,847, 1,890 | 1,775, 1,724, 1,859 |
+| `GET /v1/records`, 1 record | 183, 174, 187 | 164, 201, 207 |
+| 2,000,000 | 2,823, 2,389, 2,429 | 2,825, 2,896, 2,795 |
+
+The widest gap to what the cluster can take was `publish --parallel`, at a third of W2's rate. One goroutine checksummed and copied every line, for 4 s of the 5. Each client now takes its
+share of a read on a goroutine of its own. That gained only a fifth. The next limit is probably its 4,096 lines in flight. The reader then also outran the cluster, and the queues took 820 MiB, so they were cut to 512
+lines each: 220 MiB, against 520 before either change.
+
+Large writes, HTTPS, a lone write and a long `GET` are 7-15% slower by medians. **Those causes were not traced.** The servers here also differ in having six processors each.

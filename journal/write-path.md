@@ -130,7 +130,7 @@ Sealed datagrams were expected to lift W1, since no write needs a TLS record any
 replicas at their cost in W2, about 5, all of the edge's and the client's logic would have to fit in 5. Likewise 20 µs for the servers would leave the edge and five replicas
 11 beside its socket calls. Neither is in reach while each gateway has its own socket, on the same machine.
 
-What was tried, on a quiet machine, in windows of 2 s for W1 and 4 s for W3. A cell is one run, and its rows ran one after another. The settings were changes of a line or two.
+What was tried, on a quiet machine, in windows of 2 s for W1 and 4 s for W3. A cell is one run, and a column's runs followed each other. A blank one was spoilt by a busy host. The settings were changes of a line or two.
 
 | W1, thousand writes/s | | | kept |
 |---|---|---|---|
