@@ -44,6 +44,7 @@ type reading struct {
 	answered          time.Duration // last
 	streak            int           // see briskStreak
 	atEnd             bool          // so the next fetch waits for a record
+	small             bool          // the fetch asked for slowLinkBytes
 
 	batches  []Batch
 	caughtUp bool // a batch that was taken has said so
@@ -98,7 +99,7 @@ func (l *track) sendFetch() {
 		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.since, MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
 		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Prefix: []byte(l.config.Prefix),
 	}
-	if l.timeouts > 0 {
+	if l.small = l.timeouts > 0; l.small {
 		m.MaxBytes = slowLinkBytes
 	}
 	if ahead == 0 {
@@ -152,7 +153,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	}
 	l.batches = append(l.batches, Batch{*m, frame, l.position, l.now})
 	l.position, l.atEnd, l.onward, l.answered = m.Through, m.CaughtUp, m.Onward, l.now
-	if more && !l.finished() {
+	if more && !l.finished() && (!l.small || l.timeouts > 0) { // or else it asks anew
 		l.expected, l.awaited = m.ID+1, l.now
 	}
 }

@@ -92,7 +92,9 @@ func (l *track) timeOut() {
 			return // the connection works, so only ask again
 		}
 	}
-	l.timeouts++
+	if !l.brisk() { // which says nothing of the link
+		l.timeouts++
+	}
 	l.hangUp(ErrSilent)
 }
 

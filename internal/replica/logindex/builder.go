@@ -29,6 +29,8 @@ type Builder struct {
 	log     logread.Log
 	unit    int64
 	loaded  bool
+	// unbroken is the entry from which it has read every one.
+	unbroken vsr.Op
 
 	// The run that is being gathered.
 	open   stretch
@@ -46,6 +48,7 @@ type write struct {
 
 // NewBuilder returns a builder whose smallest runs describe unit bytes of log.
 func NewBuilder(index *Index, decoder logread.Decoder, log logread.Log, unit int64) *Builder {
+	index.far.distance = unit / 8
 	return &Builder{index: index, decoder: decoder, log: log, unit: unit}
 }
 
@@ -57,6 +60,7 @@ func (b *Builder) Step() (more bool) {
 	}
 	view := b.decoder.View()
 	retained := b.log.Locate(view.Floor + 1)
+	b.index.far.release(retained)
 	for _, r := range b.index.list() {
 		if r.until <= retained || r.damaged.Load() {
 			b.replace([]*run{r}, nil)
@@ -162,6 +166,7 @@ func (b *Builder) gather(from, applied vsr.Op) (more bool) {
 	}
 	if from != b.open.from {
 		b.reset(from)
+		b.unbroken = from
 	}
 	for b.open.until < end && b.open.logBytes < b.unit {
 		entries, err := b.log.Read(b.open.until, int(min(b.unit, 1<<20)))
@@ -192,7 +197,11 @@ func (b *Builder) note(e *vsr.Entry) {
 			b.writes = append(b.writes, write{start: uint32(len(b.text) - len(topic)), end: uint32(len(b.text)), op: e.Op})
 		}
 		return false
-	}, func(vsr.Op, []byte) {})
+	}, func(op vsr.Op, verdicts []byte) {
+		if op >= b.unbroken {
+			b.index.NoteVerdicts(e, op, verdicts)
+		}
+	})
 	b.open.until, b.open.last, b.open.sum = e.Op+1, e.Last, e.Sum
 	b.open.logBytes += int64(e.Size())
 }

@@ -32,7 +32,8 @@ const (
 
 // An Index implements logread.Index. Any goroutine may use it.
 type Index struct {
-	fs vfs.FS
+	fs  vfs.FS
+	far farVerdicts
 
 	mu   sync.Mutex
 	runs []*run // in order, and apart; replaced, never changed

@@ -35,7 +35,7 @@ type Reader struct {
 // New returns a reader of a log. Without an index it examines every entry.
 func New(decoder Decoder, log Log, index Index) *Reader {
 	r := &Reader{index: index}
-	r.window = window{decoder: decoder, log: log, want: r.wants}
+	r.window = window{decoder: decoder, log: log, index: index, want: r.wants}
 	return r
 }
 

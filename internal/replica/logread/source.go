@@ -58,6 +58,10 @@ type Index interface {
 	// Find describes the log from op on, for prefixes that are sorted and of
 	// which none begins with another.
 	Find(op vsr.Op, prefixes [][]byte) Stretch
+	// NoteVerdicts is told what an applied entry carries for an earlier one, by a
+	// caller that has read all between them. Verdicts may give it back.
+	NoteVerdicts(carrier *vsr.Entry, op vsr.Op, verdicts []byte)
+	Verdicts(op vsr.Op) (verdicts []byte, found bool)
 }
 
 // A Stretch is an index's word on the entries before Until.

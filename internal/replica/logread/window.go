@@ -20,13 +20,15 @@ const (
 type window struct {
 	decoder Decoder
 	log     Log
+	index   Index // may be nil
 	want    func(topic []byte) bool
 
 	entries []vsr.Entry // consecutive and applied
 	chunk   int
 	cost    int // bytes read, until the Reader has counted them
 
-	decoded vsr.Op // entries up to this one have given what they hold to writes and carried
+	decoded  vsr.Op // entries up to this one have given what they hold to writes and carried
+	unbroken vsr.Op // it has decoded every entry from this one on
 	// writes[taken:] are wanted, and in commit order. Only their verdicts say
 	// which of them are records.
 	writes  []wire.Record
@@ -41,7 +43,7 @@ type carried struct {
 
 func (w *window) reset() {
 	clear(w.writes[:cap(w.writes)])
-	*w = window{decoder: w.decoder, log: w.log, want: w.want, writes: w.writes[:0]}
+	*w = window{decoder: w.decoder, log: w.log, index: w.index, want: w.want, writes: w.writes[:0]}
 }
 
 // read returns entries from op on. What the disk holds beyond applied may yet be replaced.
@@ -83,6 +85,9 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 	}
 	e := w.entries[op-w.entries[0].Op]
 	if op > w.decoded {
+		if op > w.decoded+1 {
+			w.unbroken = op
+		}
 		if w.decoded = op; w.taken >= len(w.writes)/2 {
 			w.writes, w.taken = append(w.writes[:0], w.writes[w.taken:]...), 0
 		}
@@ -93,6 +98,9 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 
 func (w *window) carry(op vsr.Op, verdicts []byte) {
 	w.carried = append(w.carried, carried{op, verdicts})
+	if w.index != nil && op >= w.unbroken {
+		w.index.NoteVerdicts(&w.entries[w.decoded-w.entries[0].Op], op, verdicts)
+	}
 }
 
 // records returns the wanted records of e, the window's first entry, that lie
@@ -124,6 +132,11 @@ func (w *window) verdicts(op vsr.Op) ([]byte, error) {
 		verdicts, pending, applied := w.decoder.Pending(op)
 		if pending {
 			return verdicts, nil
+		}
+		if w.index != nil {
+			if verdicts, found := w.index.Verdicts(op); found {
+				return verdicts, nil
+			}
 		}
 		for ; len(w.carried) == 0 && w.decoded < applied; w.forget(op) {
 			if _, err := w.entry(w.decoded+1, applied); err != nil {
