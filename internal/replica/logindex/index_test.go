@@ -28,6 +28,7 @@ type world struct {
 	index   *Index
 	builder *Builder
 	unit    int64
+	lag     vsr.Op // if set, an entry carries the verdicts of the one so far before it
 }
 
 func newWorld(unit int64) *world {
@@ -84,7 +85,10 @@ func (w *world) View() logread.View {
 
 func (w *world) Time(e *vsr.Entry) (int64, bool) { return int64(e.Op / 3), e.Numbers > 0 }
 
-func (w *world) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, _ func(vsr.Op, []byte)) []wire.Record {
+func (w *world) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, carry func(vsr.Op, []byte)) []wire.Record {
+	if w.lag != 0 && e.Op > w.lag {
+		carry(e.Op-w.lag, verdictsOf(e.Op-w.lag))
+	}
 	for i := range uint64(e.Numbers) {
 		if topic := bytes.TrimRight(e.Body()[i*writeBytes:][:writeBytes], " "); want(topic) {
 			writes = append(writes, wire.Record{Commit: e.First() + wire.Commit(i), Topic: topic, Time: int64(e.Op / 3)})
@@ -93,9 +97,19 @@ func (w *world) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) boo
 	return writes
 }
 
-func (w *world) Pending(vsr.Op) ([]byte, bool, vsr.Op) { return nil, true, 0 }
+func verdictsOf(op vsr.Op) []byte { return fmt.Append(nil, op) }
 
-func (w *world) Judge(writes []wire.Record, _ *vsr.Entry, _ []byte) []wire.Record { return writes }
+func (w *world) Pending(op vsr.Op) ([]byte, bool, vsr.Op) {
+	applied := vsr.Op(len(w.entries))
+	return verdictsOf(op), w.lag == 0 || op+w.lag > applied, applied
+}
+
+func (w *world) Judge(writes []wire.Record, e *vsr.Entry, verdicts []byte) []wire.Record {
+	if !bytes.Equal(verdicts, verdictsOf(e.Op)) {
+		return nil
+	}
+	return writes
+}
 
 // check serves the fetches together to their ends, and compares them with the log.
 func (w *world) check(t *testing.T, fetches ...wire.Fetch) {
@@ -239,6 +253,25 @@ func TestANarrowPrefixOrATimeCostsTheSameInALargerLog(t *testing.T) {
 	large.floor = wire.Commit(len(large.topics))
 	if large.build(); len(large.files()) > 1 {
 		t.Errorf("a released log leaves %q", large.files())
+	}
+}
+
+func TestVerdictsThatComeLateAreNotSoughtInEveryPass(t *testing.T) {
+	w := newWorld(4 << 20)
+	w.lag = 60 // 12 MB
+	for range 400 {
+		w.add(slices.Repeat([]string{"t"}, 1000)...)
+	}
+	logsRead := func() float64 {
+		w.read = 0
+		w.check(t, wire.Fetch{})
+		return float64(w.read) / float64(len(w.topics)*writeBytes)
+	}
+	unseen := logsRead()
+	w.restart()
+	w.build()
+	if seen := logsRead(); unseen > 2.5 || seen > 1.3 {
+		t.Errorf("the log was read %.1f times, and %.1f times once the builder had seen it", unseen, seen)
 	}
 }
 
