@@ -13,6 +13,8 @@ import (
 const (
 	firstChunk = 64 << 10
 	lastChunk  = 512 << 10
+	// maxBeyond bounds noteBeyond.
+	maxBeyond = 64 << 20
 )
 
 // A window is a Reader's view of the log: the entry that it is at, and those
@@ -138,10 +140,14 @@ func (w *window) verdicts(op vsr.Op) ([]byte, error) {
 				return verdicts, nil
 			}
 		}
+		before := w.cost
 		for ; len(w.carried) == 0 && w.decoded < applied; w.forget(op) {
 			if _, err := w.entry(w.decoded+1, applied); err != nil {
 				return nil, err
 			}
+		}
+		if distance := w.cost - before; w.index != nil && distance > 2*lastChunk {
+			w.noteBeyond(min(4*distance, maxBeyond), applied)
 		}
 	}
 	// Only the first word on an entry counts: the state machine does not check repeats.
@@ -149,6 +155,26 @@ func (w *window) verdicts(op vsr.Op) ([]byte, error) {
 		return nil, fmt.Errorf("the verdicts of op %d: %w", op, vsr.ErrMissing)
 	}
 	return w.carried[0].verdicts, nil
+}
+
+// noteBeyond tells the index the verdicts that follow the window, in about so many
+// bytes of log. The next passes would each come as far again for a few of them.
+func (w *window) noteBeyond(bytes int, applied vsr.Op) {
+	for op := w.decoded + 1; bytes > 0 && op <= applied; {
+		entries, err := w.read(op, lastChunk, applied)
+		if err != nil {
+			return // whoever needs that entry meets it
+		}
+		for i := range entries {
+			e := &entries[i]
+			w.decoder.Decode(nil, e, func([]byte) bool { return false }, func(of vsr.Op, verdicts []byte) {
+				if of >= w.unbroken {
+					w.index.NoteVerdicts(e, of, verdicts)
+				}
+			})
+			op, bytes = op+1, bytes-e.Size()
+		}
+	}
 }
 
 // forget drops the verdicts of entries before op.
