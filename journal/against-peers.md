@@ -133,7 +133,7 @@ That is the whole difference. The heap is already on huge pages, and noticing so
 
 ## Ten-second windows
 
-[Performance](../docs/performance.md#against-peers) has `f11af73`, `baseline` and the peers in one sitting, with one generator for both builds.
+[Performance](released-figures.md#against-peers) has `f11af73`, `baseline` and the peers in one sitting, with one generator for both builds.
 By medians, W1 is 17% faster than `baseline` for 11% less CPU, W3's p99 went from 25 to 9.3 ms, and W2 did not move.
 
 Each round ran etcd, NATS and `baseline` in 200 s, and then `f11af73` and dragonboat in 145. The machine's processors waited
@@ -157,7 +157,7 @@ host's, which a 5 s window ends too soon to meet, but it was not confirmed. The 
 
 ### "Before" is not normal
 
-The faults' first sitting at `f11af73`, with the flags in [Performance](../docs/performance.md#faults-at-150000-writess):
+The faults' first sitting at `f11af73`, with the flags in [Performance](released-figures.md#faults-at-150000-writess):
 
 | event | p99 before, ms | while it lasts | from the event on | other |
 |---|---|---|---|---|

@@ -67,6 +67,28 @@ It adds one counter to a shard's record. Its limit is that it sees only a victim
 530 of 541 evictions in `evicted` at scale 0.02. With the lease cut to a millisecond behind the gateways' backs, a real cluster was caught for
 210 of 228, 192 of 212 and 187 of 212 evictions.
 
+## A record that does not grow with the run
+
+The observer's byte for each write came to 67 MB for 45 million writes, more than could be collected from its machine. Those bytes are random, so they
+do not compress.
+
+| option | why not, or why |
+|---|---|
+| Audit on the observer's machine | Every shard's record would have to go there, and the parts would have to talk to each other. Not built. |
+| Drop the bytes, and keep a count | A gateway that missed a reply could no longer have its other replies compared. |
+| **Keep the bytes where they can be needed** | A gateway with a missing record always keeps them. About 4 MiB more go first to the gateways that the scenario disturbs. The rest keep a count and their 64-bit digest. |
+
+The observer cannot know which gateways missed a reply, so it can guess wrong. The report then counts the gateways whose replies were not compared. Loss and
+doubling are checked for them all the same.
+
+## Three figures that flattered
+
+- **The rate** in the summary counted writes by when they fell due, so an overloaded run that drained later showed the offered rate. It now counts what arrived.
+- **The longest gap** was the longest time without an acknowledgement. Slow links kept delivering old answers through a stall, and hid it. It is now the longest time
+  in which no answer bore a higher commit number than all before it. Sixteen shards keep that frontier; more add bytes and no precision.
+- **Any listed fault excused any two unread replicas.** A run could pass with a lagging replica unread because an edge had been lost. A fault now excuses only the
+  replicas that it names, and only if it never ended.
+
 ## What went wrong
 
 - **"Lost" meant "not read".** When the observer ran out of time, every write beyond it was reported lost. A shard now keeps each gateway's

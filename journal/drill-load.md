@@ -70,4 +70,4 @@ We expected less collecting to help. It made the heaps larger, and first touchin
 it beforehand was not shown to help, and was not kept.
 
 That was not enough. Of six full-length runs at scale 1 (`3dac03f`), none caught up for good, and two ran out of drain; see
-[Performance](../docs/performance.md#300000-gateways-on-one-machine). The 60 s run above was too short to show that.
+[Performance](released-figures.md#300000-gateways-on-one-machine). The 60 s run above was too short to show that.

@@ -21,7 +21,7 @@ slow two, were retransmitting 6,000 to 14,000 TCP segments a second, against und
 under 1 MB of pending requests, and the replicas showed nothing. So packets were being lost on the way into or out of those machines,
 most likely in the tunnel: a write costs about six packets there, and they also carried 60 MB/s of the observer's reads.
 
-The later runs had 37 machines ([figures](../docs/performance.md#separate-machines)).
+The later runs had 37 machines ([figures](released-figures.md#separate-machines)).
 
 ## Too many packets
 
