@@ -48,6 +48,23 @@ records a second, since every answer came in time, until the disks were full.
 With each stream capped at 100 MB/s, which one connection would turn into 0.3 million records/s, a consumer read 1.1 million. Beside 150,000 writes/s on one
 machine, catching up went from 1.63 and 1.60 million records/s (`27f54dc`) to 2.41, 2.28 and 2.47.
 
+## Verdicts that come a pipeline late
+
+After a surge to 700,000 writes/s on real machines, readers crawled at under 100,000 records/s while each backup kept two cores busy, and the disks filled. We had
+first put such crawling down to slow disks. A profile had nine tenths of each pass in the search for verdicts.
+
+An entry's verdicts are logged once it has been applied, which in overload is a whole pipeline later. A pass read that far ahead, counted it against its 8 MiB, and returned
+one entry. In a model with a pipeline of 12 MB (`go test ./internal/replica/logindex -run ComeLate`):
+
+| a pass | logs read |
+|---|---|
+| searches ahead every time | 54 |
+| remembers the verdicts that it went by | 54: they are those of *earlier* entries |
+| **reads on, four times as far, and remembers those** | 2.3 |
+| **finds them remembered by the index's builder**, which sees every entry | 1.2 |
+
+The client made it worse. After one timeout it asked for 16 KiB answers, as suits a modem, and a fetch kept that size until it had caught up.
+
 ## An idle listener
 
 Three `consume --follow --name` processes of each build idled for twelve minutes, and the kernel counted their bytes and segments. All three agreed within 0.1%.
