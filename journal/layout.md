@@ -62,7 +62,7 @@ other uses were renamed (`4a87e6f`), as were `flying`, `wary` and `stirred`.
 
 ## Size
 
-Lines of Go, with comments and blank lines. Tooling is `internal/lab`, `bench`, `promisecheck` and the simulator's command.
+Lines of Go, with comments and blank lines. Tooling is `internal/lab`, `bench`, `promisecheck`, and the drill's and simulator's commands.
 
 | | product | tooling | tests |
 |---|---|---|---|

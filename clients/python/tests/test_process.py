@@ -79,9 +79,11 @@ class ProcessTest(unittest.TestCase):
         self.check("with connect() as c: c.submit('x', b''); sys.exit(0)", 1, 0, "1 failed")
 
     def test_signals(self) -> None:
+        # A run in the background, or under nohup, inherits some of them as ignored.
+        usual = "signal.signal(1, signal.SIG_DFL); signal.signal(2, signal.default_int_handler)\n"
         for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
             code = f"client = connect(); submit(client); os.kill(os.getpid(), {number}); time.sleep(60)"
-            self.check(code, -number, says="KeyboardInterrupt" if number == signal.SIGINT else "")
+            self.check(usual + code, -number, says="KeyboardInterrupt" if number == signal.SIGINT else "")
         hasty = "harrowgate.process.SIGNAL_SECONDS = 0.3; c = connect(); submit(c); signal.raise_signal(15)"
         self.check(hasty, -15, 0, "200 failed .* SIGTERM", up=False)
 
