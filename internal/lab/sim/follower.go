@@ -110,9 +110,6 @@ func (f *follower) lostPosition(e vsr.Entry) {
 	if f.w.count("position deleted", 1); !f.deleting && f.guarded {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
-	if !f.deleting {
-		f.proc.after(0, f.restart) // as its operator would, on hearing that it has been deleted
-	}
 	f.robbed = f.robbed || !f.deleting
 }
 
@@ -163,6 +160,10 @@ func (f *follower) drive() {
 		if err != nil && f.robbed && strings.HasSuffix(err.Error(), "it has been deleted") {
 			f.robbed, f.named = false, 0
 			f.restart()
+			return
+		}
+		if err != nil && w.plan.UpgradeBy > 0 && f.exposed && strings.HasSuffix(err.Error(), "it has been deleted") {
+			f.restart() // format 1 lets a late delete through; lostPosition judges that
 			return
 		}
 		if err != nil {
