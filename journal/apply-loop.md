@@ -32,6 +32,9 @@ rates are the writes offered over the time taken to answer them all.
 | a topic for each gateway, and tags | | 364, 355, 337 |
 | the same, four writes a visit | | 560, 531, 531 |
 
+Offered 400,000 writes/s, checkpoints included, the p99 wait was 119, 28 and 38 ms, and the longest 182. That was on the shared machine at a load average
+of 20 to 30. At 30 to 60 it was 3,072, 1,327 and 43 ms.
+
 **600,000 is missed.** Apply is still the limit. A quarter of its time is in the prefetch instructions themselves, most likely waiting for page
 walks, and the rest is spread evenly.
 
