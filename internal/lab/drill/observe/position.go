@@ -16,7 +16,8 @@ const (
 	positionInterval = 250 * time.Millisecond
 	positionPrefix   = "drill-"
 	// witnessLead is how many intervals the positions trail the observer by, for the witnesses' sake.
-	witnessLead = 20
+	// It is long because a replica that catches up by a checkpoint fetches the records before it afterwards.
+	witnessLead = 160
 )
 
 // position is a named position on one group's prefix. It lets retention remove the drill's records, and no others.
