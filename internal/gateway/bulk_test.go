@@ -19,7 +19,7 @@ func TestBurstsStayOnDatagrams(t *testing.T) {
 }
 
 func TestABusyGatewayTakesAStreamHoweverSlowTheCluster(t *testing.T) {
-	for commitTime, most := range map[time.Duration]int{0: 200, 600 * ms: 320} {
+	for commitTime, most := range map[time.Duration]int{0: 200, 150 * ms: 200, 600 * ms: 320} {
 		w := newWorld(t, 1, nil)
 		d := w.withTicket("gw")
 		w.commitTime = commitTime

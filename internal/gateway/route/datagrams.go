@@ -20,7 +20,7 @@ const (
 	runPause     = 100 * time.Millisecond
 	longRun      = 256
 	quickRun     = 64
-	quickRunTime = 250 * time.Millisecond
+	quickRunTime = time.Second
 	keptRun      = 32
 	// It then uses the stream for bulkFor, and keeps it for keepFor.
 	bulkFor = 2 * time.Second
