@@ -10,8 +10,12 @@ import (
 // CommandOverhead is about what an edge spends on a command beside its bytes.
 const CommandOverhead = 96
 
-// maxSpareBatches bounds the answered batches kept for their buffers.
-const maxSpareBatches = 32
+// The answered batches that are kept for their buffers have these bounds. One entry
+// of the log can answer scores of full batches at once.
+const (
+	maxSpareBatches = 128
+	maxSpareBytes   = 8 << 20
+)
 
 // A Class is a sort of batch. A command is never overtaken by a later one of its
 // own class, or of a class that follows in this list.
@@ -59,6 +63,7 @@ type batches struct {
 	// bulkBytes of those in BulkClass.
 	bytes, inFlightBytes, bulkBytes int
 	spare                           []*batch
+	spareBytes                      int // the capacity of their frames
 }
 
 // Add copies a command, which reached the edge at the given time, into a batch.
@@ -94,6 +99,7 @@ func (s *batches) begin(class Class, arrived time.Duration) *batch {
 	var b *batch
 	if last := len(s.spare) - 1; last >= 0 {
 		b, s.spare = s.spare[last], s.spare[:last]
+		s.spareBytes -= cap(b.frame)
 	} else {
 		b = &batch{frame: make([]byte, wire.BatchHeadSize)}
 	}
@@ -156,10 +162,10 @@ func (s *batches) retire(i int) {
 	s.firstID += uint64(answered)
 	s.sent = max(0, s.sent-answered)
 
-	if len(s.spare) < maxSpareBatches {
+	if len(s.spare) < maxSpareBatches && s.spareBytes+cap(b.frame) <= maxSpareBytes {
 		clear(b.items)
 		b.frame, b.items = b.frame[:wire.BatchHeadSize], b.items[:0]
-		s.spare = append(s.spare, b)
+		s.spare, s.spareBytes = append(s.spare, b), s.spareBytes+cap(b.frame)
 	}
 }
 
