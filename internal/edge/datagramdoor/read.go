@@ -86,6 +86,8 @@ func (d *Door) read(ctx context.Context) {
 		if rest := pace.turn(began, total) - time.Since(began); drained && rest >= minRest {
 			nap := unix.NsecToTimeval(rest.Nanoseconds()) // time.Sleep would round up to a millisecond
 			_, _ = unix.Select(0, nil, nil, nil, &nap)
+		} else if total == 1 {
+			runtime.Gosched() // the link's writer runs here at once, rather than wait for a thread to wake
 		}
 	}
 }
