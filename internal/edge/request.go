@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -43,6 +44,7 @@ type Request struct {
 	body      []byte // of a command, as the log takes it
 	submit    wire.Submit
 	read      reads.Request
+	buffer    *[]byte // holds the body that SetSubmit made
 }
 
 // Quiet reports that the request will get no answer.
@@ -92,16 +94,26 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 }
 
 // SetSubmit is Parse for a door that built the message itself. Like the other
-// Set methods it checks only rights: m must be one that Decode and Verify accept.
+// Set methods it checks only rights: m must be one that Decode and Verify accept,
+// and that fits a client's frame.
 func (r *Request) SetSubmit(id *Identity, m *wire.Submit) error {
 	size := 128
 	for i := range m.Writes {
 		size += m.Writes[i].Size()
 	}
-	err := r.begin(id, wire.TypeSubmit, m.AppendBody(make([]byte, 0, size)))
+	r.buffer = spare.Sized(size)
+	err := r.begin(id, wire.TypeSubmit, m.AppendBody(*r.buffer))
 	r.submit = *m
 	r.noteSubmit(id)
 	return err
+}
+
+// Release lets another request use r's memory. It may follow Core.Receive, which copies what it keeps.
+func (r *Request) Release() {
+	if r.buffer != nil {
+		spare.Return(r.buffer)
+		r.buffer, r.body = nil, nil
+	}
 }
 
 // SetClose makes r a close.

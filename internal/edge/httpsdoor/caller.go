@@ -22,6 +22,7 @@ type callerKey struct{}
 type caller struct {
 	door     *Door
 	tls      *tls.Conn
+	socket   *gatherer
 	identity edge.Identity
 	conn     *edge.Conn // nil if the core refused it
 	refusal  error
@@ -32,7 +33,10 @@ type caller struct {
 func (d *Door) newCaller(conn *tls.Conn) *caller {
 	c := &caller{door: d, tls: conn, answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
-	conn.NetConn().(*accept.Socket).Charge(c.identity.Name, c.hangUp)
+	socket := conn.NetConn().(*accept.Socket)
+	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
+	socket.Divert(c.socket)
+	socket.Charge(c.identity.Name, c.hangUp)
 	c.open()
 	return c
 }
@@ -110,6 +114,7 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	h := c.door.Hub
 	out := h.Core.Receive(h.Lock(), c.conn, &r, c.caller)
 	h.Unlock()
+	r.Release()
 	c.endUpload()
 	if time.Sleep(out.Pause); out.Read != nil {
 		return nil, out.Read, nil

@@ -1,6 +1,7 @@
 package httpsdoor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/http"
@@ -157,9 +158,7 @@ func (l *listing) take(a *reads.Answer) (done bool, err error) {
 			return true, err
 		}
 	}
-	_, err = l.w.Write(l.lines)
-	l.lines = l.lines[:0]
-	return done, err
+	return done, l.sendLines()
 }
 
 // begin sets the headers. Harrowgate-Through passes no line of the response, so
@@ -214,10 +213,16 @@ func (l *listing) writeLines(data []byte) (err error) {
 			line.Time = time.Unix(0, r.Time)
 		}
 		if l.lines = l.writer.Append(l.lines, &line); len(l.lines) >= linesPiece {
-			l.extendWriteDeadline()
-			_, err = l.w.Write(l.lines)
-			l.lines = l.lines[:0]
+			err = l.sendLines()
 		}
 	}
 	return err
+}
+
+func (l *listing) sendLines() error {
+	l.extendWriteDeadline()
+	l.socket.hold()
+	_, err := l.w.Write(l.lines)
+	l.lines = l.lines[:0]
+	return cmp.Or(err, l.socket.release())
 }
