@@ -7,18 +7,23 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// The index's builder rests between steps: for indexPause if it is behind, so
-// that making a whole index leaves the disk to the log, and otherwise for indexRest.
+// The index's builder pauses for indexPause after a step that leaves it behind, so that
+// making a whole index leaves the disk to the log. While what it needs is still in memory
+// it takes up to indexSteps at once, or it would have to read a fast log back from the disk.
+// Once it has caught up it rests for indexRest, or until the log has grown by a step's worth.
 const (
 	indexPause = 2 * TickInterval
 	indexRest  = 10 * TickInterval
+	indexSteps = 16
 )
 
 // indexing keeps the index in step with the applied log, beside all other work.
 type indexing struct {
 	index    *logindex.Index
 	builder  *logindex.Builder
+	unit     int // the bytes of log that a step reads
 	stepping bool
+	behind   bool
 	due      time.Duration
 	seen     vsr.Op // applied, when a step last left nothing to do
 }
@@ -28,18 +33,25 @@ type indexing struct {
 func (n *Node) startIndexing() {
 	x := &n.reads.indexing
 	x.index = logindex.New(n.disk.Folder())
-	x.builder = logindex.NewBuilder(x.index, n.machine.broker.NewDecoder(), n.disk, n.config.CheckpointBytes/logindex.FileUnits)
+	x.unit = int(n.config.CheckpointBytes / logindex.FileUnits)
+	x.builder = logindex.NewBuilder(x.index, n.machine.broker.NewDecoder(), n.disk, int64(x.unit))
 }
 
 func (n *Node) advanceIndex() {
 	x, applied := &n.reads.indexing, n.applied.op
-	if x.stepping || n.host.Now() < x.due || applied == x.seen {
+	if x.stepping || applied == x.seen || n.host.Now() < x.due && (x.behind || n.disk.Reach(x.seen+1, x.unit) > applied) {
 		return
 	}
 	x.stepping = true
 	var more bool
-	n.host.Spawn(func() { more = x.builder.Step() }, func() {
-		if x.stepping, x.due = false, n.host.Now()+indexPause; !more {
+	n.host.Spawn(func() {
+		for range indexSteps {
+			if more = x.builder.Step(); !more || !n.disk.Cached(x.builder.Next()) {
+				return
+			}
+		}
+	}, func() {
+		if x.stepping, x.behind, x.due = false, more, n.host.Now()+indexPause; !more {
 			x.seen, x.due = applied, n.host.Now()+indexRest
 		}
 	})

@@ -34,6 +34,8 @@ type Disk interface {
 	// Reach returns, without waiting, about the op after the last that Read
 	// would return; 0 if from is not held.
 	Reach(from vsr.Op, maxBytes int) vsr.Op
+	// Cached reports whether reading from an op on needs no device.
+	Cached(from vsr.Op) bool
 	// Folder returns where files that only save time may be kept.
 	Folder() vfs.FS
 	// Free returns how many more bytes the file system has room for.

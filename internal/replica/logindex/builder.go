@@ -69,6 +69,9 @@ func (b *Builder) Step() (more bool) {
 	return b.mergeSome() || retained != 0 && b.gather(retained, view.Op)
 }
 
+// Next returns the entry that the builder expects to read next.
+func (b *Builder) Next() vsr.Op { return b.open.until }
+
 // load takes over the files that describe this log, and removes the others.
 func (b *Builder) load() {
 	fs := b.index.fs

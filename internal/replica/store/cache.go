@@ -40,6 +40,13 @@ func (c *cache) truncate(head vsr.Op) {
 	}
 }
 
+// Cached reports whether reading from an op on needs no device.
+func (s *Store) Cached(from vsr.Op) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.cache.entries) > 0 && from >= s.cache.entries[0].Op
+}
+
 // read returns nil if from is not cached.
 func (c *cache) read(from vsr.Op, maxBytes int) []vsr.Entry {
 	if len(c.entries) == 0 || from < c.entries[0].Op || from > c.entries[len(c.entries)-1].Op {
