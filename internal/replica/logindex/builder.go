@@ -29,8 +29,7 @@ type Builder struct {
 	log     logread.Log
 	unit    int64
 	loaded  bool
-	// unbroken is the entry from which it has read every one.
-	unbroken vsr.Op
+	trail   trail
 
 	// The run that is being gathered.
 	open   stretch
@@ -48,7 +47,6 @@ type write struct {
 
 // NewBuilder returns a builder whose smallest runs describe unit bytes of log.
 func NewBuilder(index *Index, decoder logread.Decoder, log logread.Log, unit int64) *Builder {
-	index.far.distance = unit / 8
 	return &Builder{index: index, decoder: decoder, log: log, unit: unit}
 }
 
@@ -169,7 +167,7 @@ func (b *Builder) gather(from, applied vsr.Op) (more bool) {
 	}
 	if from != b.open.from {
 		b.reset(from)
-		b.unbroken = from
+		b.trail = trail{first: from}
 	}
 	for b.open.until < end && b.open.logBytes < b.unit {
 		entries, err := b.log.Read(b.open.until, int(min(b.unit, 1<<20)))
@@ -193,6 +191,7 @@ func (b *Builder) reset(from vsr.Op) {
 
 // note adds the next entry. Writes that did not become records are listed too.
 func (b *Builder) note(e *vsr.Entry) {
+	b.trail.add(e, b.unit/farShare)
 	var previous []byte
 	b.decoder.Decode(nil, e, func(topic []byte) bool {
 		if previous == nil || !bytes.Equal(topic, previous) {
@@ -201,8 +200,8 @@ func (b *Builder) note(e *vsr.Entry) {
 		}
 		return false
 	}, func(op vsr.Op, verdicts []byte) {
-		if op >= b.unbroken {
-			b.index.NoteVerdicts(e, op, verdicts)
+		if b.trail.far(op, e.Op) {
+			b.index.NoteVerdicts(op, verdicts)
 		}
 	})
 	b.open.until, b.open.last, b.open.sum = e.Op+1, e.Last, e.Sum

@@ -258,9 +258,10 @@ func TestANarrowPrefixOrATimeCostsTheSameInALargerLog(t *testing.T) {
 
 func TestVerdictsThatComeLateAreNotSoughtInEveryPass(t *testing.T) {
 	w := newWorld(4 << 20)
-	w.lag = 60 // 12 MB
+	w.lag = 120 // 12 MB
 	for range 400 {
 		w.add(slices.Repeat([]string{"t"}, 1000)...)
+		w.add("t") // a small entry says nothing of how far its verdicts have come
 	}
 	logsRead := func() float64 {
 		w.read = 0

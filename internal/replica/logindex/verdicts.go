@@ -17,8 +17,6 @@ const (
 // as it does in overload. Every pass over a few entries would otherwise read a
 // whole pipeline of further ones. The first to be noted are the first to go.
 type farVerdicts struct {
-	distance int64 // in bytes of log, from which they are far
-
 	mu    sync.Mutex
 	byOp  map[vsr.Op][]byte
 	order []vsr.Op
@@ -34,11 +32,8 @@ func (x *Index) Verdicts(op vsr.Op) (verdicts []byte, found bool) {
 }
 
 // NoteVerdicts implements logread.Index.
-func (x *Index) NoteVerdicts(carrier *vsr.Entry, op vsr.Op, verdicts []byte) {
+func (x *Index) NoteVerdicts(op vsr.Op, verdicts []byte) {
 	f := &x.far
-	if int64(carrier.Op-op)*int64(carrier.Size()) < f.distance {
-		return
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, known := f.byOp[op]; known {
@@ -67,3 +62,24 @@ func (f *farVerdicts) dropFirst() {
 	delete(f.byOp, f.order[0])
 	f.order = f.order[1:]
 }
+
+// farShare of a builder's unit lies between an entry and verdicts that are far.
+const farShare = 8
+
+// A trail is the entries that a builder has read last, without a break.
+type trail struct {
+	first vsr.Op // the first of them all
+	// sizes are those of the newest, which hold less than the distance that is far.
+	sizes []int
+	bytes int64
+}
+
+func (t *trail) add(e *vsr.Entry, distance int64) {
+	t.sizes, t.bytes = append(t.sizes, e.Size()), t.bytes+int64(e.Size())
+	for ; t.bytes >= distance && len(t.sizes) > 0; t.sizes = t.sizes[1:] {
+		t.bytes -= int64(t.sizes[0])
+	}
+}
+
+// far reports whether op is on the trail, and far before its last entry.
+func (t *trail) far(op, last vsr.Op) bool { return op >= t.first && op+vsr.Op(len(t.sizes)) < last }

@@ -58,9 +58,9 @@ type Index interface {
 	// Find describes the log from op on, for prefixes that are sorted and of
 	// which none begins with another.
 	Find(op vsr.Op, prefixes [][]byte) Stretch
-	// NoteVerdicts is told what an applied entry carries for an earlier one, by a
+	// NoteVerdicts is told what an applied entry carries for one far before it, by a
 	// caller that has read all between them. Verdicts may give it back.
-	NoteVerdicts(carrier *vsr.Entry, op vsr.Op, verdicts []byte)
+	NoteVerdicts(op vsr.Op, verdicts []byte)
 	Verdicts(op vsr.Op) (verdicts []byte, found bool)
 }
 

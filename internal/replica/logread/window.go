@@ -100,9 +100,6 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 
 func (w *window) carry(op vsr.Op, verdicts []byte) {
 	w.carried = append(w.carried, carried{op, verdicts})
-	if w.index != nil && op >= w.unbroken {
-		w.index.NoteVerdicts(&w.entries[w.decoded-w.entries[0].Op], op, verdicts)
-	}
 }
 
 // records returns the wanted records of e, the window's first entry, that lie
@@ -157,9 +154,17 @@ func (w *window) verdicts(op vsr.Op) ([]byte, error) {
 	return w.carried[0].verdicts, nil
 }
 
-// noteBeyond tells the index the verdicts that follow the window, in about so many
-// bytes of log. The next passes would each come as far again for a few of them.
+// noteBeyond tells the index the verdicts that the window has found, and those in about so many
+// further bytes of log. The next passes would each come as far again for a few of them.
 func (w *window) noteBeyond(bytes int, applied vsr.Op) {
+	note := func(of vsr.Op, verdicts []byte) {
+		if of >= w.unbroken {
+			w.index.NoteVerdicts(of, verdicts)
+		}
+	}
+	for _, c := range w.carried {
+		note(c.op, c.verdicts)
+	}
 	for op := w.decoded + 1; bytes > 0 && op <= applied; {
 		entries, err := w.read(op, lastChunk, applied)
 		if err != nil {
@@ -167,11 +172,7 @@ func (w *window) noteBeyond(bytes int, applied vsr.Op) {
 		}
 		for i := range entries {
 			e := &entries[i]
-			w.decoder.Decode(nil, e, func([]byte) bool { return false }, func(of vsr.Op, verdicts []byte) {
-				if of >= w.unbroken {
-					w.index.NoteVerdicts(e, of, verdicts)
-				}
-			})
+			w.decoder.Decode(nil, e, func([]byte) bool { return false }, note)
 			op, bytes = op+1, bytes-e.Size()
 		}
 	}
