@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,24 @@ const (
 	maxDials = 64
 	// dialTurn is how long one of them counts, so that a frozen edge does not hold up dials to the others.
 	dialTurn = 250 * time.Millisecond
+
+	// With edges on the shard's own machine, a handshake is slow only for lack of processors. More
+	// at once would be so slow that their clients gave them up. So there are few, shared out by edge.
+	localDials = 12
+	localTurn  = 2 * time.Second
 )
+
+// turnsFor returns the turns that dials to each edge take.
+func turnsFor(edges []string) map[string]*turns {
+	byEdge, remote := map[string]*turns{}, &turns{limit: maxDials, length: dialTurn}
+	for _, edge := range edges {
+		byEdge[edge] = remote
+		if to, err := netip.ParseAddrPort(edge); err == nil && to.Addr().IsLoopback() {
+			byEdge[edge] = &turns{limit: max(1, localDials/len(edges)), length: localTurn}
+		}
+	}
+	return byEdge
+}
 
 // pacedTransport makes a shard's handshakes take turns. Real gateways each have a processor of
 // their own; thousands that shared one would all crawl, and time out together. The wait for a
@@ -25,23 +43,26 @@ type pacedTransport struct {
 }
 
 func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
-	asked := time.Now()
-	err := t.shard.dials.await(ctx)
+	asked, dials := time.Now(), t.shard.dials[addr]
+	err := dials.await(ctx)
 	if t.shard.meter.behind(time.Since(asked)); err != nil {
 		return nil, err
 	}
-	turn := time.AfterFunc(dialTurn, t.shard.dials.end)
+	turn := time.AfterFunc(dials.length, dials.end)
 	defer func() {
 		if turn.Stop() {
-			t.shard.dials.end()
+			dials.end()
 		}
 	}()
 	return t.UDPTransport.Dial(ctx, addr, r)
 }
 
-// turns lets maxDials go at a time, newest first. In a long queue the oldest is about
+// turns lets so many go at a time, newest first. In a long queue the oldest is about
 // to time out, and if each began only then, none would finish.
 type turns struct {
+	limit  int
+	length time.Duration
+
 	mu       sync.Mutex
 	underWay int
 	waiting  []waiter
@@ -54,7 +75,7 @@ type waiter struct {
 
 func (t *turns) await(ctx context.Context) error {
 	t.mu.Lock()
-	if t.underWay < maxDials {
+	if t.underWay < t.limit {
 		t.underWay++
 		t.mu.Unlock()
 		return nil

@@ -27,7 +27,7 @@ type Shard struct {
 	gateways []*gateway
 	audience *audience
 	meter    meter
-	dials    turns // see pacedTransport
+	dials    map[string]*turns // see pacedTransport
 
 	clock      link.Clock
 	sockets    *link.Sockets
@@ -40,7 +40,7 @@ type Shard struct {
 
 // New issues the shard's credentials, in memory. Gateways of kind "command" get priority.
 func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of)}
+	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of), dials: turnsFor(edges)}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
 	for d := range s.Devices(index, of) {
