@@ -87,3 +87,24 @@ All of it is `e812699`. With 36,000 gateways, which overfill the edge's queue, i
 
 Edges tell the primary how long their writes waited, and it believed that for a second. When a backlog's last batch was the last traffic,
 it saw a long wait and a falling rate, took itself for slow, and gave way. It now believes a silent edge for 300 ms.
+
+## An overloaded `steady` on one machine
+
+The first release seemed to store less than the older `3dac03f` in this overload, and [we had not found why](repeats-in-overload.md#the-second-was-only-partly-explained).
+Those runs were taken in turn, on machines whose speed varies by a third. Here four ran at once, each `steady --scale 0.3` on 8 cores of its own, with the cores
+rotated. Thousands of records after 63 s:
+
+| | first round | second |
+|---|---|---|
+| `3dac03f` | 1,100 | 1,296 |
+| the first release | 1,055 | 1,302 |
+| the same, with twice the garbage allowed (our suspect) | 1,082 | 1,293 |
+| with datagrams, before the change below | 374 | 890 |
+
+So at this size the old gap is not there, and the collector is not its cause. It was not run again at scale 1.
+
+The last row is a new gap, and lies in the ramp: the machine has no time for the handshakes, and gateways that are not in store nothing. Turning off the
+edge's pacing of handshakes changed nothing (359 and 346 thousand, in a smaller run). The drill began 64 handshakes at once in each shard, which made them so
+slow that clients gave them up when they were nearly done: 75,000 connections for 58,000 registrations. It now begins about 12 when the edges are on its own machine.
+In three side-by-side runs of 45 s on a busy machine, that took the records from 401, 458 and 891 thousand to 666, 458 and 1,037, against the first release's 795, 629
+and 1,099. **The rest of the gap is open.** Today's client dials up to three edges when one is slow, and abandons about three times as many dials.
