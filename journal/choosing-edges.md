@@ -75,7 +75,7 @@ on datagrams, and 9 on streams. A client has to notice that it is such a one, an
 | **that, or 256 writes without a pause** | On a starved machine 394 against 786 over 8 s, of which the move takes about three. [Against peers](against-peers.md#datagrams-by-default) has a quiet one. |
 
 The lesson of the second row: a rule by rate switches the cheap way off just when an overload needs it. The last rule counts only writes in windows of several
-datagrams, so a gateway with bursts, or with one write in flight at any rate, never dials.
+datagrams, so a gateway with bursts, or with one write in flight at any rate, never dials. The 250 ms [later became a second](slower-than-the-release.md#causes).
 
 Keeping the connection that gave the ticket for some seconds would spare W2 the move, since its clients start at once. It was not built: an edge that takes 2,500
 handshakes a second would hold 60 MB for each of those seconds, in the middle of a storm.

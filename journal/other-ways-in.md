@@ -100,4 +100,4 @@ The widest gap to what the cluster can take was `publish --parallel`, at a third
 share of a read on a goroutine of its own. That gained only a fifth. The next limit is probably its 4,096 lines in flight. The reader then also outran the cluster, and the queues took 820 MiB, so they were cut to 512
 lines each: 220 MiB, against 520 before either change.
 
-Large writes, HTTPS, a lone write and a long `GET` are 7-15% slower by medians. **Those causes were not traced.** The servers here also differ in having six processors each.
+Large writes, HTTPS, a lone write and a long `GET` are 7-15% slower by medians. [The causes](slower-than-the-release.md) were traced later. The servers here also differ in having six processors each.
