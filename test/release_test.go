@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,7 +53,7 @@ func (r release) start(t *testing.T) *cluster {
 	donor.must(err)
 	var moves []string
 	move := func(from, to string) {
-		moves = append(moves, from[strings.LastIndex(from, ":"):]+`"`, to[strings.LastIndex(to, ":"):]+`"`)
+		moves = append(moves, from[strings.LastIndex(from, ":"):]+"'", to[strings.LastIndex(to, ":"):]+"'")
 	}
 	for i, to := range donor.Config.Replicas {
 		from := made.Replicas[i]
@@ -72,6 +73,12 @@ func (r release) start(t *testing.T) *cluster {
 	for _, file := range append(files, filepath.Join(c.Dir, "cluster.toml")) {
 		text, err := os.ReadFile(file)
 		donor.must(err, os.WriteFile(file, []byte(strings.NewReplacer(moves...).Replace(string(text))), 0o600))
+	}
+
+	moved, err := config.LoadCluster(c.Dir)
+	donor.must(err)
+	if !slices.Equal(moved.Replicas, donor.Config.Replicas) || !slices.Equal(moved.Edges, donor.Config.Edges) {
+		t.Fatalf("the release's cluster is at %v and %v, not on the reserved ports", moved.Replicas, moved.Edges)
 	}
 
 	donor.must(donor.Close())

@@ -80,6 +80,7 @@ func TestUp(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "a cluster")
 	u, c := up(t, dir, "--sessions", "7", "--lease", "45s")
+	localtest.SetAside(t, c.Config)
 	if limits := c.agree().Limits; len(u.Replicas) != 5 || limits.Sessions != 7 || limits.LeaseMS != 45_000 {
 		t.Fatalf("%d replicas with limits %+v", len(u.Replicas), limits)
 	}

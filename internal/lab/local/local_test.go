@@ -18,10 +18,11 @@ func must(t *testing.T, errs ...error) {
 }
 
 func TestPortStaysReservedWhileNobodyListens(t *testing.T) {
-	var owner, rival ports
+	var owner, rival, aside ports
 	defer rival.release()
+	defer aside.release()
 	addr, err := owner.next()
-	must(t, err)
+	must(t, err, aside.setAside(addr))
 	if rival.claim(addr) == nil {
 		t.Fatal("a reserved port was given out twice")
 	}
@@ -32,6 +33,20 @@ func TestPortStaysReservedWhileNobodyListens(t *testing.T) {
 		t.Fatal("a port with a listener was given out")
 	}
 	must(t, listener.Close(), rival.claim(addr))
+}
+
+func TestPortThatIsSetAsideGoesOnlyToItsOwner(t *testing.T) {
+	var owner, rival, aside ports
+	defer owner.release()
+	defer rival.release()
+	defer aside.release()
+	addr, err := owner.next()
+	must(t, err, aside.setAside(addr))
+	owner.release()
+	if rival.claimNew(addr) == nil {
+		t.Fatal("a closed cluster's port was given to a new one")
+	}
+	must(t, owner.claim(addr))
 }
 
 func TestMirrorFollowsEveryKindOfChange(t *testing.T) {

@@ -3,9 +3,13 @@ package local
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 // Ports come from below every common system's ephemeral range, so that no
@@ -25,16 +29,67 @@ const (
 // port as each one's lock: every harness on the machine respects it, it stays held
 // while the port's owner is down, and the kernel releases it when the harness dies.
 type ports struct {
-	locks []net.PacketConn
+	locks []io.Closer
+}
+
+// lockOf returns the address that stands for addr: over UDP while its cluster is
+// open, and over TCP while it is set aside.
+func lockOf(addr string) (netip.AddrPort, error) {
+	at, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.AddrPortFrom(at.AddrPort().Addr().Unmap(), uint16(firstLock+at.Port%lockCount)), nil
+}
+
+// SetAside keeps an open cluster's ports from being given to any new cluster until
+// release is called, so that it can be closed and then opened again, by any process.
+func SetAside(cluster config.Cluster) (release func(), err error) {
+	var p ports
+	for _, addr := range addresses(cluster.Replicas, cluster.Edges) {
+		if *addr == "" {
+			continue
+		}
+		if err := p.setAside(*addr); err != nil {
+			p.release()
+			return nil, fmt.Errorf("set %s aside: %w", *addr, err)
+		}
+	}
+	return p.release, nil
+}
+
+func (p *ports) setAside(addr string) error {
+	at, err := lockOf(addr)
+	if err != nil {
+		return err
+	}
+	mark, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at))
+	if err == nil {
+		p.locks = append(p.locks, mark)
+	}
+	return err
+}
+
+// claimNew is claim for an address that nobody has set aside. It asks by
+// dialling, since a trial bind could get in the way of the address's owner.
+func (p *ports) claimNew(addr string) error {
+	at, err := lockOf(addr)
+	if err != nil {
+		return err
+	}
+	if mark, err := net.DialTimeout("tcp", at.String(), reclaimWait); err == nil {
+		return errors.Join(fmt.Errorf("%s is set aside for another local cluster", addr), mark.Close())
+	}
+	return p.claim(addr)
 }
 
 // claim reserves addr, which must be free.
 func (p *ports) claim(addr string) error {
-	at, err := net.ResolveUDPAddr("udp", addr)
+	at, err := lockOf(addr)
 	if err != nil {
 		return err
 	}
-	lock, err := net.ListenUDP("udp", &net.UDPAddr{IP: at.IP, Port: firstLock + at.Port%lockCount})
+	lock, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
 	if err != nil {
 		return fmt.Errorf("%s is reserved by another local cluster: %w", addr, err)
 	}
@@ -73,7 +128,7 @@ func (p *ports) next() (string, error) {
 	var err error
 	for range portTries {
 		addr := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(lastPort-firstPort+1))
-		if err = p.claim(addr); err == nil {
+		if err = p.claimNew(addr); err == nil {
 			return addr, nil
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 // Patience bounds any wait for an outcome. It is far above what a loaded
@@ -92,10 +93,24 @@ func Start(t testing.TB, options local.Options) *local.Cluster {
 			t.Error(err)
 		}
 	})
+	if options.Dir != "" {
+		SetAside(t, c.Config)
+	}
 	if err := c.WaitReady(Context(t)); err != nil {
 		t.Fatal(err)
 	}
 	return c
+}
+
+// SetAside keeps new clusters off an open cluster's ports until the test ends.
+// Start does so for a cluster whose folder outlasts it.
+func SetAside(t testing.TB, cluster config.Cluster) {
+	t.Helper()
+	release, err := local.SetAside(cluster)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
 }
 
 func keepLogs(t testing.TB, c *local.Cluster) {
