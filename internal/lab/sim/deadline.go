@@ -75,11 +75,11 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	}
 	w.count("write: in time", 1)
 	// A peer's clock is read a message's delay late. A monotonic clock that jumps breaks any count.
-	slack := w.plan.Peers.Delay + 2*ms
-	if logged.Deadline == 0 || late || !w.jumped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
+	slack, jumped := w.plan.Peers.Delay+2*ms, w.jumped || wr.device.jumped
+	if logged.Deadline == 0 || late || !jumped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}
-	if made := o.proposed[e.Sum]; !w.jumped && made != 0 && made > wr.due+slack {
+	if made := o.proposed[e.Sum]; !jumped && made != 0 && made > wr.due+slack {
 		w.failf("write %d was due at %v, and took effect in an entry made at %v", wr.index, wr.due, made)
 	}
 }

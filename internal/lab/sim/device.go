@@ -22,6 +22,7 @@ type device struct {
 	window int
 	leases bool // it never yields
 	gone   bool
+	jumped bool   // its monotonic clock has
 	issued uint64 // its certificate
 
 	origin    time.Duration // saved: the cluster's time at 0 on this run's clock, if it is known

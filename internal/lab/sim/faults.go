@@ -259,8 +259,13 @@ func (w *World) pause(p *process) {
 }
 
 func (w *World) jumpClock() {
-	p := pick(w.rand, w.victim().process, w.victim().process, pick(w.rand, w.edges...).proc, pick(w.rand, w.devices...).proc)
-	w.jumped = true
+	one, other, e, d := w.victim(), w.victim(), pick(w.rand, w.edges...), pick(w.rand, w.devices...)
+	p := pick(w.rand, one.process, other.process, e.proc, d.proc)
+	if p == d.proc {
+		d.jumped = true
+	} else {
+		w.jumped = true
+	}
 	p.skew += w.upTo(pick(w.rand, time.Second, time.Hour))
 }
 

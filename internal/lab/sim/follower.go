@@ -41,6 +41,7 @@ type follower struct {
 	commit    *consumer.Operation
 	busyUntil time.Duration // it takes no batch before then
 	caughtUp  bool
+	placed    bool // it began after a position of its own, or has taken a batch
 }
 
 // newFollower gives the first every topic, so that retention can make room.
@@ -75,7 +76,7 @@ func (f *follower) start() {
 	}
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
-	if f.deleting {
+	if f.placed = config.After > 0; f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
 		f.core.Operate(f.commit)
 	} else {
@@ -113,6 +114,13 @@ func (f *follower) lostPosition(e vsr.Entry) {
 	f.robbed = f.robbed || !f.deleting
 }
 
+// deletedLate reports whether err tells of a late delete that format 1 may have let through.
+// The oracle does not see one that shares an entry with the position's making.
+func (f *follower) deletedLate(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), "it has been deleted") &&
+		(f.robbed || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
+}
+
 func (w *World) follower(name string) *follower {
 	return w.consumers[slices.IndexFunc(w.consumers, func(f *follower) bool { return f.config.Name == name })]
 }
@@ -126,7 +134,7 @@ func (f *follower) hangUp(track int) {
 
 func (f *follower) tick() {
 	if op := f.commit; op != nil && op.Done {
-		if op.Op == wire.PositionDelete && op.Err == nil || op.Err != nil && f.exposed && (f.w.plan.UpgradeBy > 0 || errors.Is(op.Err, consumer.ErrTruncated)) {
+		if op.Op == wire.PositionDelete && op.Err == nil || f.exposed && errors.Is(op.Err, consumer.ErrTruncated) || f.deletedLate(op.Err) {
 			f.deleting, f.named = false, 0
 			f.restart()
 			return
@@ -157,13 +165,9 @@ func (f *follower) drive() {
 			f.restart()
 			return
 		}
-		if err != nil && f.robbed && strings.HasSuffix(err.Error(), "it has been deleted") {
+		if f.deletedLate(err) {
 			f.robbed, f.named = false, 0
 			f.restart()
-			return
-		}
-		if err != nil && w.plan.UpgradeBy > 0 && f.exposed && strings.HasSuffix(err.Error(), "it has been deleted") {
-			f.restart() // format 1 lets a late delete through; lostPosition judges that
 			return
 		}
 		if err != nil {
@@ -230,11 +234,12 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 func (f *follower) take(b *consumer.Batch) {
 	w, name := f.w, f.identity.Name
 	if b.After > f.position {
-		if f.position > 0 && !f.exposed {
+		if f.position > 0 && (f.placed || !f.exposed) {
 			w.failf("%s has read through %d, and was next given what follows %d", name, f.position, b.After)
 		}
 		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
 	}
+	f.placed = true
 	var m wire.Records
 	if err := m.Decode(wire.Frame(b.AppendRecords(nil)).Body()); err != nil {
 		w.failf("%s got a broken batch: %v", name, err)

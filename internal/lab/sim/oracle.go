@@ -21,6 +21,7 @@ type oracle struct {
 	records      []*write        // in commit order
 	unread       []*write        // those of them that may not be released
 	positions    map[string]bool // the named ones
+	format1End   wire.Commit     // the last commit number of format 1
 	oldestParcel wire.Commit
 	offsets      map[string]uint64
 	bytes        int64                    // of the log

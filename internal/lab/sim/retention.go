@@ -16,6 +16,9 @@ import (
 // learnPositions follows an entry, before which there were so many records.
 func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	o.unread = append(o.unread, o.records[records:]...)
+	if wire.Format(e.Format) < wire.Format2 {
+		o.format1End = e.Last
+	}
 	positions := o.reference.Consumers()()
 	known := map[string]bool{}
 	for _, c := range positions {
@@ -84,7 +87,7 @@ func (o *oracle) requireRead(what, prefix string, after, through wire.Commit) {
 
 // truncated checks that a reader who is told so has missed something.
 func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
-	if o.w.plan.UpgradeBy > 0 && after < floor {
+	if after < min(floor, o.format1End) {
 		return // format 1 does not look at the prefix
 	}
 	for _, wr := range o.between(prefix, after, floor) {
@@ -110,15 +113,15 @@ func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOlde
 		o.w.failf("replica %d says that it was read through %d, and only %d is committed", replica, m.Through, commit)
 	}
 	data := m.Data
-	fromOldest = fromOldest || o.w.plan.UpgradeBy > 0 && request.After == 0 // format 1 does not say
 	for _, wr := range o.between(request.Prefix, request.After, m.Through) {
 		want := wire.Record{
 			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,
 			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload,
 		}
 		var found bool
+		unsaid := request.After == 0 && wr.commit <= o.format1End // format 1 does not say "released"
 		switch data, found = bytes.CutPrefix(data, want.Append(nil)); {
-		case !found && fromOldest && wr.read && wr.commit <= m.Floor:
+		case !found && (fromOldest || unsaid) && wr.read && wr.commit <= m.Floor:
 			lacked = true
 		case !found:
 			var got wire.Record

@@ -35,7 +35,7 @@ type World struct {
 
 	strays    int // writes so far that nobody may read
 	healed    bool
-	jumped    bool // some monotonic clock has
+	jumped    bool // a replica's or an edge's monotonic clock has
 	network   network
 	air       air
 	machines  []*machine
