@@ -129,6 +129,26 @@ The runs since, on a shared 32-core machine, in which all 51 rules applied and h
 With `--sessions 2`, seed 21 broke P8: a gateway that does not yield waited 34 s, against a limit of 32. There 32 gateways wanted leases on two slots,
 many held theirs for over a second, and all of them were served in turn, about every 20 s. The limit was left as it is.
 
+## Excuses in the simulator's oracle
+
+As format 2 was built, the oracle gained excuses for seeds that failed. Each had a true cause, but most were wider than it.
+They were narrowed, and seeds 1 to 12,000 and 200,001 to 216,000 pass, so none had hidden a fault that those seeds reach.
+
+| excuse | applied to | now applies to |
+|---|---|---|
+| An unsent write that ended as late runs after all (`bd6549c`) | Every gateway, once any clock had jumped | A write with a deadline, of the gateway whose clock jumped |
+| A write runs after its true deadline (`d81c217`) | The same | That gateway's writes, or all after a replica's or an edge's jump |
+| A consumer passes released records without being told `truncated` (`d81c217`) | Every batch, after any retention limit or delete | The first batch of a run that began from its named position |
+| A consumer is told that its position was deleted (`936569f`, `3af11b4`) | Any position in a run with an upgrade, after a limit or a delete. Storing one could fail with any error. | That one error, for a position made in format 1 |
+| A needless `truncated`, or no word of released records (`d81c217`) | The whole of a run with an upgrade | Positions and records from before the switch |
+
+The first try at the last row excused only what format 1 had released, and 10 of 9,229 seeds failed. Three were needless
+truncations after the switch, at positions from before it: format 1 keeps no account of the gaps in a topic. That errs on the safe side.
+In the other seven a read from 0 lacked released records of format 1, without the word "released", which that format does not have.
+
+`d69373f` stays as it is, since a limit may truncate a reader needlessly. `127cf7e` restores a fault that had been lost. `cdb56ef` and `2e9bd11`
+keep more log for the drill's audit, and change no verdict's rule.
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
