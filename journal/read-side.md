@@ -16,6 +16,9 @@ Only the last was built.
 | Each edge follows the whole log | 50 MB/s out of the backups for every edge, to deliver a thousand small commands a second. |
 | **Each edge follows the prefixes that its readers wait on** | One pass at a backup serves all the edges' feeds. Readers that are behind share passes of another class, on other links. |
 
+`harrowgate drill bench/readers/listening.toml --edges 14 --shards 24` has 100,000 listeners and 1,000 commands/s beside 150,900 writes/s. On a quiet 32-core machine
+each command was heard once, with a p99 of 23 ms from the log to the listener, and writers' p99 was 199-201 ms, as it is without listeners (one run).
+
 ## A thousand readers that are behind
 
 Sharing passes was not enough. On a quiet machine the paused consumers took 14.9 s of the 15 allowed, though one consumer reads that much log in two.
@@ -33,6 +36,17 @@ A pass ends in answers, and its readers come back one by one. The first to retur
 The second row's mistake showed in a trace of the passes: 153 readers and 99 took turns for ever, since the waiting 99 counted towards the 153.
 The third read less and was no faster, because one convoy has nobody to overlap its disk reads with.
 
+`harrowgate drill bench/readers/narrow.toml --edges 4`, at 150,900 writes/s on a quiet 32-core machine:
+
+| commit | all 1,000 caught up, s | consumers at the tail: p99, worst, ms | writers' p99 in the 10 s before the pause, and in those of the catch-up, ms |
+|---|---|---|---|
+| `7fea28b`, before convoys (one run) | 14.9 | 67, 245 | 199, 221 |
+| `6174ef6` | 5.5, 4.7, 4.9 | 48, 43, 47; 147, 177, 146 | 203, 199, 207; 207, 199, 201 |
+
+In the second run writers' p99 then rose to 244 ms, and to 406 in the last two seconds, after the catch-up had ended. That was not traced.
+On separate machines, with convoys, `narrow` took 15.3 s (one run, with the drill itself late). The backups each spent one more core on it, as a single pass would: each
+backup decodes the whole stretch for its quarter of the readers. Giving each backup a quarter of the *log* instead was not built.
+
 ## One reader that is far behind
 
 On real machines one TCP stream carries 50-130 MB/s, and 500,000 writes/s make 165. And a consumer stayed with an overloaded edge that gave it 10,000
@@ -48,6 +62,16 @@ records a second, since every answer came in time, until the disks were full.
 With each stream capped at 100 MB/s, which one connection would turn into 0.3 million records/s, a consumer read 1.1 million. Beside 150,000 writes/s on one
 machine, catching up went from 1.63 and 1.60 million records/s (`27f54dc`) to 2.41, 2.28 and 2.47.
 
+A later sitting, alternating, with `peers run -peer harrowgate -workload catch-up -window 8s`:
+
+| commit | million records/s | writers' p99 before, ms | during the catch-up, which takes under a second |
+|---|---|---|---|
+| `0f406fd` | 1.25, 1.98, 2.13 | 27.0, 9.0, 8.2 | 12.8, 12.5, 15.8 |
+| `6174ef6` | 2.48, 2.25, 2.34 | 7.1, 7.1, 5.9 | 17.2, 20.1, 12.7 |
+
+**Both 2.5 million and writers' 25% are missed.** The backlog there is 0.9 million records, so connecting is a part of it: ten million, with no writers, came at 3.1 million a second (one run).
+The consumer shares its process with the load, and the one disk with five logs. Which of these the writers feel was not traced.
+
 ## Verdicts that come a pipeline late
 
 After a surge to 700,000 writes/s on real machines, readers crawled at under 100,000 records/s while each backup kept two cores busy, and the disks filled. We had
@@ -62,6 +86,10 @@ one entry. In a model with a pipeline of 12 MB (`go test ./internal/replica/logi
 | remembers the verdicts that it went by | 54: they are those of *earlier* entries |
 | **reads on, four times as far, and remembers those** | 2.3 |
 | **finds them remembered by the index's builder**, which sees every entry | 1.2 |
+
+The next run on real machines crawled again, at 500 records/s, and a barrier that queued behind writes was suspected. The profile said it was the cure. To spare memory in calm
+times, only *far* verdicts were remembered, and the distance was estimated from the size of the entry that carried them. Those in small entries never counted, so each pass searched
+five pipelines for them. The model had had entries of one size. With two it read the log 188 times; the distance is now summed.
 
 The client made it worse. After one timeout it asked for 16 KiB answers, as suits a modem, and a fetch kept that size until it had caught up.
 

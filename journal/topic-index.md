@@ -28,7 +28,10 @@ Times need no index. They never fall, so a read bisects the log.
 | `0f406fd`, which waits 100 ms at the end | 133, 133, 133 | 138, 132, 136 | 172, 150, 147 | 2,358, 2,264, 2,515 |
 | now | 29, 28, 30 | 38, 23, 31 | 298, 120, 57 | 46, 28, 23 |
 
-A restart loses the runs that were not yet files, up to 256 MiB of log, and those reads are scans until the builder has been there again. That is the 298.
+`go test ./test -run '^$' -bench Reading -reading-records N` times 100 records found by time at 7 ms in a million records and 7 in ten million, and at 8 and 11 after a restart
+(a quiet machine, one run each). A prefix of 100 records took 107 and 28 ms, and 116 and 298 at once after a restart.
+
+A restart loses the runs that were not yet files, up to 256 MiB of log, and those reads are scans until the builder has been there again. Hence both figures of 298.
 
 The index names entries, not records, and an entry can have a mebibyte. So a record in a busy log costs about a millisecond to fetch.
 
