@@ -13,11 +13,19 @@ These were chosen by reasoning; the alternatives were not built.
 | silence after a power loss | Freeze the process, and kill it only at its restart. | A proxy that outlives the process: it puts a hop on every drill's critical path. |
 | partitions | Hold bytes at the dialling end, the only one that knows its peer below TLS. | Dropping bytes, which corrupts a TLS stream and so looks like a close. |
 | an old disk | Copy while it runs, then freeze and copy what changed. | Freezing for the whole copy, which makes every `old_disk` a long pause as well. |
-| ports that survive a restart | Ports below the ephemeral range, each locked by holding the UDP port of the same number. | Port 0: an outgoing connection may take it while its owner is down. Lock files outlive a crash. |
+| ports that survive a restart | Ports below the ephemeral range, each locked by holding a UDP port that stands for it. | Port 0: an outgoing connection may take it while its owner is down. Lock files outlive a crash. |
 
 One guess was wrong. A cut connection first blocked its writer at once. Then a test of a primary cut off from its
 edges passed with no fix in place, because a 10 s write deadline fired that a real socket buffer would have hidden.
 With a 256 KiB buffer in the wrapper the test failed, as it should.
+
+Ports still clashed, in three tests of one CI run, for two reasons.
+
+- A cluster's locks went when it closed. A cluster made before it opened again drew 26 of 11,384 ports, and so had about a
+  6% chance of taking one of its 26. Waiting for the port had been tried, and failed whenever the taker lived for a minute.
+  A test now also holds a TCP port for each, which turns away new clusters and not the owner.
+- The upgrade test had always run on the default ports, whose locks are shared with ports that others draw. It moved the
+  release's addresses by replacing text in double quotes, and the files have single ones. It now checks the move.
 
 ## Can the tests fail?
 
