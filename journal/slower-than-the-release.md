@@ -66,3 +66,23 @@ In the second round W2 fell to a fifth on both of the newer builds. That may be 
 | HTTPS, 16 B, thousand writes/s | 34, 38, 51 | 39, 55, 53 | 36, 66, 71 | 37, 74, 128 |
 | HTTPS, 256 KiB, writes/s | 986, 1,174, 1,486 | 1,391, 1,110, 1,437 | 1,306, 1,054, 1,139 | 1,506, 1,352, 1,334 |
 | `GET` of 1,000,000, s; three calls a round | | 1.18, 1.27, 1.03; 1.38, 1.14, 1.31; 1.15, 1.16, 1.05 | 1.59, 1.36, 1.42; 1.71, 1.89, 1.69; 1.28, 1.14, 1.28 | 1.19, 1.08, 1.17; 1.64, 1.50, 1.56; 0.93, 1.10, 0.93 |
+
+### On a quiet machine
+
+The two alternated on 32 cores of an AMD EPYC that ran nothing else. Every run stored as many writes as it acknowledged. `GET`'s records were on the disk.
+
+| | `0f406fd` | `6dc2407` | by medians |
+|---|---|---|---|
+| W2, thousand writes/s | 1,267, 1,271, 1,163 | 1,113, 1,093, 1,130 | **12% slower** |
+| its p99, ms | 43.6, 43.2, 54.2 | 45.1, 47.6, 45.2 | |
+| its servers' CPU, µs a write | 9.7, 9.3, 10.1 | 12.8, 12.7, 12.5 | 31% more |
+| 256 KiB, writes/s | 1,507, 1,488, 1,408 | 1,654, 1,335, 1,468 | 1% slower |
+| alone, writes/s | 825, 890, 908 | 919, 840, 815 | 6% slower |
+| HTTPS, 16 B, thousand writes/s | 119, 126, 120 | 128, 107, 115 | 4% slower |
+| HTTPS, 256 KiB, writes/s | 1,578, 1,571, 1,475 | 1,666, 1,388, 1,457 | 7% slower |
+| `GET` of 1,000,000, s; two calls a round | 1.07, 1.04; 0.98, 0.94; 0.99, 1.06 | 0.86, 0.84; 0.98, 0.94; 1.11, 1.05 | 5% quicker |
+
+**W2 is not mended.** The quicker move to streams helped a loaded machine, but on a quiet one the gap is what it was, so the late move was probably not its main cause. The clients still begin on datagrams
+and shake hands again. The replicas also apply at a higher cost, and now index every write as it comes: those took 33% and 5% of a backup's processor time. How the 12% divides among these was not measured.
+
+In the other rows the two builds' ranges overlap, and `6dc2407` won the first round of each. `b476c03` was not in this sitting, so it does not show how much the changes gained.
