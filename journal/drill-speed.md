@@ -36,3 +36,8 @@ For a fleet that writes seldom, a shard's cost is cold memory and the kernel, an
 - **Gateways that slow down leave their stream.** In an overload they fell below the rate for TLS, and sent 1.1 messages a write in place of 0.15.
   They now keep a stream that they have (`e2f36a9`).
 - **We blamed the disk.** Memory in its place gave the same rate.
+
+## Where it stands
+
+The highest rate shown at p99 <= 50 ms, audited and with a consumer, is 698,000 writes/s at 31 ms (`peak --scale 0.7`, 15 s, logs in memory, one run, before the
+last two rows above). The million is **not shown**. The machine's processors are the limit, and half of them go to the five replicas.

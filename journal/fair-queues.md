@@ -47,3 +47,23 @@ side by side, that gave 40,000-60,000 writes/s against 21,000-30,000.
 
 Cutting a repeat down to its new writes gave an answer with fewer replies than any request had. The independent promise check caught that: clients of the
 first release were promised a reply for every write. Only those that speak `harrowgate/2` now get such answers.
+
+## Where it stands
+
+`backlog --scale 0.1`, with an event that slows all five replicas, so that the surge is two to three times what they carry. Each ran on 8 cores of a
+32-core machine that ran only these. p99 in ms, before the surge and in its two windows. Every audit passed, and no view changed.
+
+| one run each | commands | light gateways | writes/s in the surge; of the best 5 s |
+|---|---|---|---|
+| `slow_disk`, 13 MB/s | 194; 245, 231 | 182; 169, 180 | 40,510; 92% |
+| `cap`, 24 MB/s | 184; 258, 251 | 176; 217, 190 | 59,220; 92% |
+| `slow_disk`, 13 MB/s, and the uploads are of 256 KiB | 194; 253, 225 | 184; 184, 167 | |
+| `herd --scale 0.1`, `slow_disk` at 20 MB/s | 161; 1,294 | 124; 2,457 | |
+
+p99 was normal in the first second after the backlog on capped links, and in the second after the herd.
+
+Commands miss their target of 25% by a little, and by more on thin links. The pipeline is allowed 20 ms of queue, and their p99 counts that twice.
+Less slack would cost the backlog's rate, which is already under its 95%. About 5% of what is logged is still repeats.
+
+In a herd, light gateways wait with everybody else: each of the herd's first writes is within its allowance, so the edge sees a crowd, and serves it in order.
+Ordering a crowd by each gateway's queued bytes should let them pass, and was not tried. Why commands waited too was not traced; the drill ran 141 ms late there.
