@@ -52,5 +52,13 @@ budget in that time. Starting at half the budget had only used up the slack. The
 The sweep took 14% of a core on the apply lane with 30,000 gateways' positions, going over 200,000 topics a second whatever was written. It now goes at an eighth of that pace,
 or four times in each quarter of the budget if that is more.
 
-Writers do not feel the copying. At 150,900 writes/s on ideal links, with a budget of 512 MiB and 20 stray records a second from half time on, their p99 by 10 s was 8.8, 8.6, 9.0, 8.3 and 8.4 ms,
-and all 600 strays were read back (one run, on a quiet 32-core machine: the groups of `bench/readers/narrow.toml`, drilled on `harrowgate up`).
+The groups of `bench/readers/narrow.toml` were drilled on `harrowgate up --disk-budget 512MiB` with ideal links, at 150,900 writes/s, with 20 stray records a second from about half time on.
+All 600 were read back in each of three runs.
+
+| seconds that the 32 processors waited for their host | writers' p99 in two 10 s windows before the copying, ms | in three with it |
+|---|---|---|
+| 1 | 8.8, 8.6 | 9.0, 8.3, 8.4 |
+| 63 | 10.6, 9.6 | 9.6, 12.4, 9.9 |
+| 583 | 18.7, 24.3 | 51.2, 32.8, 27.6 |
+
+Only the first run is quiet enough to show what the copying costs.

@@ -16,8 +16,9 @@ Only the last was built.
 | Each edge follows the whole log | 50 MB/s out of the backups for every edge, to deliver a thousand small commands a second. |
 | **Each edge follows the prefixes that its readers wait on** | One pass at a backup serves all the edges' feeds. Readers that are behind share passes of another class, on other links. |
 
-`harrowgate drill bench/readers/listening.toml --edges 14 --shards 24` has 100,000 listeners and 1,000 commands/s beside 150,900 writes/s. On a quiet 32-core machine
-each command was heard once, with a p99 of 23 ms from the log to the listener, and writers' p99 was 199-201 ms, as it is without listeners (one run).
+`harrowgate drill bench/readers/listening.toml --edges 14 --shards 24` has 100,000 listeners and 1,000 commands/s beside 150,900 writes/s. In three runs on a 32-core virtual machine
+each command was heard once, with a p99 of 23, 25 and 246 ms from the log to the listener. In the first two, writers' p99 was 195-201 ms, as it is without listeners. In the third it reached 4.3 s;
+the machine's processors waited 676 s for their host in that run, against 119 and 139.
 
 ## A thousand readers that are behind
 
