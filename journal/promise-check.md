@@ -125,6 +125,9 @@ The runs since, on a shared 32-core machine, in which all 51 rules applied and h
 | `02a8eb7` | seeds 5, 6 and 7 | 25, 25, 25 | 69,234, 79,545, 69,674 |
 | `c00538d` | `--seed 22 --sessions 70 --lease 7s --gateways 150` | 25 | 172,123 |
 | `5c3d4e3`, with every fix | seeds 1, 2 and 4 | 25, 25, 25 | 86,706, 63,095, 61,634 |
+| `a360809` | seeds 1, 2 and 4 | 25, 25, 25 | 64,121, 59,214, 63,254 |
+| `a360809` | seeds 831 and 6107, both new | 25, 25 | 65,303, 63,624 |
+| `a360809` | `--seed 24 --duration 70s --faults pause-edge,pause-primary-and-edge` | 16 | 60,343 |
 
 With `--sessions 2`, seed 21 broke P8: a gateway that does not yield waited 34 s, against a limit of 32. There 32 gateways wanted leases on two slots,
 many held theirs for over a second, and all of them were served in turn, about every 20 s. The limit was left as it is.
