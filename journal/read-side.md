@@ -105,3 +105,11 @@ Three `consume --follow --name` processes of each build idled for twelve minutes
 
 A listener that stores its position only after records makes one exchange, not two: `go test ./test -run IdleListener -v` puts it at 7.1 MB with IPv6 headers and every packet acknowledged.
 Reconnecting is not included. It costs about 4.5 kB.
+
+## A consumer that skipped without a word
+
+Four of a million simulator seeds at `a360809` (14543, 126144, 172195, 507146) had a named consumer pass over records of its prefix untold. The oracle was right.
+A `Commit` made before the first open was answered queued a second open. In all four a late delete of format 1 took the position between the two, and an operator's could too.
+The second open made it anew, beyond what had been released. The consumer was then told `truncated`, found its position further on, took that for an earlier run's `Commit`, and went on.
+Now the first answer drops any queued open, so the consumer ends with "it has been deleted". The client still cannot tell a position that was advanced from one that something else
+deleted and made anew, such as a second process with the same name and credential: the answer does not say when it was made.

@@ -80,6 +80,9 @@ func (l *track) positioned(body []byte) error {
 		}
 		l.placed = l.placed || op.places
 		l.finish(nil)
+		// Another open would make the position anew if it were deleted meanwhile, beyond
+		// what has been released, and truncated would take that for a Commit.
+		l.operations = slices.DeleteFunc(l.operations, func(other *Operation) bool { return other.serves != nil })
 	case wire.RetryLater:
 		op.id = 0
 		l.refused(false)
