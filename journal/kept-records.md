@@ -62,3 +62,9 @@ All 600 were read back in each of three runs.
 | 583 | 18.7, 24.3 | 51.2, 32.8, 27.6 |
 
 Only the first run is quiet enough to show what the copying costs.
+
+## A round of tidying that was lost
+
+Two of a million seeds (400132 and 671238) ended with a full disk that never recovered. Records had been kept while their consumer was away, and it had since read them.
+Their release started a round of tidying, whose first read of the log failed. The keeper counted the round as made, and with writes refused no later release came to start another.
+So released copies filled nearly all the room for kept records, and one stray record held the log. A step whose read or commit fails is now made again.

@@ -93,3 +93,5 @@ Without it the slots are a lottery, and each losing ticket carries its writes in
 - **The simulator's oracle asked too much.** It demanded the reply to a write that had been reported once already, before damage undid the client's save.
 - **The model test had never seen the reserve.** Its tables had at most four slots, and a reserve needs 64. With a larger case it caught all eleven bugs then planted for it, though one
   only after leases and yields were made to alternate at the table's edge.
+- **A receipt held off its gateway for ever.** One of a million seeds (76850) left a protected receipt and no session in an idle cluster. The hold-off runs on log time, which the primary
+  moved only while there were sessions or recent commands, and the gateway's registrations were refused by probes, outside the log. The primary now also moves it while any receipt is protected.

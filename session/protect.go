@@ -37,6 +37,9 @@ func (t *Table) promiseLimit() int { return t.limits.Receipts - t.limits.Receipt
 // it does, a client's since stays good however old it is.
 func (t *Table) Roomy() bool { return t.upgraded && t.history.Len() < t.promiseLimit() }
 
+// Protected returns the number of protected receipts. Only Advance makes their time run out.
+func (t *Table) Protected() int { return t.protected }
+
 // protect protects the newest receipt of r for a lease from lastUse, and returns r for writing.
 func (t *Table) protect(r flat.Ref, lastUse time.Duration) *memory {
 	m := t.history.SetAside(r)

@@ -104,6 +104,11 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8, minParcel), s.size)
 	var commands []byte
 	var err error
+	// A step that fails is made again: no later release may come to start another round of tidying.
+	tidyAfter, releases := t.keeper.tidyAfter, t.keeper.releases
+	again := func() {
+		t.keeper.tidyAfter, t.keeper.releases, t.keeper.resume = tidyAfter, releases, n.host.Now()+tidyPause
+	}
 	t.keeper.busy = true
 	n.host.Spawn(func() {
 		err = work(s)
@@ -111,15 +116,19 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 			commands = broker.AppendKeep(commands, &s.remains[i])
 		}
 	}, func() {
-		k, now := &t.keeper, n.host.Now()
+		k := &t.keeper
 		switch *k = s.keeper; {
 		case n.term != t:
 		case err != nil: // replication mends a hole, and the floor may have passed the stretch
-			k.resume = now + tidyPause
+			again()
 		case len(commands) > 0:
 			k.busy = true
 			n.counts.KeptCopied += uint64(s.copied)
-			n.commit(sender{numbers: len(s.remains), control: true}, commands, func(wire.Commit, error) { k.busy = false })
+			n.commit(sender{numbers: len(s.remains), control: true}, commands, func(_ wire.Commit, err error) {
+				if k.busy = false; err != nil {
+					again()
+				}
+			})
 		}
 	})
 }

@@ -159,10 +159,10 @@ func (t *term) ripe(uncommitted int, now time.Duration) bool {
 		now-t.proposed >= gatherTime
 }
 
-// timeMatters reports whether a lease or an age limit may be running out.
+// timeMatters reports whether a lease, a receipt's protection or an age limit may be running out.
 func (n *Node) timeMatters(now time.Duration) bool {
 	a := &n.applied
-	return a.Sessions > 0 && !a.Full || a.Limits.MaxAge > 0 && a.floor < a.commit || now-n.term.commanded < linger
+	return (a.Sessions > 0 || a.Protected > 0) && !a.Full || a.Limits.MaxAge > 0 && a.floor < a.commit || now-n.term.commanded < linger
 }
 
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/session"
 )
 
 // Random faults reach each of these about once in 300,000 seeds.
@@ -174,5 +177,57 @@ func TestReplacedEntriesAreNotReadFromASlowDisk(t *testing.T) {
 		s := old.node.Status()
 		w.expect(s.Truncations > 0 && s.Commit > shared+1, "it had entries to drop, and knew that others were committed in their place")
 		w.expect(s.Applied == shared, "it applied none of those while its disk held its own")
+	})
+}
+
+// A protected receipt holds off its own credential, whose registrations are then
+// refused outside the log. So the primary must move log time by itself.
+func TestProtectionRunsOutInAnIdleClusterWithoutSessions(t *testing.T) {
+	p := calmPlan()
+	p.Gateways, p.Leasing, p.Limits.Sessions, p.Limits.Lease = 2, 0, 1, 90*time.Second
+	script(t, p, func(w *World, _ []*machine) {
+		table := func() session.Stats { return w.oracle.reference.Stats().Table }
+		displaced := w.devices[1].write(topics[0])
+		w.until("a gateway that yields was served", func() bool { return displaced.told })
+		w.devices[1].vanish()
+		w.put()
+		w.command(broker.AppendEndSession(nil, w.devices[0].cred.name, 0))
+		w.runFor(time.Second)
+		w.runFor(80 * time.Second)
+		w.expect(table().Sessions == 0 && table().Protected > 0, "only a protected receipt was left")
+		w.until("its protection ran out", func() bool { return table().Protected == 0 })
+	})
+}
+
+// The last release of kept records starts a round of tidying, whose first read fails.
+func TestReleasedKeptRecordsAreFreedAfterAFailedRead(t *testing.T) {
+	p := calmPlan()
+	p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 1, 2, 48<<10, 1024
+	script(t, p, func(w *World, cast []*machine) {
+		kept := func() int64 { return w.oracle.reference.Stats().KeptRecords }
+		away := w.consumers[1]
+		away.busyUntil = w.now + time.Hour
+		w.devices[1].write("b/1")
+		stray := w.devices[1].write("b/0")
+		w.until("the stray records were written", func() bool { return stray.told })
+		for w.oracle.reference.Floor() < stray.commit {
+			w.put()
+		}
+		w.runFor(2 * time.Second)
+		w.expect(kept() == 2, "both are kept")
+		away.busyUntil = 0
+		w.until("one was read", func() bool { return away.position >= stray.commit })
+		fs := cast[0].fs
+		names, _ := fs.List()
+		for _, name := range names {
+			f, err := fs.Open(name, 0)
+			w.expect(err == nil, "a listed file opens")
+			data, _ := io.ReadAll(io.NewSectionReader(f, 0, p.DiskBudget))
+			_ = f.Close()
+			if at := bytes.LastIndex(data, stray.Payload); at >= 0 {
+				fs.FlipBit(name, 8*int64(at))
+			}
+		}
+		w.until("its room was freed", func() bool { return kept() == 1 })
 	})
 }

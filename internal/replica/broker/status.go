@@ -15,6 +15,7 @@ type Admission struct {
 	Limits     Limits
 	Room       session.Room // grant Available - Reserved as credits, and Reserved as priority credits
 	Sessions   int
+	Protected  int // receipts, which hold off their own credentials for a time
 	Pressure   bool
 	Full       bool // as last committed by AppendFull
 }
@@ -23,7 +24,7 @@ type Admission struct {
 func (b *Broker) Admission() Admission {
 	return Admission{
 		Format: b.format, Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
-		Pressure: b.table.Pressure(), Full: b.table.Frozen(),
+		Protected: b.table.Protected(), Pressure: b.table.Pressure(), Full: b.table.Frozen(),
 	}
 }
 
