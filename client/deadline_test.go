@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -88,6 +89,43 @@ func TestDeadlinesOutlastARestart(t *testing.T) {
 			f.wantStored("long", "any time")
 		})
 	}
+}
+
+// The next client meets a cluster by whose clock the write is still in time.
+func TestWriteReportedAsLateDoesNotRunAfterAPowerCut(t *testing.T) {
+	var left Snapshot // by a power cut during the report
+	synctest.Test(t, func(t *testing.T) {
+		f, box := newFake(t, nil), new(MemoryOutbox)
+		f.with(func() { f.cluster.Full = true })
+		c := f.client(Config{Outbox: box})
+		time.Sleep(time.Minute)
+		// The cluster's clock is read, and nothing is sent until the deadline.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = c.LastAppliedTag(ctx)
+		f.set(faults{down: map[string]bool{"edge": true}})
+		c.mu.Lock()
+		c.core.Halt(c.now())
+		c.hangUpAll()
+		c.mu.Unlock()
+		told := make(chan error, 1)
+		_ = c.PublishAsync(t.Context(), dueIn("open", 2*time.Second), func(_ Result, err error) {
+			left, _ = box.Load()
+			told <- err
+		})
+		if err := <-told; !errors.Is(err, ErrLate) {
+			t.Fatalf("the write gave %v", err)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, nil)
+		var again error
+		c := f.client(Config{Outbox: &MemoryOutbox{content: left}, Recovered: func(_ Write, _ Result, err error) { again = err }})
+		if err := c.Close(t.Context()); err != nil || !errors.Is(again, ErrLate) {
+			t.Errorf("the next client gave %v, and closed with %v", again, err)
+		}
+		f.wantStored()
+	})
 }
 
 func TestGatewayWithoutItsOutboxLearnsItsLastTag(t *testing.T) {

@@ -72,6 +72,15 @@ func (c *Client) reportFinished() {
 	c.changed.broadcast()
 }
 
+// reportUnsent reports writes that the core has given up, but that the next client may yet send.
+func (c *Client) reportUnsent() {
+	finished := c.core.Finished(nil)
+	for i := range finished {
+		finished[i].Outcome = gateway.Outcome{Status: gateway.Unsent}
+	}
+	c.report(finished)
+}
+
 // step saves and sends once, and reports whether it let go of the lock.
 func (c *Client) step() (again bool) {
 	if c.backlog != nil && !c.saveFailed && c.feed() {
@@ -98,7 +107,10 @@ func (c *Client) step() (again bool) {
 	}
 	saving := c.outbox != nil && !c.saveFailed && (effects.Save || len(c.unsaved) > 0 || c.backlog.changed())
 	if saving {
-		c.save(effects.Remove)
+		c.save(effects.Remove, effects.GivesUp)
+	}
+	if effects.GivesUp && c.saveFailed {
+		c.reportUnsent()
 	}
 	for i, conn := range &conns {
 		if send := &effects.Sends[i]; conn != nil {

@@ -134,13 +134,16 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 
 // save commits everything since the last save as one change, so writes that
 // are queued during one sync share the next. The caller holds the lock.
-func (c *Client) save(remove int) {
+func (c *Client) save(remove int, givesUp bool) {
 	before := c.saved.session
 	c.saved.session, c.saved.route, c.saved.skew = c.core.State(), c.core.Memory(), c.skew()
+	if givesUp {
+		c.saved.skew = unknownSkew // until the next save, which removes the writes given up
+	}
 	c.saved.ticket = c.datagrams.AppendSaved(c.saved.ticket[:0:0])
 	var err error
 	if c.backlog != nil {
-		err = c.saveBacklog(remove, !c.saved.session.StakesMoreThan(&before))
+		err = c.saveBacklog(remove, !givesUp && !c.saved.session.StakesMoreThan(&before))
 	} else {
 		change, newest := Change{Add: c.unsaved, Remove: remove, State: c.saved.encode()}, c.newest
 		c.unsaved = nil

@@ -45,6 +45,11 @@ the gateway would then send that batch again. A new session shuts all such write
 
 - **A replica forgot a peer's clock when the peer died.** With all four dead, the median was the primary's own clock. If that was a day ahead, so was
   the log's time from then on, and every deadline had passed for a day. Readings are now kept. The simulator had not seen it because it gave replicas no wall clocks.
+- **A write that was reported as late could still run.** The client gave up on an unsent write by its own timer, reported that, and only then removed it, in a commit that damage
+  may undo. After a restart the write was judged on the cluster's clock instead, and the two can disagree. The simulator excused this after any clock jump; with that excuse narrowed, 20 seeds of a
+  million failed, each with a replica's or an edge's clock jump and an undone removal. A power cut during the report did the same. The client now first makes a commit that cannot be undone, in which every stored deadline has
+  passed, then reports, and then removes the write and restores the other deadlines. That costs one more commit for each batch of such writes. Marking only those writes would spare the others after a cut between
+  the two commits, but needs a new field that older clients would drop. The simulator's excuse is gone.
 - A majority of clocks that run ahead and are then corrected still has that effect. Letting the log's time fall would mend it, and would break seeking by time. It fails on the safe side, and is left.
 
 In 4,000 seeds, 34,618 writes with deadlines ran and 54,061 were refused, and 953 gateways without an outbox learned their last tag. Seven planted bugs in these rules are all caught.

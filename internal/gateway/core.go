@@ -55,8 +55,12 @@ type Effects struct {
 	// Frames: every write added so far, less the Remove oldest, and State.
 	Save   bool
 	Remove int
-	Frames []byte  // the buffer given to Poll, with all that Sends holds
-	Sends  [4]Send // in order; most are empty
+	// GivesUp says that writes are about to be reported as refused without having
+	// been sent. Only the save keeps them from running after a restart: it must
+	// make their deadlines Expired for the next core, and nothing may undo it.
+	GivesUp bool
+	Frames  []byte  // the buffer given to Poll, with all that Sends holds
+	Sends   [4]Send // in order; most are empty
 }
 
 // A Send is whole frames, back to back, for one path. On a datagram path each
@@ -236,6 +240,11 @@ func (c *Core) Stats() Stats { return c.stats }
 func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 	if len(c.finished) > 0 {
 		return Effects{Frames: buf}
+	}
+	if c.expire(now); len(c.finished) > 0 {
+		effects := Effects{Save: true, Remove: c.remove, GivesUp: true, Frames: buf}
+		c.remove = 0 // it stays dirty, for the save that removes these
+		return effects
 	}
 	start := len(buf)
 	c.tend(now)

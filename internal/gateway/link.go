@@ -23,7 +23,6 @@ type Ticket struct {
 // Link returns the next thing to do about a connection, and its edge. The host
 // calls it until it says [route.Stay].
 func (c *Core) Link(now time.Duration) (route.Action, int) {
-	c.expire(now)
 	c.tend(now)
 	return c.route.Link(now)
 }

@@ -74,9 +74,7 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 		}
 		o.w.count("write: known by receipt", 1)
 	case gateway.Refused:
-		// A gateway whose monotonic clock jumps ahead gives up on an unsent write too
-		// soon. If that save is then undone, the write is sent after all, and in time.
-		if wr.not = !wr.device.jumped || wr.due == 0 || out.Request != 0; wr.commit != 0 {
+		if wr.not = true; wr.commit != 0 {
 			o.w.failf("P7: write %d was reported as refused, and took effect at %d", wr.index, wr.commit)
 		}
 		o.w.count("write: refused", 1)

@@ -39,14 +39,14 @@ func (d *device) drawMarks(wr *write) (within time.Duration) {
 // restoreDeadlines does what a host must when its monotonic clock has begun anew.
 func (d *device) restoreDeadlines(outbox []gateway.Write) {
 	for i := range outbox {
-		if w := &outbox[i]; w.Due != 0 {
-			if w.Deadline = gateway.Expired; d.origin != 0 {
+		if w := &outbox[i]; w.Due != 0 || w.Deadline != 0 && d.gaveUp {
+			if w.Deadline = gateway.Expired; d.origin != 0 && !d.gaveUp {
 				w.Deadline = uint64((d.origin + w.Due).Milliseconds())
 			}
 			w.Due = 0
 		}
 	}
-	d.origin = 0
+	d.origin, d.gaveUp = 0, false
 }
 
 // noteProposed remembers when an entry first left its primary.

@@ -26,6 +26,7 @@ type device struct {
 	issued uint64 // its certificate
 
 	origin    time.Duration // saved: the cluster's time at 0 on this run's clock, if it is known
+	gaveUp    bool          // saved: every deadline in the outbox has passed
 	asksAfter []*device     // its predecessors, while it asks for its last tag
 	fenced    bool          // a successor has been told that
 
@@ -152,15 +153,16 @@ func (d *device) drive() {
 
 func (d *device) perform(effects gateway.Effects) {
 	if effects.Save {
-		saved, outbox, next := d.saved, d.outbox, d.core.State()
-		if d.undo = nil; len(d.added) == 0 && !next.StakesMoreThan(&saved) {
-			d.undo = func() { d.saved, d.outbox = saved, outbox }
+		saved, outbox, gaveUp, next := d.saved, d.outbox, d.gaveUp, d.core.State()
+		if d.undo = nil; len(d.added) == 0 && !effects.GivesUp && !next.StakesMoreThan(&saved) {
+			d.undo = func() { d.saved, d.outbox, d.gaveUp = saved, outbox, gaveUp }
 		}
 		for _, queued := range d.added {
 			queued.Ref.(*write).saved = true
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
 		d.origin, _ = d.core.Origin()
+		d.gaveUp = effects.GivesUp
 		d.saved, d.memory, d.ticket = d.core.State(), d.core.Memory(), d.sealed.AppendSaved(nil)
 	}
 	for path, f := range effects.Each {
