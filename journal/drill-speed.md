@@ -39,5 +39,14 @@ For a fleet that writes seldom, a shard's cost is cold memory and the kernel, an
 
 ## Where it stands
 
-The highest rate shown at p99 <= 50 ms, audited and with a consumer, is 698,000 writes/s at 31 ms (`peak --scale 0.7`, 15 s, logs in memory, one run, before the
-last two rows above). The million is **not shown**. The machine's processors are the limit, and half of them go to the five replicas.
+`harrowgate drill peak` at `e9ded69`, one run each. Every audit passed.
+
+| | writes/s | p50, ms | p99, ms | the drill's own lateness, p99 ms |
+|---|---|---|---|---|
+| scale 1, logs on disk | 1,015,490 | 74 | 967 | 10 |
+| scale 1, logs in memory | 759,572 | 3,080 | 7,540 | 6 |
+| `--scale 0.8`, logs in memory | 800,882 | 7.6 | 24 | 3 |
+
+So the drill carries the million, but **not at 50 ms**: the machine has no processor time to spare, so each stall takes seconds to make up. Of 38 µs a write,
+the replicas took 20, the edges 9, the shards 6 and the observer under 4, the later reading included. The second run held 990,000 for a few seconds and then fell
+to 710,000 for good. That was not traced; its logs took 40 GB of memory that had never been touched.

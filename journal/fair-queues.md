@@ -51,19 +51,21 @@ first release were promised a reply for every write. Only those that speak `harr
 ## Where it stands
 
 `backlog --scale 0.1`, with an event that slows all five replicas, so that the surge is two to three times what they carry. Each ran on 8 cores of a
-32-core machine that ran only these. p99 in ms, before the surge and in its two windows. Every audit passed, and no view changed.
+32-core machine that ran only these. Three runs at `e9ded69`. A latency is the p99 in ms before the surge, and then in the worse of its two windows.
+Every audit passed, and no view changed.
 
-| one run each | commands | light gateways | writes/s in the surge; of the best 5 s |
+| | commands | light gateways | writes/s in the surge, as a share of the run's best 5 s |
 |---|---|---|---|
-| `slow_disk`, 13 MB/s | 194; 245, 231 | 182; 169, 180 | 40,510; 92% |
-| `cap`, 24 MB/s | 184; 258, 251 | 176; 217, 190 | 59,220; 92% |
-| `slow_disk`, 13 MB/s, and the uploads are of 256 KiB | 194; 253, 225 | 184; 184, 167 | |
-| `herd --scale 0.1`, `slow_disk` at 20 MB/s | 161; 1,294 | 124; 2,457 | |
+| `slow_disk`, 13 MB/s | 184 to 237, 192 to 239, 190 to 229 | 176 to 167, 178 to 174, 178 to 165 | 85%, 91%, 93% of 44,000 |
+| `cap`, 24 MB/s | 184 to 260, 182 to 258, 178 to 249 | 174 to 231, 172 to 212, 172 to 194 | 91%, 93%, 93% of about 64,000 |
+| `slow_disk`, 13 MB/s, with uploads of 256 KiB | 200 to 239, 198 to 239, 192 to 231 | 184 to 174, 182 to 169, 180 to 172 | |
+| `herd --scale 0.1`, `slow_disk` at 20 MB/s | 161 to 1,916, 155 to 942, 159 to 1,409 | 124 to 3,637, 122 to 2,719, 123 to 3,047 | |
 
-p99 was normal in the first second after the backlog on capped links, and in the second after the herd.
+While the backlog drained, commands reached 266 ms on slow disks and 278 on capped links. p99 was normal in the backlog's last second, and within 2 s of a herd's end.
+The runs with large uploads were cut off before their backlog had drained.
 
-Commands miss their target of 25% by a little, and by more on thin links. The pipeline is allowed 20 ms of queue, and their p99 counts that twice.
+Commands miss their target of 25% by a little on slow disks, and by more on thin links. The pipeline is allowed 20 ms of queue, and their p99 counts that twice.
 Less slack would cost the backlog's rate, which is already under its 95%. About 5% of what is logged is still repeats.
 
 In a herd, light gateways wait with everybody else: each of the herd's first writes is within its allowance, so the edge sees a crowd, and serves it in order.
-Ordering a crowd by each gateway's queued bytes should let them pass, and was not tried. Why commands waited too was not traced; the drill ran 141 ms late there.
+Ordering a crowd by each gateway's queued bytes should let them pass, and was not tried. Why commands waited too was not traced; the drill ran 116-152 ms late there.
