@@ -96,3 +96,9 @@ was lost in that seed; the rule against it caught it first.
 
 After that fix (`7fc7be0`), seeds 1 to 1,000,000 all passed, at 16,099 events a seed. They made 2,466,865 cold starts, 507,673 checkpoint
 transfers, 997,364 evictions and 394,241 writes known by receipt.
+
+## A seed that caught too much
+
+At `a360809` two unrelated planted bugs were both caught by seed 14543, with the same words at the same instant. The seed failed with
+no bug planted, and was the only one of 25,000 that did: a consumer skipped records (mended in `8f9620e`). Both bugs were planted
+again against their stories alone, which caught them.
