@@ -128,6 +128,7 @@ The runs since, on a shared 32-core machine, in which all 51 rules applied and h
 | `a360809` | seeds 1, 2 and 4 | 25, 25, 25 | 64,121, 59,214, 63,254 |
 | `a360809` | seeds 831 and 6107, both new | 25, 25 | 65,303, 63,624 |
 | `a360809` | `--seed 24 --duration 70s --faults pause-edge,pause-primary-and-edge` | 16 | 60,343 |
+| `aff6406` | seed 1, and seed 7351, which is new | 25, 25 | 61,745, 69,564 |
 
 With `--sessions 2`, seed 21 broke P8: a gateway that does not yield waited 34 s, against a limit of 32. There 32 gateways wanted leases on two slots,
 many held theirs for over a second, and all of them were served in turn, about every 20 s. The limit was left as it is.
@@ -139,7 +140,7 @@ They were narrowed, and seeds 1 to 12,000 and 200,001 to 216,000 pass, so none h
 
 | excuse | applied to | now applies to |
 |---|---|---|
-| An unsent write that ended as late runs after all (`bd6549c`) | Every gateway, once any clock had jumped | A write with a deadline, of the gateway whose clock jumped |
+| An unsent write that ended as late runs after all (`bd6549c`) | Every gateway, once any clock had jumped | Nothing. Narrowed to the gateway whose clock jumped, it exposed a fault in the client, and `047e3f2` removed both. |
 | A write runs after its true deadline (`d81c217`) | The same | That gateway's writes, or all after a replica's or an edge's jump |
 | A consumer passes released records without being told `truncated` (`d81c217`) | Every batch, after any retention limit or delete | The first batch of a run that began from its named position |
 | A consumer is told that its position was deleted (`936569f`, `3af11b4`) | Any position in a run with an upgrade, after a limit or a delete. Storing one could fail with any error. | That one error, for a position made in format 1 |
@@ -151,6 +152,14 @@ In the other seven a read from 0 lacked released records of format 1, without th
 
 `d69373f` stays as it is, since a limit may truncate a reader needlessly. `127cf7e` restores a fault that had been lost. `cdb56ef` and `2e9bd11`
 keep more log for the drill's audit, and change no verdict's rule.
+
+## The last three fixes
+
+A model that wrote none of them read the test and oracle changes of `8f9620e`, `6a1dc4a` and `047e3f2`. None is weaker than before: they add four tests,
+which pass at `aff6406`, and remove one excuse from the oracle. It did not run those tests without the fixes.
+
+By reading, the Python client does not have the fault that `047e3f2` mended. It saves nothing to disk, and `Publisher.expire` takes a write out of its
+only queue before reporting it as late, so nothing can send it afterwards.
 
 ## Wrong guesses
 
