@@ -102,3 +102,15 @@ transfers, 997,364 evictions and 394,241 writes known by receipt.
 At `a360809` two unrelated planted bugs were both caught by seed 14543, with the same words at the same instant. The seed failed with
 no bug planted, and was the only one of 25,000 that did: a consumer skipped records (mended in `8f9620e`). Both bugs were planted
 again against their stories alone, which caught them.
+
+## A million seeds on format 2
+
+Runs of 3,000 to 50,000 seeds had passed. The first million (`a360809`) had 27 failures, and all were the product's.
+
+| seeds | failure | cause |
+|---|---|---|
+| 20 | A write took effect after its gateway was told that it had not. | The client reported an unsent write as late before that was saved for good (`047e3f2`). |
+| 4 | A consumer skipped records. | It opened its named position twice, and a late delete fell between (`8f9620e`). |
+| 3 | A gateway was refused for ever. | Log time stood still behind a protected receipt, or a failed read lost the release of kept records (`6a1dc4a`). |
+
+The oracle had excused the first kind as a matter of clocks, until a review narrowed that excuse (`af8916c`). It is now gone. With the three fixes, 1,001,200 seeds pass.
