@@ -24,7 +24,8 @@ import (
 // ErrDamaged reports stored bytes that fail their checksum or are missing.
 var ErrDamaged = errors.New("the file is damaged")
 
-// File is what a Log needs of its file.
+// File is what a Log needs of its file. It is not vfs.File, because clients
+// build on systems where package vfs does not.
 type File interface {
 	io.ReaderAt
 	io.WriterAt

@@ -102,7 +102,7 @@ func Launch(options Options) (*Cluster, error) {
 	c := &Cluster{options: options, cuts: map[route]int{}}
 	err := c.open()
 	if err == nil {
-		err = each(c.nodes(), (*Node).Start)
+		err = Each(c.nodes(), (*Node).Start)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -259,7 +259,7 @@ func (c *Cluster) Crashes() []Crash {
 }
 
 // EachReplica runs do on all replicas at once.
-func (c *Cluster) EachReplica(do func(*Replica) error) error { return each(c.Replicas, do) }
+func (c *Cluster) EachReplica(do func(*Replica) error) error { return Each(c.Replicas, do) }
 
 // Close stops the edges and then the replicas, and removes a temporary folder.
 func (c *Cluster) Close() error {
@@ -274,7 +274,7 @@ func (c *Cluster) Close() error {
 	if c.Admin != nil {
 		c.Admin.Close()
 	}
-	err := errors.Join(each(c.Edges, stop), each(c.nodes(), stop))
+	err := errors.Join(Each(c.Edges, stop), Each(c.nodes(), stop))
 	for _, n := range c.nodes() {
 		n.mu.Lock()
 		n.control.close()
@@ -292,8 +292,8 @@ func (c *Cluster) Close() error {
 	return errors.Join(err, c.lock.Close())
 }
 
-// each runs do on all items at once, and joins the errors.
-func each[T any](items []T, do func(T) error) error {
+// Each runs do on all items at once, and joins the errors.
+func Each[T any](items []T, do func(T) error) error {
 	errs := make([]error, len(items))
 	var wg sync.WaitGroup
 	for i, item := range items {

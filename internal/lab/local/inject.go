@@ -125,7 +125,7 @@ func (c *Cluster) countCuts(routes []route, delta int) error {
 	for _, r := range routes {
 		c.cuts[r] += delta
 	}
-	return each(c.Replicas, func(r *Replica) error {
+	return Each(c.Replicas, func(r *Replica) error {
 		return r.order(func(o *fault.Order) {
 			o.Settings.CutTo, o.Settings.CutFrom = nil, nil
 			for _, peer := range c.Replicas {

@@ -60,7 +60,7 @@ func (c *Cluster) Ready(ctx context.Context) error {
 				r.Index, r.Status.Status, r.View, overview.View, r.Waiting, r.Error)))
 		}
 	}
-	return each(c.Gateways(), func(addr string) error {
+	return Each(c.Gateways(), func(addr string) error {
 		if err := c.greeted(ctx, addr); err != nil {
 			return fmt.Errorf("the edge at %s: %w", addr, err)
 		}

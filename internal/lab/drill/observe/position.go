@@ -83,13 +83,12 @@ func (o *Observer) advancePositions(ctx context.Context) {
 	await(ctx, func() bool { return o.status.logExceeds(1) })
 	var trail []uint64
 	for link.Sleep(ctx, positionInterval) == nil {
-		trail = append(trail, o.readThrough())
-		if o.rover == nil || o.status.logExceeds(3) {
-			trail = trail[len(trail)-1:]
+		if through := o.readThrough(); o.rover == nil || o.status.logExceeds(3) {
+			trail = append(trail[:0], through)
 		} else {
 			// A replica that lags would skip what is freed, and its witness with it.
-			newest := &trail[len(trail)-1]
-			if *newest = max(o.freed, min(*newest, o.status.appliedByAll())); len(trail) <= witnessLead {
+			trail = append(trail, max(o.freed, min(through, o.status.appliedByAll())))
+			if len(trail) <= witnessLead {
 				continue
 			}
 		}

@@ -21,7 +21,9 @@ type episode struct {
 
 type step func() error
 
-func all[T any](nodes []T, do func(T) error) step { return func() error { return each(nodes, do) } }
+func all[T any](nodes []T, do func(T) error) step {
+	return func() error { return local.Each(nodes, do) }
+}
 
 func (e *episode) run() error {
 	status, err := e.Settle(e.ctx, patience)
@@ -197,7 +199,7 @@ func (e *episode) cut(harm damage) []step {
 }
 
 func (e *episode) killAll() error {
-	err := each(e.order, (*local.Replica).Kill)
+	err := local.Each(e.order, (*local.Replica).Kill)
 	e.fault.Outage = [2]history.Time{e.Log.Now(), e.Log.Now()}
 	return err
 }

@@ -47,7 +47,7 @@ func (l *Local) Stop() error {
 	for _, r := range l.relays {
 		r.listener.Close()
 	}
-	return errors.Join(each(l.nodes.Edges, (*local.Node).Kill), l.nodes.EachReplica((*local.Replica).Kill), l.nodes.Close())
+	return errors.Join(local.Each(l.nodes.Edges, (*local.Node).Kill), l.nodes.EachReplica((*local.Replica).Kill), l.nodes.Close())
 }
 
 // Rebuild empties every replica's disk in turn, so that all it then holds came from a peer.
@@ -121,15 +121,4 @@ func (r *relay) serve() {
 			_, _ = io.Copy(near, far)
 		}()
 	}
-}
-
-// each does something to all the nodes at once.
-func each[T any](nodes []T, do func(T) error) error {
-	errs := make([]error, len(nodes))
-	var all sync.WaitGroup
-	for i, n := range nodes {
-		all.Go(func() { errs[i] = do(n) })
-	}
-	all.Wait()
-	return errors.Join(errs...)
 }
