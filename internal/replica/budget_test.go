@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -90,5 +91,20 @@ func TestALargeStateIsCheckpointedLessOften(t *testing.T) {
 	small, large := checkpoints(0), checkpoints(1000)
 	if large > small*6/10 || large < size*writes/(budget/8)*8/10 {
 		t.Errorf("%d checkpoints of a small state, and %d of a large one", small, large)
+	}
+}
+
+// Copies of them would make the disk full early, and then seem to give room back.
+func TestUnreadRecordsThatCannotAllBeKeptAreNotCopied(t *testing.T) {
+	for seed := range uint64(8) { // of the survey's samples
+		c := newCluster(t, func(c *Config) { c.DiskBudget = 16 << 20 })
+		c.random = rand.New(rand.NewPCG(seed, 0))
+		l := c.connect(c.primary())
+		for request := wire.RequestNum(1); l.write("a", request, 100_000) == wire.Applied; request++ {
+			c.pass(TickInterval)
+		}
+		c.pass(10 * keepPause)
+		expect(t, "bytes copied", l.node.Status().Work.KeptCopied, 0)
+		expect(t, "the disk is full", l.state.Full, true)
 	}
 }

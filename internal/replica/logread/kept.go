@@ -188,7 +188,7 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 type Remains struct {
 	After, Through wire.Commit
 	Records        []byte
-	Examined       int // bytes of log
+	Examined       int // bytes of log; an entry that is only partly in the stretch counts by its records
 }
 
 // LogRemains reads the log from after towards until, which lie between the floor
@@ -206,13 +206,17 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 		if e.Last <= after {
 			continue
 		}
-		records, err := r.window.records(&e, after)
+		records, err := r.window.records(&e, 0)
 		if err != nil {
 			return s, err
 		}
 		s.Examined += e.Size()
 		for i := range records {
 			record := &records[i]
+			if record.Commit <= after {
+				s.Examined -= e.Size() / len(records)
+				continue
+			}
 			if record.Commit > until || record.Commit <= r.view.Ledger.Released(record.Topic) {
 				continue
 			}
