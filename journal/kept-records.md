@@ -68,3 +68,12 @@ Only the first run is quiet enough to show what the copying costs.
 Two of a million seeds (400132 and 671238) ended with a full disk that never recovered. Records had been kept while their consumer was away, and it had since read them.
 Their release started a round of tidying, whose first read of the log failed. The keeper counted the round as made, and with writes refused no later release came to start another.
 So released copies filled nearly all the room for kept records, and one stray record held the log. A step whose read or commit fails is now made again.
+
+## A survey that saw half
+
+`TestExhaustedBudget` failed once in many runs: a full cluster took a write after a restart, though nothing had been read. The logs showed that it really had room again, as one segment had been trimmed.
+The primary had been copying a log in which every record was unread, which the survey exists to prevent. The copies made the disk full early, and their originals' release then gave room back.
+
+A sample began at a random commit number. It counted the records after that, and the bytes of the whole entry. So a dense log looked half empty, which is just what fits.
+Now only the sampled share of an entry counts. In 24 runs of that test each, the primary copied up to 2 MiB of a 16 MiB budget in 18 before the change, and nothing after it.
+The test was not changed.
