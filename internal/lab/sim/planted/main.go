@@ -1,6 +1,7 @@
 // Command planted shows that the simulator can fail. It builds the product once
 // with each of a list of bugs, changing no file, and requires that the
-// simulator's tests catch it. Run it from the module's root:
+// simulator's tests catch it, with a story or seed that passes without the bug.
+// Run it from the module's root:
 //
 //	go run ./internal/lab/sim/planted [-run TestSeeds] [-seeds N] [part of a bug's name]
 package main
@@ -31,11 +32,11 @@ func main() {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
 		}
-		test, failure := []string{"./internal/lab/sim", "-run", *run, "-seeds", *seeds}, brokenPromise
+		test, find := []string{"./internal/lab/sim", "-run", *run, "-seeds", *seeds}, brokenPromise
 		if i >= len(bugs) {
-			test, failure = []string{"./session", "-run", "TestAgainstModel", "-rapid.nofailfile", "-rapid.shrinktime=0"}, modelDiffers
+			test, find = modelTest("TestAgainstModel"), modelDiffers
 		}
-		evidence, err := try(b, test, failure)
+		evidence, err := try(b, test, find)
 		if err != nil {
 			missed++
 			fmt.Printf("MISSED %s: %v\n", b.name, err)
@@ -62,14 +63,46 @@ func plant(root string, b bug) (string, error) {
 	return strings.Replace(string(source), b.right, b.wrong, 1), nil
 }
 
-// brokenPromise matches a broken promise, and the test that found it. A build error,
-// or a rare path that went unvisited, does not count.
-var brokenPromise = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?((?:seed \d+: )?at [0-9.hmµs]+: [^\n]{0,150})`)
+// A catch is a failure that was seen with a bug in place.
+type catch struct {
+	evidence string
+	again    []string // the go command's arguments that run just what failed
+}
+
+var (
+	promiseFailure = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?((?:seed (\d+): )?at [0-9.hmµs]+: [^\n]{0,150})`)
+	modelFailure   = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?\[rapid\] ((?:failed|panic) after [^\n]{0,150}).*?(-rapid.seed=\d+)`)
+)
+
+// brokenPromise finds a broken promise in the output of the simulator's tests.
+// A build error, or a rare path that went unvisited, does not count.
+func brokenPromise(out string) (catch, bool) {
+	found := promiseFailure.FindStringSubmatch(out)
+	if found == nil {
+		return catch{}, false
+	}
+	test, seed := found[1], found[3]
+	again := []string{"test", "-vet=off", "./internal/lab/sim", "-run", "^" + test + "$"}
+	if test == "TestSeeds" {
+		again = []string{"run", "./cmd/harrowgate-sim", "-first", seed, "-seeds", "1"}
+	}
+	return catch{test + ": " + found[2], again}, true
+}
 
 // modelDiffers is the same for the model test.
-var modelDiffers = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?\[rapid\] ((?:failed|panic) after [^\n]{0,150})`)
+func modelDiffers(out string) (catch, bool) {
+	found := modelFailure.FindStringSubmatch(out)
+	if found == nil {
+		return catch{}, false
+	}
+	return catch{found[1] + ": " + found[2], slices.Concat([]string{"test", "-vet=off"}, modelTest(found[1]), found[3:])}, true
+}
 
-func try(b bug, test []string, failure *regexp.Regexp) (evidence string, err error) {
+func modelTest(name string) []string {
+	return []string{"./session", "-run", name, "-rapid.nofailfile", "-rapid.shrinktime=0"}
+}
+
+func try(b bug, test []string, find func(out string) (catch, bool)) (evidence string, err error) {
 	source, err := plant(".", b)
 	if err != nil {
 		return "", err
@@ -84,11 +117,18 @@ func try(b bug, test []string, failure *regexp.Regexp) (evidence string, err err
 	if err = errors.Join(err, os.WriteFile(buggy, []byte(source), 0o600), os.WriteFile(overlay, mapping, 0o600)); err != nil {
 		return "", err
 	}
-	args := append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, test...)
-	out, _ := exec.CommandContext(context.Background(), "go", args...).CombinedOutput()
-	found := failure.FindStringSubmatch(string(out))
-	if found == nil {
+	out, _ := goCommand(append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, test...))
+	c, ok := find(out)
+	if !ok {
 		return "", fmt.Errorf("no promise was seen to break:\n%.600s", out)
 	}
-	return found[1] + ": " + found[2], nil
+	if _, err := goCommand(c.again); err != nil {
+		return "", fmt.Errorf("%s\nbut this fails without the bug too: go %s", c.evidence, strings.Join(c.again, " "))
+	}
+	return c.evidence, nil
+}
+
+func goCommand(args []string) (output string, err error) {
+	out, err := exec.CommandContext(context.Background(), "go", args...).CombinedOutput()
+	return string(out), err
 }
