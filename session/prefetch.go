@@ -12,37 +12,40 @@ const (
 	WillClose
 )
 
-// Lead is how far ahead of an operation it is best to Expect it.
-const Lead = flat.Lead
-
 type upcoming struct {
-	intent Intent
-	hash   uint64 // 0 if nothing is expected
-
-	slot, memory, victim flat.Pipeline
+	slots, history        flat.Lookups
+	registrations, closes int
+	removed               []flat.Ref // scratch
 }
 
-// Expect notes, for the next Prefetch, the operation that is Lead after the next.
+// Expect notes an operation that is about to be applied, for Prefetch.
 func (t *Table) Expect(intent Intent, credential *Key) {
-	t.upcoming.intent, t.upcoming.hash = intent, flat.Hash(credential)
+	u := &t.upcoming
+	if u.slots.Add(credential); intent == WillRequest {
+		return
+	}
+	if u.history.Add(credential); intent == WillRegister {
+		u.registrations++
+	} else {
+		u.closes++
+	}
 }
 
-// Prefetch asks for some of the memory that the expected operations will touch,
-// and does not wait for it. It is optional and changes no state. Call it before
-// each operation: in a large table that makes them several times as fast.
+// Prefetch brings what the expected operations will touch into the processor's
+// cache, all at once. It is optional and changes no state. In a large table,
+// calling it for every few dozen operations makes them several times as fast.
 func (t *Table) Prefetch() {
 	u := &t.upcoming
-	var remembered, victim uint64
-	if u.hash != 0 && u.intent != WillRequest {
-		if remembered = u.hash; u.intent == WillRegister && t.slots.Len() >= t.limits.Slots {
-			victim = t.slots.PrefetchRemovals(t.victim())
-		}
-		if t.history.Len() >= t.limits.Receipts {
-			t.history.PrefetchRemovals(t.history.Oldest())
+	if t.history.Len() >= t.limits.Receipts {
+		u.removed = t.history.PrefetchRemovals(u.removed[:0], t.history.Oldest(), u.registrations+u.closes)
+	}
+	if t.slots.Len() >= t.limits.Slots {
+		u.removed = t.slots.PrefetchRemovals(u.removed[:0], t.victim(), u.registrations)
+		for _, r := range u.removed {
+			u.history.AddLikely(t.slots.KeyAt(r), t.slots.At(r).memory)
 		}
 	}
-	t.slots.Prefetch(&u.slot, u.hash)
-	t.history.Prefetch(&u.memory, remembered)
-	t.history.Prefetch(&u.victim, victim)
-	u.hash = 0
+	t.slots.Prefetch(&u.slots)
+	t.history.Prefetch(&u.history)
+	u.registrations, u.closes = 0, 0
 }

@@ -102,7 +102,7 @@ func (t *Table) memoryAt(r flat.Ref) *memory {
 // ring. The credential has no protected receipt: opening s released any.
 func (t *Table) remember(credential *Key, s *slot, how ending) {
 	protect := s.yielded && s.watermark > 0 && how == displaced
-	r := t.history.Find(credential)
+	r := t.history.FindLikely(credential, s.memory)
 	added := r == 0
 	if added {
 		var m *memory
@@ -119,8 +119,9 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	if s.watermark > 0 {
 		t.dropReplies(m)
 		m.horizon = max(m.horizon, m.kept[1].id)
-		m.kept = [2]stub{{s.nonce, s.id, s.watermark, s.digest}, m.kept[0]}
-		m.refused = [2]uint16{s.refused, m.refused[0]}
+		m.kept[1], m.refused[1] = m.kept[0], m.refused[0]
+		k := &m.kept[0]
+		k.nonce, k.id, k.watermark, k.digest, m.refused[0] = s.nonce, s.id, s.watermark, s.digest, s.refused
 		if t.upgraded && how != finished {
 			t.keepReplies(m, s)
 		}

@@ -61,6 +61,13 @@ type Admission struct {
 	RetryAfter time.Duration // Busy, Full: when the session in the way could be displaced
 }
 
+// A ruling is the heart of an Admission, and small enough to stay in registers.
+type ruling struct {
+	Decision   Decision
+	Yielded    bool
+	RetryAfter time.Duration
+}
+
 // occupants are the records that a registration bears on. Any may be 0.
 type occupants struct {
 	own    flat.Ref // in slots: the credential's live session
@@ -69,20 +76,27 @@ type occupants struct {
 }
 
 // Register decides a committed registration.
-func (t *Table) Register(at Commit, r Registration) Admission {
+func (t *Table) Register(at Commit, r Registration) (a Admission) {
+	t.RegisterInto(&a, at, &r)
+	return a
+}
+
+// RegisterInto is Register, with its result in a. It is quicker, since it copies nothing.
+func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 	t.beginOther(at)
-	a, o := t.decide(at-1, &r)
+	o := t.admit(a, at-1, r)
 	t.fold(uint64(a.Decision), uint64(at))
 	t.priority = t.priority || r.Priority
 	switch a.Decision {
 	case Resumed:
 		t.renew(o.own)
 	case Opened, TookOver:
-		t.makeRoom(&r, o)
-		a.Session = t.open(&r, a.Yielded)
+		t.makeRoom(r, o)
+		a.Session = t.open(r, a.Yielded)
+		t.slots.Edit(t.opened).memory = o.memory
 	case Passing:
-		t.makeRoom(&r, o)
-		a.Session = t.pass(&r)
+		t.makeRoom(r, o)
+		a.Session = t.pass(r)
 	case Outdated:
 		t.askedAfter(&r.Credential, a.Receipt.Session)
 		t.counts.Outdated++
@@ -90,7 +104,6 @@ func (t *Table) Register(at Commit, r Registration) Admission {
 		t.counts.Deferred++
 	case SinceAhead, BadWindow, NeedsFirst:
 	}
-	return a
 }
 
 // makeRoom ends what the credential had before, and any session in the way.
@@ -111,7 +124,7 @@ func (t *Table) makeRoom(r *Registration, o occupants) {
 }
 
 func (r *Registration) finishes(nonce *Nonce) bool {
-	return r.Finished != Nonce{} && (r.Finished == *nonce || r.Abridged && r.Finished == Abridge(*nonce))
+	return r.Finished != Nonce{} && (r.Finished == *nonce || r.Abridged && flat.IsAbridged(&r.Finished, nonce))
 }
 
 // Abridge returns a short stand-in for a nonce, for a log that is sparing with
@@ -123,25 +136,43 @@ func Abridge(nonce Nonce) Nonce { return flat.Abridge(&nonce) }
 //
 // Resumed and Outdated are safe to tell a client even from a replica that is
 // behind. SinceAhead may mean only that the replica is behind.
-func (t *Table) PeekRegister(applied Commit, r Registration) Admission {
-	a, _ := t.decide(applied, &r)
+func (t *Table) PeekRegister(applied Commit, r Registration) (a Admission) {
+	t.admit(&a, applied, &r)
 	return a
 }
 
+// admit puts into a what decide rules.
+func (t *Table) admit(a *Admission, committed Commit, r *Registration) occupants {
+	ruled, o := t.decide(committed, r)
+	*a = Admission{}
+	a.Decision, a.Yielded, a.RetryAfter = ruled.Decision, ruled.Yielded, ruled.RetryAfter
+	switch a.Decision {
+	case Opened, TookOver, Passing:
+		a.Window = r.Window
+	case Resumed:
+		s := t.slots.At(o.own)
+		a.Session, a.Window = s.id, int(s.window)
+	case Outdated:
+		a.Receipt = t.memoryAt(o.memory).byNonce(r.Nonce, r.Since)
+	case Busy, Full, SinceAhead, BadWindow, NeedsFirst:
+	}
+	return o
+}
+
 // decide applies the registration rules in order.
-func (t *Table) decide(committed Commit, r *Registration) (Admission, occupants) {
+func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 	switch {
 	case r.Window < 1 || r.Window > MaxWindow:
-		return Admission{Decision: BadWindow}, occupants{}
+		return ruling{Decision: BadWindow}, occupants{}
 	case r.Since > committed:
-		return Admission{Decision: SinceAhead}, occupants{}
+		return ruling{Decision: SinceAhead}, occupants{}
 	}
 
 	o := occupants{own: t.slots.Find(&r.Credential)}
 	var s *slot
 	if o.own != 0 {
 		if s = t.slots.At(o.own); s.nonce == r.Nonce {
-			return Admission{Decision: Resumed, Session: s.id, Window: int(s.window), Yielded: s.yielded}, o
+			return ruling{Decision: Resumed, Yielded: s.yielded}, o
 		}
 	}
 
@@ -150,7 +181,7 @@ func (t *Table) decide(committed Commit, r *Registration) (Admission, occupants)
 	o.memory = t.history.Find(&r.Credential)
 	m := t.memoryAt(o.memory)
 	if since := ID(r.Since); since < max(m.latest, m.horizon) || s != nil && since < s.id {
-		return Admission{Decision: Outdated, Receipt: m.byNonce(r.Nonce, r.Since)}, o
+		return ruling{Decision: Outdated}, o
 	}
 
 	// A session whose client may still want its replies holds off its own
@@ -162,7 +193,7 @@ func (t *Table) decide(committed Commit, r *Registration) (Admission, occupants)
 		idle = t.clock - m.lastUse
 	}
 	if idle < TakeoverIdle {
-		return Admission{Decision: Busy, RetryAfter: TakeoverIdle - idle}, o
+		return ruling{Decision: Busy, RetryAfter: TakeoverIdle - idle}, o
 	}
 
 	promised := m.protected || s != nil && s.yielded
@@ -173,8 +204,8 @@ func (t *Table) decide(committed Commit, r *Registration) (Admission, occupants)
 }
 
 // decideLease finds a slot for a session that is to keep it.
-func (t *Table) decideLease(r *Registration, o occupants) (Admission, occupants) {
-	granted := Admission{Decision: Opened, Window: r.Window}
+func (t *Table) decideLease(r *Registration, o occupants) (ruling, occupants) {
+	granted := ruling{Decision: Opened}
 	if o.own != 0 {
 		if granted.Decision = TookOver; !t.slots.At(o.own).yielded {
 			return granted, o
@@ -192,7 +223,7 @@ func (t *Table) decideLease(r *Registration, o occupants) (Admission, occupants)
 		o.victim = v
 		return granted, o
 	}
-	full := Admission{Decision: Full, RetryAfter: MinLease}
+	full := ruling{Decision: Full, RetryAfter: MinLease}
 	if oldest := t.slots.Oldest(); oldest != 0 {
 		full.RetryAfter = max(MinLease, t.limits.Lease-t.idle(t.slots.At(oldest)))
 	}
@@ -229,6 +260,7 @@ func (t *Table) open(r *Registration, yielded bool) ID {
 		ref, s = t.slots.Add(&r.Credential)
 	}
 	s.nonce, s.id, s.window, s.yielded = r.Nonce, ID(t.commit), uint8(r.Window), yielded
+	t.opened = ref
 	if t.upgraded {
 		s.lastRan = t.clock
 	}

@@ -48,37 +48,45 @@ type Answer struct {
 // Request decides a committed request and renews its session's lease. If the
 // request is the next in its session, Request calls run, which must not use the
 // table, and keeps the result as the reply.
-func (t *Table) Request(at Commit, r Request, run func() (value uint64, refused bool)) Answer {
+func (t *Table) Request(at Commit, r Request, run func() (value uint64, refused bool)) (a Answer) {
+	t.RequestInto(&a, at, &r, run)
+	return a
+}
+
+// RequestInto is Request, with its result in a. It is quicker, since it copies nothing.
+func (t *Table) RequestInto(a *Answer, at Commit, r *Request, run func() (value uint64, refused bool)) {
 	t.begin(at)
 	if t.passing.requests > 0 {
-		return t.requestInPassing(&r, run)
+		t.requestInPassing(a, r, run)
+		return
 	}
 	ref := t.find(&r.Credential, r.Session)
 	if ref == 0 {
 		t.askedAfter(&r.Credential, r.Session)
 		t.counts.Rejected++
 		t.fold(uint64(Ended), uint64(at))
-		return Answer{Verdict: Ended}
+		*a = Answer{Verdict: Ended}
+		return
 	}
-	return t.serve(t.renew(ref), &r, run)
+	t.serve(a, t.renew(ref), r, run)
 }
 
 // serve decides a request of s, at the table's commit number.
-func (t *Table) serve(s *slot, r *Request, run func() (value uint64, refused bool)) Answer {
+func (t *Table) serve(a *Answer, s *slot, r *Request, run func() (value uint64, refused bool)) {
 	at := t.commit
 	if r.Number == s.watermark+1 {
 		value, refused := run()
 		t.record(s, held{checksum: r.Checksum, commit: at, value: value}, refused)
-		return Answer{Verdict: Applied, Reply: Reply{at, value, refused}, Expected: s.watermark + 1}
+		a.Verdict, a.Reply, a.Expected = Applied, Reply{at, value, refused}, s.watermark+1
+		return
 	}
-	a := t.classify(s, r)
+	*a = t.classify(s, r)
 	if a.Verdict == Replayed || a.Verdict == AlreadyApplied {
 		t.counts.Repeated++
 	} else {
 		t.counts.Rejected++
 	}
 	t.fold(uint64(a.Verdict)+a.Reply.Value<<8, uint64(a.Reply.Commit))
-	return a
 }
 
 // Peek answers a request from the state after commit number applied, and

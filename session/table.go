@@ -37,6 +37,7 @@ type Table struct {
 	passing  passing
 	stranger memory // scratch for recall
 	upcoming upcoming
+	opened   flat.Ref // the slot that was last opened, whose requests usually come next
 }
 
 // header is the replicated state that is not kept by credential.
@@ -69,6 +70,7 @@ type slot struct {
 	window     uint8
 	yielded    bool
 	name       flat.Ref      // 0 until NameHolder
+	memory     flat.Ref      // where its credential probably is in history, or 0; not replicated
 	lastRan    time.Duration // when it opened or last ran a request; 0 if before Upgrade
 }
 
@@ -127,7 +129,7 @@ func (t *Table) beginOther(at Commit) {
 
 // find returns the slot of credential's live session if that session is id.
 func (t *Table) find(credential *Key, id ID) flat.Ref {
-	if r := t.slots.Find(credential); r != 0 && t.slots.At(r).id == id {
+	if r := t.slots.FindLikely(credential, t.opened); r != 0 && t.slots.At(r).id == id {
 		return r
 	}
 	return 0
@@ -214,8 +216,8 @@ const (
 
 // end frees a slot, leaves a receipt in its place and adds one to count.
 func (t *Table) end(r flat.Ref, how ending, count *uint64) {
-	credential, s := t.slots.Key(r), t.slots.At(r)
-	t.remember(&credential, s, how)
+	s := t.slots.At(r)
+	t.remember(t.slots.KeyAt(r), s, how)
 	if s.name != 0 {
 		t.names.Free(s.name)
 	}

@@ -23,13 +23,13 @@ type passing struct {
 }
 
 // decideYield admits a registration that is willing to yield, and whose receipt can be protected.
-func (t *Table) decideYield(r *Registration, o occupants) (Admission, occupants) {
+func (t *Table) decideYield(r *Registration, o occupants) (ruling, occupants) {
 	if r.Tenure == LeaseOrYield && 2*t.leased() < t.limits.Slots {
 		if a, o := t.decideLease(r, o); a.Decision != Full {
 			return a, o
 		}
 	}
-	a := Admission{Decision: Opened, Window: r.Window, Yielded: true}
+	a := ruling{Decision: Opened, Yielded: true}
 	switch {
 	case o.own != 0:
 		a.Decision = TookOver
@@ -45,11 +45,11 @@ func (t *Table) decideYield(r *Registration, o occupants) (Admission, occupants)
 // decidePassing needs request 1 or none. A session opened for later requests
 // alone would end with nothing run, and use up the nonce under which the first
 // is still on its way.
-func decidePassing(r *Registration) Admission {
+func decidePassing(r *Registration) ruling {
 	if r.Requests > 0 && r.First != 1 {
-		return Admission{Decision: NeedsFirst}
+		return ruling{Decision: NeedsFirst}
 	}
-	return Admission{Decision: Passing, Window: r.Window}
+	return ruling{Decision: Passing}
 }
 
 // pass opens a session that ends after the registration's requests.
@@ -64,15 +64,14 @@ func (t *Table) pass(r *Registration) ID {
 	return t.passing.id
 }
 
-func (t *Table) requestInPassing(r *Request, run func() (value uint64, refused bool)) Answer {
+func (t *Table) requestInPassing(a *Answer, r *Request, run func() (value uint64, refused bool)) {
 	p := &t.passing
 	if r.Credential != p.credential || r.Session != p.id {
 		t.requireNonePassing()
 	}
-	a := t.serve(&p.slot, r, run)
+	t.serve(a, &p.slot, r, run)
 	p.requests--
 	t.endIfPassed()
-	return a
 }
 
 func (t *Table) endIfPassed() {

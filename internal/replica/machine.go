@@ -9,7 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// machine is the broker as replication sees it. It belongs to vsr.LaneApply.
+// machine is the broker as replication sees it. But for DecodeAhead, it belongs to vsr.LaneApply.
 type machine struct {
 	broker   *broker.Broker
 	digest   uint64
@@ -56,6 +56,8 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 		m.witness(e, m.broker.Digest())
 	}
 }
+
+func (m *machine) DecodeAhead(e *vsr.Entry) { m.broker.DecodeAhead(e) }
 
 func (m *machine) Summary() (digest uint64, floor wire.Commit) {
 	return m.broker.Digest(), m.broker.Floor()

@@ -9,8 +9,19 @@ const AbridgedSize = 4
 // two others, and a false match does little harm. It is zero only if k is, and
 // abridging it again changes nothing.
 func Abridge(k *Key) (short Key) {
-	if copy(short[:], k[:AbridgedSize]); short != *k {
-		binary.LittleEndian.PutUint32(short[:], max(1, uint32(Hash(k))))
-	}
+	binary.LittleEndian.PutUint32(short[:], abridged(k))
 	return short
+}
+
+// IsAbridged reports whether short is Abridge(k).
+func IsAbridged(short, k *Key) bool {
+	return binary.LittleEndian.Uint64(short[:8]) == uint64(abridged(k)) && binary.LittleEndian.Uint64(short[8:]) == 0
+}
+
+func abridged(k *Key) uint32 {
+	low, high := binary.LittleEndian.Uint64(k[:8]), binary.LittleEndian.Uint64(k[8:])
+	if low>>(8*AbridgedSize)|high == 0 {
+		return uint32(low)
+	}
+	return max(1, uint32(Mix(low, high)))
 }

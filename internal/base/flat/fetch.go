@@ -9,3 +9,8 @@ import "unsafe"
 //
 //go:noescape
 func fetch(a, b, c unsafe.Pointer)
+
+// fetchLine asks for one.
+//
+//go:noescape
+func fetchLine(p unsafe.Pointer)

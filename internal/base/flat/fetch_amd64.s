@@ -9,3 +9,9 @@ TEXT ·fetch(SB), NOSPLIT, $0-24
 	PREFETCHT0 (BX)
 	PREFETCHT0 (CX)
 	RET
+
+// func fetchLine(p unsafe.Pointer)
+TEXT ·fetchLine(SB), NOSPLIT, $0-8
+	MOVQ       p+0(FP), AX
+	PREFETCHT0 (AX)
+	RET

@@ -9,3 +9,9 @@ TEXT ·fetch(SB), NOSPLIT, $0-24
 	PRFM (R1), PLDL1KEEP
 	PRFM (R2), PLDL1KEEP
 	RET
+
+// func fetchLine(p unsafe.Pointer)
+TEXT ·fetchLine(SB), NOSPLIT, $0-8
+	MOVD p+0(FP), R0
+	PRFM (R0), PLDL1KEEP
+	RET

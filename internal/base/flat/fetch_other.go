@@ -5,3 +5,5 @@ package flat
 import "unsafe"
 
 func fetch(_, _, _ unsafe.Pointer) {}
+
+func fetchLine(unsafe.Pointer) {}

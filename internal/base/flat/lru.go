@@ -18,11 +18,26 @@ type LRU[T any] struct {
 
 // Find returns the element with key k, or 0.
 func (l *LRU[T]) Find(k *Key) Ref {
-	return l.index.Find(Hash(k), func(r Ref) bool { return l.cells.at(l.links[r].cell).key == *k })
+	hash := Hash(k)
+	if r := l.index.Guess(hash); r == 0 || *l.KeyAt(r) == *k {
+		return r
+	}
+	return l.index.Find(hash, func(r Ref) bool { return *l.KeyAt(r) == *k })
+}
+
+// FindLikely is Find, but quicker if the element is likely. That is 0 or any Ref that l has given out.
+func (l *LRU[T]) FindLikely(k *Key, likely Ref) Ref {
+	if likely != 0 && l.inUse(likely) && *l.KeyAt(likely) == *k {
+		return likely
+	}
+	return l.Find(k)
 }
 
 // Key returns r's key.
-func (l *LRU[T]) Key(r Ref) Key { return l.cells.at(l.links[r].cell).key }
+func (l *LRU[T]) Key(r Ref) Key { return *l.KeyAt(r) }
+
+// KeyAt returns r's key for reading. The pointer is valid until r is next changed.
+func (l *LRU[T]) KeyAt(r Ref) *Key { return &l.cells.at(l.links[r].cell).key }
 
 // At returns r for reading. The pointer is valid until r is next changed.
 func (l *LRU[T]) At(r Ref) *T { return &l.cells.at(l.links[r].cell).value }
@@ -48,7 +63,8 @@ func (l *LRU[T]) AddAside(k *Key) (Ref, *T) { return l.add(&l.aside, k) }
 func (l *LRU[T]) add(to *ends, k *Key) (Ref, *T) {
 	at := l.cells.alloc()
 	c := l.cells.at(at)
-	*c = element[T]{key: *k}
+	*c = element[T]{}
+	c.key = *k
 	r := l.insert(to, link{cell: at, epoch: l.views.epoch})
 	l.index.Add(Hash(k), r)
 	return r, &c.value

@@ -33,6 +33,11 @@ func TestLRUAndItsViewsAgainstLists(t *testing.T) {
 		if held := slices.ContainsFunc(slices.Concat(lists[:]...), is); held != (r != 0) {
 			t.Fatalf("step %d: found %d, held %t", step, r, held)
 		}
+		for likely := Ref(step % 16); int(likely) < len(l.links); likely += 16 { // in use or not
+			if got := l.FindLikely(&key, likely); got != r {
+				t.Fatalf("step %d: found %d, but %d when %d was likely", step, r, got, likely)
+			}
+		}
 		if r != 0 && random.IntN(4) == 0 {
 			*l.Edit(r) = step
 			for _, list := range lists {

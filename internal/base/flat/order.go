@@ -4,7 +4,7 @@ package flat
 type order struct {
 	links       []link // by Ref; the first is unused
 	main, aside ends
-	unused      Ref // a list, through newer
+	unused      Ref // a list, through newer; each is its own older
 	count       int
 }
 
@@ -45,9 +45,11 @@ func (o *order) insert(to *ends, n link) Ref {
 
 func (o *order) remove(r Ref) {
 	o.unlink(r)
-	o.links[r].newer, o.unused = o.unused, r
+	o.links[r].older, o.links[r].newer, o.unused = r, o.unused, r
 	o.count--
 }
+
+func (o *order) inUse(r Ref) bool { return o.links[r].older != r }
 
 func (o *order) move(to *ends, r Ref) {
 	if r != to.newest {

@@ -3,11 +3,11 @@ package flat
 import "unsafe"
 
 // A lookup in a large container is a chain of cache misses, and the processor
-// waits for each in turn. The functions here ask for memory before it is needed,
-// one link of the chain at a time, with other work in between. They change nothing.
-
-// Lead is how many operations ahead a Pipeline needs to hear of one.
-const Lead = 3
+// waits for each in turn. The functions here ask for the memory of many lookups
+// before it is needed, one link of their chains at a time. They change nothing.
+//
+// Call them in short loops. A prefetch does not wait for its memory, but it does
+// wait for its address to be translated, and only neighbours overlap in that.
 
 // Fetch asks for a value of up to three cache lines.
 func Fetch[T any](v *T) { fetchSpan(unsafe.Pointer(v), unsafe.Sizeof(*v)) }
@@ -23,62 +23,78 @@ func fetchSpan(p unsafe.Pointer, size uintptr) {
 	fetch(p, unsafe.Add(p, size/2), unsafe.Add(p, size-1))
 }
 
-// Fetch asks for the buckets that a lookup of hash will nearly always stay within.
-func (x *Index) Fetch(hash uint64) {
+// Fetch asks for the buckets in which lookups of these hashes begin.
+func (x *Index) Fetch(hashes []uint64) {
+	for _, hash := range hashes {
+		x.fetch(hash)
+	}
+}
+
+func (x *Index) fetch(hash uint64) {
 	if s := x.shard(hash); len(s.buckets) > 0 {
-		home := unsafe.Pointer(s.bucket(uint32(hash), 0))
-		fetch(home, home, unsafe.Pointer(s.bucket(uint32(hash), 1)))
+		fetchLine(unsafe.Pointer(s.bucket(uint32(hash), 0)))
 	}
 }
 
 // Guess returns the Ref that finding hash will probably give, or 0.
-func (x *Index) Guess(hash uint64) Ref { return x.Find(hash, func(Ref) bool { return true }) }
+func (x *Index) Guess(hash uint64) Ref { return x.Find(hash, nil) }
 
-// A Pipeline holds the lookups in one LRU that are on their way. The zero value is ready.
-type Pipeline struct {
-	hash uint64 // its bucket has been asked for
-	ref  Ref    // its link has
+// Lookups are some keys that will be looked for in one LRU.
+type Lookups struct {
+	hashes []uint64
+	refs   []Ref
 }
 
-// Prefetch takes each lookup in p a step further, and adds the key with this Hash,
-// unless that is 0. Call it once for each operation, Lead operations ahead.
-func (l *LRU[T]) Prefetch(p *Pipeline, hash uint64) {
-	if p.ref != 0 && int(p.ref) < len(l.links) {
-		n := &l.links[p.ref]
+// Add adds a key.
+func (of *Lookups) Add(k *Key) { of.hashes = append(of.hashes, Hash(k)) }
+
+// AddLikely adds a key that will be looked for with FindLikely.
+func (of *Lookups) AddLikely(k *Key, likely Ref) {
+	if likely == 0 {
+		of.Add(k)
+	} else {
+		of.refs = append(of.refs, likely)
+	}
+}
+
+// Prefetch asks for what finding, changing and moving these keys will touch, and forgets them.
+func (l *LRU[T]) Prefetch(of *Lookups) {
+	l.index.Fetch(of.hashes)
+	refs := of.refs
+	for _, r := range refs {
+		fetchLine(unsafe.Pointer(&l.links[r]))
+	}
+	for _, hash := range of.hashes {
+		if r := l.index.Guess(hash); r != 0 {
+			fetchLine(unsafe.Pointer(&l.links[r]))
+			refs = append(refs, r)
+		}
+	}
+	for _, r := range refs {
+		n := &l.links[r]
 		Fetch(l.cells.at(n.cell))
-		older := unsafe.Pointer(&l.links[n.older])
-		fetch(older, older, unsafe.Pointer(&l.links[n.newer]))
-		if free := l.cells.free; len(l.views.open) > 0 && len(free) > Lead {
-			Fetch(l.cells.at(free[len(free)-Lead])) // about where it will move to
+		fetchLine(unsafe.Pointer(&l.links[n.older]))
+		fetchLine(unsafe.Pointer(&l.links[n.newer]))
+	}
+	if free := l.cells.free; len(l.views.open) > 0 {
+		for _, to := range free[max(0, len(free)-len(refs)):] { // where they will move
+			Fetch(l.cells.at(to))
 		}
 	}
-	if p.ref = 0; p.hash != 0 {
-		if p.ref = l.index.Guess(p.hash); p.ref != 0 {
-			Fetch(&l.links[p.ref])
-		}
-	}
-	if p.hash = hash; hash != 0 {
-		l.index.Fetch(hash)
-	}
+	of.hashes, of.refs = of.hashes[:0], refs[:0]
 }
 
-// PrefetchRemovals is for elements that are removed in their order, from next on.
-// Call it once for each. It returns the Hash of the one that is Lead places later, or 0.
-func (l *LRU[T]) PrefetchRemovals(next Ref) uint64 {
-	if next == 0 {
-		return 0
+// PrefetchRemovals asks for what removing n elements in their order will touch,
+// from next on. It appends them to removed, which must be empty.
+func (l *LRU[T]) PrefetchRemovals(removed []Ref, next Ref, n int) []Ref {
+	for ; next != 0 && len(removed) < n; next = l.links[next].newer {
+		Fetch(l.cells.at(l.links[next].cell))
+		removed = append(removed, next)
 	}
-	for range Lead {
-		next = l.links[next].newer // 0 leads to 0
+	for _, r := range removed {
+		l.index.fetch(Hash(l.KeyAt(r)))
 	}
-	if next == 0 {
-		return 0
-	}
-	hash, later := Hash(&l.cells.at(l.links[next].cell).key), &l.links[l.links[next].newer]
-	l.index.Fetch(hash)
-	Fetch(l.cells.at(later.cell))
-	Fetch(&l.links[later.newer])
-	return hash
+	return removed
 }
 
 // A Prefetcher is for loops that load many values just so that the misses overlap.

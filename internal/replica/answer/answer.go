@@ -27,8 +27,10 @@ type Writer struct {
 
 // Submit appends the answer to s. The table is as s left it.
 func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire.Submit, o *Outcome) []byte {
-	a := wire.Answer{Result: wire.OK, Session: s.Session, Commit: o.Commit, Nonce: s.Nonce, First: s.First, Replies: w.replies[:0]}
-	for _, r := range o.Requests {
+	var a wire.Answer // a literal would be copied
+	a.Result, a.Session, a.Commit, a.Nonce, a.First, a.Replies = wire.OK, s.Session, o.Commit, s.Nonce, s.First, w.replies[:0]
+	for i := range o.Requests {
+		r := &o.Requests[i]
 		a.Next, a.Replies = r.Expected, append(a.Replies, reply(r.Verdict, r.Reply))
 		if r.Verdict == session.Undecided {
 			a.RetryAfter = milliseconds(spread(key))

@@ -6,10 +6,12 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A bench applies a fleet's entries as a primary would, and times only Apply.
@@ -18,6 +20,9 @@ type bench struct {
 	*Broker
 	buf   []byte
 	parts [1]Part
+
+	decodeAhead bool      // on another goroutine, while the entry after is made
+	upcoming    vsr.Entry // if so, it has been made and not applied
 }
 
 func newBench(f *fleet, limits Limits) *bench {
@@ -29,7 +34,21 @@ const entryVisits = 150
 
 // applyNext applies a millisecond of traffic.
 func (x *bench) applyNext() time.Duration {
-	e := x.entry(x.buf, x.Broker, x.rate/1000)
+	if !x.decodeAhead {
+		return x.apply(x.entry(x.buf, x.Broker, x.rate/1000))
+	}
+	if x.upcoming.Op == 0 {
+		x.upcoming, x.buf = x.entry(x.buf, x.Broker, x.rate/1000), nil
+	}
+	var decoder sync.WaitGroup
+	e := x.upcoming
+	decoder.Go(func() { x.DecodeAhead(&e) })
+	x.upcoming = x.entry(x.buf, x.Broker, x.rate/1000)
+	decoder.Wait()
+	return x.apply(e)
+}
+
+func (x *bench) apply(e vsr.Entry) time.Duration {
 	x.buf, x.parts[0] = e.Bytes, Part{Size: int(e.Length), Answers: x.parts[0].Answers[:0]}
 	start := time.Now()
 	x.Apply(e, x.parts[:])
@@ -44,6 +63,9 @@ func (x *bench) run(visits int) (spent time.Duration) {
 }
 
 func (x *bench) requireAllApplied(b *testing.B) {
+	if x.upcoming.Op != 0 {
+		x.apply(x.upcoming)
+	}
 	if c := x.table.Stats().Counts; c.Applied != uint64(x.turn*x.writes) {
 		b.Fatalf("%d visits: %+v", x.turn, c)
 	}

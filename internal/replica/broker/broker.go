@@ -36,6 +36,8 @@ type Broker struct {
 	verdict verdictWriter
 	ahead   lookahead
 
+	decoded decoded
+
 	mu      sync.Mutex // guards what follows, which other goroutines read
 	visible visible
 	pending pending
@@ -123,7 +125,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.verdict.reset(b.commit)
 
 	partStart := 0
-	for b.ahead.start(&e); b.next(); {
+	for b.ahead.start(&e, b.decoded.take(e.Op)); b.next(); {
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}

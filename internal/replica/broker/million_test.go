@@ -25,13 +25,15 @@ func newMillion(topics, writes int, tagged bool) *bench {
 }
 
 // BenchmarkMillion is the primary's apply loop under that load. An op is a write.
+// A replica decodes its entries ahead, on another core, whenever they have to wait.
 func BenchmarkMillion(b *testing.B) {
 	for _, c := range []struct {
 		topics, writes int
-		tagged         bool
-	}{{10_000, 1, false}, {10_000, 4, false}, {1_000_000, 1, true}} {
-		b.Run(fmt.Sprintf("topics=%d/writes=%d/tagged=%t", c.topics, c.writes, c.tagged), func(b *testing.B) {
+		tagged, ahead  bool
+	}{{10_000, 1, false, false}, {10_000, 1, false, true}, {10_000, 4, false, true}, {1_000_000, 1, true, true}} {
+		b.Run(fmt.Sprintf("topics=%d/writes=%d/tagged=%t/ahead=%t", c.topics, c.writes, c.tagged, c.ahead), func(b *testing.B) {
 			x := newMillion(c.topics, c.writes, c.tagged)
+			x.decodeAhead = c.ahead
 			spent, from := time.Duration(0), x.turn
 			for b.Loop() {
 				spent += x.applyNext()

@@ -15,7 +15,7 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 		w := b.walk
 		o := answer.Outcome{Commit: b.commit}
 		if w.wellFormed && w.submit.Session == 0 {
-			o.Admission = b.table.PeekRegister(b.commit, w.registration())
+			o.Admission = b.table.PeekRegister(b.commit, *w.registration(new(session.Registration)))
 		}
 		switch decision := o.Admission.Decision; {
 		case decision == session.Opened && w.submit.Tenure == wire.Lease:
@@ -67,7 +67,7 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 	// A session above the commit number may have been registered in a view that this replica has not seen.
 	undecided := id > wire.SessionID(b.commit)
 	if id == 0 {
-		o.Admission = b.table.PeekRegister(applied, w.registration())
+		o.Admission = b.table.PeekRegister(applied, *w.registration(new(session.Registration)))
 		id, undecided = o.Admission.Session, o.Admission.Decision != session.Resumed && o.Admission.Decision != session.Outdated
 	}
 	if undecided {
@@ -75,7 +75,7 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 	}
 	if o.Ended = !b.isLive(id); !o.Ended {
 		for i := range w.submit.Writes {
-			o.Requests = append(o.Requests, b.table.Peek(applied, w.request(id, i)))
+			o.Requests = append(o.Requests, b.table.Peek(applied, *w.request(new(session.Request), id, i)))
 		}
 	}
 	return b.answers.Submit(dst, b.table, &w.command.Key, &w.submit, &o)

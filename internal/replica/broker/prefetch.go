@@ -10,51 +10,67 @@ import (
 	"corvale.example/harrowgate/session"
 )
 
-// lookahead decodes commands a few ahead of apply, and asks for the memory that
-// they will need. That arrives while the ones before them run.
+// groupSize is how many commands have their memory asked for together.
+const groupSize = 32
+
+// lookahead gives out commands, and before each group of them asks for the memory that they will need.
 type lookahead struct {
-	walk      walker
-	steps     [flat.Lead + 1]step // command i is at i % len
-	read, ran uint
-	topics    topicPipeline
-	tags      flat.Pipeline
+	agenda
+	group, later []step // of the agenda: those that have been prefetched, and the rest
+
+	// guesses has the likely topic, or 0, of each of the group's writes. The first is the agenda's write guessed.
+	guesses []flat.Ref
+	guessed int
+	tags    flat.Lookups
 }
 
-func (a *lookahead) start(e *vsr.Entry) {
-	a.walk.start(e)
-	a.read, a.ran = 0, 0
+// start begins an entry, with its agenda if it was decoded ahead.
+func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
+	if a.group, a.later = nil, nil; decoded == nil {
+		a.walk.start(e)
+		return
+	}
+	a.agenda, *decoded, a.later = *decoded, a.agenda, decoded.steps
+	decoded.recycle()
 }
 
 // over is start for commands that are in no entry.
 func (a *lookahead) over(commands []byte) {
 	a.walk.over(commands, 1, math.MaxUint64)
-	a.read, a.ran = 0, 0
+	a.group, a.later = nil, nil
 }
 
 // next moves b.walk to the next command, if there is one.
 func (b *Broker) next() bool {
 	a := &b.ahead
-	for i := 0; a.ran == 0 && i < flat.Lead; i++ {
-		b.readAhead()
+	if len(a.group) == 0 {
+		if len(a.later) == 0 {
+			if len(a.walk.rest) == 0 {
+				return false
+			}
+			if a.fill(groupSize); len(a.steps) == 0 {
+				return false
+			}
+			a.later = a.steps
+		}
+		b.prefetchGroup()
 	}
-	if b.readAhead(); a.ran == a.read {
-		return false
-	}
-	b.walk = &a.steps[a.ran%uint(len(a.steps))]
-	a.ran++
+	b.walk, a.group = &a.group[0], a.group[1:]
 	return true
 }
 
-// readAhead decodes one more command, if there is one, and takes every prefetch a step further.
-func (b *Broker) readAhead() {
-	a := &b.ahead
-	var writes []wire.Write
-	var tagged uint64
-	if s := &a.steps[a.read%uint(len(a.steps))]; a.walk.read(s) {
-		a.read++
-		flat.FetchBytes(a.walk.rest)
-		s.command.FillKey()
-		switch key := &s.command.Key; {
+// likelyTopic returns a guess at the topic of the running command's write i, or 0.
+func (b *Broker) likelyTopic(i int) flat.Ref {
+	return b.ahead.guesses[b.walk.firstTopic+i-b.ahead.guessed]
+}
+
+// prefetchGroup takes the next group from the agenda.
+func (b *Broker) prefetchGroup() {
+	a, steps, writes := &b.ahead, 0, 0
+	for ; steps < min(groupSize, len(a.later)) && writes < groupSize; steps++ {
+		s := &a.later[steps]
+		key := &s.command.Key
+		switch {
 		case s.command.Kind == wire.KindClose:
 			b.table.Expect(session.WillClose, key)
 		case s.wellFormed && s.submit.Session == 0:
@@ -62,43 +78,35 @@ func (b *Broker) readAhead() {
 		case s.wellFormed:
 			b.table.Expect(session.WillRequest, key)
 		}
-		if s.wellFormed {
-			if writes = s.submit.Writes; len(writes) > 0 && writes[0].Tag != 0 {
-				tagged = flat.Hash(&s.command.Key)
+		if writes += len(s.submit.Writes); len(s.submit.Writes) > 0 {
+			flat.FetchBytes(s.submit.Writes[0].Topic)
+			if s.submit.Writes[0].Tag != 0 {
+				a.tags.Add(key)
 			}
 		}
 	}
+	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic
+	a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
+	b.tags.last.Prefetch(&a.tags)
 	b.table.Prefetch()
-	b.topics.prefetch(&a.topics, writes)
-	b.tags.last.Prefetch(&a.tags, tagged)
 }
 
-// A topicPipeline is a flat.Pipeline for all the topics of a command.
-type topicPipeline struct {
-	hashes []uint64
-	refs   []flat.Ref
-}
-
-func (t *topics) prefetch(p *topicPipeline, writes []wire.Write) {
-	for _, ref := range p.refs {
-		if int(ref) <= t.len() { // some may have been dropped since
+// prefetch asks for the topics with these hashes, and appends its guess at each, or 0.
+func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
+	t.index.Fetch(hashes)
+	for _, hash := range hashes {
+		ref := t.index.Guess(hash)
+		if guesses = append(guesses, ref); ref != 0 {
+			flat.Fetch(&t.names.spans[ref-1])
+			flat.Fetch(t.pool.At(ref))
+		}
+	}
+	for _, ref := range guesses {
+		if ref != 0 {
 			flat.FetchBytes(t.names.of(ref))
 		}
 	}
-	p.refs = p.refs[:0]
-	for _, hash := range p.hashes {
-		if ref := t.index.Guess(hash); ref != 0 {
-			flat.Fetch(&t.names.spans[ref-1])
-			flat.Fetch(t.pool.At(ref))
-			p.refs = append(p.refs, ref)
-		}
-	}
-	p.hashes = p.hashes[:0]
-	for i := range writes {
-		hash := topicHash(writes[i].Topic)
-		t.index.Fetch(hash)
-		p.hashes = append(p.hashes, hash)
-	}
+	return guesses
 }
 
 const (

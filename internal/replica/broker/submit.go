@@ -7,16 +7,21 @@ import (
 )
 
 // submit runs a registration, a keep-alive or writes.
+//
+// Here and in what it calls, large structures are filled in place. Go makes one
+// field by field and then copies it in wider moves, and the processor cannot begin
+// those until every earlier store has reached the cache.
 func (b *Broker) submit(out *[]byte) {
 	w := b.walk
 	s, key := &w.submit, &w.command.Key
-	o := answer.Outcome{Commit: w.end(), Requests: b.decided[:0]}
+	var o answer.Outcome
+	o.Commit = w.end()
 	b.verdict.needed = b.verdict.needed || len(s.Writes) > 0
 
 	id, writes := s.Session, len(s.Writes)
 	switch {
 	case id == 0:
-		o.Admission = b.table.Register(w.at, w.registration())
+		b.table.RegisterInto(&o.Admission, w.at, w.registration(new(session.Registration)))
 		if id = o.Admission.Session; id == 0 {
 			writes = 0
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
@@ -27,10 +32,10 @@ func (b *Broker) submit(out *[]byte) {
 		b.table.NameHolder(*key, w.command.Name) // its session may be older than format 2
 	}
 	for i := 0; i < writes && !o.Ended; i++ {
-		at := w.firstWrite() + wire.Commit(i)
-		decided := b.table.Request(at, w.request(id, i), func() (uint64, bool) { return b.write(at, id, i) })
+		at, decided := w.firstWrite()+wire.Commit(i), &b.decided[i]
+		b.table.RequestInto(decided, at, w.request(new(session.Request), id, i), func() (uint64, bool) { return b.write(at, id, i) })
 		if o.Ended = decided.Verdict == session.Ended; !o.Ended {
-			o.Requests = append(o.Requests, decided)
+			o.Requests = b.decided[:i+1]
 		}
 	}
 	if out != nil {
@@ -41,21 +46,20 @@ func (b *Broker) submit(out *[]byte) {
 	}
 }
 
-func (w *step) registration() session.Registration {
+// registration fills in r with the submit's, and returns it.
+func (w *step) registration(r *session.Registration) *session.Registration {
 	s := &w.submit
-	return session.Registration{
-		Credential: w.command.Key, Nonce: s.Nonce, Since: s.Since,
-		Window: int(s.Window), Finished: s.Finished, Abridged: w.command.Packed, Priority: w.command.Priority,
-		Tenure: session.Tenure(s.Tenure), First: s.First, Requests: len(s.Writes),
-	}
+	r.Credential, r.Abridged, r.Priority = w.command.Key, w.command.Packed, w.command.Priority
+	r.Nonce, r.Since, r.Window, r.Tenure = s.Nonce, s.Since, int(s.Window), session.Tenure(s.Tenure)
+	r.Finished, r.First, r.Requests = s.Finished, s.First, len(s.Writes)
+	return r
 }
 
-// request describes write i of the submit, in session id.
-func (w *step) request(id wire.SessionID, i int) session.Request {
-	return session.Request{
-		Credential: w.command.Key, Session: id,
-		Number: w.submit.First + wire.RequestNum(i), Checksum: session.Checksum(w.submit.Writes[i].Checksum),
-	}
+// request fills in r with write i of the submit, in session id, and returns it.
+func (w *step) request(r *session.Request, id wire.SessionID, i int) *session.Request {
+	r.Credential, r.Session = w.command.Key, id
+	r.Number, r.Checksum = w.submit.First+wire.RequestNum(i), session.Checksum(w.submit.Writes[i].Checksum)
+	return r
 }
 
 // write makes a record of write i and returns its offset, or why it is refused.
@@ -69,7 +73,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		return wire.RefusedLate, true
 	}
 	name := write.Topic
-	ref := b.topicFor(name)
+	ref := b.topicFor(name, b.likelyTopic(i))
 	if ref == 0 {
 		return wire.RefusedTopicLimit, true
 	}

@@ -75,9 +75,12 @@ func (t *topics) add(name []byte, v topic) flat.Ref {
 }
 
 // topicFor returns the topic of the running command's write, or 0 if it is new
-// and there is no room for it.
-func (b *Broker) topicFor(name []byte) flat.Ref {
+// and there is no room for it. It tries guess first, which may be any number.
+func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 	t := &b.topics
+	if guess != 0 && int(guess) <= t.len() && bytes.Equal(t.names.of(guess), name) {
+		return guess
+	}
 	if ref := t.find(name); ref != 0 || t.len() >= b.limits.Topics {
 		return ref
 	}

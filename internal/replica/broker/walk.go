@@ -23,6 +23,7 @@ type step struct {
 	at         wire.Commit // its first commit number
 	numbers    uint64      // how many it uses
 	offset     int         // where it starts in the body
+	firstTopic int         // where its writes start in their agenda
 }
 
 func (w *walker) start(e *vsr.Entry) {

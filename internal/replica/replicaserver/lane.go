@@ -13,7 +13,9 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-var laneNames = [vsr.Lanes]string{vsr.LaneLog: "log", vsr.LaneApply: "apply", vsr.LaneRead: "read", vsr.LaneBulk: "bulk"}
+var laneNames = [vsr.Lanes]string{
+	vsr.LaneLog: "log", vsr.LaneApply: "apply", vsr.LaneRead: "read", vsr.LaneBulk: "bulk", vsr.LaneDecode: "decode",
+}
 
 func newLaneTimings() *prometheus.HistogramVec {
 	return prometheus.NewHistogramVec(prometheus.HistogramOpts{

@@ -14,6 +14,9 @@ const maxApplyJobs = 8
 // savedUpShare is the part of a chunk that is always worth a job.
 const savedUpShare = 4
 
+// decodedShare is the part of a chunk that is worth waking another goroutine to decode.
+const decodedShare = 256
+
 // An applier feeds committed entries to the state machine.
 type applier struct {
 	loading  bool // the state is being replaced by a checkpoint's
@@ -22,6 +25,7 @@ type applier struct {
 	finished Op
 	floor    wire.Commit // from Machine.Summary
 	jobs     int
+	decoding int  // jobs on LaneDecode
 	rested   bool // it has started no job since the last tick
 
 	reading bool
@@ -103,6 +107,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		a.started, a.last = e.Op, e.Header
 		r.saver.owed += int64(e.Size())
 	}
+	r.decodeAhead(entries)
 	a.jobs, a.rested = a.jobs+1, false
 	var marks []mark
 	var floor wire.Commit
@@ -121,4 +126,26 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		r.primary.open = r.mode == leading && a.finished >= r.primary.opening
 		r.digests.record(marks, r.cfg.DigestEvery)
 	}, nil)
+}
+
+// decodeAhead uses the time for which entries will wait for the ones before them.
+// An entry that can be applied at once never waits for another goroutine.
+func (r *Replica) decodeAhead(entries []Entry) {
+	a, size := &r.applier, 0
+	if a.jobs == 0 && len(entries) > 0 {
+		entries = entries[1:]
+	}
+	for i := range entries {
+		size += entries[i].Size()
+	}
+	if size <= r.cfg.ChunkBytes/decodedShare || a.decoding == maxApplyJobs {
+		return
+	}
+	a.decoding++
+	r.run(LaneDecode, "decode", func() error {
+		for i := range entries {
+			r.machine.DecodeAhead(&entries[i])
+		}
+		return nil
+	}, func() { a.decoding-- }, nil)
 }

@@ -153,6 +153,8 @@ func (w *words) Apply(e vsr.Entry, _ any) {
 	}
 }
 
+func (w *words) DecodeAhead(*vsr.Entry) {}
+
 func (w *words) Summary() (digest uint64, floor wire.Commit) { return uint64(len(w.text)), 0 }
 
 func (w *words) Snapshot() io.WriterTo { return strings.NewReader(w.text) }

@@ -12,11 +12,12 @@ type Lane int
 
 // The lanes.
 const (
-	LaneLog   Lane = iota // appends and syncs
-	LaneApply             // the state machine
-	LaneRead              // reads for peers and for replay
-	LaneBulk              // checkpoints, repair, trimming
-	Lanes                 // how many there are
+	LaneLog    Lane = iota // appends and syncs
+	LaneApply              // the state machine
+	LaneRead               // reads for peers and for replay
+	LaneBulk               // checkpoints, repair, trimming
+	LaneDecode             // entries that wait for LaneApply
+	Lanes                  // how many there are
 )
 
 // A Host gives a Replica its clock, network and goroutines. The Replica calls
@@ -39,6 +40,9 @@ type Machine interface {
 	// Apply runs a committed entry, of any kind, on LaneApply. The tag is what
 	// Propose was given, if this process proposed this very entry, or nil.
 	Apply(e Entry, tag any)
+	// DecodeAhead is shown, on LaneDecode, some of the entries that wait for Apply.
+	// It may run before, during or after theirs, and must change nothing but their speed.
+	DecodeAhead(e *Entry)
 	// Summary describes the state, on LaneApply. Replicas compare digests.
 	// No commit number at or below floor will be read again.
 	Summary() (digest uint64, floor wire.Commit)

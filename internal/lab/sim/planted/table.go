@@ -17,7 +17,7 @@ var tableBugs = []bug{
 	},
 	{
 		"an abridged nonce finishes nothing", "session/register.go",
-		"r.Abridged && r.Finished", "false && r.Finished",
+		"r.Abridged && flat", "false && flat",
 	},
 	{
 		"a session that yields is over the cap", "session/yield.go",
