@@ -111,5 +111,21 @@ Reconnecting is not included. It costs about 4.5 kB.
 Four of a million simulator seeds at `a360809` (14543, 126144, 172195, 507146) had a named consumer pass over records of its prefix untold. The oracle was right.
 A `Commit` made before the first open was answered queued a second open. In all four a late delete of format 1 took the position between the two, and an operator's could too.
 The second open made it anew, beyond what had been released. The consumer was then told `truncated`, found its position further on, took that for an earlier run's `Commit`, and went on.
-Now the first answer drops any queued open, so the consumer ends with "it has been deleted". The client still cannot tell a position that was advanced from one that something else
-deleted and made anew, such as a second process with the same name and credential: the answer does not say when it was made.
+Now the first answer drops any queued open, so the consumer ends with "it has been deleted".
+
+That left the same loss wherever something *else* deletes the position and makes it anew. `go test ./test -run MadeAnewHides` does so to fourteen sleeping readers, and ten skipped. There were two causes, and we had known only the first.
+
+- The Go client took any position that lay ahead for an earlier run's `Commit`.
+- A position that is made from 0 starts before the oldest kept record, with a waiver for what has been released beyond that. A read did not say which position it came from, so every reader of the same credential
+  and prefix had the waiver: the old position's, in Go, Python and HTTPS, and even one with no name. It got the word *released*, which no documented loop looks at. An edge's bookmarks were shared in the same way.
+
+| option | |
+|---|---|
+| Never follow a position that has moved | It mends only the first, and a restarted consumer is then truncated by its own last `Commit`. Kept for format 1, which has no dates. |
+| The reader carries the waiver's end, as it carries *onward* | Nothing would take it away when the position is deleted, so kept records could go unseen. |
+| Waive only where an edge has left that reader | Programs of the first release that page through several edges, or resume from their own number, would be truncated at every new position while one stray record is kept. |
+| **Positions are known by when they were made, and reads and commits say which they mean** | Built. Eight bytes in a named consumer's requests. |
+| **For those who cannot say: the third option, but only after a deletion** | Built. The state remembers the credential and prefix of the last 1,024 deleted positions. |
+
+Two HTTPS callers of one credential can still make the very same calls, one from the old position and one from the new. [Both get *released*](../docs/reading.md#a-position-that-is-deleted-and-made-anew).
+The simulator now has such a second process. `go run ./internal/lab/sim/planted remade:` plants each cause, and they are caught at seeds 184 and 665.

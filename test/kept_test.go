@@ -26,17 +26,18 @@ type billedLoad struct {
 	billing *client.Consumer
 	random  *rand.ChaCha8
 	unread  map[string][]string // payloads by topic
+	mayFill bool                // the disk
 }
 
 func (c *cluster) billedLoad() *billedLoad {
-	f := &billedLoad{c, c.client("meter", 16), c.consumer(client.ConsumerConfig{Name: "billing", Prefix: "busy/"}), rand.NewChaCha8([32]byte{}), map[string][]string{}}
+	f := &billedLoad{c, c.client("meter", 16), c.consumer(client.ConsumerConfig{Name: "billing", Prefix: "busy/"}), rand.NewChaCha8([32]byte{}), map[string][]string{}, false}
 	_, err := f.billing.Next(c.ctx())
 	c.must(err)
 	return f
 }
 
 // write writes about size bytes, with a record for one of the quiet topics in each
-// quarter of a mebibyte. It requires that no replica's disk is ever full.
+// quarter of a mebibyte. Unless mayFill, it requires that no replica's disk is ever full.
 func (f *billedLoad) write(size config.Size, quiet ...string) {
 	const piece, pieces = 16 << 10, 16
 	for range size / (piece * pieces) {
@@ -56,7 +57,7 @@ func (f *billedLoad) write(size config.Size, quiet ...string) {
 			batch, err = f.billing.Next(ctx)
 		}
 		f.must(err, f.billing.Commit(ctx, last.Commit))
-		if primary, err := f.Admin.Primary(ctx); err == nil && primary.Log.Full {
+		if primary, err := f.Admin.Primary(ctx); err == nil && primary.Log.Full && !f.mayFill {
 			f.must(errors.New("the disk is full"))
 		}
 	}

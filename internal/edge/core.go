@@ -162,6 +162,9 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 			return out
 		}
 	}
+	if c.Uplink.Format() < wire.Format2 && r.kind == wire.KindPosition {
+		r.downgradePosition()
+	}
 	switch {
 	case r.forbidden:
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})

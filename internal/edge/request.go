@@ -88,7 +88,7 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		var m wire.Read
 		err = m.Decode(r.body)
 		m.Follow = r.frameType == wire.TypeFollow
-		r.noteRead(id, reads.Request{Fetch: m.Fetch(), Plain: true})
+		r.noteRead(id, reads.Request{Fetch: m.Fetch(), Plain: true, Bookmarked: true})
 	}
 	return err
 }
@@ -130,10 +130,10 @@ func (r *Request) SetPosition(id *Identity, m *wire.Position) error {
 	return err
 }
 
-// SetFetch makes r a read.
+// SetFetch makes r a read, for a client that says nothing of itself but where it is.
 func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 	err := r.begin(id, wire.TypeFetch, nil)
-	r.noteRead(id, reads.Request{Fetch: *m})
+	r.noteRead(id, reads.Request{Fetch: *m, Bookmarked: true})
 	return err
 }
 
@@ -153,6 +153,15 @@ func (r *Request) downgrade() error {
 	}
 	r.body = m.AppendBody(nil)
 	return nil
+}
+
+// downgradePosition takes out when the position was made, which format 1 does not know.
+func (r *Request) downgradePosition() {
+	var m wire.Position
+	if m.Decode(r.body) == nil && m.Made != 0 {
+		m.Made = 0
+		r.body = wire.Frame(m.Append(nil)).Body()
+	}
 }
 
 // begin starts r afresh, and checks that the sender's role allows its type.

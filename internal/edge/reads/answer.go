@@ -76,8 +76,8 @@ func (c *Core) answer(r *reader, a *Answer) {
 	if a.Count > 0 {
 		r.Since = 0 // times never fall
 	}
-	if a.Released, a.Onward, r.released = r.released, r.Onward, false; r.Onward {
-		c.bookmarks.add(c.now, &r.Fetch)
+	if a.Released, a.Onward, r.released = r.released, r.Onward, false; r.Bookmarked && (r.Onward || a.Released) {
+		c.bookmarks.add(c.now, &r.Fetch, a)
 	}
 	r.told, r.deadline = r.After, c.now
 	c.deliver(r, a)

@@ -131,6 +131,8 @@ type Request struct {
 	// Plain says that it came as a Read or a Follow, and is answered with
 	// Records. Any other request replaces the connection's last.
 	Plain bool
+	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
+	Bookmarked bool
 	// Fresh holds back all records until a barrier sent after this request has returned.
 	Fresh bool
 	// Placed says that it may start at a named position that was just made. Only a
@@ -171,7 +173,9 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
 		client.barrier = c.proof.asked + 1
 		c.proof.wanted = true
 	}
-	r.Onward = r.Onward || c.bookmarks.has(now, &r.Fetch)
+	if r.Bookmarked {
+		c.bookmarks.recall(now, &r.Fetch)
+	}
 	client.readers = append(client.readers, r)
 	heap.Push(&c.timers, r)
 	c.step(r)

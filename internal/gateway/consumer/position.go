@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,7 +55,13 @@ func (l *track) sendOperation() {
 	if len(l.operations) > 0 && l.operations[0].id == 0 {
 		op := l.operations[0]
 		op.id, op.sentAt = l.newID(), l.now
-		l.send(&wire.Position{ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix)})
+		m := wire.Position{
+			ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix), Made: cmp.Or(l.made, wire.MadeWhenever),
+		}
+		if m.Op == wire.PositionOpen && l.opened {
+			m.Op, m.Commit = wire.PositionAdvance, 0 // an open would make it anew if it has been deleted
+		}
+		l.send(&m)
 	}
 }
 
@@ -63,6 +70,10 @@ func (l *track) positioned(body []byte) error {
 	op := l.sentOperation()
 	if err := m.Decode(body); err != nil || op == nil || m.ID != op.id {
 		return err
+	}
+	if op.unlessMoved != nil && m.Result == wire.NotFound {
+		l.finish(fmt.Errorf("%w; position %q: it has been deleted", op.unlessMoved, l.config.Name))
+		return nil
 	}
 	switch m.Result {
 	case wire.OK:
@@ -75,14 +86,8 @@ func (l *track) positioned(body []byte) error {
 			l.finish(op.unlessMoved)
 			break
 		}
-		if l.opened = true; op.places && l.config.After == 0 {
-			l.position = m.Commit
-		}
-		l.placed = l.placed || op.places
+		l.found(op, &m)
 		l.finish(nil)
-		// Another open would make the position anew if it were deleted meanwhile, beyond
-		// what has been released, and truncated would take that for a Commit.
-		l.operations = slices.DeleteFunc(l.operations, func(other *Operation) bool { return other.serves != nil })
 	case wire.RetryLater:
 		op.id = 0
 		l.refused(false)
@@ -90,6 +95,22 @@ func (l *track) positioned(body []byte) error {
 		l.finish(fmt.Errorf("position %q: %w", l.config.Name, l.positionError(m.Result, op.Commit)))
 	}
 	return nil
+}
+
+// found learns from an operation that has succeeded.
+func (l *track) found(op *Operation, m *wire.Positioned) {
+	switch {
+	case op.Op == wire.PositionDelete && !l.placed:
+		l.opened, l.made = false, 0
+	case op.Op == wire.PositionOpen && !l.opened:
+		if l.opened, l.made, l.origin = true, m.Made, m.Made; l.config.After != 0 && l.config.After != m.Commit {
+			l.origin = min(m.Made, wire.MadeUnknown) // it may have got there under an earlier position
+		}
+	}
+	if op.places && l.config.After == 0 {
+		l.position = m.Commit
+	}
+	l.placed = l.placed || op.places
 }
 
 // finish ends the first operation.

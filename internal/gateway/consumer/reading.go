@@ -36,7 +36,8 @@ type reading struct {
 	until    wire.Commit // the end of its stretch; 0 if it follows the log
 	spoiled  bool        // the stretch cannot be read
 	since    int64
-	onward   bool // see wire.Delivery.Onward
+	onward   bool        // see wire.Delivery.Onward
+	origin   wire.Commit // see wire.Fetch.Made
 	err      error
 
 	expected, allowed uint64        // the ID of the next answer, or 0 if none is asked for; and the last that may come
@@ -97,7 +98,7 @@ func (l *track) sendFetch() {
 	}
 	m := wire.Fetch{
 		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.since, MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
-		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Prefix: []byte(l.config.Prefix),
+		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.origin, Prefix: []byte(l.config.Prefix),
 	}
 	if l.small = l.timeouts > 0; l.small {
 		m.MaxBytes = slowLinkBytes
@@ -160,8 +161,9 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 
 // truncated ends the reading, unless it goes by the named position and that has
 // moved on: an earlier run's last Commit may take effect after this run has begun.
+// It must know when the position was made, or one that was made anew would pass for that.
 func (l *track) truncated(err error) {
-	if l.config.Name == "" || l.config.After != 0 {
+	if l.made == 0 || l.config.After != 0 {
 		l.stopReading(err)
 		return
 	}

@@ -39,6 +39,7 @@ type track struct {
 	reading
 	operations []*Operation // in order; only the first is sent
 	opened     bool         // the named position has been made or found
+	made       wire.Commit  // when that one was made; 0 if a cluster in format 1 did not say
 }
 
 // failing reports whether its latest attempt failed.

@@ -74,6 +74,11 @@ var faults = []struct {
 			pick(w.rand, w.consumers...).deletePosition()
 		}
 	}},
+	{"position made anew by a twin", func(w *World) {
+		if len(w.consumers) > 0 {
+			pick(w.rand, w.consumers...).startTwin()
+		}
+	}},
 	{"edge crash", (*World).crashEdge},
 	{"edge pause", func(w *World) { w.pause(pick(w.rand, w.edges...).proc) }},
 	{"gateway reboot", (*World).reboot},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ type follower struct {
 	guarded  bool        // that position was made in format 2, which knows when
 	robbed   bool        // a late delete has taken one of format 1, and it may yet be told so
 	exposed  bool        // its records have been without that position's protection
+	twin     *follower   // see startTwin; nil until there has been one
 
 	// Of its present run.
 	proc      *process
@@ -41,7 +43,9 @@ type follower struct {
 	commit    *consumer.Operation
 	busyUntil time.Duration // it takes no batch before then
 	caughtUp  bool
-	placed    bool // it began after a position of its own, or has taken a batch
+	placed    bool          // it began after a position of its own, or has taken a batch
+	byName    bool          // it began at its named position
+	firstRead time.Duration // when it took its first batch, or 0
 }
 
 // newFollower gives the first every topic, so that retention can make room.
@@ -76,6 +80,7 @@ func (f *follower) start() {
 	}
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
+	f.byName, f.firstRead = config.Name != "" && config.After == 0, 0
 	if f.placed = config.After > 0; f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
 		f.core.Operate(f.commit)
@@ -108,17 +113,17 @@ func (f *follower) deletePosition() {
 
 // lostPosition checks an entry that has deleted the named position.
 func (f *follower) lostPosition(e vsr.Entry) {
-	if f.w.count("position deleted", 1); !f.deleting && f.guarded {
+	if f.w.count("position deleted", 1); !f.deleting && f.guarded && (f.twin == nil || !f.twin.deleting) {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
 	f.robbed = f.robbed || !f.deleting
 }
 
-// deletedLate reports whether err tells of a late delete that format 1 may have let through.
-// The oracle does not see one that shares an entry with the position's making.
+// deletedLate reports whether err tells of a twin's delete, or a late one that format 1 may have
+// let through. The oracle does not see one that shares an entry with the position's making.
 func (f *follower) deletedLate(err error) bool {
 	return err != nil && strings.HasSuffix(err.Error(), "it has been deleted") &&
-		(f.robbed || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
+		(f.robbed || f.twin != nil || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
 }
 
 func (w *World) follower(name string) *follower {
@@ -165,7 +170,8 @@ func (f *follower) drive() {
 			f.restart()
 			return
 		}
-		if f.deletedLate(err) {
+		// Format 1 cannot show that it is an earlier run's Commit which has moved the position.
+		if f.deletedLate(err) || errors.Is(err, consumer.ErrTruncated) && f.byName && w.plan.UpgradeBy > 0 {
 			f.robbed, f.named = false, 0
 			f.restart()
 			return
@@ -239,7 +245,7 @@ func (f *follower) take(b *consumer.Batch) {
 		}
 		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
 	}
-	f.placed = true
+	f.placed, f.firstRead = true, cmp.Or(f.firstRead, w.now)
 	var m wire.Records
 	if err := m.Decode(wire.Frame(b.AppendRecords(nil)).Body()); err != nil {
 		w.failf("%s got a broken batch: %v", name, err)
@@ -255,8 +261,13 @@ func (f *follower) take(b *consumer.Batch) {
 			w.failf("record %d has tag %d, and its write had %d", r.Commit, r.Tag, wr.loggedTag)
 		}
 	}
-	if w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m, b.Released) && f.position > 0 {
-		w.count("consumer: went on past released records", 1)
+	for _, wr := range w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m, b.Released) {
+		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position {
+			w.failf("%s went on past record %d, which was released while it was reading", name, wr.commit)
+		}
+		if f.position > 0 {
+			w.count("consumer: went on past released records", 1)
+		}
 	}
 
 	if b.CaughtUp {

@@ -62,9 +62,10 @@ type write struct {
 	at, logTime time.Duration
 	loggedTag   uint64
 
-	read bool // so the cluster may release it
-	told bool // the client has reported its outcome
-	not  bool // and said that it did not run
+	read   bool // so the cluster may release it
+	readAt time.Duration
+	told   bool // the client has reported its outcome
+	not    bool // and said that it did not run
 }
 
 type credential struct {

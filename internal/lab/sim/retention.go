@@ -52,9 +52,9 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		}
 		switch {
 		case covered && passed:
-			wr.read = true
+			wr.read, wr.readAt = true, o.w.now
 		case o.overLimit(e, &limits, wr):
-			wr.read = true
+			wr.read, wr.readAt = true, o.w.now
 			o.w.count("retention limit reached", 1)
 			for _, f := range o.w.consumers {
 				f.exposed = true
@@ -100,14 +100,14 @@ func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
 
 // read checks that a replica returned exactly the records that took effect. A
 // reader that began at the oldest retained record may lack released ones, and
-// read reports whether it did.
-func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOldest bool) (lacked bool) {
+// read returns those.
+func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOldest bool) (lacked []*write) {
 	o.w.count("read: "+m.Result.String(), 1)
 	if m.Result == wire.Truncated {
 		o.truncated(request.Prefix, request.After, m.Floor)
 	}
 	if m.Result != wire.OK {
-		return false
+		return nil
 	}
 	if _, commit := o.reference.Applied(); m.Through > max(commit, request.After) {
 		o.w.failf("replica %d says that it was read through %d, and only %d is committed", replica, m.Through, commit)
@@ -122,7 +122,7 @@ func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOlde
 		unsaid := request.After == 0 && wr.commit <= o.format1End // format 1 does not say "released"
 		switch data, found = bytes.CutPrefix(data, want.Append(nil)); {
 		case !found && (fromOldest || unsaid) && wr.read && wr.commit <= m.Floor:
-			lacked = true
+			lacked = append(lacked, wr)
 		case !found:
 			var got wire.Record
 			_, _ = got.Next(data) // nothing shows as a zero record

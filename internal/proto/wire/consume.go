@@ -1,6 +1,9 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // A Read asks for the records of a topic prefix, in commit order.
 //
@@ -130,26 +133,53 @@ const (
 	PositionDelete
 )
 
+// A name may be deleted and used again. The commit number at which a position was
+// made tells it from the others of its name.
+const (
+	// MadeUnknown stands for that number in a position of format 1, and in the
+	// Fetch of a reader that cannot say under which position it got where it is.
+	MadeUnknown Commit = 1
+	// MadeWhenever, in a Position, accepts any.
+	MadeWhenever Commit = math.MaxUint64
+)
+
 // A Position operates on a consumer's named position.
 //
-//	| id 8 | op 1 | commit 8 | name length 1 | name | prefix length 1 | prefix |
+//	| id 8 | op 1 | commit 8 | name length 1 | name | prefix length 1 | prefix | made 8, unless it is 0 |
 type Position struct {
 	ID           uint64 // echoed in Positioned
 	Op           PositionOp
 	Commit       Commit
 	Name, Prefix []byte
+	// Made asks for Positioned.Made. An advance takes a position that was made after it for deleted.
+	Made Commit `format:"2"`
 }
 
 // Append appends the frame.
 func (m *Position) Append(b []byte) []byte {
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(m.Op)), m.Commit)
-	return End(AppendText(AppendText(out, m.Name), m.Prefix), len(b))
+	return End(appendMade(AppendText(AppendText(out, m.Name), m.Prefix), m.Made), len(b))
+}
+
+func appendMade(b []byte, made Commit) []byte {
+	if made == 0 {
+		return b
+	}
+	return AppendU64(b, made)
+}
+
+// made reads what appendMade wrote. It leaves a 0 for Finish to refuse, as format 1 does.
+func (c *Cursor) made() Commit {
+	if len(c.b) < 8 || le.Uint64(c.b) == 0 {
+		return 0
+	}
+	return c.Commit()
 }
 
 // Decode reads a body.
 func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text()}
+	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text(), Made: c.made()}
 	switch err := c.Finish("position"); {
 	case err != nil:
 		return err
@@ -163,7 +193,7 @@ func (m *Position) Decode(body []byte) error {
 
 // Positioned answers a Position.
 //
-//	| id 8 | result 1 | commit 8 |
+//	| id 8 | result 1 | commit 8 | made 8, unless it is 0 |
 type Positioned struct {
 	ID uint64
 	// Result is OK, NotFound, Forbidden, Conflict (the name has another
@@ -171,17 +201,18 @@ type Positioned struct {
 	// positions) or RetryLater.
 	Result Result
 	Commit Commit // the position now
+	Made   Commit `format:"2"` // when it was made, if the Position asked
 }
 
 // Append appends the frame.
 func (m *Positioned) Append(b []byte) []byte {
 	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
-	return End(AppendU64(out, m.Commit), len(b))
+	return End(appendMade(AppendU64(out, m.Commit), m.Made), len(b))
 }
 
 // Decode reads a body.
 func (m *Positioned) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit()}
+	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit(), Made: c.made()}
 	return c.Finish("positioned")
 }

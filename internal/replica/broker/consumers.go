@@ -31,6 +31,7 @@ type consumer struct {
 	updated  time.Duration
 	created  wire.Commit // a commit number; 0 if it was made in format 1
 	waived   wire.Commit // see waiver
+	opened   wire.Commit // likewise
 }
 
 // consumers holds the named positions. No operation's cost grows faster than the
@@ -188,7 +189,7 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		e.Bytes([]byte(c.owner))
 		e.Uints(uint64(c.position), uint64(c.updated))
 		if format >= wire.Format2 {
-			e.Uints(uint64(c.created), uint64(c.waived))
+			e.Uints(uint64(c.created), uint64(c.waived), uint64(c.opened))
 			e.Bool(c.gateway != "")
 		}
 	}
@@ -201,7 +202,7 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 			position: wire.Commit(d.Uint()), updated: time.Duration(bounded(d)),
 		}
 		if format >= wire.Format2 {
-			if v.created, v.waived = wire.Commit(d.Uint()), wire.Commit(d.Uint()); d.Bool() {
+			if v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint()); d.Bool() {
 				v.gateway = v.owner
 			}
 		}

@@ -93,3 +93,39 @@ func TestDeletingTopicsGivesUpOnlyTheirKeptRecords(t *testing.T) {
 	p.requireRecords(t, wire.Read{After: commits[0] - 1, Prefix: []byte("a/")}, wire.Truncated)
 	p.requireRecords(t, wire.Read{After: commits[0] - 1, Prefix: []byte("b/")}, wire.OK, "b/1")
 }
+
+func TestOnlyThoseWhoCameFromAPositionHaveItsWaiver(t *testing.T) {
+	p, commits := keptPrimary(t)
+	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
+	p.pass(time.Second) // which releases b/1, between the other two
+	start, among := commits[0]-1, commits[0]
+	waived := func(after, made wire.Commit) bool {
+		restart(t, p.Broker)
+		return p.release.ledger.Account(&wire.Fetch{After: after, Made: made, Reader: wire.ReaderOf(wire.KeyOf("r"))}).Waived
+	}
+	do := func(op wire.PositionOp, commit wire.Commit) wire.Commit {
+		if result := p.positioned(t, p.positionNow("r", op, "all", commit)); result != wire.OK {
+			t.Fatalf("operation %d gave %v", op, result)
+		}
+		return p.commit
+	}
+
+	first := do(wire.PositionOpen, 0)
+	if !waived(among, first) || !waived(among, wire.MadeUnknown) || waived(among, 0) {
+		t.Error("a first position excuses any named reader, and no other")
+	}
+	do(wire.PositionDelete, 0)
+	if waived(among, first) {
+		t.Error("a deleted position excuses nobody")
+	}
+	second := do(wire.PositionOpen, 0)
+	if !waived(among, second) || !waived(start, wire.MadeUnknown) || waived(among, first) || waived(among, wire.MadeUnknown) {
+		t.Error("one that is made anew excuses only those who start from it")
+	}
+	if do(wire.PositionAdvance, among); waived(among, wire.MadeUnknown) {
+		t.Error("an advance does not show that its sender started from it")
+	}
+	if do(wire.PositionOpen, 0); !waived(among, wire.MadeUnknown) {
+		t.Error("a reader may start where an open has said")
+	}
+}

@@ -19,6 +19,15 @@ type changes struct {
 	// deletions says when a position was last deleted, by a hash of its name. Names
 	// that share an element can only cause each other a retry.
 	deletions [1024]wire.Commit
+	// abandoned has the consumer.following of the last positions to be deleted, oldest
+	// first. Its elements never change, so a snapshot may share them.
+	abandoned []uint64
+}
+
+const maxAbandoned = 1024
+
+func (c *changes) abandon(gone *consumer) {
+	c.abandoned = append(c.abandoned[max(0, len(c.abandoned)+1-maxAbandoned):], gone.following())
 }
 
 func (c *changes) deletion(n consumerName) *wire.Commit {
@@ -42,11 +51,16 @@ var changesSection = section{
 			for _, n := range c.numbers() {
 				e.Uint(uint64(*n))
 			}
+			e.Uint(uint64(len(c.abandoned)))
+			e.Uints(c.abandoned...)
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		for _, n := range b.changes.numbers() {
 			*n = wire.Commit(d.AtMost("the commit number of a change", uint64(b.commit)))
+		}
+		for range d.List("deleted positions", maxAbandoned) {
+			b.changes.abandoned = append(b.changes.abandoned, d.Uint())
 		}
 	},
 }

@@ -224,13 +224,13 @@ func (l *ledger) prefix(prefix []byte) extent {
 }
 
 // Account implements logread.Ledger.
-func (l *ledger) Account(prefix []byte, reader uint64, after wire.Commit) logread.Account {
+func (l *ledger) Account(read *wire.Fetch) logread.Account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := l.prefix(prefix)
+	e := l.prefix(read.Prefix)
 	a := logread.Account{Began: e.began, Released: e.released, Oldest: e.oldest, Newest: e.newest}
-	for _, w := range l.waivers[waiverKey{reader, string(prefix)}] {
-		a.Waived = a.Waived || w.position <= after && !l.misses(e, after, w.through)
+	for _, w := range l.waivers[waiverKey{read.Reader, string(read.Prefix)}] {
+		a.Waived = a.Waived || w.admits(read) && !l.misses(e, read.After, w.through)
 	}
 	return a
 }

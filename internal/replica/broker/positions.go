@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -16,24 +18,26 @@ const (
 
 func (b *Broker) position(out *[]byte) {
 	var p wire.Position
-	if p.Decode(b.walk.command.Body) != nil {
+	if p.Decode(b.walk.command.Body) != nil || p.Made != 0 && b.format < wire.Format2 {
 		b.skip(out)
 		return
 	}
+	name := consumerName{name: string(p.Name)}
+	if b.walk.command.Gateway {
+		name.gateway = string(b.walk.command.Name)
+	}
 	a := wire.Positioned{ID: p.ID}
-	a.Result, a.Commit = b.movePosition(&p)
+	if a.Result, a.Commit = b.movePosition(name, &p); a.Result == wire.OK && p.Made != 0 && p.Op != wire.PositionDelete {
+		a.Made = max(b.consumers.pool.At(b.consumers.byName[name]).created, wire.MadeUnknown)
+	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
 		*out = a.Append(*out)
 	}
 }
 
-func (b *Broker) movePosition(p *wire.Position) (wire.Result, wire.Commit) {
-	cmd, name := &b.walk.command, consumerName{name: string(p.Name)}
-	if cmd.Gateway {
-		name.gateway = string(cmd.Name)
-	}
-	ref := b.consumers.byName[name]
+func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
+	cmd, ref := &b.walk.command, b.consumers.byName[name]
 	var c consumer
 	if ref != 0 {
 		c = *b.consumers.pool.At(ref)
@@ -54,7 +58,7 @@ func (b *Broker) movePosition(p *wire.Position) (wire.Result, wire.Commit) {
 		return wire.Invalid, 0
 	case ref == 0 && p.Op == wire.PositionOpen:
 		return b.addConsumer(name, p)
-	case ref == 0:
+	case ref == 0 || p.Op == wire.PositionAdvance && p.Made != 0 && c.created > p.Made:
 		return wire.NotFound, 0
 	case c.prefix != string(p.Prefix):
 		return wire.Conflict, c.position
@@ -62,6 +66,7 @@ func (b *Broker) movePosition(p *wire.Position) (wire.Result, wire.Commit) {
 		b.advanceConsumer(ref, p.Commit)
 		return wire.OK, max(c.position, p.Commit)
 	}
+	b.reopened(ref)
 	return wire.OK, c.position
 }
 
@@ -79,6 +84,9 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(cmd.Name), position: position, updated: b.time}
 	if b.format >= wire.Format2 {
 		c.created, b.changes.position = b.walk.at, b.walk.at
+	}
+	if waived != 0 && slices.Contains(b.changes.abandoned, c.following()) {
+		c.opened = position
 	}
 	b.waive(b.consumers.add(c), waived)
 	return wire.OK, c.position
@@ -106,7 +114,9 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.waive(ref, 0)
 	b.consumers.remove(ref)
-	b.noteDeletion(gone.consumerName)
+	if b.noteDeletion(gone.consumerName); b.format >= wire.Format2 {
+		b.changes.abandon(&gone)
+	}
 	if b.format < wire.Format2 && b.consumers.slowestOf([]byte(gone.prefix)) == nil {
 		// Topics that the sweep took for covered may not be any longer.
 		b.retention.sweep = sweep{}

@@ -3,6 +3,8 @@ package broker
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -12,11 +14,30 @@ import (
 // been released already. Its consumer has not missed those, so the position has a
 // waiver for them until it has passed them.
 //
-// A read does not name its position. It gets the waiver by its credential, its
-// prefix, and starting no earlier than the position.
+// Another reader of the same credential and prefix may have missed them, such as one
+// whose own position was deleted. So a read says which position it came from, in
+// wire.Fetch.Made. One that cannot say is taken to come from this one, unless this
+// follows a deleted one: then it must start just where an open has said.
 type waiver struct {
-	consumer          flat.Ref
-	position, through wire.Commit
+	consumer                   flat.Ref
+	position, through, created wire.Commit
+	opened                     wire.Commit // the last answer to an open, if it follows a deleted position; or else 0
+}
+
+// admits reports whether a read can have come from the waiver's position.
+func (w *waiver) admits(read *wire.Fetch) bool {
+	switch {
+	case read.Made == 0 || read.After < w.position:
+		return false
+	case read.Made == wire.MadeUnknown:
+		return w.opened == 0 || w.opened == read.After
+	}
+	return w.created <= read.Made
+}
+
+// following returns a hash of all that a read has in common with a position.
+func (c *consumer) following() uint64 {
+	return flat.Mix(xxh3.HashString(c.owner), xxh3.HashString(c.prefix))
 }
 
 type waiverKey struct {
@@ -37,7 +58,7 @@ func (l *ledger) fileWaiver(ref flat.Ref, c *consumer) {
 	defer l.mu.Unlock()
 	list := slices.DeleteFunc(l.waivers[key], func(w waiver) bool { return w.consumer == ref })
 	if c.waived != 0 {
-		list = append(list, waiver{ref, c.position, c.waived})
+		list = append(list, waiver{ref, c.position, c.waived, c.created, c.opened})
 	}
 	if l.waivers == nil {
 		l.waivers = map[waiverKey][]waiver{}
@@ -56,12 +77,21 @@ func (b *Broker) waive(ref flat.Ref, through wire.Commit) {
 	}
 }
 
+// reopened notes that an open has been answered with a position that was there already.
+func (b *Broker) reopened(ref flat.Ref) {
+	if c := b.consumers.pool.At(ref); c.opened != 0 && c.waived != 0 {
+		b.consumers.pool.Edit(ref).opened = c.position
+		b.waive(ref, c.waived)
+	}
+}
+
 // advanceConsumer raises a position.
 func (b *Broker) advanceConsumer(ref flat.Ref, position wire.Commit) {
 	b.consumers.advance(ref, position, b.time)
-	if c := b.consumers.pool.At(ref); c.position < c.waived {
+	if c := b.consumers.pool.Edit(ref); c.position < c.waived {
 		b.waive(ref, c.waived)
 	} else {
+		c.opened = 0
 		b.waive(ref, 0)
 	}
 }

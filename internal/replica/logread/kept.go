@@ -17,8 +17,8 @@ import (
 // A Ledger knows which records have been released. It is never older than the
 // View that it came with, and what it has released stays so.
 type Ledger interface {
-	// Account describes a prefix to a reader, as wire.Fetch names one.
-	Account(prefix []byte, reader uint64, after wire.Commit) Account
+	// Account describes a read's prefix to its reader.
+	Account(read *wire.Fetch) Account
 	// Released returns the commit number through which a topic's records are released.
 	Released(topic []byte) wire.Commit
 	// Topics lists those of a prefix that may have kept records, or returns nil
@@ -30,7 +30,7 @@ type Ledger interface {
 type Account struct {
 	Began, Released wire.Commit // of those that have been released; Released is 0 if none has
 	Oldest, Newest  wire.Commit // of those that are kept
-	// Waived says that the reader has a named position which began after they
+	// Waived says that the reader comes from a named position which began after they
 	// were released, so that it has not missed them.
 	Waived bool
 }
@@ -111,7 +111,7 @@ func (r *Reader) unpack(p *Parcel) ([]wire.Record, error) {
 
 // judge decides what a query that starts below View.Gone is owed, and where it starts.
 func (q *Query) judge(v *View) {
-	a, below := v.Ledger.Account(q.Prefix, q.Reader, q.After), q.After < v.Floor
+	a, below := v.Ledger.Account(&q.Fetch), q.After < v.Floor
 	lost := a.Released > 0 && a.Began <= v.Floor // or else the log still has them
 	switch {
 	case a.Waived:

@@ -118,6 +118,14 @@ var bugs = []bug{
 		"		op.Commit = askWhenMade\n", "",
 	},
 	{
+		"remade: a consumer follows a position that was made anew", "internal/replica/broker/positions.go",
+		"p.Made != 0 && c.created > p.Made:", "false:",
+	},
+	{
+		"remade: a new position excuses what an earlier one's reader missed", "internal/replica/broker/waivers.go",
+		"return w.created <= read.Made", "return true",
+	},
+	{
 		"an age limit releases younger records", "internal/replica/broker/retention.go",
 		"b.time-m.time >= b.limits.MaxAge ||", "b.time-m.time >= b.limits.MaxAge/2 ||",
 	},

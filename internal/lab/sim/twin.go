@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// startTwin has the follower sleep, while a second process with its credential deletes
+// its named position, leaves retention some time, and makes the position anew.
+func (f *follower) startTwin() {
+	w := f.w
+	if f.config.Name == "" || f.twin != nil && !f.twin.proc.dead {
+		return
+	}
+	t := &follower{w: w, identity: f.identity, proc: w.spawn(), core: consumer.New(f.config), wake: consumer.Never, deleting: true}
+	remakeAt := w.now + w.upTo(2*time.Second)
+	f.twin, f.exposed, f.busyUntil = t, true, max(f.busyUntil, remakeAt+w.upTo(time.Second))
+	op := &consumer.Operation{Op: wire.PositionDelete}
+	t.core.Operate(op)
+	t.proc.every(20*ms, func() {
+		switch {
+		case op.Err != nil:
+			w.failf("the twin of %s was told: %v", f.identity.Name, op.Err)
+		case op.Done && op.Op == wire.PositionOpen:
+			w.count("position made anew", 1)
+			t.hangUp(0)
+			t.proc.dead = true
+			return
+		case op.Done && w.now >= remakeAt:
+			op, t.deleting = &consumer.Operation{Op: wire.PositionOpen}, false
+			t.core.Operate(op)
+		}
+		t.drive()
+	})
+}
