@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,16 +61,13 @@ func newDeleteConsumerCommand() *cobra.Command {
 	owner := cmd.Flags().String("owner", "", "only a position of this `credential`")
 	all := cmd.Flags().Bool("all", false, "every position of the owner")
 	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
-		if *all == (len(args) == 1) || *all && *owner == "" {
+		if *all == (len(args) == 1) || !*all && args[0] == "" || *all && *owner == "" {
 			return errors.New("give a consumer's name, or --all with --owner")
 		}
-		consumers, err := op.client.Consumers(ctx)
+		consumers, err := op.client.ConsumersOf(ctx, strings.Join(args, ""), *owner)
 		if err != nil {
 			return err
 		}
-		consumers = slices.DeleteFunc(consumers, func(c admin.Consumer) bool {
-			return !*all && c.Name != args[0] || *owner != "" && c.Owner != *owner
-		})
 		switch {
 		case len(consumers) == 0 && *all:
 			return fmt.Errorf("%q owns no position; \"harrowgate consumers\" lists them", *owner)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +14,7 @@ import (
 const parallelQuestions = 8
 
 // rolesInUse asks the cluster what it has seen the names do: a gateway has had a
-// session, and a consumer owns a position. A consumer without one leaves no trace.
+// session or owns a position, and a consumer owns one. A consumer without one leaves no trace.
 // The operator's timeout bounds each question.
 func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string][]pki.Role, error) {
 	if len(names) == 0 {
@@ -30,8 +31,17 @@ func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string]
 		return nil, err
 	}
 	roles := make(map[string][]pki.Role)
+	note := func(name string, role pki.Role) {
+		if !slices.Contains(roles[name], role) {
+			roles[name] = append(roles[name], role)
+		}
+	}
 	for _, c := range consumers {
-		roles[c.Owner] = []pki.Role{pki.RoleConsumer}
+		if c.Gateway {
+			note(c.Owner, pki.RoleGateway)
+		} else {
+			note(c.Owner, pki.RoleConsumer)
+		}
 	}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -42,7 +52,7 @@ func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string]
 			if err == nil && hasRegistered(seen) {
 				mu.Lock()
 				defer mu.Unlock()
-				roles[name] = append(roles[name], pki.RoleGateway)
+				note(name, pki.RoleGateway)
 			}
 			return err
 		})

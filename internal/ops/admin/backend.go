@@ -19,7 +19,7 @@ type Backend interface {
 	// These read applied state on any replica, or return ErrNotServing.
 	Inspect(ctx context.Context, name string) (Credential, error)
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
-	Consumers(ctx context.Context) ([]Consumer, error)
+	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
 
 	// Commit logs a valid change and returns once it is applied. It returns

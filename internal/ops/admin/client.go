@@ -199,11 +199,6 @@ func (c *Client) Topics(ctx context.Context, query TopicQuery) ([]Topic, error) 
 	return askPrimary[[]Topic](ctx, c, pathTopics, query)
 }
 
-// Consumers asks the primary for the named consumers.
-func (c *Client) Consumers(ctx context.Context) ([]Consumer, error) {
-	return askPrimary[[]Consumer](ctx, c, pathConsumers, nil)
-}
-
 // Handover moves the primary's role to a replica, or to AnyReplica, and
 // returns the old primary's status and the new one's.
 func (c *Client) Handover(ctx context.Context, to int) (before, after Status, err error) {

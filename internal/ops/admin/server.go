@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
@@ -17,12 +18,11 @@ import (
 )
 
 const (
-	pathStatus    = "/v1/status"
-	pathInspect   = "/v1/inspect"
-	pathTopics    = "/v1/topics"
-	pathConsumers = "/v1/consumers"
-	pathCommit    = "/v1/commit"
-	pathHandover  = "/v1/handover"
+	pathStatus   = "/v1/status"
+	pathInspect  = "/v1/inspect"
+	pathTopics   = "/v1/topics"
+	pathCommit   = "/v1/commit"
+	pathHandover = "/v1/handover"
 
 	maxRequestBytes = 1 << 20
 	handlerTimeout  = 30 * time.Second
@@ -53,13 +53,13 @@ var errorCodes = []struct {
 
 // Serve answers operators on a plain TCP listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, backend Backend, log *slog.Logger) error {
-	s := &server{own: own, backend: backend, log: log}
+	s := &server{own: own, backend: backend, log: log, listing: make(chan struct{}, 1)}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+pathStatus, handle(s, s.status))
-	mux.Handle("GET "+pathConsumers, handle(s, s.consumers))
+	mux.Handle("GET "+pathConsumers, handle(s, inTurn(s, s.consumers)))
 	mux.Handle("POST "+pathInspect, handle(s, s.inspect))
-	mux.Handle("POST "+pathTopics, handle(s, s.topics))
-	mux.Handle("POST "+pathHolders, handle(s, s.holders))
+	mux.Handle("POST "+pathTopics, handle(s, inTurn(s, s.topics)))
+	mux.Handle("POST "+pathHolders, handle(s, inTurn(s, s.holders)))
 	mux.Handle("POST "+pathCommit, handle(s, s.commit))
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, s.welcome, log)
@@ -69,6 +69,21 @@ type server struct {
 	own     *pki.Credential
 	backend Backend
 	log     *slog.Logger
+	listing chan struct{} // holds a token while a list is being made
+}
+
+// inTurn makes one list at a time, since each goes over a whole table. So however
+// many are asked for, they take one core from the writers, and one page's memory.
+func inTurn[In, Out any](s *server, list func(context.Context, call[In]) (Out, error)) func(context.Context, call[In]) (Out, error) {
+	return func(ctx context.Context, c call[In]) (none Out, _ error) {
+		select {
+		case s.listing <- struct{}{}:
+			defer func() { <-s.listing }()
+			return list(ctx, c)
+		case <-ctx.Done():
+			return none, fmt.Errorf("%w: it is busy with other lists", ErrNotServing)
+		}
+	}
 }
 
 func (s *server) welcome(r *http.Request) bool {
@@ -78,8 +93,9 @@ func (s *server) welcome(r *http.Request) bool {
 
 // A call is a decoded request and the name of the operator who made it.
 type call[T any] struct {
-	by   string
-	body T
+	by    string
+	query url.Values
+	body  T
 }
 
 func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, error)) http.HandlerFunc {
@@ -91,7 +107,7 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
 			return nil, fmt.Errorf("%w: this admin certificate has expired", ErrForbidden)
 		}
-		c := call[In]{by: operator.Name}
+		c := call[In]{by: operator.Name, query: r.URL.Query()}
 		if r.Method == http.MethodPost {
 			if err := decodeRequest(http.MaxBytesReader(w, r.Body, maxRequestBytes), &c.body); err != nil {
 				return nil, err
@@ -138,10 +154,6 @@ func (s *server) status(ctx context.Context, _ call[struct{}]) (Status, error) {
 	status.Version, status.CertificateExpires = telemetry.Version(), s.own.Expires
 	status.PeakMemory = telemetry.PeakMemory()
 	return status, err
-}
-
-func (s *server) consumers(ctx context.Context, _ call[struct{}]) ([]Consumer, error) {
-	return s.backend.Consumers(ctx)
 }
 
 func (s *server) inspect(ctx context.Context, c call[inspectRequest]) (Credential, error) {

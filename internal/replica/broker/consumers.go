@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"container/heap"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/least"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -168,20 +168,25 @@ type consumersView struct {
 
 func (c *consumers) freeze() consumersView { return consumersView{c.pool.Freeze(), len(c.place)} }
 
-// sorted returns the positions in order of name. They are valid until Release.
-func (v *consumersView) sorted() []*consumer {
-	var list []*consumer
-	for i := range v.elements {
-		if c := v.At(flat.Ref(i + 1)); c.name != "" {
-			list = append(list, c)
+// sorted returns a page of the positions in order of name. They are valid until Release.
+func (v *consumersView) sorted(page ConsumerPage) []*consumer {
+	after := consumerName{name: page.After.Name}
+	if page.After.Gateway {
+		after.gateway = page.After.Owner
+	}
+	wanted := func(yield func(*consumer) bool) {
+		for i := range v.elements {
+			c := v.At(flat.Ref(i + 1))
+			if c.name != "" && (page.Wanted == nil || page.Wanted(c.name, c.owner)) && c.compare(after) > 0 && !yield(c) {
+				return
+			}
 		}
 	}
-	slices.SortFunc(list, func(a, b *consumer) int { return a.compare(b.consumerName) })
-	return list
+	return least.Of(wanted, page.Limit, func(a, b *consumer) int { return a.compare(b.consumerName) })
 }
 
 func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
-	list := v.sorted()
+	list := v.sorted(ConsumerPage{Limit: MaxConsumers})
 	e.Uint(uint64(len(list)))
 	for _, c := range list {
 		e.Bytes([]byte(c.name))
@@ -227,13 +232,27 @@ type Consumer struct {
 	Truncated bool // an age or size limit released records beyond Position
 }
 
-// Consumers captures the named positions. The capture is cheap, and any goroutine
-// may call its result, once, to list them: shared names in order, then gateways'.
+// A ConsumerPage is the first Limit positions that follow After, of those that are wanted.
+type ConsumerPage struct {
+	Wanted func(name, owner string) bool // nil for all
+	After  Consumer
+	Limit  int
+}
+
+// Consumers is ConsumersIn a page that has them all.
 func (b *Broker) Consumers() func() []Consumer {
+	return b.ConsumersIn(ConsumerPage{Limit: MaxConsumers})
+}
+
+// ConsumersIn captures the named positions. The capture is cheap, and any goroutine
+// may call its result, once, to list a page: shared names in order, then gateways'.
+func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
-	return func() (list []Consumer) {
+	return func() []Consumer {
 		defer view.Release()
-		for _, c := range view.sorted() {
+		found := view.sorted(page)
+		list := make([]Consumer, 0, len(found))
+		for _, c := range found {
 			v := Consumer{
 				Name: c.name, Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
 				Truncated: truncated(c),

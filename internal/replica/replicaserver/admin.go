@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/least"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -96,23 +96,28 @@ func (b backend) Topics(_ context.Context, query admin.TopicQuery) ([]admin.Topi
 	if err != nil {
 		return nil, err
 	}
-	topics := []admin.Topic{}
-	for t := range all {
-		if t.Name > query.After {
-			topics = append(topics, admin.Topic{Name: t.Name, Records: t.Records, LastCommit: uint64(t.Last)})
+	later := func(yield func(admin.Topic) bool) {
+		for t := range all {
+			if t.Name > query.After && !yield(admin.Topic{Name: t.Name, Records: t.Records, LastCommit: uint64(t.Last)}) {
+				return
+			}
 		}
 	}
-	slices.SortFunc(topics, func(a, b admin.Topic) int { return strings.Compare(a.Name, b.Name) })
-	return topics[:min(len(topics), query.Limit)], nil
+	return append([]admin.Topic{}, least.Of(later, query.Limit, func(a, b admin.Topic) int { return strings.Compare(a.Name, b.Name) })...), nil
 }
 
-func (b backend) Consumers(context.Context) ([]admin.Consumer, error) {
-	list, err := served(b, (*broker.Broker).Consumers)
+func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admin.Consumer, error) {
+	page := broker.ConsumerPage{Wanted: query.Matches, Limit: admin.ConsumerPage}
+	if c := query.After; c != nil {
+		page.After = broker.Consumer{Name: c.Name, Owner: c.Owner, Gateway: c.Gateway}
+	}
+	list, err := served(b, func(state *broker.Broker) func() []broker.Consumer { return state.ConsumersIn(page) })
 	if err != nil {
 		return nil, err
 	}
-	consumers := []admin.Consumer{}
-	for _, c := range list() {
+	found := list()
+	consumers := make([]admin.Consumer, 0, len(found))
+	for _, c := range found {
 		consumers = append(consumers, admin.Consumer{
 			Name: c.Name, Prefix: c.Prefix, Position: uint64(c.Position), Lag: c.Lag,
 			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,

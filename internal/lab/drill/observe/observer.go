@@ -24,6 +24,8 @@ import (
 )
 
 const (
+	// observerName is the credential of the observer and the witnesses, which owns their positions.
+	observerName = "drill-observer"
 	setupTimeout = 30 * time.Second
 	// leastGrace is the time that readers get to finish, even if the drain is over.
 	leastGrace = 20 * time.Second
@@ -81,7 +83,7 @@ func connect(s *scenario.Scenario, cluster config.Cluster) (*Observer, error) {
 	if err != nil {
 		return nil, err
 	}
-	credential, err := authority.Issue(pki.Identity{Name: "drill-observer", Role: pki.RoleConsumer})
+	credential, err := authority.Issue(pki.Identity{Name: observerName, Role: pki.RoleConsumer})
 	if err != nil {
 		return nil, err
 	}

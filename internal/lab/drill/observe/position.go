@@ -33,7 +33,7 @@ func isOfDrill(c admin.Consumer) bool {
 
 // openPositions opens one for each group. It also takes over those of earlier drills, which would pin the log.
 func (o *Observer) openPositions(ctx context.Context) error {
-	existing, err := o.admin.Consumers(ctx)
+	existing, err := o.admin.ConsumersOf(ctx, "", observerName)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+)
+
+const pathConsumers = "/v1/consumers"
+
+// ConsumerPage is the most positions in one answer.
+const ConsumerPage = 50_000
+
+// A ConsumerQuery selects named positions. Its zero value selects all.
+type ConsumerQuery struct {
+	Name, Owner string
+	// After is the last of the page before. Shared names come first, in order, and then gateways'.
+	After *Consumer
+}
+
+// Matches reports whether the query's name and owner are a position's.
+func (q *ConsumerQuery) Matches(name, owner string) bool {
+	return (q.Name == "" || q.Name == name) && (q.Owner == "" || q.Owner == owner)
+}
+
+// Consumers asks the primary for all the named consumers.
+func (c *Client) Consumers(ctx context.Context) ([]Consumer, error) {
+	return c.ConsumersOf(ctx, "", "")
+}
+
+// ConsumersOf asks the primary for those of a name and an owner, either of which may
+// be empty. A long list comes in pages, each as of its own moment.
+func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Consumer, err error) {
+	// The query is in the URL, since a replica of format 1 takes only a GET. It ignores it, and has less than a page.
+	query, values := ConsumerQuery{Name: name, Owner: owner}, url.Values{"paged": {""}, "name": {name}, "owner": {owner}}
+	for {
+		page, err := askPrimary[[]Consumer](ctx, c, pathConsumers+"?"+values.Encode(), nil)
+		if err != nil {
+			return nil, err
+		}
+		if all = append(all, page...); len(page) < ConsumerPage {
+			return slices.DeleteFunc(all, func(c Consumer) bool { return !query.Matches(c.Name, c.Owner) }), nil
+		}
+		last := page[len(page)-1]
+		if values.Set("after", last.Name); last.Gateway {
+			values.Set("after_gateway", last.Owner)
+		}
+	}
+}
+
+func (s *server) consumers(ctx context.Context, c call[struct{}]) ([]Consumer, error) {
+	query := ConsumerQuery{Name: c.query.Get("name"), Owner: c.query.Get("owner")}
+	if gateway := c.query.Get("after_gateway"); c.query.Has("after") {
+		query.After = &Consumer{Name: c.query.Get("after"), Owner: gateway, Gateway: gateway != ""}
+	}
+	page, err := s.backend.Consumers(ctx, query)
+	if len(page) == ConsumerPage && !c.query.Has("paged") {
+		return nil, fmt.Errorf("%w: there are %d named positions or more, and only a newer harrowgate can list them", ErrInvalid, ConsumerPage)
+	}
+	return page, err
+}
