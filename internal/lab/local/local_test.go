@@ -1,12 +1,15 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -47,6 +50,29 @@ func TestPortThatIsSetAsideGoesOnlyToItsOwner(t *testing.T) {
 		t.Fatal("a closed cluster's port was given to a new one")
 	}
 	must(t, owner.claim(addr))
+}
+
+func TestNewPortIsFreeWhileProcessesStart(t *testing.T) {
+	var starters sync.WaitGroup
+	defer starters.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for range 4 {
+		starters.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command("true").Run()
+			}
+		})
+	}
+	var owner ports
+	defer owner.release()
+	for range 200 {
+		addr, err := owner.next()
+		must(t, err)
+		listener, err := net.Listen("tcp", addr)
+		must(t, err)
+		defer listener.Close()
+	}
 }
 
 func TestMirrorFollowsEveryKindOfChange(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -102,6 +103,9 @@ func (p *ports) claim(addr string) error {
 
 // probe fails if anything listens at addr.
 func probe(addr string) error {
+	// A child that was forked meanwhile would hold the port until its exec, and keep the node from it.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	tcp, err := net.Listen("tcp", addr)
 	if err != nil {
 		return err
