@@ -24,6 +24,7 @@ type scripted struct {
 	revoked  bool
 	onCommit func() error
 	changes  []Change
+	giveWay  func(to int)
 }
 
 func (s *scripted) edit(change func(*scripted)) {
@@ -53,6 +54,13 @@ func (s *scripted) Commit(_ context.Context, change Change) (Changed, error) {
 		return Changed{}, hook()
 	}
 	return Changed{Commit: 7}, nil
+}
+
+func (s *scripted) Handover(_ context.Context, to int) error {
+	var hook func(int)
+	s.edit(func(s *scripted) { hook = s.giveWay })
+	hook(to)
+	return nil
 }
 
 type fixture struct {
@@ -153,6 +161,15 @@ func TestCommitFollowsAViewChange(t *testing.T) {
 			t.Errorf("got %+v, %v; the new primary saw %+v", changed, err, s.changes)
 		}
 	})
+}
+
+func TestHandoverOutlastsAnElectionThatChoosesAnother(t *testing.T) {
+	f := serve(t)
+	f.replicas[0].edit(func(s *scripted) { s.giveWay = func(int) { f.enter(1, 0, 1, 2, 3, 4) } })
+	f.replicas[1].edit(func(s *scripted) { s.giveWay = func(to int) { f.enter(uint64(to), 0, 1, 2, 3, 4) } })
+	if before, after, err := f.client.Handover(t.Context(), 3); err != nil || before.Index != 0 || after.Index != 3 {
+		t.Errorf("the role went from %d to %d: %v", before.Index, after.Index, err)
+	}
 }
 
 func TestOnlyAnUnrevokedAdminIsServed(t *testing.T) {

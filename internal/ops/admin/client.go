@@ -217,18 +217,18 @@ func (c *Client) Handover(ctx context.Context, to int) (before, after Status, er
 	}
 	// A backup that serves can be unready for a moment, as after losing an
 	// election, and the primary carries on if its heir is slow to catch up.
-	for end := time.Now().Add(heirWait); ; {
-		if after, err = c.tryHandover(ctx, before, to); err == nil {
-			break
+	// An election at the same time can choose a third, which is asked in turn.
+	for from, end := before, time.Now().Add(heirWait); ; {
+		if after, err = c.tryHandover(ctx, from, to); err == nil {
+			if after.Index == to || to == AnyReplica && after.Index != before.Index {
+				return before, after, nil
+			}
+			from, err = after, fmt.Errorf("the view changed, but replica %d became the primary", after.Index)
 		}
 		if time.Now().After(end) || errors.Is(err, ErrForbidden) || !pause(ctx) {
 			return before, after, fmt.Errorf("replica %d did not hand over: %w", before.Index, err)
 		}
 	}
-	if after.Index == before.Index || to != AnyReplica && after.Index != to {
-		err = fmt.Errorf("the view changed, but replica %d became the primary", after.Index)
-	}
-	return before, after, err
 }
 
 func (c *Client) tryHandover(ctx context.Context, from Status, to int) (Status, error) {
