@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local/localtest"
@@ -38,31 +40,50 @@ func (g *gateway) connect(edge int) { g.connectSpeaking(edge, nil) }
 // connectSpeaking is connect with ALPN protocols.
 func (g *gateway) connectSpeaking(edge int, protocols []string) {
 	g.t.Helper()
-	if g.conn != nil {
-		_ = g.conn.NetConn().Close()
-	}
 	config := g.credential.ClientTLS(pki.RoleEdge)
 	config.NextProtos = protocols
-	conn, err := tls.Dial("tcp", g.Gateways()[edge], config)
-	g.must(err)
-	g.conn = conn
-	var greeting wire.Greeting
-	g.must(g.receive(localtest.Patience, wire.TypeGreeting, greeting.Decode))
-	g.since = greeting.Commit
+	// An edge turns newcomers away while it hears from no primary.
+	g.eventually(g.credential.Name+" is greeted", func() error {
+		if g.conn != nil {
+			_ = g.conn.NetConn().Close()
+		}
+		conn, err := tls.Dial("tcp", g.Gateways()[edge], config)
+		g.must(err)
+		g.conn = conn
+		var greeting wire.Greeting
+		if err = g.receive(localtest.Patience, wire.TypeGreeting, greeting.Decode); !errors.Is(err, errNoPrimary) {
+			g.must(err)
+		}
+		g.since = greeting.Commit
+		return err
+	})
 }
 
+var errNoPrimary = errors.New("no primary")
+
+// receive requires the next frame to be of one type. It skips the pongs that an
+// edge sends unasked while a large frame is arriving.
 func (g *gateway) receive(within time.Duration, want wire.Type, decode func([]byte) error) error {
 	if err := g.conn.SetReadDeadline(time.Now().Add(within)); err != nil {
 		return err
 	}
-	frame, err := wire.ReadFrame(g.conn, nil, wire.MaxFrame)
-	if err != nil {
-		return fmt.Errorf("%s: %w", g.credential.Name, err)
+	for {
+		frame, err := wire.ReadFrame(g.conn, nil, wire.MaxFrame)
+		if err != nil {
+			return fmt.Errorf("%s: %w", g.credential.Name, err)
+		}
+		var pong wire.Pong
+		var why wire.Error
+		switch got := frame.Type(); {
+		case got == want:
+			return decode(frame.Body())
+		case got == wire.TypePong && pong.Decode(frame.Body()) == nil && pong.Token == math.MaxInt64:
+		case got == wire.TypeError && why.Decode(frame.Body()) == nil && why.Code == wire.CodeBusy && strings.HasPrefix(why.Text, "no primary"):
+			return fmt.Errorf("%s: %w: %q", g.credential.Name, errNoPrimary, why.Text)
+		default:
+			return fmt.Errorf("%s got a frame of type %d, not %d: %q", g.credential.Name, got, want, frame.Body())
+		}
 	}
-	if frame.Type() != want {
-		return fmt.Errorf("%s got a frame of type %d, not %d: %q", g.credential.Name, frame.Type(), want, frame.Body())
-	}
-	return decode(frame.Body())
 }
 
 type message interface{ Append([]byte) []byte }
