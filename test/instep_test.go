@@ -3,7 +3,6 @@ package test
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -41,14 +40,8 @@ func TestSlowBackupIsReportedAsDegraded(t *testing.T) {
 	_, backups := c.roles()
 	slow := backups[0]
 	c.must(slow.Cap(bulkyRate/10, 0))
-	c.eventually("status says why the margin is 1", func() error {
-		out := c.command(argv("status"))
-		if !strings.Contains(out, "Margin: 1 more") || !strings.Contains(out, fmt.Sprintf("replica %d does not count, since it is degraded", slow.Index)) {
-			return errors.New(out)
-		}
-		return nil
-	})
-	c.commandFails(argv("status --wait --timeout 200ms"), slow.Name)
+	c.statusSays("Margin: 1 more", fmt.Sprintf("replica %d does not count, since it is degraded", slow.Index))
+	c.waitFails("200ms", slow.Name)
 	c.must(slow.Cap(0, 0))
 	c.awaitMargin(2)
 	l.finish()

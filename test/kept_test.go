@@ -101,7 +101,7 @@ func TestUnreadRecordsOutliveTwentyBudgetsAndEveryDisk(t *testing.T) {
 	for topic, payloads := range f.unread {
 		c.expectRecords(topic, payloads...)
 	}
-	c.command(argv("status"), "unread records from below the floor")
+	c.statusSays("unread records from below the floor")
 
 	// Neither a named position nor a reader's own is truncated by other topics' going.
 	for _, config := range []client.ConsumerConfig{{Prefix: absent.Prefix, After: left}, absent} {

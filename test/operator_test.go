@@ -60,6 +60,37 @@ func (c *cluster) commandFails(args []string, words ...string) {
 	expectRefusal(c.t, c.folderArgs(args...), words...)
 }
 
+// statusSays requires status to print the words. It asks again, since a stall of the
+// machine can bring an election at any time, and status then reports only that.
+func (c *cluster) statusSays(words ...string) {
+	c.t.Helper()
+	c.eventually("status says what is expected", func() error {
+		out, err := c.tryCommand("status")
+		return errors.Join(err, mentions(out, words))
+	})
+}
+
+// waitFails is the same for status --wait, which must not succeed even once.
+func (c *cluster) waitFails(timeout string, words ...string) {
+	c.t.Helper()
+	c.eventually("status --wait names the cause", func() error {
+		out, err := c.tryCommand("status", "--wait", "--timeout", timeout)
+		if failed, ok := errors.AsType[*exec.ExitError](err); !ok || failed.ExitCode() != 1 {
+			c.t.Fatalf("status --wait was not refused (%v):\n%s", err, out)
+		}
+		return mentions(err.Error(), words)
+	})
+}
+
+func mentions(text string, words []string) error {
+	for _, word := range words {
+		if !strings.Contains(text, word) {
+			return fmt.Errorf("%q is not in:\n%s", word, text)
+		}
+	}
+	return nil
+}
+
 var argv = strings.Fields
 
 // statusReport spells out the names that scripts rely on.
@@ -93,8 +124,8 @@ func TestStatusWithReplicasDownFrozenAndWaitedFor(t *testing.T) {
 	primary, backups := c.roles()
 	c.must(primary.Pause(), backups[0].Kill(), c.Edges[1].Pause())
 	c.awaitSuccessor(primary)
-	c.command(argv("status"), "no answer from", "connection refused", "one more replica down", "1 of 65536 slots")
-	c.commandFails(argv("status --wait --timeout 100ms"), "not every replica is normal")
+	c.statusSays("no answer from", "connection refused", "one more replica down", "1 of 65536 slots")
+	c.waitFails("100ms", "not every replica is normal")
 	c.command(argv(fmt.Sprintf("status --wait --except %d,%d,edge-1", primary.Index, backups[0].Index)))
 
 	c.must(backups[1].Kill())
@@ -218,19 +249,11 @@ func TestTopicsConsumersAndWhatPinsTheLog(t *testing.T) {
 	if len(consumers) != 1 || consumers[0].Position != read.Commit || consumers[0].Lag != last.Commit-read.Commit {
 		t.Errorf("consumers are %+v", consumers)
 	}
-	pinnedBy := func(what string) {
-		c.eventually("status names the pin", func() error {
-			if out := c.command(argv("status")); !strings.Contains(out, "pinned by "+what) {
-				return errors.New(out)
-			}
-			return nil
-		})
-	}
-	pinnedBy("consumer billing")
+	c.statusSays("pinned by consumer billing")
 	c.commandFails(argv("consumers delete biling"), `no consumer is named "biling"`)
 	c.command(argv("consumers delete billing"))
 	c.command(argv("consumers list --json"), `{"consumers":[]}`)
-	pinnedBy("topic a/1")
+	c.statusSays("pinned by topic a/1")
 
 	c.command(argv("retention --max-age 1ms"))
 	c.eventually("the age limit releases unread records", func() error {
@@ -332,7 +355,7 @@ func TestRenewEveryCertificateUnderLoad(t *testing.T) {
 
 	c.commandFails(argv("credential revoke admin"), "the certificate this command is using")
 	c.command([]string{"credential", "revoke", "admin", "--keep", c.Config.CredentialPath(pki.AdminName)})
-	c.command(argv("status"))
+	c.statusSays()
 	c.must(os.Rename(oldAdmin, c.Config.CredentialPath(pki.AdminName)))
 	c.commandFails(argv("limits --sessions 1"), "revoked")
 }
@@ -340,11 +363,17 @@ func TestRenewEveryCertificateUnderLoad(t *testing.T) {
 func TestThrottledListsTheBabblerAlone(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.gateway("honest").register(1).write(1, "x", wire.Applied)
-	babbler := c.gateway("babbler").register(1)
-	babbler.write(1, "x", wire.Applied)
+	babbler := c.gateway("babbler").register(wire.MaxWindow)
+	for n := range uint64(wire.MaxWindow) {
+		babbler.retry(n+1, "x")
+	}
+	// A window at a time: where a commit takes 20 ms, one repeat after another is within the allowance.
 	c.eventually("the edge throttles the babbler", func() error {
-		for range 200 {
-			if postponed(babbler.ask(babbler.writes(1, "x"))) {
+		for n := range wire.RequestNum(wire.MaxWindow) {
+			babbler.send(babbler.writes(n+1, "x"))
+		}
+		for range wire.MaxWindow {
+			if postponed(babbler.answer()) {
 				return nil
 			}
 		}

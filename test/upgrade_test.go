@@ -82,7 +82,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
-	u.command(argv("status"), "format 2 begins once this version runs on every connected edge")
+	u.statusSays("format 2 begins once this version runs on every connected edge")
 
 	// So far it can be rolled back, and the release reads what today's build has stored.
 	u.restartAs(release.binary, u.Edges[0])
@@ -104,7 +104,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.command(argv("handover --to 0"))
 	u.old.progress()
 	u.command(argv("handover --to 1"))
-	u.command(argv("status"), "format 2 begins once this version runs on replica-0")
+	u.statusSays("format 2 begins once this version runs on replica-0")
 	valve := client.Write{Topic: "valves/7", Payload: []byte("open"), Deadline: time.Now().Add(time.Hour)}
 	control := u.client("control", 1)
 	if _, err := control.PublishWrite(u.ctx(), valve); !errors.Is(err, client.ErrOldCluster) {

@@ -17,9 +17,9 @@ import (
 func TestWaitFailsWithEdgesDown(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	c.must(c.Edges[0].Kill(), c.Edges[1].Kill())
-	c.commandFails(argv("status --wait --timeout 200ms"), "edge-0, edge-1", "no edge is ready")
+	c.waitFails("200ms", "edge-0, edge-1", "no edge is ready")
 	c.must(c.Edges[0].Start())
-	c.commandFails(argv("status --wait --timeout 200ms"), "edge-1")
+	c.waitFails("200ms", "edge-1")
 	c.command(argv("status --wait --timeout 50s --except edge-1"))
 }
 
@@ -28,8 +28,8 @@ func TestWaitFailsWhileSyncsHang(t *testing.T) {
 	_, backups := c.roles()
 	// Nothing is being written, so only the wait's own entry can show it.
 	c.must(backups[0].StallDisk(true), backups[1].StallDisk(true))
-	c.commandFails(argv("status --wait --timeout 4s"), "the disk of "+backups[0].Name, "the disk of "+backups[1].Name)
-	c.command(argv("status"), "has not finished a write", "one more replica down")
+	c.waitFails("4s", "the disk of "+backups[0].Name, "the disk of "+backups[1].Name)
+	c.statusSays("has not finished a write", "one more replica down")
 	c.must(backups[0].StallDisk(false), backups[1].StallDisk(false))
 	c.command(argv("status --wait --timeout 50s"))
 }
@@ -70,9 +70,9 @@ func TestWaitFailsForANormalReplicaThatIsNotWholeOrLags(t *testing.T) {
 
 	c.command(argv("status --wait --timeout 50s"))
 	d.flaw.Store(new(func(s *admin.Status) { s.Whole = false }))
-	c.commandFails(argv("status --wait --timeout 200ms"), "harrowgate: the disk of "+r.Name+" is not whole")
+	c.waitFails("200ms", "harrowgate: the disk of "+r.Name+" is not whole")
 	d.flaw.Store(new(func(s *admin.Status) { s.Commit = 1 }))
-	c.commandFails(argv("status --wait --timeout 200ms"), r.Name+" lags")
+	c.waitFails("200ms", r.Name+" lags")
 }
 
 func TestAlertsFire(t *testing.T) {

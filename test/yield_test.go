@@ -40,7 +40,7 @@ func TestHoldersOfEverySlotDelayOnlyThoseWhoWantALease(t *testing.T) {
 	}
 
 	holders[0].write(1, "not idle", wire.Applied)
-	c.command(argv("status"), "64 leased, 0 lapsed, 0 yielded")
+	c.statusSays("64 leased, 0 lapsed, 0 yielded")
 	c.command(argv("session list --limit 2"), "holder-1 ", "holder-2 ", "62 more")
 	if idle := commandJSON[admin.Holders](c, argv("session list --idle 1h")...); idle.Count != 0 {
 		t.Errorf("%+v", idle)
