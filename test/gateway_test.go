@@ -11,7 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -24,6 +26,8 @@ type gateway struct {
 	conn       *tls.Conn
 	since      wire.Commit // from the latest greeting
 	session    wire.SessionID
+	// The highest commit number in any reply so far, and when the latest message was sent.
+	replied, sentAfter wire.Commit
 }
 
 func (c *cluster) gateway(name string, topics ...string) *gateway {
@@ -90,6 +94,7 @@ type message interface{ Append([]byte) []byte }
 
 func (g *gateway) send(m message) {
 	g.t.Helper()
+	g.sentAfter = g.replied
 	_, err := g.conn.Write(m.Append(nil))
 	g.must(err)
 }
@@ -97,6 +102,9 @@ func (g *gateway) send(m message) {
 func (g *gateway) answer() (a wire.Answer) {
 	g.t.Helper()
 	g.must(g.receive(localtest.Patience, wire.TypeAnswer, a.Decode))
+	for _, r := range a.Replies {
+		g.replied = max(g.replied, r.Commit)
+	}
 	return a
 }
 
@@ -197,13 +205,24 @@ func (g *gateway) expectResult(a wire.Answer, want wire.Result) {
 func (g *gateway) expectReplies(a wire.Answer, want ...wire.Result) []wire.Reply {
 	g.t.Helper()
 	var got []wire.Result
-	for _, r := range a.Replies {
+	for i, r := range a.Replies {
+		// A stall of the machine can bring an election while a write is in flight. The edge
+		// then repeats it unasked, and may be told that it has run.
+		repeat := r.Result == wire.Replayed || r.Result == wire.AlreadyApplied
+		if repeat && i < len(want) && want[i] == wire.Applied && r.Commit > g.sentAfter && g.edgeHasResubmitted() {
+			r.Result = wire.Applied
+		}
 		got = append(got, r.Result)
 	}
 	if !slices.Equal(got, want) {
 		g.t.Fatalf("%s was answered %+v, want %v", g.credential.Name, a, want)
 	}
 	return a.Replies
+}
+
+func (c *cluster) edgeHasResubmitted() bool {
+	return slices.ContainsFunc(admin.AskEdges[edge.Stats](c.ctx(), c.Admin, "/v1/admin/status"),
+		func(a admin.Answer[edge.Stats]) bool { return a.Value.Resubmitted > 0 })
 }
 
 func (g *gateway) expectSameReply(got, original wire.Reply) {
