@@ -2,7 +2,9 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +13,9 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A fleet is real clients that each write twice a second, by one transport.
@@ -92,14 +96,16 @@ func TestAClusterWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 			return func() { c.must(c.Replicas[0].Start(), c.Replicas[1].Start()) }
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Edges: 2, Faults: true})
+		// Gateways rightly dial when their edge stands still. So too many dials prove nothing if the
+		// machine was seen to stall, and another cluster is tried. One must keep to the limit.
+		try := func(t *testing.T, last bool) (spoilt bool) {
+			c := &cluster{localtest.Start(t, local.Options{Replicas: 3, Edges: 2, Faults: true}), t}
 			fleets := [2]*fleet{c.startFleet("streams", size, false), c.startFleet("datagrams", size, true)}
-			var before [2]int
-			for i, f := range fleets {
+			for _, f := range fleets {
 				f.awaitWrites(4)
-				before[i] = f.dials()
 			}
+			longestStall := c.watchForStalls()
+			before := [2]int{fleets[0].dials(), fleets[1].dials()}
 			end := test.begin(c)
 			time.Sleep(outage)
 			end()
@@ -107,10 +113,54 @@ func TestAClusterWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 				f.awaitWrites(2)
 				dials := f.dials() - before[i]
 				if t.Logf("%d gateways dialled %d times; datagrams: %t", size, dials, i == 1); dials > test.most[i] {
-					t.Errorf("that is more than %d", test.most[i])
+					stall := longestStall()
+					if t.Logf("that is more than %d, and the longest stall was %v", test.most[i], stall); last || stall < leastPingWait {
+						t.Fail()
+					}
+					return !t.Failed()
 				}
 			}
+			return false
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for n, again := 1, true; again; n++ {
+				again = false
+				t.Run(fmt.Sprint(n), func(t *testing.T) { again = try(t, n == 3) })
+			}
 		})
+	}
+}
+
+// leastPingWait is the least that a gateway waits for a pong before it dials.
+const leastPingWait = 150 * time.Millisecond
+
+// watchForStalls pings each edge as a consumer, to whom an edge is never silent on
+// purpose. longest returns the longest time between pongs so far.
+func (c *cluster) watchForStalls() (longest func() time.Duration) {
+	var mu sync.Mutex
+	var gap time.Duration
+	var watchers errgroup.Group
+	c.t.Cleanup(func() { c.must(watchers.Wait()) })
+	for edge := range c.Edges {
+		g := &gateway{cluster: c, credential: c.issue(fmt.Sprint("watcher-", edge), pki.RoleConsumer)}
+		g.connect(edge)
+		watchers.Go(func() (err error) {
+			defer g.conn.Close()
+			for last := time.Now(); err == nil && c.t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_, err = g.conn.Write(new(wire.Ping).Append(nil))
+				err = errors.Join(err, g.receive(localtest.Patience, wire.TypePong, new(wire.Pong).Decode))
+				mu.Lock()
+				gap, last = max(gap, time.Since(last)), time.Now()
+				mu.Unlock()
+			}
+			return err
+		})
+	}
+	return func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		return gap
 	}
 }
 
