@@ -108,11 +108,16 @@ const ageing = 8
 // answered together comes back together, in fewer packets.
 const turnBytes = 8 << 10
 
+// leastTurn is what any command counts as in the order of flows, so that those of about a
+// datagram go in the order of their arrival. Otherwise the smallest, which cost the
+// cluster most for each write, would keep all others waiting.
+const leastTurn = 1400
+
 func (cmd *command) service() service { return service(cmd.size / cmd.conn.allowance.weight) }
 
 // end returns the flow's place among the others.
 func (f *flow) end() service {
-	return f.served + service(max(f.first.size, min(f.bytes, turnBytes))/f.first.conn.allowance.weight)
+	return f.served + service(max(f.first.size, leastTurn)/f.first.conn.allowance.weight)
 }
 
 // forward sends a command on to the log, by the class that its credential has earned.
@@ -140,12 +145,12 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 	cmd.body = append(*cmd.buffer, cmd.body...)
 	if f.first == nil {
 		f.first, f.served = cmd, max(f.served, b.level)
+		b.flows.set(cred, f.end())
 	} else {
 		f.last.next = cmd
 	}
 	f.last = cmd
 	f.bytes += cmd.size
-	b.flows.set(cred, f.end())
 	b.bytes += cmd.size
 	b.waited++
 }

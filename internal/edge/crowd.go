@@ -3,8 +3,8 @@ package edge
 import "time"
 
 const (
-	// crowdBytes of light requests that await the primary are more than it answers in a few trips.
-	crowdBytes = 512 << 10
+	// crowdBytes of light requests that await the primary are more than a failover leaves.
+	crowdBytes = 8 << 20
 	// crowdRound is how often an edge looks whether a crowd has gone.
 	crowdRound = time.Second
 )
