@@ -20,7 +20,7 @@ func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Me
 		}
 		c.admission.probed(now, waiter.credential, waiter.nonce, answer)
 	case *command:
-		waiter.returned()
+		c.commands.returned(waiter)
 		if answer != nil && answer.Result == wire.RetryLater {
 			waiter.body = c.commands.unpack(waiter, body) // it may wait for another try
 		}

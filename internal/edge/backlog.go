@@ -76,7 +76,7 @@ func (f *flow) allows(now time.Duration, a *allowance, size int) bool {
 // classFor returns the class of a credential's next command.
 func (cs *commands) classFor(now time.Duration, conn *Conn, size int) uplink.Class {
 	f, class := &conn.credential.flow, conn.allowance.class
-	if !f.allows(now, conn.allowance, size) || class == uplink.LightClass && cs.crowd.present {
+	if !f.allows(now, conn.allowance, size) || class == uplink.LightClass && (cs.crowd.present || cs.outsized.refuses(size)) {
 		class = uplink.BulkClass
 	}
 	if f.unanswered > 0 {
@@ -135,6 +135,9 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 	}
 	f.spent = min(max(f.spent, now)+a.cost(cmd.size), now+time.Second+maxOverdraft)
 	f.unanswered++
+	if cmd.outsized = f.class == uplink.LightClass && cs.outsized.is(cmd.size); cmd.outsized {
+		cs.outsized.bytes += cmd.size
+	}
 	if cmd.flowing = true; inTurn || f.class != uplink.BulkClass || b.bytes == 0 && cs.uplink.HasBulkRoom() {
 		f.went(now, cmd)
 		cs.send(f.class, cmd)
@@ -156,7 +159,11 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 }
 
 // returned notes that the log has answered a command, which may be forwarded again.
-func (cmd *command) returned() {
+func (cs *commands) returned(cmd *command) {
+	if cmd.outsized {
+		cmd.outsized = false
+		cs.outsized.bytes -= cmd.size
+	}
 	if cmd.flowing {
 		cmd.flowing = false
 		cmd.conn.credential.flow.unanswered--
@@ -214,7 +221,7 @@ func (cs *commands) dropEnded(answered *command, a *wire.Answer) {
 		f.first.session == answered.session && f.first.nonce == answered.nonce && !f.first.credit {
 		cmd := cs.takeFirst(f)
 		spare.Return(cmd.buffer)
-		cmd.returned()
+		cs.returned(cmd)
 		cs.finish(cmd)
 	}
 	if f.first == nil {

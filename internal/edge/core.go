@@ -207,6 +207,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
 	c.commands.judgeCrowd(now)
+	c.commands.outsized.tick(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {

@@ -38,7 +38,9 @@ func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.ba
 func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.Duration) {
 	f, size := &conn.credential.flow, len(r.body)+uplink.CommandOverhead
 	if r.kind == wire.KindSubmit && conn.allowance.class == uplink.LightClass && f.allows(now, conn.allowance, size) {
-		cs.crowd.offered += size
+		if cs.crowd.offered += size; r.writes > 0 {
+			cs.outsized.saw(size)
+		}
 	}
 	if r.writes > 0 && conn.terms.Pipelined && now < f.shed.until && r.first > f.shed.first {
 		cs.book(now, size)

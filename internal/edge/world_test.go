@@ -93,7 +93,7 @@ func (w *world) requireIdle() {
 	w.t.Helper()
 	c := w.core
 	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().InFlightBytes != 0 || c.commands.waitingBytes != 0 || c.commands.backlog.bytes != 0 ||
-		c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
+		c.commands.outsized.bytes != 0 || c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}
 	for _, cred := range c.credentials {
