@@ -54,7 +54,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 		v.retrying, v.paused = false, false
 	}
 	repeat := asked && v.retrying && now >= v.retryAt
-	if !repeat && (v.paused || c.route.Congested() && a.Numbered > 0) {
+	if !repeat && (v.paused || (c.route.Congested() || c.route.Draining()) && a.Numbered > 0) {
 		return buf
 	}
 	from := a.Numbered

@@ -43,6 +43,7 @@ type datagrams struct {
 	triedAt    time.Duration // the first to the present edge
 	heldAt     time.Duration // when an edge last said Held
 	held       bool          // that is the last thing heard
+	queued     bool          // it has been heard since nothing was unanswered
 	misses     uint8         // silent timeouts in a row
 	lossyUntil time.Duration // see maxMisses
 	shrunk     uint8         // taken from MaxDatagrams
@@ -207,7 +208,7 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 	if reply == Answer && sentAt >= d.heldAt || reply == Held || !r.pace.measured {
 		backoff := r.pace.backoff
 		if r.pace.sample(trip); reply == Held {
-			r.pace.backoff, d.heldAt = backoff, now
+			r.pace.backoff, d.heldAt, d.queued = backoff, now, true
 		}
 	}
 	if reply == Answer {

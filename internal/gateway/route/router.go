@@ -83,7 +83,7 @@ func (r *Router) Update(now time.Duration, need Need) {
 		r.pace.strain = 0
 	}
 	if !need.Awaiting {
-		r.stallAt, r.stream.largeAt = Never, 0
+		r.stallAt, r.stream.largeAt, r.datagrams.queued = Never, 0, false
 		r.datagrams.idleSince = min(r.datagrams.idleSince, now)
 	}
 	if need.Bulk || r.hasTicket() && !r.fits() {
@@ -102,9 +102,10 @@ func (r *Router) Pick() (path Path, moved, ok bool) {
 		r.edges.home, d.better = d.better, none
 	}
 	byDatagram := r.hasTicket() && r.fits()
-	holdsWindow := r.need.Awaiting && r.path == Path{Edge: s.edge} && r.pace.backoff == 0 // a repeat may as well move
+	// A small repeat may as well move. A large window is more likely queued than lost.
+	holdsWindow := r.need.Awaiting && r.path == Path{Edge: s.edge} && (r.pace.backoff == 0 || r.need.Bytes > r.MaxFrame())
 	switch {
-	case s.up() && (!byDatagram || d.blocked || (holdsWindow || r.now < d.bulkUntil) && r.now < r.doubtAt()):
+	case s.up() && (!byDatagram || d.blocked || (holdsWindow || r.now < d.bulkUntil && !r.Draining()) && r.now < r.doubtAt()):
 		path = Path{Edge: s.edge}
 	case byDatagram:
 		path = Path{Edge: r.edges.home, Datagram: true}
@@ -113,6 +114,13 @@ func (r *Router) Pick() (path Path, moved, ok bool) {
 	}
 	moved, r.path = path != r.path, path
 	return path, moved, path.Edge != none
+}
+
+// Draining reports that the window is to move to the stream once it has been answered, so
+// nothing should be added to it. An edge has it queued, and a copy would be logged too.
+func (r *Router) Draining() bool {
+	d := &r.datagrams
+	return r.path.Datagram && d.queued && d.misses == 0 && r.stream.up() && r.now < d.bulkUntil
 }
 
 // HasPath reports whether the last pick still stands.
