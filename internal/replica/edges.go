@@ -23,6 +23,7 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
+	bulkServed  uint64 // see intake.takeBulk
 	// waited is the Waited of its last batch, which came at batched.
 	waited, batched time.Duration
 	reads           linkReads

@@ -27,6 +27,7 @@ type intake struct {
 	light, bulk             []waitingBatch
 	bytes                   int           // of those
 	bulkEntered             time.Duration // last
+	bulkLevel               uint64        // where the share of the edge last served began
 	arrivals                uint64
 }
 
@@ -78,25 +79,42 @@ func (n *Node) hasPipelineRoom(bulk bool) bool {
 // admitWaiting moves batches from the intake to the queue of entries.
 func (n *Node) admitWaiting(now time.Duration) {
 	for in := &n.term.intake; len(in.light)+len(in.bulk) > 0; {
-		var queue *[]waitingBatch
+		var b waitingBatch
 		switch {
 		case !n.hasPipelineRoom(false):
 			return
 		case len(in.light) == 0 && n.hasPipelineRoom(true), in.bulkOverdue(now) && n.vsr.BulkMayFlow():
-			queue, in.bulkEntered = &in.bulk, now
+			b, in.bulkEntered = in.takeBulk(), now
 		case len(in.light) > 0:
-			queue = &in.light
+			b, in.light[0], in.light = in.light[0], waitingBatch{}, in.light[1:]
 		default:
 			return
 		}
-		b := (*queue)[0]
-		(*queue)[0], *queue = waitingBatch{}, (*queue)[1:]
 		in.bytes -= b.size
 		// An edge whose link has ended sends the batch again.
 		if n.countQueued(&b.sender, -b.size); b.edge.send != nil {
 			n.enqueue(b.sender, b.commands)
 		}
 	}
+}
+
+// takeBulk gives the edges equal shares, by bytes. In one queue for all, each edge's window would
+// follow the others' delay, and they would take turns to starve.
+func (in *intake) takeBulk() waitingBatch {
+	next := 0
+	for i := range in.bulk {
+		if len(in.light) > 0 && in.bulk[i].arrival > in.light[0].arrival {
+			break
+		}
+		if in.bulk[i].edge.bulkServed < in.bulk[next].edge.bulkServed {
+			next = i
+		}
+	}
+	b := in.bulk[next]
+	in.bulk = slices.Delete(in.bulk, next, next+1)
+	in.bulkLevel = max(in.bulkLevel, b.edge.bulkServed)
+	b.edge.bulkServed = in.bulkLevel + uint64(b.size)
+	return b
 }
 
 // bulkOverdue keeps light batches from shutting out bulk altogether.

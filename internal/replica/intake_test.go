@@ -65,3 +65,16 @@ func TestBulkDoesNotUseUpTheRoomOfOthers(t *testing.T) {
 	expect(t, "the bulk batch", l.outcome(bulk), wire.RetryLater)
 	expect(t, "the light batch", l.outcome(light), wire.Registered)
 }
+
+func TestEdgesTakeTurnsWithTheirBulk(t *testing.T) {
+	c := newCluster(t, func(config *Config) { config.IntakeBytes = 1 })
+	first, second := c.connect(c.primary()), c.connect(c.primary())
+	second.lastID, second.answers = 100, first.answers
+	names := make(map[uint64]string)
+	for _, name := range strings.Fields("a1 a2 a3 a4 b1 b2") {
+		l := map[byte]*link{'a': first, 'b': second}[name[0]]
+		names[l.register(wire.Batch{Bulk: true}, name)] = name
+	}
+	c.drain()
+	expect(t, "the order in the log", first.logOrder(names), "a1 a2 b1 a3 b2 a4")
+}
