@@ -56,6 +56,9 @@ func (n *Node) take(s sender, b *wire.Batch) {
 	if b.Bulk {
 		queue = &in.bulk
 	}
+	if b.Priority {
+		in.bulkWindow.Hurry(n.host.Now())
+	}
 	if b.Priority || b.Control || len(in.light)+len(*queue) == 0 && n.hasPipelineRoom(b.Bulk) {
 		n.enqueue(s, b.Commands)
 		return

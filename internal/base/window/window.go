@@ -26,6 +26,9 @@ const (
 	dipStart   = cycleRounds - dipRounds - echoRounds
 )
 
+// hurryFor is how long the slack stays halved after Hurry.
+const hurryFor = 10 * time.Second
+
 // A Window follows the delay of a pipeline. It works in rounds of one trip, and
 // judges each by its quickest trip, since only a standing queue slows them all.
 // Set its exported fields, and it starts at the floor.
@@ -38,6 +41,9 @@ type Window struct {
 	above int           // the size, less the floor
 	empty time.Duration // the estimate of a trip through the empty pipeline; 0 at first
 	trip  time.Duration // the quickest of the last round
+
+	hurried    bool
+	hurryUntil time.Duration
 
 	// Of this round.
 	round    int // in its cycle
@@ -77,7 +83,7 @@ func (w *Window) Admits(inFlight int) bool {
 
 // Duration returns about how long so many bytes take to pass, while the window is full.
 func (w *Window) Duration(bytes int) time.Duration {
-	return time.Duration(float64(max(w.trip, w.empty+w.Slack)) * float64(bytes) / float64(w.Size()))
+	return time.Duration(float64(max(w.trip, w.empty+w.slack())) * float64(bytes) / float64(w.Size()))
 }
 
 // Overtook takes the length of a trip that did not count against the window, and
@@ -89,6 +95,17 @@ func (w *Window) Overtook(trip time.Duration) {
 	}
 }
 
+// Hurry says that urgent traffic is sharing the pipeline. A shorter queue is then
+// worth the little rate that it costs.
+func (w *Window) Hurry(now time.Duration) { w.hurryUntil = now + hurryFor }
+
+func (w *Window) slack() time.Duration {
+	if w.hurried {
+		return w.Slack / 2
+	}
+	return w.Slack
+}
+
 // Passed takes the length of a trip that has just ended.
 func (w *Window) Passed(now, trip time.Duration) {
 	if trip = max(trip, 1); w.quickest == 0 || trip < w.quickest {
@@ -98,6 +115,7 @@ func (w *Window) Passed(now, trip time.Duration) {
 		return
 	}
 	w.trip, w.quickest, w.ends = w.quickest, 0, now+w.quickest
+	w.hurried = now < w.hurryUntil
 	switch {
 	case w.empty == 0 || w.trip < w.empty:
 		w.empty = w.trip
@@ -110,14 +128,14 @@ func (w *Window) Passed(now, trip time.Duration) {
 		w.resize()
 	}
 	w.round, w.limited, w.asked, w.carried = (w.round+1)%cycleRounds, false, 0, 0
-	if w.round == dipStart && w.trip < w.Slack {
+	if w.round == dipStart && w.trip < w.slack() {
 		w.round = 0
 	}
 }
 
 func (w *Window) resize() {
 	// A change shows only two rounds later, so each round makes half of it.
-	wanted := w.empty + w.empty/4 + w.Slack
+	wanted := w.empty + w.empty/4 + w.slack()
 	factor := min(max(math.Sqrt(float64(wanted)/float64(w.trip)), mostShrink), mostGrowth)
 	// A window that is not full tends to what the present rate passes in the wanted time.
 	// One that hugged its traffic would hold back every burst.

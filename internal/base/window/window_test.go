@@ -102,3 +102,19 @@ func TestBurstsAreNotHeldBackWhileThePipelineIsShort(t *testing.T) {
 		t.Errorf("an unused window kept %d bytes", w.Size())
 	}
 }
+
+func TestHurryShortensTheQueueForAWhile(t *testing.T) {
+	const rate, delay = 300e6, 2 * ms
+	var p pipeline
+	s := p.join()
+	longestAfter := func(settling time.Duration) time.Duration {
+		p.run(settling, rate, delay)
+		_, longest := p.run(3*time.Second, rate, delay)
+		return longest
+	}
+	before := longestAfter(15 * time.Second)
+	s.Hurry(p.now)
+	if during, after := longestAfter(time.Second), longestAfter(hurryFor); during > before-s.Slack/3 || after < before-s.Slack/10 {
+		t.Errorf("the longest trips were %v, %v and %v", before, during, after)
+	}
+}

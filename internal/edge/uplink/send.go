@@ -117,7 +117,9 @@ func (u *Uplink) timeTrip(now time.Duration, b *batch) {
 	case b.class == BulkClass:
 		u.bulk.Passed(now, now-b.sent)
 	default:
-		u.bulk.Overtook(now - b.sent)
+		if u.bulk.Overtook(now - b.sent); b.class == PriorityClass {
+			u.bulk.Hurry(now)
+		}
 	}
 }
 
