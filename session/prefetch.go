@@ -13,9 +13,9 @@ const (
 )
 
 type upcoming struct {
-	slots, history        flat.Lookups
-	registrations, closes int
-	removed               []flat.Ref // scratch
+	slots, history, earlier flat.Lookups
+	registrations, closes   int
+	removed                 []flat.Ref // scratch
 }
 
 // Expect notes an operation that is about to be applied, for Prefetch.
@@ -42,10 +42,35 @@ func (t *Table) Prefetch() {
 	if t.slots.Len() >= t.limits.Slots {
 		u.removed = t.slots.PrefetchRemovals(u.removed[:0], t.victim(), u.registrations)
 		for _, r := range u.removed {
-			u.history.AddLikely(t.slots.KeyAt(r), t.slots.At(r).memory)
+			s := t.slots.At(r)
+			if u.history.AddLikely(t.slots.KeyAt(r), s.memory); s.ring != 0 {
+				u.earlier.Add(new(pieceKey(s.id, 0)))
+				t.fetchRing(s)
+			}
 		}
 	}
-	t.slots.Prefetch(&u.slots)
-	t.history.Prefetch(&u.history)
+	live, remembered := t.slots.Prefetch(&u.slots), t.history.Prefetch(&u.history)
+	for _, r := range live {
+		if s := t.slots.At(r); s.ring != 0 {
+			flat.Fetch(&t.rings.At(s.ring)[s.watermark%MaxWindow])
+		}
+	}
+	if t.earlier.Len() > 0 {
+		for _, r := range remembered {
+			if m := t.history.At(r); m.replies > 1 {
+				u.earlier.Add(new(pieceKey(m.kept[0].id, 0)))
+			}
+		}
+	}
+	t.earlier.Prefetch(&u.earlier)
 	u.registrations, u.closes = 0, 0
+}
+
+// fetchRing asks for the replies that s keeps in its ring.
+func (t *Table) fetchRing(s *slot) {
+	const half = MaxWindow / 2
+	ring := t.rings.At(s.ring)
+	if flat.Fetch((*[half]held)(ring[:])); s.watermark > half {
+		flat.Fetch((*[half]held)(ring[half:]))
+	}
 }

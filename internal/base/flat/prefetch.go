@@ -58,7 +58,8 @@ func (of *Lookups) AddLikely(k *Key, likely Ref) {
 }
 
 // Prefetch asks for what finding, changing and moving these keys will touch, and forgets them.
-func (l *LRU[T]) Prefetch(of *Lookups) {
+// It returns the elements that they probably are, in a list that is valid until of is next used.
+func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	l.index.Fetch(of.hashes)
 	refs := of.refs
 	for _, r := range refs {
@@ -82,6 +83,7 @@ func (l *LRU[T]) Prefetch(of *Lookups) {
 		}
 	}
 	of.hashes, of.refs = of.hashes[:0], refs[:0]
+	return refs
 }
 
 // PrefetchRemovals asks for what removing n elements in their order will touch,

@@ -10,8 +10,8 @@ import (
 	"corvale.example/harrowgate/session"
 )
 
-// groupSize is how many commands have their memory asked for together.
-const groupSize = 32
+// A group has its memory asked for together. It ends with groupSize commands or groupWrites writes.
+const groupSize, groupWrites = 32, 128
 
 // lookahead gives out commands, and before each group of them asks for the memory that they will need.
 type lookahead struct {
@@ -48,7 +48,7 @@ func (b *Broker) next() bool {
 			if len(a.walk.rest) == 0 {
 				return false
 			}
-			if a.fill(groupSize); len(a.steps) == 0 {
+			if a.fill(groupWrites); len(a.steps) == 0 {
 				return false
 			}
 			a.later = a.steps
@@ -67,7 +67,7 @@ func (b *Broker) likelyTopic(i int) flat.Ref {
 // prefetchGroup takes the next group from the agenda.
 func (b *Broker) prefetchGroup() {
 	a, steps, writes := &b.ahead, 0, 0
-	for ; steps < min(groupSize, len(a.later)) && writes < groupSize; steps++ {
+	for ; steps < min(groupSize, len(a.later)) && writes < groupWrites; steps++ {
 		s := &a.later[steps]
 		key := &s.command.Key
 		switch {
