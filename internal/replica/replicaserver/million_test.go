@@ -66,7 +66,7 @@ func (c *crowd) bench(b *testing.B) {
 	c.commit.Store(primary.Commit)
 	dialer := tls.Dialer{Config: must(pki.Load(cluster.Config.CredentialPath("edge-0"))).ClientTLS(pki.RoleReplica)}
 
-	waits := make([][]time.Duration, benchEdges)
+	waits, start := make([][]time.Duration, benchEdges), time.Now()
 	var running sync.WaitGroup
 	for i := range waits {
 		conn := must(dialer.DialContext(b.Context(), "tcp", cluster.Config.Replicas[primary.Index].Link))
@@ -76,6 +76,7 @@ func (c *crowd) bench(b *testing.B) {
 		running.Go(func() { waits[i] = c.receive(b, conn, began, sent) })
 	}
 	running.Wait()
+	took := time.Since(start)
 
 	usage, status := cluster.Usage(), must(operator.Primary(b.Context()))
 	all, millions, peak := slices.Concat(waits...), float64(status.Counters.Writes)/1e6, uint64(0)
@@ -84,6 +85,7 @@ func (c *crowd) bench(b *testing.B) {
 		peak = max(peak, usage[i].PeakMemory)
 	}
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(status.Counters.Writes)/took.Seconds(), "writes/s")
 	b.ReportMetric(all[len(all)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(all[len(all)*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(all[len(all)-1].Seconds()*1e3, "max-ms")
