@@ -6,7 +6,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,8 +21,9 @@ type bench struct {
 	buf   []byte
 	parts [1]Part
 
-	decodeAhead bool      // on another goroutine, while the entry after is made
-	upcoming    vsr.Entry // if so, it has been made and not applied
+	// With elsewhere, each entry comes from another core's cache, as a replica's do.
+	// With decodeAhead too, that core has decoded it.
+	elsewhere, decodeAhead bool
 }
 
 func newBench(f *fleet, limits Limits) *bench {
@@ -34,21 +35,21 @@ const entryVisits = 150
 
 // applyNext applies a millisecond of traffic.
 func (x *bench) applyNext() time.Duration {
-	if !x.decodeAhead {
-		return x.apply(x.entry(x.buf, x.Broker, x.rate/1000))
+	var e vsr.Entry
+	var made atomic.Bool
+	prepare := func() {
+		if e = x.entry(x.buf, x.Broker, x.rate/1000); x.decodeAhead {
+			x.DecodeAhead(&e)
+		}
+		made.Store(true)
 	}
-	if x.upcoming.Op == 0 {
-		x.upcoming, x.buf = x.entry(x.buf, x.Broker, x.rate/1000), nil
+	if x.elsewhere {
+		go prepare()
+	} else {
+		prepare()
 	}
-	var decoder sync.WaitGroup
-	e := x.upcoming
-	decoder.Go(func() { x.DecodeAhead(&e) })
-	x.upcoming = x.entry(x.buf, x.Broker, x.rate/1000)
-	decoder.Wait()
-	return x.apply(e)
-}
-
-func (x *bench) apply(e vsr.Entry) time.Duration {
+	for !made.Load() { //nolint:revive // waiting in any other way would lend it this core
+	}
 	x.buf, x.parts[0] = e.Bytes, Part{Size: int(e.Length), Answers: x.parts[0].Answers[:0]}
 	start := time.Now()
 	x.Apply(e, x.parts[:])
@@ -63,9 +64,6 @@ func (x *bench) run(visits int) (spent time.Duration) {
 }
 
 func (x *bench) requireAllApplied(b *testing.B) {
-	if x.upcoming.Op != 0 {
-		x.apply(x.upcoming)
-	}
 	if c := x.table.Stats().Counts; c.Applied != uint64(x.turn*x.writes) {
 		b.Fatalf("%d visits: %+v", x.turn, c)
 	}

@@ -33,7 +33,7 @@ func BenchmarkMillion(b *testing.B) {
 	}{{10_000, 1, false, false}, {10_000, 1, false, true}, {10_000, 4, false, true}, {1_000_000, 1, true, true}} {
 		b.Run(fmt.Sprintf("topics=%d/writes=%d/tagged=%t/ahead=%t", c.topics, c.writes, c.tagged, c.ahead), func(b *testing.B) {
 			x := newMillion(c.topics, c.writes, c.tagged)
-			x.decodeAhead = c.ahead
+			x.elsewhere, x.decodeAhead = true, c.ahead
 			spent, from := time.Duration(0), x.turn
 			for b.Loop() {
 				spent += x.applyNext()
