@@ -36,9 +36,6 @@ func (x *Index) fetch(hash uint64) {
 	}
 }
 
-// Guess returns the Ref that finding hash will probably give, or 0.
-func (x *Index) Guess(hash uint64) Ref { return x.Find(hash, nil) }
-
 // Lookups are some keys that will be looked for in one LRU.
 type Lookups struct {
 	hashes []uint64
@@ -68,7 +65,7 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {
 			fetchLine(unsafe.Pointer(&l.links[r]))
-			refs = append(refs, r)
+			refs, l.guessed[uint8(hash)] = append(refs, r), cell{uint32(hash), r}
 		}
 	}
 	for _, r := range refs {
