@@ -19,6 +19,15 @@ func FetchBytes(b []byte) {
 	}
 }
 
+// FetchAll asks for the whole of a list.
+func FetchAll[T any](list []T) {
+	const threeLines = 3 * 64
+	first, size := unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(list[0])
+	for at := uintptr(0); at < size; at += threeLines {
+		fetchSpan(unsafe.Add(first, at), min(size-at, threeLines-63))
+	}
+}
+
 func fetchSpan(p unsafe.Pointer, size uintptr) {
 	fetch(p, unsafe.Add(p, size/2), unsafe.Add(p, size-1))
 }
