@@ -58,13 +58,13 @@ func (s *shard) bucket(hash uint32, past int) *bucket {
 	return &s.buckets[(int(hash)+past)&(len(s.buckets)-1)]
 }
 
-// Find returns the Ref stored under hash that match accepts, or 0.
+// Find returns the Ref stored under hash that match accepts, or 0. A nil match accepts any.
 func (x *Index) Find(hash uint64, match func(Ref) bool) Ref {
 	s := x.shard(hash)
 	for past := range s.buckets {
 		b := s.bucket(uint32(hash), past)
 		for set := b.candidates(uint32(hash)); set != 0; set &= set - 1 {
-			if c := b.cells[firstOf(set)]; c.hash == uint32(hash) && match(c.ref) {
+			if c := b.cells[firstOf(set)]; c.hash == uint32(hash) && (match == nil || match(c.ref)) {
 				return c.ref
 			}
 		}
@@ -73,20 +73,6 @@ func (x *Index) Find(hash uint64, match func(Ref) bool) Ref {
 		}
 	}
 	return 0
-}
-
-// Guess returns the first Ref stored under hash, or 0. That is nearly always what Find gives.
-func (x *Index) Guess(hash uint64) Ref {
-	if s := x.shard(hash); len(s.buckets) > 0 {
-		b := s.bucket(uint32(hash), 0)
-		set := b.candidates(uint32(hash))
-		if set == 0 && b.tags < onePast {
-			return 0
-		} else if set != 0 && b.cells[firstOf(set)].hash == uint32(hash) {
-			return b.cells[firstOf(set)].ref
-		}
-	}
-	return x.Find(hash, func(Ref) bool { return true })
 }
 
 // Add stores r, which must be absent, under hash.

@@ -14,16 +14,11 @@ type LRU[T any] struct {
 	cells cells[T]
 	index Index
 	views views
-
-	guessed [256]cell // by the low byte of their hashes: what Prefetch last found
 }
 
 // Find returns the element with key k, or 0.
 func (l *LRU[T]) Find(k *Key) Ref {
 	hash := Hash(k)
-	if g := l.guessed[uint8(hash)]; g.hash == uint32(hash) && l.holds(g.ref, k) {
-		return g.ref
-	}
 	if r := l.index.Guess(hash); r == 0 || *l.KeyAt(r) == *k {
 		return r
 	}
@@ -32,13 +27,11 @@ func (l *LRU[T]) Find(k *Key) Ref {
 
 // FindLikely is Find, but quicker if the element is likely. That is 0 or any Ref that l has given out.
 func (l *LRU[T]) FindLikely(k *Key, likely Ref) Ref {
-	if l.holds(likely, k) {
+	if likely != 0 && l.inUse(likely) && *l.KeyAt(likely) == *k {
 		return likely
 	}
 	return l.Find(k)
 }
-
-func (l *LRU[T]) holds(r Ref, k *Key) bool { return r != 0 && l.inUse(r) && *l.KeyAt(r) == *k }
 
 // Key returns r's key.
 func (l *LRU[T]) Key(r Ref) Key { return *l.KeyAt(r) }

@@ -23,14 +23,11 @@ func contents(v *LRUView[int]) (list []entry) {
 func TestLRUAndItsViewsAgainstLists(t *testing.T) {
 	var l LRU[int]
 	var lists [2][]entry // the second is set aside
-	var lookups Lookups
 	var readers sync.WaitGroup
 	random := rand.New(rand.NewPCG(1, 2))
 	starts := make([]chan struct{}, 3)
 	for step := range 50_000 {
 		key, side := Key{byte(random.IntN(200))}, random.IntN(2)
-		lookups.Add(&Key{byte(step % 200)}) // the guess is soon out of date
-		l.Prefetch(&lookups)
 		r, e := l.Find(&key), entry{key, step}
 		is := func(other entry) bool { return other.key == key }
 		if held := slices.ContainsFunc(slices.Concat(lists[:]...), is); held != (r != 0) {

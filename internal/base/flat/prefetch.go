@@ -19,15 +19,6 @@ func FetchBytes(b []byte) {
 	}
 }
 
-// FetchAll asks for the whole of a list.
-func FetchAll[T any](list []T) {
-	const threeLines = 3 * 64
-	first, size := unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(list[0])
-	for at := uintptr(0); at < size; at += threeLines {
-		fetchSpan(unsafe.Add(first, at), min(size-at, threeLines-63))
-	}
-}
-
 func fetchSpan(p unsafe.Pointer, size uintptr) {
 	fetch(p, unsafe.Add(p, size/2), unsafe.Add(p, size-1))
 }
@@ -44,6 +35,9 @@ func (x *Index) fetch(hash uint64) {
 		fetchLine(unsafe.Pointer(s.bucket(uint32(hash), 0)))
 	}
 }
+
+// Guess returns the Ref that finding hash will probably give, or 0.
+func (x *Index) Guess(hash uint64) Ref { return x.Find(hash, nil) }
 
 // Lookups are some keys that will be looked for in one LRU.
 type Lookups struct {
@@ -74,7 +68,7 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {
 			fetchLine(unsafe.Pointer(&l.links[r]))
-			refs, l.guessed[uint8(hash)] = append(refs, r), cell{uint32(hash), r}
+			refs = append(refs, r)
 		}
 	}
 	for _, r := range refs {

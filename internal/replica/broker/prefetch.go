@@ -78,20 +78,17 @@ func (b *Broker) prefetchGroup() {
 		case s.wellFormed:
 			b.table.Expect(session.WillRequest, key)
 		}
-		if writes += len(s.submit.Writes); len(s.submit.Writes) > 0 && s.submit.Writes[0].Tag != 0 {
-			a.tags.Add(key)
+		if writes += len(s.submit.Writes); len(s.submit.Writes) > 0 {
+			flat.FetchBytes(s.submit.Writes[0].Topic)
+			if s.submit.Writes[0].Tag != 0 {
+				a.tags.Add(key)
+			}
 		}
 	}
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic
-	for i := range writes {
-		flat.FetchBytes(a.writes[a.guessed+i].Topic)
-	}
 	a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
 	b.tags.last.Prefetch(&a.tags)
 	b.table.Prefetch()
-	// Another core may have written the next group.
-	flat.FetchAll(a.later[:min(steps, len(a.later))])
-	flat.FetchAll(a.writes[a.guessed+writes : min(a.guessed+2*writes, len(a.writes))])
 }
 
 // prefetch asks for the topics with these hashes, and appends its guess at each, or 0.
