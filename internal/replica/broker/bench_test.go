@@ -48,7 +48,7 @@ func (x *bench) applyNext() time.Duration {
 	} else {
 		prepare()
 	}
-	for !made.Load() { //nolint:revive // waiting in any other way would lend it this core
+	for !made.Load() { // waiting in any other way would lend it this core
 	}
 	x.buf, x.parts[0] = e.Bytes, Part{Size: int(e.Length), Answers: x.parts[0].Answers[:0]}
 	start := time.Now()
