@@ -199,10 +199,12 @@ func TestLimitsChangeOnARunningClusterAndSurviveARestart(t *testing.T) {
 	registration := second.registration(1)
 	c.eventually("status shows the waiting registration", func() error {
 		second.expectResult(second.ask(registration), wire.RetryLater)
-		if s := commandJSON[statusReport](c, "status"); s.Waiting != 1 {
+		var s statusReport
+		out, err := c.tryCommand("status", "--json")
+		if c.must(json.Unmarshal([]byte(out), &s)); s.Waiting != 1 {
 			return fmt.Errorf("%d are waiting", s.Waiting)
 		}
-		return nil
+		return err
 	})
 	c.command(argv("credential inspect second"), "every slot is taken")
 

@@ -66,8 +66,15 @@ class Cluster:
         return path
 
     def primary(self) -> Any:
-        """Return the primary's entry in `status --json`."""
-        status = json.loads(self.run("status", "--json"))
+        """Return the primary's entry in `status --json`. A stall can bring an election at any time."""
+        status: dict[str, Any] = {}
+
+        def has_primary() -> bool:
+            command = [str(_binary()), "status", "--json", "--dir", str(self.folder)]
+            status.update(json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout))
+            return status["primary"] is not None
+
+        wait_until(has_primary)
         return status["replicas"][status["primary"]]
 
     def signal(self, kind: str, index: int, number: signal.Signals) -> None:
