@@ -83,6 +83,20 @@ The two alternated on 32 cores of an AMD EPYC that ran nothing else. Every run s
 | `GET` of 1,000,000, s; two calls a round | 1.07, 1.04; 0.98, 0.94; 0.99, 1.06 | 0.86, 0.84; 0.98, 0.94; 1.11, 1.05 | 5% quicker |
 
 **W2 is not mended.** The quicker move to streams helped a loaded machine, but on a quiet one the gap is what it was, so the late move was probably not its main cause. The clients still begin on datagrams
-and shake hands again. The replicas also apply at a higher cost, and now index every write as it comes: those took 33% and 5% of a backup's processor time. How the 12% divides among these was not measured.
+and shake hands again. The replicas also apply at a higher cost, and now index every write as it comes: those took 33% and 5% of a backup's processor time.
 
 In the other rows the two builds' ranges overlap, and `6dc2407` won the first round of each. `b476c03` was not in this sitting, so it does not show how much the changes gained.
+
+### Where W2's gap lies
+
+[A cheaper apply loop](apply-loop.md) does not close it. W2 ran for 10 s with servers and load on six cores of a busy machine, which makes the gap wider, and the rows alternated.
+
+| servers | client | thousand writes/s | servers' CPU, µs a write | p99, ms |
+|---|---|---|---|---|
+| `0f406fd` | `0f406fd`, with TLS only | 269, 340, 282 | 14.2, 11.3, 13.4 | 196, 200, 173 |
+| `7131e53` without its changes to applying | today's | 185, 205, 199 | 21.6, 19.4, 20.3 | 579, 502, 558 |
+| `7131e53` | today's | 213, 208, 213 | 18.7, 19.3, 19.0 | 590, 590, 516 |
+| `7131e53` | `0f406fd` | 298, 275, 277, 283 | 13.2, 15.0, 14.4, 13.8 | 160, 178, 178, 197 |
+
+With the old client today's servers are within the old ones' range. So here most of the gap comes with the client, which begins on datagrams and then shakes hands again. Applying is under 0.4 µs a write on each replica.
+The last row's third run gave no result, and its message was not kept. The two after it ran by themselves.
