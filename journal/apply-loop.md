@@ -13,7 +13,7 @@ The second round aimed to halve it again, with the same state, digests, answers 
 Before is `e9f3f53`, and after is `7131e53`. The loads are those of `go test ./internal/replica/broker -run - -bench 'Million$'`, in which each entry comes from another core's cache.
 
 The machine, a virtual AMD EPYC, had a load average of 90 to 320, and one program's time moved between 850 and 1,500 ns from one minute to the next. So the programs of a row ran together and took turns
-of 100 ms on one core. Each figure is the median entry of one run. The ratios are steady, but the times are about 1.6 times those of a quiet machine.
+of 100 ms on one core. Each figure is the median entry of one run. The ratios are steady, but the times are high: on a quiet machine the code before took 1.1 to 1.3 µs.
 
 | ns a write | before | after, decoded on the lane | after, decoded ahead | share of before |
 |---|---|---|---|---|
@@ -23,7 +23,7 @@ of 100 ms on one core. Each figure is the median entry of one run. The ratios ar
 | 1,000,000 topics, and tags | 2,419, 2,282, 2,046 | 1,871, 1,694, 1,627 | 1,593, 1,569, 1,337 | 66, 69, 65% |
 
 Five real replicas gained less. They shared six cores with their load, and so could not be driven to the lane's limit: at 150,000 writes/s the lane often sleeps, and wakes to a cold cache.
-The benchmark is `Million` in `./internal/replica/replicaserver` at that rate, and the builds alternated.
+The benchmark is `Million` in `./internal/replica/replicaserver` at that rate, and the builds alternated. Here before is `7131e53` without these changes.
 
 | | before | after |
 |---|---|---|
@@ -38,8 +38,8 @@ The benchmark is `Million` in `./internal/replica/replicaserver` at that rate, a
 
 ## The roofline
 
-A random load from 256 MiB took 190 to 290 ns if the next had to wait for it. Among many others a prefetch took 5 ns, or 10 without huge pages. A visit touches about 13 cold cache lines on 7 pages:
-its credential's bucket, link, two neighbours and record, and its victim's link and record. That is 3,000 ns one after another, and about 100 overlapped.
+A random load from 256 MiB took 190 to 290 ns if the next had to wait for it. Among many others a prefetch took 5 ns, or 10 without huge pages. A visit touches about 11 cold cache lines on 7 pages:
+its credential's bucket, link, two neighbours and record, and its victim's link and record. That is 2,600 ns one after another, and at best 55 to 110 overlapped.
 
 We had taken memory for the limit. It is now mostly instructions. These builds leave work out, so they only bound what a design could gain. They ran with the first row above.
 

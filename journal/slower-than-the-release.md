@@ -98,5 +98,5 @@ In the other rows the two builds' ranges overlap, and `6dc2407` won the first ro
 | `7131e53` | today's | 213, 208, 213 | 18.7, 19.3, 19.0 | 590, 590, 516 |
 | `7131e53` | `0f406fd` | 298, 275, 277, 283 | 13.2, 15.0, 14.4, 13.8 | 160, 178, 178, 197 |
 
-With the old client today's servers are within the old ones' range. So here most of the gap comes with the client, which begins on datagrams and then shakes hands again. Applying is under 0.4 µs a write on each replica.
+With the old client today's servers are within the old ones' range. So here most of the gap comes with the client, which begins on datagrams and then shakes hands again. Applying takes 0.3 to 0.4 µs a write on each replica.
 The last row's third run gave no result, and its message was not kept. The two after it ran by themselves.
