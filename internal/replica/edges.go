@@ -10,6 +10,11 @@ import (
 // stateEvery is the longest that an edge goes without a State frame.
 const stateEvery = 20 * time.Millisecond
 
+// vouchFor is how long after its last beat a backup tells edges that the primary works. A busy
+// backup waits longer before it complains, but an edge that hears no primary for a second would
+// take that for its own fault, and send its gateways away.
+const vouchFor = 500 * time.Millisecond
+
 // An Edge is one link from an edge. It is told the node's state until its
 // first read, and from then on gets only records.
 type Edge struct {
@@ -107,7 +112,10 @@ func (n *Node) announceRegularly() {
 func (n *Node) announce() {
 	s := &n.edges
 	s.told, s.due, s.turn = n.role(), n.host.Now()+stateEvery, s.turn+1
-	s.leaderless = n.term == nil && n.vsr.Status().Primary < 0
+	if s.leaderless = false; n.term == nil {
+		status := n.vsr.Status()
+		s.leaderless = status.Primary < 0 || status.Unheard > vouchFor
+	}
 	n.vsr.SetWaiting(n.waiting())
 	for _, e := range s.list {
 		n.tell(e)

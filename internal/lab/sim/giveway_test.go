@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/edge/uplink"
 )
 
 // withoutLinks runs the world for a while with every link to these replicas refused.
@@ -30,5 +32,27 @@ func TestPrimaryStaysWhenNoEdgeReachesAnyone(t *testing.T) {
 		w.withoutLinks(3*time.Second, cast...)
 		w.expect(cast[0].leads() && cast[0].node.Status().View == view, "the view stayed")
 		w.put()
+	})
+}
+
+// A late tick makes the backups patient with their primary for longer than an edge is.
+func TestPatientBackupsSendNoGatewayAwayFromAFrozenPrimary(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		for _, m := range cast {
+			m.paused = true
+		}
+		w.runFor(280 * ms)
+		for _, m := range cast {
+			m.resume()
+		}
+		w.put()
+		view, e, frozen := cast[1].node.Status().View, w.edges[0], w.now
+		cast[0].paused = true
+		w.until("the backups gave up", func() bool {
+			outlook, _ := e.core.Uplink.Outlook(e.proc.Now())
+			w.expect(outlook == uplink.AsGood, "the edge took itself for as good as any")
+			return cast[1].node.Status().View > view
+		})
+		w.expect(w.now-frozen > 1200*ms, "the backups were patient")
 	})
 }

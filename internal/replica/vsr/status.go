@@ -41,6 +41,7 @@ type Status struct {
 	Head, Synced, Commit, Applied, Checkpoint, Keep Op
 
 	Writing time.Duration // how long the running write to the log has taken
+	Unheard time.Duration // how long a backup has had no beat from Primary
 
 	// WasSlow is why it last gave way as a slow primary.
 	WasSlow string
@@ -74,7 +75,9 @@ func (r *Replica) Status() Status {
 		s.Writing = r.now - r.writer.started
 	}
 	if r.hasPrimary() {
-		s.Primary = r.cfg.primaryOf(r.meta.View)
+		if s.Primary = r.cfg.primaryOf(r.meta.View); s.Primary != r.cfg.Index {
+			s.Unheard = r.now - r.peers[s.Primary].heard
+		}
 	}
 	first, last, hole := r.hole()
 	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !hole

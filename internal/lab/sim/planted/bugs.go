@@ -391,4 +391,8 @@ var bugs = []bug{
 		"a gateway believes a replayed reply", "internal/proto/seal/sender.go",
 		"	w.seen |= 1 << count\n", "",
 	},
+	{
+		"a patient backup vouches for a silent primary", "internal/replica/edges.go",
+		" || status.Unheard > vouchFor", "",
+	},
 }
