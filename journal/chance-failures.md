@@ -10,7 +10,7 @@ in runs as loaded as CI's, none failed.
 |---|---|
 | 32 tests at once on a share of ten cores, every node with 32 threads | 12 failures in one run. Four were one fault of the rig, two another, and one a wrong test. The rest took stalls of over 2 s. |
 | The same with 12 at once | The wrong test again. |
-| Stalls on purpose: every 3 s or sooner, the primary, an edge or every node was stopped for 200-400 ms | Most of the findings below, in runs of ordinary length. |
+| Stalls on purpose: about every 3 s, the primary, an edge or every node was stopped for 200-400 ms | Most of the findings below, in runs of ordinary length. |
 | Two cores | Nothing. |
 
 The stalls were a goroutine that `local.Launch` started, added with `go test -overlay`, and calling `Node.stall`.
