@@ -67,6 +67,9 @@ func (c *Core) mayHaveYielded(now time.Duration) bool {
 	if !v.used || !a.Yielded && (a.Session != 0 || c.tenure() == wire.Lease) {
 		return false
 	}
+	if a.Yielded && v.bare.sends > 0 && a.Done == 0 && a.Numbered == 0 && c.queue.len() > 1 {
+		return true // a backlog may be queued for long, and a registration that goes with it cannot lapse
+	}
 	if a.Numbered > 0 && now-v.usedAt < 2*c.route.Trip() {
 		return now-v.usedAt >= c.forecast.stay/10*9
 	}

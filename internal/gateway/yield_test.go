@@ -192,3 +192,16 @@ func TestAnOldSinceCarriesWritesOnlyWhileTheClusterIsRoomy(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstBacklogGoesWithARegistrationOfItsOwn(t *testing.T) {
+	for writes, registrations := range map[int]int{1: 1, 9: 2} {
+		w := newWorld(t, 1, nil)
+		d := &device{world: w, name: "gw", window: 16, rttMin: 40 * ms, rttMax: 120 * ms}
+		d.reboot()
+		d.write(numbered("w", writes)...)
+		w.run(5 * time.Second)
+		if d.wantOutcomes(times(writes, Acknowledged)...); len(d.tenures()) != registrations {
+			t.Errorf("%d first writes took %d registrations", writes, len(d.tenures()))
+		}
+	}
+}
