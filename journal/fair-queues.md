@@ -48,24 +48,51 @@ side by side, that gave 40,000-60,000 writes/s against 21,000-30,000.
 Cutting a repeat down to its new writes gave an answer with fewer replies than any request had. The independent promise check caught that: clients of the
 first release were promised a reply for every write. Only those that speak `harrowgate/2` now get such answers.
 
-## Where it stands
+## What was logged in vain
 
-`backlog --scale 0.1`, with an event that slows all five replicas, so that the surge is two to three times what they carry. Each ran on 8 cores of a
-32-core machine that ran only these. Three runs at `e9ded69`. A latency is the p99 in ms before the surge, and then in the worse of its two windows.
-Every audit passed, and no view changed.
+With those rules `backlog` carried 85-93% of its peak, and commands' p99 rose by 21-42%. About 5% of what was logged were repeats, which we had put down to repeats that
+cross their answers. Counting the replies by transport and by edge, every two seconds, showed two other causes.
 
-| | commands | light gateways | writes/s in the surge, as a share of the run's best 5 s |
-|---|---|---|---|
-| `slow_disk`, 13 MB/s | 184 to 237, 192 to 239, 190 to 229 | 176 to 167, 178 to 174, 178 to 165 | 85%, 91%, 93% of 44,000 |
-| `cap`, 24 MB/s | 184 to 260, 182 to 258, 178 to 249 | 174 to 231, 172 to 212, 172 to 194 | 91%, 93%, 93% of about 64,000 |
-| `slow_disk`, 13 MB/s, with uploads of 256 KiB | 200 to 239, 198 to 239, 192 to 231 | 184 to 174, 182 to 169, 180 to 172 | |
-| `herd --scale 0.1`, `slow_disk` at 20 MB/s | 161 to 1,916, 155 to 942, 159 to 1,409 | 124 to 3,637, 122 to 2,719, 123 to 3,047 | |
+- **A window that moved was queued twice.** A gateway with a backlog dials, and it sent its window again as soon as the stream was up, while an edge still had the datagrams in its queue.
+  A timeout on the stream could then move it back. Now a window that an edge holds is drained first, and a large one stays on its stream (`278a7ff`).
+- **Edges took turns to starve.** The primary kept one queue of bulk batches, so each edge's window followed the other's delay. For seconds at a time one carried ten times as much.
+  Now the primary serves the edges in turn, by bytes (`d818fd2`).
 
-While the backlog drained, commands reached 266 ms on slow disks and 278 on capped links. p99 was normal in the backlog's last second, and within 2 s of a herd's end.
-The runs with large uploads were cut off before their backlog had drained.
+| one run each, on slow disks | logged in vain | thousand writes/s at one edge of two, over 30 s of backlog |
+|---|---|---|
+| windows are drained first | 1.6% | 11 to 29 |
+| and `Held` is said at once to what joins a long queue | 2.0% | 10 to 31 |
+| and edges take equal turns | 0.9% | 17 to 25 |
 
-Commands miss their target of 25% by a little on slow disks, and by more on thin links. The pipeline is allowed 20 ms of queue, and their p99 counts that twice.
-Less slack would cost the backlog's rate, which is already under its 95%. About 5% of what is logged is still repeats.
+`Held` can come just after the client's timeout, so saying it at once looked like a cure for needless moves. It changed nothing here or in a herd, and was dropped.
 
-In a herd, light gateways wait with everybody else: each of the herd's first writes is within its allowance, so the edge sees a crowd, and serves it in order.
-Ordering a crowd by each gateway's queued bytes should let them pass, and was not tried. Why commands waited too was not traced; the drill ran 116-152 ms late there.
+## Slack against rate
+
+A priority write waits for whatever is in the pipeline, so the windows' slack is its delay. On capped links, one run each:
+
+| slack at the primary and at an edge, ms | commands' p99 before and in the surge, ms | thousand writes/s in the best 5 s |
+|---|---|---|
+| 20 and 30 | 178, 270 | 63 |
+| 10 and 30 | 178, 233 | 53 |
+| **10 and 15** | 178, 217 | 56 |
+| 5 and 12 | 193, 207 | 47 |
+
+No setting has both the wait and the rate. On such links one entry takes about 4 ms a hop, so 10 ms is hardly more than an empty pipeline. On slow disks the shorter slack cost no rate.
+Separate machines had [gained from more slack](spreading-entries.md) at 600,000 writes/s. So the slack is halved only for 10 s after a priority write (`eb20993`), and a cluster with no commands pays nothing.
+
+## Before and after
+
+`backlog --scale 0.1`, cut to a surge of 10 s, and with 2,000 command gateways for a steadier p99. An event slows all five replicas, so that the surge is two to three times what they carry.
+`17e65ef` and `eb20993` ran in turn on ten cores of a busy machine. Every audit passed. A latency is the p99 in ms of the worst window; before the surge, commands had 170-193 and light gateways 121-145.
+
+| | commands | light gateways | logged in vain | thousand writes/s: mean of 25 s (best 5 s) |
+|---|---|---|---|---|
+| disks of 13 MB/s, before | 248, 240, 240 | 170, 166, 182 | 5.9%, 4.8%, 5.3% | 39.8 (42.2), 39.7 (41.8), 40.0 (42.0) |
+| **after** | 227, 223, 223 | 156, 158, 156 | 1.2%, 0.6%, 0.6% | 40.8 (43.2), 41.2 (42.8), 40.4 (42.8) |
+| links of 24 MB/s, before | 256, 291, 260 | 190, 260, 205 | 2.8%, 3.8%, 3.0% | 52.4 (63.4), 51.4 (63.0), 51.5 (59.6) |
+| **after** | 229, 223, 221 | 168, 166, 170 | 0.8%, 0.9%, 0.8% | 51.6 (57.4), 51.4 (56.6), 51.6 (57.8) |
+
+Three of the last round's runs were made again, because another drill had shared their cores. The mean includes the surge's first two seconds, in which the windows grow. On capped links it also includes the backlog's end.
+Commands are now 28-35% above normal, from 28-71%. The target is 25%.
+
+[Herds](herds.md) needed a rule of their own.
