@@ -105,6 +105,20 @@ func TestManyPositionsAreListedInPages(t *testing.T) {
 	expect("a", "", "a of gw-1")
 }
 
+// steps returns a way to run one event after another, beside writers at these edges.
+func (c *cluster) steps(b *testing.B, edges []string) func(name string, event func() error) {
+	writers := make([]*client.Client, 200)
+	for i := range writers {
+		var err error
+		writers[i], err = client.New(client.Config{Edges: edges, Credential: c.clientCredential(fmt.Sprint("meter-", i), pki.RoleGateway), Window: 16, MaxQueued: 256})
+		c.must(err)
+		b.Cleanup(writers[i].Kill)
+	}
+	return func(name string, event func() error) {
+		b.Run(name, func(b *testing.B) { c.disturbed(b, writers, event) })
+	}
+}
+
 // disturbed reports how writers at 20,000 a second and the replicas fare during an event.
 func (c *cluster) disturbed(b *testing.B, writers []*client.Client, event func() error) {
 	var mu sync.Mutex
@@ -139,7 +153,7 @@ func (c *cluster) disturbed(b *testing.B, writers []*client.Client, event func()
 			}
 		}
 	})
-	view := c.Admin.Status(ctx).View
+	view, before := c.Admin.Status(ctx).View, c.Usage()
 	err := event()
 	stop()
 	running.Wait()
@@ -147,6 +161,12 @@ func (c *cluster) disturbed(b *testing.B, writers []*client.Client, event func()
 	slices.Sort(waits)
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "worst-ms")
+	var cpu [2]time.Duration // of the replicas, and of the edges
+	for i, u := range c.Usage() {
+		cpu[min(1, i/len(c.Replicas))] += u.CPU - before[i].CPU
+	}
+	b.ReportMetric(cpu[0].Seconds()/time.Since(began).Seconds(), "replica-cores")
+	b.ReportMetric(cpu[1].Seconds()/time.Since(began).Seconds(), "edge-cores")
 	b.ReportMetric(float64(memory>>20), "replica-MiB")
 	b.ReportMetric(float64(c.Admin.Status(b.Context()).View-view), "views")
 }
@@ -170,13 +190,7 @@ func listRepeatedly(ask func() error) error {
 func BenchmarkManyPositions(b *testing.B) {
 	c := &cluster{localtest.Start(b, local.Options{Edges: 4}), b}
 	count := *fleetPositions
-	var writers []*client.Client
-	for i := range 200 {
-		writers = append(writers, c.client(fmt.Sprint("meter-", i), 16))
-	}
-	step := func(name string, event func() error) {
-		b.Run(name, func(b *testing.B) { c.disturbed(b, writers, event) })
-	}
+	step := c.steps(b, c.Gateways())
 	rest := func() error { time.Sleep(5 * time.Second); return nil }
 	// The commands are niced, since an operator's machine is not a replica's.
 	command := func(args ...string) error {
