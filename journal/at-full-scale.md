@@ -64,7 +64,18 @@ The audit's rules, the faults and their times were the same in all five runs. Th
 | `4570565` | 640,000-730,000/s | 182, 287 ms | 131, 229 ms | The consumer fell behind, the disks filled after 30 s, and it then read so slowly that writes stopped for 20 s at a time. 2.1 million were left pending. |
 | `e682325` | 350,000-520,000/s | 190, 279 ms | 137, 217 ms | Every write was acknowledged. The observer still read only about 150,000 records a second, the disks filled after 50 s, and p99 was 4.6 s while they were full. The audit was incomplete. |
 
-Both causes were in [how readers find verdicts](read-side.md). With both mended, `million` read 440,000-490,000 records a second under load. `backlog` was not run again. A full disk stops priority writes too, so a slow reader is a writers' problem.
+Both causes were in [how readers find verdicts](read-side.md). With both mended, `million` read 440,000-490,000 records a second under load. A full disk stops priority writes too, so a slow reader is a writers' problem.
+
+`backlog` was run again only on six cores, at a tenth of its size, with five replicas on two of them and a budget of 512 MiB. The audit passed, the consumer's lag had a p99 of 1.1 s, and the log never passed 173 MiB (one run). **That
+confirms little**, since `e682325` did as well there: a small machine's pipeline is too short for verdicts to be late. Nor did replicas that ran half the time, with payloads eight times as large, make either old build fail.
+So the bulk windows were also pinned at their ceilings, at a twentieth of the size and a budget of 768 MiB:
+
+| build | consumer's lag at p99, ms | the log's peak, MiB | audits |
+|---|---|---|---|
+| `4570565` | 1,100, 1,130, 770 | 574, 260, 282 | passed |
+| with both cures | 418, 291, 414 | 262, 261, 258 | passed |
+
+With both edges on one core, which six readers of everything then fill, the disks became full in the old build's one run, and in one of the new one's two. Nothing slows the writers for a reader's sake until the disk does.
 
 ## Six edge machines
 
@@ -80,7 +91,34 @@ In its `listening`, all ten edge machines were at 95%. A second set was started 
 ## Listeners
 
 `listening` was run again at `a360809`, with 16 edge machines of 8 cores and three edges on each. Each of 77,352 commands was heard once, 6 ms after the log at p99, and the writers' p99 was 141-156 ms.
-In the seven seconds after the load ended, the view changed twice and one replica's memory reached 1,494 MiB, from 600. All 300,000 listeners stop together then. **This was not traced.**
+In the seven seconds after the load ended, the view changed twice and one replica's memory reached 1,494 MiB, from 600.
+
+We blamed the listeners, which all stop and delete their positions then. It was the drill's five witnesses. From the end of the load each asked the primary for *every* named position, twice a
+second, to find the observer's notice. For each list the primary made three copies of 300,000 positions, and any operator's `harrowgate consumers` did the same. That reproduces the memory and the view changes; which rule made the primary give way was not traced.
+
+`go test ./test -run '^$' -bench ManyPositions -benchtime 1x` has 300,000 positions and 20,000 writes/s. All of it ran on six cores of a busy machine, with the logs in memory, where the writers' p99 at rest was 15-58 ms.
+
+| | writers' p99, ms | a replica's peak, MiB | views |
+|---|---|---|---|
+| five operators list them, before | 298, 502, and a list that did not come in a minute | 1,274, 1,136, 1,251 | 7, 4, not counted |
+| **in pages of 50,000, one at a time** | 29, 51, 79 | 401, 396, 415 | 0 |
+| all are opened | 51, 53, 327 | 300 | 0 |
+| all are committed | 48, 44, 66 | 326 | 0 |
+| all are deleted | 45, 64, 68 | 366 | 0 |
+
+The last three rows were no different before. Two more runs of the new code are left out: one overlapped another benchmark, and one had its logs on a disk that other work shared, and seven views while the positions were opened.
+Streaming one long answer was the other option. It was not built, since a slow operator would hold the frozen state, and no answer may pass 256 MiB, which is about a million positions. Topics, whose list copied every name for each page,
+now use the same selection. The witnesses ask only for their own credential's positions. `listening` was not run again at full scale.
+
+`-bench 'Listeners$'` has 15,000 real listeners on one edge, which is what a process's files allow there.
+
+| | writers' p99, ms | a replica's peak, MiB | views |
+|---|---|---|---|
+| idle | 36, 12, 17 | 181 | 0 |
+| their edge dies, and they move to the writers' two | 133, 108, 120 | 206 | 0 |
+| all stop | 39, 23, 19 | 200 | 0 |
+
+The move took 35-38 s, with the listeners on what the cluster left of the same cores. In its profiles a third of an edge's time went to handshakes, and an eighth of a replica's to scans. Nothing stood out, so nothing was changed.
 
 ## A thousand machines
 

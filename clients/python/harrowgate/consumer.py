@@ -17,8 +17,8 @@ from .connection import Connection, EdgeError, load_credential, parse_address
 _ERROR, _POSITION, _POSITIONED, _FETCH, _DELIVERY = 7, 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE = 1, 2, 3
 _CAUGHT_UP, _RELEASED, _ONWARD = 1, 8, 16
-_SAYS_MADE = 4
-_MADE_UNKNOWN, _MADE_WHENEVER = 1, 2**64 - 1
+_SAYS_MADE, _RESUMED = 4, 8
+_MADE_WHENEVER = 2**64 - 1
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
 _TRUNCATED, _FORBIDDEN, _NOT_FOUND = 14, 15, 16
@@ -109,7 +109,7 @@ class Consumer:
         self._keep_alive = keep_alive
         self._position, self._opened = after, not name
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
-        self._origin = 0  # What a fetch says of that.
+        self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._matched = self._onward = False
         self._socket: socket.socket | None = None
         self._id = self._foreign = 0
@@ -155,7 +155,7 @@ class Consumer:
         if not self._opened:
             stored, self._made = self._insist(lambda left: self._operate(_OPEN, self._after, left), until)
             self._position, self._opened = self._after or stored, True
-            self._origin = self._made if self._position == stored else min(self._made, _MADE_UNKNOWN)
+            self._resumed = self._position != stored
 
     def _insist(self, attempt: Callable[[float], _T], until: float) -> _T:
         """Repeat an attempt, at one edge after another. It is told the seconds that are left."""
@@ -233,12 +233,12 @@ class Consumer:
     def _fetch(self, left: float) -> Batch:
         self._id += 1
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
-        flags = self._onward | (_SAYS_MADE if self._origin else 0)
+        flags = self._onward | (_SAYS_MADE if self._made else 0) | (_RESUMED if self._resumed else 0)
         body = _FETCH_BODY.pack(
             self._id, self._position, 0, 0, self._since, 0, 0, 0, int(wait * 1000), 0, 0, flags
         )
-        if self._origin:
-            body += struct.pack("<Q", self._origin)
+        if self._made:
+            body += struct.pack("<Q", self._made)
         frame = self._ask(_FETCH, body + _text(self._prefix), _DELIVERY, min(left, wait + _PATIENCE))
         _, result, flags, through, _, head, count = _DELIVERY_HEAD.unpack_from(frame)
         _check(result, f"reading {self._prefix!r} after {self._position}")

@@ -36,7 +36,7 @@ func (c *call) records() error {
 		after: wire.Commit(c.queryNumber("after", 0, math.MaxUint64)),
 		wait:  uint32(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second)) * 1000),
 	}
-	l.fetch = wire.Fetch{Prefix: c.prefix(), After: l.after, Since: c.since(), Made: wire.MadeUnknown}
+	l.fetch = wire.Fetch{Prefix: c.prefix(), After: l.after, Since: c.since(), Made: wire.MadeWhenever, Resumed: true}
 	if l.left == 0 {
 		l.left, l.fetch.Ahead = math.MaxUint64, wire.Unasked
 	}

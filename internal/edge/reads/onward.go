@@ -24,9 +24,9 @@ type bookmark struct {
 
 // A leaving is when a reader was left at a bookmark, and what it would say next.
 type leaving struct {
-	at     time.Duration
-	onward bool
-	made   wire.Commit
+	at              time.Duration
+	onward, resumed bool
+	made            wire.Commit
 }
 
 type bookmarks struct {
@@ -43,7 +43,7 @@ func (b *bookmarks) add(now time.Duration, r *wire.Fetch, a *Answer) {
 		}
 	}
 	for _, after := range [...]wire.Commit{last.Commit, r.After} {
-		b.put(bookmark{r.Reader, after, string(r.Prefix)}, leaving{now, r.Onward, r.Made})
+		b.put(bookmark{r.Reader, after, string(r.Prefix)}, leaving{now, r.Onward, r.Resumed, r.Made})
 	}
 }
 
@@ -63,6 +63,6 @@ func (b *bookmarks) put(mark bookmark, left leaving) {
 // recall completes the request of a reader that goes on from a bookmark.
 func (b *bookmarks) recall(now time.Duration, r *wire.Fetch) {
 	if left, known := b.left[bookmark{r.Reader, r.After, string(r.Prefix)}]; known && now-left.at < bookmarkLife {
-		r.Onward, r.Made = r.Onward || left.onward, left.made
+		r.Onward, r.Made, r.Resumed = r.Onward || left.onward, left.made, left.resumed
 	}
 }

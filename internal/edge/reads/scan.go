@@ -101,7 +101,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	}
 	c.lastID++
 	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
-	m.Onward, m.Made, m.Reader = r.Onward, r.Made, r.Reader
+	m.Onward, m.Made, m.Resumed, m.Reader = r.Onward, r.Made, r.Resumed, r.Reader
 	p := &piece{reader: r, after: m.After, until: m.Until, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p
 	c.held += p.bytes
@@ -153,8 +153,8 @@ func (c *Core) takePiece(r *reader) {
 	}
 	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), max(r.floor, m.Floor), true
 	r.Onward, r.released, r.doubted = m.Onward, r.released || m.Released, false
-	if m.Released && r.Made == wire.MadeUnknown {
-		r.Made = m.Head // it has been told of all that a position made by now can waive
+	if m.Released && r.Resumed {
+		r.Made, r.Resumed = min(r.Made, m.Head), false // it has been told of all that a position made by now can waive
 	}
 	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
 	if m.Full {

@@ -103,9 +103,7 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 	case op.Op == wire.PositionDelete && !l.placed:
 		l.opened, l.made = false, 0
 	case op.Op == wire.PositionOpen && !l.opened:
-		if l.opened, l.made, l.origin = true, m.Made, m.Made; l.config.After != 0 && l.config.After != m.Commit {
-			l.origin = min(m.Made, wire.MadeUnknown) // it may have got there under an earlier position
-		}
+		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0 && l.config.After != m.Commit
 	}
 	if op.places && l.config.After == 0 {
 		l.position = m.Commit

@@ -36,8 +36,8 @@ type reading struct {
 	until    wire.Commit // the end of its stretch; 0 if it follows the log
 	spoiled  bool        // the stretch cannot be read
 	since    int64
-	onward   bool        // see wire.Delivery.Onward
-	origin   wire.Commit // see wire.Fetch.Made
+	onward   bool // see wire.Delivery.Onward
+	resumed  bool // see wire.Fetch.Resumed
 	err      error
 
 	expected, allowed uint64        // the ID of the next answer, or 0 if none is asked for; and the last that may come
@@ -98,7 +98,7 @@ func (l *track) sendFetch() {
 	}
 	m := wire.Fetch{
 		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.since, MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
-		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.origin, Prefix: []byte(l.config.Prefix),
+		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
 	}
 	if l.small = l.timeouts > 0; l.small {
 		m.MaxBytes = slowLinkBytes

@@ -136,10 +136,9 @@ const (
 // A name may be deleted and used again. The commit number at which a position was
 // made tells it from the others of its name.
 const (
-	// MadeUnknown stands for that number in a position of format 1, and in the
-	// Fetch of a reader that cannot say under which position it got where it is.
-	MadeUnknown Commit = 1
-	// MadeWhenever, in a Position, accepts any.
+	// MadeInFormat1 stands for that number in a position of format 1.
+	MadeInFormat1 Commit = 1
+	// MadeWhenever, in a Position or a Fetch, accepts any.
 	MadeWhenever Commit = math.MaxUint64
 )
 

@@ -27,7 +27,7 @@ const Unasked = math.MaxUint8
 // A Fetch asks for the records of a topic prefix, in commit order.
 //
 //	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
-//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4 | reader 8 and made 8, if flagged |
+//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8 | reader 8 and made 8, if flagged |
 //	| prefix length 1 | prefix |
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
@@ -45,12 +45,13 @@ type Fetch struct {
 	Replica uint8 // 0 for any replica, otherwise its index + 1
 	// Onward goes on with a read from 0: see Delivery.Onward.
 	Onward bool
-	// Made is the Positioned.Made of the named position from which the reader came to After,
-	// or MadeUnknown, or 0 if it has none. Records that were released before that position
-	// was made from 0 do not truncate it.
-	Made   Commit
-	Reader uint64 // the ReaderOf the credential that asks. Only a replica heeds it
-	Prefix []byte
+	// Made is the Positioned.Made of the reader's named position, or 0 if it has none. Records
+	// that were released before that position was made from 0 do not truncate it.
+	Made Commit
+	// Resumed says that it began at a number of its own, which may be from an earlier position.
+	Resumed bool
+	Reader  uint64 // the ReaderOf the credential that asks. Only a replica heeds it
+	Prefix  []byte
 }
 
 // Append appends the frame.
@@ -62,7 +63,7 @@ func (m *Fetch) Append(b []byte) []byte {
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
 		out = le.AppendUint32(out, v)
 	}
-	if out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)|Flag(m.Made != 0, 4)); m.Reader != 0 {
+	if out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)|Flag(m.Made != 0, 4)|Flag(m.Resumed, 8)); m.Reader != 0 {
 		out = le.AppendUint64(out, m.Reader)
 	}
 	return End(AppendText(appendMade(out, m.Made), m.Prefix), len(b))
@@ -82,7 +83,7 @@ func (m *Fetch) Decode(body []byte) error {
 	if m.Onward = flags&1 != 0; flags&2 != 0 {
 		m.Reader = c.U64()
 	}
-	if flags&4 != 0 {
+	if m.Resumed = flags&8 != 0; flags&4 != 0 {
 		m.Made = c.Commit()
 	}
 	m.Prefix = c.Text()
@@ -93,7 +94,7 @@ func (m *Fetch) Decode(body []byte) error {
 func (m *Read) Fetch() Fetch {
 	return Fetch{
 		ID: m.ID, After: m.After, AtLeast: m.AtLeast, Limit: m.Limit, MaxBytes: m.MaxBytes, Wait: m.Wait,
-		Ahead: Flag(m.Follow, Unasked), Replica: m.Replica, Made: MadeUnknown, Prefix: m.Prefix,
+		Ahead: Flag(m.Follow, Unasked), Replica: m.Replica, Made: MadeWhenever, Resumed: true, Prefix: m.Prefix,
 	}
 }
 

@@ -101,7 +101,7 @@ func TestOnlyThoseWhoCameFromAPositionHaveItsWaiver(t *testing.T) {
 	start, among := commits[0]-1, commits[0]
 	waived := func(after, made wire.Commit) bool {
 		restart(t, p.Broker)
-		return p.release.ledger.Account(&wire.Fetch{After: after, Made: made, Reader: wire.ReaderOf(wire.KeyOf("r"))}).Waived
+		return p.release.ledger.Account(&wire.Fetch{After: after, Made: made, Resumed: made == wire.MadeWhenever, Reader: wire.ReaderOf(wire.KeyOf("r"))}).Waived
 	}
 	do := func(op wire.PositionOp, commit wire.Commit) wire.Commit {
 		if result := p.positioned(t, p.positionNow("r", op, "all", commit)); result != wire.OK {
@@ -111,7 +111,7 @@ func TestOnlyThoseWhoCameFromAPositionHaveItsWaiver(t *testing.T) {
 	}
 
 	first := do(wire.PositionOpen, 0)
-	if !waived(among, first) || !waived(among, wire.MadeUnknown) || waived(among, 0) {
+	if !waived(among, first) || !waived(among, wire.MadeWhenever) || waived(among, 0) {
 		t.Error("a first position excuses any named reader, and no other")
 	}
 	do(wire.PositionDelete, 0)
@@ -119,13 +119,16 @@ func TestOnlyThoseWhoCameFromAPositionHaveItsWaiver(t *testing.T) {
 		t.Error("a deleted position excuses nobody")
 	}
 	second := do(wire.PositionOpen, 0)
-	if !waived(among, second) || !waived(start, wire.MadeUnknown) || waived(among, first) || waived(among, wire.MadeUnknown) {
+	if !waived(among, second) || !waived(start, wire.MadeWhenever) || waived(among, first) || waived(among, wire.MadeWhenever) {
 		t.Error("one that is made anew excuses only those who start from it")
 	}
-	if do(wire.PositionAdvance, among); waived(among, wire.MadeUnknown) {
+	if p.release.ledger.Account(&wire.Fetch{After: start, Made: first, Resumed: true, Reader: wire.ReaderOf(wire.KeyOf("r"))}).Waived {
+		t.Error("it excuses a reader of the first that happens to be where it starts")
+	}
+	if do(wire.PositionAdvance, among); waived(among, wire.MadeWhenever) {
 		t.Error("an advance does not show that its sender started from it")
 	}
-	if do(wire.PositionOpen, 0); !waived(among, wire.MadeUnknown) {
+	if do(wire.PositionOpen, 0); !waived(among, wire.MadeWhenever) {
 		t.Error("a reader may start where an open has said")
 	}
 }

@@ -28,7 +28,7 @@ func (b *Broker) position(out *[]byte) {
 	}
 	a := wire.Positioned{ID: p.ID}
 	if a.Result, a.Commit = b.movePosition(name, &p); a.Result == wire.OK && p.Made != 0 && p.Op != wire.PositionDelete {
-		a.Made = max(b.consumers.pool.At(b.consumers.byName[name]).created, wire.MadeUnknown)
+		a.Made = max(b.consumers.pool.At(b.consumers.byName[name]).created, wire.MadeInFormat1)
 	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {

@@ -16,8 +16,8 @@ import (
 //
 // Another reader of the same credential and prefix may have missed them, such as one
 // whose own position was deleted. So a read says which position it came from, in
-// wire.Fetch.Made. One that cannot say is taken to come from this one, unless this
-// follows a deleted one: then it must start just where an open has said.
+// wire.Fetch.Made. One that has resumed at a number of its own is believed too, unless
+// this position follows a deleted one: then it must start just where an open has said.
 type waiver struct {
 	consumer                   flat.Ref
 	position, through, created wire.Commit
@@ -26,11 +26,8 @@ type waiver struct {
 
 // admits reports whether a read can have come from the waiver's position.
 func (w *waiver) admits(read *wire.Fetch) bool {
-	switch {
-	case read.Made == 0 || read.After < w.position:
+	if read.Made == 0 || read.After < w.position || read.Resumed && w.opened != 0 && w.opened != read.After {
 		return false
-	case read.Made == wire.MadeUnknown:
-		return w.opened == 0 || w.opened == read.After
 	}
 	return w.created <= read.Made
 }
