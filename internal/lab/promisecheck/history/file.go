@@ -16,26 +16,27 @@ const Version = 2
 
 // An Event is one line of the file. One field is set.
 type Event struct {
-	Header     *Header     `json:",omitzero"`
-	Call       *Call       `json:",omitzero"`
-	Answer     *Answer     `json:",omitzero"`
-	Handed     *Handed     `json:",omitzero"`
-	Outcome    *Outcome    `json:",omitzero"`
-	Record     *Record     `json:",omitzero"`
-	Reading    *Reading    `json:",omitzero"`
-	Inspection *Inspection `json:",omitzero"`
-	Position   *Position   `json:",omitzero"`
-	Table      *Table      `json:",omitzero"`
-	Access     *Access     `json:",omitzero"`
-	Fault      *Fault      `json:",omitzero"`
-	Packet     *Packet     `json:",omitzero"`
-	Put        *Put        `json:",omitzero"`
-	Tag        *Tag        `json:",omitzero"`
-	Damage     *Damage     `json:",omitzero"`
-	Command    *Command    `json:",omitzero"`
-	Setting    *Setting    `json:",omitzero"`
-	Reopening  *Reopening  `json:",omitzero"`
-	End        *End        `json:",omitzero"`
+	Header      *Header      `json:",omitzero"`
+	Call        *Call        `json:",omitzero"`
+	Answer      *Answer      `json:",omitzero"`
+	Handed      *Handed      `json:",omitzero"`
+	Outcome     *Outcome     `json:",omitzero"`
+	Record      *Record      `json:",omitzero"`
+	Reading     *Reading     `json:",omitzero"`
+	Inspection  *Inspection  `json:",omitzero"`
+	Position    *Position    `json:",omitzero"`
+	Table       *Table       `json:",omitzero"`
+	Access      *Access      `json:",omitzero"`
+	Fault       *Fault       `json:",omitzero"`
+	Packet      *Packet      `json:",omitzero"`
+	Put         *Put         `json:",omitzero"`
+	Tag         *Tag         `json:",omitzero"`
+	Damage      *Damage      `json:",omitzero"`
+	Command     *Command     `json:",omitzero"`
+	Setting     *Setting     `json:",omitzero"`
+	Reopening   *Reopening   `json:",omitzero"`
+	StaleCommit *StaleCommit `json:",omitzero"`
+	End         *End         `json:",omitzero"`
 }
 
 // A Writer writes a record. It is safe for concurrent use.
@@ -172,6 +173,7 @@ func (h *History) add(e Event) error {
 	keep(&h.Commands, e.Command)
 	keep(&h.Settings, e.Setting)
 	keep(&h.Reopenings, e.Reopening)
+	keep(&h.StaleCommits, e.StaleCommit)
 	if e.End != nil {
 		h.End = e.End
 	}

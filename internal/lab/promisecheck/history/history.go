@@ -11,26 +11,27 @@ type Time = time.Duration
 
 // A History is a whole record.
 type History struct {
-	Header      Header
-	Calls       []Call
-	Answers     []Answer
-	Handed      []Handed
-	Outcomes    []Outcome
-	Records     []Record
-	Readings    []Reading
-	Inspections []Inspection
-	Positions   []Position
-	Tables      []Table
-	Accesses    []Access
-	Faults      []Fault
-	Packets     []Packet
-	Puts        []Put
-	Tags        []Tag
-	Damages     []Damage
-	Commands    []Command
-	Settings    []Setting
-	Reopenings  []Reopening
-	End         *End
+	Header       Header
+	Calls        []Call
+	Answers      []Answer
+	Handed       []Handed
+	Outcomes     []Outcome
+	Records      []Record
+	Readings     []Reading
+	Inspections  []Inspection
+	Positions    []Position
+	Tables       []Table
+	Accesses     []Access
+	Faults       []Fault
+	Packets      []Packet
+	Puts         []Put
+	Tags         []Tag
+	Damages      []Damage
+	Commands     []Command
+	Settings     []Setting
+	Reopenings   []Reopening
+	StaleCommits []StaleCommit
+	End          *End
 }
 
 // A Header describes the cluster and the run.
@@ -236,9 +237,26 @@ type Reading struct {
 	// The rest is for a reading made after the log was released.
 	Released  bool   `json:",omitzero"`
 	Prefix    string `json:",omitzero"` // within the run's
-	Unread    bool   `json:",omitzero"` // no named position has covered the prefix
+	Unread    bool   `json:",omitzero"` // no named position has passed a record of the prefix
 	Truncated bool   `json:",omitzero"` // the answer, in place of records
 	Gone      bool   `json:",omitzero"` // the answer said that some of the prefix had been released
+
+	// Remade marks a reading of Prefix under a position that was deleted, and made anew after
+	// the release. If it is Truncated, that came after its records.
+	Remade string `json:",omitzero"`
+	Kept   string `json:",omitzero"` // a prefix whose records no position has passed
+}
+
+// The positions that a Remade reading can come from.
+const (
+	OfOld = "old"
+	OfNew = "new"
+)
+
+// A StaleCommit is a running consumer's commit, after its position was deleted and made anew.
+type StaleCommit struct {
+	Before, After uint64 // where the new position stood
+	Error         string
 }
 
 // An Inspection is one replica's view of a credential.

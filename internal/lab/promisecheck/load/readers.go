@@ -25,11 +25,15 @@ func (r *run) recent() uint64 {
 }
 
 func (r *run) consumer(after uint64, edges ...string) (*client.Consumer, error) {
-	credential, err := client.LoadCredential(r.pem("consumer", r.name))
-	if err != nil {
+	return r.newConsumer(client.ConsumerConfig{Edges: edges, Prefix: r.header.Prefix, After: after})
+}
+
+func (r *run) newConsumer(config client.ConsumerConfig) (_ *client.Consumer, err error) {
+	if config.Credential, err = client.LoadCredential(r.pem("consumer", r.name)); err != nil {
 		return nil, err
 	}
-	return client.NewConsumer(client.ConsumerConfig{Edges: edges, Credential: credential, Prefix: r.header.Prefix, After: after, OnTrouble: func(error) {}})
+	config.OnTrouble = func(error) {}
+	return client.NewConsumer(config)
 }
 
 func (r *run) extend(reading *history.Reading, batch client.Batch) {

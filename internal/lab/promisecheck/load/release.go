@@ -13,7 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/promisecheck/raw"
 )
 
-// The topics of a run, after its own prefix. No named position ever covers the rare ones.
+// The topics of a run, after its own prefix. No named position ever passes the rare ones.
 const (
 	allowedTopics = "ok/"
 	ownTopics     = "ok/g"
@@ -22,7 +22,7 @@ const (
 )
 
 // release has the cluster drop the run's log, which has been read all but for the rare
-// topics. It rebuilds every replica, and then records what each still has.
+// topics. It rebuilds every replica, and then records what each still has, and what the sleeper gets.
 func (r *run) release(ctx context.Context, reader *raw.HTTPS) error {
 	credential, err := client.LoadCredential(r.pem("gateway", r.spare(0)))
 	if err != nil {
@@ -34,6 +34,9 @@ func (r *run) release(ctx context.Context, reader *raw.HTTPS) error {
 	}
 	defer filler.Kill()
 	prefix, end := r.header.Prefix, r.newest.Load()
+	if _, err := r.sleeper.call(ctx, http.MethodDelete); err != nil {
+		return err
+	}
 	payload := make([]byte, client.MaxPayload)
 	limited, cancel := context.WithTimeout(ctx, r.Settle)
 	defer cancel()
@@ -70,5 +73,5 @@ func (r *run) release(ctx context.Context, reader *raw.HTTPS) error {
 			}))
 		}
 	}
-	return err
+	return errors.Join(err, r.sleeper.wake(ctx, end))
 }

@@ -57,6 +57,7 @@ type run struct {
 	datagrams atomic.Uint64 // that the library has sent
 	yielding  []*device     // the library's gateways that are willing to
 	hogs      []*author
+	sleeper   *sleeper // if the cluster is the run's own
 
 	mu       sync.Mutex
 	problems []string
@@ -87,6 +88,13 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	}
 	reader := raw.NewHTTPS(config, r.log)
 	defer reader.Close()
+	if o.Rebuild != nil {
+		r.sleeper = &sleeper{run: r, https: reader}
+		if err := r.sleeper.open(ctx); err != nil {
+			return errors.Join(err, r.log.Close())
+		}
+		defer func() { _ = r.sleeper.consumer.Close() }()
+	}
 
 	following, stopFollowing := context.WithCancel(ctx)
 	var follower sync.WaitGroup
@@ -186,6 +194,7 @@ func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) 
 	clients.Go(func() { revoked = r.barSpares(ctx, load) })
 	if r.Rebuild != nil {
 		clients.Go(func() { r.raiseLimit(load) })
+		clients.Go(func() { r.sleeper.fallAsleep(load) })
 	}
 	launch("the record", func() error {
 		for rig.Sleep(load, 200*time.Millisecond) {

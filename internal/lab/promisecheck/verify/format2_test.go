@@ -77,7 +77,10 @@ func (s *story) addObservations() {
 		history.Reading{Released: true, Prefix: "t/b", Unread: true, Records: []int{1}},
 		history.Reading{Released: true, Prefix: "t/a", After: 1, Truncated: true},
 		history.Reading{Released: true, Prefix: "t/a", Gone: true},
-		history.Reading{Reader: "by time", Since: 2000, Header: 40, Through: 41, Records: []int{5}})
+		history.Reading{Reader: "by time", Since: 2000, Header: 40, Through: 41, Records: []int{5}},
+		history.Reading{Remade: history.OfOld, Through: 14, Records: []int{0, 1}, Truncated: true},
+		history.Reading{Remade: history.OfNew, Through: 16, Records: []int{1, 2}, Gone: true, Kept: "t/b"})
+	s.StaleCommits = []history.StaleCommit{{Before: 13, After: 13, Error: "it has been deleted"}}
 	s.Commands = append(s.Commands, history.Command{Name: history.Revoke, Obstacle: "a typo"}, history.Command{Name: history.Wait, Obstacle: "a dead edge"})
 	s.Settings = []history.Setting{{Shown: 5}, {Shown: 6}}
 	s.Reopenings = []history.Reopening{{Result: "ok"}}
@@ -120,6 +123,13 @@ var format2Doctorings = []doctoring{
 	{"another prefix truncates it", Retained, func(s *story) { s.Readings[6].Truncated = true }},
 	{"dropped records are passed over", Retained, func(s *story) { s.Readings[7].Truncated = false }},
 	{"a first read is not told of them", Retained, func(s *story) { s.Readings[8].Gone = false }},
+	{"a new position hides a loss", Remade, func(s *story) { s.Readings[10].Through, s.Readings[10].Gone = 16, true }},
+	{"a new position is truncated", Remade, func(s *story) { s.Readings[11].Truncated = true }},
+	{"a new position is not told of a loss", Remade, func(s *story) { s.Readings[11].Gone = false }},
+	{"a new position lacks a kept record", Remade, func(s *story) { s.Readings[11].Records = []int{2} }},
+	{"a new position gives a record twice", Remade, func(s *story) { s.Readings[11].Records = []int{1, 2, 2} }},
+	{"a stale commit succeeds", Remade, func(s *story) { s.StaleCommits[0].Error = "" }},
+	{"a stale commit moves the new position", Remade, func(s *story) { s.StaleCommits[0].After++ }},
 	{"a header passes its first line", Resumes, func(s *story) { s.Readings[9].Header = 41 }},
 	{"a read by time starts late", SameRecords, func(s *story) { s.Readings[9].Since = 20 }},
 	{"the log is truncated unread", Retained, func(s *story) { s.Readings[3].Truncated = true }},

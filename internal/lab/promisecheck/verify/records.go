@@ -100,6 +100,10 @@ func (c *checker) checkReadings() {
 		return sort.Search(len(c.log), func(i int) bool { return c.log[i].Commit > commit })
 	}
 	for _, r := range c.Readings {
+		if r.Remade != "" {
+			c.checkRemade(r)
+			continue
+		}
 		if r.Released {
 			c.checkReleased(r)
 			continue

@@ -53,6 +53,7 @@ const (
 	CaughtUp     Rule = "reading: a consumer that has caught up has every write acknowledged before it began"
 	Resumes      Rule = "reading: resuming from the header of a broken HTTPS answer skips nothing"
 	Retained     Rule = "retention: unread records outlast the log and every disk, and only a lost prefix is truncated"
+	Remade       Rule = "retention: a position that is made anew hides no loss, and takes no commit meant for the old one"
 	Sealed       Rule = "datagrams: a reply is sealed as documented, and at most three times its request"
 	Replays      Rule = "datagrams: a copy, a damaged one and one with the wrong time are not served"
 	StaysOut     Rule = "security: no write sent after its revocation runs, by any transport"
@@ -70,7 +71,7 @@ const (
 var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
 	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags,
-	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Sealed, Replays,
+	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays,
 	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
 }
 
@@ -89,6 +90,7 @@ func Check(h *history.History) *Report {
 	c.checkReplicas()
 	c.checkPackets()
 	c.checkLateCommands()
+	c.checkStaleCommits()
 	if !c.indexLog() {
 		return c.Report
 	}
