@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -77,4 +78,31 @@ func TestEdgesTakeTurnsWithTheirBulk(t *testing.T) {
 	}
 	c.drain()
 	expect(t, "the order in the log", first.logOrder(names), "a1 a2 b1 a3 b2 a4")
+}
+
+func TestEdgesTakeTurnsInALaterTerm(t *testing.T) {
+	c := newCluster(t, func(config *Config) { config.IntakeBytes = 1 })
+	n := c.primary()
+	old := c.connect(n)
+	for i := range 50 {
+		old.register(wire.Batch{Bulk: true}, fmt.Sprint("earlier", i))
+	}
+	c.drain()
+	c.connect(c.nodes[c.backup(1)])
+	c.pass(50 * time.Millisecond)
+	for _, to := range []int{c.backup(1), n.config.Index} {
+		if err := c.primary().Handover(to); err != nil {
+			t.Fatal(err)
+		}
+		c.pass(100 * time.Millisecond)
+	}
+	fresh := c.connect(n)
+	fresh.lastID, fresh.answers = 1000, old.answers
+	names := make(map[uint64]string)
+	for _, name := range strings.Fields("b1 b2 a1 a2 b3 b4 b5 b6 b7 b8") {
+		l := map[byte]*link{'a': old, 'b': fresh}[name[0]]
+		names[l.register(wire.Batch{Bulk: true}, name)] = name
+	}
+	c.drain()
+	expect(t, "the order in the log", old.logOrder(names), "b1 b2 a1 a2 b3 b4 b5 b6 b7 b8")
 }

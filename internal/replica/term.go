@@ -79,6 +79,9 @@ func (n *Node) followView() {
 		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: n.Format(), heldBack: now}
 		n.term.intake.lightWindow = lightWindow.FixedAt(n.config.IntakeBytes)
 		n.term.intake.bulkWindow = bulkWindow.FixedAt(n.config.IntakeBytes)
+		for _, e := range n.edges.list {
+			e.bulkServed = 0 // as the intake's level is
+		}
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
