@@ -26,12 +26,13 @@ type follower struct {
 	position wire.Commit // it has every record through here
 	named    wire.Commit // as the cluster last confirmed
 	lastTime int64
-	highest  wire.Commit // position, ever
-	deleting bool        // it has asked to delete its named position, and has no answer
-	guarded  bool        // that position was made in format 2, which knows when
-	robbed   bool        // a late delete has taken one of format 1, and it may yet be told so
-	exposed  bool        // its records have been without that position's protection
-	twin     *follower   // see startTwin; nil until there has been one
+	highest  wire.Commit   // position, ever
+	deleting bool          // it has asked to delete its named position, and has no answer
+	guarded  bool          // that position was made in format 2, which knows when
+	robbed   bool          // a late delete has taken one of format 1, and it may yet be told so
+	exposed  bool          // its records have been without that position's protection
+	twin     *follower     // see startTwin; nil until there has been one
+	ended    time.Duration // of a twin: when it had made the position anew
 
 	// Of its present run.
 	proc      *process
@@ -44,7 +45,7 @@ type follower struct {
 	busyUntil time.Duration // it takes no batch before then
 	caughtUp  bool
 	placed    bool          // it began after a position of its own, or has taken a batch
-	byName    bool          // it began at its named position
+	undated   bool          // it began at its named position, in format 1
 	firstRead time.Duration // when it took its first batch, or 0
 }
 
@@ -80,7 +81,7 @@ func (f *follower) start() {
 	}
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
-	f.byName, f.firstRead = config.Name != "" && config.After == 0, 0
+	f.undated, f.firstRead = config.Name != "" && config.After == 0 && w.plan.UpgradeBy > 0 && w.oracle.inFormat1(), 0
 	if f.placed = config.After > 0; f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
 		f.core.Operate(f.commit)
@@ -119,11 +120,16 @@ func (f *follower) lostPosition(e vsr.Entry) {
 	f.robbed = f.robbed || !f.deleting
 }
 
-// deletedLate reports whether err tells of a twin's delete, or a late one that format 1 may have
-// let through. The oracle does not see one that shares an entry with the position's making.
+// deletedLate reports whether err tells of the delete of a twin that lived in this run, or a late one
+// that format 1 may have let through. The oracle does not see one that shares an entry with the position's making.
 func (f *follower) deletedLate(err error) bool {
 	return err != nil && strings.HasSuffix(err.Error(), "it has been deleted") &&
-		(f.robbed || f.twin != nil || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
+		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started) || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
+}
+
+func (o *oracle) inFormat1() bool {
+	_, commit := o.reference.Applied()
+	return commit <= o.format1End
 }
 
 func (w *World) follower(name string) *follower {
@@ -171,7 +177,7 @@ func (f *follower) drive() {
 			return
 		}
 		// Format 1 cannot show that it is an earlier run's Commit which has moved the position.
-		if f.deletedLate(err) || errors.Is(err, consumer.ErrTruncated) && f.byName && w.plan.UpgradeBy > 0 {
+		if f.deletedLate(err) || errors.Is(err, consumer.ErrTruncated) && f.undated {
 			f.robbed, f.named = false, 0
 			f.restart()
 			return

@@ -26,7 +26,7 @@ func (f *follower) startTwin() {
 		case op.Done && op.Op == wire.PositionOpen:
 			w.count("position made anew", 1)
 			t.hangUp(0)
-			t.proc.dead = true
+			t.proc.dead, t.ended = true, w.now
 			return
 		case op.Done && w.now >= remakeAt:
 			op, t.deleting = &consumer.Operation{Op: wire.PositionOpen}, false
