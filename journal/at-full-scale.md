@@ -34,7 +34,7 @@ congestion control as much as TCP does. Without it, an overload of a few percent
 
 One group applies its log on one goroutine. With a million credentials nearly every write brings a registration, ends another session, and misses the cache in the table, the
 receipts and the tags. That takes [1.1-1.3 µs](apply-loop.md) on a 32-core machine of its own, where five replicas make 470,000-500,000 writes/s. On these virtual machines it
-takes over twice as long. The primary's network was at 110 MB/s of the 250 or more that it has, and an edge machine used under half of its cores.
+takes over twice as long. It has since become [about two fifths cheaper](apply-loop.md), and `million` was not run again. The primary's network was at 110 MB/s of the 250 or more that it has, and an edge machine used under half of its cores.
 
 So 500,000 writes/s from a million gateways needs two such groups on the quicker machines, and three on the slower, each at the 167,000 that was measured with a good p99. Credentials would be dealt to groups by a hash.
 Each group would then remember a third as many, which `steady` suggests is cheaper. Edges hold nothing and could serve all the groups. What would be lost is the one order
@@ -76,6 +76,34 @@ So the bulk windows were also pinned at their ceilings, at a twentieth of the si
 | with both cures | 418, 291, 414 | 262, 261, 258 | passed |
 
 With both edges on one core, which six readers of everything then fill, the disks became full in the old build's one run, and in one of the new one's two. Nothing slows the writers for a reader's sake until the disk does.
+
+## Backlogs, vanishing clients and a crowded table, again
+
+These ran at `fd22cad` on five replicas of 8 cores, ten edge machines of 4, and only seven load machines of 4, with a least round trip of 4 ms between them. The replicas had a budget of 20 GiB. Each row is one run.
+
+| `backlog` | thousand writes/s in the backlog | commands' p99: before; in the surge's first window; while it drains, ms | light gateways' | audit |
+|---|---|---|---|---|
+| as built | 280-404, about 350 | 190; 242; 229-242 | 139; 180; 162-170 | None. Our schedule stopped the observer a moment before it wrote its record. |
+| without the [halved slack](fair-queues.md#slack-against-rate) | 332-438, about 400 | 178-186; 283; 256-258 | 133; 219; 182-193 | Passed, with 31,038,872 records. |
+
+The first row's waits are from the shards' own records, and its observer had counted the same number of records. So on real machines the shorter queue saves commands about 25 ms, and costs backlogs an eighth of their rate. We kept it, since the wait comes first.
+In the second run p99 was normal within a second of the backlog's end, and the consumer's lag was 328 ms at p99. The readers no longer crawl.
+
+The surge's second window had 389-451 ms in both runs. That is when 20,000 uploaders shake hands for their streams. In the second run, light gateways on one load machine had 1,040 ms there, and those on the other six 209-252.
+
+The other two runs passed their audits, and **asked too much of the load machines**. Each gateway's handshake costs its load machine about as much as the edge, on the one thread that also sends its neighbours' writes.
+
+| | p99 of `meters`, ms | by load machine, best and worst | the drill's lateness at p99 on those two |
+|---|---|---|---|
+| `vanishing`, while vanished clients hold the slots | 174-178 | 168 and 188 | |
+| while 70,000 more shake hands in 5 s | 819-2,916 | 406 and 3,375 in the last such window | 126 and 901 ms |
+| `crowded --scale 0.3`, from 10 to 20 s after the ramp | 10,224 | 1,524 and 14,549 | 307 ms and 12 s |
+| from 30 to 40 s after it, with the primary killed | 1,589 | 1,360 and 2,785 | |
+
+No edge dropped a datagram at its socket in `vanishing`, and none averaged over 76% of its processors. That points at the load machines, but a run with more of them is needed to show it. The killed primary left a gap of 24 ms.
+
+A first run of `vanishing` was lost, with a tenth of the fleet never served. Our script had put fresh folders of the same cluster under the replicas, and one edge started while two of the old replicas still ran. It learnt their commit number, 38 million, and
+the new log had not reached that. Putting old copies under a running edge on one machine gives the same endless wait. [Operations](../docs/operations.md#back-up-and-salvage) already forbids it, and nothing says why the writes wait.
 
 ## Six edge machines
 
