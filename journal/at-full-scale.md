@@ -89,9 +89,9 @@ These ran at `fd22cad` on five replicas of 8 cores, ten edge machines of 4, and 
 The first row's waits are from the shards' own records, and its observer had counted the same number of records. So on real machines the shorter queue saves commands about 25 ms, and costs backlogs an eighth of their rate. We kept it, since the wait comes first.
 In the second run p99 was normal within a second of the backlog's end, and the consumer's lag was 328 ms at p99. The readers no longer crawl.
 
-The surge's second window had 389-451 ms in both runs. That is when 20,000 uploaders shake hands for their streams. In the second run, light gateways on one load machine had 1,040 ms there, and those on the other six 209-252.
+The surge's second window had 389-451 ms in both runs. That is probably when 20,000 uploaders shake hands for their streams. In the second run, light gateways on one load machine had 1,040 ms there, and those on the other six 209-252.
 
-The other two runs passed their audits, and **asked too much of the load machines**. Each gateway's handshake costs its load machine about as much as the edge, on the one thread that also sends its neighbours' writes.
+The other two runs passed their audits, and **asked too much of the load machines**. A gateway's handshake runs on the one thread that also sends the writes of 10,000 neighbours.
 
 | | p99 of `meters`, ms | by load machine, best and worst | the drill's lateness at p99 on those two |
 |---|---|---|---|

@@ -93,6 +93,6 @@ Separate machines had [gained from more slack](spreading-entries.md) at 600,000 
 | **after** | 229, 223, 221 | 168, 166, 170 | 0.8%, 0.9%, 0.8% | 51.6 (57.4), 51.4 (56.6), 51.6 (57.8) |
 
 Three of the last round's runs were made again, because another drill had shared their cores. The mean includes the surge's first two seconds, in which the windows grow. On capped links it also includes the backlog's end.
-Commands are now 28-35% above normal, from 28-71%. The target is 25%.
+Commands are now 28-35% above normal, from 28-71%. The target is 25%. [Separate machines](at-full-scale.md#backlogs-vanishing-clients-and-a-crowded-table-again) gave 21-27%.
 
 [Herds](herds.md) needed a rule of their own.
