@@ -118,7 +118,7 @@ several to a build:
 The rule for one-call writes needed no planted bug, having caught a real one. The rule for kept replies broke 10 times in the build that took old
 datagrams. No bug was planted for it alone, and none that made an operator's `limits` arrive late was caught.
 
-The runs since, on a shared 32-core machine, in which all 51 rules applied and held:
+The runs since, on a shared 32-core machine, in which every rule applied and held:
 
 | commit | arguments | faults | records |
 |---|---|---|---|
@@ -129,6 +129,7 @@ The runs since, on a shared 32-core machine, in which all 51 rules applied and h
 | `a360809` | seeds 831 and 6107, both new | 25, 25 | 65,303, 63,624 |
 | `a360809` | `--seed 24 --duration 70s --faults pause-edge,pause-primary-and-edge` | 16 | 60,343 |
 | `aff6406` | seed 1, and seed 7351, which is new | 25, 25 | 61,745, 69,564 |
+| `546a8c6`, with 52 rules | seeds 20270106 and 58213, both new | 25, 25 | 63,856, 71,517 |
 
 With `--sessions 2`, seed 21 broke P8: a gateway that does not yield waited 34 s, against a limit of 32. There 32 gateways wanted leases on two slots,
 many held theirs for over a second, and all of them were served in turn, about every 20 s. The limit was left as it is.
@@ -160,6 +161,27 @@ which pass at `aff6406`, and remove one excuse from the oracle. It did not run t
 
 By reading, the Python client does not have the fault that `047e3f2` mended. It saves nothing to disk, and `Publisher.expire` takes a write out of its
 only queue before reporting it as late, so nothing can send it afterwards.
+
+## A position that is made anew
+
+The rule accepts either every record or `truncated`, so no timing can fail it. Four bugs were planted, one to a build, and each broke it in one run of 15 s:
+a commit moves the new position; its waiver excuses the old consumer; it excuses an HTTPS caller; it excuses nobody.
+
+The second was missed at first. The consumer fell asleep after the load, when its four batches of read-ahead probably held the whole log. It now falls asleep
+early, just past the first record that will be kept. Any earlier, and the new position would start beyond it, where no waiver applies.
+
+## The changes from `e9f3f53` to `fd22cad`
+
+A model that wrote none of them read the changes to the product and its tests.
+
+| change | finding |
+|---|---|
+| Edges take turns with their bulk | **A fault.** An edge's count outlived the term and the level did not. When a replica led again, an edge with an old link waited behind all of a newer link's bulk. `fd22cad` mends it. |
+| The decode lane, and lookup hints | None. A build with the race detector that decoded every entry ahead passed this check, with 9,877 records. A dropped command and a freed hint were each caught within five seeds. A late agenda that is used for the next entry is caught only by `agenda_test.go`. |
+| Two new excuses for the simulator's consumer | Both were wider than their causes: all of a run with an upgrade, and all time after a twin. Now only a run that began in format 1, or during which a twin lived. Seeds 1 to 45,000 pass. |
+| The storm test tries up to three clusters | **Slightly weaker.** A planted storm failed it at the first try, with a longest stall of 20 ms. But it cannot tell a stalled machine from an edge that stalls itself, so a fault that does that only sometimes must now show three times running. |
+| Tests ask `status` again, redial, and take `replayed` after a resubmission | The old tests forbade what the documents allow. The new ones require the same answers, but would pass a `status` that is wrong for a while, or an edge that says "no primary" for a while. |
+| `TestBacklogsGetEqualBytesWhateverTheirWrites` runs for 3 s in place of 600 steps (`6fbaac2`) | It hid nothing: the old form passes at that commit and at `7d88f0f`. Smaller batches had cut its work from 116 MB to 43, and it is now 150. Both forms catch a bias of 8,000 bytes a write. |
 
 ## Wrong guesses
 
