@@ -22,9 +22,9 @@ The stalls were a goroutine that `local.Launch` started, added with `go test -ov
 | A replica found its port taken | The harness probes a port by listening on it. A child forked meanwhile, for another test, held that socket until its exec. A test of this failed 20 times in 20. | The probe holds `syscall.ForkLock`. |
 | `handover --to N` | An election at the same moment chose a third replica, and the command gave up. | **Product:** it asks the new primary. |
 | 75 of 300 gateways dialled in an outage, while no edge stalled | After a late tick, backups wait up to 2 s before they complain, and told edges all that time that they had a primary. An edge blames itself after 1 s. | **Product:** a backup vouches for its primary only for 0.5 s after a beat. |
-| 40 to 339 dialled, while edges stalled | A gateway dials when its edge is silent for 150 ms, by design. | The test watches for stalls, and tries another cluster only if it saw one. |
+| 40 to 339 dialled, while edges stalled | A gateway dials when its edge is silent for 150 ms, by design. | The test tries another cluster only if its own process was stalled as long. A first version watched the edges, which would have excused an edge that stalls itself. |
 | The babbler was never throttled | It waited for each answer. A request costs 20 ms of allowance, so where a commit takes that long it was not babbling. | It repeats 16 at a time. |
-| `status` did not name the expected cause | It was reporting an election. | The tests ask again. `status --wait` must fail every time. |
+| `status` did not name the expected cause | It was reporting an election. | The tests ask again only if it shows one. `status --wait` must fail every time. |
 | The tests' own gateway got `busy`, an unasked pong, or `replayed` for a first write | All three are in the protocol. | It redials, skips the pong, and takes `replayed` only if an edge has resubmitted. |
 
 ## Wrong guesses

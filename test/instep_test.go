@@ -40,7 +40,7 @@ func TestSlowBackupIsReportedAsDegraded(t *testing.T) {
 	_, backups := c.roles()
 	slow := backups[0]
 	c.must(slow.Cap(bulkyRate/10, 0))
-	c.statusSays("Margin: 1 more", fmt.Sprintf("replica %d does not count, since it is degraded", slow.Index))
+	c.awaitStatus("Margin: 1 more", fmt.Sprintf("replica %d does not count, since it is degraded", slow.Index))
 	c.waitFails("200ms", slow.Name)
 	c.must(slow.Cap(0, 0))
 	c.awaitMargin(2)

@@ -2,9 +2,7 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A fleet is real clients that each write twice a second, by one transport.
@@ -104,7 +101,7 @@ func TestAClusterWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 			for _, f := range fleets {
 				f.awaitWrites(4)
 			}
-			longestStall := c.watchForStalls()
+			longestStall := watchForStalls(t)
 			before := [2]int{fleets[0].dials(), fleets[1].dials()}
 			end := test.begin(c)
 			time.Sleep(outage)
@@ -135,33 +132,18 @@ func TestAClusterWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 // leastPingWait is the least that a gateway waits for a pong before it dials.
 const leastPingWait = 150 * time.Millisecond
 
-// watchForStalls pings each edge as a consumer, to whom an edge is never silent on
-// purpose. longest returns the longest time between pongs so far.
-func (c *cluster) watchForStalls() (longest func() time.Duration) {
-	var mu sync.Mutex
-	var gap time.Duration
-	var watchers errgroup.Group
-	c.t.Cleanup(func() { c.must(watchers.Wait()) })
-	for edge := range c.Edges {
-		g := &gateway{cluster: c, credential: c.issue(fmt.Sprint("watcher-", edge), pki.RoleConsumer)}
-		g.connect(edge)
-		watchers.Go(func() (err error) {
-			defer g.conn.Close()
-			for last := time.Now(); err == nil && c.t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-				_, err = g.conn.Write(new(wire.Ping).Append(nil))
-				err = errors.Join(err, g.receive(localtest.Patience, wire.TypePong, new(wire.Pong).Decode))
-				mu.Lock()
-				gap, last = max(gap, time.Since(last)), time.Now()
-				mu.Unlock()
-			}
-			return err
-		})
-	}
-	return func() time.Duration {
-		mu.Lock()
-		defer mu.Unlock()
-		return gap
-	}
+// watchForStalls returns how long, at most, the machine has kept this process from running. It
+// does not look at the nodes, so an edge that stands still by its own fault has no excuse.
+func watchForStalls(t *testing.T) (longest func() time.Duration) {
+	var gap atomic.Int64
+	go func() {
+		for last := time.Now(); t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			now := time.Now()
+			gap.Store(max(gap.Load(), int64(now.Sub(last))))
+			last = now
+		}
+	}()
+	return func() time.Duration { return time.Duration(gap.Load()) }
 }
 
 func TestGatewaysLeaveAnEdgeThatIsCutOffAlone(t *testing.T) {

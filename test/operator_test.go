@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,26 +61,46 @@ func (c *cluster) commandFails(args []string, words ...string) {
 	expectRefusal(c.t, c.folderArgs(args...), words...)
 }
 
-// statusSays requires status to print the words. It asks again, since a stall of the
-// machine can bring an election at any time, and status then reports only that.
+// statusSays requires status to print the words now.
 func (c *cluster) statusSays(words ...string) {
 	c.t.Helper()
-	c.eventually("status says what is expected", func() error {
-		out, err := c.tryCommand("status")
-		return errors.Join(err, mentions(out, words))
-	})
+	c.unlessElecting("status says what is expected", func() error { return c.statusMentions(words) })
 }
 
-// waitFails is the same for status --wait, which must not succeed even once.
+// awaitStatus is for words that take time to come.
+func (c *cluster) awaitStatus(words ...string) {
+	c.t.Helper()
+	c.eventually("status says what is expected", func() error { return c.statusMentions(words) })
+}
+
+func (c *cluster) statusMentions(words []string) error {
+	out, err := c.tryCommand("status")
+	return errors.Join(err, mentions(out, words))
+}
+
+// waitFails requires status --wait to fail, and to name the words.
 func (c *cluster) waitFails(timeout string, words ...string) {
 	c.t.Helper()
-	c.eventually("status --wait names the cause", func() error {
+	c.unlessElecting("status --wait names the cause", func() error {
 		out, err := c.tryCommand("status", "--wait", "--timeout", timeout)
 		if failed, ok := errors.AsType[*exec.ExitError](err); !ok || failed.ExitCode() != 1 {
 			c.t.Fatalf("status --wait was not refused (%v):\n%s", err, out)
 		}
 		return mentions(err.Error(), words)
 	})
+}
+
+var signOfElection = regexp.MustCompile(`has no primary|view_change|and the primary in view`)
+
+// unlessElecting requires a check to pass at once, unless its error shows an election. A stall
+// of the machine can bring one at any time, and status then reports only that.
+func (c *cluster) unlessElecting(what string, check func() error) {
+	c.t.Helper()
+	if err := check(); err != nil && signOfElection.MatchString(err.Error()) {
+		c.eventually(what, check)
+	} else {
+		c.must(err)
+	}
 }
 
 func mentions(text string, words []string) error {
@@ -251,11 +272,11 @@ func TestTopicsConsumersAndWhatPinsTheLog(t *testing.T) {
 	if len(consumers) != 1 || consumers[0].Position != read.Commit || consumers[0].Lag != last.Commit-read.Commit {
 		t.Errorf("consumers are %+v", consumers)
 	}
-	c.statusSays("pinned by consumer billing")
+	c.awaitStatus("pinned by consumer billing")
 	c.commandFails(argv("consumers delete biling"), `no consumer is named "biling"`)
 	c.command(argv("consumers delete billing"))
 	c.command(argv("consumers list --json"), `{"consumers":[]}`)
-	c.statusSays("pinned by topic a/1")
+	c.awaitStatus("pinned by topic a/1")
 
 	c.command(argv("retention --max-age 1ms"))
 	c.eventually("the age limit releases unread records", func() error {
