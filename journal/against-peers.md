@@ -231,3 +231,17 @@ between processes than dragonboat's, each of which wakes a thread.
 
 `baseline`'s W3 was still working off its first second inside the window, so do not read a gain from that p99: it was 24-34 ms in [an earlier sitting](#ten-second-windows). The cause was
 not traced. This generator gives each server six processors, which may suit the old edges badly.
+
+### Three versions in one sitting
+
+`6ae5b46`, `0f406fd`, `fd22cad` and dragonboat ran in turn, in 5 s windows, on 32 cores that ran nothing else. The two old versions had the generator and client of `0f406fd`. The machine waited
+117 and 67 s for its host's processors in the last two rounds. Every run stored as many writes as it acknowledged. [Performance](../docs/performance.md#one-machine) has the rates and each p99.
+
+| | W3 p50, ms | W2 p99, ms |
+|---|---|---|
+| `6ae5b46` | 8.0, 5.9, 6.7 | 63, 49, 51 |
+| `0f406fd` | 6.8, 5.2, 3.8 | 58, 52, 49 |
+| `fd22cad` | 3.2, 3.1, 3.0 | 61, 56, 49 |
+| `dragonboat-noop` | 3.7, 4.2, 3.3 | 198, 205, 172 |
+
+Against `0f406fd`, W1 is 15-23% quicker in each round, and W2 2-8% slower. W1 is no quicker than at `6ae5b46`. The rounds differ by more than the versions do.

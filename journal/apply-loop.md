@@ -34,7 +34,15 @@ The benchmark is `Million` in `./internal/replica/replicaserver` at that rate, a
 | p99 wait, ms | 19, 37, 15 | 28, 11, 28 |
 | a lone writer's median wait, ms (`peers run -workload lone`) | 0.90, 0.89, 0.85 | 0.95, 0.84, 0.80 |
 
-**The highest rate of five replicas was not measured after this round.** If the slower machines gain in the same proportion, and nothing else limits them, they would carry 380,000 to 620,000 writes/s.
+On the quiet machine, with all its cores and the logs in memory, `e9f3f53` and `fd22cad` then ran `Million/visits=600000` in turn. Both carried the 600,000 writes/s, the old one only just.
+
+| | before | after |
+|---|---|---|
+| median wait, ms | 40, 2.5, 26 | 1.8, 1.8, 2.3 |
+| p99, ms | 98, 28, 167 | 5.4, 4.4, 6.8 |
+| the primary's processor time, µs a write | 4.9, 6.8, 5.8 | 6.9, 7.1, 7.5 |
+
+**The highest rate of five replicas was not measured.** If the slower machines gain in the same proportion, and nothing else limits them, they would carry 380,000 to 620,000 writes/s.
 
 ## The roofline
 

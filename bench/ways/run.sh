@@ -31,6 +31,7 @@ stop() {
 }
 
 timed() { # what, command; its output goes to $work/out
+	rm -f "$work/out" # dropping a large file takes time too
 	local began=${EPOCHREALTIME/./}
 	"${@:2}" >"$work/out"
 	echo "$1: $(((${EPOCHREALTIME/./} - began) / 1000)) ms"
