@@ -81,7 +81,7 @@ func (f *follower) start() {
 	}
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
-	f.undated, f.firstRead = config.Name != "" && config.After == 0 && w.plan.UpgradeBy > 0 && w.oracle.inFormat1(), 0
+	f.undated, f.firstRead = config.Name != "" && config.After == 0 && w.plan.UpgradeBy > 0 && w.inFormat1(), 0
 	if f.placed = config.After > 0; f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
 		f.core.Operate(f.commit)
@@ -127,9 +127,11 @@ func (f *follower) deletedLate(err error) bool {
 		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started) || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
 }
 
-func (o *oracle) inFormat1() bool {
-	_, commit := o.reference.Applied()
-	return commit <= o.format1End
+// inFormat1 is also true while an edge has yet to hear of the switch, since that edge leaves an open undated.
+func (w *World) inFormat1() bool {
+	_, commit := w.oracle.reference.Applied()
+	return commit <= w.oracle.format1End ||
+		slices.ContainsFunc(w.edges, func(e *edgeHost) bool { return e.core != nil && e.core.Uplink.Format() < wire.Format2 })
 }
 
 func (w *World) follower(name string) *follower {
