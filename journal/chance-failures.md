@@ -24,7 +24,7 @@ The stalls were a goroutine that `local.Launch` started, added with `go test -ov
 | 75 of 300 gateways dialled in an outage, while no edge stalled | After a late tick, backups wait up to 2 s before they complain, and told edges all that time that they had a primary. An edge blames itself after 1 s. | **Product:** a backup vouches for its primary only for 0.5 s after a beat. |
 | 40 to 339 dialled, while edges stalled | A gateway dials when its edge is silent for 150 ms, by design. | The test tries another cluster only if its own process was stalled as long. A first version watched the edges, which would have excused an edge that stalls itself. |
 | The babbler was never throttled | It waited for each answer. A request costs 20 ms of allowance, so where a commit takes that long it was not babbling. | It repeats 16 at a time. |
-| `status` did not name the expected cause | It was reporting an election. | The tests ask again only if it shows one. `status --wait` must fail every time. |
+| `status` did not name the expected cause | It was reporting an election. | The tests ask again only if the view has really changed. `status --wait` must fail every time. |
 | The tests' own gateway got `busy`, an unasked pong, or `replayed` for a first write | All three are in the protocol. | It redials, skips the pong, and takes `replayed` only if an edge has resubmitted. |
 
 ## Wrong guesses

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,20 +61,22 @@ func (c *cluster) commandFails(args []string, words ...string) {
 }
 
 // statusSays requires status to print the words now.
-func (c *cluster) statusSays(words ...string) {
-	c.t.Helper()
-	c.unlessElecting("status says what is expected", func() error { return c.statusMentions(words) })
-}
+func (c *cluster) statusSays(words ...string) { c.t.Helper(); c.output(argv("status"), words...) }
 
 // awaitStatus is for words that take time to come.
 func (c *cluster) awaitStatus(words ...string) {
 	c.t.Helper()
-	c.eventually("status says what is expected", func() error { return c.statusMentions(words) })
+	c.eventually("status says what is expected", func() error { return mentions(c.output(argv("status")), words) })
 }
 
-func (c *cluster) statusMentions(words []string) error {
-	out, err := c.tryCommand("status")
-	return errors.Join(err, mentions(out, words))
+// output is command for those that an election would spoil.
+func (c *cluster) output(args []string, words ...string) (out string) {
+	c.t.Helper()
+	c.unlessElecting(args[0]+" says what is expected", func() (err error) {
+		out, err = c.tryCommand(args...)
+		return errors.Join(err, mentions(out, words))
+	})
+	return out
 }
 
 // waitFails requires status --wait to fail, and to name the words.
@@ -90,13 +91,17 @@ func (c *cluster) waitFails(timeout string, words ...string) {
 	})
 }
 
-var signOfElection = regexp.MustCompile(`has no primary|view_change|and the primary in view`)
-
-// unlessElecting requires a check to pass at once, unless its error shows an election. A stall
-// of the machine can bring one at any time, and status then reports only that.
+// unlessElecting requires a check to pass at once, unless the view changes meanwhile. A stall
+// of the machine can bring an election at any time, and status then reports only that.
 func (c *cluster) unlessElecting(what string, check func() error) {
 	c.t.Helper()
-	if err := check(); err != nil && signOfElection.MatchString(err.Error()) {
+	view := func() uint64 {
+		primary, err := c.Admin.Primary(c.ctx())
+		c.must(err)
+		return primary.View
+	}
+	before := view()
+	if err := check(); err != nil && view() != before {
 		c.eventually(what, check)
 	} else {
 		c.must(err)
@@ -221,11 +226,10 @@ func TestLimitsChangeOnARunningClusterAndSurviveARestart(t *testing.T) {
 	c.eventually("status shows the waiting registration", func() error {
 		second.expectResult(second.ask(registration), wire.RetryLater)
 		var s statusReport
-		out, err := c.tryCommand("status", "--json")
-		if c.must(json.Unmarshal([]byte(out), &s)); s.Waiting != 1 {
+		if c.must(json.Unmarshal([]byte(c.output(argv("status --json"))), &s)); s.Waiting != 1 {
 			return fmt.Errorf("%d are waiting", s.Waiting)
 		}
-		return err
+		return nil
 	})
 	c.command(argv("credential inspect second"), "every slot is taken")
 
@@ -378,7 +382,7 @@ func TestRenewEveryCertificateUnderLoad(t *testing.T) {
 
 	c.commandFails(argv("credential revoke admin"), "the certificate this command is using")
 	c.command([]string{"credential", "revoke", "admin", "--keep", c.Config.CredentialPath(pki.AdminName)})
-	c.statusSays()
+	c.command(argv("status"))
 	c.must(os.Rename(oldAdmin, c.Config.CredentialPath(pki.AdminName)))
 	c.commandFails(argv("limits --sessions 1"), "revoked")
 }

@@ -71,11 +71,7 @@ func (r *released) read(name string) []byte {
 func expectAsReleased[T any](r *released, file, command string) (then T) {
 	r.t.Helper()
 	r.must(json.Unmarshal(r.read(file), &then))
-	var out string
-	r.eventually(command+" meets no election", func() (err error) {
-		out, err = r.tryCommand(argv(command + " --json")...)
-		return err
-	})
+	out := r.output(argv(command + " --json"))
 	var now T
 	if r.must(json.Unmarshal([]byte(out), &now)); !reflect.DeepEqual(now, then) {
 		r.t.Errorf("%s says %+v, and the release said %s", command, now, r.read(file))
