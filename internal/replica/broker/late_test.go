@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -193,6 +194,29 @@ func TestUnknownCommandStopsTheBroker(t *testing.T) {
 		p.commitEntry(AppendRevoke((&wire.Command{Kind: unknown.kind, Body: []byte{1}}).Append(nil), "g", 1))
 		if op, _ := p.Applied(); p.Err() == nil || op != before || len(p.Revocations()) > 0 {
 			t.Errorf("after kind %d in format %d it has applied op %d, with error %v", unknown.kind, p.Format(), op, p.Err())
+		}
+	}
+}
+
+func TestAClockThatIsBehindDoesNotLessenARevocation(t *testing.T) {
+	const now = uint64(24 * time.Hour)
+	p := newPrimary()
+	p.commitEntry(AppendRevoke(nil, "before the switch", now))
+	p.head.Format, p.head.Clock = uint8(wire.Format2), now/1e6
+	p.commitEntry(AppendRevoke(nil, "replica-1", now))
+	var checkpoint bytes.Buffer
+	if _, err := p.Snapshot().WriteTo(&checkpoint); err != nil {
+		t.Fatal(err)
+	}
+	restarted, err := Load(&checkpoint)
+	if err != nil || len(restarted.Revocations()) != 2 {
+		t.Fatal("the revocations were not loaded:", err)
+	}
+	for _, b := range []*Broker{p.Broker, restarted} {
+		for _, v := range b.Revocations() {
+			if told, own := v.InForce(time.Unix(0, 0)), b.RevokedBefore(v.Key, time.Unix(0, 0)); told != now || own != now {
+				t.Errorf("edges are told %d, and the replica uses %d", told, own)
+			}
 		}
 	}
 }

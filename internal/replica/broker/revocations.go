@@ -30,6 +30,8 @@ type Revocation struct {
 	// Commit is its commit number. One of format 1 has its place in the list
 	// instead, from 1, which is no higher.
 	Commit wire.Commit
+	// checked says that the log's own clock has passed it, so no replica's may lessen it.
+	checked bool
 }
 
 // InForce returns the time before which v refuses certificates. Format 1 let a
@@ -37,7 +39,7 @@ type Revocation struct {
 // replica it is void, since the cluster could not otherwise run to mend it.
 func (v *Revocation) InForce(now time.Time) uint64 {
 	switch {
-	case v.IssuedBefore <= uint64(now.Add(RevocationLead).UnixNano()):
+	case v.checked || v.IssuedBefore <= uint64(now.Add(RevocationLead).UnixNano()):
 		return v.IssuedBefore
 	case slices.Contains(replicaKeys, v.Key):
 		return 0
@@ -71,15 +73,16 @@ type revocations struct {
 }
 
 type revoked struct {
-	before uint64
-	commit wire.Commit
+	before  uint64
+	commit  wire.Commit
+	checked bool
 }
 
 func (r *revocations) add(v Revocation) {
 	if r.latest == nil {
 		r.latest = make(map[wire.Key]revoked)
 	}
-	r.list, r.latest[v.Key], r.newest = append(r.list, v), revoked{v.IssuedBefore, v.Commit}, v.Commit
+	r.list, r.latest[v.Key], r.newest = append(r.list, v), revoked{v.IssuedBefore, v.Commit, v.checked}, v.Commit
 }
 
 func (r *revocations) sift() {
@@ -107,14 +110,14 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 		if len(r.list) == maxRevocations1 {
 			return ErrTooManyRevocations
 		}
-		r.add(Revocation{v, r.newest + 1})
+		r.add(Revocation{v, r.newest + 1, false})
 		r.names = append(r.names, string(name))
 	case v.IssuedBefore > uint64(b.clock.Add(RevocationLead).UnixNano()):
 		return ErrFutureRevocation
 	case before == 0 && len(r.latest) == MaxRevokedNames:
 		return ErrTooManyRevocations
 	default:
-		r.add(Revocation{v, b.walk.at})
+		r.add(Revocation{v, b.walk.at, true})
 		if r.sift(); edgeName.Match(name) {
 			r.edge = b.walk.at
 		}
@@ -128,6 +131,7 @@ func (b *Broker) upgradeRevocations() {
 	var inForce revocations
 	for _, v := range b.revocations.list {
 		if v.IssuedBefore = v.InForce(b.clock); v.IssuedBefore != 0 {
+			v.checked = true
 			inForce.add(v)
 		}
 	}
@@ -157,7 +161,8 @@ func (list Revocations) After(commit wire.Commit) Revocations {
 func (b *Broker) RevokedBefore(key wire.Key, now time.Time) uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	v := Revocation{Revocation: wire.Revocation{Key: key, IssuedBefore: b.revocations.latest[key].before}}
+	latest := b.revocations.latest[key]
+	v := Revocation{Revocation: wire.Revocation{Key: key, IssuedBefore: latest.before}, checked: latest.checked}
 	return v.InForce(now)
 }
 
@@ -189,7 +194,7 @@ func (r *revocations) decode(d *flat.Decoder, format wire.Format) {
 		r.edge = wire.Commit(d.Uint())
 	}
 	for range d.List("revocations", MaxRevokedNames) {
-		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1}
+		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1, format >= wire.Format2}
 		if format < wire.Format2 {
 			r.names = append(r.names, string(text(d)))
 		} else if v.Commit = wire.Commit(d.Uint()); v.Commit <= r.newest {
