@@ -33,6 +33,8 @@ const (
 	tidyPause = 50 * time.Millisecond
 	// surveySamples of the log show whether a run of unread records would fit.
 	surveySamples = 16
+	// They must seem to exceed the room by surveyDoubt: a wrong no stops every write, and a wrong yes only costs some copying.
+	surveyDoubt = 1.5
 )
 
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
@@ -171,16 +173,18 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 func (s *keepStep) survey() (fits bool, err error) {
 	behind := s.Behind(s.Through)
 	end := min(max(s.Reaching(behind-2*int64(s.room)), s.Through+1), s.Swept)
+	length := max(1, behind-s.Behind(end))
 	var unread, examined int64
-	for i := range uint64(surveySamples) {
-		after := s.Through + ((end-s.Through)*wire.Commit(i)+wire.Commit(s.random%uint64(end-s.Through)))/surveySamples
+	for i := range int64(surveySamples) {
+		// Evenly by bytes: by commit numbers, small records would count for too much.
+		after := min(max(s.Reaching(behind-(length*i+int64(s.random%uint64(length)))/surveySamples), s.Through), end-1)
 		r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, s.size/surveySamples)
 		if err != nil {
 			return false, err
 		}
 		unread, examined = unread+int64(len(r.Records)), examined+int64(r.Examined)
 	}
-	if fits = float64(unread)*float64(behind-s.Behind(end)) <= float64(s.room)*float64(examined); fits {
+	if fits = float64(unread)*float64(length) <= surveyDoubt*float64(s.room)*float64(examined); fits {
 		s.surveyed = end
 	}
 	return fits, nil
