@@ -77,3 +77,6 @@ The primary had been copying a log in which every record was unread, which the s
 A sample began at a random commit number. It counted the records after that, and the bytes of the whole entry. So a dense log looked half empty, which is just what fits.
 Now only the sampled share of an entry counts. In 24 runs of that test each, the primary copied up to 2 MiB of a 16 MiB budget in 18 before the change, and nothing after it.
 The test was not changed.
+
+That uncovered an error the other way. Samples were spread evenly over commit numbers, which favours stretches of small records. In one seed of 550,000 (376868), records that fitted seemed not to, at every try, and the disk stayed full.
+The two errors do not cost the same: a wrong no stops every write, and a wrong yes only wastes some copying. So samples are now spread by bytes, and the records must seem half as large again as the room. In 48 more runs of that test, nothing was copied.

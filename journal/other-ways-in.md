@@ -101,3 +101,18 @@ share of a read on a goroutine of its own. That gained only a fifth. The next li
 lines each: 220 MiB, against 520 before either change.
 
 Large writes, HTTPS, a lone write and a long `GET` are 7-15% slower by medians. [The causes](slower-than-the-release.md) were traced later. The servers here also differ in having six processors each.
+
+## A gap in the script
+
+At `fd22cad` the worst gap was `GET` of one record: 214, 228 and 305 ms, where `consume` took 15 to 22. Every earlier sitting had shown about the same. By hand, `curl` took 9 to 12 ms.
+The script began its clock before the shell emptied the last step's output, which for that row was several hundred megabytes. So the figures above for one record by `GET` are wrong, and those for 2,000,000 records are too high.
+
+With the file removed first, three runs at `845c7ca`, in ms:
+
+| | |
+|---|---|
+| `GET` of one record; of 2,000,000 | 27, 27, 24; 1,981, 2,200, 2,005 |
+| `consume` of one; of 2,000,000; of those as JSON | 15, 19, 18; 669, 565, 651; 1,559, 1,529, 1,495 |
+| `publish` and `consume` of 1,000 records of 256 KiB | 1,338, 1,353, 1,402; 393, 450, 449 |
+
+The writes of `bench/ways/run.sh` were timed at `fd22cad`. The Python client was not timed again.
