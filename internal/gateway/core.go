@@ -133,6 +133,7 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if c.visit.tenure = wire.Yield; cfg.Lease {
 		c.visit.tenure = wire.Lease
 	}
+	c.visit.spoiled = saved.active() // its close may be on the way, if damage undid the last save
 	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
 	if saved.Commit == 0 {
 		c.emptyDue = 1 // a greeting may come from an edge that lags
@@ -203,7 +204,7 @@ func (c *Core) Abandon() []Finished {
 // Register asks for a leased session and keeps it alive until others want its slot.
 // It returns the session's number if there already is one.
 func (c *Core) Register() (session wire.SessionID) {
-	if c.hold = true; c.visit.trustUntil == 0 || c.state.Yielded {
+	if c.hold = true; c.visit.trustUntil == 0 || c.visit.spoiled || c.state.Yielded {
 		return 0 // a session that has yielded, or was saved before a reboot, is given up
 	}
 	return c.state.Session

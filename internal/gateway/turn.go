@@ -29,7 +29,7 @@ type visit struct {
 	// have ended and its receipt been dropped, and a write sent to it would be
 	// unknown for no good reason.
 	trustUntil time.Duration
-	spoiled    bool          // someone else has used this session's numbers
+	spoiled    bool          // someone else may have used this session's numbers, or closed it
 	activeAt   time.Duration // the last answer or keep-alive
 	bare       request       // the registration without writes
 	bytes      int           // of the numbered writes

@@ -117,3 +117,17 @@ func TestAGrantWithoutRepliesIsFollowedByTheWritesAtOnce(t *testing.T) {
 	w.run(2*d.rttMax + time.Millisecond)
 	d.wantOutcomes(Acknowledged, Acknowledged)
 }
+
+func TestASessionFromBeforeARebootTakesNoNewWrites(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.write("first")
+	w.run(time.Second)
+	d.write("in flight")
+	d.reboot()
+	d.write("after")
+	w.run(5 * time.Second)
+	if d.wantOutcomes(times(3, Acknowledged)...); d.outcomes[2].Session == d.outcomes[1].Session {
+		t.Errorf("the outcomes are %+v", d.outcomes)
+	}
+}
