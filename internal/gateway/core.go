@@ -133,7 +133,7 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if c.visit.tenure = wire.Yield; cfg.Lease {
 		c.visit.tenure = wire.Lease
 	}
-	c.visit.spoiled = saved.active() // its close may be on the way, if damage undid the last save
+	c.visit.spoiled = saved.Session != 0 // its close may be on the way, if damage undid the last save
 	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
 	if saved.Commit == 0 {
 		c.emptyDue = 1 // a greeting may come from an edge that lags
