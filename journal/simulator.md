@@ -117,13 +117,16 @@ The oracle had excused the first kind as a matter of clocks, until a review narr
 
 ## New paths for old seeds
 
-A fifth lane gave every seed a new path. Seeds 1 to 650,000 then found what the million before had not.
+A fifth lane gave every seed a new path. Seeds 1 to 900,000 then found what the million before had not.
 
 | seeds | failure | cause |
 |---|---|---|
 | 533144 | A write took effect after its certificate was revoked. | A revocation dated in the future reaches only to the present, which format 1 needs. Replicas applied that rule in format 2 as well, by their own clocks. One that had just restarted, a day behind, told an edge of a lesser revocation (`899aea1`). |
 | 376868 | A full disk never recovered. | The survey of unread records [had just been corrected](kept-records.md#a-survey-that-saw-half), and now guessed too high (`845c7ca`). |
 | 612538 | A write was known only by its receipt. | Damage undid the save with which a client had closed its session. After the reboot an answer made it trust that session again, and the old close then arrived. A session whose number was saved before a reboot now takes no new writes. Doing the same for a registration that was still unanswered made `Register` return a session that it then closed. |
+| 772304 | A cluster of three never committed again after a cold start. | **Not mended, and not traced.** The new primary stays at "applying the log", and the replica with an empty disk waits to be admitted. |
 | 246327, 252225 | A consumer that had missed nothing was told `truncated`. | The oracle's. A review had narrowed its excuse to a cluster in format 1, but an edge that has yet to hear of the switch also leaves an open undated (`6a9a5dc`). |
 
 A second review found that last excuse still wider than its cause, since any lagging edge brings it on. It excuses only a needless `truncated`, and never a skipped record.
+
+The review of the fix for 612538 found an older flaw, which remains. After a reboot with writes in flight, while slots are scarce, the client gives up its session and forgets that `Register` wants one. That call then waits until its context ends. Writes are not affected.
