@@ -67,17 +67,22 @@ func TestBulkDoesNotUseUpTheRoomOfOthers(t *testing.T) {
 	expect(t, "the light batch", l.outcome(light), wire.Registered)
 }
 
+// bulkOrder sends a bulk batch for each name, by the link that its first letter names, and returns their order in the log.
+func bulkOrder(a, b *link, sent string) string {
+	b.lastID, b.answers = a.lastID+1000, a.answers
+	names := make(map[uint64]string)
+	for _, name := range strings.Fields(sent) {
+		l := map[byte]*link{'a': a, 'b': b}[name[0]]
+		names[l.register(wire.Batch{Bulk: true}, name)] = name
+	}
+	a.drain()
+	return a.logOrder(names)
+}
+
 func TestEdgesTakeTurnsWithTheirBulk(t *testing.T) {
 	c := newCluster(t, func(config *Config) { config.IntakeBytes = 1 })
 	first, second := c.connect(c.primary()), c.connect(c.primary())
-	second.lastID, second.answers = 100, first.answers
-	names := make(map[uint64]string)
-	for _, name := range strings.Fields("a1 a2 a3 a4 b1 b2") {
-		l := map[byte]*link{'a': first, 'b': second}[name[0]]
-		names[l.register(wire.Batch{Bulk: true}, name)] = name
-	}
-	c.drain()
-	expect(t, "the order in the log", first.logOrder(names), "a1 a2 b1 a3 b2 a4")
+	expect(t, "the order in the log", bulkOrder(first, second, "a1 a2 a3 a4 b1 b2"), "a1 a2 b1 a3 b2 a4")
 }
 
 func TestEdgesTakeTurnsInALaterTerm(t *testing.T) {
@@ -96,13 +101,5 @@ func TestEdgesTakeTurnsInALaterTerm(t *testing.T) {
 		}
 		c.pass(100 * time.Millisecond)
 	}
-	fresh := c.connect(n)
-	fresh.lastID, fresh.answers = 1000, old.answers
-	names := make(map[uint64]string)
-	for _, name := range strings.Fields("b1 b2 a1 a2 b3 b4 b5 b6 b7 b8") {
-		l := map[byte]*link{'a': old, 'b': fresh}[name[0]]
-		names[l.register(wire.Batch{Bulk: true}, name)] = name
-	}
-	c.drain()
-	expect(t, "the order in the log", old.logOrder(names), "b1 b2 a1 a2 b3 b4 b5 b6 b7 b8")
+	expect(t, "the order in the log", bulkOrder(old, c.connect(n), "b1 b2 a1 a2 b3 b4 b5 b6 b7 b8"), "b1 b2 a1 a2 b3 b4 b5 b6 b7 b8")
 }
