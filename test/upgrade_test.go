@@ -37,7 +37,7 @@ func (u *upgrade) restartAs(binary string, n *local.Node) {
 
 func (u *upgrade) format() error {
 	for _, r := range u.Replicas {
-		if format := u.status(r).Format; format < int(wire.Format2) {
+		if format := u.status(r).Format; format < int(wire.LatestFormat) {
 			return fmt.Errorf("%s is in format %d", r.Name, format)
 		}
 	}
@@ -82,7 +82,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
-	u.statusSays("format 2 begins once this version runs on every connected edge")
+	u.statusSays("format 3 begins once this version runs on every connected edge")
 
 	// So far it can be rolled back, and the release reads what today's build has stored.
 	u.restartAs(release.binary, u.Edges[0])
@@ -104,14 +104,14 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.command(argv("handover --to 0"))
 	u.old.progress()
 	u.command(argv("handover --to 1"))
-	u.statusSays("format 2 begins once this version runs on replica-0")
+	u.statusSays("format 3 begins once this version runs on replica-0")
 	valve := client.Write{Topic: "valves/7", Payload: []byte("open"), Deadline: time.Now().Add(time.Hour)}
 	control := u.client("control", 1)
 	if _, err := control.PublishWrite(u.ctx(), valve); !errors.Is(err, client.ErrOldCluster) {
 		t.Errorf("a deadline in format 1 gave %v", err)
 	}
 	u.restartAs(today, u.Replicas[0].Node)
-	u.eventually("the cluster is in format 2", u.format)
+	u.eventually("the cluster is in format 3", u.format)
 	u.eventually("the same client can set a deadline", func() error {
 		_, err := control.PublishWrite(u.ctx(), valve)
 		return err

@@ -26,7 +26,6 @@ import (
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -107,8 +106,6 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 
 	streamTLS := s.clientTLS()
-	// A client of format 1 may share its TLS settings with an HTTP client, and offer that protocol.
-	streamTLS.NextProtos = []string{wire.ALPN, "http/1.1"}
 
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })

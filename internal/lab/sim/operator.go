@@ -64,7 +64,7 @@ func (o *oracle) overLimit(e vsr.Entry, limits *broker.Limits, wr *write) bool {
 	return limits.MaxAge > 0 && e.Time-wr.logTime >= limits.MaxAge || limits.MaxBytes > 0 && o.bytes > limits.MaxBytes
 }
 
-// scheduleUpgrade restarts a replica of format 1 as one that knows format 2.
+// scheduleUpgrade restarts a replica of an older format as one that knows the latest.
 func (m *machine) scheduleUpgrade() {
 	w := m.w
 	if m.format = wire.LatestFormat; w.plan.UpgradeBy > 0 {

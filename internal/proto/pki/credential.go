@@ -114,20 +114,20 @@ func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
 	config.Certificates = []tls.Certificate{c.cert}
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = c.root.pool
-	config.NextProtos = []string{wire.ALPN, "http/1.1"}
+	config.NextProtos = append(wire.Protocols(), "http/1.1")
 	return config
 }
 
 // ClientTLS returns a new configuration that accepts only this cluster's
 // servers of the given role, whatever address they were dialled at. A node
-// offers [wire.ALPN] to a replica. A client does not, since it may speak HTTP.
+// offers [wire.Protocols] to a replica. A client does not, since it may speak HTTP.
 func (c *Credential) ClientTLS(server Role) *tls.Config {
 	config := c.baseTLS([]Role{server})
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil }
 	config.RootCAs = c.root.pool
 	config.ServerName = server.ServerName()
 	if server == RoleReplica && (c.Role == RoleReplica || c.Role == RoleEdge) {
-		config.NextProtos = []string{wire.ALPN}
+		config.NextProtos = wire.Protocols()
 	}
 	return config
 }

@@ -11,19 +11,29 @@ type Format uint8
 const (
 	Format1 Format = iota + 1
 	Format2
+	Format3
 
 	// LatestFormat is the highest that this build understands.
-	LatestFormat = Format2
+	LatestFormat = Format3
 )
 
-// ALPN is the TLS application protocol by which a peer shows that it
-// understands Format2 and the frames that came with it.
-const ALPN = "harrowgate/2"
+// The TLS application protocols. By each, a peer shows that it understands a
+// format and the frames that came with it.
+const (
+	ALPN  = "harrowgate/2"
+	ALPN3 = "harrowgate/3"
+)
+
+// Protocols returns the application protocols that a node speaks, newest first.
+func Protocols() []string { return []string{ALPN3, ALPN} }
 
 // FormatSpoken returns the highest format that a peer understands, given the
 // protocol that its TLS handshake chose.
 func FormatSpoken(negotiated string) Format {
-	if negotiated == ALPN {
+	switch negotiated {
+	case ALPN3:
+		return Format3
+	case ALPN:
 		return Format2
 	}
 	return Format1

@@ -119,9 +119,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.op, b.time = e.Op, b.time+elapsed
 	b.table.Advance(b.time)
 	b.clock = time.UnixMilli(int64(e.Clock))
-	if b.format < wire.Format2 && wire.Format(e.Format) >= wire.Format2 {
-		b.enterFormat2()
-	}
+	b.enterFormat(wire.Format(e.Format))
 	b.verdict.reset(b.commit)
 
 	partStart := 0

@@ -83,7 +83,7 @@ func TestLoadRefusesWhatIsNotACheckpoint(t *testing.T) {
 		}
 	}
 	for want, data := range map[string][]byte{
-		"version 3 is not supported": slices.Concat(good[:8], []byte{3}, good[9:]),
+		"version 9 is not supported": slices.Concat(good[:8], []byte{9}, good[9:]),
 		"does not start with":        slices.Concat([]byte("x"), good[1:]),
 		"after its end":              append(slices.Clone(good), 0),
 	} {

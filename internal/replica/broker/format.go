@@ -14,6 +14,16 @@ func (b *Broker) Format() wire.Format { return b.format }
 // Its state is then partly applied, and must be neither served nor saved.
 func (b *Broker) Err() error { return b.err }
 
+// enterFormat takes the state through each format up to that of the entry being applied.
+func (b *Broker) enterFormat(format wire.Format) {
+	if b.format < wire.Format2 && format >= wire.Format2 {
+		b.enterFormat2()
+	}
+	if b.format < wire.Format3 && format >= wire.Format3 {
+		b.enterFormat3()
+	}
+}
+
 // enterFormat2 runs once, before the commands of the first entry in format 2.
 // It carries the state of format 1 over to the new rules.
 func (b *Broker) enterFormat2() {
@@ -25,6 +35,13 @@ func (b *Broker) enterFormat2() {
 		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
 	}
 	b.table.Upgrade()
+	b.fold(uint64(b.format), uint64(b.commit))
+}
+
+// enterFormat3 runs once, before the commands of the first entry in format 3.
+// It carries the state of format 2 over to the new rules.
+func (b *Broker) enterFormat3() {
+	b.format = wire.Format3
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

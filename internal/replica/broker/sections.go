@@ -1,12 +1,20 @@
 package broker
 
-import "corvale.example/harrowgate/internal/base/flat"
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // A section is one feature's part of a checkpoint, from format 2 on.
 //
 //	| name | what the feature writes |
 type section struct {
 	name string
+	// since is the format that added the section, if that was after format 2. Such
+	// a section is optional: a checkpoint that lacks it leaves its state zero.
+	since wire.Format
 	// capture runs between two entries and must be quick. Its write runs later,
 	// on another goroutine, so it may use only what applying no longer changes.
 	capture func(*Broker) image
@@ -17,8 +25,9 @@ type section struct {
 
 // An image is a section's state at one moment.
 type image struct {
-	write   func(*flat.Encoder)
-	release func() // may be nil; called once, whether or not write was
+	name    string              // set by captureSections
+	write   func(*flat.Encoder) // nil leaves an optional section out
+	release func()              // may be nil; called once, whether or not write was
 }
 
 // sections lists every section, in the checkpoint's order. What they load lives
@@ -29,33 +38,52 @@ var sections = []section{
 	releaseSection,
 }
 
-func (b *Broker) captureSections() []image {
-	images := make([]image, len(sections))
-	for i, s := range sections {
-		images[i] = s.capture(b)
+func (b *Broker) captureSections() (images []image) {
+	for _, s := range sections {
+		if b.format < s.since {
+			continue
+		}
+		im := s.capture(b)
+		if im.write != nil {
+			im.name = s.name
+			images = append(images, im)
+		}
 	}
 	return images
 }
 
 func writeSections(e *flat.Encoder, images []image) {
 	e.Uint(uint64(len(images)))
-	for i, im := range images {
-		e.Bytes([]byte(sections[i].name))
+	for _, im := range images {
+		e.Bytes([]byte(im.name))
 		im.write(e)
 	}
 }
 
 func (b *Broker) loadSections(d *flat.Decoder) {
-	if n := d.Uint(); n != uint64(len(sections)) {
-		d.Fail("it has %d sections, and this build reads %d", n, len(sections))
-	}
-	for _, s := range sections {
-		if name := text(d); string(name) != s.name {
-			d.Fail("it has section %q where this build reads %q", name, s.name)
+	awaited := sections
+	for range d.List("sections", uint64(len(sections))) {
+		name := string(text(d))
+		at := slices.IndexFunc(awaited, func(s section) bool { return s.name == name && s.since <= b.format })
+		if at < 0 {
+			d.Fail("it has section %q, which this build does not read there", name)
+			return
 		}
+		requireOptional(d, awaited[:at])
 		if d.Err() != nil {
 			return
 		}
-		s.load(b, d)
+		awaited[at].load(b, d)
+		awaited = awaited[at+1:]
+	}
+	requireOptional(d, awaited)
+}
+
+// requireOptional fails unless a checkpoint may lack all of these sections.
+func requireOptional(d *flat.Decoder, absent []section) {
+	for _, s := range absent {
+		if s.since == 0 {
+			d.Fail("it lacks section %q", s.name)
+		}
 	}
 }

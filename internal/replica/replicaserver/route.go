@@ -95,8 +95,8 @@ func (s *server) Send(to int, m vsr.Message) {
 	if out == nil {
 		return
 	}
-	if out.conn.speaks < wire.Format2 {
-		parts = vsr.Encode(m, 1)
+	if out.conn.speaks < wire.LatestFormat {
+		parts = vsr.Encode(m, uint8(out.conn.speaks))
 	}
 	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts)))
 	if !s.post(out, slices.Insert(parts, 0, length)...) {

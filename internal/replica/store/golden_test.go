@@ -82,10 +82,10 @@ func TestUnknownVersionsAreRefusedByName(t *testing.T) {
 			le.PutUint64(b[pageContents:], pageSum(4, 0, b[:pageContents]))
 		},
 		"log segment version 2 is unknown": func(files map[string][]byte) { files["log-v2-anything"] = []byte("?") },
-		"log entry version 3 is unknown": func(files map[string][]byte) {
+		"log entry version 9 is unknown": func(files map[string][]byte) {
 			const name = "log-v1-000000000009-0000000000000001"
 			e := child(vsr.Header{}, 0, nil).Bytes
-			e[72] = 3
+			e[72] = 9
 			le.PutUint64(e, xxh3.Hash(e[8:]))
 			header := must(parseSegment(name, testID.Cluster)).key.header(0, 0, le.Uint64(e))
 			files[name] = append(header[:], e...)

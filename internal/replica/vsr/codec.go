@@ -6,9 +6,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// MessageVersion is the newest version of the messages between replicas. It only adds
-// fields, so a replica that is sent version 1 takes its peer to be less able.
-const MessageVersion = 2
+// MessageVersion is the newest version of the messages between replicas. A peer
+// is sent the version whose number is the newest format that it speaks. A version
+// only adds fields, so a replica that is sent an older one takes its peer to be less able.
+const MessageVersion = uint8(wire.LatestFormat)
 
 // MaxMessage bounds an encoded message: a chunk, the entry that passes it, and fields.
 const MaxMessage = maxChunkBytes + HeaderSize + MaxBody + 4096

@@ -39,7 +39,7 @@ const (
 // The entry format.
 const (
 	// MaxFormat is the highest cluster format that this build reads.
-	MaxFormat = 2
+	MaxFormat = uint8(wire.LatestFormat)
 
 	HeaderSize = 80
 	MaxBody    = 2 << 20
