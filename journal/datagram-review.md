@@ -5,8 +5,8 @@
 Sealed datagrams are the project's only cryptographic protocol of its own, and their rules had been argued only on paper.
 A model that wrote none of the code reviewed them at `19dea36`. No cryptographer has. It read `internal/proto/seal`,
 `internal/edge/datagrams`, `internal/edge/datagramdoor`, the replicas' trading of keys and the gateway's side, and tried
-what it doubted on a cluster on one machine. It also wrote a second implementation from [the specification](../docs/datagrams.md)
-alone, which matches the test vectors and now runs in [the promise check](../docs/promises.md).
+what it doubted on a cluster on one machine. It also wrote a second implementation from [the specification](../docs/reference/datagrams.md)
+alone, which matches the test vectors and now runs in [the promise check](../docs/internals/promises.md).
 
 ## What held
 
@@ -43,7 +43,7 @@ so it is not known whether `19dea36` had that fault.
   once within its 30 s. That costs log space and renews a lease, and runs no write twice.
 - A mark has 16 bits. Among 24 edges, two share one with a chance of 0.4%, and then take each other's copies once.
 - The first request after a reboot is dated by the wall clock and the saved difference. If that clock is now ahead, the request can be withheld for as long.
-- Replacing a replica does not replace the ticket keys that it had. [Security](../docs/security.md#if-a-secret-is-stolen) gives the step.
+- Replacing a replica does not replace the ticket keys that it had. [Security](../docs/reference/security.md#if-a-secret-is-stolen) gives the step.
 - Dropped keys are left to the garbage collector, and are not overwritten.
 
 ## Not tried

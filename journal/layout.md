@@ -57,7 +57,7 @@ being a commit number, which now needs a conversion.
 
 ## Words
 
-`settle` had four meanings, `outbox` and `lane` three, and `ticket` and `verdict` more than one. Each keeps the meaning in the [glossary](../docs/glossary.md), and the
+`settle` had four meanings, `outbox` and `lane` three, and `ticket` and `verdict` more than one. Each keeps the meaning in the [glossary](../docs/internals/glossary.md), and the
 other uses were renamed (`4a87e6f`), as were `flying`, `wary` and `stirred`.
 
 ## Size

@@ -127,7 +127,7 @@ That left the same loss wherever something *else* deletes the position and makes
 | **Positions are known by when they were made, and reads and commits say which they mean** | Built. Eight bytes in a named consumer's requests. |
 | **For those who cannot say: the third option, but only after a deletion** | Built. The state remembers the credential and prefix of the last 1,024 deleted positions. |
 
-Two HTTPS callers of one credential can still make the very same calls, one from the old position and one from the new. [Both get *released*](../docs/reading.md#a-position-that-is-deleted-and-made-anew).
+Two HTTPS callers of one credential can still make the very same calls, one from the old position and one from the new. [Both get *released*](../docs/reference/reading.md#a-position-that-is-deleted-and-made-anew).
 The simulator now has such a second process. `go run ./internal/lab/sim/planted remade:` plants each cause, and both are caught.
 
 It also found a hole in the first repair. A consumer that had resumed at a number of its own sent "unknown" in place of when its position was made, as an HTTPS caller must. In one seed of 8,000 the

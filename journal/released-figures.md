@@ -158,7 +158,7 @@ A target is met only if its worst run meets it.
 | Rebuild 65,536 sessions in 1 s, and 1,048,576 in 8 s | met | 0.39 s at worst for 65,000, and [1.9, 2.1, 2.2 s for 1,040,000](rebuilding.md#figures) (`1973ad1`). Both include a checkpoint's transfer. |
 | A consumer catches up at 2,000,000 records/s | **missed** | 1.20-1.66 million over both sittings; 2.05-2.56 in the first once the writers had stopped. It shares its process with the load, and its cores and disk with everything. |
 | Writers' p99 within 25% meanwhile | **missed** | At worst 34% above the same round's run with no event, and 64% above its own "before". [Whether the disk or the cores cause it](consumer-catch-up.md#from-one-million-records-a-second-to-two) was not traced. |
-| No needless view change in 30 minutes at full load, in overload, or on 2 cores | met at full load; shorter runs only for the other two | [Thirty minutes at 150,000 writes/s](../docs/faults.md#thirty-minutes-without-faults) had none. [Five minutes of `overload`](timeouts-under-starvation.md#later-runs) had none on 8 cores (300,000 writes/s of 1,024 bytes) or on 2 (86,000/s) at `05e3571`, and nor had 18 minutes of an overloaded drill on 2 cores at `afdc145` (one run each, shared). |
+| No needless view change in 30 minutes at full load, in overload, or on 2 cores | met at full load; shorter runs only for the other two | [Thirty minutes at 150,000 writes/s](../docs/internals/faults.md#thirty-minutes-without-faults) had none. [Five minutes of `overload`](timeouts-under-starvation.md#later-runs) had none on 8 cores (300,000 writes/s of 1,024 bytes) or on 2 (86,000/s) at `05e3571`, and nor had 18 minutes of an overloaded drill on 2 cores at `afdc145` (one run each, shared). |
 | Timers suit replicas 20 ms apart | met | [Three sites](#faults-under-the-fleet) kept their view until one was cut off. |
 | Past saturation, memory is bounded and the excess is told to retry | met | [660 MiB at most](#past-saturation), and 678 MiB in the five minutes on 8 cores. |
 | Past saturation, throughput holds | **missed** | 70-84% of W2's, with pauses of up to 0.9 s. [At 256 bytes that is the generator starting](memory-in-overload.md#where-that-throughput-goes): a lighter one lost nothing. At 1,024 bytes it still lost 7-31%, and edges copy such frames twice (`9e76a98`, shared). See also the overloaded [`steady`](#300000-gateways-on-one-machine). |
@@ -179,9 +179,9 @@ These are the targets that one machine can show. The others need [separate machi
 ## Separate machines
 
 Thirty-seven virtual machines: five replicas and an observer of 8 cores, 17 or 18 machines of 4 or 8 cores with two edges each, and 13 or 14
-of 4 cores for gateways. Each replica had a 6 GiB disk budget and a [witness](../docs/drill.md#witnesses). The network was tunnelled and used the machines' own cores: a 2 ms
+of 4 cores for gateways. Each replica had a 6 GiB disk budget and a [witness](../docs/reference/drill.md#witnesses). The network was tunnelled and used the machines' own cores: a 2 ms
 round trip, 70-100 MB/s on a stream, and about 300 MB/s a machine. Processors differed by up to a factor of two, and their hosts had other tenants.
-Eight edge machines [were too few for its packet rate](separate-machines.md#too-many-packets). [Across machines](../docs/drill.md#across-machines) has the commands.
+Eight edge machines [were too few for its packet rate](separate-machines.md#too-many-packets). [Across machines](../docs/reference/drill.md#across-machines) has the commands.
 
 Latencies are ready latencies, and include the drill's own lateness. **No audit found a write lost, doubled, reordered or falsely acknowledged, or
 replicas that disagree.** Three audits below failed as incomplete, and say so: both of `failover`, and the one on 947 machines. None of these runs has the
@@ -213,7 +213,7 @@ Three runs each, on two sets of machines. Every audit passed, with no write reje
 ### Faults under the fleet
 
 `steady`, lengthened, with the faults one after another. Two runs (`c0c18d3`, `9e76a98`); both audits passed, with 52,490,602 and 47,991,602 records, and no view changed without
-cause. A power cut dropped every unsynced write. The [promise check](../docs/promises.md) ran on the same replica machines during the second, and all its rules held.
+cause. A power cut dropped every unsynced write. The [promise check](../docs/internals/promises.md) ran on the same replica machines during the second, and all its rules held.
 
 | fault | the meters' p99 in that 10 s window, ms; about 150 without a fault |
 |---|---|

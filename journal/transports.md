@@ -6,7 +6,7 @@ With TLS alone, one slow edge machine of 18 made the fleet's p99 26 s, and 2% of
 one connection to one edge. Any request may be sent again by any way, so three designs were built and compared:
 
 1. **TLS**, with a second edge dialled when a ping is late ([choosing edges](choosing-edges.md)).
-2. **Sealed datagrams**, with a ticket that any edge can open ([the format](../docs/datagrams.md)).
+2. **Sealed datagrams**, with a ticket that any edge can open ([the format](../docs/reference/datagrams.md)).
 3. **QUIC**, from `quic-go` 0.67: one stream on each connection, resumed sessions, and the same choice of edges as 1.
 
 The rule, set beforehand: prefer the library if it comes within a quarter on the tail, on an edge's cost and on bytes.

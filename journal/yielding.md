@@ -10,7 +10,7 @@ round trips need more slots than there are. P5 forbids evicting any of them.
 
 A registration may give its own consent: "end this session whenever its slot is wanted". Such a session is never active, so P5
 does not protect it, and it needs no close. When every slot is leased it still runs, opening and ending within one command.
-[The rules](../docs/sessions.md#yielding) follow from one danger: a session can now end before its client has the reply.
+[The rules](../docs/internals/sessions.md#yielding) follow from one danger: a session can now end before its client has the reply.
 So the receipt keeps the replies, and the table honours yield only while it has room to promise that.
 
 ## Beside turns

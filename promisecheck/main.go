@@ -1,5 +1,5 @@
 // Promisecheck checks Harrowgate's promises from outside. It records what clients
-// send and get back while nodes fail, and then checks the record. See docs/promises.md.
+// send and get back while nodes fail, and then checks the record. See docs/internals/promises.md.
 package main
 
 import (

@@ -175,7 +175,7 @@ func TestExamplesAndManualUseRealCommandsAndFlags(t *testing.T) {
 		}
 	}
 	visit(newRootCommand())
-	for _, page := range []string{"README.md", "docs/operations.md", "docs/runbook.md"} {
+	for _, page := range []string{"README.md", "docs/manual/operate.md", "docs/manual/recover.md"} {
 		text, err := os.ReadFile("../../" + page)
 		if err != nil {
 			t.Fatal(err)

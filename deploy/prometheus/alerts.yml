@@ -1,4 +1,4 @@
-# For one cluster, scraped as in prometheus.yml. Each "runbook" names a section of docs/runbook.md.
+# For one cluster, scraped as in prometheus.yml. Each "runbook" names a section of docs/manual/recover.md.
 groups:
   - name: harrowgate
     rules:

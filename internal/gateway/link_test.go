@@ -7,7 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/gateway/route"
 )
 
-// The timers that docs/protocol.md gives.
+// The timers that docs/reference/protocol.md gives.
 const (
 	minSlack    = 150 * time.Millisecond
 	minPatience = 5 * time.Second

@@ -40,7 +40,7 @@ type vectors struct {
 }
 
 func loadVectors(t *testing.T) (v vectors) {
-	text, err := os.ReadFile("../../docs/protocol-vectors.json")
+	text, err := os.ReadFile("../../docs/reference/protocol-vectors.json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}

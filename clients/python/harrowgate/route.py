@@ -1,6 +1,6 @@
 """Which edge to use, and when to dial, ping and hang up, without I/O. Safety depends on none of it.
 
-It follows "Choosing an edge" in docs/protocol.md. Only silence moves a client: an edge that answers
+It follows "Choosing an edge" in docs/reference/protocol.md. Only silence moves a client: an edge that answers
 pings keeps it, however slow the cluster is.
 """
 

@@ -1,4 +1,4 @@
-"""The frames of docs/protocol.md that a publisher sends and receives."""
+"""The frames of docs/reference/protocol.md that a publisher sends and receives."""
 
 import hashlib
 import re

@@ -4,4 +4,4 @@ import json
 
 from .cluster import REPOSITORY
 
-VECTORS = json.loads((REPOSITORY / "docs" / "protocol-vectors.json").read_bytes())
+VECTORS = json.loads((REPOSITORY / "docs" / "reference" / "protocol-vectors.json").read_bytes())

@@ -3,7 +3,7 @@
 // A mutual TLS handshake gives a gateway two keys, and a ticket that holds those
 // keys and its certificate's identity. Only edges can open the ticket, with a
 // [Ring] of keys that they share. A request is then one datagram, the ticket and
-// a sealed frame, which any edge can answer. docs/datagrams.md specifies it.
+// a sealed frame, which any edge can answer. docs/reference/datagrams.md specifies it.
 //
 // Times are Unix seconds. Randomness is an input, and must be unpredictable
 // everywhere but in a simulation.

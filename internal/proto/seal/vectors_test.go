@@ -34,7 +34,7 @@ func TestVectors(t *testing.T) {
 		Replies []struct{ Nonce, Frame, Bytes hexBytes }
 		Hint    hexBytes
 	}
-	text, err := os.ReadFile("../../../docs/datagram-vectors.json")
+	text, err := os.ReadFile("../../../docs/reference/datagram-vectors.json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}

@@ -5,7 +5,7 @@ import "strconv"
 // Result is the outcome of a request. Zero is invalid.
 type Result uint8
 
-// The results. docs/protocol.md says where each can appear.
+// The results. docs/reference/protocol.md says where each can appear.
 const (
 	OK             Result = iota + 1 // the session is live, or the read or position succeeded
 	Registered                       // the session with this nonce is live

@@ -1,5 +1,5 @@
 // Package store keeps a replica's log, checkpoints and meta record in one
-// folder. It implements vsr.Disk; docs/storage.md describes the files.
+// folder. It implements vsr.Disk; docs/internals/storage.md describes the files.
 //
 // All I/O is direct, so what is read is what the device holds, and there is no
 // page cache whose write-back could delay a sync.

@@ -6,7 +6,7 @@
 // new as a quorum's, and commits nothing before its own opening entry. A backup
 // gives up an entry only for a different one from a newer primary. A replica
 // that starts neither votes nor acknowledges until the log has admitted this
-// very run of it, unless all replicas vote. docs/replication.md has the argument.
+// very run of it, unless all replicas vote. docs/internals/replication.md has the argument.
 package vsr
 
 import (

@@ -10,7 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/scenario"
 )
 
-// Report is the result of a drill. docs/drill.md describes its fields.
+// Report is the result of a drill. docs/reference/drill.md describes its fields.
 type Report struct {
 	Scenario  string             `json:"scenario"`
 	Overrides scenario.Overrides `json:"overrides"`

@@ -27,7 +27,7 @@ func TestTheDocumentedDatagrams(t *testing.T) {
 			Frame, Bytes hexBytes
 		}
 	}
-	text, err := os.ReadFile("../../../../docs/datagram-vectors.json")
+	text, err := os.ReadFile("../../../../docs/reference/datagram-vectors.json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}

@@ -1,6 +1,6 @@
 // Package raw speaks to edges without the client library, so that it can send
-// what the library never would. It follows docs/protocol.md, docs/datagrams.md
-// and docs/http.md, and shares no code with the product.
+// what the library never would. It follows docs/reference/protocol.md, docs/reference/datagrams.md
+// and docs/reference/http.md, and shares no code with the product.
 package raw
 
 import (

@@ -8,7 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
 )
 
-// The values are from docs/protocol.md and its vectors.
+// The values are from docs/reference/protocol.md and its vectors.
 func TestTheDocumentedExample(t *testing.T) {
 	w := history.Write{Topic: "meters/1", Payload: []byte("42.5 kWh")}
 	w.Sum = Checksum(w.Topic, w.Payload)

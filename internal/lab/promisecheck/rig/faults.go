@@ -35,7 +35,7 @@ type Breaker struct {
 	copies map[*local.Replica]local.DiskCopy
 }
 
-// TooMuch is the one fault beyond what docs/guarantees.md allows: all five disks
+// TooMuch is the one fault beyond what docs/reference/guarantees.md allows: all five disks
 // go back to old copies. It loses writes, to show that the checks notice.
 const TooMuch = "roll-back-all"
 

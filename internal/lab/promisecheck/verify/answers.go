@@ -7,7 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
 )
 
-// statuses is the table of docs/http.md.
+// statuses is the table of docs/reference/http.md.
 var statuses = map[string]int{
 	"registered": 200, "applied": 200, "replayed": 200, "closed": 200, "already_applied": 409, "conflict": 409,
 	"stale": 409, "gap": 409, "session_ended": 410, "refused": 403, "retry_later": 503,
