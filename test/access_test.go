@@ -86,7 +86,7 @@ func TestGatewayKeepsToItsOwnSessionAndTopics(t *testing.T) {
 
 func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
-	meter, _ := c.issueByCommand("meter --role gateway")
+	meter, _ := c.issueByCommand("meter --role gateway --all-topics")
 	billing, _ := c.issueByCommand("billing --role consumer --topics meters/")
 	operator, _ := c.issueByCommand("second-operator --role admin")
 
@@ -133,12 +133,12 @@ func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 
 func TestRotationKeepsTheSessionAndRevocationCutsConnections(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
-	first, firstFile := c.issueByCommand("meter --role gateway")
+	first, firstFile := c.issueByCommand("meter --role gateway --all-topics")
 	old := c.gatewayWith(first, 0).register(1)
 	original := old.write(1, "one", wire.Applied)
 	bystander := c.gateway("bystander").register(1)
 
-	second, secondFile := c.issueByCommand("meter --role gateway")
+	second, secondFile := c.issueByCommand("meter --role gateway --all-topics")
 	rotated := c.gatewayWith(second, 1)
 	rotated.session = old.session
 	rotated.expectSameReply(rotated.write(1, "one", wire.Replayed), original)
@@ -163,7 +163,7 @@ func TestRotationKeepsTheSessionAndRevocationCutsConnections(t *testing.T) {
 	c.must(c.EachReplica((*local.Replica).Kill), c.Edges[0].Kill(), c.EachReplica((*local.Replica).Start), c.Edges[0].Start())
 	c.ready()
 	c.expectCode(second, http.MethodPut, fmt.Sprintf("/v1/sessions/%d/requests/3?topic=meter", old.session), http.StatusForbidden)
-	third, _ := c.issueByCommand("meter --role gateway")
+	third, _ := c.issueByCommand("meter --role gateway --all-topics")
 	successor := c.gatewayWith(third, 0)
 	successor.session = old.session
 	successor.write(3, "three", wire.Applied)

@@ -61,12 +61,12 @@ func TestRotationWidensNothing(t *testing.T) {
 	fourth, err := pki.Load(file)
 	c.must(err)
 	expectSame(fourth)
-	c.issueByCommand("newcomer --role gateway")
+	c.issueByCommand("newcomer --role consumer")
 }
 
 func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	credential, _ := c.issueByCommand("gw --role gateway")
+	credential, _ := c.issueByCommand("gw --role gateway --all-topics")
 	g := c.gatewayWith(credential, 0).register(1)
 	c.commandFails(argv("credential revoke GW"), `"GW"`, "may still be working")
 	g.write(1, "still here", wire.Applied)
@@ -92,9 +92,9 @@ func TestKeepEndsOnlyPredecessors(t *testing.T) {
 	}
 	t.Run("a later role is spared", func(t *testing.T) {
 		c := &cluster{shared, t}
-		_, old := c.issueByCommand("a --role gateway")
+		_, old := c.issueByCommand("a --role gateway --all-topics")
 		reader, _ := c.issueByCommand("a --role consumer")
-		_, next := c.issueByCommand("a --role gateway")
+		_, next := c.issueByCommand("a --role gateway --all-topics")
 		c.command(keep("a", next))
 		c.expectRevoked("a", old, true)
 		c.expectCode(reader, http.MethodGet, "/v1/records", http.StatusOK)
@@ -102,8 +102,8 @@ func TestKeepEndsOnlyPredecessors(t *testing.T) {
 	t.Run("an earlier role must be rotated too", func(t *testing.T) {
 		c := &cluster{shared, t}
 		_, reader := c.issueByCommand("b --role consumer")
-		_, old := c.issueByCommand("b --role gateway")
-		_, next := c.issueByCommand("b --role gateway")
+		_, old := c.issueByCommand("b --role gateway --all-topics")
+		_, next := c.issueByCommand("b --role gateway --all-topics")
 		c.commandFails(keep("b", next), "consumer certificate")
 		c.expectRevoked("b", reader, false)
 		_, nextReader := c.issueByCommand("b --role consumer")
@@ -114,8 +114,8 @@ func TestKeepEndsOnlyPredecessors(t *testing.T) {
 	})
 	t.Run("an empty or old file", func(t *testing.T) {
 		c := &cluster{shared, t}
-		_, old := c.issueByCommand("c --role gateway")
-		_, next := c.issueByCommand("c --role gateway")
+		_, old := c.issueByCommand("c --role gateway --all-topics")
+		_, next := c.issueByCommand("c --role gateway --all-topics")
 		c.commandFails(keep("c", ""), "--keep is empty")
 		c.commandFails(keep("c", old), "there is a newer")
 		c.expectRevoked("c", next, false)
@@ -124,7 +124,7 @@ func TestKeepEndsOnlyPredecessors(t *testing.T) {
 		c := &cluster{shared, t}
 		list, folders := c.writeList("gw-1\ngw-2\n"), t.TempDir()
 		for _, folder := range argv("old new") {
-			c.command([]string{"credential", "issue", "--list", list, "--role", "gateway", "--out", filepath.Join(folders, folder)})
+			c.command([]string{"credential", "issue", "--list", list, "--role", "gateway", "--all-topics", "--out", filepath.Join(folders, folder)})
 		}
 		c.command([]string{"credential", "revoke", "--list", list, "--keep", filepath.Join(folders, "new")}, "2 names")
 		for _, name := range argv("gw-1 gw-2") {

@@ -136,7 +136,7 @@ func TestRevocationAndExpiryReachTickets(t *testing.T) {
 		other.awaitReply(edge, seal.Answered, wire.TypePong)
 	}
 
-	c.command(argv("credential issue brief --role gateway --lifetime 5s --out " + c.Dir + "/brief.pem"))
+	c.command(argv("credential issue brief --role gateway --all-topics --lifetime 5s --out " + c.Dir + "/brief.pem"))
 	credential, err := pki.Load(c.Dir + "/brief.pem")
 	c.must(err)
 	brief := c.sealer(credential)

@@ -102,7 +102,7 @@ func TestResumeSucceedsOnlyIfEveryLineIsStored(t *testing.T) {
 
 func TestResumeRemembersLinesThatEndedUnknown(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
-	_, credential := c.issueByCommand("gw --role gateway")
+	_, credential := c.issueByCommand("gw --role gateway --all-topics")
 	args := []string{"publish", "meter", "--credential", credential, "--outbox", filepath.Join(t.TempDir(), "outbox"), "--resume"}
 	first := c.pipe(append(args, "--timeout", "2s")...).send("one\n")
 	c.awaitPayloads("meter", "one\n")
@@ -137,7 +137,7 @@ func TestPublishFromAPipeThatStaysOpen(t *testing.T) {
 	})
 	t.Run("a revocation ends it", func(t *testing.T) {
 		c := &cluster{shared, t}
-		_, credential := c.issueByCommand("stolen --role gateway")
+		_, credential := c.issueByCommand("stolen --role gateway --all-topics")
 		p := c.pipe("publish", "stolen", "--credential", credential).send("reading\n")
 		c.awaitPayloads("stolen", "reading\n")
 		c.command(argv("credential revoke stolen"))
@@ -147,7 +147,7 @@ func TestPublishFromAPipeThatStaysOpen(t *testing.T) {
 
 func TestPublishGivesUpAtItsTimeout(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	_, credential := c.issueByCommand("gw --role gateway")
+	_, credential := c.issueByCommand("gw --role gateway --all-topics")
 	boxed := []string{"publish", "boxed", "--credential", credential, "--outbox", filepath.Join(t.TempDir(), "outbox")}
 	connected := c.pipe("publish", "meter", "--timeout", "2s").send("one\n")
 	c.awaitPayloads("meter", "one\n")

@@ -50,7 +50,7 @@ func (a *access) credential(file, name string, role pki.Role) (*client.Credentia
 		return client.LoadCredential(file)
 	}
 	if a.dir == "" {
-		return nil, fmt.Errorf("--credential is needed without --dir; make one with: harrowgate credential issue NAME --role %s", role)
+		return nil, fmt.Errorf("--credential is needed without --dir; make one with: harrowgate credential issue NAME --role %s --topics PREFIX", role)
 	}
 	cluster, err := config.LoadCluster(a.dir)
 	if err != nil {

@@ -38,10 +38,11 @@ func newIssueCommand() *cobra.Command {
 		Long: `Issue a credential, or one for each name in a list.
 
 A credential is one PEM file: certificate, key and the cluster's authority.
+A new gateway may write only what --topics or --all-topics gives it.
 To rotate one, issue the same name again: the holder keeps its session, and the
 old certificate works until it expires or is revoked. Topics, priority and
 lifetime stay as they were, unless given. The cluster need not be running.`,
-		Example: `  harrowgate credential issue gw-17 --dir grid --role gateway --out gw-17.pem
+		Example: `  harrowgate credential issue gw-17 --dir grid --role gateway --topics 'meters/{name}/' --out gw-17.pem
   harrowgate credential issue billing --dir grid --role consumer --topics meters/ --out billing.pem
   harrowgate credential issue --list fleet.csv --dir grid --role gateway --topics 'meters/{name}/' --follow 'commands/{name}/' --out fleet`,
 		Args: arguments(0, 1, "one name, or --list for many"),

@@ -33,7 +33,7 @@ type rights struct {
 func newRights(flags *pflag.FlagSet) *rights {
 	r := &rights{flags: flags, lifetime: config.Duration{Duration: pki.DefaultLifetime}}
 	flags.StringVar(&r.role, "role", "", "gateway (writes), consumer (reads) or admin")
-	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before, or every topic for a new name)")
+	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before; a new gateway needs this or --all-topics, and a new consumer reads every topic)")
 	flags.BoolVar(&r.allTopics, "all-topics", false, "allow every topic, whatever the name had before")
 	flags.StringSliceVar(&r.follow, "follow", nil, "topic `prefixes` that a gateway may also read, with {name} as in --topics (default as before, or none)")
 	flags.BoolVar(&r.noFollow, "no-follow", false, "let a gateway read nothing, whatever the name had before")
@@ -87,7 +87,13 @@ func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, r
 		}
 		grants = append(grants, g)
 	}
-	if !register.Complete && !r.topicsGiven() && len(unrecorded) > 0 {
+	switch {
+	case r.topicsGiven() || len(unrecorded) == 0:
+	case pki.Role(r.role) == pki.RoleGateway:
+		// Every topic would include the other gateways' commands.
+		err = fmt.Errorf("say what gateway %s may write, since this folder has no record of its topics: give --topics, such as --topics 'meters/{name}/', or --all-topics",
+			quote(unrecorded[0]))
+	case !register.Complete:
 		err = r.checkNew(ctx, op, unrecorded)
 	}
 	return grants, rotated, err

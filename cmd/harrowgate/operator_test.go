@@ -102,13 +102,13 @@ func TestIssueReplacesOnlyCredentialsAndKeepsThemPrivate(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 {
-		mustOffline(t, "credential issue gw --dir grid --role gateway --out gw.pem")
+		mustOffline(t, "credential issue gw --dir grid --role gateway --all-topics --out gw.pem")
 	}
 	if info, err := os.Stat("gw.pem"); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the key's file is %v, %v", info.Mode(), err)
 	}
 	for _, file := range []string{"admin.pem", "authority/private.pem", "replica-0/node.pem", "cluster.toml", "edge-0"} {
-		if _, err := offline("credential issue gw --dir grid --role gateway --out grid/" + file); err == nil {
+		if _, err := offline("credential issue gw --dir grid --role gateway --all-topics --out grid/" + file); err == nil {
 			t.Errorf("%s was overwritten", file)
 		}
 	}
@@ -129,26 +129,28 @@ func TestBadInputIsNamedAndMakesNothing(t *testing.T) {
 		"init --dir new --replicas a,b,c --edges e --disk-budget 400":  "at least 16MiB",
 		"init --dir new --replicas a,b,c --edges e --edges-per-host 0": "from 1 to 256",
 		"init --dir grid --replicas a,b,c --edges e":                   "already exists",
-		"status":                                   "--dir",
-		"status --dir grid/edge-0":                 "no cluster.toml",
-		"status --dir grid --except 3":             "no replica 3",
-		"credential":                               "needs one of: issue",
-		"credential isue gw --dir grid":            `unknown command "isue"`,
-		"session end --dir grid":                   "takes a credential's name",
-		"replica --dir grid":                       "replica-N folders",
-		"edge --dir grid/replica-0":                "whose role is replica",
-		"edge --dir grid/edge-0 --log-level shout": "log level",
-		"replace two --dir grid":                   "not a replica's index",
-		issue + "gw":                               "--out",
-		issue + "--out new":                        "a credential's name or --list",
-		issue + "gw --out new --role replica":      "gateway, consumer or admin",
-		issue + "gw --out new --topics=":           "--topics is empty",
-		issue + "gw --out new --lifetime 0":        "above zero",
-		issue + "gw --out new/gw.pem":              "cannot write new/gw.pem: stat new: no such file",
-		issue + "gw1 gw2 --out new":                "--list for many",
-		"publish --dir grid":                       "takes a topic",
-		issue + "--out new --list twice.txt":       "line 3 repeats",
-		issue + "--out new --list reserved.txt":    "reserved",
+		"status":                                       "--dir",
+		"status --dir grid/edge-0":                     "no cluster.toml",
+		"status --dir grid --except 3":                 "no replica 3",
+		"credential":                                   "needs one of: issue",
+		"credential isue gw --dir grid":                `unknown command "isue"`,
+		"session end --dir grid":                       "takes a credential's name",
+		"replica --dir grid":                           "replica-N folders",
+		"edge --dir grid/replica-0":                    "whose role is replica",
+		"edge --dir grid/edge-0 --log-level shout":     "log level",
+		"replace two --dir grid":                       "not a replica's index",
+		issue + "gw --out new":                         "say what gateway gw may write",
+		issue + "gw --out new --follow commands/":      "or --all-topics",
+		issue + "gw":                                   "--out",
+		issue + "--out new":                            "a credential's name or --list",
+		issue + "gw --out new --role replica":          "gateway, consumer or admin",
+		issue + "gw --out new --topics=":               "--topics is empty",
+		issue + "gw --out new --topics a --lifetime 0": "above zero",
+		issue + "gw --out new/gw.pem":                  "cannot write new/gw.pem: stat new: no such file",
+		issue + "gw1 gw2 --out new":                    "--list for many",
+		"publish --dir grid":                           "takes a topic",
+		issue + "--out new --list twice.txt":           "line 3 repeats",
+		issue + "--out new --list reserved.txt":        "reserved",
 	} {
 		if _, err := offline(line); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", line, err, want)

@@ -62,7 +62,8 @@ class Cluster:
 
     def credential(self, name: str, *flags: str, role: str = "gateway") -> Path:
         path = self.folder / f"{name}.pem"
-        self.run("credential", "issue", name, "--role", role, "--out", str(path), *flags)
+        topics = () if "--topics" in flags else ("--all-topics",)
+        self.run("credential", "issue", name, "--role", role, "--out", str(path), *topics, *flags)
         return path
 
     def primary(self) -> Any:

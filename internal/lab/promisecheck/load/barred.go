@@ -47,7 +47,7 @@ func (r *run) barSpares(ctx, load context.Context) (revoked []string) {
 func bar(ctx context.Context, a *author, why string) (barred bool, err error) {
 	file := a.pem("gateway", a.name)
 	if why == history.Expired {
-		if err := a.cluster.Command(ctx, nil, "credential", "issue", a.name, "--role", "gateway", "--lifetime", standing.String(), "--out", file); err != nil {
+		if err := a.cluster.Command(ctx, nil, "credential", "issue", a.name, "--role", "gateway", "--all-topics", "--lifetime", standing.String(), "--out", file); err != nil {
 			return false, err
 		}
 	}
