@@ -103,7 +103,7 @@ The other two runs passed their audits, and **asked too much of the load machine
 No edge dropped a datagram at its socket in `vanishing`, and none averaged over 76% of its processors. That points at the load machines, but a run with more of them is needed to show it. The killed primary left a gap of 24 ms.
 
 A first run of `vanishing` was lost, with a tenth of the fleet never served. Our script had put fresh folders of the same cluster under the replicas, and one edge started while two of the old replicas still ran. It learnt their commit number, 38 million, and
-the new log had not reached that. Putting old copies under a running edge on one machine gives the same endless wait. [Operations](../docs/manual/operate.md#back-up-and-salvage) already forbids it, and nothing says why the writes wait.
+the new log had not reached that. Putting old copies under a running edge on one machine gives the same endless wait. [Operations](../docs/reference/commands.md#salvage) already forbids it, and nothing says why the writes wait.
 
 ## Six edge machines
 

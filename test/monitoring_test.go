@@ -37,7 +37,7 @@ func TestAlertsDashboardAndDocsNameRealMetrics(t *testing.T) {
 		}
 	}
 	metricName := regexp.MustCompile(`\b(harrowgate|process)_[a-z_]+`)
-	for _, file := range []string{"deploy/prometheus/alerts.yml", "deploy/grafana/dashboard.json", "docs/manual/operate.md"} {
+	for _, file := range []string{"deploy/prometheus/alerts.yml", "deploy/grafana/dashboard.json", "docs/manual/operate.md", "docs/reference/settings.md"} {
 		text, err := os.ReadFile("../" + file)
 		c.must(err)
 		names := metricName.FindAllString(string(text), -1)

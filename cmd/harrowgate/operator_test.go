@@ -177,8 +177,9 @@ func TestExamplesAndManualUseRealCommandsAndFlags(t *testing.T) {
 		}
 	}
 	visit(newRootCommand())
-	for _, page := range []string{"README.md", "docs/manual/operate.md", "docs/manual/recover.md"} {
-		text, err := os.ReadFile("../../" + page)
+	pages, _ := filepath.Glob("../../docs/manual/*.md") // it fails only for a bad pattern
+	for _, page := range append(pages, "../../README.md", "../../docs/reference/commands.md") {
+		text, err := os.ReadFile(page)
 		if err != nil {
 			t.Fatal(err)
 		}
