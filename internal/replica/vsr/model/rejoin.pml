@@ -24,6 +24,9 @@
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
+#ifndef WITHOUT
+#define WITHOUT 0     /* whether an operator may once permit a start without some replicas */
+#endif
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -36,6 +39,8 @@
 #define IGNORE_A_NEWER_LOG      5
 #define VOTE_BEFORE_REJOINING   6
 #define INVITE_ANY_RUN          7
+#define TRUST_THE_ABSENT        8
+#define PERMIT_LATER_RUNS       9
 
 #define QUORUM (N / 2 + 1)
 #define NONE   255
@@ -67,11 +72,15 @@ byte acked[N * N];            /* by primary and backup */
 byte emptied, aged;
 byte restarts;
 
+/* An operator's permit names the run of each replica that is up, and 0 for each that is absent. */
+bool permitted;
+byte permitRun[N];
+
 /* Invitations, and the votes that answer them. */
 byte candidacies;
 byte invitedView[CANDIDACIES];
 bool invitedCold[CANDIDACIES];
-byte invitedRun[CANDIDACIES * N];
+byte invitedRun[CANDIDACIES * N]; /* 0 for a replica that a cold start goes without */
 byte voteHead[CANDIDACIES * N]; /* NONE until it is cast */
 bool voteWhole[CANDIDACIES * N];
 
@@ -158,7 +167,9 @@ inline follow() {
 /* The candidate i counts its own vote and those of the voters. */
 inline tally() {
 	c = standing[i]; count = 0; t = 0;
-	for (j : 0 .. N - 1) { t = t + ((voters >> j & 1) && !voteWhole[c * N + j]) };
+	for (j : 0 .. N - 1) {
+		t = t + ((voters >> j & 1) && !voteWhole[c * N + j] || invitedRun[c * N + j] == 0 && MISTAKE != TRUST_THE_ABSENT)
+	};
 	for (j : 0 .. N - 1) {
 		e = (voters >> j & 1);
 		if
@@ -178,7 +189,7 @@ inline tally() {
 			e = (runs[e * N + j] == invitedRun[c * N + j] || MISTAKE == VOTE_BEFORE_REJOINING)
 		:: else
 		fi;
-		count = count + e;
+		count = count + (e || invitedRun[c * N + j] == 0);
 		if
 		:: j == i && !e -> count = 0; break
 		:: else
@@ -226,6 +237,31 @@ inline restart() {
 	fi
 }
 
+/* The operator names absent replicas, which may well be running out of reach. The replicas
+   count the empty disks themselves. Only the operator can vouch that few enough are old. */
+inline permit() {
+	for (j : 0 .. N - 1) {
+		if
+		:: voters = voters | bitOf(j)
+		:: skip
+		fi
+	};
+	members(voters | emptied | aged);
+	if
+	:: voters != 0 && (aged == 0 || count < QUORUM) ->
+		permitted = true;
+		for (k : 0 .. N - 1) { permitRun[k] = ((voters >> k & 1) -> 0 : boot[k]) }
+	:: else
+	fi
+}
+
+/* The cold candidate i leaves out the absent, if its permit is for the runs that are up now. */
+inline leaveOut() {
+	e = permitted && invitedCold[c] && permitRun[i] != 0;
+	for (k : 0 .. N - 1) { e = e && (permitRun[k] == 0 || permitRun[k] == boot[k] || MISTAKE == PERMIT_LATER_RUNS) };
+	for (k : 0 .. N - 1) { invitedRun[c * N + k] = (e && permitRun[k] == 0 -> 0 : boot[k]) }
+}
+
 active proctype cluster() {
 	/* The cluster has started cold, and all hold the entry that opened view 1. */
 	d_step {
@@ -270,7 +306,7 @@ active proctype cluster() {
 			:: skip
 			fi;
 			d_step {
-				for (k : 0 .. N - 1) { invitedRun[c * N + k] = boot[k] };
+				leaveOut();
 				stepDown(i); standing[i] = c; vote(i); skip
 			};
 		:: candidacies > 0 && made < ENTRIES ->
@@ -295,6 +331,7 @@ active proctype cluster() {
 			:: e -> d_step { openView(); skip }
 			:: else
 			fi
+		:: WITHOUT && !permitted && candidacies < CANDIDACIES && made < ENTRIES -> permit()
 		:: restarts < RESTARTS && made < ENTRIES -> restart()
 		fi;
 		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
