@@ -39,6 +39,10 @@ func (r *Replica) follow(v View) {
 
 func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	r.follow(m.View)
+	r.checkHistory(m)
+	if r.err != nil {
+		return
+	}
 	b := &r.backup
 	b.patience = r.now + r.timeout()
 	// A beat may overtake entries. Only a silence of a whole beat, and of as long as
@@ -53,7 +57,9 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	}
 	b.streaming = false
 	r.learnCommit(m.Commit)
-	if me := m.Roster[r.cfg.Index]; !r.member() && me.Boot != r.boot {
+	// Rejoining would erase the mark by which a later run knows to save what it gives up.
+	me := m.Roster[r.cfg.Index]
+	if !r.member() && me.Boot != r.boot && (me.Boot != 0 || !r.behindColdStart(m)) {
 		r.host.Send(from, &Rejoin{Boot: r.boot, Previous: me.Since})
 	}
 }
@@ -98,11 +104,14 @@ func (r *Replica) accept(e Entry) bool {
 		}
 		return true
 	}
+	if e.Op == r.commit+1 && e.Op <= b.commit && r.log.header(r.commit).Sum != e.Parent {
+		r.stop(&ForkError{r.commit})
+	}
 	if e.Op > head+1 || r.log.header(e.Op-1).Sum != e.Parent {
 		return false
 	}
 	if e.Op > head || r.log.at(e.Op).Sum != e.Sum {
-		if r.backlogged() {
+		if r.backlogged() || e.Op <= head && r.primaryBeat() == nil {
 			return false
 		}
 		if e.Op <= head {

@@ -118,6 +118,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	}
 	p.Beat, p.heard, p.up = *m, r.now, true
 	r.paces[from].observe(r.now, r.lag(m.done()))
+	r.heardCommit = max(r.heardCommit, m.Commit)
 	r.saver.released = max(r.saver.released, m.Keep)
 	r.compareDigest(from, m)
 	r.onAck(from, m.View, m.Boot, m.Acked)

@@ -42,7 +42,7 @@ type Recovered struct {
 // A Disk holds a replica's durable state. Every change is synced before its
 // method returns.
 //
-// SaveMeta, Append, Truncate and InstallCheckpoint are called from LaneLog.
+// SaveMeta, Append, SetAside, Truncate and InstallCheckpoint are called from LaneLog.
 // Fill, Trim, WriteCheckpoint, ReceiveCheckpoint and ReadReceived are called
 // from LaneBulk. The other methods are called from any goroutine, and Hole and
 // Locate never wait for the device.
@@ -53,6 +53,8 @@ type Disk interface {
 	Append(entries []Entry) error
 	// Truncate removes every entry after head, which is not before the checkpoint.
 	Truncate(head Header) error
+	// SetAside keeps consecutive entries outside the log, for an operator.
+	SetAside(entries []Entry) error
 	// Read returns consecutive, verified entries starting with from: at least
 	// one, and no more once they pass maxBytes. It returns ErrMissing if from
 	// is not held or is found damaged; Hole reports that damage from then on.

@@ -32,11 +32,15 @@ func (r *Replica) able() bool {
 
 // electorate returns how many replicas, this one included, are members that
 // complain; whether every replica complains; and how many disks are not whole.
+// A replica that is absent with the operator's leave counts as an empty one that complains.
 func (r *Replica) electorate() (members int, everyone bool, damaged int) {
 	everyone = true
 	for i := range r.cfg.Replicas {
 		member, whole, complains := r.member(), r.meta.Whole, true
-		if p := &r.peers[i]; i != r.cfg.Index {
+		switch p := &r.peers[i]; {
+		case r.absent(i):
+			member, whole = false, false
+		case i != r.cfg.Index:
 			member, whole, complains = p.Member, p.Whole || !r.live(i), r.live(i) && p.Complaining
 		}
 		everyone = everyone && complains
@@ -79,7 +83,7 @@ func (r *Replica) considerStanding() {
 
 func (r *Replica) hasNewestLog() bool {
 	for i := range r.cfg.Replicas {
-		if r.log.head().Stamp().Before(r.peers[i].Head) {
+		if !r.absent(i) && r.log.head().Stamp().Before(r.peers[i].Head) {
 			return false
 		}
 	}
@@ -131,9 +135,10 @@ func (r *Replica) stand(cold bool) {
 	e := &r.election
 	e.invite = &Invite{View: v, Cold: cold}
 	for i := range r.cfg.Replicas {
-		e.invite.Boots[i] = r.peers[i].Boot
+		if !cold || !r.absent(i) {
+			e.invite.Boots[i] = r.bootOf(i)
+		}
 	}
-	e.invite.Boots[r.cfg.Index] = r.boot
 	e.owed, e.invited, e.votes = true, false, [MaxReplicas]*Vote{}
 	e.deadline = r.now + 2*r.timeout()<<min(e.failures, 5)
 }
@@ -143,7 +148,7 @@ func (r *Replica) stand(cold bool) {
 func (r *Replica) onInvite(from int, m *Invite) {
 	e := &r.election
 	if m.Cold && !r.invitesAll(m) {
-		return // its sender is configured for another size
+		return // its sender is configured for another size, or has a leave that this run lacks
 	}
 	if from != r.cfg.primaryOf(m.View) || m.Boots[r.cfg.Index] != r.boot || !m.Cold && !r.member() {
 		return
@@ -193,7 +198,7 @@ func (r *Replica) onVote(from int, m *Vote) {
 	e.votes[from] = m
 	need := r.cfg.quorum()
 	if e.invite.Cold {
-		need = r.cfg.Replicas
+		need = r.cfg.Replicas - r.leftOut(e.invite)
 	}
 	good, undecided := r.tally()
 	switch {
@@ -209,7 +214,7 @@ func (r *Replica) onVote(from int, m *Vote) {
 func (r *Replica) tally() (good, undecided uint) {
 	e := &r.election
 	var newest Roster
-	damaged := 0
+	damaged := r.leftOut(e.invite)
 	for _, v := range e.votes {
 		if v != nil {
 			newest.merge(&v.Roster)
@@ -221,7 +226,7 @@ func (r *Replica) tally() (good, undecided uint) {
 	for i, v := range e.votes[:r.cfg.Replicas] {
 		switch {
 		case v == nil:
-			if i == r.cfg.Index || r.live(i) {
+			if i == r.cfg.Index || r.live(i) && e.invite.Boots[i] != 0 {
 				undecided |= 1 << i
 			}
 		case r.log.head().Stamp().Before(v.Head):
@@ -236,6 +241,16 @@ func (r *Replica) tally() (good, undecided uint) {
 		}
 	}
 	return good, undecided
+}
+
+// leftOut returns how many replicas an invitation names no run of.
+func (r *Replica) leftOut(m *Invite) (n int) {
+	for _, boot := range m.Boots[:r.cfg.Replicas] {
+		if boot == 0 {
+			n++
+		}
+	}
+	return n
 }
 
 func (r *Replica) watchCandidacy() {

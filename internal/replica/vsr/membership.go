@@ -8,6 +8,9 @@ var ErrReplaced = errors.New("another process has rejoined as this replica; run 
 // member reports whether this run may vote and acknowledge.
 func (r *Replica) member() bool { return r.since != Stamp{} }
 
+// admitted reports whether a committed entry has ever admitted this run.
+func (r *Replica) admitted() bool { return r.lastAdmitted == r.boot }
+
 // join makes this run a member, by the entry that admits it.
 func (r *Replica) join(since Stamp) {
 	r.since, r.meta.Whole, r.meta.Replicas = since, true, r.cfg.Replicas
@@ -18,10 +21,16 @@ func (r *Replica) Serving() bool {
 	return r.member() && !r.applier.loading && r.applier.finished >= r.since.Op
 }
 
+// linked reports whether this backup's log is known to hold an entry of its primary's view.
+// Until then it may end in entries that the primary lacks.
+func (r *Replica) linked() bool {
+	return r.mode == following && r.log.header(r.backup.match).View == r.meta.View
+}
+
 // checkMembership follows what the primary's log says of this run.
 func (r *Replica) checkMembership() {
-	if r.mode != following || r.log.header(r.backup.match).View != r.meta.View {
-		return // the log may still end in entries that the primary lacks
+	if !r.linked() {
+		return
 	}
 	roster := r.logRoster()
 	me := roster[r.cfg.Index]
@@ -33,17 +42,17 @@ func (r *Replica) checkMembership() {
 			r.counts.Rejoins++
 		}
 	case !r.member():
-	case r.roster[r.cfg.Index].Boot == r.boot && !me.Cold:
+	case r.admitted() && !me.Cold:
 		r.stop(ErrReplaced)
 	default:
-		// The cold start that admitted this run did not last.
+		// The cold start that admitted this run did not last, or a later one went without it.
 		r.since, r.boot = Stamp{}, r.host.Random()
 	}
 }
 
 // mayJoin reports whether the disk holds the whole retained log through the
 // entry that admits this run. That entry must be committed, unless every
-// replica voted for it: then nobody else could commit it.
+// replica that is up voted for it: then nobody else could commit it.
 func (r *Replica) mayJoin(me Incarnation) bool {
 	op := me.Since.Op
 	if op > r.writer.synced || op > r.commit && !me.Cold || r.transfer.active || !r.viewSaved() {

@@ -52,11 +52,24 @@ func (r *Replica) mendHistory() {
 	}
 	m.window.pull(r, &want{
 		span: opSpan(max(first, m.filling), last), unit: r.entryBytes, room: stashChunks * int64(r.cfg.ChunkBytes),
-		reach: func(_ int, p *peer) uint64 { return uint64(p.Commit) + 1 },
+		reach: func(i int, p *peer) uint64 { return uint64(r.repairLimit(i, p.View, p.Commit)) + 1 },
 		request: func(piece span, bytes int) Message {
 			return &Fetch{From: Op(piece.from), Through: Op(piece.end - 1), Repair: true, Bytes: int64(bytes)}
 		},
 	})
+}
+
+// repairLimit returns the last op at which a peer's entry is sure to be the one that this
+// replica lacks, given the peer's view and commit point.
+//
+// After a cold start the primary may hold an entry without knowing that it is committed, and
+// may be unable to commit until this replica has it. Once this log links to an entry of the
+// primary's view, the hash chain proves that the two agree before it.
+func (r *Replica) repairLimit(peer int, view View, commit Op) Op {
+	if view == r.meta.View && peer == r.cfg.primaryOf(view) && r.linked() {
+		return max(commit, r.backup.match)
+	}
+	return commit
 }
 
 func (r *Replica) onRepair(from int, f *Fetched) {
@@ -64,7 +77,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 	if m.from == 0 || r.transfer.installing {
 		return
 	}
-	entries, through := f.Entries, min(f.Commit, r.commit, r.writer.synced)
+	entries, through := f.Entries, min(r.repairLimit(from, f.View, f.Commit), r.commit, r.writer.synced)
 	for len(entries) > 0 && entries[len(entries)-1].Op > through {
 		entries = entries[:len(entries)-1]
 	}

@@ -34,16 +34,21 @@ type Replica struct {
 	err     error
 	now     time.Duration
 
-	meta   Meta // the disk may be behind: see writer.saved
-	mode   mode
-	boot   uint64
-	since  Stamp // the entry that admitted this run; zero until it is a member
+	meta  Meta // the disk may be behind: see writer.saved
+	mode  mode
+	boot  uint64
+	since Stamp // the entry that admitted this run; zero until it is a member
+	// lastAdmitted is the boot id of this process that a committed entry last named.
+	lastAdmitted uint64
+	leave        Runs // from StartWithout
+
 	notes  Notes
 	choked int // times that it has resigned because its entries reached no quorum
 
-	log    tail
-	commit Op
-	roster Roster // of the committed log, as far as this run has seen it
+	log         tail
+	commit      Op
+	heardCommit Op     // the highest that any peer has announced
+	roster      Roster // of the committed log, as far as this run has seen it
 
 	peers      [MaxReplicas]peer
 	paces      [MaxReplicas]pace // its own too
@@ -215,7 +220,11 @@ func (r *Replica) viewSaved() bool { return r.writer.saved.View == r.meta.View }
 func (r *Replica) commitThrough(op Op) {
 	r.assert(op <= r.log.head().Op, "only an entry that is held is committed")
 	for ; r.commit < op; r.commit++ {
-		r.roster.absorb(&r.log.at(r.commit + 1).Entry)
+		e := &r.log.at(r.commit + 1).Entry
+		r.roster.absorb(e)
+		if e.Kind == KindRoster && r.roster[r.cfg.Index].Boot == r.boot {
+			r.lastAdmitted, r.leave = r.boot, Runs{}
+		}
 	}
 }
 

@@ -95,17 +95,30 @@ func (c *cluster) command(t *testing.T, verb string, args []string) {
 	}
 }
 
+func contents(fs *vfs.Mem, name string) ([]byte, error) {
+	f, err := fs.Open(name, 0)
+	if err != nil {
+		return nil, err
+	}
+	size, _ := f.Size()
+	data := make([]byte, size)
+	_, _ = f.ReadAt(data, 0)
+	return data, f.Close()
+}
+
+// damage flips a bit of the text in a file of the log.
 func damage(fs *vfs.Mem, text string) error {
 	names, err := fs.List()
 	for _, name := range names {
-		f, err := fs.Open(name, 0)
+		data, err := contents(fs, name)
 		if err != nil {
 			return err
 		}
-		size, _ := f.Size()
-		data := make([]byte, size)
-		_, _ = f.ReadAt(data, 0)
-		if at := bytes.Index(data, []byte(text)); at >= 0 {
+		if at := bytes.Index(data, []byte(text)); at >= 0 && strings.HasPrefix(name, "log-") {
+			f, err := fs.Open(name, 0)
+			if err != nil {
+				return err
+			}
 			_, err = f.WriteAt([]byte{data[at] ^ 1}, int64(at))
 			return errors.Join(err, f.Sync(), f.Close())
 		}

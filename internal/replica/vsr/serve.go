@@ -51,8 +51,10 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 		r.host.Send(from, &Fetched{View: r.meta.View, Commit: r.commit, From: m.From, Repair: m.Repair, Entries: entries})
 	}
 	through, bytes := r.commit, r.chunk(m.Bytes)
-	if !m.Repair && r.mode == leading {
+	if r.mode == leading {
 		through = r.log.head().Op
+	}
+	if r.mode == leading && !m.Repair {
 		r.blameFor(m.From)
 	}
 	if m.Through != 0 {

@@ -50,10 +50,11 @@ func (r *Replica) Knows(index int) bool {
 	return index < r.cfg.Replicas || r.fits(MaxReplicas) && index < MaxReplicas
 }
 
-// invitesAll reports whether an invitation names a run of every replica.
+// invitesAll reports whether an invitation names a run of every replica, but for those
+// that the operator has said are absent.
 func (r *Replica) invitesAll(m *Invite) bool {
 	for i, boot := range m.Boots {
-		if (boot != 0) != (i < r.cfg.Replicas) {
+		if boot != 0 && i >= r.cfg.Replicas || boot == 0 && i < r.cfg.Replicas && !r.mayLeaveOut(i) {
 			return false
 		}
 	}

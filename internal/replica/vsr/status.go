@@ -3,6 +3,8 @@ package vsr
 import (
 	"fmt"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // The states that a replica reports.
@@ -20,6 +22,8 @@ type Counts struct {
 	VotesDiscarded, Rejoins, Truncations     uint64
 	CatchUps, Transfers                      uint64
 	Repairs, Checkpoints                     uint64
+	// SetAside are the entries that it saved outside the log when it gave them up after a cold start.
+	SetAside uint64
 	// DamageRepairs are the Repairs that did not follow a received checkpoint.
 	DamageRepairs uint64
 	// Resends are requests for entries that were late, and Detours the times that a backup lost turns for that.
@@ -34,11 +38,15 @@ type Counts struct {
 type Status struct {
 	State   string
 	View    View
-	Primary int // -1 while none is known to work
+	Primary int    // -1 while none is known to work
+	Run     uint64 // its boot id
 	Member  bool
 	Whole   bool // its disk lacks nothing that it should hold
 
 	Head, Synced, Commit, Applied, Checkpoint, Keep Op
+
+	// LastNumber is the highest commit number that its log uses, committed or not.
+	LastNumber wire.Commit
 
 	Writing time.Duration // how long the running write to the log has taken
 	Unheard time.Duration // how long a backup has had no beat from Primary
@@ -63,7 +71,7 @@ type PeerStatus struct {
 // Status describes the replica.
 func (r *Replica) Status() Status {
 	s := Status{
-		View: r.meta.View, Primary: -1, Member: r.member(), Counts: r.counts,
+		View: r.meta.View, Primary: -1, Run: r.boot, Member: r.member(), Counts: r.counts, LastNumber: r.log.head().Last,
 		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
 		Checkpoint: r.saver.current, Keep: r.meta.Keep, WasSlow: r.gauge.lastGaveWayBy, Peers: make([]PeerStatus, r.cfg.Replicas),
 	}
@@ -110,7 +118,7 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 		switch self := i == r.cfg.Index; {
 		case self && r.member() || r.live(i) && r.peers[i].Member:
 			members++
-		case !self && !r.live(i):
+		case !self && !r.live(i) && !r.absent(i):
 			absent = append(absent, i)
 		}
 	}

@@ -1,6 +1,9 @@
 package vsr
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A writer brings the disk up to the state in memory, one job at a time, so
 // that whatever arrives during a sync shares the next.
@@ -9,7 +12,8 @@ type writer struct {
 	written Op // the disk will agree with memory through here, after cut and the running job
 	synced  Op // it agrees through here now
 
-	cut     *Header // truncate the disk to this entry
+	aside   []Entry // save these outside the log
+	cut     *Header // then truncate the disk to this entry
 	install bool    // then make the received checkpoint the head
 
 	cutting bool // the running job truncates
@@ -24,13 +28,16 @@ func (r *Replica) flush() {
 	if w.busy || w.saved == r.meta && w.written == head && w.cut == nil && !w.install {
 		return
 	}
-	meta, stale, cut, install := r.meta, w.saved != r.meta, w.cut, w.install
+	meta, stale, aside, cut, install := r.meta, w.saved != r.meta, w.aside, w.cut, w.install
 	entries := r.log.entries(w.written+1, head, r.cfg.PipelineBytes)
 	w.written += Op(len(entries))
-	w.cut, w.install, w.cutting, w.busy, w.started = nil, false, cut != nil, true, r.now
+	w.aside, w.cut, w.install, w.cutting, w.busy, w.started = nil, nil, false, cut != nil, true, r.now
 	r.run(LaneLog, "write the log", func() (err error) {
 		if stale {
 			err = r.disk.SaveMeta(meta)
+		}
+		if err == nil && len(aside) > 0 {
+			err = r.disk.SetAside(aside)
 		}
 		if err == nil && cut != nil {
 			err = r.disk.Truncate(*cut)
@@ -44,6 +51,7 @@ func (r *Replica) flush() {
 		return err
 	}, func() {
 		w.saved, w.cutting, w.busy = meta, false, false
+		r.counts.SetAside += uint64(len(aside))
 		if !w.install {
 			w.synced = w.written
 		}
@@ -56,6 +64,9 @@ func (r *Replica) flush() {
 // truncate removes the entries after op, which are not committed.
 func (r *Replica) truncate(op Op) {
 	if w := &r.writer; op < w.written {
+		if primary := r.primaryBeat(); primary == nil || r.behindColdStart(primary) {
+			w.aside = append(r.log.entries(op+1, w.written, math.MaxInt64), w.aside...)
+		}
 		head := *r.log.header(op)
 		w.cut, w.written, w.synced = &head, op, min(w.synced, op)
 	}

@@ -1,0 +1,123 @@
+package vsr
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A cold start needs every replica's vote, unless an operator gives leave to start without
+// some. Those count as empty disks. The view's opening entry admits no run of theirs, so
+// whatever they were doing out of reach, they must rejoin before they count again.
+
+// Runs names one run of each replica by its boot id, or none by 0.
+type Runs [MaxReplicas]uint64
+
+// StartWithout lets a cold start go ahead among these runs, without the replicas of which
+// none is named. Every named run must be told so. The leave ends when any of them does.
+func (r *Replica) StartWithout(runs Runs) error {
+	if !r.enter() {
+		return r.err
+	}
+	if r.hasPrimary() {
+		return errors.New("the cluster has a primary")
+	}
+	newest, lacking := r.log.head().Stamp(), 0
+	for i := range r.cfg.Replicas {
+		p, self := &r.peers[i], i == r.cfg.Index
+		switch {
+		case runs[i] == 0 && (self || r.inTouch(i)):
+			return fmt.Errorf("replica %d is running", i)
+		case runs[i] == 0:
+			lacking++
+		case !self && !r.live(i):
+			return fmt.Errorf("replica %d does not hear replica %d", r.cfg.Index, i)
+		case runs[i] != r.bootOf(i):
+			return fmt.Errorf("replica %d has restarted meanwhile", i)
+		case self && !r.meta.Whole || !self && !p.Whole:
+			lacking++
+		}
+		if runs[i] != 0 && newest.Before(p.Head) {
+			newest = p.Head
+		}
+	}
+	if lacking >= r.cfg.quorum() {
+		return fmt.Errorf("%d of %d replicas are absent, or have an empty or damaged disk, "+
+			"so every copy of an acknowledged write may be gone", lacking, r.cfg.Replicas)
+	}
+	if known := max(r.commit, r.heardCommit); known > newest.Op {
+		return fmt.Errorf("replica %d knows that op %d was committed, and the newest log ends at op %d, "+
+			"so acknowledged writes would be lost", r.cfg.Index, known, newest.Op)
+	}
+	r.leave = runs
+	r.proceed()
+	return nil
+}
+
+func (r *Replica) bootOf(i int) uint64 {
+	if i == r.cfg.Index {
+		return r.boot
+	}
+	return r.peers[i].Boot
+}
+
+// inTouch reports whether this replica and another hear each other.
+func (r *Replica) inTouch(i int) bool { return r.live(i) && r.peers[i].Hears&(1<<r.cfg.Index) != 0 }
+
+// mayLeaveOut reports whether the operator's leave names a replica as absent, and still holds.
+func (r *Replica) mayLeaveOut(absent int) bool {
+	if r.leave[r.cfg.Index] == 0 || r.leave[absent] != 0 {
+		return false
+	}
+	for i, boot := range r.leave {
+		if boot != 0 && boot != r.bootOf(i) {
+			return false
+		}
+	}
+	return true
+}
+
+// absent reports whether a cold start would now go without a replica. One that has come back votes.
+func (r *Replica) absent(i int) bool { return r.mayLeaveOut(i) && !r.inTouch(i) }
+
+// primaryBeat returns the latest beat of this view's primary, or nil if none has come.
+func (r *Replica) primaryBeat() *Beat {
+	if p := &r.peers[r.cfg.primaryOf(r.meta.View)]; p.View == r.meta.View && p.Leading {
+		return &p.Beat
+	}
+	return nil
+}
+
+// behindColdStart reports whether a cold start has decided this replica's place, and its disk
+// has yet to reach that entry. Whatever it gives up until then may be the last copy of
+// acknowledged writes, if more disks were bad than the cold start assumed.
+func (r *Replica) behindColdStart(primary *Beat) bool {
+	me := primary.Roster[r.cfg.Index]
+	return me.Cold && (r.writer.synced < me.Since.Op || r.log.head().Stamp().Before(me.Since))
+}
+
+// checkHistory stops the replica if the primary has committed an entry of a later view in
+// the place of one that is committed here.
+func (r *Replica) checkHistory(primary *Beat) {
+	committed := r.log.header(r.commit).Stamp()
+	check := func(theirs Stamp) {
+		if theirs.Op <= min(primary.Commit, committed.Op) && theirs.View > committed.View {
+			r.stop(&ForkError{committed.Op})
+		}
+	}
+	check(primary.Head)
+	for _, admitted := range primary.Roster {
+		check(admitted.Since)
+	}
+}
+
+// A ForkError stops a replica that holds a committed entry which its cluster has lost.
+type ForkError struct{ Op Op }
+
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("op %d is committed here, and the cluster has gone on without it, because more disks were absent, "+
+		"empty or old than it tolerates: this data folder may hold the only copy of acknowledged writes, "+
+		"so keep it, and start the replica on an empty one", e.Op)
+}
+
+// Is makes it an [ErrDiverged], since starting again on the same data cannot help.
+func (e *ForkError) Is(target error) bool { return target == ErrDiverged }
