@@ -107,13 +107,14 @@ type Core struct {
 	oldEdge  bool // the last greeting was of an edge from before format 2
 	vouched  bool // the last visit was granted, and yielded before it could write
 
-	commitAt time.Duration // when state.Commit was last known to be recent
-	emptyDue int           // registrations still to be made without writes
-	hold     bool          // Register wants a session, even with nothing to write
-	leaving  bool          // Leave was called
-	goodbye  request       // the close that Leave waits to have confirmed
-	granted  wire.SessionID
-	open     wire.SessionID // a session that may still hold off the credential's next client, or 0
+	commitAt  time.Duration // when state.Commit was last known to be recent
+	emptyDue  int           // registrations still to be made without writes
+	hold      bool          // Register wants a session, even with nothing to write
+	owesGrant bool          // Register has yet to be given its session, so pressure does not end the hold
+	leaving   bool          // Leave was called
+	goodbye   request       // the close that Leave waits to have confirmed
+	granted   wire.SessionID
+	open      wire.SessionID // a session that may still hold off the credential's next client, or 0
 }
 
 // New returns a core that carries on from a saved state and its writes, oldest
@@ -204,10 +205,12 @@ func (c *Core) Abandon() []Finished {
 // Register asks for a leased session and keeps it alive until others want its slot.
 // It returns the session's number if there already is one.
 func (c *Core) Register() (session wire.SessionID) {
-	if c.hold = true; c.visit.trustUntil == 0 || c.visit.spoiled || c.state.Yielded {
-		return 0 // a session that has yielded, or was saved before a reboot, is given up
+	// A session that has yielded, or was saved before a reboot, is given up.
+	if c.visit.trustUntil != 0 && !c.visit.spoiled && !c.state.Yielded {
+		session = c.state.Session
 	}
-	return c.state.Session
+	c.hold, c.owesGrant = true, session == 0
+	return session
 }
 
 // LastSession returns the number of the session most recently leased.

@@ -113,8 +113,9 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 func (c *Core) live(now time.Duration, m *wire.Answer) {
 	v, a := &c.visit, &c.state.Attempt
 	if a.Session == 0 {
-		if a.Session, a.Yielded, c.open = m.Session, m.Yielded || m.Ended, 0; !a.Yielded {
-			c.granted = m.Session
+		a.Session, a.Yielded, c.open = m.Session, m.Yielded || m.Ended, 0
+		if !a.Yielded {
+			c.granted, c.owesGrant = m.Session, false
 		}
 		c.state.Commit = max(c.state.Commit, wire.Commit(m.Session))
 		c.stats.Registrations++

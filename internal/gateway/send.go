@@ -144,7 +144,7 @@ func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from
 	s := &c.state
 	m := wire.Submit{
 		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Tenure: c.tenure(), Finished: s.Finished,
-		AsksTag: c.askingTag && !c.oldEdge, Writes: writes[:end-from],
+		AsksTag: c.askingTag && c.visit.asksTag && !c.oldEdge, Writes: writes[:end-from],
 	}
 	if end > from {
 		m.First = s.Done + 1 + wire.RequestNum(from)

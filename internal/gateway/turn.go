@@ -34,6 +34,8 @@ type visit struct {
 	bare       request       // the registration without writes
 	bytes      int           // of the numbered writes
 
+	asksTag bool // it began after the latest AskTag, so its answer is recent enough for that
+
 	tenure wire.Tenure   // as asked
 	used   bool          // a submit has been sent
 	usedAt time.Duration // the last time
@@ -61,7 +63,7 @@ func (c *Core) beginTurn() {
 		binary.LittleEndian.PutUint64(a.Nonce[:], c.cfg.Random())
 		binary.LittleEndian.PutUint64(a.Nonce[8:], c.cfg.Random())
 	}
-	c.state.Attempt, c.visit, c.dirty = a, visit{tenure: c.chooseTenure()}, true
+	c.state.Attempt, c.visit, c.dirty = a, visit{tenure: c.chooseTenure(), asksTag: c.askingTag}, true
 	if c.emptyDue > 0 && !c.vouched {
 		c.emptyDue--
 	} else if a.Since > 0 {
@@ -94,7 +96,10 @@ func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 	if stay && !c.askingTag {
 		return buf
 	}
-	c.open, c.goodbye, c.hold = a.Session, request{}, c.hold && !c.visit.pressure
+	c.open, c.goodbye = a.Session, request{}
+	if c.visit.pressure && !c.owesGrant {
+		c.hold = false
+	}
 	yielded := a.Yielded
 	c.endAttempt()
 	if yielded || c.leaving && c.queue.len() == 0 {

@@ -2,7 +2,7 @@
 
 from .client import Client, Pending
 from .consumer import Batch, Consumer, OtherClusterError, ReadError, Record, TruncatedError
-from .outcomes import Ack, DidNotRunError, MayHaveRunError, RefusedError, WriteError
+from .outcomes import Ack, DidNotRunError, LateError, MayHaveRunError, RefusedError, WriteError
 
 __all__ = [
     "Ack",
@@ -10,6 +10,7 @@ __all__ = [
     "Client",
     "Consumer",
     "DidNotRunError",
+    "LateError",
     "MayHaveRunError",
     "OtherClusterError",
     "Pending",

@@ -138,17 +138,22 @@ class Client:
     def last_applied_tag(self, timeout: float | None = 30) -> int:
         """Ask the cluster for the tag of this credential's latest record that has one, or 0.
 
-        No write of an earlier client can run after this has returned, so a program that has lost its
-        place calls it first. Raise TimeoutError, or LookupError if the cluster cannot tell.
+        It first waits for the writes that were submitted. Neither those nor any write of an earlier
+        client can run after it has returned, so a program that has lost its place calls it first.
+        Raise TimeoutError, or LookupError if the cluster cannot tell.
         """
-        driver = self._live_driver()
+        driver, started = self._live_driver(), time.monotonic()
         publisher = driver.publisher
         with driver.changed:
-            publisher.asking_tag, publisher.last_tag = True, None
+            earlier = publisher.unfinished()
+            if not driver.changed.wait_for(lambda: all(entry.outcome for entry in earlier), timeout):
+                raise TimeoutError(f"the writes before the last tag: {driver.obstacle()}")
+            publisher.ask_tag()
             driver.wake()
-            driver.changed.wait_for(lambda: not publisher.asking_tag or driver.stopped, timeout)
-            unanswered, publisher.asking_tag = publisher.asking_tag, False
-            if unanswered and not driver.stopped:
+            left = None if timeout is None else timeout - (time.monotonic() - started)
+            driver.changed.wait_for(lambda: not publisher.asking_tag or driver.stopped, left)
+            # The question stays open after a timeout, since another thread may be waiting for its answer.
+            if publisher.asking_tag and not driver.stopped:
                 raise TimeoutError(f"the last tag: {driver.obstacle()}")
             if publisher.last_tag is None:
                 raise LookupError(driver.stopped or FORMAT_1)

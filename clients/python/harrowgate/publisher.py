@@ -44,6 +44,7 @@ class _Session:
     registration: wire.Registration
     writes_may_ride: bool
     answered_at: float
+    asks_tag: bool  # It began after the latest question for the last tag.
     number: int = 0
     done: int = 0
     digest: int = 0
@@ -95,7 +96,17 @@ class Publisher:
         """Tell whether there is anything to say to an edge."""
         if self._session and (self.leaving or self._session.in_flight or not self._session.yielded):
             return True
-        return bool(self.waiting or self.asking_tag or (self.leaving and self._unconfirmed_close))
+        return bool(self.waiting or (self._unconfirmed_close if self.leaving else self.asking_tag))
+
+    def unfinished(self) -> list[Entry]:
+        """List the unfinished writes."""
+        return [*(self._session.in_flight if self._session else ()), *self.waiting]
+
+    def ask_tag(self) -> None:
+        """Ask for last_tag. Only a registration that is drawn from now on can answer."""
+        self.asking_tag, self.last_tag = True, None
+        if self._session:
+            self._session.asks_tag = False
 
     def awaits_answer(self) -> bool:
         return self._repeat_at < math.inf
@@ -193,7 +204,7 @@ class Publisher:
             )
             fresh = now - self._seen_at < FRESH_SECONDS < now - self._unknown_at
             ride = self._vouched or (fresh and not self._first)
-            self._session = _Session(registration, writes_may_ride=ride, answered_at=now)
+            self._session = _Session(registration, ride, answered_at=now, asks_tag=self.asking_tag)
             self._first = self._vouched = False
         request = self._submit(self._session, now) if self._session else self._goodbye()
         if request and not self.awaits_answer():
@@ -245,7 +256,7 @@ class Publisher:
             return []
         first = session.done + session.sent + 1
         session.sent, session.used_at = len(session.in_flight), now
-        asked = session.registration._replace(asks_tag=self.asking_tag)
+        asked = session.registration._replace(asks_tag=self.asking_tag and session.asks_tag)
         if not self._may_yield:
             asked = asked._replace(tenure=Tenure.LEASE, asks_tag=False)
         return list(wire.submit(session.number or asked, first, unsent))
@@ -281,7 +292,7 @@ class Publisher:
             if answer.result is Result.CLOSED and answer.session == self._unconfirmed_close:
                 self._unconfirmed_close, self._repeat_at = 0, math.inf
         elif _concerns(answer, session):
-            if self.asking_tag and answer.last_tag:
+            if self.asking_tag and session.asks_tag and answer.last_tag:
                 self.asking_tag, self.last_tag = False, answer.last_tag
             if answer.result in (Result.REGISTERED, Result.OK):
                 self._take_replies(session, answer, now)
