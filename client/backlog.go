@@ -242,9 +242,7 @@ func (c *Client) saveBacklog(remove int, revocable bool) error {
 	b.adding, b.dropped = nil, 0
 	full := b.full
 	c.mu.Unlock()
-	b.file.mu.Lock()
-	err := b.file.log.Commit(change, c.awaitRoom)
-	b.file.mu.Unlock()
+	err := b.file.commit(change, c.awaitRoom)
 	c.mu.Lock()
 	if b.full = full; change.Remove > 0 {
 		b.retryAt = 0

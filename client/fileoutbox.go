@@ -10,7 +10,15 @@ import (
 
 // A FileOutbox is a durable [Outbox] in one file. A client reads it as it goes,
 // so a backlog is not held in memory, and waits while the disk is full.
+//
+// A type that wraps it is an ordinary Outbox to a client, and has none of that. To
+// store something of your own in step with the outbox, set AroundCommit instead.
 type FileOutbox struct {
+	// AroundCommit, if set before a client uses the outbox, is called for each change, with
+	// the number of writes that it adds. It must call commit once, unless it fails first.
+	// If it fails first for a full disk, a client waits and calls it again.
+	AroundCommit func(adds int, commit func() error) error
+
 	path string
 	mu   sync.Mutex
 	log  *outbox.Log
@@ -55,9 +63,27 @@ func (o *FileOutbox) Commit(c Change) error {
 		}
 		change.Add = append(change.Add, toStored(w))
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.explain("write", o.log.Commit(change, nil))
+	return o.explain("write", o.commit(change, nil))
+}
+
+// commit calls retry, unless it is nil, to decide whether a failure is tried again.
+func (o *FileOutbox) commit(change outbox.Change, retry func(error) bool) error {
+	tried := false
+	commit := func() error {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		tried = true
+		return o.log.Commit(change, retry)
+	}
+	if o.AroundCommit == nil {
+		return commit()
+	}
+	for {
+		err := o.AroundCommit(len(change.Add), commit)
+		if err == nil || tried || retry == nil || !retry(err) {
+			return err
+		}
+	}
 }
 
 // Close releases the file.

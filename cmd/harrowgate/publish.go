@@ -37,6 +37,7 @@ type publisher struct {
 	window      int
 	outbox      string
 	resume      bool
+	complete    bool
 	tag         uint64
 	deadline    time.Duration
 	json        bool
@@ -70,6 +71,7 @@ order only within each share.`,
 	flags.IntVar(&p.window, "window", wire.MaxWindow, "lines in flight for each credential, 1 to 16")
 	flags.StringVar(&p.outbox, "outbox", "", "a file that keeps lines until they are acknowledged; the next run finishes what it holds")
 	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input and topic that --outbox has already taken")
+	flags.BoolVar(&p.complete, "complete", false, "with --resume: the file will not grow, so publish its last line even if that has no line end")
 	flags.Uint64Var(&p.tag, "tag", 0, "tag the first line's record with this `number`, the second line's with the next, and so on")
 	flags.DurationVar(&p.deadline, "deadline", 0, "a line that has not taken effect this long after it was read never does")
 	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
@@ -121,8 +123,8 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		if tally.outbox, err = openPublishOutbox(p.outbox, p.resume); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, tally.outbox.Close()) }()
-		cfg.Outbox = tally.outbox
+		defer func() { err = errors.Join(err, tally.outbox.store.Close()) }()
+		cfg.Outbox = tally.outbox.store
 	}
 	clients, err := p.connect(ctx, cfg)
 	defer func() {
@@ -223,16 +225,24 @@ func (p *publisher) feed(reading, sending context.Context, shares *shares, topic
 	if p.resume {
 		tag := clients[0].LastTag()
 		earlier := tally.outbox.resumeAfter(tag)
-		skipped, bare, err := lines.skipThrough(tag)
+		resumed, err := lines.skipThrough(tag)
 		if err != nil {
 			return err
 		}
-		if bare {
+		if resumed.bare {
 			fmt.Fprintf(stderr, "harrowgate: an older version took the first %d lines, and kept neither their topic nor their outcomes\n", lineOf(tag))
 		}
-		tally.skip(skipped, earlier)
+		if resumed.cutAt > 0 {
+			fmt.Fprintf(stderr, "harrowgate: an earlier run took only the first %d bytes of line %d as a record; the whole line follows it now\n", resumed.cutAt, lineOf(tag))
+		}
+		tally.skip(resumed.skipped, earlier)
 	}
+	mayGrow := p.resume && !p.complete && isRegularFile(input)
 	for lines.next() {
+		if mayGrow && lines.open {
+			return fmt.Errorf("line %d has no line end, so it may still be being written, and is left for the next run; "+
+				"if the file is finished, add --complete", lines.number)
+		}
 		line := lines.number
 		w := client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()}
 		if p.tag != 0 {
@@ -251,4 +261,13 @@ func (p *publisher) feed(reading, sending context.Context, shares *shares, topic
 		}
 	}
 	return cmp.Or(shares.queue(reading, sending), lines.err())
+}
+
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }

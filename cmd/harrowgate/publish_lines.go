@@ -40,8 +40,12 @@ type lineReader struct {
 
 	number  uint64 // of the current line, counting blank ones
 	text    []byte
+	open    bool // the input ended before this line did
+	again   bool // next yields this line once more
 	tooLong bool
 	sum     uint32
+	// sumBefore is sum without the current line.
+	sumBefore uint32
 	// bareSum covers the lines' bytes alone. Outboxes that commit 0f406fd wrote
 	// have tags made from it.
 	bareSum uint32
@@ -93,13 +97,20 @@ func (l *lineReader) split(data []byte, atEOF bool) (advance int, line []byte, e
 	}
 	if l.endsCR {
 		if end := bytes.IndexByte(data, '\r'); end >= 0 {
+			l.open = false
 			return end + 1, data[:end], nil
 		}
 	}
-	return bufio.ScanLines(data, atEOF && l.failed == nil)
+	advance, line, err = bufio.ScanLines(data, atEOF && l.failed == nil)
+	l.open = advance > 0 && data[advance-1] != '\n'
+	return advance, line, err
 }
 
 func (l *lineReader) next() bool {
+	if l.again {
+		l.again = false
+		return true
+	}
 	if l.scanner == nil {
 		l.start()
 	}
@@ -110,7 +121,7 @@ func (l *lineReader) next() bool {
 			return false
 		}
 		if len(bytes.TrimSpace(l.text)) > 0 {
-			l.sum = crc32.Update(crc32.Update(l.sum, crc32.IEEETable, l.text), crc32.IEEETable, lineEnd)
+			l.sumBefore, l.sum = l.sum, endLine(crc32.Update(l.sum, crc32.IEEETable, l.text))
 			if l.number == 1 {
 				l.bareSum = crc32.ChecksumIEEE(l.text)
 			} else {
@@ -135,24 +146,43 @@ func (l *lineReader) err() error {
 // bind makes the tags depend on the topic. Call it before the first line.
 func (l *lineReader) bind(topic string) { l.sum = crc32.ChecksumIEEE([]byte(topic + "\n")) }
 
-func (l *lineReader) tag() uint64 { return uint64(l.sum)<<lineBits | l.number }
+func endLine(sum uint32) uint32 { return crc32.Update(sum, crc32.IEEETable, lineEnd) }
+
+func (l *lineReader) tag() uint64 { return l.tagWith(l.sum) }
+
+func (l *lineReader) tagWith(sum uint32) uint64 { return uint64(sum)<<lineBits | l.number }
 
 func lineOf(tag uint64) uint64 { return tag & (1<<lineBits - 1) }
 
-// skipThrough reads up to and including the line that had this tag, and returns
-// how many lines that was. bare says that the tag did not cover the topic.
-func (l *lineReader) skipThrough(tag uint64) (skipped uint64, bare bool, err error) {
-	const anew = "to publish this input from its first line, leave --resume out"
-	for ; l.number < lineOf(tag); skipped++ {
+// A resumption says how an input's first lines agree with those that an outbox has taken.
+type resumption struct {
+	skipped uint64
+	bare    bool // the tag did not cover the topic
+	cutAt   int  // if not 0, only so many bytes of the last line were taken, and that line is not skipped
+}
+
+// skipThrough reads up to and including the line that had this tag.
+func (l *lineReader) skipThrough(tag uint64) (r resumption, err error) {
+	const anew = "give it the input and topic of the earlier run. Without --resume every line is published, also one that was published before"
+	for ; l.number < lineOf(tag); r.skipped++ {
 		if !l.next() {
-			return 0, false, errors.Join(l.err(), fmt.Errorf("cannot resume: the outbox has taken %d lines, and this input is shorter; %s", lineOf(tag), anew))
+			return r, errors.Join(l.err(), fmt.Errorf("cannot resume: the outbox has taken %d lines, and this input is shorter; %s", lineOf(tag), anew))
 		}
 	}
-	switch {
-	case tag == 0 || tag == l.tag():
-		return skipped, false, nil
-	case tag == uint64(l.bareSum)<<lineBits|l.number:
-		return skipped, true, nil
+	if tag == 0 || tag == l.tag() {
+		return r, nil
 	}
-	return 0, false, fmt.Errorf("cannot resume: the first %d lines are not those that the outbox has taken, or went to another topic; %s", lineOf(tag), anew)
+	if tag == l.tagWith(l.bareSum) {
+		r.bare = true
+		return r, nil
+	}
+	sum := l.sumBefore
+	for i := range l.text {
+		sum = crc32.Update(sum, crc32.IEEETable, l.text[i:i+1])
+		if tag == l.tagWith(endLine(sum)) {
+			l.again = true
+			return resumption{skipped: r.skipped - 1, cutAt: i + 1}, nil
+		}
+	}
+	return r, fmt.Errorf("cannot resume: the first %d lines are not those that the outbox has taken, or went to another topic; %s", lineOf(tag), anew)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,17 +26,21 @@ type failedRun struct {
 	First   uint64 `json:"first"`
 	Last    uint64 `json:"last"`
 	Unknown bool   `json:"may_have_run"`
+	// Lost, if not 0, says that damage to the outbox took the numbers of so many lines. They
+	// are the last of these that are not blank. Last is 0 until a later line is reported.
+	Lost uint64 `json:"lost,omitempty"`
 }
 
 // A publishOutbox remembers which lines of its latest input failed, so that
 // --resume does not pass over them as if they were stored. The client reports a
 // write before it has the outbox forget it, and the list is saved in between.
 type publishOutbox struct {
-	*client.FileOutbox
-	file string
+	store *client.FileOutbox
+	file  string
 
 	mu     sync.Mutex
 	failed []failedRun
+	latest uint64 // the last line that this run has reported
 	dirty  bool
 	anew   bool // the next line added begins another input
 	moved  bool // that has happened, so the lines found in the outbox are not this input's
@@ -46,7 +51,8 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &publishOutbox{FileOutbox: outbox, file: path + failuresSuffix, anew: !resume}
+	o := &publishOutbox{store: outbox, file: path + failuresSuffix, anew: !resume}
+	outbox.AroundCommit = o.aroundCommit
 	text, err := os.ReadFile(o.file)
 	if err == nil {
 		err = json.Unmarshal(text, &o.failed)
@@ -59,30 +65,64 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 
 // note records a line's outcome, if it is a failure that takes it out of the outbox.
 func (o *publishOutbox) note(line uint64, recovered bool, err error) {
-	unknown := errors.Is(err, client.ErrUnknown)
-	if !unknown && !errors.Is(err, client.ErrRefused) {
-		return
-	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if recovered && o.moved {
+		return
+	}
+	damaged := errors.Is(err, client.ErrOutboxDamaged)
+	unknown := errors.Is(err, client.ErrUnknown) || damaged && client.OutcomeOf(err) == client.MayHaveRun
+	if line == 0 {
+		if damaged {
+			o.noteLost(unknown)
+		}
+		return
+	}
+	o.latest = line
+	if run := o.openLoss(); run != nil && line > run.First {
+		run.Last, o.dirty = line-1, true
+	}
+	if !unknown && !damaged && !errors.Is(err, client.ErrRefused) {
 		return
 	}
 	o.dirty = true
 	if n := len(o.failed); n > 0 {
 		// A crash can make the client report a line again.
 		last := &o.failed[n-1]
-		if n == maxFailedRuns || line >= last.First && line <= last.Last+1 && last.Unknown == unknown {
-			last.Last, last.Unknown = max(last.Last, line), unknown || n == maxFailedRuns
+		if n >= maxFailedRuns || line >= last.First && line <= last.Last+1 && last.Unknown == unknown && last.Lost == 0 {
+			last.Last, last.Unknown, last.Lost = max(last.Last, line), unknown || n >= maxFailedRuns, 0
 			return
 		}
 	}
-	o.failed = append(o.failed, failedRun{line, line, unknown})
+	o.failed = append(o.failed, failedRun{First: line, Last: line, Unknown: unknown})
 }
 
-// Commit implements [client.Outbox]. A crash at any point leaves too many lines
-// in the list, never too few.
-func (o *publishOutbox) Commit(change client.Change) error {
+// openLoss returns the run of lost lines whose end is not known yet, or nil.
+func (o *publishOutbox) openLoss() *failedRun {
+	if n := len(o.failed); n > 0 && o.failed[n-1].Last == 0 {
+		return &o.failed[n-1]
+	}
+	return nil
+}
+
+// noteLost records a line that the outbox has lost together with its number.
+func (o *publishOutbox) noteLost(unknown bool) {
+	o.dirty = true
+	run := o.openLoss()
+	switch {
+	case run != nil:
+		run.Lost, run.Unknown = run.Lost+1, run.Unknown || unknown
+	case len(o.failed) >= maxFailedRuns:
+		run = &o.failed[len(o.failed)-1]
+		*run = failedRun{First: run.First, Unknown: true}
+	default:
+		o.failed = append(o.failed, failedRun{First: o.latest + 1, Unknown: unknown, Lost: 1})
+	}
+}
+
+// aroundCommit keeps the list in step with the outbox. A crash at any point leaves
+// too many lines in the list, never too few.
+func (o *publishOutbox) aroundCommit(adds int, commit func() error) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.dirty {
@@ -92,10 +132,10 @@ func (o *publishOutbox) Commit(change client.Change) error {
 		}
 		o.dirty = false
 	}
-	if err := o.FileOutbox.Commit(change); err != nil || !o.anew || len(change.Add) == 0 {
+	if err := commit(); err != nil || !o.anew || adds == 0 {
 		return err
 	}
-	o.anew, o.moved, o.failed = false, true, nil
+	o.anew, o.moved, o.failed, o.latest = false, true, nil, 0
 	if err := os.Remove(o.file); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -106,14 +146,19 @@ func (o *publishOutbox) Commit(change client.Change) error {
 func (o *publishOutbox) resumeAfter(tag uint64) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.anew = tag == 0; o.anew || len(o.failed) == 0 {
+	o.anew = tag == 0
+	if o.anew || len(o.failed) == 0 {
 		return nil // any list beside an unused outbox is a predecessor's
 	}
 	var runs []string
 	for _, run := range o.failed[:min(len(o.failed), shownFailures)] {
+		run.Last = cmp.Or(run.Last, lineOf(tag))
 		text := fmt.Sprintf("lines %d to %d", run.First, run.Last)
-		if run.First == run.Last {
+		switch {
+		case run.First == run.Last:
 			text = fmt.Sprint("line ", run.First)
+		case run.Lost > 0:
+			text = fmt.Sprintf("the last %d of %s", run.Lost, text)
 		}
 		if run.Unknown {
 			runs = append(runs, text+" may have run")

@@ -182,8 +182,8 @@ func TestALineCutShortByAFailedReadIsNotPublished(t *testing.T) {
 func TestATagWithoutItsTopicStillResumes(t *testing.T) {
 	lines := newLineReader(strings.NewReader("\ufeffone\r\n\r\ntwo\r\nthree\r\n"))
 	lines.bind("meter")
-	skipped, bare, err := lines.skipThrough(uint64(crc32.ChecksumIEEE([]byte("onetwo")))<<lineBits | 3)
-	if err != nil || skipped != 2 || !bare || !lines.next() || string(lines.text) != "three" {
-		t.Errorf("skipped %d (bare: %t) to %q: %v", skipped, bare, lines.text, err)
+	r, err := lines.skipThrough(uint64(crc32.ChecksumIEEE([]byte("onetwo")))<<lineBits | 3)
+	if err != nil || r.skipped != 2 || !r.bare || !lines.next() || string(lines.text) != "three" {
+		t.Errorf("resumed with %+v at %q: %v", r, lines.text, err)
 	}
 }
