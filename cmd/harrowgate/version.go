@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -23,8 +24,12 @@ func newVersionCommand() *cobra.Command {
 	cmd.RunE = func(*cobra.Command, []string) error {
 		version, platform := telemetry.Version(), runtime.GOOS+"/"+runtime.GOARCH
 		return out.printf(
-			map[string]any{"version": version, "go": runtime.Version(), "platform": platform, "protocol": wire.Version, "config_format": config.Format},
-			"harrowgate %s (%s, %s, protocol %d)", version, runtime.Version(), platform, wire.Version)
+			map[string]any{
+				"version": version, "commit": telemetry.Commit(), "go": runtime.Version(), "platform": platform,
+				"protocol": wire.Version, "cluster_format": wire.LatestFormat, "config_format": config.Format,
+			},
+			"harrowgate %s (commit %s, %s, %s, protocol %d, cluster format %d)",
+			version, cmp.Or(telemetry.Commit(), "unknown"), runtime.Version(), platform, wire.Version, wire.LatestFormat)
 	}
 	return cmd
 }
