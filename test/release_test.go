@@ -13,22 +13,25 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-// lastRelease is the last commit that knows only cluster format 1.
-const lastRelease = "0f406fd"
+// The commits of the earlier versions.
+const (
+	firstRelease = "0f406fd" // 0.1.0, in cluster format 1
+	lastRelease  = "8c068cd" // 0.2.0, in cluster format 2
+)
 
 // A release is an earlier version, built from the repository's history.
 type release struct{ source, binary string }
 
-func buildRelease(t *testing.T) release {
-	if exec.Command("git", "cat-file", "-e", lastRelease+"^{commit}").Run() != nil {
-		t.Skip("this copy lacks commit", lastRelease, "; .ci/run requires it")
+func buildRelease(t *testing.T, commit string) release {
+	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		t.Skip("this copy lacks commit", commit, "; .ci/run requires it")
 	}
 	r := release{source: t.TempDir()}
 	r.binary = filepath.Join(r.source, "harrowgate")
 	build := exec.CommandContext(t.Context(), "sh", "-ec",
-		`git -C .. archive "$1" | tar -xC "$2"; cd "$2"; go build -buildvcs=false ./cmd/harrowgate`, "sh", lastRelease, r.source)
+		`git -C .. archive "$1" | tar -xC "$2"; cd "$2"; go build -buildvcs=false ./cmd/harrowgate`, "sh", commit, r.source)
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", lastRelease, err, out)
+		t.Fatalf("build %s: %v\n%s", commit, err, out)
 	}
 	return r
 }

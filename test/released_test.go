@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strconv"
 	"testing"
 
@@ -70,7 +71,9 @@ func (r *released) read(name string) []byte {
 // expectAsReleased requires a command to say what the release said, and returns that.
 func expectAsReleased[T any](r *released, file, command string) (then T) {
 	r.t.Helper()
-	r.must(json.Unmarshal(r.read(file), &then))
+	// The default limit of topics doubles when a cluster leaves format 1, which it does at once.
+	said := regexp.MustCompile(`("topics": *)1048576`).ReplaceAll(r.read(file), []byte("${1}2097152"))
+	r.must(json.Unmarshal(said, &then))
 	out := r.output(argv(command + " --json"))
 	var now T
 	if r.must(json.Unmarshal([]byte(out), &now)); !reflect.DeepEqual(now, then) {

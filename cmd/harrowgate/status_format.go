@@ -15,8 +15,8 @@ func describeFormat(r admin.Replica) string {
 		return fmt.Sprint(r.Format)
 	}
 	var awaited []string
-	if r.Format == 0 {
-		awaited = append(awaited, pki.ReplicaName(r.Index))
+	if r.LatestFormat < int(wire.LatestFormat) {
+		awaited = append(awaited, pki.ReplicaName(r.Index)) // an older replica awaits nobody
 	}
 	for _, index := range r.FormatAwaits {
 		awaited = append(awaited, pki.ReplicaName(index))
@@ -28,5 +28,5 @@ func describeFormat(r admin.Replica) string {
 	if len(awaited) > 0 {
 		when = "once this version runs on " + strings.Join(awaited, ", ")
 	}
-	return fmt.Sprintf("%d; format %d begins %s, and then there is no rolling back", max(1, r.Format), wire.LatestFormat, when)
+	return fmt.Sprintf("%d; format %d begins %s, and then there is no rolling back", r.Format, wire.LatestFormat, when)
 }

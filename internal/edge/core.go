@@ -155,16 +155,6 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (out Outcome) {
 	cred := conn.credential
 	c.stats.Requests++
-	if c.Uplink.Format() < wire.Format2 && r.kind == wire.KindSubmit && r.submit.Format() >= wire.Format2 {
-		if err := r.downgrade(); err != nil {
-			// Its client read the time at another edge, so this one only lags.
-			c.Fail(now, conn, &wire.Error{Code: wire.CodeBusy, Text: err.Error()})
-			return out
-		}
-	}
-	if c.Uplink.Format() < wire.Format2 && r.kind == wire.KindPosition {
-		r.downgradePosition()
-	}
 	switch {
 	case r.forbidden:
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})

@@ -140,22 +140,6 @@ func TestPastSaturationTheExcessRetriesLater(t *testing.T) {
 	w.requireIdle()
 }
 
-func TestAnEdgeWithoutAPrimaryLetsItsGatewaysGo(t *testing.T) {
-	w := newWorld(t, 100, Config{})
-	g := w.gateway("g")
-	w.core.Uplink.Down(0)
-	for _, step := range []struct {
-		after time.Duration
-		pongs int
-	}{{time.Second, 1}, {uplink.StrandedAfter, 1}} {
-		w.now += step.after
-		g.send((&wire.Ping{Token: 7}).Append(nil))
-		if len(g.frames) != step.pongs {
-			t.Fatalf("%d pongs in all, want %d", len(g.frames), step.pongs)
-		}
-	}
-}
-
 func TestOnlyTheLogPassesABarrier(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	var got []wire.Commit

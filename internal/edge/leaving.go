@@ -29,7 +29,7 @@ type scouts struct {
 
 // silent reports whether to keep from a client that this edge is there.
 func (c *Core) silent(now time.Duration, conn *Conn) bool {
-	outlook, silence := c.Uplink.Outlook(now)
+	outlook, _ := c.Uplink.Outlook(now)
 	switch {
 	case conn.identity.Role != Gateway:
 		return false
@@ -40,9 +40,6 @@ func (c *Core) silent(now time.Duration, conn *Conn) bool {
 		return false
 	case outlook == uplink.Worse || c.scouts.proven && now < c.scouts.until:
 		return true
-	case conn.identity.Speaks < wire.Format2:
-		// It would hang up before it had found another edge, so it proves nothing.
-		return outlook == uplink.Alone && silence > uplink.StrandedAfter
 	}
 	s := &c.scouts
 	if now >= s.until {
@@ -69,8 +66,7 @@ func (s *scouts) closed(now time.Duration, conn *Conn) {
 // checkWelcome refuses a gateway's new connection unless this edge is as good as any.
 func (c *Core) checkWelcome(now time.Duration, identity *Identity, terms *Terms) *wire.Error {
 	outlook, _ := c.Uplink.Outlook(now)
-	if outlook == uplink.AsGood || identity.Role != Gateway || terms.ConnectionCost == 0 ||
-		outlook != uplink.Worse && identity.Speaks < wire.Format2 {
+	if outlook == uplink.AsGood || identity.Role != Gateway || terms.ConnectionCost == 0 {
 		return nil
 	}
 	return &wire.Error{Code: wire.CodeBusy, Text: c.Uplink.Ready(now).Error()}

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"errors"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/base/spare"
@@ -135,33 +134,6 @@ func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 	err := r.begin(id, wire.TypeFetch, nil)
 	r.noteRead(id, reads.Request{Fetch: *m, Bookmarked: true})
 	return err
-}
-
-// ErrFormat1 refuses a deadline in a cluster whose upgrade is not finished.
-var ErrFormat1 = errors.New("deadlines need cluster format 2, and the cluster is in format 1")
-
-// downgrade takes out of a submit what a cluster in format 1 does not understand.
-// The table may always give a lease in place of what was asked, and a tag is
-// only a mark. A deadline cannot be done without.
-func (r *Request) downgrade() error {
-	m := &r.submit
-	r.tenure, m.Tenure, m.AsksTag = wire.Lease, wire.Lease, false
-	for i := range m.Writes {
-		if m.Writes[i].Tag = 0; m.Writes[i].Deadline != 0 {
-			return ErrFormat1
-		}
-	}
-	r.body = m.AppendBody(nil)
-	return nil
-}
-
-// downgradePosition takes out when the position was made, which format 1 does not know.
-func (r *Request) downgradePosition() {
-	var m wire.Position
-	if m.Decode(r.body) == nil && m.Made != 0 {
-		m.Made = 0
-		r.body = wire.Frame(m.Append(nil)).Body()
-	}
 }
 
 // begin starts r afresh, and checks that the sender's role allows its type.

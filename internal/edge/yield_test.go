@@ -42,20 +42,6 @@ func TestARegistrationThatYieldsIsNotQueuedAfterOverload(t *testing.T) {
 	w.requireIdle()
 }
 
-func TestAClusterInFormat1IsAskedOnlyForLeases(t *testing.T) {
-	w := newWorld(t, 10, Config{})
-	state := w.primary.State(w.view)
-	state.Format = wire.Format1
-	w.core = New(Config{Replicas: testReplicas})
-	w.fromReplica(0, state.Append(nil))
-	w.gateway("yields").visit()
-	var cmd wire.Command
-	var m wire.Submit
-	if _, err := cmd.Next(w.take()[0].Commands); err != nil || m.Decode(cmd.Body) != nil || m.Tenure != wire.Lease || len(m.Writes) != 1 {
-		t.Errorf("the edge sent %+v, %v", m, err)
-	}
-}
-
 func TestOnlyAClientOfFormat2IsGivenKeptReplies(t *testing.T) {
 	for speaks, want := range map[wire.Format][2]wire.RequestNum{wire.Format1: {2, 0}, wire.Format2: {1, 1}} {
 		w := newWorld(t, 1, Config{})
@@ -69,25 +55,6 @@ func TestOnlyAClientOfFormat2IsGivenKeptReplies(t *testing.T) {
 		if a := c.answers()[0]; a.Result != wire.SessionEnded || [2]wire.RequestNum{a.First, wire.RequestNum(len(a.Replies))} != want {
 			t.Errorf("format %d: %+v", speaks, a)
 		}
-	}
-}
-
-func TestARegistrationQueuedInFormat1YieldsAfterTheSwitch(t *testing.T) {
-	w := newWorld(t, 1, Config{})
-	w.registered("holder")
-	state := w.primary.State(w.view)
-	state.Format = wire.Format1
-	w.core = New(Config{Replicas: testReplicas})
-	w.fromReplica(0, state.Append(nil))
-	c := w.gateway("yields")
-	c.visit()
-	w.pass(StreamTerms.Patience + TickInterval)
-	c.expect("retry_later")
-
-	c.visit()
-	w.settle()
-	if a := c.answers(); len(a) != 1 || !a[0].Ended {
-		t.Errorf("%+v", a)
 	}
 }
 

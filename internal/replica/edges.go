@@ -53,8 +53,9 @@ type role struct {
 
 func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
+	begun := n.Format() >= wire.OldestFormat // so the limits are set, and the cluster has a clock
 	return role{
-		view: uint64(view), format: n.Format(), serving: n.vsr.Serving(), primary: n.term != nil && n.applied.Configured,
+		view: uint64(view), format: n.Format(), serving: begun && n.vsr.Serving(), primary: begun && n.term != nil && n.applied.Configured,
 		full: n.term != nil && n.term.full, news: n.applied.news,
 	}
 }
@@ -136,11 +137,11 @@ func (n *Node) tell(e *Edge) {
 		Format: r.format, View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
 	}
-	if r.serving && e.speaks >= wire.Format2 {
+	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load())
 		m.Leaderless = n.edges.leaderless
 	}
-	if r.format >= wire.Format2 {
+	if r.format >= wire.OldestFormat {
 		m.Clock = n.clockMillis()
 	}
 	// A free slot is of no use while the disk is full. An edge would take each

@@ -26,8 +26,8 @@ func (n *Node) Format() wire.Format { return n.applied.Format }
 
 // checkFormat refuses a peer that the cluster has left behind.
 func (n *Node) checkFormat(speaks wire.Format) error {
-	if speaks < n.Format() {
-		return fmt.Errorf("it understands only format %d, and the cluster is in format %d: %w", speaks, n.Format(), ErrOldFormat)
+	if needed := max(n.Format(), wire.OldestFormat); speaks < needed {
+		return fmt.Errorf("it understands only format %d, and the cluster needs format %d: %w", speaks, needed, ErrOldFormat)
 	}
 	return nil
 }
@@ -57,6 +57,9 @@ func (n *Node) raiseFormat() {
 		return
 	}
 	now := n.host.Now()
+	if n.Format() < wire.OldestFormat && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
+		n.seal(t.newProposal(), now) // no edge is served until the log has left format 1
+	}
 	if replicas, edgeLinks := n.FormatLaggards(); len(replicas)+edgeLinks > 0 {
 		t.heldBack = now
 	} else if now-t.heldBack >= n.config.SwitchAfter && n.vsr.CanPropose() {

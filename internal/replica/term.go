@@ -76,7 +76,7 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: n.Format(), heldBack: now}
+		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
 		n.term.intake.lightWindow = lightWindow.FixedAt(n.config.IntakeBytes)
 		n.term.intake.bulkWindow = bulkWindow.FixedAt(n.config.IntakeBytes)
 		for _, e := range n.edges.list {
@@ -181,8 +181,6 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		t.lastBytes = len(buf)
 	}
 	n.counts.Entries++
-	if t.format >= wire.Format2 {
-		n.vsr.Mark(uint8(t.format), n.clockMillis())
-	}
+	n.vsr.Mark(uint8(t.format), n.clockMillis())
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

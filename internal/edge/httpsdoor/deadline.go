@@ -4,18 +4,14 @@ import (
 	"strconv"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// clusterTime returns the cluster's time in Unix milliseconds. In format 1 there
-// is none, and it complains.
+// clusterTime returns the cluster's time in Unix milliseconds.
 func (c *call) clusterTime() uint64 {
 	h := c.door.Hub
 	now := h.Core.Uplink.Clock(h.Lock())
-	if h.Unlock(); now == 0 && c.refusal == nil {
-		c.complain("%w", edge.ErrFormat1)
-	}
+	h.Unlock()
 	return now
 }
 

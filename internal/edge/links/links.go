@@ -114,6 +114,9 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 	if want := pki.ReplicaName(index); id.Name != want {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
 	}
+	if id.Speaks < wire.OldestFormat {
+		return fmt.Errorf("%s runs version 0.1.0, which this version does not work with: upgrade it", id.Name)
+	}
 	s.hub.Lock()
 	defer s.hub.Unlock()
 	return s.hub.Core.CheckRevoked(id)
@@ -217,9 +220,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
+			frames, rest = l.appendKeys(l.appendPing(frames[:0])), 0
 		case <-l.keysDue:
-			frames, rest = l.appendKeys(frames[:0], conn), 0
+			frames, rest = l.appendKeys(frames[:0]), 0
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
 			frames = l.hub.Core.Uplink.AppendOutbound(now, frames[:0], l.index)
@@ -229,9 +232,8 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	}
 }
 
-// appendKeys sends nothing to a replica that would not understand it.
-func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
-	if l.Keys == nil || wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol) < wire.Format2 {
+func (l *link) appendKeys(frames []byte) []byte {
+	if l.Keys == nil {
 		return frames
 	}
 	return l.Keys.AppendKeys(frames)

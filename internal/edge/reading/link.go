@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 
 	"corvale.example/harrowgate/internal/base/spare"
@@ -14,8 +13,6 @@ import (
 
 // largeFrame is the size from which a scan's memory is used again.
 const largeFrame = 512 << 10
-
-var errNotUpgraded = errors.New("the replica is of an earlier release, and cannot serve this edge's readers")
 
 // A link is a connection to a replica that carries only reads, so that records
 // never queue in front of a write's answer.
@@ -32,10 +29,8 @@ func (l *link) run(ctx context.Context) {
 	conn, err := r.dialer.Dial(ctx, l.id.Replica)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-		if err = errNotUpgraded; wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol) >= wire.Format2 {
-			r.hub.Workers.Go(func() { l.write(ctx, conn) })
-			err = l.read(conn)
-		}
+		r.hub.Workers.Go(func() { l.write(ctx, conn) })
+		err = l.read(conn)
 	}
 	if ctx.Err() == nil {
 		r.hub.Sparse.Warn("reads must go to another replica", "replica", l.id.Replica, "error", err)

@@ -27,7 +27,7 @@ func (c *clock) read(now time.Duration, reading time.Time) {
 }
 
 // Clock returns the cluster's time in Unix milliseconds, less its way here. It is
-// 0 until a replica in format 2 has been heard.
+// 0 until a serving replica has been heard.
 func (u *Uplink) Clock(now time.Duration) uint64 {
 	origin := u.cluster.clock.origin
 	if origin.IsZero() {

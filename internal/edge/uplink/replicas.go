@@ -21,8 +21,6 @@ const (
 	// doubtAfter is how long an edge goes without a primary before it asks
 	// whether that is its own fault. It is longer than a failover.
 	doubtAfter = time.Second
-	// StrandedAfter is how long an edge that is Alone keeps its clients of format 1.
-	StrandedAfter = 5 * time.Second
 )
 
 // A replica is what the edge last heard on one link. It is zero while the link
@@ -60,9 +58,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		r.leaderless = now
 	}
 	r.State, r.heard, r.up = *m, now, true
-	if cl.format = max(cl.format, m.Format); m.Format >= wire.Format2 {
-		cl.informed = max(cl.informed, m.Commit)
-	}
+	cl.format, cl.informed = max(cl.format, m.Format), max(cl.informed, m.Commit)
 	if m.Serving && m.Commit >= cl.commit {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}
@@ -77,7 +73,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 }
 
 // Heard returns a commit number through which the edge knows every revocation,
-// since a replica sends them before each State. It is 0 in format 1.
+// since a replica sends them before each State.
 func (u *Uplink) Heard() wire.Commit { return u.cluster.informed }
 
 // followPrimary turns to the replica that claims the highest view. A deposed
@@ -119,10 +115,8 @@ const (
 	AsGood Outlook = iota + 1
 	// Worse: replicas follow a primary that this edge does not hear.
 	Worse
-	// Unsure: it hears only a minority. The others may be down, or out of its reach.
+	// Unsure: it hears only a minority, or none. The others may be down, or out of its reach.
 	Unsure
-	// Alone is Unsure, with no replica heard.
-	Alone
 )
 
 // Outlook also returns how long no primary has been heard.
@@ -137,14 +131,10 @@ func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 			return Worse, silence
 		}
 	}
-	switch heard := cl.heard(now); {
-	case heard > len(cl.replicas)/2:
+	if cl.heard(now) > len(cl.replicas)/2 {
 		return AsGood, silence
-	case heard > 0:
-		return Unsure, silence
-	default:
-		return Alone, silence
 	}
+	return Unsure, silence
 }
 
 // InTouch reports whether a gateway does as well to wait here as at another edge:

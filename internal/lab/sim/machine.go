@@ -186,11 +186,8 @@ func (m *machine) Send(to int, message vsr.Message) {
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
 	}
-	version := uint8(vsr.MessageVersion)
-	if w.plan.Terse[m.index] || w.plan.Terse[to] {
-		version = 1
-	}
-	if version == 1 || w.chance(0.05) {
+	version := uint8(min(m.format, w.machines[to].format))
+	if version < vsr.MessageVersion || w.chance(0.05) {
 		var err error
 		if message, err = vsr.Decode(bytes.Join(vsr.Encode(message, version), nil)); err != nil {
 			w.failf("a message does not survive encoding: %v", err)

@@ -68,7 +68,7 @@ func (o *oracle) overLimit(e vsr.Entry, limits *broker.Limits, wr *write) bool {
 func (m *machine) scheduleUpgrade() {
 	w := m.w
 	if m.format = wire.LatestFormat; w.plan.UpgradeBy > 0 {
-		m.format = wire.Format1
+		m.format = wire.OldestFormat
 		w.self.after(w.upTo(w.plan.UpgradeBy), m.upgrade)
 	}
 }

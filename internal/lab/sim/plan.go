@@ -22,10 +22,7 @@ type plan struct {
 	DiskBudget  int64
 	EntryBytes  int
 
-	// Terse replicas send and are sent messages of version 1, as during an upgrade.
-	Terse [vsr.MaxReplicas]bool
-
-	// UpgradeBy, if set, is when every replica has been upgraded from format 1.
+	// UpgradeBy, if set, is when every replica has been upgraded from the oldest format that nodes work in.
 	UpgradeBy time.Duration
 	// Marks is the chance that a write has a tag, and that it has a deadline.
 	Marks float64
@@ -92,9 +89,6 @@ func drawPlan(r *rand.Rand) plan {
 	}
 	if r.IntN(4) == 0 {
 		p.addStrays(r)
-	}
-	for range pick(r, 0, 0, 0, 1, 3) {
-		p.Terse[r.IntN(p.Replicas)] = true
 	}
 	p.ClockRate = pick(r, 0, 0, 1, 20)
 	if p.Leasing = pick(r, 0, 0, 0.5, 1); p.Leasing == 0 && p.Limits.Receipts >= ampleReceipts {

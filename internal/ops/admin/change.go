@@ -10,9 +10,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// ErrFormat1 refuses what a cluster cannot do until its upgrade is finished.
-var ErrFormat1 = fmt.Errorf("%w: this needs cluster format 2, and \"harrowgate status\" says what the cluster waits for", ErrInvalid)
-
 // MaxRevoke bounds the revocations in one [Change].
 const MaxRevoke = 1000
 
@@ -38,9 +35,6 @@ type DeleteTopics struct {
 	Prefix  string `json:"prefix"`
 	Discard bool   `json:"discard"`
 }
-
-// NeedsFormat2 reports whether a cluster in format 1 must refuse c.
-func (c Change) NeedsFormat2() bool { return c.DeleteTopics != nil || c.Owner != "" || c.Since != 0 }
 
 // Configure sets the fields of [Limits] and [Retention] that are not nil.
 type Configure struct {

@@ -8,7 +8,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -165,10 +164,8 @@ func (c *Client) Commit(ctx context.Context, change Change) (Changed, error) {
 	if err != nil {
 		return Changed{}, err
 	}
-	if change.Since == 0 && primary.Format >= int(wire.Format2) {
+	if change.Since == 0 {
 		change.Since = primary.Commit
-	} else if change.NeedsFormat2() && primary.Format < int(wire.Format2) {
-		return Changed{}, ErrFormat1
 	}
 	return askPrimary[Changed](ctx, c, pathCommit, change)
 }

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"net/url"
-	"slices"
 )
 
 const pathConsumers = "/v1/consumers"
@@ -32,15 +30,15 @@ func (c *Client) Consumers(ctx context.Context) ([]Consumer, error) {
 // ConsumersOf asks the primary for those of a name and an owner, either of which may
 // be empty. A long list comes in pages, each as of its own moment.
 func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Consumer, err error) {
-	// The query is in the URL, since a replica of format 1 takes only a GET. It ignores it, and has less than a page.
-	query, values := ConsumerQuery{Name: name, Owner: owner}, url.Values{"paged": {""}, "name": {name}, "owner": {owner}}
+	// A replica of version 0.2.0 refuses a long list unless "paged" is given.
+	values := url.Values{"paged": {""}, "name": {name}, "owner": {owner}}
 	for {
 		page, err := askPrimary[[]Consumer](ctx, c, pathConsumers+"?"+values.Encode(), nil)
 		if err != nil {
 			return nil, err
 		}
 		if all = append(all, page...); len(page) < ConsumerPage {
-			return slices.DeleteFunc(all, func(c Consumer) bool { return !query.Matches(c.Name, c.Owner) }), nil
+			return all, nil
 		}
 		last := page[len(page)-1]
 		if values.Set("after", last.Name); last.Gateway {
@@ -54,9 +52,5 @@ func (s *server) consumers(ctx context.Context, c call[struct{}]) ([]Consumer, e
 	if gateway := c.query.Get("after_gateway"); c.query.Has("after") {
 		query.After = &Consumer{Name: c.query.Get("after"), Owner: gateway, Gateway: gateway != ""}
 	}
-	page, err := s.backend.Consumers(ctx, query)
-	if len(page) == ConsumerPage && !c.query.Has("paged") {
-		return nil, fmt.Errorf("%w: there are %d named positions or more, and only a newer harrowgate can list them", ErrInvalid, ConsumerPage)
-	}
-	return page, err
+	return s.backend.Consumers(ctx, query)
 }

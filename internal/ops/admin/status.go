@@ -29,12 +29,14 @@ type Status struct {
 	WaitingFor []int  `json:"waiting_for,omitempty"`
 	Waiting    string `json:"waiting,omitempty"`
 
-	// Format is the cluster format; 0 from a replica of format 1's release. While a
+	// Format is the cluster format. While a
 	// newer one is held back, FormatAwaits lists the replicas that are older or away,
 	// and OldEdgeLinks counts its links from older edges.
 	Format       int   `json:"format"`
 	FormatAwaits []int `json:"format_awaits,omitempty"`
 	OldEdgeLinks int   `json:"old_edge_links,omitempty"`
+	// LatestFormat is the newest that the replica's build knows; 0 from version 0.2.0.
+	LatestFormat int `json:"latest_format"`
 
 	Commit     uint64 `json:"commit"` // highest applied commit number
 	Digest     string `json:"digest"` // of the state at Commit, in hexadecimal; empty just after loading a checkpoint

@@ -27,7 +27,11 @@ const (
 	KindSubmit Kind = iota + 1
 	KindClose
 	KindPosition
-	KindBarrier // from format 2; it has no body
+	// KindBarrier, from format 2, has no body and does nothing. Unless its Answer is
+	// RetryLater, that answer's Commit is at or above every write that was acknowledged,
+	// at any edge, before the command was made. No replica's own word can promise that,
+	// since it may have been deposed.
+	KindBarrier
 
 	KindBroker Kind = 32
 )

@@ -13,6 +13,9 @@ const (
 	Format2
 	Format3
 
+	// OldestFormat is the lowest in which this build works with other nodes. It
+	// applies a stored log of an earlier one, and then turns to this one at once.
+	OldestFormat = Format2
 	// LatestFormat is the highest that this build understands.
 	LatestFormat = Format3
 )

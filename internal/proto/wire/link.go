@@ -27,7 +27,6 @@ type Batch struct {
 	Control  bool // only positions and closes: logged even when the disk is nearly full
 	Commands []byte
 
-	// A replica of format 1 ignores these.
 	Priority bool `format:"2"` // it may pass other batches
 	Bulk     bool `format:"2"` // it may wait for other batches, and for backups that lag
 	// Waited is how many milliseconds the edge's oldest unanswered command has
@@ -119,11 +118,11 @@ type State struct {
 	Pressure        bool   // slots are scarce
 	Full            bool   // the disk budget is nearly used up
 
-	// These are sent only by a replica that serves, to an edge that speaks format 2.
+	// These are sent only by a replica that serves.
 	Replicas   uint8  `format:"2"` // the cluster's size
 	Load       uint8  `format:"2"` // a balance.Load
 	Leaderless bool   `format:"2"` // it knows of no working primary
-	Clock      uint64 `format:"2"` // from the primary in format 2: the cluster's time, in Unix milliseconds
+	Clock      uint64 `format:"2"` // the cluster's time, in Unix milliseconds
 }
 
 // Append appends the frame.

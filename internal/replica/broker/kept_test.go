@@ -14,7 +14,7 @@ import (
 func (p *primary) pass(d time.Duration) {
 	for range 4 {
 		p.now += d / 4
-		p.commitEntry(slices.Concat(p.verdicts(), wire.Barrier(wire.Format2).Append(nil)))
+		p.commitEntry(slices.Concat(p.verdicts(), (&wire.Command{Kind: wire.KindBarrier}).Append(nil)))
 	}
 	p.log.trim(p.Floor())
 }

@@ -165,7 +165,10 @@ func (s *script) command() []byte {
 	case "limits", "initial-limits":
 		return s.configure(verb == "initial-limits")
 	case "barrier":
-		return wire.Barrier(s.Format()).Append(nil)
+		if s.Format() < wire.Format2 { // a stored log has it as the close of a session that never was
+			return (&wire.Command{Kind: wire.KindClose, Body: wire.Frame((&wire.Close{Session: 1<<64 - 1}).Append(nil)).Body()}).Append(nil)
+		}
+		return (&wire.Command{Kind: wire.KindBarrier}).Append(nil)
 	case "verdicts":
 		return s.verdicts()
 	case "disown":

@@ -58,7 +58,7 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
 			LastTagCommit: uint64(found.LastTag.Commit),
 		}
-		if !found.LastTag.Forgotten && admission.Format >= wire.Format2 {
+		if !found.LastTag.Forgotten {
 			c.LastTag = &found.LastTag.Tag
 		}
 		if s := found.Live; s != nil {
@@ -153,11 +153,8 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 
 // check refuses a change before any of it is logged. The caller holds the node.
 func (b backend) check(change admin.Change) error {
-	if !b.node.Status().IsPrimary {
+	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
-	}
-	if change.NeedsFormat2() && b.node.Format() < wire.Format2 {
-		return admin.ErrFormat1
 	}
 	now := b.node.Clock()
 	for _, r := range change.Revoke {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -42,6 +43,9 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 	if err == nil {
 		c.speaks = wire.FormatSpoken(c.tls.ConnectionState().NegotiatedProtocol)
 		c.peer, err = pki.PeerIdentity(c.tls.ConnectionState())
+	}
+	if err == nil && c.speaks < wire.OldestFormat {
+		err = fmt.Errorf("%s runs version 0.1.0, which this version does not work with: upgrade it", c.peer.Name)
 	}
 	if err == nil {
 		err = c.socket.gather()

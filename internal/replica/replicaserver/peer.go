@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -20,8 +19,7 @@ import (
 //	dialler:  | version 1 | route 1 | (length 4 | message)...
 //	listener: | pulse 8 |...
 //
-// A pulse is the listener's wall clock, in Unix nanoseconds; from a replica of
-// format 1 it is one zero byte.
+// A pulse is the listener's wall clock, in Unix nanoseconds.
 // It shows the dialler that the route still works. Without it a healed
 // partition would wait for TCP's retransmission timer, which grows to minutes.
 const (
@@ -41,7 +39,7 @@ func (s *server) keepDialling(ctx context.Context, r *route) {
 	for {
 		began := time.Now()
 		var err error
-		if control := s.peers[r.peer].routes[vsr.ChannelControl].out.Load(); !r.extra() || control != nil && control.conn.speaks >= wire.Format2 {
+		if !r.extra() || s.peers[r.peer].routes[vsr.ChannelControl].out.Load() != nil {
 			err = s.dial(ctx, r, config)
 		}
 		if time.Since(began) > handshakeTimeout+pulseTimeout {
@@ -77,7 +75,7 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
 			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
 		}
-		out := newSendQueue(c, r.queue(c.speaks))
+		out := newSendQueue(c, r.queue())
 		out.put([]byte{peerVersion, r.number})
 		dispatch(out)
 		r.out.Store(out)
@@ -88,9 +86,6 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 
 func (s *server) awaitPulses(c *conn, r *route) error {
 	pulse := make([]byte, 8)
-	if c.speaks < wire.Format2 {
-		pulse = pulse[:1]
-	}
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
 			return err
@@ -98,7 +93,7 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 		if _, err := io.ReadFull(c, pulse); err != nil {
 			return err
 		}
-		if c.speaks >= wire.Format2 && r.channel == vsr.ChannelControl {
+		if r.channel == vsr.ChannelControl {
 			s.enter(func() { s.node.PeerClock(r.peer, time.Unix(0, int64(binary.LittleEndian.Uint64(pulse)))) })
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // routeChannels gives the channel of each route to a peer. The first three are one
-// for each channel, and all that a replica of format 1 has. Entries and bulk transfer
+// for each channel. Entries and bulk transfer
 // have more, since one connection carries only a part of what a machine can.
 var routeChannels = slices.Concat(
 	[]vsr.Channel{vsr.ChannelControl},
@@ -52,12 +52,12 @@ func newPeers(count int) []peer {
 	return peers
 }
 
-// extra reports whether the route is one that format 1 lacks.
+// extra reports whether the route is not its channel's first. It is dialled only while the peer answers.
 func (r *route) extra() bool { return vsr.Channel(r.number) >= vsr.Channels }
 
 // queue returns the route's share of its channel's queue.
-func (r *route) queue(speaks wire.Format) int {
-	if r.channel == vsr.ChannelControl || speaks < wire.Format2 {
+func (r *route) queue() int {
+	if r.channel == vsr.ChannelControl {
 		return channelQueue[r.channel]
 	}
 	return channelQueue[r.channel] / vsr.Streams

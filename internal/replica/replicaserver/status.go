@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -19,7 +20,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	limits, table := stats.Limits, stats.Table
 	s := admin.Status{
 		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
-		Format: int(stats.Format), FormatAwaits: node.FormatAwaits, OldEdgeLinks: node.OldEdgeLinks,
+		Format: int(stats.Format), FormatAwaits: node.FormatAwaits, OldEdgeLinks: node.OldEdgeLinks, LatestFormat: int(wire.LatestFormat),
 		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
 		Commit: uint64(stats.Commit), Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
 		Synced: new(uint64(node.Synced)), WritingMS: node.Writing.Milliseconds(), Listen: b.config.Listen,

@@ -28,7 +28,7 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 		}
 		now := uint32(s.node.Clock().Unix())
 		ring := s.ticketKeys.InEpoch(uint64(s.revocations.edgeEpoch())).Merge(now, theirs)
-		if s.node.Status().IsPrimary && s.node.Format() >= wire.Format2 {
+		if s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat {
 			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
 		}
 		s.ticketKeys = *ring

@@ -30,8 +30,8 @@ func Encode(m Message, version uint8) [][]byte {
 func Decode(b []byte) (Message, error) {
 	c := newDecoder(b)
 	version, kind := c.in.U8(), int(c.in.U8())
-	if c.version = version; version == 0 || version > MessageVersion {
-		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks up to version %d", version, MessageVersion)
+	if c.version = version; version < uint8(wire.OldestFormat) || version > MessageVersion {
+		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks versions %d to %d", version, wire.OldestFormat, MessageVersion)
 	}
 	if kind == 0 || kind >= len(makers) {
 		return nil, fmt.Errorf("replica message kind %d is unknown", kind)
@@ -147,13 +147,11 @@ func (m *Beat) fields(c *codec) {
 	}
 	number(c, &m.Digest)
 	m.Roster.fields(c)
-	if c.version >= 2 {
-		c.flags(&m.Gauged, &m.Far, &m.Starved, &m.Stalled)
-		number(c, &m.Done)
-		number(c, &m.Readers)
-		number(c, &m.Hears)
-		number(c, &m.Transit)
-	}
+	c.flags(&m.Gauged, &m.Far, &m.Starved, &m.Stalled)
+	number(c, &m.Done)
+	number(c, &m.Readers)
+	number(c, &m.Hears)
+	number(c, &m.Transit)
 }
 
 func (m *Invite) fields(c *codec) {
@@ -197,9 +195,7 @@ func (m *Fetch) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.Through)
 	c.flags(&m.Repair)
-	if c.version >= 2 {
-		number(c, &m.Bytes)
-	}
+	number(c, &m.Bytes)
 }
 
 func (m *Fetched) fields(c *codec) {
@@ -213,9 +209,7 @@ func (m *Fetched) fields(c *codec) {
 func (m *FetchChunk) fields(c *codec) {
 	number(c, &m.Op)
 	number(c, &m.Offset)
-	if c.version >= 2 {
-		number(c, &m.Bytes)
-	}
+	number(c, &m.Bytes)
 }
 
 func (m *FetchedChunk) fields(c *codec) {

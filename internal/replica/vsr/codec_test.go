@@ -49,7 +49,7 @@ func newerSamples() []Message {
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{1: samples(), 2: append(samples(), newerSamples()...)} {
+	for version, messages := range map[uint8][]Message{2: append(samples(), newerSamples()...)} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)

@@ -1,0 +1,72 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Every file here is the release's own: the cluster's folder with its keys and
+// node files, the replicas' data, the credentials, and an outbox that holds a write.
+func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
+	for _, commit := range []string{firstRelease, lastRelease} {
+		t.Run(commit, func(t *testing.T) {
+			release := buildRelease(t, commit)
+			c, folder := release.start(t), t.TempDir()
+			meter, reader, outbox := filepath.Join(folder, "meter.pem"), filepath.Join(folder, "reader.pem"), filepath.Join(folder, "outbox")
+			release.run(c, "credential", "issue", "meter", "--role", "gateway", "--out", meter)
+			release.run(c, "credential", "issue", "reader", "--role", "consumer", "--out", reader)
+			lines := filepath.Join(folder, "lines")
+			publish := []string{"publish", "meters/1", lines, "--credential", meter, "--outbox", outbox}
+			consume := []string{"consume", "meters/", "--credential", reader, "--name", "billing"}
+			c.must(os.WriteFile(lines, []byte("read\nunread\n"), 0o600))
+			release.run(c, publish...)
+			release.run(c, append(consume, "--limit", "1")...)
+
+			nodes := append([]*local.Node(nil), c.Edges...)
+			for _, r := range c.Replicas {
+				nodes = append(nodes, r.Node)
+			}
+			c.must(local.Each(nodes, (*local.Node).Kill), os.WriteFile(lines, []byte("queued\n"), 0o600))
+			stranded := exec.CommandContext(c.ctx(), release.binary, append(publish, "--dir", c.Dir)...)
+			c.must(stranded.Start())
+			c.eventually("the write is in the outbox", func() error {
+				if saved, err := os.ReadFile(outbox); err != nil || !strings.Contains(string(saved), "queued") {
+					return fmt.Errorf("it is not (%v)", err) //nolint:errorlint // it may be nil
+				}
+				return nil
+			})
+			c.must(stranded.Process.Signal(os.Interrupt))
+			_ = stranded.Wait() // it reports the write that it could not send
+
+			for _, n := range nodes {
+				n.Command[0] = localtest.Binary(t)
+			}
+			c.must(local.Each(nodes, (*local.Node).Start), os.WriteFile(lines, []byte("today\n"), 0o600))
+			c.ready()
+			c.command(publish)
+			if got := c.command(consume); got != "unread\nqueued\ntoday\n" {
+				t.Errorf("the release's position goes on with %q", got)
+			}
+			c.eventually("the cluster is in the latest format", func() error {
+				if s := c.agree(); s.Format != int(wire.LatestFormat) {
+					return fmt.Errorf("it is in format %d", s.Format)
+				}
+				return nil
+			})
+			c.expectRecords("meters/", "read", "unread", "queued", "today")
+			for _, r := range c.Replicas {
+				if s := c.status(r); !s.Whole || s.Counters.Transfers > 0 {
+					t.Errorf("%s did not open its own folder whole: %+v", r.Name, s)
+				}
+			}
+		})
+	}
+}
