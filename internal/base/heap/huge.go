@@ -8,17 +8,27 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// hugeBytes is how much of the heap PreferHugePages covers. Under `ulimit -d`, which
-// counts memory that is never touched, it covers at most half of that limit.
-const hugeBytes = 1 << 30
+// PreferHugePages covers this much of the heap at most. Less than the least is not worth having.
+const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
 
 // PreferHugePages asks for huge pages under the heap's next gibibyte, without
 // using any of it. A process that serves thousands of connections in turn
 // touches cold memory for each, and in a virtual machine the page walks and
 // first faults of small pages cost more than its own work. Call it at start-up.
+//
+// Go ends a process whose allocation is refused, as it may be under a ulimit or
+// strict overcommit. So this takes at most half of what the host is seen to grant.
 func PreferHugePages() {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_DATA, &limit) // it fails only for an unknown resource
-	vfs.Aligned(int(min(hugeBytes, limit.Cur/2)), 1)   // a buffer this large comes with the advice
-	runtime.GC()                                       // the heap grows into what this frees, and the advice stays
+	for size := mostHugeBytes; size >= leastHugeBytes; size /= 2 {
+		if hostGrants(2 * size) {
+			vfs.Aligned(size, 1) // A buffer this large comes with the advice.
+			runtime.GC()         // The heap grows into what this frees, and the advice stays.
+			return
+		}
+	}
+}
+
+func hostGrants(size int) bool {
+	trial, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	return err == nil && syscall.Munmap(trial) == nil
 }
