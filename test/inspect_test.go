@@ -51,3 +51,14 @@ func TestInspectDoesNotTakeABatchNumberForARequest(t *testing.T) {
 	meter.register(1).write(1, "batch 4412", wire.Applied)
 	c.expectUnknown("meter --request 2")
 }
+
+func TestInspectFindsAnExpiredCredentialWithoutItsFile(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	c.issueByCommand("meter --role gateway --topics meters/ --lifetime 1s")
+	c.eventually("the certificate's second has passed", func() error {
+		return mentions(c.command(argv("credential inspect meter")), []string{"its certificate expired"})
+	})
+
+	c.issueByCommand("meter --role gateway --lifetime 1h")
+	c.command(argv("credential inspect meter"), "one of its certificates expired")
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -77,7 +78,15 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 		if *request > 0 {
 			in.follow(newest, *session, *request)
 		}
-		in.Findings = orEmpty(slices.Concat(op.certificateFindings(in.Name, held, newest), in.stateFindings(newest, held)))
+		register, err := op.cluster.Register(args)
+		if err != nil {
+			return err
+		}
+		certificates := expiryFindings(register.Grants[in.Name], newest)
+		if held != nil {
+			certificates = op.certificateFindings(in.Name, held, newest)
+		}
+		in.Findings = orEmpty(slices.Concat(certificates, in.stateFindings(newest, held)))
 		return op.print(in, in.write)
 	})
 }
@@ -123,10 +132,32 @@ func (in *inspection) follow(newest *admin.Credential, session, request uint64) 
 	}
 }
 
+// expiryFindings names the latest end among the recorded certificates that have expired and are not revoked.
+// A newer certificate does not clear a name, since its device may still hold the old one.
+func expiryFindings(grants []config.Grant, seen *admin.Credential) []string {
+	var expired []time.Time
+	var valid int
+	for _, g := range grants {
+		switch {
+		case g.Issued < seen.RevokedBefore:
+		case g.Expired():
+			expired = append(expired, time.Unix(0, int64(g.Issued)).Add(g.Lifetime.Duration))
+		default:
+			valid++
+		}
+	}
+	if len(expired) == 0 {
+		return nil
+	}
+	date := slices.MaxFunc(expired, time.Time.Compare).UTC().Format(time.DateOnly)
+	if valid > 0 {
+		return []string{"one of its certificates expired on " + date + "; give --file to check the one that the device holds"}
+	}
+	return []string{"its certificate expired on " + date}
+}
+
 func (op *operator) certificateFindings(name string, held *pki.Credential, seen *admin.Credential) []string {
 	switch {
-	case held == nil:
-		return nil
 	case held.Authority() != op.cluster.AuthorityID():
 		return []string{"that certificate belongs to another cluster"}
 	case held.Name != name:
