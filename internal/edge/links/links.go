@@ -94,7 +94,7 @@ func (s *Links) Dial(ctx context.Context, index int) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	congestion.UseCubic(tcp)
+	congestion.Unpace(tcp)
 	conn := tls.Client(tcp, s.tls)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = s.checkReplica(conn, index)

@@ -36,7 +36,7 @@ type conn struct {
 func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	congestion.UseCubic(raw)
+	congestion.Unpace(raw)
 	c := &conn{socket: &socket{Conn: raw}}
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)
