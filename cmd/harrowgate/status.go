@@ -101,7 +101,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
-	s.Warnings = orEmpty(op.warnings(s))
+	s.Warnings = orEmpty(slices.Concat(op.warnings(s), startWarnings(s), copyWarnings(s)))
 	return s
 }
 
@@ -132,7 +132,7 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
 				pki.ReplicaName(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
 		}
-		if r.Error == "" && !r.Whole {
+		if r.Error == "" && !r.Opening && !r.Whole {
 			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", pki.ReplicaName(r.Index)))
 		}
 	}

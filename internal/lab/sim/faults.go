@@ -47,6 +47,7 @@ var faults = []struct {
 	}},
 	{"starved replica", func(w *World) { w.starve(w.victim().process, w.while()) }},
 	{"too many empty disks", (*World).swapDisks},
+	{"start without some replicas", (*World).startWithout},
 	{"wrong size", (*World).miscount},
 	{"handover", func(w *World) {
 		m := w.victim()

@@ -15,7 +15,7 @@ func TestSeeds(t *testing.T) {
 		t.Fatalf("seed %d: %v\nreplay it with: go run ./cmd/harrowgate-sim -replay %[1]d", f.Seed, f.Err)
 	}
 	rare := []string{
-		"cold start", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
+		"cold start", "leave to start without a replica", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
 		"slow primary resigned", "late entry asked for", "slow backup passed over", "bulk traffic held",
 		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",

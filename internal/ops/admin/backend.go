@@ -16,6 +16,10 @@ type Backend interface {
 	// Status answers in every state, even while the replica's disk is stuck.
 	Status(ctx context.Context) (Status, error)
 
+	// Opening reports that the replica is still checking its data folder. Until it has
+	// finished, only Status and Revoked are called.
+	Opening() bool
+
 	// These read applied state on any replica, or return ErrNotServing.
 	Inspect(ctx context.Context, name string) (Credential, error)
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
@@ -29,6 +33,10 @@ type Backend interface {
 	// ready if to is AnyReplica. It may return before the new view starts. On
 	// a backup it returns ErrNotPrimary.
 	Handover(ctx context.Context, to int) error
+
+	// StartWithout lets a cold start go ahead among these runs, by index. It goes without
+	// the replicas that have 0.
+	StartWithout(ctx context.Context, runs []uint64) error
 
 	// Revoked reports whether applied state revokes a certificate.
 	Revoked(id pki.Identity) bool

@@ -36,6 +36,7 @@ func Metrics(s Status) []telemetry.Metric {
 		flag("replica_primary", "Whether the replica is the primary.", s.IsPrimary),
 		flag("replica_whole", "Whether its disk lacks nothing that it should hold.", s.Whole),
 		telemetry.Gauge("replica_writing_seconds", "How long the present write and sync of its log has taken so far.", float64(s.WritingMS)/1000),
+		telemetry.Gauge("replica_copies", "Peers of which a second process is running, and is shut out.", len(s.Copies)),
 		telemetry.Gauge("replica_view", "The replica's view.", s.View),
 		telemetry.Gauge("replica_commit", "Highest commit number applied.", s.Commit),
 		telemetry.Gauge("replica_edges", "Edges connected.", s.Edges),

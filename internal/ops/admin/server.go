@@ -62,6 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathHolders, handle(s, inTurn(s, s.holders)))
 	mux.Handle("POST "+pathCommit, handle(s, s.commit))
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
+	mux.Handle("POST "+pathStart, handle(s, s.start))
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, s.welcome, log)
 }
 
@@ -106,6 +107,9 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 		}
 		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
 			return nil, fmt.Errorf("%w: this admin certificate has expired", ErrForbidden)
+		}
+		if r.URL.Path != pathStatus && s.backend.Opening() {
+			return nil, fmt.Errorf("%w: the replica is checking its log", ErrNotServing)
 		}
 		c := call[In]{by: operator.Name, query: r.URL.Query()}
 		if r.Method == http.MethodPost {

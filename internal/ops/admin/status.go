@@ -28,6 +28,15 @@ type Status struct {
 	// says in a phrase what it waits for. Both are empty when all is normal.
 	WaitingFor []int  `json:"waiting_for,omitempty"`
 	Waiting    string `json:"waiting,omitempty"`
+	// Opening says that it is still checking its data folder, and knows nothing else yet.
+	Opening bool `json:"opening,omitempty"`
+	// Run names this run of its process. LastNumber is the highest commit number in its log,
+	// committed or not. SetAside counts the entries that it gave up and saved after a cold start.
+	Run        string `json:"run,omitempty"`
+	LastNumber uint64 `json:"last_number"`
+	SetAside   uint64 `json:"set_aside_entries,omitempty"`
+	// Copies are the second processes that have lately tried to pass for its peers.
+	Copies []Copy `json:"copies,omitempty"`
 
 	// Format is the cluster format. While a
 	// newer one is held back, FormatAwaits lists the replicas that are older or away,
@@ -75,6 +84,12 @@ type Status struct {
 	Version            string    `json:"version"`
 	PeakMemory         uint64    `json:"peak_memory_bytes,omitempty"` // the most resident since it started; Linux only
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+}
+
+// A Copy is a process that has a replica's certificate, and is not the one at its address.
+type Copy struct {
+	Replica int    `json:"replica"`
+	From    string `json:"from"` // the address that it connects from
 }
 
 // stalledAfter is far longer than a working disk takes over a write and its sync.

@@ -48,7 +48,7 @@ func served[T any](b backend, ask func(*broker.Broker) T) (none T, _ error) {
 	return value, nil
 }
 
-func (b backend) Revoked(id pki.Identity) bool { return b.revocations.revoked(id) }
+func (b backend) Revoked(id pki.Identity) bool { return !b.Opening() && b.revocations.revoked(id) }
 
 func (b backend) Inspect(_ context.Context, name string) (admin.Credential, error) {
 	return served(b, func(state *broker.Broker) admin.Credential {

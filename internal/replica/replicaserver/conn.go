@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/congestion"
@@ -29,6 +30,10 @@ type conn struct {
 	peer   pki.Identity
 	speaks wire.Format   // the newest format that the peer understands
 	plain  *bufio.Writer // gathers small parts into one record
+
+	// Between replicas.
+	process uint64       // at the other end, or 0 if it names none
+	pulses  atomic.Int64 // received
 }
 
 // secure runs the handshake on raw; side is tls.Client or tls.Server. It closes

@@ -9,39 +9,56 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/lobby"
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/store"
 )
 
 // acceptBackoff is the pause after accept itself fails.
 const acceptBackoff = 20 * time.Millisecond
 
-type listeners struct{ peer, link, admin net.Listener }
+type listeners struct{ peer, link net.Listener }
 
-func listen(ctx context.Context, at config.ReplicaAddresses, wrapLink func(net.Listener) net.Listener) (l listeners, err error) {
-	open := func(name, address string) (listener net.Listener) {
-		if err == nil {
-			if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
-				err = fmt.Errorf("%s listener: %w", name, err)
-			}
-		}
-		return listener
-	}
-	l = listeners{open("peer", at.Peer), open("link", at.Link), open("admin", at.Admin)}
+func listenAt(ctx context.Context, name, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
-		l.close()
-	} else if wrapLink != nil {
+		return nil, fmt.Errorf("%s listener: %w", name, err)
+	}
+	return listener, nil
+}
+
+// listenEarly opens the operators' port, before the data folder is checked. It tries the
+// folder's lock and the other ports too, so that a mistake is not reported minutes later.
+func listenEarly(ctx context.Context, at config.ReplicaAddresses, folder vfs.FS) (net.Listener, error) {
+	if err := store.CheckUnclaimed(folder); err != nil {
+		return nil, err
+	}
+	l, err := listen(ctx, at, nil)
+	if err != nil {
+		return nil, err
+	}
+	l.close()
+	return listenAt(ctx, "admin", at.Admin)
+}
+
+// listen opens the ports for peers and edges.
+func listen(ctx context.Context, at config.ReplicaAddresses, wrapLink func(net.Listener) net.Listener) (l listeners, err error) {
+	if l.peer, err = listenAt(ctx, "peer", at.Peer); err != nil {
+		return l, err
+	}
+	if l.link, err = listenAt(ctx, "link", at.Link); err != nil {
+		return l, errors.Join(err, l.peer.Close())
+	}
+	if wrapLink != nil {
 		l.link = wrapLink(l.link)
 	}
-	return l, err
+	return l, nil
 }
 
 func (l listeners) close() {
-	for _, listener := range []net.Listener{l.peer, l.link, l.admin} {
-		if listener != nil {
-			_ = listener.Close()
-		}
-	}
+	_ = l.peer.Close()
+	_ = l.link.Close()
 }
 
 // accept serves l until it is closed. It hands serve each connection whose
@@ -67,7 +84,7 @@ func (s *server) accept(ctx context.Context, l net.Listener, role pki.Role, serv
 			if err == nil {
 				err = s.hold(ctx, c, serve)
 			}
-			if err != nil && ctx.Err() == nil {
+			if err != nil && ctx.Err() == nil && !errors.Is(err, errCopy) {
 				s.warn("refused a connection", "role", role, "from", raw.RemoteAddr().String(), "error", err)
 			}
 		})

@@ -16,8 +16,8 @@ import (
 // A replica dials each peer once for each of its routes, and sends only on the
 // connections that it dialled:
 //
-//	dialler:  | version 1 | route 1 | (length 4 | message)...
-//	listener: | pulse 8 |...
+//	dialler:  | version 1 | route 1 | process 8 | (length 4 | message)...
+//	listener: | process 8 | pulse 8 |...
 //
 // A pulse is the listener's wall clock, in Unix nanoseconds.
 // It shows the dialler that the route still works. Without it a healed
@@ -75,11 +75,15 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
 			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
 		}
+		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c)); err != nil {
+			return err
+		}
 		out := newSendQueue(c, r.queue())
-		out.put([]byte{peerVersion, r.number})
-		dispatch(out)
 		r.out.Store(out)
 		defer r.out.Store(nil)
+		if r.channel == vsr.ChannelControl {
+			s.dropCopies(r.peer, c)
+		}
 		return duplex(out, func() error { return s.awaitPulses(c, r) })
 	})
 }
@@ -93,6 +97,10 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 		if _, err := io.ReadFull(c, pulse); err != nil {
 			return err
 		}
+		if binary.LittleEndian.Uint64(pulse) == refusalPulse {
+			return s.noteRefusal(r.peer)
+		}
+		c.pulses.Add(1)
 		if r.channel == vsr.ChannelControl {
 			s.enter(func() { s.node.PeerClock(r.peer, time.Unix(0, int64(binary.LittleEndian.Uint64(pulse)))) })
 		}
@@ -102,6 +110,12 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 // servePeer reads the messages of a connection that a peer dialled.
 func (s *server) servePeer(ctx context.Context, c *conn) error {
 	r, err := s.greetPeer(c)
+	if err == nil {
+		err = s.tradeProcesses(c)
+	}
+	if err == nil {
+		err = s.refuseCopy(ctx, c, r.peer)
+	}
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ const spreadBytes = 4 << 10
 type peer struct {
 	routes []*route
 	last   [vsr.Channels]int // the route that last had its turn; guarded by the node's lock
+	second sighting          // likewise
 }
 
 // A route is one connection to a peer, and the matching one from it.

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -28,7 +29,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -55,6 +55,9 @@ type server struct {
 	options Options
 	log     *slog.Logger
 	began   time.Time
+	process uint64                    // drawn at random: see copies.go
+	refused atomic.Pointer[time.Time] // when a peer last took this process for a copy
+	opening opening                   // the node may be used only once it is over
 
 	mu     sync.Mutex // the node's lock
 	node   *replica.Node
@@ -84,28 +87,37 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
-	disk, found, err := store.Open(waitForSpace(ctx, options.FS, options.Logger),
-		store.Identity{Cluster: cfg.Cluster, Replica: cfg.Index},
-		store.Options{SegmentSize: store.SegmentSizeFor(int64(cfg.DiskBudget))})
+	operators, err := listenEarly(ctx, cfg.Listen, options.FS)
 	if err != nil {
 		return err
 	}
+	s, timings := newServer(cfg, options), newLaneTimings()
+	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
+	s.halt, s.halted = halt, life.Done()
+	s.running.Go(func() { halt(admin.Serve(life, operators, cfg.Credential, backend{s}, s.log)) })
+	s.running.Go(func() { halt(admin.ServeMetrics(life, cfg, backend{s}, s.log, timings)) })
+	abandon := func(err error) error {
+		halt(nil)
+		s.await(stopTimeout)
+		return err
+	}
+	disk, found, err := s.openStore(ctx)
+	if err != nil {
+		return abandon(err)
+	}
 	l, err := listen(ctx, cfg.Listen, options.WrapLink)
 	if err != nil {
-		return errors.Join(err, disk.Close())
+		return abandon(errors.Join(err, disk.Close()))
 	}
 	if options.WrapPeer != nil {
 		l.peer = options.WrapPeer(l.peer)
 	}
-	s := newServer(cfg, options)
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
-
-	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
-	s.halt, s.halted = halt, life.Done()
 	s.node = replica.New(nodeConfig(cfg), s, disk, found)
 	s.revocations.node = s.node
-	s.start(life, l)
+	s.start(life, l, timings)
+	s.opening.over.Store(true)
 	select {
 	case <-ctx.Done():
 		s.handOver(life)
@@ -141,6 +153,7 @@ func newServer(cfg config.Replica, options Options) *server {
 		config: cfg, options: options, log: options.Logger, began: time.Now(), pool: newPool(),
 		peers: newPeers(len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
 	}
+	s.process = s.Random()
 	s.revocations.changed = make(chan struct{}, 1)
 	for i := range s.lanes {
 		s.lanes[i] = newLane()
@@ -148,9 +161,8 @@ func newServer(cfg config.Replica, options Options) *server {
 	return s
 }
 
-// start starts every goroutine. They end with ctx, and once l is closed.
-func (s *server) start(ctx context.Context, l listeners) {
-	timings := newLaneTimings()
+// start starts the node's goroutines. They end with ctx, and once l is closed.
+func (s *server) start(ctx context.Context, l listeners, timings *prometheus.HistogramVec) {
 	for i, lane := range s.lanes {
 		s.running.Go(func() { lane.run(ctx, s.enter, timings.WithLabelValues(laneNames[i])) })
 	}
@@ -166,12 +178,11 @@ func (s *server) start(ctx context.Context, l listeners) {
 	}
 	s.running.Go(func() { s.tick(ctx) })
 	s.running.Go(func() { s.narrate(ctx) })
+	s.running.Go(func() { s.narrateRecovery(ctx) })
 	s.running.Go(func() { s.eraseKeys(ctx) })
 	s.running.Go(func() { s.revocations.enforce(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
-	s.running.Go(func() { s.halt(admin.Serve(ctx, l.admin, s.config.Credential, backend{s}, s.log)) })
-	s.running.Go(func() { s.halt(admin.ServeMetrics(ctx, s.config, backend{s}, s.log, timings)) })
 }
 
 // enter runs an event on the node, and then sends what that produced.

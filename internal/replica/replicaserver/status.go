@@ -12,6 +12,9 @@ import (
 )
 
 func (b backend) Status(context.Context) (admin.Status, error) {
+	if b.Opening() {
+		return b.openingStatus(), nil
+	}
 	var stats broker.Stats
 	node, err := b.query(func(state *broker.Broker) { stats = state.Stats() })
 	if err != nil {
@@ -21,6 +24,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s := admin.Status{
 		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
 		Format: int(stats.Format), FormatAwaits: node.FormatAwaits, OldEdgeLinks: node.OldEdgeLinks, LatestFormat: int(wire.LatestFormat),
+		Run: admin.FormatRun(node.Run), LastNumber: uint64(node.LastNumber), SetAside: node.SetAside,
 		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
 		Commit: uint64(stats.Commit), Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
 		Synced: new(uint64(node.Synced)), WritingMS: node.Writing.Milliseconds(), Listen: b.config.Listen,
@@ -50,6 +54,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	if !node.Room.Beyond {
 		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
 	}
+	b.describeCopies(&s)
 	s.Margin = &node.Margin
 	for _, own := range node.Standings {
 		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded}

@@ -39,6 +39,9 @@ func (s *Store) scanLog() (synced vsr.Op, replicas int, err error) {
 			if err != nil {
 				return fmt.Errorf("%s: %w", seg.name, err)
 			}
+			if s.opts.Checked != nil {
+				s.opts.Checked(seg.size, total)
+			}
 		}
 		return nil
 	}

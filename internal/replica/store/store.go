@@ -49,6 +49,9 @@ type Options struct {
 	// Random draws the secrets that key the segments, and must not repeat
 	// itself over a folder's life. Only a simulation needs to set it.
 	Random func() uint64
+	// Checked, if set, is told of each so many bytes of log that Open has verified, and of how
+	// many there are. It is called from several goroutines.
+	Checked func(bytes, total int64)
 }
 
 func (o Options) withDefaults() Options {
@@ -120,6 +123,15 @@ func (s *Store) failure() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.err
+}
+
+// CheckUnclaimed returns the error that Open would give for a folder that is in use.
+func CheckUnclaimed(fsys vfs.FS) error {
+	lock, _, err := claim(fsys)
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", fsys.Path(), err)
+	}
+	return lock.Close()
 }
 
 func (s *Store) headOp() vsr.Op {

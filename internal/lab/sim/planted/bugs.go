@@ -159,7 +159,15 @@ var bugs = []bug{
 	},
 	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
-		"need = r.cfg.Replicas", "need = r.cfg.quorum()",
+		"need = r.cfg.Replicas - r.leftOut(e.invite)", "need = r.cfg.quorum()",
+	},
+	{
+		"a primary mends no hole above its commit point", "internal/replica/vsr/repair.go",
+		"return max(commit, r.backup.match)", "return commit",
+	},
+	{
+		"a cold start goes without absent replicas unasked", "internal/replica/vsr/without.go",
+		"if r.leave[r.cfg.Index] == 0 || r.leave[absent] != 0 {", "if absent == r.cfg.Index || r.leave[absent] != 0 {",
 	},
 	{
 		"a superseded run's acknowledgement counts", "internal/replica/vsr/primary.go",

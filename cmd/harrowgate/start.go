@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+func init() { register(newStartCommand) }
+
+// A shortStart is what "start" did.
+type shortStart struct {
+	Without []int  `json:"without"`
+	Assumed string `json:"assumed"`
+	Primary int    `json:"primary"`
+	View    uint64 `json:"view"`
+}
+
+func newStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start --without N[,M]",
+		Short: "Start a stopped cluster without replicas that will not come back soon",
+		Long: `Start a stopped cluster without replicas that will not come back soon.
+
+After a power cut a cluster waits for every replica, since a disk may have been
+put back to an older copy. This command tells the running ones not to wait.
+
+No acknowledged write is lost if the replicas that are absent, have an empty or
+damaged disk, or run on an older copy of their disk are at most 2 of 5 (1 of 3).
+The command counts the first two kinds. Only you can rule out the third.
+
+It holds only for the processes that are running now. An absent replica may come
+back later, with its data, and rejoins by itself.`,
+		Example: "  harrowgate start --without 4 --dir grid\n  harrowgate start --without 1,4 --dir grid",
+		Args:    cobra.NoArgs,
+	}
+	without := cmd.Flags().StringSlice("without", nil, "the `replicas` to start without, such as 4 or 1,4")
+	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		if len(*without) == 0 {
+			return errors.New("name the absent replicas with --without; to run a node, see \"harrowgate replica\", \"edge\" or \"up\"")
+		}
+		var absent []int
+		for _, text := range *without {
+			index, err := op.replicaIndex(text)
+			if err != nil {
+				return err
+			}
+			absent = append(absent, index)
+		}
+		slices.Sort(absent)
+		return op.startWithout(ctx, slices.Compact(absent))
+	})
+}
+
+func (op *operator) startWithout(ctx context.Context, absent []int) error {
+	status := op.survey(ctx)
+	seen, by := uint64(0), ""
+	for _, e := range status.Edges {
+		if e.Status != nil && uint64(e.Commit) > seen {
+			seen, by = uint64(e.Commit), pki.EdgeName(e.Index)
+		}
+	}
+	if err := status.CheckStartWithout(absent, seen, by); err != nil {
+		return err
+	}
+	if err := op.client.StartWithout(ctx, status.Overview, absent); err != nil {
+		return err
+	}
+	primary, err := op.client.Primary(ctx)
+	if err != nil {
+		return fmt.Errorf("the replicas have leave to start, and will when they can: %w", err)
+	}
+	done := shortStart{Without: absent, Assumed: assumption(status.Overview), Primary: primary.Index, View: primary.View}
+	return op.print(done, func(w io.Writer) {
+		fmt.Fprintf(w, "Started without %s. Replica %d is the primary, in view %d.\n", admin.ListReplicas(absent), done.Primary, done.View)
+		fmt.Fprintf(w, "This assumes that %s.\n", done.Assumed)
+		fmt.Fprintln(w, "Start the absent replicas when you can, or give them new machines with \"harrowgate replace\".")
+	})
+}
+
+// assumption says what the operator has vouched for.
+func assumption(o admin.Overview) string {
+	spare := len(o.Replicas) / 2
+	for _, r := range o.Replicas {
+		if !r.Whole {
+			spare--
+		}
+	}
+	if spare > 0 {
+		return fmt.Sprintf("at most %d of the running replicas was put back to an older copy of its disk", spare)
+	}
+	return "none of the running replicas was put back to an older copy of its disk"
+}
+
+// startWarnings tells of a cluster that could start without its absent replicas, and of
+// what replicas have found since such a start.
+func startWarnings(s clusterStatus) (warnings []string) {
+	var absent []int
+	cold := false
+	for _, r := range s.Replicas {
+		if r.Error != "" {
+			absent = append(absent, r.Index)
+		}
+		cold = cold || r.Status.Status == admin.ColdStart
+		if r.SetAside > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s gave up %d log entries that the cluster had started without, and saved them as data/given-up-*; "+
+				"none was acknowledged, unless more disks were old copies than the start assumed", pki.ReplicaName(r.Index), r.SetAside))
+		}
+	}
+	if cold && len(absent) > 0 && s.CheckStartWithout(absent, 0, "") == nil {
+		list := fmt.Sprint(absent[0])
+		for _, i := range absent[1:] {
+			list += fmt.Sprint(",", i)
+		}
+		warnings = append(warnings, fmt.Sprintf("if %s will not be back soon, see \"harrowgate start --without %s --help\"", admin.ListReplicas(absent), list))
+	}
+	return warnings
+}
+
+// copyWarnings names each second process that a replica has shut out.
+func copyWarnings(s clusterStatus) (warnings []string) {
+	var named []int
+	for _, r := range s.Replicas {
+		for _, c := range r.Copies {
+			if !slices.Contains(named, c.Replica) {
+				named = append(named, c.Replica)
+				warnings = append(warnings, fmt.Sprintf("a second copy of %s is running, and connects from %s; it is shut out, so stop it",
+					pki.ReplicaName(c.Replica), c.From))
+			}
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A backup installs a checkpoint and crashes before it has the entries up to it. The next
+// primary holds the last of them under a lower commit point, and needs that backup to commit.
+func TestColdStartCompletesWithABackupThatHasOnlyACheckpoint(t *testing.T) {
+	p := calmPlan()
+	p.Replicas, p.Consumers, p.VSR.CheckpointBytes = 3, 1, 512
+	script(t, p, func(w *World, cast []*machine) {
+		source, holder, behind := cast[0], cast[1], cast[2]
+		behind.crash(true)
+		for source.node.Status().Keep < 150 {
+			w.put()
+		}
+		w.runFor(2 * time.Second)
+		w.until("the source had a checkpoint of its last entry", func() bool {
+			w.put()
+			w.runFor(30 * ms)
+			return source.node.Status().Checkpoint == source.node.Status().Head && holder.node.Status().Checkpoint < source.node.Status().Head
+		})
+		last := holder.node.Status().Head
+		w.network.cut[holder.index][behind.index] = true
+		w.network.intercept = func(_, to int, m vsr.Message) bool {
+			switch m := m.(type) {
+			case *vsr.Prepare:
+				return len(m.Entries) > 0 && m.Entries[0].Op > last
+			case *vsr.Fetched:
+				return len(m.Entries) > 0 && (to == behind.index || m.Entries[len(m.Entries)-1].Op > last)
+			}
+			return false
+		}
+		behind.start()
+		w.until("the checkpoint was installed", func() bool { return behind.node.Status().Transfers > 0 })
+		w.expect(behind.node.Status().Checkpoint == last, "it covered the holder's last entry")
+
+		holder.crash(true)
+		behind.crash(true)
+		source.restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+		w.network = network{}
+		behind.slowTil = w.now + 200*ms // it is still loading its checkpoint when the view opens
+		holder.start()
+		behind.start()
+		w.until("the holder opened a view", func() bool { return holder.node.Status().ColdStarts > 0 })
+		w.expect(holder.node.Status().Commit < last, "its commit point was lower")
+		source.restartOn(func(*machine) {})
+		w.put()
+	})
+}
+
+func TestClusterStartsWithoutTwoReplicasOnlyWithAnOperatorsLeave(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.isolate(cast[3].index, cast[4].index)
+		w.put()
+		var gone [vsr.MaxReplicas]bool
+		for i, m := range cast {
+			m.crash(true)
+			m.bad, gone[m.index] = i < 2, i < 2
+		}
+		w.isolate()
+		for _, m := range cast[2:] {
+			m.start()
+		}
+		w.runFor(3 * time.Second)
+		w.expect(w.primary() == nil, "three replicas waited")
+		w.giveLeave(gone)
+		w.put()
+	})
+}

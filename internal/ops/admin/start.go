@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+const pathStart = "/v1/start"
+
+// A startRequest names the run of each replica that is to vote, and has "" for each that is absent.
+type startRequest struct {
+	Runs []string `json:"runs"`
+}
+
+// FormatRun writes a run's boot id as [Status.Run] has it.
+func FormatRun(boot uint64) string { return fmt.Sprintf("%016x", boot) }
+
+func (s *server) start(ctx context.Context, c call[startRequest]) (none struct{}, err error) {
+	runs := make([]uint64, len(c.body.Runs))
+	var absent []int
+	for i, run := range c.body.Runs {
+		if run == "" {
+			absent = append(absent, i)
+		} else if runs[i], err = strconv.ParseUint(run, 16, 64); err != nil {
+			return none, fmt.Errorf("%w: %q is not a run", ErrInvalid, run)
+		}
+	}
+	if err = s.backend.StartWithout(ctx, runs); err == nil {
+		s.log.Warn("operator gave leave to start without replicas", "operator", c.by, "absent", absent)
+	}
+	return none, err
+}
+
+// CheckStartWithout says why a cluster in this state must not start without some replicas.
+// Seen is the highest commit number that anyone else is known to have seen, and by is who that is.
+func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error {
+	if err := o.Refusal(); err != nil {
+		return err // replicas that refuse the operator are not dead
+	}
+	if o.Primary != nil {
+		return fmt.Errorf("the cluster is running: replica %d is its primary", *o.Primary)
+	}
+	lacking, newest := slices.Clone(absent), uint64(0)
+	for _, r := range o.Replicas {
+		named := slices.Contains(absent, r.Index)
+		switch {
+		case named && r.Error == "":
+			return fmt.Errorf("replica %d is running (its status is %s), so the cluster need not start without it", r.Index, r.Status.Status)
+		case named:
+		case r.Error != "":
+			return fmt.Errorf("replica %d does not answer either (%s); start it, or name it too", r.Index, r.Error)
+		case r.Opening:
+			return fmt.Errorf("replica %d is still %s; try again when it has finished", r.Index, r.Waiting)
+		case r.Run == "":
+			return fmt.Errorf("replica %d runs an older version, which cannot start without a replica", r.Index)
+		case !r.Whole:
+			lacking = append(lacking, r.Index)
+		}
+		newest = max(newest, r.LastNumber)
+	}
+	if slices.Sort(lacking); len(lacking) >= o.majority() {
+		return fmt.Errorf("%s are absent, or have an empty or damaged disk, so every copy of an acknowledged write may be gone; "+
+			"bring one back, or see \"harrowgate salvage\"", ListReplicas(lacking))
+	}
+	if seen > newest {
+		return fmt.Errorf("%s has seen commit %d, and the newest log of the running replicas ends at %d, so acknowledged writes would be lost; "+
+			"bring back %s, or see \"harrowgate salvage\"", by, seen, newest, ListReplicas(absent))
+	}
+	return nil
+}
+
+// StartWithout gives the runs in an overview leave to start without the absent replicas.
+// They start only if all of them accept it.
+func (c *Client) StartWithout(ctx context.Context, o Overview, absent []int) error {
+	request := startRequest{make([]string, len(o.Replicas))}
+	for _, r := range o.Replicas {
+		request.Runs[r.Index] = r.Run
+	}
+	var errs []error
+	for i := range o.Replicas {
+		if slices.Contains(absent, i) {
+			continue
+		}
+		if _, err := ask[struct{}](ctx, c.replicas, i, c.Timeout, pathStart, request); err != nil {
+			errs = append(errs, fmt.Errorf("replica %d refused: %w", i, err))
+		}
+	}
+	return errors.Join(errs...)
+}

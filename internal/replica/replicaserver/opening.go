@@ -1,0 +1,79 @@
+package replicaserver
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// progressEvery is the distance between the log lines of a replica that is still starting.
+const progressEvery = 2 * time.Second
+
+// An opening is the time before the node exists, in which the store checks every byte of
+// the data folder. That can take minutes, so operators are answered meanwhile.
+type opening struct {
+	over           atomic.Bool
+	checked, total atomic.Int64
+}
+
+func (o *opening) describe() string {
+	return fmt.Sprintf("checking its log: %v of %v", config.Size(o.checked.Load()).Rounded(), config.Size(o.total.Load()).Rounded())
+}
+
+// openStore checks the data folder, and logs how far that has got.
+func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, error) {
+	s.log.Info("checking the data folder", "folder", s.options.FS.Path())
+	telling, done := context.WithCancel(ctx)
+	defer done()
+	s.running.Go(func() {
+		every(telling, progressEvery, func() {
+			s.log.Info("still checking the log", "checked_bytes", s.opening.checked.Load(), "total_bytes", s.opening.total.Load())
+		})
+	})
+	return store.Open(waitForSpace(ctx, s.options.FS, s.log),
+		store.Identity{Cluster: s.config.Cluster, Replica: s.config.Index},
+		store.Options{SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)), Checked: func(bytes, total int64) {
+			s.opening.checked.Add(bytes)
+			s.opening.total.Store(total)
+		}})
+}
+
+// narrateRecovery logs the progress of a replica that has yet to serve.
+func (s *server) narrateRecovery(ctx context.Context) {
+	var last replica.Status
+	every(ctx, progressEvery, func() {
+		now := s.status()
+		if !now.Serving && (now.Applied != last.Applied || now.Head != last.Head || now.Reason != last.Reason) {
+			s.log.Info("still recovering", "applied_op", now.Applied, "head", now.Head, "reason", now.Reason)
+		}
+		last = now
+	})
+}
+
+// Opening implements [admin.Backend].
+func (b backend) Opening() bool { return !b.opening.over.Load() }
+
+func (b backend) openingStatus() admin.Status {
+	return admin.Status{
+		Index: b.config.Index, Status: admin.Recovering, Opening: true, Waiting: b.opening.describe(),
+		Listen: b.config.Listen, Log: admin.Log{Budget: int64(b.config.DiskBudget)},
+	}
+}
+
+// StartWithout implements [admin.Backend].
+func (b backend) StartWithout(_ context.Context, runs []uint64) (err error) {
+	var named vsr.Runs
+	if len(runs) != len(b.config.Peers) {
+		return fmt.Errorf("%w: %d replicas are listed, and the cluster has %d", admin.ErrInvalid, len(runs), len(b.config.Peers))
+	}
+	copy(named[:], runs)
+	b.enter(func() { err = b.node.StartWithout(named) })
+	return operatorError(err)
+}
