@@ -85,7 +85,7 @@ func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, err
 		return nil, err
 	}
 	c.queued, c.newest, c.stored = b.leftOver, uint64(b.leftOver), uint64(b.leftOver)
-	c.skews = skews{inherited: c.saved.skew, found: c.newest}
+	c.loadTimetable(b.leftOver)
 	session, lost := &c.saved.session, 0
 	for i := range b.leftOver {
 		w, err := b.read(uint64(i + 1))

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -31,7 +32,7 @@ type Client struct {
 	saved       saved // what goes into the outbox beside the writes
 	maxQueued   int
 	privateTags bool
-	born        time.Time
+	credential  *Credential // nil if only the Transport has it
 
 	mu      sync.Mutex
 	core    *gateway.Core
@@ -39,6 +40,8 @@ type Client struct {
 	conns   []*connection // one in use, and any being dialled
 	changed change        // of anything that await may test
 	alarm   alarm
+	steady  steady.Clock
+	slept   time.Duration // by steady, as the core has been told
 
 	datagrams datagrams
 
@@ -56,7 +59,7 @@ type Client struct {
 	newest, reported    uint64 // sequence numbers: the last write queued, and the last reported
 	stored              uint64 // the last in the outbox
 	unsaved             []Write
-	skews               skews
+	timetable           gateway.Timetable
 	lastTag             uint64
 	backlog             *backlog // only with a FileOutbox
 
@@ -73,7 +76,9 @@ func New(cfg Config) (*Client, error) {
 	if cfg.MaxQueued < 0 {
 		return nil, fmt.Errorf("MaxQueued is %d, and cannot be negative", cfg.MaxQueued)
 	}
-	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), born: time.Now(), privateTags: cfg.PrivateTags}
+	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), credential: cfg.Credential, privateTags: cfg.PrivateTags}
+	c.steady = steady.New(cmp.Or(cfg.machine, steady.This()))
+	c.timetable = gateway.NewTimetable(c.steady.Start(), nil)
 	if cfg.Outbox != nil {
 		c.maxQueued = cmp.Or(cfg.MaxQueued, defaultMaxStored)
 	}
@@ -287,5 +292,3 @@ func (c *Client) await(ctx context.Context, done func() bool) error {
 	}
 	return nil
 }
-
-func (c *Client) now() time.Duration { return time.Since(c.born) }

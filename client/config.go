@@ -1,5 +1,9 @@
 package client
 
+import (
+	"corvale.example/harrowgate/internal/base/steady"
+)
+
 // Config describes a [Client]. Edges and Credential are required.
 type Config struct {
 	// Edges are host:port addresses of the edges' binary listeners. The client
@@ -28,4 +32,6 @@ type Config struct {
 	PrivateTags bool
 	// Transport replaces the default [UDPTransport].
 	Transport Transport
+
+	machine steady.Machine // replaces this one's clocks, in tests
 }

@@ -97,6 +97,7 @@ func (c *Client) tendConnections(now time.Duration) {
 		case route.Release:
 			c.hangUp(c.connectionTo(edge))
 		case route.Dial:
+			c.credential.learnTime(c.datagrams.Sender())
 			ctx, cancel := context.WithCancel(context.Background())
 			n := &connection{client: c, edge: edge, cancel: cancel}
 			c.conns = append(c.conns, n)

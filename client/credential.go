@@ -2,13 +2,25 @@ package client
 
 import (
 	"crypto/tls"
+	"sync/atomic"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 // A Credential is a certificate, its key and the cluster's authority, as
 // written by "harrowgate credential issue".
-type Credential struct{ inner *pki.Credential }
+type Credential struct {
+	inner *pki.Credential
+	known *atomic.Pointer[knownTime]
+}
+
+// knownTime is what a gateway's ticket says of the cluster's time.
+type knownTime struct {
+	skew   time.Duration // the cluster's clock less this machine's
+	passed time.Time     // it is no earlier than this
+}
 
 // LoadCredential reads a credential from a PEM file.
 func LoadCredential(path string) (*Credential, error) { return wrapCredential(pki.Load(path)) }
@@ -20,11 +32,37 @@ func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{inner}, nil
+	return &Credential{inner, new(atomic.Pointer[knownTime])}, nil
 }
 
 // Name returns the name by which the cluster knows the credential.
 func (c *Credential) Name() string { return c.inner.Name }
 
 // TLSConfig returns a configuration for talking to the cluster's edges.
-func (c *Credential) TLSConfig() *tls.Config { return c.inner.ClientTLS(pki.RoleEdge) }
+func (c *Credential) TLSConfig() *tls.Config {
+	config := c.inner.ClientTLS(pki.RoleEdge)
+	config.Time = c.now
+	return config
+}
+
+// now returns the time by which an edge's certificate may have expired. Only a clock that is
+// ahead can lock a gateway out, so it is the earlier of this machine's and the cluster's.
+func (c *Credential) now() time.Time {
+	now, known := time.Now(), c.known.Load()
+	if known == nil {
+		return now
+	}
+	now = now.Add(min(known.skew, 0))
+	if now.Before(known.passed) {
+		return known.passed
+	}
+	return now
+}
+
+// learnTime takes the time from a ticket's sender. Both it and c may be nil.
+func (c *Credential) learnTime(sender *seal.Sender) {
+	if c != nil && sender != nil {
+		pass := sender.Pass()
+		c.known.Store(&knownTime{time.Duration(int32(pass.Skew)) * time.Second, time.Unix(int64(pass.End)-seal.LongestTicket, 0)})
+	}
+}

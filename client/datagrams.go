@@ -25,8 +25,8 @@ type datagrams struct {
 func fillRandom(b []byte) { rand.Read(b) }
 
 func (c *Client) clock() seal.Clock {
-	now := time.Now()
-	return seal.Clock{Now: now.Sub(c.born), Unix: uint32(now.Unix())}
+	now, wall := c.readClocks()
+	return seal.Clock{Now: now, Unix: uint32(wall / time.Second)}
 }
 
 // restoreTicket follows the making of the core.

@@ -79,14 +79,14 @@ func TestDeadlinesOutlastARestart(t *testing.T) {
 
 			f.with(func() { f.cluster.Full = true })
 			restartAfter(dueIn("short", 5*time.Second), dueIn("long", time.Hour))
-			// A client that never heard the cluster's time cannot tell how long it was off.
+			// This client never hears the cluster's time, but its write is newer than the last one's reading.
 			f.set(faults{down: map[string]bool{"edge": true}})
-			restartAfter(dueIn("unanchored", time.Hour), Write{Topic: "t", Payload: []byte("any time")})
+			restartAfter(dueIn("offline", time.Hour), dueIn("offline and short", 5*time.Second), Write{Topic: "t", Payload: []byte("any time")})
 
-			if !errors.Is(outcomes["short"], ErrLate) || !errors.Is(outcomes["unanchored"], ErrLate) {
+			if !errors.Is(outcomes["short"], ErrLate) || !errors.Is(outcomes["offline and short"], ErrLate) {
 				t.Errorf("the outcomes are %v", outcomes)
 			}
-			f.wantStored("long", "any time")
+			f.wantStored("long", "offline", "any time")
 		})
 	}
 }

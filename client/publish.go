@@ -155,12 +155,12 @@ func (c *Client) PublishAsync(ctx context.Context, w Write, done func(Result, er
 
 // enqueue hands a write to the core. Unless it fails, it returns with the lock.
 func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error)) (*call, error) {
-	w.Deadline = c.steady(w.Deadline)
 	k, err := newCall(w, done)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
 	c.mu.Lock()
+	w.Deadline = c.toStore(w.Deadline)
 	if err = c.await(ctx, c.hasRoom); err == nil && c.closing {
 		err = cmp.Or(c.cause, ErrClosed)
 	}
@@ -168,8 +168,9 @@ func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error))
 		c.mu.Unlock()
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
-	if c.count(k); !w.Deadline.IsZero() {
-		c.skews.newest = k.seq
+	c.count(k)
+	if !w.Deadline.IsZero() {
+		c.timetable.Added(k.seq)
 	}
 	if c.backlog != nil {
 		c.backlog.push(k, w)

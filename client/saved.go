@@ -18,23 +18,24 @@ import (
 // get a new one. The first release stored the 91 bytes of a session state of
 // version 1, and then the owner.
 type saved struct {
-	session gateway.State
-	owner   string // the name of the credential that the session belongs to, if known
-	route   route.Memory
-	skew    time.Duration // see deadline.go
-	ticket  []byte        // what datagrams need, if anything
+	session   gateway.State
+	owner     string // the name of the credential that the session belongs to, if known
+	route     route.Memory
+	timetable []byte // see gateway.Timetable
+	ticket    []byte // what datagrams need, if anything
 }
 
 const (
 	sectionsMark     = 0xff
 	firstReleaseSize = 91
 
-	sessionSection = 1
-	ownerSection   = 2
-	ticketSection  = 3
-	routeSection   = 4 // | round trip in microseconds 4 | edge 2 | blocked 1 |
-	skewSection    = 5 // | nanoseconds 8 |; without it every deadline has passed
-	routeSize      = 7
+	sessionSection   = 1
+	ownerSection     = 2
+	ticketSection    = 3
+	routeSection     = 4 // | round trip in microseconds 4 | edge 2 | blocked 1 |
+	skewSection      = 5 // | nanoseconds 8 |; the second release's timetable
+	timetableSection = 6 // without it every deadline has passed
+	routeSize        = 7
 )
 
 func (s *saved) encode() []byte {
@@ -51,8 +52,8 @@ func (s *saved) encode() []byte {
 		m[6] = 1
 	}
 	section(routeSection, m[:])
-	if s.skew != noSkew {
-		section(skewSection, binary.LittleEndian.AppendUint64(nil, uint64(s.skew)))
+	if len(s.timetable) > 0 {
+		section(timetableSection, s.timetable)
 	}
 	return b
 }
@@ -87,8 +88,9 @@ func (s *saved) decode(b []byte) (err error) {
 		trip := time.Duration(binary.LittleEndian.Uint32(m)) * time.Microsecond
 		s.route = route.Memory{Trip: trip, Edge: int(binary.LittleEndian.Uint16(m[4:])), Blocked: m[6] != 0}
 	}
-	if s.ticket, s.skew = sections[ticketSection], noSkew; len(sections[skewSection]) == 8 {
-		s.skew = time.Duration(binary.LittleEndian.Uint64(sections[skewSection]))
+	s.ticket, s.timetable = sections[ticketSection], sections[timetableSection]
+	if skew := sections[skewSection]; len(skew) == 8 {
+		s.timetable = gateway.AppendOneSkew(nil, time.Duration(binary.LittleEndian.Uint64(skew)))
 	}
 	return nil
 }
@@ -110,7 +112,7 @@ func (c *Client) load(recovered func(Write, Result, error)) ([]gateway.Write, er
 	if err := c.saved.decode(content.State); err != nil {
 		return nil, fmt.Errorf("outbox: %w", err)
 	}
-	c.skews = skews{inherited: c.saved.skew, found: uint64(len(content.Writes))}
+	c.loadTimetable(len(content.Writes))
 	writes := make([]gateway.Write, len(content.Writes))
 	for i, w := range content.Writes {
 		k, err := newCall(w, recoveredCallback(recovered, w))
@@ -136,10 +138,12 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 // are queued during one sync share the next. The caller holds the lock.
 func (c *Client) save(remove int, givesUp bool) {
 	before := c.saved.session
-	c.saved.session, c.saved.route, c.saved.skew = c.core.State(), c.core.Memory(), c.skew()
-	if givesUp {
-		c.saved.skew = unknownSkew // until the next save, which removes the writes given up
+	c.saved.session, c.saved.route = c.core.State(), c.core.Memory()
+	leaving := remove
+	if c.backlog != nil {
+		leaving += c.backlog.dropped
 	}
+	c.saved.timetable = c.timetable.AppendSaved(nil, c.core, c.now(), leaving, givesUp)
 	c.saved.ticket = c.datagrams.AppendSaved(c.saved.ticket[:0:0])
 	var err error
 	if c.backlog != nil {

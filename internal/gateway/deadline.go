@@ -26,6 +26,8 @@ const RefusedByFormat = 1 << 32
 type clock struct {
 	known  bool
 	origin time.Duration // the cluster's time since 1970 when the host's was 0; 0 in format 1
+	// doubt is how much too low origin may be. It is at most the reading's round trip.
+	doubt  time.Duration
 	readAt time.Duration
 	ping   request // that asks for a reading
 }
@@ -34,27 +36,49 @@ func (k *clock) fresh(now time.Duration) bool {
 	if k.origin == 0 {
 		return k.known && now-k.readAt < time.Second // the cluster may be about to change format
 	}
-	return now-k.readAt < readingLife
+	return k.known && now-k.readAt < readingLife
 }
 
 func (k *clock) originAt(now time.Duration) time.Duration {
 	return k.origin - (now-k.readAt)/driftShare
 }
 
-func (k *clock) read(now time.Duration, millis uint64) {
-	var origin time.Duration
-	if millis != 0 {
-		origin = time.Duration(millis)*time.Millisecond - now
+// read takes a reading that was made at some time between askedAt and now.
+func (k *clock) read(askedAt, now time.Duration, millis uint64) {
+	if millis == 0 {
+		*k = clock{known: true, readAt: now}
+		return
 	}
-	if origin != 0 && k.origin != 0 && k.fresh(now) {
-		origin = max(origin, k.originAt(now)) // this one may have been delayed for long
+	reading := time.Duration(millis) * time.Millisecond
+	lowest, highest := reading-now, reading-min(askedAt, now)+time.Millisecond
+	if earlier := k.originAt(now); k.origin != 0 && k.fresh(now) && earlier <= highest {
+		lowest = max(lowest, earlier) // both may be right, and this one was delayed for longer
 	}
-	*k = clock{known: true, origin: origin, readAt: now}
+	*k = clock{known: true, origin: lowest, doubt: highest - lowest, readAt: now}
 }
 
-// Origin returns the cluster's time since 1970 at the host's time 0, or a little
+// serves reports whether the reading is good enough for a write. One that was
+// delayed, say by a suspend, would refuse a write that still has time.
+func (k *clock) serves(now time.Duration, w *Write) bool {
+	return k.fresh(now) && (w.Deadline != 0 || w.Due <= now || w.Due-now > k.doubt)
+}
+
+// DoubtClock makes the next write with a deadline read the cluster's clock again.
+// A host calls it after a suspend, which some machines measure only to the second.
+func (c *Core) DoubtClock() { c.clock.known = false }
+
+// checkRefusal doubts the reading if it has made the cluster refuse a write that was not yet due.
+func (c *Core) checkRefusal(now time.Duration, e *entry) {
+	if e.outcome.Reason == wire.RefusedLate && now < e.Due {
+		c.DoubtClock()
+	}
+}
+
+// origin returns the cluster's time since 1970 at the host's time 0, or a little
 // less, and whether that is known.
-func (c *Core) Origin() (time.Duration, bool) { return c.clock.origin, c.clock.origin != 0 }
+func (c *Core) origin(now time.Duration) (time.Duration, bool) {
+	return c.clock.originAt(now), c.clock.origin != 0
+}
 
 func (w *Write) timed() bool { return w.Due != 0 || w.Deadline != 0 }
 
@@ -63,7 +87,7 @@ func (c *Core) fixDeadline(now time.Duration, w *Write) bool {
 	if !w.timed() {
 		return true
 	}
-	if !c.clock.fresh(now) || c.clock.origin == 0 {
+	if !c.clock.serves(now, w) || c.clock.origin == 0 {
 		return false
 	}
 	if w.Deadline == 0 {
@@ -103,8 +127,10 @@ func (c *Core) expire(now time.Duration) {
 func (c *Core) inFormat1(now time.Duration) bool { return c.clock.origin == 0 && c.clock.fresh(now) }
 
 func (c *Core) wantsClock(now time.Duration) bool {
-	next := c.state.Numbered
-	return (c.askingTag || next < c.queue.len() && c.queue.at(next).timed()) && !c.clock.fresh(now)
+	if next := c.state.Numbered; next < c.queue.len() && c.queue.at(next).timed() {
+		return !c.clock.serves(now, &c.queue.at(next).Write)
+	}
+	return c.askingTag && !c.clock.fresh(now)
 }
 
 // askAgainAt returns when the ping for a reading is overdue.

@@ -152,6 +152,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 		switch r.Result {
 		case wire.Applied, wire.Replayed, wire.AlreadyApplied, wire.Refused:
 			e.outcome = outcomeOf(r)
+			c.checkRefusal(now, e)
 		case wire.Conflict, wire.Stale:
 			// Only a copy of this client's outbox can have used the number, and
 			// it may have run this very write under another.

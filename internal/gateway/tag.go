@@ -23,7 +23,7 @@ func (c *Core) takeTag(m *wire.Answer) {
 }
 
 func (c *Core) readClock(now time.Duration, p *wire.Pong) {
-	c.dirty = c.dirty || c.clock.ping.sends > 0 // a host saves the Origin with the writes that wait for it
-	c.clock.read(now, p.Clock)
+	c.dirty = c.dirty || c.clock.ping.sends > 0 // a host saves its Timetable for the writes that wait for it
+	c.clock.read(time.Duration(p.Token), now, p.Clock)
 	c.askingTag = c.askingTag && !c.inFormat1(now)
 }

@@ -204,7 +204,7 @@ type radio struct {
 	drift  uint32 // of its wall clock, since it booted
 }
 
-func (d *device) clock() seal.Clock { return seal.Clock{Now: d.proc.Now(), Unix: d.w.unix() + d.drift} }
+func (d *device) clock() seal.Clock { return seal.Clock{Now: d.now(), Unix: d.w.unix() + d.drift} }
 
 func (d *device) bootRadio(issued uint64) {
 	d.sealed = gateway.Sealed{Core: d.core, Random: d.w.fill, Issued: issued}

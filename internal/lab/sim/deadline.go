@@ -4,13 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// epoch is the true time since 1970 at which a run begins. Gateways have no
-// wall clock at all, and their monotonic ones begin anywhere.
+// epoch is the true time since 1970 at which a run begins.
 const epoch = 61 * 365 * 24 * time.Hour
 
 func (w *World) wall() time.Time { return time.Unix(0, int64(epoch+w.now)) }
@@ -34,19 +32,6 @@ func (d *device) drawMarks(wr *write) (within time.Duration) {
 		within = ms + w.upTo(pick(w.rand, 50*ms, 500*ms, 5*time.Second))
 	}
 	return within
-}
-
-// restoreDeadlines does what a host must when its monotonic clock has begun anew.
-func (d *device) restoreDeadlines(outbox []gateway.Write) {
-	for i := range outbox {
-		if w := &outbox[i]; w.Due != 0 || w.Deadline != 0 && d.gaveUp {
-			if w.Deadline = gateway.Expired; d.origin != 0 && !d.gaveUp {
-				w.Deadline = uint64((d.origin + w.Due).Milliseconds())
-			}
-			w.Due = 0
-		}
-	}
-	d.origin, d.gaveUp = 0, false
 }
 
 // noteProposed remembers when an entry first left its primary.

@@ -25,13 +25,15 @@ type device struct {
 	jumped bool   // its monotonic clock has
 	issued uint64 // its certificate
 
-	origin    time.Duration // saved: the cluster's time at 0 on this run's clock, if it is known
-	gaveUp    bool          // saved: every deadline in the outbox has passed
-	asksAfter []*device     // its predecessors, while it asks for its last tag
-	fenced    bool          // a successor has been told that
+	timepiece
+	timetable  gateway.Timetable
+	savedTimes []byte    // the timetable, as saved
+	numbered   uint64    // the writes that this run has found or added
+	asksAfter  []*device // its predecessors, while it asks for its last tag
+	fenced     bool      // a successor has been told that
 
 	saved  gateway.State
-	outbox []gateway.Write // saved, oldest first
+	outbox []gateway.Write // saved, oldest first; Due is what the timetable has it store
 	added  []gateway.Write // not saved yet
 	// undo takes back the last save, if that was revocable. A file outbox writes
 	// such a save to one page only, so damage may do the same.
@@ -62,9 +64,9 @@ func (d *device) boot() {
 		w.count("client: save undone", 1)
 	}
 	d.undo, d.asksAfter, d.outbox = nil, nil, slices.Clone(d.outbox)
-	d.restoreDeadlines(d.outbox)
+	d.startClocks()
 	var err error
-	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, slices.Clone(d.outbox))
+	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, d.restoreDeadlines())
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}
@@ -98,10 +100,14 @@ func (d *device) write(topic string) *write {
 // queue hands over a write that must run within a time, unless that is 0.
 func (d *device) queue(wr *write, within time.Duration) *write {
 	queued := gateway.Write{Write: wr.Write, Ref: wr}
+	stored := queued
+	d.numbered++
 	if within > 0 {
-		wr.due, queued.Due = d.w.now+within, d.proc.Now()+within
+		wr.due, stored.Due = d.w.now+within, d.timetable.Stored(d.now()+within)
+		d.timetable.Added(d.numbered)
+		d.timetable.Schedule(&queued, d.numbered, stored.Due)
 	}
-	d.added = append(d.added, queued)
+	d.added = append(d.added, stored)
 	d.core.Add(queued)
 	d.proc.after(0, d.drive)
 	return wr
@@ -127,7 +133,7 @@ func (d *device) hangUp(edge int) {
 
 // drive is the host's duty after every event, as package gateway describes it.
 func (d *device) drive() {
-	now := d.proc.Now()
+	now := d.now()
 	for again := true; again; again = d.core.HasFinished() {
 		for _, f := range d.core.Finished(nil) {
 			d.w.oracle.finished(f.Ref.(*write), f.Outcome)
@@ -153,16 +159,15 @@ func (d *device) drive() {
 
 func (d *device) perform(effects gateway.Effects) {
 	if effects.Save {
-		saved, outbox, gaveUp, next := d.saved, d.outbox, d.gaveUp, d.core.State()
+		saved, outbox, times, next := d.saved, d.outbox, d.savedTimes, d.core.State()
 		if d.undo = nil; len(d.added) == 0 && !effects.GivesUp && !next.StakesMoreThan(&saved) {
-			d.undo = func() { d.saved, d.outbox, d.gaveUp = saved, outbox, gaveUp }
+			d.undo = func() { d.saved, d.outbox, d.savedTimes = saved, outbox, times }
 		}
 		for _, queued := range d.added {
 			queued.Ref.(*write).saved = true
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
-		d.origin, _ = d.core.Origin()
-		d.gaveUp = effects.GivesUp
+		d.savedTimes = d.timetable.AppendSaved(nil, d.core, d.now(), effects.Remove, effects.GivesUp)
 		d.saved, d.memory, d.ticket = d.core.State(), d.core.Memory(), d.sealed.AppendSaved(nil)
 	}
 	for path, f := range effects.Each {
@@ -185,7 +190,7 @@ func (d *device) dial(to int) {
 	}
 	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority, Speaks: wire.LatestFormat, Issued: d.issued}
 	d.conns[to] = d.w.connectTo(d.w.edges[to], d.proc, id, func(f wire.Frame) {
-		if err := d.core.Receive(d.proc.Now(), to, f); err != nil {
+		if err := d.core.Receive(d.now(), to, f); err != nil {
 			d.w.failf("device %d refused a frame: %v", d.id, err)
 		}
 		if f.Type() == wire.TypeTicket {
@@ -194,7 +199,7 @@ func (d *device) dial(to int) {
 		d.drive()
 	}, func() {
 		d.conns[to] = nil
-		d.core.Disconnected(d.proc.Now(), to)
+		d.core.Disconnected(d.now(), to)
 		d.drive()
 	})
 }

@@ -121,11 +121,22 @@ func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
 // ClientTLS returns a new configuration that accepts only this cluster's
 // servers of the given role, whatever address they were dialled at. A node
 // offers [wire.Protocols] to a replica. A client does not, since it may speak HTTP.
+//
+// It works with a wrong clock: see verifyServer. Set its Time to give it a better one.
 func (c *Credential) ClientTLS(server Role) *tls.Config {
 	config := c.baseTLS([]Role{server})
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil }
 	config.RootCAs = c.root.pool
 	config.ServerName = server.ServerName()
+	// crypto/tls would judge the certificate by this machine's clock alone.
+	checkIdentity := config.VerifyConnection
+	config.InsecureSkipVerify, config.Time = true, time.Now
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.verifyServer(state.PeerCertificates, config); err != nil {
+			return err
+		}
+		return checkIdentity(state)
+	}
 	if server == RoleReplica && (c.Role == RoleReplica || c.Role == RoleEdge) {
 		config.NextProtos = wire.Protocols()
 	}

@@ -1,0 +1,54 @@
+package steady
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
+
+type fake struct {
+	running, wall, uptime time.Duration
+	noUptime              bool
+}
+
+func (f *fake) Now() (running, wall time.Duration) { return f.running, f.wall }
+
+func (f *fake) Uptime() (time.Duration, Boot, bool) { return f.uptime, Boot{1}, !f.noUptime }
+
+func (f *fake) suspend(d time.Duration) { f.wall, f.uptime = f.wall+d, f.uptime+d }
+
+func (f *fake) run(d time.Duration) {
+	f.running += d
+	f.suspend(d)
+}
+
+func TestClockCountsSuspendsAndIgnoresSettings(t *testing.T) {
+	m := &fake{running: time.Minute, wall: 1000 * time.Hour, uptime: time.Hour}
+	c := New(m)
+	m.run(time.Second)
+	m.suspend(7 * time.Second)
+	for _, set := range []time.Duration{0, 24 * time.Hour, -900 * time.Hour} {
+		m.wall += set
+		if now := c.Now(); now != 8*time.Second {
+			t.Errorf("with the wall clock set by %v, it is %v", set, now)
+		}
+	}
+}
+
+func TestWithoutAnUptimeEveryJumpAheadCounts(t *testing.T) {
+	m := &fake{noUptime: true}
+	c := New(m)
+	m.suspend(7 * time.Second)
+	c.Now()
+	m.wall -= time.Hour
+	if now := c.Now(); now != 7*time.Second {
+		t.Errorf("it is %v", now)
+	}
+}
+
+func TestLinuxTellsItsUptime(t *testing.T) {
+	uptime, _, known := This().Uptime()
+	if runtime.GOOS == "linux" && (!known || uptime <= 0) {
+		t.Errorf("the uptime is %v, known: %v", uptime, known)
+	}
+}

@@ -1,0 +1,4 @@
+package seal
+
+// LongestTicket is the most that a ticket lasts, in seconds.
+const LongestTicket = keyPeriods * Period
