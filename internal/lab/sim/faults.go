@@ -57,6 +57,7 @@ var faults = []struct {
 	{"operator", (*World).operate},
 	{"revocation", (*World).revoke},
 	{"retention limit", (*World).limitRetention},
+	{"suspended gateway", func(w *World) { pick(w.rand, w.devices...).suspend(w.while()) }},
 	{"wrong wall clock", (*World).missetClock},
 	{"salvage", (*World).salvageTwice},
 	{"broken link", func(w *World) {

@@ -146,6 +146,18 @@ var bugs = []bug{
 		"	n.vsr.PeerDown(peer)\n", "	n.clocks[peer] = peerClock{}\n	n.vsr.PeerDown(peer)\n",
 	},
 	{
+		"a deadline does not count a gateway's suspend", "internal/base/steady/steady.go",
+		"return running - c.began + c.slept, wall", "return running - c.began, wall",
+	},
+	{
+		"a deadline stored offline trusts the gateway's wall clock", "internal/gateway/timetable.go",
+		"own.skew = passed - t.start.Wall", "own.skew = 0",
+	},
+	{
+		"a deadline's uptime is taken for another boot's", "internal/gateway/timetable.go",
+		" && r.boot == t.start.Boot }", " }",
+	},
+	{
 		"a deadline begins again when its write is first sent", "internal/gateway/deadline.go",
 		"(c.clock.originAt(now) + w.Due)", "(c.clock.originAt(now) + max(w.Due, now+time.Second))",
 	},
