@@ -51,6 +51,9 @@ type ConsumerConfig struct {
 	Cluster string
 	// Since, if set, passes over the records whose time is earlier.
 	Since time.Time
+	// SkipReleased goes on with the records that remain when some that the consumer has
+	// yet to read are gone, and says so in [Batch.Released]. Without it that is [ErrTruncated].
+	SkipReleased bool
 	// Replica, if set, is the index of the only replica to read from.
 	Replica *int
 	// KeepAlive is the longest that an idle connection stays silent. It sets what
@@ -94,8 +97,9 @@ type Batch struct {
 	// CaughtUp reports that Through is the end of the log, as a quorum has just
 	// confirmed. Every write acknowledged before the first Next is at or below it.
 	CaughtUp bool
-	// Released tells a consumer that began at the oldest retained record that
-	// retention had already released some records of its prefix.
+	// Released says that records of the prefix are gone which this consumer was not given.
+	// They were released before it began at the oldest retained record, or an operator has
+	// discarded a part of its prefix, or [ConsumerConfig.SkipReleased] has passed over them.
 	Released bool
 	// Hint is advice for a person, if the prefix has matched nothing and looks mistaken.
 	Hint string
@@ -145,6 +149,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	config := consumer.Config{
 		Prefix: cfg.Prefix, Name: cfg.Name, After: wire.Commit(cfg.After), Since: wire.Since(cfg.Since),
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
+		SkipReleased: cfg.SkipReleased,
 	}
 	if cfg.Replica != nil {
 		config.Replica = uint8(*cfg.Replica + 1)

@@ -1,20 +1,26 @@
 package examples_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
-func TestEachCommandMovesItsValveOnceThroughReboots(t *testing.T) {
-	b := &bench{Cluster: localtest.Start(t, local.Options{}), t: t, dir: t.TempDir()}
+// startValves follows the README as far as the credentials.
+func startValves(t *testing.T, options local.Options) *bench {
+	b := &bench{Cluster: localtest.Start(t, options), t: t, dir: t.TempDir()}
 	b.build("./valve/gateway", "./valve/control")
 	for name, rights := range map[string]string{
 		"gw-7":    "--topics reports/{name}/ --follow commands/{name}/",
@@ -23,6 +29,66 @@ func TestEachCommandMovesItsValveOnceThroughReboots(t *testing.T) {
 		issue := "credential issue " + name + " --role gateway " + rights
 		check(t, b.harrowgate(append(strings.Fields(issue), "--out", filepath.Join(b.dir, name+".pem"))...).Run())
 	}
+	return b
+}
+
+// send starts the control program, and returns once its command is stored. wait gives all that it says afterwards.
+func (b *bench) send(command string) (commit uint64, wait func() (string, error)) {
+	control, said := b.command("control", "-command", command), &strings.Builder{}
+	control.Stderr = said
+	pipe, err := control.StdoutPipe()
+	check(b.t, errors.Join(err, control.Start()))
+	out := bufio.NewReader(pipe)
+	_, err = fmt.Fscanf(out, "command %d is stored\n", &commit)
+	check(b.t, err)
+	return commit, func() (string, error) {
+		rest, _ := io.ReadAll(out)
+		err := control.Wait()
+		return string(rest) + said.String(), err
+	}
+}
+
+// runGateway runs the gateway until it has confirmed a new command, and returns what it printed.
+func (b *bench) runGateway(meanwhile func()) string {
+	gateway, out := b.command("gateway"), &strings.Builder{}
+	gateway.Stdout = out
+	check(b.t, gateway.Start())
+	meanwhile()
+	_, wait := b.send("open valve 99")
+	if said, err := wait(); err != nil {
+		b.t.Errorf("a new command ended with %v: %s", err, said)
+	}
+	check(b.t, errors.Join(gateway.Process.Signal(os.Interrupt), gateway.Wait()))
+	return out.String()
+}
+
+func TestAnExpiredCommandIsReportedAndLaterOnesRun(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	b.runGateway(func() {})
+	commit, wait := b.send("open valve 7")
+	check(t, b.harrowgate("retention", "--max-age", "1s").Run())
+	for ctx := localtest.Context(t); slices.ContainsFunc(b.Admin.Status(ctx).Replicas, func(r admin.Replica) bool { return r.Log.Floor <= commit }); {
+		publish := b.harrowgate("publish", "meters/1")
+		publish.Stdin = strings.NewReader("1\n")
+		check(t, publish.Run())
+	}
+	check(t, b.harrowgate("retention", "--max-age", "1h").Run())
+
+	printed := b.runGateway(func() {
+		if said, err := wait(); err == nil || !strings.Contains(said, fmt.Sprintf("command %d has expired", commit)) {
+			t.Errorf("the control room printed %q: %v", said, err)
+		}
+	})
+	if !strings.Contains(printed, "expired") || strings.Contains(printed, "valve 7") {
+		t.Errorf("the gateway printed %q", printed)
+	}
+	if printed = b.runGateway(func() {}); strings.Contains(printed, "expired") {
+		t.Errorf("at its next start the gateway printed %q", printed)
+	}
+}
+
+func TestEachCommandMovesItsValveOnceThroughReboots(t *testing.T) {
+	b := startValves(t, local.Options{})
 
 	// The gateway is off when these are sent, and is killed soon after each start.
 	const backlog = 300

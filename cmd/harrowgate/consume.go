@@ -61,6 +61,7 @@ printing to one leaves the position where it is, unless --discard.`,
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, and print nothing")
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal")
+	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.Uint64Var(&f.cfg.After, "after", 0, "start after this commit number")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
 	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle connection stays silent (default 2s, or 3m for a gateway)")
@@ -146,13 +147,16 @@ func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed 
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 256<<10)
 	format := chooseFormat(f.json, cmd.OutOrStdout())
 	sayReleased := sync.OnceFunc(func() {
-		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention has released earlier records of this prefix; reading those that remain")
+		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain")
 	})
 	for count, reached := uint64(0), false; ; reached = true {
 		batch, err := f.next(cmd, consumer, reached)
 		if err != nil {
 			if f.follow && cmd.Context().Err() != nil {
 				return nil // the only way to end --follow
+			}
+			if errors.Is(err, client.ErrTruncated) {
+				return fmt.Errorf("%w; to go on with those that remain, run this again with --skip-released", err)
 			}
 			return err
 		}

@@ -67,7 +67,7 @@ class Batch(NamedTuple):
     through: int  # The position after this batch.
     cluster: str  # In which that has its meaning.
     caught_up: bool  # A quorum has just confirmed that through is the end of the log.
-    released: bool  # A read from the start found that earlier records of its prefix had been released.
+    released: bool  # Records of the prefix are gone which this consumer was not given.
 
 
 class Consumer:
@@ -75,7 +75,8 @@ class Consumer:
 
     credential is the PEM file of a consumer, or of a gateway that may follow the prefix. name keeps a
     position in the cluster. after and cluster are a Batch's through and cluster; since passes over
-    earlier records. An idle connection stays silent for up to keep_alive seconds.
+    earlier records. An idle connection stays silent for up to keep_alive seconds. If records that it has
+    yet to read are gone, skip_released goes on and sets Batch.released, in place of TruncatedError.
     """
 
     def __init__(
@@ -89,6 +90,7 @@ class Consumer:
         cluster: str = "",
         since: datetime | None = None,
         keep_alive: float = 180,
+        skip_released: bool = False,
     ) -> None:
         if isinstance(edges, str) or not edges:
             raise ValueError('edges is a list of "host:port"')
@@ -106,7 +108,7 @@ class Consumer:
             if since is None
             else min(max(0, (since - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
         )
-        self._keep_alive = keep_alive
+        self._keep_alive, self._skip_released = keep_alive, skip_released
         self._position, self._opened = after, not name
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
@@ -153,7 +155,12 @@ class Consumer:
 
     def _open(self, until: float) -> None:
         if not self._opened:
-            stored, self._made = self._insist(lambda left: self._operate(_OPEN, self._after, left), until)
+            try:
+                stored, self._made = self._insist(lambda left: self._operate(_OPEN, self._after, left), until)
+            except TruncatedError:
+                if not self._skip_released:
+                    raise
+                stored, self._made = self._insist(lambda left: self._operate(_OPEN, 0, left), until)
             self._position, self._opened = self._after or stored, True
             self._resumed = self._position != stored
 
@@ -241,6 +248,9 @@ class Consumer:
             body += struct.pack("<Q", self._made)
         frame = self._ask(_FETCH, body + _text(self._prefix), _DELIVERY, min(left, wait + _PATIENCE))
         _, result, flags, through, _, head, count = _DELIVERY_HEAD.unpack_from(frame)
+        if result == _TRUNCATED and self._skip_released and not self._onward:
+            self._onward, self._at_end = True, False
+            return self._fetch(left)
         _check(result, f"reading {self._prefix!r} after {self._position}")
         caught_up = bool(flags & _CAUGHT_UP)
         if caught_up and head < self._after:

@@ -50,8 +50,9 @@ func run() error {
 	fmt.Printf("command %d is stored\n", sent.Commit)
 
 	// The confirmation comes after the command, and has the command's commit number as its tag.
+	// The gateway takes commands in order, so any other report that reaches that far rules it out.
 	reports, err := client.NewConsumer(client.ConsumerConfig{
-		Edges: strings.Split(*edges, ","), Credential: cred, Prefix: "reports/" + *gateway + "/done", After: sent.Commit,
+		Edges: strings.Split(*edges, ","), Credential: cred, Prefix: "reports/" + *gateway + "/", After: sent.Commit,
 	})
 	if err != nil {
 		return err
@@ -63,9 +64,12 @@ func run() error {
 			return err
 		}
 		for _, r := range batch.Records {
-			if r.Tag == sent.Commit {
+			switch done := strings.HasSuffix(r.Topic, "/done"); {
+			case done && r.Tag == sent.Commit:
 				fmt.Printf("%s confirmed at %s: %q\n", r.Credential, r.Time.Format("15:04:05.000"), r.Payload)
 				return nil
+			case r.Tag >= sent.Commit && (done || strings.HasSuffix(r.Topic, "/expired")):
+				return fmt.Errorf("command %d has expired: %s never got it", sent.Commit, r.Credential)
 			}
 		}
 	}

@@ -68,29 +68,46 @@ func run() (err error) {
 	}
 	defer writer.Kill() // the outbox has whatever is unfinished
 
-	// The named position makes the cluster keep the commands that come while the gateway is off.
+	// The cluster keeps each command until this named position has passed it. Only an operator's
+	// limit or discard takes one sooner, and that must not keep the gateway from later ones.
 	commands, err := client.NewConsumer(client.ConsumerConfig{
 		Edges: strings.Split(*edges, ","), Credential: cred, Prefix: "commands/" + *name + "/", Name: "commands", KeepAlive: *keepAlive,
+		SkipReleased: true,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = commands.Close() }()
+	return listen(ctx, p, writer, commands)
+}
 
-	for {
+func listen(ctx context.Context, p *plant, writer *client.Client, commands *client.Consumer) error {
+	for missed := false; ; {
 		batch, err := commands.Next(ctx)
 		if err != nil {
 			return err
+		}
+		if batch.Released && !missed {
+			fmt.Println("commands have expired unread; going on with those that remain")
+			missed = true
 		}
 		for _, r := range batch.Records {
 			if err := obey(ctx, p, writer, &r); err != nil {
 				return err
 			}
 		}
-		if len(batch.Records) > 0 {
-			if err := commands.Commit(ctx, batch.Through); err != nil {
+		if missed && !batch.CaughtUp || !missed && len(batch.Records) == 0 {
+			continue // the position passes a loss only once that is reported, so a reboot cannot hide it
+		}
+		if missed {
+			// Every command through here has now been confirmed, or never will be.
+			if err := report(ctx, writer, "expired", batch.Through, "commands have expired unread"); err != nil {
 				return err
 			}
+			missed = false
+		}
+		if err := commands.Commit(ctx, batch.Through); err != nil {
+			return err
 		}
 	}
 }
@@ -103,12 +120,17 @@ func obey(ctx context.Context, p *plant, writer *client.Client, command *client.
 		}
 		fmt.Printf("command %d: %s\n", p.Command, p.Outcome)
 	}
-	if command.Commit <= writer.LastTag() {
-		return nil // the outbox took its confirmation before the reboot
+	return report(ctx, writer, "done", command.Commit, p.Outcome)
+}
+
+// report tells the control room what came of the commands through a commit number.
+func report(ctx context.Context, writer *client.Client, topic string, commit uint64, text string) error {
+	if commit <= writer.LastTag() {
+		return nil // the outbox has taken that already, as before a reboot
 	}
-	confirmation := client.Write{Topic: "reports/" + *name + "/done", Payload: []byte(p.Outcome), Tag: command.Commit}
+	write := client.Write{Topic: "reports/" + *name + "/" + topic, Payload: []byte(text), Tag: commit}
 	outcome := make(chan error, 1)
-	if err := writer.PublishAsync(ctx, confirmation, func(_ client.Result, err error) { outcome <- err }); err != nil {
+	if err := writer.PublishAsync(ctx, write, func(_ client.Result, err error) { outcome <- err }); err != nil {
 		return err
 	}
 	select {

@@ -46,6 +46,8 @@ type Config struct {
 	KeepAlive    time.Duration
 	MaxBytes     uint32 // as in wire.Fetch
 	Edges        int
+	// SkipReleased goes on with the records that remain, where the reading would end with ErrTruncated.
+	SkipReleased bool
 	// StretchBytes is how much one connection reads in its turn, while the consumer is
 	// so far behind that it uses several. With 0 it never does.
 	StretchBytes int

@@ -75,6 +75,10 @@ func (l *track) positioned(body []byte) error {
 		l.finish(fmt.Errorf("%w; position %q: it has been deleted", op.unlessMoved, l.config.Name))
 		return nil
 	}
+	if m.Result == wire.Truncated && op.Commit != 0 && l.config.SkipReleased {
+		op.id, op.Commit = 0, 0 // the position is made at the oldest record that remains
+		return nil
+	}
 	switch m.Result {
 	case wire.OK:
 		l.succeeded(l.now - op.sentAt)
@@ -83,6 +87,10 @@ func (l *track) positioned(body []byte) error {
 			break
 		}
 		if op.unlessMoved != nil && m.Commit <= l.position {
+			if l.config.SkipReleased {
+				l.skipReleased()
+				op.unlessMoved = nil
+			}
 			l.finish(op.unlessMoved)
 			break
 		}

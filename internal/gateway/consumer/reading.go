@@ -163,12 +163,20 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 // moved on: an earlier run's last Commit may take effect after this run has begun.
 // It must know when the position was made, or one that was made anew would pass for that.
 func (l *track) truncated(err error) {
-	if l.made == 0 || l.config.After != 0 {
+	switch {
+	case l.made != 0 && l.config.After == 0:
+		l.placed = false
+		l.operations = append(l.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
+	case l.config.SkipReleased:
+		l.skipReleased()
+	default:
 		l.stopReading(err)
-		return
 	}
-	l.placed = false
-	l.operations = append(l.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
+}
+
+// skipReleased has the next fetch pass over what is gone. Its answer says wire.Delivery.Released.
+func (l *track) skipReleased() {
+	l.placed, l.onward, l.atEnd = true, true, false
 }
 
 func (l *track) stopReading(err error) {
