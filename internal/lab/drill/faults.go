@@ -161,7 +161,7 @@ func (s *saboteur) strike(ctx context.Context, e *scenario.Event, i int) error {
 	case scenario.Pause:
 		err, undo = v.pause(1), func() error { return v.pause(-1) }
 	case scenario.Slow:
-		stop := v.node.Slow(e.Factor)
+		stop := v.node.SlowEvery(scenario.Seconds(e.Period), e.Factor)
 		undo = func() error { stop(); return nil }
 	case scenario.Cap:
 		err, undo = v.node.Cap(e.Rate, e.StreamRate), func() error { return v.node.Cap(0, 0) }

@@ -8,17 +8,20 @@ import (
 	"corvale.example/harrowgate/internal/lab/fault"
 )
 
-// slowPeriod is the cycle in which a slowed process runs and stands still. It is that of Linux's CPU quotas.
-const slowPeriod = 100 * time.Millisecond
+// quotaPeriod is the cycle of Linux's CPU quotas.
+const quotaPeriod = 100 * time.Millisecond
 
 // Slow lets the node run only a share of the time, across its restarts, until undo is called.
-func (n *Node) Slow(share float64) (undo func()) {
+func (n *Node) Slow(share float64) (undo func()) { return n.SlowEvery(quotaPeriod, share) }
+
+// SlowEvery is Slow with another cycle in which the node runs and stands still.
+func (n *Node) SlowEvery(period time.Duration, share float64) (undo func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for runs := time.Duration(share * float64(slowPeriod)); ctx.Err() == nil && !n.cluster.closed.Load(); time.Sleep(runs) {
-			n.stall(slowPeriod - runs)
+		for runs := time.Duration(share * float64(period)); ctx.Err() == nil && !n.cluster.closed.Load(); time.Sleep(runs) {
+			n.stall(period - runs)
 		}
 	}()
 	return func() {

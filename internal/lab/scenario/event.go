@@ -66,6 +66,7 @@ type Event struct {
 	Fraction  float64
 	Every     float64 // 0 if it happens once
 	Factor    float64
+	Period    float64 // in which a slow process runs and stands still
 	Age       float64
 	// In bytes a second, or 0 for no limit.
 	Rate, StreamRate int64

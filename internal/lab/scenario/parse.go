@@ -199,6 +199,7 @@ func (s *Scenario) parseEvent(t *table) Event {
 	t.onlyIf(e.Action == Surge || e.Action == Slow, "factor", "surge and slow")
 	t.onlyIf(e.Action == Cap || e.Action == SlowDisk, "rate", "cap and slow_disk")
 	t.onlyIf(e.Action == Cap, "stream_rate", "cap")
+	t.onlyIf(e.Action == Slow, "period", "slow")
 	t.onlyIf(e.Action == OldDisk, "age", "old_disk")
 	e.Fraction = t.number("fraction", 1, aChance)
 	e.Every = t.number("every", 0, aLength)
@@ -206,6 +207,7 @@ func (s *Scenario) parseEvent(t *table) Event {
 	if e.Action == Slow {
 		t.require("factor")
 		factors = bounds{hi: 1, above: true}
+		e.Period = t.number("period", 0.1, bounds{lo: 0.001, hi: 10})
 	}
 	e.Factor = t.number("factor", 1, factors)
 	e.Rate, e.StreamRate = int64(t.number("rate", 0, aRate)), int64(t.number("stream_rate", 0, aRate))

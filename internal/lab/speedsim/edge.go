@@ -1,0 +1,230 @@
+package speedsim
+
+import (
+	"net/netip"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	pingEvery = 250 * ms
+	// An edge has processors to spare, so a client's request costs it only requestCost.
+	requestCost = time.Microsecond
+	// A frozen edge's socket holds maxUnreadDatagrams.
+	maxUnreadDatagrams = 4096
+)
+
+// An edgeHost runs one edge, and does for it what its doors and package links do.
+type edgeHost struct {
+	*machine
+	core    *edge.Core
+	desk    *datagrams.Desk
+	links   []*link // nil while not connected
+	resting bool    // the link to the primary is being left alone, so that batches grow
+	reads   *readSide
+
+	// These are scratch space.
+	arrival datagrams.Arrival
+	parcel  datagrams.Parcel
+}
+
+func newEdgeHost(w *world) *edgeHost { return &edgeHost{machine: newMachine(w)} }
+
+func (e *edgeHost) start() {
+	w, p := e.w, e.spawn()
+	e.core = edge.New(edge.Config{Cluster: clusterID, Replicas: len(w.replicas), Seed: w.rand.Uint64()})
+	e.desk = datagrams.NewDesk(e.core, w.fill, func() {})
+	e.links, e.resting, e.reads = make([]*link, len(w.replicas)), false, newReadSide(e)
+	p.every(edge.TickInterval, func() {
+		e.core.Tick(w.now)
+		e.desk.Tick(w.now, w.unix())
+		e.reads.tick()
+		e.flush()
+	})
+	p.every(redialEvery, func() {
+		for i, l := range e.links {
+			if l == nil {
+				e.dial(i)
+			}
+		}
+	})
+	p.every(pingEvery, func() {
+		for _, l := range e.links {
+			e.ping(l)
+		}
+	})
+}
+
+func (e *edgeHost) dial(i int) {
+	w, p := e.w, e.process
+	l := w.replicas[i].accept(p, func(f wire.Frame) {
+		if err := e.core.Uplink.Frame(w.now, i, f); err != nil {
+			w.failf("an edge refused a frame from replica %d: %w", i, err)
+		}
+		e.flush()
+	}, func() {
+		e.links[i] = nil
+		e.core.Uplink.Down(i)
+		e.flush()
+	})
+	if e.links[i] = l; l != nil {
+		e.ping(l)
+	}
+}
+
+func (e *edgeHost) ping(l *link) {
+	if l != nil {
+		heard := e.core.Uplink.Heard()
+		l.up.send(wire.HeaderSize+8, func() { l.node.Ping(l.edge, heard) })
+	}
+}
+
+// flush ends every event. It sends the replies that are staged, and the batches that the
+// link to the primary has room for.
+func (e *edgeHost) flush() {
+	w, uplink := e.w, e.core.Uplink
+	e.desk.Take(&e.parcel)
+	for i := range e.parcel.Len() {
+		reply, route := e.parcel.Append(nil, i, w.unix(), w.fill)
+		w.gateways[deviceAt(route.Gateway)].carryReply(reply)
+	}
+	for i, due := uplink.Due(); due && !e.resting && e.links[i] != nil; i, due = uplink.Due() {
+		l := e.links[i]
+		if l.up.backlog() > 0 {
+			e.rest(ms)
+			return
+		}
+		frames := uplink.AppendOutbound(w.now, nil, i)
+		l.send(frames)
+		e.rest(max(writeTime, uplink.Rest(w.now, len(frames))))
+	}
+}
+
+// writeTime is the least time between two writes to a link. At scale 1 an edge is seen to
+// make about 1,850 a second.
+const writeTime = 500 * time.Microsecond
+
+func (e *edgeHost) rest(d time.Duration) {
+	e.resting = true
+	e.process.later(d, func() {
+		e.resting = false
+		e.flush()
+	})
+}
+
+func (e *edgeHost) ticket(identity *edge.Identity, keys *seal.Keys) *wire.Ticket {
+	return e.desk.Ticket(e.w.ring, e.w.unix(), identity, e.w.unix()+seal.Period, keys)
+}
+
+// addressOf gives each gateway an address, from its place in the fleet.
+func addressOf(device int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(device >> 16), byte(device >> 8), byte(device)}), 1)
+}
+
+func deviceAt(address netip.AddrPort) int {
+	b := address.Addr().As4()
+	return int(b[1])<<16 | int(b[2])<<8 | int(b[3])
+}
+
+// takeDatagram decrypts the datagram in place.
+func (e *edgeHost) takeDatagram(from int, datagram []byte) {
+	w := e.w
+	if e.process.tasks.len() >= maxUnreadDatagrams {
+		return
+	}
+	e.process.enter(requestCost, func() {
+		e.arrival.Open(w.ring, w.unix(), datagrams.Route{Gateway: addressOf(from)}, datagram)
+		e.desk.Receive(w.now, w.unix(), &e.arrival)
+		e.flush()
+	})
+}
+
+// A clientConn is the edge's end of a client's TLS connection. Its handshake takes time on
+// the client's link, and none of the edge's.
+type clientConn struct {
+	edge     *edgeHost
+	server   *process
+	identity edge.Identity
+	keys     seal.Keys // as its TLS would export them
+	conn     *edge.Conn
+	ended    bool
+
+	reply  func(wire.Frame) // carries a frame to the client
+	closed func()           // tells the client
+	read   func(edge.Outcome)
+
+	unread     fifo[wire.Frame]
+	restsUntil time.Duration
+}
+
+// open ends the handshake.
+func (c *clientConn) open(e *edgeHost) {
+	c.edge, c.server = e, e.process
+	if c.server.dead {
+		c.Close(nil)
+		return
+	}
+	e.w.fill(c.keys[:])
+	c.server.enter(requestCost, func() {
+		var refusal *wire.Error
+		if c.ended {
+			return
+		}
+		if c.conn, refusal = e.core.Open(e.w.now, c.identity, edge.StreamTerms, c); refusal != nil {
+			c.Close(refusal)
+			return
+		}
+		c.Answer(e.core.Greeting(c.conn))
+	})
+}
+
+// take receives a frame from the client.
+func (c *clientConn) take(f wire.Frame) {
+	if c.server.dead {
+		c.Close(nil)
+		return
+	}
+	c.unread.push(f)
+	c.server.enter(requestCost, c.readFrames)
+}
+
+func (c *clientConn) readFrames() {
+	e, w := c.edge, c.edge.w
+	for c.unread.len() > 0 && w.now >= c.restsUntil && !c.ended {
+		out := e.core.Frame(w.now, c.conn, c.unread.pop(), c)
+		if out.Ticket {
+			c.Answer(e.ticket(&c.identity, &c.keys))
+		}
+		if out.Read != nil {
+			c.read(out)
+		}
+		if rest := max(out.Pause, out.Rest); rest > 0 {
+			c.restsUntil = w.now + rest
+			c.server.later(rest, c.readFrames)
+		}
+	}
+	e.flush()
+}
+
+// hangUp follows the client's close.
+func (c *clientConn) hangUp() {
+	open := c.conn != nil && !c.ended
+	if c.ended = true; open {
+		c.server.enter(requestCost, func() { c.edge.core.Closed(c.edge.w.now, c.conn) })
+	}
+}
+
+// Answer implements edge.Asker.
+func (c *clientConn) Answer(m wire.Message) { c.reply(m.Append(nil)) }
+
+// Close implements edge.Closer.
+func (c *clientConn) Close(*wire.Error) {
+	if !c.ended {
+		c.ended = true
+		c.closed()
+	}
+}

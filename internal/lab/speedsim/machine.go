@@ -1,0 +1,159 @@
+package speedsim
+
+import (
+	"cmp"
+	"time"
+)
+
+// The machines at scale 1 are like the virtual ones of docs/performance.md. Each draws
+// its speeds from these ranges. Rates are in bytes a second.
+var (
+	linkRates       = [2]float64{250e6, 490e6} // each way
+	diskRates       = [2]float64{350e6, 800e6}
+	processorSpeeds = [2]float64{0.85, 1.15}
+)
+
+const (
+	streamRate = 130e6 // of one connection
+	hopDelay   = ms    // between two machines, one way
+	syncDelay  = 700 * time.Microsecond
+
+	// What a message costs does not grow as the scale shrinks, since a small cluster sends
+	// as many heartbeats as a large one.
+	eventCost    = 5 * time.Microsecond // of a processor
+	packetCost   = 4 * time.Microsecond // of a link
+	packetHeader = 100                  // bytes of TLS, TCP, IP and framing
+
+	// These are nanoseconds of a processor at scale 1.
+	receiveByteCost = 0.3 // to take in a message
+	applyNumberCost = 400 // for each commit number that is applied
+	applyByteCost   = 3.2
+	diskByteCost    = 1.0 // to check, decode or encode what is read or written
+)
+
+// A machine is a processor, a network link and a disk. Events in a scenario slow them down.
+type machine struct {
+	w *world
+
+	// These are its speeds when nothing is wrong.
+	link, disk, speed float64
+
+	// Each of these is 0 unless an event has set it.
+	linkCap, streamCap, diskCap float64
+	share                       float64 // of each period in which the processor runs
+	period                      time.Duration
+
+	in, out, device time.Duration // when each has passed all that it was given
+	process         *process      // the latest to run here
+	connections     []*connection
+	actions         int // events that are acting on it
+	sentBytes       int64
+}
+
+func newMachine(w *world) *machine {
+	draw := func(r [2]float64) float64 { return r[0] + w.rand.Float64()*(r[1]-r[0]) }
+	m := &machine{w: w, link: draw(linkRates) * w.scale, disk: draw(diskRates) * w.scale, speed: draw(processorSpeeds)}
+	m.process = &process{machine: m, dead: true}
+	return m
+}
+
+func capped(rate, limit float64) float64 { return min(rate, cmp.Or(limit, rate)) }
+
+func (m *machine) linkRate() float64 { return capped(m.link, m.linkCap) }
+
+func (m *machine) diskRate() float64 { return capped(m.disk, m.diskCap) }
+
+// lasts returns how long so many bytes take at a rate.
+func lasts(bytes int, rate float64) time.Duration { return time.Duration(float64(bytes) / rate * 1e9) }
+
+// cost converts nanoseconds at scale 1 into the time of a processor of normal speed.
+func (w *world) cost(nanoseconds float64) time.Duration { return time.Duration(nanoseconds / w.scale) }
+
+// runnable returns the first time, from t on, at which the processor runs.
+func (m *machine) runnable(t time.Duration) time.Duration {
+	if m.share == 0 || t%m.period < m.slice() {
+		return t
+	}
+	return t - t%m.period + m.period
+}
+
+func (m *machine) slice() time.Duration { return max(1, time.Duration(m.share*float64(m.period))) }
+
+// finish returns when work that is ready at t ends, on a core of its own.
+func (m *machine) finish(t, work time.Duration) time.Duration {
+	t, work = m.runnable(t), time.Duration(float64(work)/m.speed)
+	if m.share == 0 {
+		return t + work
+	}
+	work += t % m.period
+	periods := int64(work / m.slice())
+	return t - t%m.period + time.Duration(periods)*m.period + work%m.slice()
+}
+
+// A process is one run of a program. Its tasks hold its lock, so they run one at a time.
+type process struct {
+	*machine
+	dead, paused bool
+
+	tasks     fifo[task]
+	busyUntil time.Duration
+	scheduled bool // a call of wake is in the world's queue, or is running
+	wake      func()
+}
+
+type task struct {
+	cost time.Duration
+	run  func()
+}
+
+func (m *machine) spawn() *process {
+	p := &process{machine: m}
+	p.wake, m.process = p.runTasks, p
+	return p
+}
+
+// enter runs a task as soon as the process can, which may be at once.
+func (p *process) enter(cost time.Duration, run func()) {
+	if p.dead {
+		return
+	}
+	p.tasks.push(task{cost, run})
+	if !p.scheduled {
+		p.runTasks()
+	}
+}
+
+func (p *process) runTasks() {
+	p.scheduled = true
+	for p.tasks.len() > 0 && !p.dead && !p.paused {
+		if start := p.runnable(max(p.w.now, p.busyUntil)); start > p.w.now {
+			p.w.at(start, p.wake)
+			return
+		}
+		t := p.tasks.pop()
+		p.busyUntil = p.finish(p.w.now, t.cost)
+		t.run()
+	}
+	p.scheduled = false
+}
+
+func (p *process) resume() {
+	p.paused = false
+	p.enter(0, func() {})
+}
+
+// later runs a task after a delay.
+func (p *process) later(d time.Duration, run func()) {
+	p.w.after(d, func() { p.enter(eventCost, run) })
+}
+
+// every runs a task again and again. Like a ticker, it skips the times that it has missed.
+func (p *process) every(d time.Duration, run func()) {
+	var fire func()
+	tick := func() {
+		run()
+		p.w.after(d, fire)
+	}
+	fire = func() { p.enter(eventCost, tick) }
+	p.w.after(time.Duration(p.w.rand.Int64N(int64(d))), fire)
+}
