@@ -114,6 +114,9 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		defer func() { _ = file.Close() }()
 		input = file
 	}
+	if p.deadline > 0 {
+		input = readEarly(input)
+	}
 	tally := newTally(cmd.OutOrStdout(), p.json)
 	cfg := client.Config{Window: p.window, Recovered: tally.recovered, PrivateTags: p.tag == 0}
 	if cfg.Edges, err = p.addresses(); err != nil {
@@ -249,7 +252,7 @@ func (p *publisher) feed(reading, sending context.Context, shares *shares, topic
 			w.Tag = p.tag + line - 1
 		}
 		if p.deadline > 0 {
-			w.Deadline = time.Now().Add(p.deadline)
+			w.Deadline = readAt(input).Add(p.deadline)
 		}
 		if len(clients) > 1 {
 			shares.hold(line, w)
@@ -264,6 +267,9 @@ func (p *publisher) feed(reading, sending context.Context, shares *shares, topic
 }
 
 func isRegularFile(input io.Reader) bool {
+	if early, is := input.(*earlyInput); is {
+		input = early.input
+	}
 	file, isFile := input.(*os.File)
 	if !isFile {
 		return false

@@ -1,30 +1,89 @@
-"""The cluster's time, by which deadlines are judged. This machine's own may be wrong by any amount."""
+"""Real time on this machine, and the cluster's time, by which deadlines are judged."""
 
 import math
+import threading
+import time
 
 _READING_SECONDS = 300.0
 _DRIFT = 1 / 5000  # Of a reading's age, taken off it for a clock that runs fast.
+_NOISE_SECONDS = 0.05  # Two clocks that are read one after the other may seem to move this far apart.
+
+
+class _WithJumps:
+    """Stands in for a clock that counts suspends: every jump ahead of the wall clock is taken for one."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._gap = time.time() - time.monotonic()
+        self._slept = 0.0
+
+    def now(self) -> float:
+        with self._lock:
+            running = time.monotonic()
+            moved = time.time() - running - self._gap
+            if abs(moved) > _NOISE_SECONDS:
+                self._gap += moved
+                self._slept += max(moved, 0)
+            return running + self._slept
+
+
+_with_jumps = _WithJumps()
+
+
+def real_time() -> float:
+    """Like time.monotonic, but go on counting while the machine is suspended."""
+    if hasattr(time, "CLOCK_BOOTTIME"):
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    return _with_jumps.now()
 
 
 class ClusterClock:
-    """Counts on from a pong's reading. That is old by its way here, which only makes deadlines earlier."""
+    """Counts on from a pong's reading. That is old by its way here, which only makes deadlines earlier.
+
+    Its times are those of real_time. This machine's wall clock may be wrong by any amount.
+    """
 
     def __init__(self) -> None:
-        self.asked_at: float | None = None
-        self._origin: float | None = None  # The cluster's time at monotonic 0. None in format 1.
+        self.asked_at: float | None = None  # When a ping for a reading was last sent.
+        self._first_asked_at = -math.inf
+        self._origin: float | None = None  # The cluster's time at 0. None in format 1.
+        self._doubt = 0.0  # How much too low the origin may be.
         self._read_at = -math.inf
 
-    def read(self, millis: int, now: float) -> None:
-        origin = millis / 1000 - now if millis else None
-        if origin is not None and (earlier := self.at(0, now)) is not None:
-            origin = max(origin, earlier / 1000)  # This one may have been delayed for long.
-        self._origin, self._read_at, self.asked_at = origin, now, None
+    def ask(self, now: float) -> None:
+        if self.asked_at is None:
+            self._first_asked_at = now
+        self.asked_at = now
 
-    def at(self, moment: float, now: float) -> int | None:
-        """Give a monotonic time in the cluster's Unix milliseconds, if there is a recent reading."""
+    def read(self, millis: int, now: float) -> None:
+        if not millis:
+            self._origin, self._read_at = None, now
+        elif self.asked_at is not None:  # Nothing says how old any other pong is.
+            lowest, highest = millis / 1000 - now, (millis + 1) / 1000 - self._first_asked_at
+            earlier = self._origin_at(now)
+            if earlier is not None and earlier <= highest:
+                lowest = max(lowest, earlier)  # Both may be right, and this one was delayed for longer.
+            self._origin, self._doubt, self._read_at = lowest, highest - lowest, now
+        self.asked_at = None
+
+    def forget(self) -> None:
+        """Have the next deadline wait for a new reading."""
+        self._read_at = -math.inf
+
+    def _origin_at(self, now: float) -> float | None:
         if self._origin is None or now - self._read_at >= _READING_SECONDS:
             return None
-        return max(1, math.floor((self._origin - (now - self._read_at) * _DRIFT + moment) * 1000))
+        return self._origin - (now - self._read_at) * _DRIFT
+
+    def at(self, moment: float, now: float) -> int | None:
+        """Give a time in the cluster's Unix milliseconds, if there is a reading that is good enough.
+
+        One that was delayed, say by a suspend, would refuse a write that still has time.
+        """
+        origin = self._origin_at(now)
+        if origin is None or now < moment <= now + self._doubt:
+            return None
+        return max(1, math.floor((origin + moment) * 1000))
 
     def in_format_1(self, now: float) -> bool:
         return self._origin is None and now - self._read_at < 1

@@ -13,6 +13,7 @@ from collections.abc import Generator, Iterator
 from pathlib import Path
 
 from . import wire
+from .expiry import Context
 
 _SERVER_NAME = "edge.harrowgate"
 _CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
@@ -32,12 +33,13 @@ def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
     certificates = _CERTIFICATE.findall(Path(path).read_bytes())
     if len(certificates) != 2:
         raise ValueError(f"{path} is not a credential: it must hold a certificate, a key and an authority")
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = Context(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.set_alpn_protocols([wire.PROTOCOL])
     try:
         context.load_cert_chain(path)
         context.load_verify_locations(cadata=certificates[1].decode("ascii"))
+        context.take_dates(ssl.PEM_cert_to_DER_cert(certificates[0].decode("ascii")))
     except ssl.SSLError as error:
         raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
     return context
@@ -96,6 +98,8 @@ class Connection:
                 yield selectors.EVENT_READ
             except ssl.SSLWantWriteError:
                 yield selectors.EVENT_WRITE
+        if isinstance(context, Context):
+            context.check_expiry(secure.getpeercert(binary_form=True) or b"")
         while (greeting := next(self.receive(), None)) is None:
             yield selectors.EVENT_READ
         if not isinstance(greeting, wire.Greeting):

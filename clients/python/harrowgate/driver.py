@@ -6,10 +6,10 @@ import selectors
 import socket
 import ssl
 import threading
-import time
 from collections.abc import Callable, Sequence
 
 from . import wire
+from .clock import real_time
 from .connection import Connection, EdgeError, parse_address
 from .outcomes import MayHaveRunError
 from .publisher import Publisher
@@ -20,7 +20,6 @@ _GOODBYE_SECONDS = 2.0
 _REJECTION_SECONDS = 4.0
 _UNKNOWN_VERSION = 3
 _FATAL_CODES = (1, 2, 4, 5)
-_WRONG_TIME = (9, 10)  # OpenSSL's "not yet valid" and "has expired", which a wrong clock gives.
 _FAILURES = (OSError, UnicodeError, EdgeError, wire.ProtocolError)
 
 
@@ -125,7 +124,7 @@ class Driver:
             for edge, c in self._connections.items():
                 writable = selectors.EVENT_WRITE if c.outgoing else 0
                 selector.register(c.socket, c.awaited or selectors.EVENT_READ | writable, edge)
-            return {key.data for key, _ in selector.select(min(until - time.monotonic(), 3600))}
+            return {key.data for key, _ in selector.select(min(until - real_time(), 3600))}
 
     def _step(self, ready: set[str]) -> float | None:
         """Do what is due. Return when more will be, or None to end."""
@@ -137,7 +136,7 @@ class Driver:
             publisher.leaving |= self._disowned
             if self.stopped:
                 return None
-            now = time.monotonic()
+            now = real_time()
             for edge in ready - {""}:
                 self._guarded(self._receive, edge, now)
             publisher.expire(now)
@@ -164,8 +163,8 @@ class Driver:
             self._connections[edge] = Connection(self._addresses[edge], self._context, None)
         except _FAILURES as error:
             with self.changed:
-                self._router.failed(edge, time.monotonic())
-                self._failed(edge, error, time.monotonic())
+                self._router.failed(edge, real_time())
+                self._failed(edge, error, real_time())
 
     def _guarded(self, act: Callable[[str, float], None], edge: str, now: float) -> None:
         if connection := self._connections.get(edge):
@@ -235,7 +234,7 @@ class Driver:
 def _is_rejection(error: Exception) -> bool:
     """Tell whether the peer seems to be an edge that will not have this client, or of another cluster."""
     if isinstance(error, ssl.SSLCertVerificationError):
-        return error.verify_code not in _WRONG_TIME
+        return True
     if isinstance(error, ssl.SSLError):
         return any(word in str(error) for word in ("CERTIFICATE", "UNKNOWN_CA"))
     if isinstance(error, EdgeError):

@@ -31,7 +31,7 @@ class Entry:
 
     write: wire.Write
     tag: int = 0
-    due: float = math.inf  # The monotonic time after which it must not run.
+    due: float = math.inf  # The real_time after which it must not run.
     deadline: int = 0  # The same on the cluster's clock, once the write has been numbered.
     reply: Outcome | None = None  # Held back until all earlier writes are finished.
     outcome: Outcome | None = None
@@ -145,11 +145,11 @@ class Publisher:
     def asks_clock(self, now: float) -> bool:
         """Tell whether to send a ping now, for the cluster's time."""
         clock = self._clock
-        timed = self.asking_tag or (bool(self.waiting) and self.waiting[0].due < math.inf)
-        if not timed or clock.at(now, now) is not None:
+        due = self.waiting[0].due if self.waiting else math.inf
+        if (due == math.inf and not self.asking_tag) or clock.at(due if due < math.inf else now, now):
             clock.asked_at = None
         elif clock.asked_at is None or now >= clock.asked_at + self.round_trip.timeout():
-            clock.asked_at = now
+            clock.ask(now)
             return True
         return False
 
@@ -351,6 +351,8 @@ class Publisher:
                 continue
             if reply.result in _FINAL:
                 entry.reply, sent_at = _outcome(reply), entry.sent_once_at
+                if isinstance(entry.reply, LateError) and now < entry.due:
+                    self._clock.forget()
             else:
                 not_final.add(reply.result)
         if sent_at is not None:
