@@ -86,6 +86,11 @@ func serving(handle func(*call) error) http.HandlerFunc {
 		} else if err = handle(c); err != nil {
 			c.charge()
 		}
+		if err != nil && r.Context().Err() != nil {
+			// Whatever broke the call off is not the caller's mistake, and another edge can serve it.
+			w.Header().Set("Connection", "close")
+			err = &wire.Error{Code: wire.CodeBusy, Text: "this edge is stopping; the request may still run, so repeat it at another edge"}
+		}
 		if err != nil {
 			c.fail(err)
 		}
