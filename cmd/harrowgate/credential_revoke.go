@@ -19,7 +19,7 @@ const shownNames = 10
 
 func newRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "revoke {NAME... | --list FILE}",
+		Use:   "revoke {NAME... | --list FILE | --again}",
 		Short: "Revoke a name's certificates and cut its connections",
 		Long: `Revoke a name's certificates and cut its connections.
 
@@ -27,7 +27,10 @@ Every certificate issued for the name until now is refused, for good. One
 issued later works, so a name can be given to a new device.
 
 A name that neither this folder nor the cluster knows is revoked too, but the
-command then fails, since the device that was meant may still be working.`,
+command then fails, since the device that was meant may still be working.
+
+The folder records each revocation. A salvage commits them all again by itself.
+After a restore from old copies of the disks, do that with --again.`,
 		Example: `  harrowgate credential revoke gw-17 --dir grid
   harrowgate credential revoke gw-17 --keep gw-17.pem --dir grid    # finish a rotation
   harrowgate credential revoke --list fleet.csv --keep fleet --dir grid    # or a fleet's
@@ -36,7 +39,13 @@ command then fails, since the device that was meant may still be working.`,
 	source := newNameSource(cmd)
 	keep := cmd.Flags().StringArray("keep", nil, "revoke only certificates older than the one in this `file`, or in this folder of them; repeat it for each role")
 	allowUnknown := cmd.Flags().Bool("allow-unknown", false, "succeed even if a name is not known to have been issued")
+	again := cmd.Flags().Bool("again", false, "commit every revocation that this folder has recorded, which a restored cluster may lack")
+	cmd.MarkFlagsMutuallyExclusive("again", "list")
+	cmd.MarkFlagsMutuallyExclusive("again", "keep")
 	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, args []string) error {
+		if *again {
+			return op.revokeAgain(ctx, args)
+		}
 		list, err := source.read(args)
 		if err != nil {
 			return err
@@ -57,6 +66,9 @@ command then fails, since the device that was meant may still be working.`,
 		if err := op.checkLockout(revocations, len(*keep) > 0); err != nil {
 			return err
 		}
+		if err := op.recordRevocations(revocations); err != nil { // it must not stand in the way of the revocation
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the folder cannot record this, so repeat it after any restore or salvage:", err)
+		}
 		changed, err := op.revoke(ctx, revocations)
 		if err == nil && len(*keep) == 0 {
 			err = checkCovered(revocations, register)
@@ -69,6 +81,37 @@ command then fails, since the device that was meant may still be working.`,
 		}
 		return printRevoked(op, revocations, changed)
 	})
+}
+
+// recordRevocations comes before the commit, so that a salvage has even one that found the cluster down.
+func (op *operator) recordRevocations(revocations []admin.Revocation) error {
+	list := make([]config.Revocation, len(revocations))
+	for i, r := range revocations {
+		list[i] = config.Revocation{Name: r.Name, IssuedBefore: r.IssuedBefore}
+	}
+	return op.cluster.RecordRevocations(list)
+}
+
+func (op *operator) revokeAgain(ctx context.Context, names []string) error {
+	if len(names) > 0 {
+		return errors.New("--again takes no names: it commits all that the folder has recorded")
+	}
+	recorded, err := op.cluster.Revocations()
+	if err != nil {
+		return err
+	}
+	var revocations []admin.Revocation
+	for _, r := range recorded {
+		if r.IssuedBefore <= uint64(time.Now().UnixNano()) { // the cluster refused any that a wrong clock dated later
+			revocations = append(revocations, admin.Revocation{Name: r.Name, IssuedBefore: r.IssuedBefore})
+		}
+	}
+	changed, err := op.revoke(ctx, revocations)
+	if err != nil {
+		return err
+	}
+	return op.printf(map[string]any{"revoked": len(revocations), "commit": changed.Commit},
+		"Committed the recorded revocations of %d names.", len(revocations))
 }
 
 func (op *operator) revoke(ctx context.Context, revocations []admin.Revocation) (changed admin.Changed, err error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -88,8 +89,18 @@ func (c Cluster) Register(names []string) (Register, error) {
 }
 
 // Record adds grants to the register, durably.
-func (c Cluster) Record(grants []Grant) (err error) {
-	lock := flock.New(c.authorityFile(registerFile), flock.SetPermissions(fileMode))
+func (c Cluster) Record(grants []Grant) error {
+	return appendLines(c.authorityFile(registerFile), func(out io.Writer) {
+		for _, g := range grants {
+			text, _ := json.Marshal(g)
+			fmt.Fprintf(out, "%s\t%s\n", g.Name, text)
+		}
+	})
+}
+
+// appendLines adds what write gives to a file, durably, and makes the file if it must.
+func appendLines(path string, write func(io.Writer)) (err error) {
+	lock := flock.New(path, flock.SetPermissions(fileMode))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
@@ -103,11 +114,8 @@ func (c Cluster) Record(grants []Grant) (err error) {
 		return err
 	}
 	out := bufio.NewWriter(file)
-	for _, g := range grants {
-		text, _ := json.Marshal(g)
-		fmt.Fprintf(out, "%s\t%s\n", g.Name, text)
-	}
-	return errors.Join(out.Flush(), file.Sync(), vfs.OS(c.authorityFile("")).SyncDir())
+	write(out)
+	return errors.Join(out.Flush(), file.Sync(), vfs.OS(filepath.Dir(path)).SyncDir())
 }
 
 // dropUnfinishedLine removes what a crash or a full disk left of an append.
