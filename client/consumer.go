@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -34,6 +35,9 @@ var (
 	ErrOtherCluster = consumer.ErrOtherCluster
 )
 
+// ErrUnread refuses a commit that would pass unread records: see [ConsumerConfig.Since].
+var ErrUnread = consumer.ErrUnread
+
 // ConsumerConfig describes a [Consumer]. Edges and Credential are required.
 type ConsumerConfig struct {
 	Edges []string
@@ -44,13 +48,19 @@ type ConsumerConfig struct {
 	// Name, if set, is a position kept in the cluster. The cluster retains the
 	// records that a named consumer has yet to commit.
 	Name string
-	// After is the commit number to read after. If it is 0, a named consumer
-	// starts from its position, and any other from the oldest retained record.
+	// Cursor, if set, is a position that the program keeps itself: a [Batch.Cursor], or
+	// the empty one to start at the oldest retained record. The reading starts there,
+	// wherever the named position is.
+	Cursor *Cursor
+	// After is the commit number to read after, in place of Cursor. If it is 0, a named
+	// consumer starts from its position, and any other from the oldest retained record.
 	After uint64
 	// Cluster, if set, is the [Batch.Cluster] that came with After.
 	Cluster string
-	// Since, if set, passes over the records whose time is earlier.
-	Since time.Time
+	// Since, if set, passes over the records whose time is earlier. If the named position
+	// had yet to pass some of those, a commit fails with [ErrUnread], unless SkipUnread is set.
+	Since      time.Time
+	SkipUnread bool
 	// SkipReleased goes on with the records that remain when some that the consumer has
 	// yet to read are gone, and says so in [Batch.Released]. Without it that is [ErrTruncated].
 	SkipReleased bool
@@ -89,6 +99,8 @@ type Record struct {
 // are valid until the next call of [Consumer.Next].
 type Batch struct {
 	Records []Record
+	// Cursor is the place after this batch. It holds both Through and Cluster.
+	Cursor Cursor
 	// Through is the position after this batch: no matching record at or below
 	// it remains to be read.
 	Through uint64
@@ -101,6 +113,10 @@ type Batch struct {
 	// They were released before it began at the oldest retained record, or an operator has
 	// discarded a part of its prefix, or [ConsumerConfig.SkipReleased] has passed over them.
 	Released bool
+	// Rewound tells a consumer that goes by its name that the cluster was restored or
+	// salvaged, and has lost its position. It has gone back to the one that the cluster
+	// has for that name, so records may repeat, and some that it has read may be gone.
+	Rewound bool
 	// Hint is advice for a person, if the prefix has matched nothing and looks mistaken.
 	Hint string
 }
@@ -147,20 +163,24 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		return nil, err
 	}
 	config := consumer.Config{
-		Prefix: cfg.Prefix, Name: cfg.Name, After: wire.Commit(cfg.After), Since: wire.Since(cfg.Since),
+		Prefix: cfg.Prefix, Name: cfg.Name, Since: wire.Since(cfg.Since),
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
 		SkipReleased: cfg.SkipReleased,
 	}
 	if cfg.Replica != nil {
 		config.Replica = uint8(*cfg.Replica + 1)
 	}
-	if cfg.Cluster != "" {
-		id, err := hex.DecodeString(cfg.Cluster)
-		if err != nil || len(id) != 16 {
-			return nil, fmt.Errorf("cluster %q is not 32 hex digits", cfg.Cluster)
-		}
-		config.Cluster = (*[16]byte)(id)
+	start, err := cfg.start()
+	if err != nil {
+		return nil, err
 	}
+	if len(start.After) > 1 {
+		return nil, fmt.Errorf("%w: its cursor is of %d groups", ErrOtherCluster, len(start.After))
+	}
+	if len(start.After) == 1 {
+		config.After = start.After[0]
+	}
+	config.Cluster, config.Own, config.SkipUnread = start.Cluster, cfg.Cursor != nil, cfg.SkipUnread
 	if cfg.OnTrouble == nil {
 		cfg.OnTrouble = func(err error) {
 			if err != nil {
@@ -182,10 +202,9 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 		return Batch{}, c.broken
 	}
 	var taken consumer.Batch
-	var cluster [16]byte
 	err := c.await(ctx, c.core.Start, func() (ok bool, err error) {
 		if taken, ok, err = c.core.Take(c.now()); ok {
-			c.frame, cluster = taken.Frame, c.core.Cluster()
+			c.frame = taken.Frame
 		}
 		c.drive()
 		return ok, err
@@ -196,7 +215,8 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery); c.broken != nil {
 		return Batch{}, c.broken
 	}
-	batch := Batch{Records: c.records, Through: uint64(taken.Through), Cluster: hex.EncodeToString(cluster[:]), CaughtUp: taken.CaughtUp, Released: taken.Released}
+	batch := Batch{Records: c.records, Through: uint64(taken.Through), Cluster: hex.EncodeToString(taken.Cluster[:]), CaughtUp: taken.CaughtUp, Released: taken.Released}
+	batch.Cursor, batch.Rewound = Cursor(cursor.Cursor{Cluster: &taken.Cluster, After: []wire.Commit{taken.Through}}.String()), taken.Rewound
 	if len(batch.Records) > 0 {
 		c.hint = ""
 	} else if batch.CaughtUp {

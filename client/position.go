@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -13,6 +14,15 @@ import (
 // not have moved, and repeating the call is safe.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
 	return c.operate(ctx, &consumer.Operation{Op: wire.PositionAdvance, Commit: wire.Commit(through)})
+}
+
+// CommitCursor is Commit, for a [Batch.Cursor] or the result of [Batch.CursorAt].
+func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
+	place, err := cursor.Parse(string(through))
+	if err != nil || len(place.After) == 0 {
+		return err
+	}
+	return c.Commit(ctx, uint64(place.After[0]))
 }
 
 // DeletePosition removes the named position, which then holds back retention

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -17,14 +18,11 @@ import (
 
 func init() { register(newConsumeCommand) }
 
-// commitPeriod is how often consume stores a named position while it runs.
-const commitPeriod = time.Second
-
 type follower struct {
 	access
 	cfg            client.ConsumerConfig
 	credentialFile string
-	since          string
+	after, since   string
 	replica        int
 	limit          uint64
 	follow         bool
@@ -43,11 +41,13 @@ payload to a line. The command ends when it has caught up, unless --follow.
 
 With --name the position is kept in the cluster: the next run carries on from
 there, and the cluster retains what that name has yet to read. The position
-moves only over what has been printed, so a run that is killed may be followed
-by repeats, but never by a gap.
+moves only over what has been synced to a file, or taken out of a pipe by a
+program that is still running. So a run that is killed may be followed by
+repeats, but never by a gap.
 
-The cluster may drop what a position has passed. A terminal keeps no copy, so
-printing to one leaves the position where it is, unless --discard.`,
+The cluster may drop what a position has passed. So the position stays where it
+is, unless --discard, if the records go to a terminal, which keeps no copy, or
+if --since passes over records that the name has yet to read.`,
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
   harrowgate consume alarms/ --dir demo --since 2h
@@ -60,9 +60,9 @@ printing to one leaves the position where it is, unless --discard.`,
 	flags.StringVar(&f.credentialFile, "credential", "", `the PEM file of a consumer, or of a gateway that may follow PREFIX (default: one named "consume", issued from --dir)`)
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, and print nothing")
-	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal")
+	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, or --since passes over unread ones")
 	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
-	flags.Uint64Var(&f.cfg.After, "after", 0, "start after this commit number")
+	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
 	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle connection stays silent (default 2s, or 3m for a gateway)")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
@@ -82,10 +82,8 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	if cmd.Flags().Changed("limit") && f.limit == 0 {
 		return errors.New("--limit is 0; for no limit, leave it out")
 	}
-	if f.since != "" {
-		if f.cfg.Since, err = recordline.ParseSince(f.since, time.Now()); err != nil {
-			return fmt.Errorf("--since: %w", err)
-		}
+	if err := f.chooseStart(); err != nil {
+		return err
 	}
 	f.cfg.OnTrouble = func(err error) {
 		if err == nil {
@@ -111,48 +109,58 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 		return consumer.DeletePosition(ctx)
 	}
 
-	moves := f.cfg.Name != "" && (f.discard || !isTerminal(cmd.OutOrStdout()))
-	if f.cfg.Name != "" && !moves {
+	if f.cfg.Name != "" && (f.discard || !isTerminal(cmd.OutOrStdout())) {
+		return f.printAndMove(cmd, consumer)
+	}
+	if f.cfg.Name != "" {
 		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal keeps no copy of the records; send them to a file or a program, or give --discard")
 	}
-	var printed, stored uint64
-	storedAt := time.Now()
-	store := func() error {
-		if !moves || printed == stored {
-			return nil
-		}
-		if err := syncIfFile(cmd.OutOrStdout()); err != nil {
-			stored = printed // a second sync could succeed for data that is lost
-			return err
-		}
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), f.timeout)
-		defer cancel()
-		stored, storedAt = printed, time.Now()
-		if err := consumer.Commit(ctx, printed); err != nil {
-			return fmt.Errorf("store position %d: %w", printed, err)
-		}
-		return nil
+	return f.print(cmd.Context(), cmd, consumer, cmd.OutOrStdout(), func(client.Cursor) {})
+}
+
+// chooseStart sets where the reading begins. Either flag takes the place of a named position.
+func (f *follower) chooseStart() (err error) {
+	if f.after != "" || f.since != "" {
+		f.cfg.Cursor = new(client.Cursor(f.after))
 	}
-	err = f.print(cmd, consumer, func(through uint64) error {
-		if printed = through; time.Since(storedAt) < commitPeriod {
-			return nil
+	if f.since != "" {
+		if f.cfg.Since, err = recordline.ParseSince(f.since, time.Now()); err != nil {
+			return fmt.Errorf("--since: %w", err)
 		}
-		return store()
-	})
-	return errors.Join(err, store())
+	}
+	f.cfg.SkipUnread = f.discard
+	return nil
+}
+
+// printAndMove prints, and has the named position follow.
+func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer) error {
+	keeper := &positionKeeper{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(), consumer: consumer, timeout: f.timeout}
+	ctx, stop := context.WithCancel(cmd.Context())
+	kept := make(chan error)
+	go func() {
+		err := keeper.run(ctx)
+		stop()
+		kept <- err
+	}()
+	err := f.print(ctx, cmd, consumer, keeper, keeper.printed)
+	stop()
+	if failed := <-kept; failed != nil {
+		return failed
+	}
+	return errors.Join(err, keeper.finish(cmd.Context()))
 }
 
 // print prints batches, and calls printed after each has left the buffer.
-func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed func(through uint64) error) error {
-	out := bufio.NewWriterSize(cmd.OutOrStdout(), 256<<10)
+func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to io.Writer, printed func(client.Cursor)) error {
+	out := bufio.NewWriterSize(to, 256<<10)
 	format := chooseFormat(f.json, cmd.OutOrStdout())
 	sayReleased := sync.OnceFunc(func() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain")
 	})
 	for count, reached := uint64(0), false; ; reached = true {
-		batch, err := f.next(cmd, consumer, reached)
+		batch, err := f.next(ctx, consumer, reached)
 		if err != nil {
-			if f.follow && cmd.Context().Err() != nil {
+			if f.follow && ctx.Err() != nil {
 				return nil // the only way to end --follow
 			}
 			if errors.Is(err, client.ErrTruncated) {
@@ -163,14 +171,17 @@ func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed 
 		if batch.Released {
 			sayReleased()
 		}
+		if batch.Rewound {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the cluster was restored or salvaged, and has lost the end of its log; going on from the position that it has, so records may repeat")
+		}
 		if batch.Hint != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", batch.Hint)
 		}
-		records, through := batch.Records, batch.Through
+		records, through := batch.Records, batch.Cursor
 		full := f.limit > 0 && count+uint64(len(records)) >= f.limit
 		if full {
 			records = records[:f.limit-count]
-			through = records[len(records)-1].Commit
+			through = batch.CursorAt(&records[len(records)-1])
 		}
 		count += uint64(len(records))
 		for i := range records {
@@ -179,18 +190,19 @@ func (f *follower) print(cmd *cobra.Command, consumer *client.Consumer, printed 
 		if err := out.Flush(); err != nil {
 			return err
 		}
-		if err := printed(through); err != nil || full || batch.CaughtUp && !f.follow {
-			return err
+		printed(through)
+		if full || batch.CaughtUp && !f.follow {
+			return nil
 		}
 	}
 }
 
 // next gives up after the timeout, unless it follows a cluster that it has reached.
-func (f *follower) next(cmd *cobra.Command, consumer *client.Consumer, reached bool) (client.Batch, error) {
+func (f *follower) next(ctx context.Context, consumer *client.Consumer, reached bool) (client.Batch, error) {
 	if f.follow && reached {
-		return consumer.Next(cmd.Context())
+		return consumer.Next(ctx)
 	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	batch, err := consumer.Next(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {

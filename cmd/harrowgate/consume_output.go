@@ -1,23 +1,59 @@
 package main
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// isTerminal reports whether what is written to out is only shown, and not kept.
-func isTerminal(out io.Writer) bool {
+// control calls use with the descriptor of out, if it has one.
+func control(out io.Writer, use func(fd int) error) error {
 	file, ok := out.(*os.File)
 	if !ok {
-		return false
+		return errors.ErrUnsupported
 	}
 	conn, err := file.SyscallConn()
 	if err == nil {
-		_ = conn.Control(func(fd uintptr) { _, err = unix.IoctlGetWinsize(int(fd), unix.TIOCGWINSZ) })
+		_ = conn.Control(func(fd uintptr) { err = use(int(fd)) })
 	}
-	return err == nil
+	return err
+}
+
+// isTerminal reports whether what is written to out is only shown, and not kept.
+func isTerminal(out io.Writer) bool {
+	return control(out, func(fd int) error {
+		_, err := unix.IoctlGetWinsize(fd, unix.TIOCGWINSZ)
+		return err
+	}) == nil
+}
+
+// fileType returns the type of out, which is 0 for a regular file.
+func fileType(out io.Writer) fs.FileMode {
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil {
+			return info.Mode().Type()
+		}
+	}
+	return fs.ModeIrregular
+}
+
+// isPipe reports whether out leads to another program, through a pipe or a socket.
+func isPipe(out io.Writer) bool { return fileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
+
+// readerGone reports whether the other end of a pipe or a socket has been closed.
+func readerGone(out io.Writer) bool {
+	var polled [1]unix.PollFd
+	_ = control(out, func(fd int) (err error) {
+		polled[0] = unix.PollFd{Fd: int32(fd), Events: unix.POLLOUT}
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(polled[:], 0)
+		}
+		return err
+	})
+	return polled[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 }
 
 // syncIfFile makes what was written to out durable, if out is a regular file.

@@ -4,7 +4,8 @@
 // The method: store the position in the same atomic write as the effect. Here
 // that is one file, replaced whole; with a database it is one transaction. The
 // named position in the cluster is moved afterwards, and only tells the cluster
-// what it may discard.
+// what it may discard. So a ledger that is lost is counted again from the oldest
+// record, wherever the named position is.
 //
 //	go run ./examples/consumer -edges HOST:PORT -credential reader.pem -ledger ledger.json
 package main
@@ -34,12 +35,16 @@ var (
 	prefix     = flag.String("prefix", "meters/", "the topics to follow")
 	name       = flag.String("name", "ledger", "the position's name in the cluster")
 	follow     = flag.Bool("follow", false, "keep waiting for new records")
+	partial    = flag.Bool("partial", false, "begin a ledger even though the cluster has discarded earlier records")
 )
 
 type ledger struct {
-	Cluster  string           `json:"cluster"`
-	Position uint64           `json:"position"`
-	Topics   map[string]total `json:"topics"`
+	Cursor client.Cursor    `json:"cursor"` // empty in a new ledger: before the oldest record
+	Topics map[string]total `json:"topics"`
+
+	// The same place as two fields, which are easier to read and to mend. They count if they are set.
+	Cluster  string `json:"cluster,omitempty"`
+	Position uint64 `json:"position,omitempty"`
 }
 
 type total struct {
@@ -66,9 +71,10 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	fresh := book.Cursor == ""
 	consumer, err := client.NewConsumer(client.ConsumerConfig{
 		Edges: strings.Split(*edges, ","), Credential: cred,
-		Prefix: *prefix, Name: *name, After: book.Position, Cluster: book.Cluster,
+		Prefix: *prefix, Name: *name, Cursor: &book.Cursor,
 	})
 	if err != nil {
 		return err
@@ -80,19 +86,22 @@ func run() error {
 		if err != nil {
 			return err
 		}
+		if batch.Released && fresh && !*partial {
+			return errors.New("the cluster has discarded earlier records, so a new ledger would lack them: put the old one back, or give -partial")
+		}
 		for _, r := range batch.Records {
 			t := book.Topics[r.Topic]
 			book.Topics[r.Topic] = total{Records: t.Records + 1, Bytes: t.Bytes + len(r.Payload)}
 		}
-		book.Cluster, book.Position = batch.Cluster, batch.Through
+		book.Cursor, book.Cluster, book.Position = batch.Cursor, batch.Cluster, batch.Through
 		if err := book.save(*ledgerFile); err != nil {
 			return err
 		}
-		if err := consumer.Commit(ctx, batch.Through); err != nil {
+		if err := consumer.CommitCursor(ctx, batch.Cursor); err != nil {
 			return err
 		}
 		if len(batch.Records) > 0 {
-			fmt.Printf("counted %d records, through commit %d\n", len(batch.Records), batch.Through)
+			fmt.Printf("counted %d records, through commit %d\n", len(batch.Records), batch.Records[len(batch.Records)-1].Commit)
 		}
 		if batch.CaughtUp && !*follow {
 			return nil
@@ -109,7 +118,11 @@ func load(file string) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return book, json.Unmarshal(text, book)
+	err = json.Unmarshal(text, book)
+	if book.Position != 0 {
+		book.Cursor = client.Cursor(strings.TrimPrefix(fmt.Sprint(book.Cluster, ".", book.Position), "."))
+	}
+	return book, err
 }
 
 // save replaces the file atomically, and returns once the new one is durable.

@@ -1,7 +1,16 @@
 """Publish to Harrowgate, exactly once and in order, and read from it."""
 
 from .client import Client, Pending
-from .consumer import Batch, Consumer, OtherClusterError, ReadError, Record, TruncatedError
+from .consumer import (
+    Batch,
+    Consumer,
+    HistoryError,
+    OtherClusterError,
+    ReadError,
+    Record,
+    TruncatedError,
+    UnreadError,
+)
 from .outcomes import Ack, DidNotRunError, LateError, MayHaveRunError, RefusedError, WriteError
 
 __all__ = [
@@ -10,6 +19,7 @@ __all__ = [
     "Client",
     "Consumer",
     "DidNotRunError",
+    "HistoryError",
     "LateError",
     "MayHaveRunError",
     "OtherClusterError",
@@ -18,5 +28,6 @@ __all__ = [
     "Record",
     "RefusedError",
     "TruncatedError",
+    "UnreadError",
     "WriteError",
 ]

@@ -16,7 +16,7 @@ from .connection import Connection, EdgeError, load_credential, parse_address
 
 _ERROR, _POSITION, _POSITIONED, _FETCH, _DELIVERY = 7, 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE = 1, 2, 3
-_CAUGHT_UP, _RELEASED, _ONWARD = 1, 8, 16
+_CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN = 1, 8, 16, 32
 _SAYS_MADE, _RESUMED = 4, 8
 _MADE_WHENEVER = 2**64 - 1
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
@@ -46,6 +46,21 @@ class OtherClusterError(ReadError):
     """The position belongs to another cluster."""
 
 
+class HistoryError(OtherClusterError):
+    """The position is from the part of the log that a restore or a salvage has lost."""
+
+    def __init__(self, position: int, shared: int) -> None:
+        super().__init__(
+            f"position {position} is from a history that the cluster does not have: it was restored or "
+            f"salvaged from disks that end at commit {shared}, so any records after that are gone"
+        )
+        self.shared = shared  # The last commit number that the cluster had when it started again.
+
+
+class UnreadError(ReadError):
+    """A commit would pass unread records, which are older than since."""
+
+
 class _RetryError(Exception):
     """This edge cannot answer now."""
 
@@ -68,15 +83,18 @@ class Batch(NamedTuple):
     cluster: str  # In which that has its meaning.
     caught_up: bool  # A quorum has just confirmed that through is the end of the log.
     released: bool  # Records of the prefix are gone which this consumer was not given.
+    rewound: bool = False  # The cluster has lost the end of its log, and the reading is back at the name.
 
 
 class Consumer:
     """Reads the topics that begin with prefix. One thread at a time may use it.
 
     credential is the PEM file of a consumer, or of a gateway that may follow the prefix. name keeps a
-    position in the cluster. after and cluster are a Batch's through and cluster; since passes over
-    earlier records. An idle connection stays silent for up to keep_alive seconds. If records that it has
-    yet to read are gone, skip_released goes on and sets Batch.released, in place of TruncatedError.
+    position in the cluster. after and cluster are a Batch's through and cluster, for a program that keeps
+    its own: after=0 starts at the oldest retained record, wherever the named position is. since passes
+    over earlier records; a commit passes those that are unread only with skip_unread. An idle connection
+    stays silent for up to keep_alive seconds. If records that it has yet to read are gone, skip_released
+    goes on and sets Batch.released, in place of TruncatedError.
     """
 
     def __init__(
@@ -86,9 +104,10 @@ class Consumer:
         prefix: str = "",
         *,
         name: str = "",
-        after: int = 0,
+        after: int | None = None,
         cluster: str = "",
         since: datetime | None = None,
+        skip_unread: bool = False,
         keep_alive: float = 180,
         skip_released: bool = False,
     ) -> None:
@@ -102,14 +121,18 @@ class Consumer:
             raise ValueError("since needs a time zone")
         self._edges = random.sample([parse_address(edge) for edge in edges], len(edges))
         self._context = load_credential(credential)
-        self._prefix, self._name, self._after, self._cluster = prefix, name, after, cluster
-        self._since = (
-            0
-            if since is None
-            else min(max(0, (since - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
-        )
+        self._prefix, self._name, self._after, self._cluster = prefix, name, after or 0, cluster
+        self._by_name = bool(name) and after is None  # It has no position but the named one.
+        self._pinned = bool(cluster) or not self._by_name  # Or else it goes on in a salvaged cluster.
+        self._rewound = False  # The next batch says so.
+        self._lost_through = 0  # The highest position that it has had in a history that was lost.
+        self._origin = 0  # The position when this connection began to read.
+        # Above the named position it asks without since, until a record shows whether since passes over it.
+        self._looking = bool(name) and since is not None and not skip_unread
+        self._named = self._passed_over = 0
+        self._since = 0 if since is None else _nanoseconds(since)
         self._keep_alive, self._skip_released = keep_alive, skip_released
-        self._position, self._opened = after, not name
+        self._position, self._opened = self._after, not name
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._matched = self._onward = False
@@ -131,14 +154,26 @@ class Consumer:
     def next(self, timeout: float | None = None) -> Batch:
         """Return the next batch, which may be empty. After a TimeoutError nothing is skipped."""
         until = _deadline(timeout)
-        self._open(until)
-        return self._insist(self._fetch, until)
+        while True:
+            self._open(until)
+            if (batch := self._insist(self._fetch, until)) is not None:
+                return batch
 
     def commit(self, through: int, timeout: float | None = 30) -> None:
         """Raise the named position. It is safe to repeat."""
+        if 0 < self._passed_over <= through:
+            raise UnreadError(
+                f"position {self._name!r}: it would pass unread records, which are older than since; "
+                f"the first is commit {self._passed_over}"
+            )
         until = _deadline(timeout)
         self._open(until)
-        self._insist(lambda left: self._operate(_ADVANCE, through, left), until)
+        try:
+            self._insist(lambda left: self._operate(_ADVANCE, through, left), until)
+        except OtherClusterError:
+            # To commit records that the cluster has lost leaves nothing to do. The reading learns of it.
+            if not self._by_name or self._pinned or through > max(self._position, self._lost_through):
+                raise
 
     def delete_position(self, timeout: float | None = 30) -> None:
         """Remove the named position, which then holds back retention no more."""
@@ -161,8 +196,8 @@ class Consumer:
                 if not self._skip_released:
                     raise
                 stored, self._made = self._insist(lambda left: self._operate(_OPEN, 0, left), until)
-            self._position, self._opened = self._after or stored, True
-            self._resumed = self._position != stored
+            self._position = self._origin = stored if self._by_name else self._after
+            self._opened, self._named, self._resumed = True, stored, self._position not in (0, stored)
 
     def _insist(self, attempt: Callable[[float], _T], until: float) -> _T:
         """Repeat an attempt, at one edge after another. It is told the seconds that are left."""
@@ -195,7 +230,8 @@ class Consumer:
         foreign, self._foreign = self._foreign, 0
         connection = Connection(self._edges[0], self._context, min(left, 2 * _PATIENCE))
         self._socket, cluster = connection.socket, connection.greeting.cluster.hex()
-        if self._cluster and cluster != self._cluster:
+        self._origin = self._position
+        if self._pinned and self._cluster and cluster != self._cluster:
             self._foreign = foreign + 1
             if self._foreign >= len(self._edges):
                 raise OtherClusterError(f"the edges serve cluster {cluster}, not {self._cluster}")
@@ -237,27 +273,32 @@ class Consumer:
         _check(result, f"position {self._name!r}")
         return stored, int.from_bytes(frame[17:25], "little")
 
-    def _fetch(self, left: float) -> Batch:
+    def _fetch(self, left: float) -> Batch | None:
+        """Return the next batch, or None if it must be asked for in another way."""
+        since = 0 if self._looking and self._position >= self._named else self._since
         self._id += 1
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
         flags = self._onward | (_SAYS_MADE if self._made else 0) | (_RESUMED if self._resumed else 0)
-        body = _FETCH_BODY.pack(
-            self._id, self._position, 0, 0, self._since, 0, 0, 0, int(wait * 1000), 0, 0, flags
-        )
+        body = _FETCH_BODY.pack(self._id, self._position, 0, 0, since, 0, 0, 0, int(wait * 1000), 0, 0, flags)
         if self._made:
             body += struct.pack("<Q", self._made)
         frame = self._ask(_FETCH, body + _text(self._prefix), _DELIVERY, min(left, wait + _PATIENCE))
-        _, result, flags, through, _, head, count = _DELIVERY_HEAD.unpack_from(frame)
+        _, result, flags, through, floor, head, count = _DELIVERY_HEAD.unpack_from(frame)
+        caught_up = bool(flags & _CAUGHT_UP)
+        if flags & _FOREIGN:
+            self._rewind(HistoryError(self._position, floor))
+            return None
         if result == _TRUNCATED and self._skip_released and not self._onward:
             self._onward, self._at_end = True, False
-            return self._fetch(left)
+            return None
         _check(result, f"reading {self._prefix!r} after {self._position}")
-        caught_up = bool(flags & _CAUGHT_UP)
-        if caught_up and head < self._after:
-            raise OtherClusterError(
-                f"the position is {self._after}, and this cluster has reached only {head}"
-            )
+        if caught_up and head < self._origin:
+            why = f"the position is {self._origin}, and this cluster has reached only {head}"
+            self._rewind(OtherClusterError(why))
+            return None
         records = list(_records(frame, _DELIVERY_HEAD.size, count))
+        if (end := self._screen(records, through)) is not None:
+            records, through, caught_up = [r for r in records if r.commit <= end], end, False
         if records:
             self._since, self._matched = 0, True
         elif caught_up and not self._matched:
@@ -266,7 +307,34 @@ class Consumer:
                 _log.warning("no records: a prefix has no wildcards, so %r is taken literally", self._prefix)
         self._position, self._at_end = max(self._position, through), caught_up
         self._onward = bool(flags & _ONWARD)
-        return Batch(records, self._position, self._cluster, caught_up, bool(flags & _RELEASED))
+        rewound, self._rewound = self._rewound, False
+        return Batch(records, self._position, self._cluster, caught_up, bool(flags & _RELEASED), rewound)
+
+    def _rewind(self, refusal: OtherClusterError) -> None:
+        """Go back to the named position, since the cluster has lost this one. Others must stop."""
+        if not self._by_name:
+            raise refusal
+        self._lost_through = max(self._lost_through, self._position)
+        self._opened, self._made, self._onward, self._at_end, self._rewound = False, 0, False, False, True
+
+    def _screen(self, records: list[Record], through: int) -> int | None:
+        """Return where an answer must end, if what follows has to be asked for with or without since."""
+        if not self._looking:
+            return None
+        if self._position < self._named:
+            self._looking = not records or records[0].commit > self._named
+            return self._named if through >= self._named else None
+        if not records:
+            return None
+        self._looking = False
+        if (first := records[0]).time is not None and _nanoseconds(first.time) >= self._since:
+            return None
+        self._passed_over = first.commit
+        return first.commit - 1
+
+
+def _nanoseconds(when: datetime) -> int:
+    return min(max(0, (when - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
 
 
 def _deadline(timeout: float | None) -> float:
@@ -283,6 +351,8 @@ def _check(result: int, what: str) -> None:
         raise _RetryError("it cannot show that its records are current, or is too busy")
     if result == _TRUNCATED:
         raise TruncatedError(f"{what}: records that were not yet read have been dropped")
+    if result == _INVALID:
+        raise OtherClusterError(f"{what}: the cluster has not reached that commit number, or has lost it")
     if result != _OK:
         raise ReadError(f"{what}: {_REFUSALS.get(result, f'result {result}')}")
 
@@ -290,7 +360,6 @@ def _check(result: int, what: str) -> None:
 _REFUSALS: dict[int, str] = {
     wire.Result.REFUSED: "the cluster, or this credential, holds as many positions as it may",
     wire.Result.CONFLICT: "it exists with another prefix",
-    _INVALID: "the cluster has not reached that commit number",
     _FORBIDDEN: "the credential has no right to it",
     _NOT_FOUND: "it has been deleted",
 }

@@ -3,7 +3,7 @@ import time
 import unittest
 from datetime import UTC, datetime
 
-from harrowgate import Client, Consumer, OtherClusterError, ReadError, Record
+from harrowgate import Client, Consumer, OtherClusterError, ReadError, Record, UnreadError
 
 from .cluster import Cluster
 
@@ -72,3 +72,25 @@ class ConsumerTest(unittest.TestCase):
             self.assertRaisesRegex(TimeoutError, "no greeting"),
         ):
             consumer.next(timeout=0.5)
+
+    def test_a_position_passes_no_unread_record_and_an_own_one_may_be_zero(self) -> None:
+        edges, reader = self.cluster.edges, self.cluster.credential("careful", role="consumer")
+        with Client(edges, self.cluster.credential("clerk")) as client:
+            for payload in (b"old", b"new"):
+                client.publish("unread/t", payload)
+                time.sleep(0.01)
+        with Consumer(edges, reader, "unread/") as consumer:
+            old, new = catch_up(consumer)
+        with Consumer(edges, reader, "unread/", name="careful", since=new.time) as consumer:
+            self.assertEqual(catch_up(consumer), [new])
+            self.assertRaises(UnreadError, consumer.commit, new.commit)
+        with Consumer(edges, reader, "unread/", name="careful", since=new.time, skip_unread=True) as consumer:
+            self.assertEqual(catch_up(consumer), [new])
+            consumer.commit(new.commit)
+        with Consumer(edges, reader, "unread/", name="careful") as consumer:
+            self.assertEqual(catch_up(consumer), [])
+        with Consumer(edges, reader, "unread/", name="careful", after=0) as consumer:
+            self.assertEqual(catch_up(consumer), [old, new])
+        with Consumer(edges, reader, "unread/", name="careful", after=0, since=new.time) as consumer:
+            self.assertEqual(catch_up(consumer), [new])
+            consumer.commit(new.commit)

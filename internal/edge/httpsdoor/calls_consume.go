@@ -186,6 +186,9 @@ func (l *listing) refuse(m *wire.Delivery) error {
 	switch m.Result {
 	case wire.Truncated:
 		r.Floor, r.Error = m.Floor, "records after this position are no longer retained"
+	case wire.Invalid:
+		r.Shared = m.Floor
+		r.Error = fmt.Sprintf("after is from a history that this cluster does not have: it was restored or salvaged from disks that end at commit %d", m.Floor)
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 	case wire.RetryLater:

@@ -22,7 +22,7 @@ var positionErrors = map[wire.Result]string{
 	wire.NotFound:  "no position has this name",
 	wire.Forbidden: "the prefix is outside this credential's topics, or the position is another credential's",
 	wire.Conflict:  "this position follows another prefix",
-	wire.Invalid:   "commit is above every commit number so far",
+	wire.Invalid:   "commit is above every commit number so far, or from a history that a restore or a salvage has lost",
 	wire.Truncated: "records after this position are no longer retained",
 	wire.Refused:   "the cluster has its most positions",
 }

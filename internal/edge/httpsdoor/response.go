@@ -19,6 +19,7 @@ type response struct {
 	Offset     *uint64         `json:"offset,omitempty"`
 	Expected   wire.RequestNum `json:"expected,omitempty"`
 	Floor      wire.Commit     `json:"floor,omitempty"`
+	Shared     wire.Commit     `json:"shared_through,omitempty"`
 	RetryAfter uint32          `json:"retry_after_ms,omitempty"`
 	Pressure   bool            `json:"pressure,omitempty"`
 	Late       bool            `json:"late,omitempty"`

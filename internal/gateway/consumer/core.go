@@ -40,6 +40,8 @@ var (
 type Config struct {
 	Prefix, Name string
 	After        wire.Commit
+	Own          bool      // After is the position even if it is 0, whatever the named one is
+	SkipUnread   bool      // the named position may pass records that Since has passed over
 	Since        int64     // as in wire.Fetch
 	Replica      uint8     // as in wire.Fetch
 	Cluster      *[16]byte // in which After has its meaning; nil for the first that is met
@@ -73,7 +75,9 @@ type Core struct {
 
 // New returns a consumer that does nothing until Start or Operate.
 func New(config Config) *Core {
-	return &Core{tracks: [Tracks]*track{{config: config, reading: reading{position: config.After, since: config.Since}}}}
+	first := &track{config: config, pinned: config.Cluster != nil, reading: reading{position: config.After, since: config.Since}}
+	first.guard.looking = config.Name != "" && config.Since != 0 && !config.SkipUnread
+	return &Core{tracks: [Tracks]*track{first}}
 }
 
 // Start begins the reading. It may be repeated.
@@ -84,9 +88,6 @@ func (c *Core) Operate(op *Operation) { c.tracks[0].operate(op) }
 
 // Abandon stops repeating an operation. It may still take effect.
 func (c *Core) Abandon(op *Operation) { c.tracks[0].abandon(op) }
-
-// Cluster returns the cluster's id, once there has been a batch.
-func (c *Core) Cluster() [16]byte { return *c.tracks[0].config.Cluster }
 
 // Failing reports whether its latest attempt at what it needs next failed.
 func (c *Core) Failing() bool {

@@ -26,6 +26,12 @@ type Operation struct {
 }
 
 func (l *track) operate(op *Operation) {
+	if op.Op == wire.PositionAdvance {
+		if op.Err = l.checkUnread(op.Commit); op.Err != nil {
+			op.Done = true
+			return
+		}
+	}
 	if op.Op == wire.PositionAdvance && !l.opened {
 		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, serves: op})
 	}
@@ -79,6 +85,10 @@ func (l *track) positioned(body []byte) error {
 		op.id, op.Commit = 0, 0 // the position is made at the oldest record that remains
 		return nil
 	}
+	if m.Result == wire.Invalid && l.commitsLostHistory(op) {
+		l.finish(nil)
+		return nil
+	}
 	switch m.Result {
 	case wire.OK:
 		l.succeeded(l.now - op.sentAt)
@@ -112,9 +122,10 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 		l.opened, l.made = false, 0
 	case op.Op == wire.PositionOpen && !l.opened:
 		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0 && l.config.After != m.Commit
+		l.guard.named = m.Commit
 	}
-	if op.places && l.config.After == 0 {
-		l.position = m.Commit
+	if op.places && l.config.byName() {
+		l.position, l.origin = m.Commit, m.Commit
 	}
 	l.placed = l.placed || op.places
 }
@@ -138,7 +149,7 @@ func (l *track) positionError(result wire.Result, commit wire.Commit) error {
 	case wire.Conflict:
 		return errors.New("it exists with another prefix")
 	case wire.Invalid:
-		return fmt.Errorf("the cluster has not reached commit number %d", commit)
+		return fmt.Errorf("%w: this one has not reached commit number %d, or has lost it in a restore or a salvage", ErrOtherCluster, commit)
 	case wire.Truncated:
 		return ErrTruncated
 	case wire.Refused:

@@ -26,6 +26,9 @@ type Batch struct {
 	wire.Delivery
 	Frame   wire.Frame  // that Data lies in
 	After   wire.Commit // the position that it follows
+	Cluster [16]byte    // in which its numbers have their meaning
+	// Rewound says that the consumer has gone back to its named position: see history.go.
+	Rewound bool
 	arrived time.Duration
 }
 
@@ -35,10 +38,15 @@ type reading struct {
 	position wire.Commit
 	until    wire.Commit // the end of its stretch; 0 if it follows the log
 	spoiled  bool        // the stretch cannot be read
+	origin   wire.Commit // the position when this connection began to read
 	since    int64
+	guard    sinceGuard
 	onward   bool // see wire.Delivery.Onward
 	resumed  bool // see wire.Fetch.Resumed
 	err      error
+
+	rewound     bool        // the next batch says so
+	lostThrough wire.Commit // the highest position that it has had in a history that was lost
 
 	expected, allowed uint64        // the ID of the next answer, or 0 if none is asked for; and the last that may come
 	awaited           time.Duration // since when the edge has had no reason to hold that answer back
@@ -97,7 +105,7 @@ func (l *track) sendFetch() {
 		wait = min(wait, briskGap)
 	}
 	m := wire.Fetch{
-		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.since, MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
+		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.sinceToAsk(), MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
 		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
 	}
 	if l.small = l.timeouts > 0; l.small {
@@ -126,14 +134,16 @@ func (l *track) delivered(frame wire.Frame) error {
 		l.refused(m.Elsewhere)
 	case m.Result != wire.OK && l.until != 0:
 		l.spoiled = true
+	case m.Foreign:
+		l.lostHistory(&HistoryError{Position: uint64(l.position), Shared: uint64(m.Floor)})
 	case m.Result == wire.Truncated:
 		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, l.position, m.Floor))
 	case m.Result == wire.Invalid && l.config.Replica != 0:
 		l.stopReading(fmt.Errorf("the cluster has no replica %d", l.config.Replica-1))
 	case m.Result != wire.OK:
 		l.stopReading(fmt.Errorf("%w: reading prefix %q is %s", l.config.Rejected, l.config.Prefix, m.Result))
-	case m.CaughtUp && m.Head < l.config.After:
-		l.stopReading(fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, l.config.After, m.Head))
+	case m.CaughtUp && m.Head < l.origin:
+		l.lostHistory(fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, l.origin, m.Head))
 	default:
 		l.accept(&m, frame)
 	}
@@ -142,17 +152,19 @@ func (l *track) delivered(frame wire.Frame) error {
 
 func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	l.succeeded(l.now - l.awaited)
+	void := l.screen(m)
 	if m.Count > 0 {
 		l.since = 0 // times never fall
 	}
 	if l.streak++; m.Count == 0 || l.now-l.answered > briskGap {
 		l.streak = 0
 	}
-	more := m.More()
+	more := m.More() && !void
 	if m.Through = max(l.position, m.Through); l.until != 0 {
 		m.Through, m.CaughtUp = min(m.Through, l.until), false
 	}
-	l.batches = append(l.batches, Batch{*m, frame, l.position, l.now})
+	l.batches = append(l.batches, Batch{Delivery: *m, Frame: frame, After: l.position, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now})
+	l.rewound = false
 	l.position, l.atEnd, l.onward, l.answered = m.Through, m.CaughtUp, m.Onward, l.now
 	if more && !l.finished() && (!l.small || l.timeouts > 0) { // or else it asks anew
 		l.expected, l.awaited = m.ID+1, l.now
@@ -164,7 +176,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 // It must know when the position was made, or one that was made anew would pass for that.
 func (l *track) truncated(err error) {
 	switch {
-	case l.made != 0 && l.config.After == 0:
+	case l.made != 0 && l.config.byName():
 		l.placed = false
 		l.operations = append(l.operations, &Operation{Op: wire.PositionAdvance, places: true, unlessMoved: err})
 	case l.config.SkipReleased:

@@ -23,6 +23,7 @@ const (
 // A track is one of a consumer's connections, and what it reads there.
 type track struct {
 	config  Config
+	pinned  bool // to the cluster that its owner named
 	now     time.Duration
 	effects Effects
 
@@ -139,7 +140,7 @@ func (l *track) greet(body []byte) error {
 	if err := m.Decode(body); err != nil {
 		return err
 	}
-	if want := l.config.Cluster; want != nil && *want != m.Cluster {
+	if want := l.config.Cluster; want != nil && *want != m.Cluster && !l.adoptsSuccessor() {
 		// One edge that is left over from before a salvage does not speak for the rest.
 		err := fmt.Errorf("it serves cluster %x, not %x", m.Cluster, *want)
 		if l.foreign++; l.foreign >= l.config.Edges {
@@ -147,7 +148,7 @@ func (l *track) greet(body []byte) error {
 		}
 		return err
 	}
-	l.config.Cluster, l.greeted, l.foreign = &m.Cluster, true, 0
+	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.position
 	return nil
 }
 

@@ -120,7 +120,7 @@ const DeliveryHeadSize = HeaderSize + 38
 
 // A Delivery answers a Fetch or a Tail.
 //
-//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16 |
+//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32 |
 //	| through 8 | floor 8 | head 8 | count 4 | records |
 //
 // To build one in place, reserve DeliveryHeadSize bytes, add each record with
@@ -140,7 +140,10 @@ type Delivery struct {
 	Released bool
 	// Onward says that some of those lie above Through, between kept records.
 	// The next Fetch says Onward too, so that it is not truncated for them.
-	Onward  bool
+	Onward bool
+	// Foreign comes with Invalid if Fetch.After is of another history: see Skip. Floor
+	// is then the last commit number that the two can have in common.
+	Foreign bool
 	Through Commit // every matching record up to here is included: the next After
 	Floor   Commit // records at or below this commit number may be gone
 	Head    Commit // the highest commit number that the sender knows of
@@ -153,7 +156,7 @@ func (m *Delivery) More() bool { return m.Result == OK && !m.CaughtUp }
 
 func (m *Delivery) appendHead(b []byte) []byte {
 	b = le.AppendUint64(Begin(b, TypeDelivery), m.ID)
-	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16))
+	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16)|Flag(m.Foreign, 32))
 	return le.AppendUint32(AppendU64(AppendU64(AppendU64(b, m.Through), m.Floor), m.Head), m.Count)
 }
 
@@ -172,7 +175,7 @@ func (m *Delivery) Decode(body []byte) error {
 	id, result, flags := c.U64(), Result(c.U8()), c.U8()
 	*m = Delivery{
 		ID: id, Result: result, CaughtUp: flags&1 != 0, Full: flags&2 != 0, Elsewhere: flags&4 != 0,
-		Released: flags&8 != 0, Onward: flags&16 != 0,
+		Released: flags&8 != 0, Onward: flags&16 != 0, Foreign: flags&32 != 0,
 		Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(), Count: c.U32(), Data: c.Rest(),
 	}
 	return c.Finish("delivery")

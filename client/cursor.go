@@ -1,0 +1,51 @@
+package client
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Cursor is a reader's place in a cluster, as text that is safe in a file, a URL or
+// a shell. The empty Cursor lies before the oldest retained record.
+type Cursor string
+
+// A HistoryError says that a position is from the part of the log that a restore or a salvage
+// has lost. It is an [ErrOtherCluster].
+type HistoryError = consumer.HistoryError
+
+// start returns where the consumer begins.
+func (cfg *ConsumerConfig) start() (cursor.Cursor, error) {
+	if cfg.Cursor != nil {
+		if cfg.After != 0 || cfg.Cluster != "" {
+			return cursor.Cursor{}, errors.New("a consumer takes a Cursor, or else After and Cluster, but not both")
+		}
+		return cursor.Parse(string(*cfg.Cursor))
+	}
+	var start cursor.Cursor
+	if cfg.After != 0 {
+		start.After = []wire.Commit{wire.Commit(cfg.After)}
+	}
+	if cfg.Cluster != "" {
+		id, err := hex.DecodeString(cfg.Cluster)
+		if err != nil || len(id) != 16 {
+			return start, fmt.Errorf("cluster %q is not 32 hex digits", cfg.Cluster)
+		}
+		start.Cluster = (*[16]byte)(id)
+	}
+	return start, nil
+}
+
+// CursorAt returns the place just after one of the batch's records, for a reader that stops there.
+func (b *Batch) CursorAt(record *Record) Cursor {
+	place, err := cursor.Parse(string(b.Cursor))
+	if err != nil || len(place.After) == 0 {
+		return b.Cursor // it is not a batch that Next returned
+	}
+	place.After[0] = wire.Commit(record.Commit)
+	return Cursor(place.String())
+}

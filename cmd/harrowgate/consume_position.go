@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/client"
+)
+
+const (
+	// commitPeriod is how often consume stores a named position while it runs.
+	commitPeriod = time.Second
+	// survivalTime is how long the program at the other end of a pipe must outlive its
+	// reading of a record, for that record to count as delivered.
+	survivalTime = 200 * time.Millisecond
+	// drainPoll is how often a pipe that still holds records is looked at.
+	drainPoll = 5 * time.Millisecond
+)
+
+var errReaderGone = errors.New("the program that reads the output ended before its input did, so the position stays before the last records")
+
+// A positionKeeper is the output of a named consumer. It moves the position over what has
+// reached a file's disk, or has been taken out of a pipe by a program that is still running.
+type positionKeeper struct {
+	out      io.Writer
+	notes    io.Writer // for the person
+	consumer *client.Consumer
+	timeout  time.Duration
+
+	mu      sync.Mutex
+	written int64        // bytes
+	marks   []outputMark // oldest first
+
+	// Of whoever calls store.
+	stored outputMark
+	stuck  bool // the position will not move again
+}
+
+// An outputMark is the place in the cluster that goes with the output's first bytes.
+type outputMark struct {
+	bytes  int64
+	cursor client.Cursor
+}
+
+func (k *positionKeeper) Write(b []byte) (int, error) {
+	n, err := k.out.Write(b)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.written += int64(n)
+	return n, err
+}
+
+// printed says that the output so far holds every record up to a place.
+func (k *positionKeeper) printed(cursor client.Cursor) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if last := len(k.marks) - 1; last >= 0 && k.marks[last].bytes == k.written {
+		k.marks = k.marks[:last]
+	}
+	k.marks = append(k.marks, outputMark{k.written, cursor})
+}
+
+// taken removes the marks that the output's reader has passed, and returns the last of them.
+func (k *positionKeeper) taken() (mark outputMark, found bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	// A write that is under way is not yet counted in written, which only makes this lower.
+	for passed := k.written - unreadBytes(k.out); len(k.marks) > 0 && k.marks[0].bytes <= max(passed, k.stored.bytes); {
+		mark, found, k.marks = k.marks[0], true, k.marks[1:]
+	}
+	return mark, found
+}
+
+// run stores the position now and then, until ctx ends.
+func (k *positionKeeper) run(ctx context.Context) error {
+	ticker := time.NewTicker(commitPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if err := k.store(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// finish waits until the output's reader has taken everything, and stores the position.
+// Once ctx has ended it waits only for the timeout.
+func (k *positionKeeper) finish(ctx context.Context) error {
+	for began, said := time.Now(), false; !k.stuck && unreadBytes(k.out) > 0; time.Sleep(drainPoll) {
+		overdue := time.Since(began) > k.timeout
+		switch {
+		case readerGone(k.out):
+			return errReaderGone
+		case overdue && ctx.Err() != nil:
+			return k.store(ctx)
+		case overdue && !said:
+			said = true
+			fmt.Fprintln(k.notes, "harrowgate: waiting for the output to be read; the position moves only then")
+		}
+	}
+	return k.store(ctx)
+}
+
+func (k *positionKeeper) store(ctx context.Context) error {
+	mark, found := k.taken()
+	if k.stuck || !found || mark.cursor == k.stored.cursor {
+		return nil
+	}
+	if mark.bytes > k.stored.bytes {
+		if err := k.secure(); err != nil {
+			k.stuck = true // a second sync could succeed for data that is lost
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.timeout)
+	defer cancel()
+	err := k.consumer.CommitCursor(ctx, mark.cursor)
+	switch {
+	case errors.Is(err, client.ErrUnread):
+		k.stuck = true
+		fmt.Fprintf(k.notes, "harrowgate: the position has not moved: %v. Read them without --since, or give them up with --discard\n", err)
+	case err != nil:
+		return fmt.Errorf("store position %s: %w", mark.cursor, err)
+	default:
+		k.stored = mark
+	}
+	return nil
+}
+
+// secure returns once what the output's reader has taken can count as delivered.
+func (k *positionKeeper) secure() error {
+	if !isPipe(k.out) {
+		return syncIfFile(k.out)
+	}
+	time.Sleep(survivalTime)
+	if readerGone(k.out) {
+		return errReaderGone
+	}
+	return nil
+}

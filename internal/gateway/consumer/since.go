@@ -1,0 +1,78 @@
+package consumer
+
+import (
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// ErrUnread refuses to move a named position over a record that Config.Since passed over.
+var ErrUnread = errors.New("it would pass unread records, which are older than the time at which the reading began")
+
+// A named consumer may begin at a time, but must know whether that passes over records which
+// its position has yet to pass. So above that position it asks without the time, until the
+// first record comes and shows.
+type sinceGuard struct {
+	looking    bool        // that record has yet to come
+	named      wire.Commit // the position, as it was opened
+	passedOver wire.Commit // that record, if it was too old
+}
+
+// sinceToAsk returns the wire.Fetch.Since for the present position.
+func (l *track) sinceToAsk() int64 {
+	if l.guard.looking && l.position >= l.guard.named {
+		return 0
+	}
+	return l.since
+}
+
+// screen takes out of an answer what must be asked for again with another sinceToAsk, and
+// reports whether the rest of its fetch is void.
+func (l *track) screen(m *wire.Delivery) (void bool) {
+	g := &l.guard
+	switch {
+	case !g.looking:
+		return false
+	case l.position < g.named:
+		void = m.Through >= g.named
+		if void {
+			cutAfter(m, g.named)
+		}
+		g.looking = m.Count == 0
+		return void
+	case m.Count == 0:
+		return false
+	}
+	var first wire.Record
+	_, _ = first.NextStamped(m.Data) // whoever takes the batch meets any error
+	g.looking = false
+	if first.Time >= l.since {
+		return false
+	}
+	g.passedOver = first.Commit
+	cutAfter(m, first.Commit-1)
+	return true
+}
+
+// cutAfter ends an answer at a commit number.
+func cutAfter(m *wire.Delivery, through wire.Commit) {
+	var r wire.Record
+	size, count := 0, uint32(0)
+	for size < len(m.Data) {
+		rest, err := r.NextStamped(m.Data[size:])
+		if err != nil || r.Commit > through {
+			break
+		}
+		size, count = len(m.Data)-len(rest), count+1
+	}
+	m.Data, m.Count, m.Through, m.CaughtUp = m.Data[:size], count, through, false
+}
+
+// checkUnread returns why the position may not be raised to a commit number, if it may not.
+func (l *track) checkUnread(through wire.Commit) error {
+	if first := l.guard.passedOver; first != 0 && through >= first {
+		return fmt.Errorf("position %q: %w; the first is commit %d", l.config.Name, ErrUnread, first)
+	}
+	return nil
+}

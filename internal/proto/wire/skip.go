@@ -1,0 +1,50 @@
+package wire
+
+import "sort"
+
+// A Skip is a run of commit numbers that a log has passed over: those above From and
+// below To. A cold start and a salvage each make one, since the disks that they begin
+// from may be old copies, whose next numbers have been used already.
+//
+// So a commit number names its history. One that lies in a Skip was not given out by
+// this log, which has nothing after From in common with the log that did give it out.
+type Skip struct{ From, To Commit }
+
+// Skips lists a log's skips in order. Its elements never change, so goroutines may share it.
+type Skips []Skip
+
+// Find returns the skip that holds a number, if there is one.
+func (s Skips) Find(number Commit) (Skip, bool) {
+	if len(s) == 0 || number >= s[len(s)-1].To {
+		return Skip{}, false
+	}
+	skip := s[sort.Search(len(s), func(i int) bool { return s[i].To > number })]
+	return skip, number > skip.From
+}
+
+// Holds reports whether a number was skipped.
+func (s Skips) Holds(number Commit) bool {
+	_, found := s.Find(number)
+	return found
+}
+
+// Next returns the first number above this one that an operation can have.
+func (s Skips) Next(number Commit) Commit {
+	for {
+		skip, found := s.Find(number + 1)
+		if !found {
+			return number + 1
+		}
+		number = skip.To
+	}
+}
+
+// Between returns how many numbers above from and through to were not skipped.
+func (s Skips) Between(from, to Commit) uint64 {
+	count := to - min(from, to)
+	for i := len(s) - 1; i >= 0 && s[i].To > from; i-- {
+		low, high := max(s[i].From, from), min(s[i].To, to)
+		count -= high - min(low, high)
+	}
+	return uint64(count)
+}

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// store publishes so many records, whose payloads are the name and a count, to the topic "t".
+func (c *cluster) store(name string, count int) (payloads []string) {
+	gateway := c.client(name, 16)
+	for i := range count {
+		payloads = append(payloads, fmt.Sprint(name, i))
+		c.must(gateway.PublishAsync(c.ctx(), client.Write{Topic: "t", Payload: []byte(payloads[i])}, nil))
+	}
+	c.must(gateway.Close(c.ctx()))
+	return payloads
+}
+
+// expectConsumed requires consume, with these flags, to print exactly these payloads.
+func (c *cluster) expectConsumed(flags string, want ...string) {
+	c.t.Helper()
+	if got := strings.Fields(c.command(argv("consume " + flags))); strings.Join(got, " ") != strings.Join(want, " ") {
+		c.t.Fatalf("consume %s printed %q, want %q", flags, got, want)
+	}
+}
+
+func TestSinceMovesNoPositionOverUnreadRecords(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("read", 1)
+	c.expectConsumed("--name n", "read0")
+	c.store("old", 1)
+	time.Sleep(50 * time.Millisecond)
+	since := " --since " + time.Now().UTC().Format(time.RFC3339Nano)
+	time.Sleep(50 * time.Millisecond)
+	c.store("new", 1)
+
+	c.expectConsumed("--name n"+since, "new0")
+	c.expectConsumed("--name n --since 2099-01-01")
+	c.expectConsumed("--name n --limit 1", "old0")
+	c.expectConsumed("--name n --since 1h", "read0", "old0", "new0")
+	c.expectConsumed("--name n") // that run passed over nothing, so it moved the position
+
+	c.expectConsumed("--name other --discard"+since, "new0")
+	c.expectConsumed("--name other")
+	c.expectConsumed("--name other --after 0", "read0", "old0", "new0")
+}
+
+func TestAnImporterThatDiesLeavesThePositionWhereItWas(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 3)
+	for _, reads := range []int{1, len(strings.Join(want, "\n")) + 1} {
+		importer, out, err := os.Pipe()
+		c.must(err)
+		line := c.folderArgs("consume", "--name", "n")
+		cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+		var complaint bytes.Buffer
+		cmd.Stdout, cmd.Stderr = out, &complaint
+		c.must(cmd.Start(), out.Close())
+		_, err = io.ReadFull(importer, make([]byte, reads))
+		c.must(err, importer.Close())
+		if err := cmd.Wait(); err == nil || !strings.Contains(complaint.String(), "position stays") {
+			t.Errorf("with an importer that died after %d bytes, consume ended with %v: %s", reads, err, &complaint)
+		}
+	}
+	c.expectConsumed("--name n", want...)
+	c.expectConsumed("--name n")
+}
+
+func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	const readers = 20
+	transport := &http.Transport{TLSClientConfig: c.issue("web", pki.RoleConsumer).ClientTLS(pki.RoleEdge)}
+	codes := make(chan int, readers)
+	for range readers {
+		request, err := http.NewRequestWithContext(c.ctx(), http.MethodGet, c.HTTP()[0]+"/v1/records?wait=600", http.NoBody)
+		c.must(err)
+		go func() {
+			code := 0 // for a broken connection, which any caller repeats
+			if response, err := transport.RoundTrip(request); err == nil {
+				code = response.StatusCode
+				_ = response.Body.Close()
+			}
+			codes <- code
+		}()
+	}
+	type status struct{ Reading struct{ Readers int } }
+	c.eventually("the reads wait", func() error {
+		if answer := admin.AskEdges[status](c.ctx(), c.Admin, "/v1/admin/status")[0]; answer.Value.Reading.Readers < readers {
+			return syscall.EAGAIN
+		}
+		return nil
+	})
+	c.must(c.Edges[0].Stop())
+	for range readers {
+		if code := <-codes; code != 0 && code != http.StatusServiceUnavailable {
+			t.Errorf("a waiting read was answered %d", code)
+		}
+	}
+}
