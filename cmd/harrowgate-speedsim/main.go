@@ -87,7 +87,7 @@ func listRuns() (runs []run, err error) {
 		*first, *seeds = *replay, 1
 	}
 	for i := range *seeds {
-		runs = append(runs, run{fmt.Sprint("seed ", *first+i), scenario.Compose(*first+i, 1), seedScale})
+		runs = append(runs, run{fmt.Sprint("seed ", *first+i), scenario.Compose(*first+i, scenario.Composition{}), seedScale})
 	}
 	if len(runs) == 0 {
 		return nil, errors.New("name a case or a scenario file, or give -cases, -seeds or -replay; -help lists the cases")

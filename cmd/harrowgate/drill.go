@@ -24,10 +24,12 @@ func newDrillCommand() *cobra.Command {
 		Long: `Starts a cluster of its own, runs a scenario's gateways, consumers and faults against it,
 and checks every write against what the replicas and consumers hold. It fails on any violation.
 
-SCENARIO is a TOML file, or one that is built in: ` + strings.Join(scenarios.Names(), ", ") + ".",
+SCENARIO is a TOML file, or one that is built in: ` + strings.Join(scenarios.Names(), ", ") + `.
+The scenario "drawn" is made up from --seed: fleets, surges and slow or absent replicas.`,
 		Example: `  harrowgate drill
   harrowgate drill pipeline --scale 0.1 --html pipeline.html
-  harrowgate drill my-fleet.toml --dir demo --report report.json`,
+  harrowgate drill my-fleet.toml --dir demo --report report.json
+  harrowgate drill drawn --seed 17 --scale 0.05`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	plan, outputs := addPlanFlags(cmd), addReportFlags(cmd)
@@ -40,6 +42,7 @@ SCENARIO is a TOML file, or one that is built in: ` + strings.Join(scenarios.Nam
 	flags.IntVar(&options.Edges, "edges", 0, "edges of a new cluster (default: as many as the fleet needs)")
 	flags.IntVar(&options.Replicas, "replicas", 5, "replicas of a new cluster: 5 or 3")
 	flags.DurationVar(&options.Lease, "lease", 0, "session lease of a new cluster (default 30s)")
+	show := flags.Bool("show", false, "print the scenario's file, and do not run it")
 	for _, name := range []string{"edges", "replicas", "lease"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
@@ -49,6 +52,9 @@ SCENARIO is a TOML file, or one that is built in: ` + strings.Join(scenarios.Nam
 			return err
 		}
 		switch {
+		case *show:
+			_, err := fmt.Fprint(cmd.OutOrStdout(), p.Text())
+			return err
 		case options.Shards < 0 || options.Edges < 0:
 			return errors.New("--shards and --edges cannot be negative")
 		case options.Replicas != 3 && options.Replicas != 5:

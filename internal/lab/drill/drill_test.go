@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -117,6 +118,27 @@ func TestSlowedReplicasLag(t *testing.T) {
 	expectAllAcknowledged(t, r)
 	if lag := r.Timeline[4].Lag; lag[3] < 1000 {
 		t.Errorf("lags in the fifth second: %v", lag)
+	}
+}
+
+func TestADrawnScenarioDependsOnlyOnItsSeedAndScale(t *testing.T) {
+	draw := func(seed uint64, scale float64) *Plan {
+		p, err := NewPlan(Drawn, scenario.Overrides{Seed: &seed, Scale: scale})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	for seed := range uint64(50) {
+		full, tenth := draw(seed, 1), draw(seed, 0.1)
+		if full.Text() != draw(seed, 1).Text() || full.Text() == draw(seed+1, 1).Text() || len(full.Events) == 0 {
+			t.Fatalf("seed %d drew:\n%s", seed, full.Text())
+		}
+		for i, e := range full.Events {
+			if small := tenth.Events[i]; e.At.Lo < full.Warmup || math.Abs(float64(e.Rate)/10-float64(small.Rate)) > 1 {
+				t.Errorf("seed %d has the event %+v, and at a tenth of the scale %+v", seed, e, small)
+			}
+		}
 	}
 }
 
@@ -330,6 +352,7 @@ func TestBadFlagsAreNamed(t *testing.T) {
 	t.Parallel()
 	for args, want := range map[string]string{
 		"missing.toml":             "built-in scenarios are",
+		"drawn":                    "give --seed",
 		"--scale 0":                "must be above 0",
 		"--scale NaN":              "finite number",
 		"--table-cap 2000000":      "at most 1048576 slots",

@@ -40,14 +40,37 @@ type Plan struct {
 	run record.Run
 }
 
-// NewPlan reads a scenario: a file, or the name of a built-in one.
-func NewPlan(name string, overrides scenario.Overrides) (*Plan, error) {
-	text, err := fs.ReadFile(scenarios.Files, name+".toml")
-	if !slices.Contains(scenarios.Names(), name) {
-		text, err = os.ReadFile(name)
+// Drawn names the scenario that is drawn from the seed in the overrides.
+const Drawn = "drawn"
+
+// drawnRamp gives a whole fleet the seconds that it needs for its first handshakes.
+const drawnRamp = 18
+
+// scenarioText returns a scenario's file.
+func scenarioText(name string, overrides scenario.Overrides) ([]byte, error) {
+	switch {
+	case name == Drawn && overrides.Seed == nil:
+		return nil, fmt.Errorf("the scenario %q needs a seed to draw it from: give --seed", Drawn)
+	case name == Drawn:
+		return scenario.Compose(*overrides.Seed, scenario.Composition{RateScale: overrides.Scale, Ramp: drawnRamp}), nil
+	case slices.Contains(scenarios.Names(), name):
+		return fs.ReadFile(scenarios.Files, name+".toml")
 	}
+	text, err := os.ReadFile(name)
 	if err != nil {
-		return nil, fmt.Errorf("%w\nThe built-in scenarios are: %s", err, strings.Join(scenarios.Names(), ", "))
+		return nil, fmt.Errorf("%w\nThe built-in scenarios are: %s, and %s", err, strings.Join(scenarios.Names(), ", "), Drawn)
+	}
+	return text, nil
+}
+
+// Text returns the scenario's file, before any overrides.
+func (p *Plan) Text() string { return p.run.Text }
+
+// NewPlan reads a scenario: a file, the name of a built-in one, or Drawn.
+func NewPlan(name string, overrides scenario.Overrides) (*Plan, error) {
+	text, err := scenarioText(name, overrides)
+	if err != nil {
+		return nil, err
 	}
 	p := &Plan{run: record.Run{Name: filepath.Base(name), Text: string(text), Overrides: overrides}}
 	if p.Scenario, err = p.run.Scenario(); err == nil {

@@ -2,13 +2,16 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 )
 
-// A composed scenario has the same outline whatever its seed. These are seconds.
+// A composed scenario has the same outline whatever its seed. These are seconds, for
+// a fleet that starts within shortestRamp. A longer ramp makes all of them later.
 const (
+	shortestRamp     = 1.5
 	composedWarmup   = 3
 	firstTrouble     = 6
 	lastTrouble      = 10 // begins by then
@@ -22,11 +25,21 @@ const fullRate = 500_000
 // fleets offer up to half of what five machines can carry. Then up to two of the fleets surge,
 // and up to two replicas become slow or go away, so a quorum always remains.
 //
-// The fleets are at full size, for Overrides.Scale to shrink. That does not change the
-// rates in events, so those are multiplied by rateScale here.
-func Compose(seed uint64, rateScale float64) []byte {
-	c := composer{rand: rand.New(rand.NewPCG(seed, 0x63_6f6d_706f_7365)), rateScale: rateScale}
-	c.printf("# Drawn from seed %d.\nseed = %d\nduration = %d\nwarmup = %d\n", seed, seed, composedDuration, composedWarmup)
+// The fleets are at full size, for Overrides.Scale to shrink.
+func Compose(seed uint64, c Composition) []byte {
+	return (&composer{Composition: c, rand: rand.New(rand.NewPCG(seed, 0x63_6f6d_706f_7365))}).compose(seed)
+}
+
+// A Composition fits a composed scenario to its runner. The zero value changes nothing.
+type Composition struct {
+	// RateScale multiplies the rates in events, which Overrides.Scale leaves as they are.
+	RateScale float64
+	// Ramp is how many seconds longer the gateways take to start. The warm-up grows by half as much again.
+	Ramp float64
+}
+
+func (c *composer) compose(seed uint64) []byte {
+	c.printf("# Drawn from seed %d.\nseed = %d\nduration = %v\nwarmup = %v\n", seed, seed, c.at(composedDuration), c.at(composedWarmup))
 	fleets := c.fleets()
 	surges, faults := c.pick(0, 1, 1, 1, 2), c.pick(0, 1, 1, 2, 2)
 	if surges == 0 {
@@ -42,15 +55,15 @@ func Compose(seed uint64, rateScale float64) []byte {
 		c.printf("\n[[consumer]]\nname = \"archive\"\n")
 	}
 	if c.chance(0.3) {
-		c.printf("\n[[consumer]]\nname = \"billing\"\nstart = %.1f\n", c.between(firstTrouble, 2*lastTrouble))
+		c.printf("\n[[consumer]]\nname = \"billing\"\nstart = %.1f\n", c.at(c.between(firstTrouble, 2*lastTrouble)))
 	}
 	return c.text.Bytes()
 }
 
 type composer struct {
-	rand      *rand.Rand
-	rateScale float64
-	text      bytes.Buffer
+	Composition
+	rand *rand.Rand
+	text bytes.Buffer
 }
 
 // A fleet is a group that may surge.
@@ -60,6 +73,13 @@ type fleet struct {
 }
 
 func (c *composer) printf(format string, args ...any) { fmt.Fprintf(&c.text, format, args...) }
+
+func (c *composer) at(seconds float64) float64 { return seconds + 1.5*c.Ramp }
+
+// rate draws the bytes a second that a link or a disk is held to.
+func (c *composer) rate(lo, hi float64) string {
+	return fmt.Sprintf("rate = %.0f\n", max(aRate.lo, c.between(lo, hi)*cmp.Or(c.RateScale, 1)))
+}
 
 func (c *composer) chance(p float64) bool { return c.rand.Float64() < p }
 
@@ -97,8 +117,8 @@ func (c *composer) group(name string, rate, each float64, depth int, kind string
 	if size := int(c.between(64, 320)); kind == "" {
 		kind = fmt.Sprintf("payload = [[%d, %d, %d], [1, %d, 900]]\n", c.pick(30, 1000), size/2, size*3/2, size*3/2)
 	}
-	c.printf("\n[[group]]\nname = %q\ncount = %.0f\nstart = [0, 1.5]\ninterval = %.4f\nskew = %d\ntopics = %d\ndepth = %d\n%s",
-		name, count, 1/each, skew, c.pick(16, 256, 4096), depth, kind)
+	c.printf("\n[[group]]\nname = %q\ncount = %.0f\nstart = [0, %v]\ninterval = %.4f\nskew = %d\ntopics = %d\ndepth = %d\n%s",
+		name, count, shortestRamp+c.Ramp, 1/each, skew, c.pick(16, 256, 4096), depth, kind)
 	c.printf("rtt = [%.3f, %.3f]\nloss = [%[3]v, %[3]v]\n", slowest/3, slowest, float64(c.pick(0, 1))/1000)
 	return fleet{name, rate, min(count, rate) * window / 4}
 }
@@ -107,7 +127,7 @@ func (c *composer) group(name string, rate, each float64, depth int, kind string
 func (c *composer) surge(f fleet) {
 	rate := min(c.between(0.7, 3)*fullRate, f.most)
 	c.printf("\n[[event]]\nat = %.1f\naction = \"surge\"\ntarget = %q\nfactor = %.1f\nlength = %.1f\n",
-		c.between(firstTrouble, lastTrouble), f.name, max(1, rate/f.rate), min(8, c.between(2, 6)*fullRate/rate))
+		c.at(c.between(firstTrouble, lastTrouble)), f.name, max(1, rate/f.rate), min(8, c.between(2, 6)*fullRate/rate))
 }
 
 // fault writes the first or the second action on a replica.
@@ -124,11 +144,11 @@ func (c *composer) fault(index int) {
 	action, details := Kill, ""
 	switch c.rand.IntN(10) {
 	case 0, 1, 2:
-		action, details = Cap, fmt.Sprintf("rate = %.0f\n", max(aRate.lo, c.between(20e6, 200e6)*c.rateScale))
+		action, details = Cap, c.rate(20e6, 200e6)
 	case 3, 4:
 		action, details = Slow, fmt.Sprintf("factor = %.2f\nperiod = %v\n", c.between(0.1, 0.6), float64(c.pick(4, 4, 100))/1000)
 	case 5, 6:
-		action, details = SlowDisk, fmt.Sprintf("rate = %.0f\n", max(aRate.lo, c.between(20e6, 150e6)*c.rateScale))
+		action, details = SlowDisk, c.rate(20e6, 150e6)
 	case 7:
 		action = Pause
 	case 8:
@@ -138,5 +158,5 @@ func (c *composer) fault(index int) {
 	if details != "" && c.chance(0.4) {
 		length = "inf"
 	}
-	c.printf("\n[[event]]\nat = %.1f\naction = %q\ntarget = %q\n%slength = %s\n", at, action, target, details, length)
+	c.printf("\n[[event]]\nat = %.1f\naction = %q\ntarget = %q\n%slength = %s\n", c.at(at), action, target, details, length)
 }

@@ -17,7 +17,7 @@ const (
 // LinksAlone returns the p99 wait, in seconds, that a group's writes would have if the
 // cluster answered at once and no event happened. Each write then costs one round trip of
 // its link. It waits for room among its gateway's writes in flight, and for the writes
-// before it to arrive. A lost one is sent again after the link's longest round trip.
+// before it to arrive. Without an answer it is sent again after the link's longest round trip.
 // The result is 0 for a group that makes no writes after the warm-up.
 func (s *Scenario) LinksAlone(group int) float64 {
 	calm := *s
@@ -39,8 +39,8 @@ func (s *Scenario) LinksAlone(group int) float64 {
 func (s *Scenario) appendLinkWaits(waits []float64, d *Device) []float64 {
 	g, limit := &s.Groups[d.ID.Group()], len(waits)+linkSamples
 	answered := make([]float64, min(g.Depth, maxInFlight)) // when each of the last writes was
-	var arrived float64                                    // the last write
-	var n, messages uint64
+	var last trip
+	var n uint64
 	due, writes := d.Start, d.Backlog
 	for len(waits) < limit {
 		if writes == 0 {
@@ -49,23 +49,39 @@ func (s *Scenario) appendLinkWaits(waits []float64, d *Device) []float64 {
 			}
 		}
 		place := &answered[n%uint64(len(answered))]
-		sent := max(due, *place)
-		*place = math.Inf(1)
-		for range maxTries {
-			messages++
-			there, requests := s.Fate(d.ID, Request, messages)
-			back, replies := s.Fate(d.ID, Reply, messages)
-			if requests > 0 && replies > 0 {
-				arrived = max(arrived, sent+there[0])
-				*place = arrived + back[0]
-				break
-			}
-			sent += g.Link.RTT.Hi
+		if sent := max(due, *place); n == 0 || sent > last.sent {
+			last = s.nextTrip(d.ID, last, sent)
 		}
+		*place = last.answered
 		if due >= s.Warmup {
 			waits = append(waits, *place-due)
 		}
 		n, writes = n+1, writes-1
 	}
 	return waits
+}
+
+// A trip is one request and its answer. Writes that leave together share one.
+type trip struct {
+	sent, arrived, answered float64
+	messages                uint64 // that the link has carried each way
+}
+
+func (s *Scenario) nextTrip(id ID, last trip, sent float64) trip {
+	t := trip{sent, last.arrived, math.Inf(1), last.messages}
+	for range maxTries {
+		t.messages++
+		there, requests := s.Fate(id, Request, t.messages)
+		back, replies := s.Fate(id, Reply, t.messages)
+		if requests > 0 && replies > 0 {
+			arrived := max(last.arrived, sent+slices.Min(there[:requests]))
+			if answered := arrived + slices.Min(back[:replies]); answered < t.answered {
+				t.arrived, t.answered = arrived, answered
+			}
+		}
+		if sent += s.Groups[id.Group()].Link.RTT.Hi; sent >= t.answered {
+			break
+		}
+	}
+	return t
 }

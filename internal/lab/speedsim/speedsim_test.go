@@ -164,6 +164,6 @@ func TestEveryCaseAndSeedCanBeRun(t *testing.T) {
 		check(Case(name))
 	}
 	for seed := range uint64(200) {
-		check(scenario.Parse(scenario.Compose(seed, 1)))
+		check(scenario.Parse(scenario.Compose(seed, scenario.Composition{})))
 	}
 }

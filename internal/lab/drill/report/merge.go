@@ -91,6 +91,7 @@ func (w *Writes) add(d *record.Device) {
 func (r *Report) mergeGroup(set *record.Set, index int) {
 	g := &Group{Gateways: set.Scenario.Groups[index].Count, Windows: []Window{}}
 	r.Groups[set.Scenario.Groups[index].Name] = g
+	g.LinksAloneP99 = millis(scenario.Seconds(set.Scenario.LinksAlone(index)))
 	var sum record.Group
 	for _, shard := range set.Shards {
 		for i := range shard.Devices {

@@ -88,8 +88,10 @@ type Group struct {
 	Gateways int    `json:"gateways"`
 	Writes   Writes `json:"writes"`
 	Latencies
-	LongestWait    Millis     `json:"longest_wait_ms"`
-	WorstWindowP99 Millis     `json:"worst_window_ready_p99_ms"`
+	LongestWait    Millis `json:"longest_wait_ms"`
+	WorstWindowP99 Millis `json:"worst_window_ready_p99_ms"`
+	// LinksAloneP99 is the p99 that its links would give if the cluster took no time, and no event happened.
+	LinksAloneP99  Millis     `json:"links_alone_p99_ms"`
 	ReturnFirstAck *Quantiles `json:"return_first_ack_ms,omitempty"`
 	ReturnBacklog  *Quantiles `json:"return_backlog_ms,omitempty"`
 	Windows        []Window   `json:"windows"`

@@ -46,6 +46,17 @@ func field(t *testing.T, r *Report, path string) any {
 	return value
 }
 
+func TestAGroupsWaitStandsBesideThatOfItsLinksAlone(t *testing.T) {
+	set := golden(t)
+	r := New(set)
+	for _, group := range set.Scenario.Groups {
+		g := r.Groups[group.Name]
+		if g.LinksAloneP99 < g.Latency.P50 || g.LinksAloneP99 > g.Latency.P999 || !strings.Contains(r.Summary(), g.LinksAloneP99.String()) {
+			t.Errorf("%s has round trips of %v s and a p99 of %v, and its links alone are given %v", group.Name, group.Link.RTT, g.Latency.P99, g.LinksAloneP99)
+		}
+	}
+}
+
 func TestGoldenRecords(t *testing.T) {
 	set := golden(t)
 	r := New(set)

@@ -138,11 +138,11 @@ func (r *Report) Summary() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n\n", r.Title(), r.Setting())
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "Ready latency\tp50\tp99\tp99.9\tmax\tworst 10 s p99\tlongest wait")
+	fmt.Fprintln(table, "Ready latency\tp50\tp99\tp99.9\tmax\tworst 10 s p99\tlongest wait\tp99 of its links alone")
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		g := r.Groups[name]
 		l := g.ReadyLatency
-		fmt.Fprintf(table, "  %s\t%v\t%v\t%v\t%v\t%v\t%v\n", name, l.P50, l.P99, l.P999, l.Max, g.WorstWindowP99, g.LongestWait)
+		fmt.Fprintf(table, "  %s\t%v\t%v\t%v\t%v\t%v\t%v\t%v\n", name, l.P50, l.P99, l.P999, l.Max, g.WorstWindowP99, g.LongestWait, g.LinksAloneP99)
 	}
 	_ = table.Flush() // a Builder cannot fail
 	b.WriteByte('\n')
