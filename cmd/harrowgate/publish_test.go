@@ -114,7 +114,7 @@ func TestPublishAndConsume(t *testing.T) {
 	dir, files := localtest.Start(t, local.Options{}).Dir, t.TempDir()
 	gw1, gw2, outbox := filepath.Join(files, "gw1.pem"), filepath.Join(files, "gw2.pem"), filepath.Join(files, "outbox")
 	shell{t, dir}.run("", "credential", "issue", "gw1", "--role", "gateway", "--topics", "own/", "--out", gw1)
-	shell{t, dir}.run("", "credential", "issue", "gw2", "--role", "gateway", "--out", gw2)
+	shell{t, dir}.run("", "credential", "issue", "gw2", "--role", "gateway", "--all-topics", "--out", gw2)
 
 	t.Run("positions", func(t *testing.T) {
 		s := shell{t, dir}
