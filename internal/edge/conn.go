@@ -19,6 +19,8 @@ const (
 	// overload every gateway of a fleet may try every edge.
 	maxVisits  = 100_000
 	briefVisit = 3 * time.Second
+	// expiryRecheck is how often a silent connection's certificate is checked, since the date may be corrected.
+	expiryRecheck = 10 * time.Minute
 )
 
 // A Conn is one client's connection, or what stands for one at a door that has none.
@@ -215,8 +217,8 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 		if c.expire(now, conn) {
 			continue
 		}
-		if conn.identity.Ends > 0 {
-			c.timers.wake(cred, conn.identity.Ends)
+		if conn.identity.Expires > 0 {
+			c.timers.wake(cred, now+min(c.lifeLeft(now, conn), expiryRecheck))
 		}
 		timeout := conn.terms.Silence
 		if timeout == 0 {
@@ -244,9 +246,14 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	}
 }
 
+// lifeLeft returns how long a connection's certificate lasts, by the cluster's date.
+func (c *Core) lifeLeft(now time.Duration, conn *Conn) time.Duration {
+	return time.Duration(int64(conn.identity.Expires)-int64(c.Uplink.Date(now))) * time.Millisecond
+}
+
 // expire closes a connection if its certificate has ended, and reports whether it did.
 func (c *Core) expire(now time.Duration, conn *Conn) bool {
-	if conn.identity.Ends == 0 || now < conn.identity.Ends {
+	if conn.identity.Expires == 0 || c.lifeLeft(now, conn) > 0 {
 		return false
 	}
 	// Its client may have a new one by now, and a handshake will tell.

@@ -175,7 +175,7 @@ func TestAGatewayThatListensKeepsBothItsConnections(t *testing.T) {
 
 func TestARequestAfterItsCertificatesEndIsRefusedBeforeAnyTick(t *testing.T) {
 	w := newWorld(t, 100, Config{})
-	g := w.open(Identity{Name: "g", Role: Gateway, Ends: w.now + time.Second}, StreamTerms)
+	g := w.open(Identity{Name: "g", Role: Gateway, Expires: w.core.Uplink.Date(w.now) + 1000}, StreamTerms)
 	g.submit(1)
 	w.settle()
 	g.expect("1:applied")

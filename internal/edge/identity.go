@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"time"
-
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -24,9 +22,9 @@ type Identity struct {
 	Follow   []string // the prefixes that a gateway may read
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
-	// Ends is when the certificate does, on the host's clock. A door that checks
-	// that with each request leaves it 0.
-	Ends time.Duration
+	// Expires is the date on which the certificate ends, in Unix milliseconds. A door
+	// that checks that with each request leaves it 0.
+	Expires uint64
 	// Speaks is the newest format that the client understands, from its handshake.
 	Speaks wire.Format
 }

@@ -13,6 +13,9 @@ import (
 
 const testReplicas = 5
 
+// testDate is the cluster's date when a test begins.
+const testDate = 500_000 * time.Hour
+
 // A world is one edge, the state machine behind it, and a fake clock.
 type world struct {
 	t       testing.TB
@@ -41,6 +44,7 @@ func (w *world) fromReplica(index int, frame []byte) {
 
 func (w *world) announce() {
 	state := w.primary.State(w.view)
+	state.Replicas, state.Clock = testReplicas, uint64((testDate + w.now).Milliseconds())
 	w.fromReplica(w.leader(), state.Append(nil))
 }
 

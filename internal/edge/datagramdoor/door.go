@@ -26,14 +26,14 @@ const (
 
 // A Door is an edge's UDP port.
 type Door struct {
+	// OwnExpiry is when the edge's certificate ends. It must be set before Ticket is called.
+	OwnExpiry time.Time
+
 	hub     *hub.Hub
 	desk    *datagrams.Desk // guarded by the hub
 	sockets []*socket
 
 	ring atomic.Pointer[seal.Ring] // changed only with the hub locked
-	// The cluster's time was origin, in Unix milliseconds, when the hub's clock started.
-	started time.Time
-	origin  atomic.Uint64
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
@@ -41,8 +41,7 @@ type Door struct {
 
 // New returns a door that has no keys and no socket yet.
 func New(h *hub.Hub, cluster [16]byte) *Door {
-	d := &Door{hub: h, started: time.Now().Add(-h.Lock())}
-	h.Unlock()
+	d := &Door{hub: h}
 	d.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(d) })
 	d.ring.Store(&seal.Ring{Cluster: cluster})
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
@@ -74,7 +73,7 @@ func (d *Door) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticks.C:
-			d.desk.Tick(d.hub.Lock(), d.readClock())
+			d.desk.Tick(d.hub.Lock(), d.unix())
 			d.hub.Unlock()
 		case <-erasures.C:
 			d.hub.Lock()

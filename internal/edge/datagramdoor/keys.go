@@ -2,7 +2,6 @@ package datagramdoor
 
 import (
 	"crypto/tls"
-	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/seal"
@@ -11,17 +10,11 @@ import (
 
 // unix returns the cluster's time without the hub's lock, or 0 if the edge has yet to hear it.
 func (d *Door) unix() uint32 {
-	origin := d.origin.Load()
-	if origin == 0 {
+	date, known := d.hub.Date()
+	if !known {
 		return 0
 	}
-	return uint32((origin + uint64(time.Since(d.started).Milliseconds())) / 1000)
-}
-
-// readClock is called with the hub locked.
-func (d *Door) readClock() uint32 {
-	d.origin.Store(d.hub.Core.Uplink.Clock(0))
-	return d.unix()
+	return uint32(date.Unix())
 }
 
 // HasKeys implements links.Keys.
@@ -36,7 +29,6 @@ func (d *Door) TakeKeys(frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	d.readClock()
 	d.merge(theirs)
 	return nil
 }
@@ -49,7 +41,8 @@ func (d *Door) merge(theirs *seal.Ring) {
 func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
 	state := conn.ConnectionState()
 	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
-	if err != nil || len(d.sockets) == 0 {
+	// A gateway takes a ticket's date for one that has been reached, and judges edges' certificates by it.
+	if err != nil || len(d.sockets) == 0 || int64(d.unix()) > d.OwnExpiry.Unix() {
 		return new(wire.Ticket)
 	}
 	return d.desk.Ticket(d.ring.Load(), d.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))

@@ -53,6 +53,7 @@ type cluster struct {
 	mute    bool   // commit batches, but answer none
 	cutRead uint64 // the link of the fetch with this number ends in the middle of its answer
 	fetches uint64
+	lead    time.Duration // of the clock, which is this machine's, over the date
 }
 
 func newCluster(t testing.TB, slots int) *cluster {
@@ -91,6 +92,7 @@ func (c *cluster) state(index int) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	revoked, state := c.primary.Revoked(), c.primary.State(c.view)
+	state.Replicas, state.Lead = uint8(len(c.addresses)), c.lead.Milliseconds()
 	state.Primary = index == int(c.view%3)
 	return state.Append(revoked.Append(nil))
 }

@@ -151,7 +151,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}, options.Logger)
 	l := links.New(h, cfg.Replicas, cfg.Credential, options.Dial)
 	datagrams := datagramdoor.New(h, cfg.Cluster)
-	l.Keys = datagrams
+	l.Keys, datagrams.OwnExpiry = datagrams, cfg.Credential.Expires
 	return &server{
 		config: cfg, hub: h, links: l, datagrams: datagrams, relay: reading.NewRelay(ctx, h, l, rand.Uint64()),
 		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Behind, h.Sparse),
@@ -162,7 +162,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 func (s *server) clientTLS() *tls.Config {
 	c := s.config.Credential.ServerTLS(pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin, pki.RoleEdge, pki.RoleReplica)
 	c.SetSessionTicketKeys([][32]byte{s.config.TicketKey})
-	c.DynamicRecordSizingDisabled = true
+	c.DynamicRecordSizingDisabled, c.Time = true, s.hub.CertificateTime
 	return c
 }
 

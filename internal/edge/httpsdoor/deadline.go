@@ -7,12 +7,13 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// clusterTime returns the cluster's time in Unix milliseconds.
-func (c *call) clusterTime() uint64 {
+// clusterTime returns the cluster's date, and how far the clock by which deadlines are judged is ahead of it.
+func (c *call) clusterTime() (date time.Time, leadMillis int64) {
 	h := c.door.Hub
-	now := h.Core.Uplink.Clock(h.Lock())
-	h.Unlock()
-	return now
+	now := h.Lock()
+	defer h.Unlock()
+	millis := int64(h.Core.Uplink.Date(now))
+	return time.UnixMilli(millis), int64(h.Core.Uplink.Clock(now)) - millis
 }
 
 // deadline returns the earlier of the call's deadline and the end of its timeout,
@@ -21,7 +22,7 @@ func (c *call) deadline() uint64 {
 	if !c.query.Has("deadline") && !c.query.Has("timeout") {
 		return 0
 	}
-	now := time.UnixMilli(int64(c.clusterTime()))
+	now, lead := c.clusterTime()
 	at := now.AddDate(100, 0, 0)
 	if text := c.query.Get("deadline"); c.query.Has("deadline") {
 		var err error
@@ -41,17 +42,17 @@ func (c *call) deadline() uint64 {
 			at = end
 		}
 	}
-	return uint64(max(1, at.UnixMilli()))
+	return uint64(max(1, at.UnixMilli()+lead))
 }
 
-// tellTime answers with the time by which deadlines are judged.
+// tellTime answers with the cluster's date, in which a call gives its deadline.
 func (c *call) tellTime() error {
-	now := c.clusterTime()
+	now, _ := c.clusterTime()
 	if c.refusal != nil {
 		return c.refusal
 	}
 	if c.err == nil {
-		c.answer(wire.OK, &response{Time: now})
+		c.answer(wire.OK, &response{Time: uint64(now.UnixMilli())})
 	}
 	return c.err
 }

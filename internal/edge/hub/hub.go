@@ -42,6 +42,7 @@ type Hub struct {
 	// Workers counts the goroutines that work for one connection or read.
 	Workers sync.WaitGroup
 
+	dateOrigin  atomic.Uint64   // the cluster's date at started, in Unix milliseconds, or 0
 	behindUntil atomic.Int64    // since started
 	due         []chan struct{} // by replica
 
@@ -70,6 +71,9 @@ func (h *Hub) Flush(o Outlet) { h.outlets = append(h.outlets, o) }
 
 // Unlock gives the core back, and sends what it produced meanwhile.
 func (h *Hub) Unlock() {
+	if origin := h.Core.Uplink.Date(0); origin != h.dateOrigin.Load() {
+		h.dateOrigin.Store(origin)
+	}
 	primary, due := h.Core.Uplink.Due()
 	sends := make([]func(), 0, 4)
 	for _, o := range h.outlets {
@@ -98,6 +102,6 @@ func Identify(conn *tls.Conn) (edge.Identity, error) {
 	}
 	return edge.Identity{
 		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued,
-		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Ends: max(1, time.Since(started)+time.Until(state.PeerCertificates[0].NotAfter)),
+		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Expires: uint64(state.PeerCertificates[0].NotAfter.UnixMilli()),
 	}, nil
 }

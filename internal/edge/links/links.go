@@ -61,7 +61,7 @@ type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 // New returns links to the replicas at these addresses. Nothing is dialled yet.
 func New(h *hub.Hub, addresses []string, credential *pki.Credential, dial Dialer) *Links {
 	config := credential.ClientTLS(pki.RoleReplica)
-	config.DynamicRecordSizingDisabled = true
+	config.DynamicRecordSizingDisabled, config.Time = true, h.CertificateTime
 	return &Links{hub: h, addresses: addresses, tls: config, dial: dial}
 }
 

@@ -63,9 +63,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}
 	u.followPrimary()
-	if m.Clock != 0 && (from == cl.primary || cl.clock.origin.IsZero()) {
-		cl.clock.read(now, time.UnixMilli(int64(m.Clock)))
-	}
+	cl.clock.take(now, m, from == cl.primary)
 	if from == cl.primary {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
 		u.clients.PrimaryHeard(now, m)

@@ -95,6 +95,7 @@ func (p *Primary) State(view uint64) wire.State {
 	reserved := min(a.Room.Reserved, a.Room.Available)
 	return wire.State{
 		Format: a.Format, View: view, Commit: p.last.Last, Serving: true, Primary: true, Pressure: a.Pressure,
+		Clock:   p.clock(),
 		Lease:   uint32(a.Limits.Lease.Milliseconds()),
 		Credits: uint32(a.Room.Available - reserved), PriorityCredits: uint32(reserved),
 	}

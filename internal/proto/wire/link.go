@@ -104,7 +104,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | leaderless 1 | clock 8] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | leaderless 1 | clock 8 | [lead 8]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
@@ -123,6 +123,8 @@ type State struct {
 	Load       uint8  `format:"2"` // a balance.Load
 	Leaderless bool   `format:"2"` // it knows of no working primary
 	Clock      uint64 `format:"2"` // the cluster's time, in Unix milliseconds
+	// Lead is how many milliseconds Clock is ahead of the cluster's date. It is sent from format 3 on.
+	Lead int64 `format:"3"`
 }
 
 // Append appends the frame.
@@ -132,6 +134,9 @@ func (m *State) Append(b []byte) []byte {
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
 		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)), m.Clock)
+		if m.Format >= Format3 {
+			out = le.AppendUint64(out, uint64(m.Lead))
+		}
 	}
 	return End(out, len(b))
 }
@@ -145,6 +150,9 @@ func (m *State) Decode(body []byte) error {
 	m.Format = Format(flags >> 4)
 	if c.Len() > 0 {
 		m.Replicas, m.Load, m.Leaderless, m.Clock = c.U8(), c.U8(), c.U8()&1 != 0, c.U64()
+		if m.Format >= Format3 {
+			m.Lead = int64(c.U64())
+		}
 	}
 	return c.Finish("state")
 }
