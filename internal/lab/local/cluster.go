@@ -22,6 +22,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // InjectedPrefix begins the hidden subcommands that run a replica or an edge under fault injection.
@@ -35,7 +36,8 @@ type Options struct {
 	Dir string
 
 	// These shape a new cluster only.
-	Replicas   int // 5, the default, or 3
+	Groups     int // 1 by default
+	Replicas   int // in each group: 5, the default, or 3
 	Edges      int // 2 by default
 	Sessions   int
 	Lease      time.Duration
@@ -57,14 +59,15 @@ type Cluster struct {
 	Dir       string
 	Config    config.Cluster
 	Authority *pki.Authority
-	Admin     *admin.Client
-	Replicas  []*Replica
+	Admin     *admin.Client // of the first group
+	Groups    admin.Groups
+	Replicas  []*Replica // group by group
 	Edges     []*Node
 
 	options Options
 	lock    io.Closer
 	ports   ports
-	probe   *pki.Credential // asks edges for a greeting
+	probes  []*pki.Credential // ask edges for a greeting, one for each group
 
 	powerLosses atomic.Uint64
 	copied      atomic.Bool // scratch has been used
@@ -80,7 +83,7 @@ type Cluster struct {
 // Replica is a node that holds data.
 type Replica struct {
 	*Node
-	Index int
+	Index int    // its place in Cluster.Replicas
 	Data  string // its data folder
 	Peer  string // where other replicas dial it
 }
@@ -142,17 +145,25 @@ func (c *Cluster) open() (err error) {
 		return err
 	}
 	c.addNodes()
-	if c.probe, err = c.Authority.Issue(pki.Identity{Name: "readiness-probe", Role: pki.RoleGateway}); err != nil {
+	for group := range c.Config.GroupCount() {
+		probe, err := c.Authority.Issue(pki.Identity{Name: fmt.Sprint("readiness-probe", wire.GroupSuffix, group), Role: pki.RoleGateway})
+		if err != nil {
+			return err
+		}
+		c.probes = append(c.probes, probe)
+	}
+	if c.Groups, err = admin.OpenGroups(c.Config); err != nil {
 		return err
 	}
-	c.Admin, err = admin.Open(c.Config)
-	return err
+	c.Admin = c.Groups[0]
+	return nil
 }
 
 func (c *Cluster) create() (config.Cluster, error) {
 	o := c.options
 	spec := config.Spec{
-		Replicas:   make([]config.ReplicaAddresses, cmp.Or(o.Replicas, 5)),
+		Groups:     o.Groups,
+		Replicas:   make([]config.ReplicaAddresses, max(1, o.Groups)*cmp.Or(o.Replicas, 5)),
 		Edges:      make([]config.EdgeAddresses, cmp.Or(o.Edges, 2)),
 		Limits:     config.DefaultLimits(),
 		DiskBudget: o.DiskBudget,
@@ -215,7 +226,7 @@ func (c *Cluster) addNodes() {
 	cores := runtime.GOMAXPROCS(0)
 	share := min(cores, max(4, cores/5))
 	for i, a := range c.Config.Replicas {
-		n := node(pki.ReplicaName(i), "replica", c.Config.ReplicaDir(i))
+		n := node(c.Config.ReplicaName(i), "replica", c.Config.ReplicaDir(i))
 		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", share)}
 		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
 	}
@@ -231,6 +242,11 @@ func (c *Cluster) nodes() (all []*Node) {
 		all = append(all, r.Node)
 	}
 	return append(all, c.Edges...)
+}
+
+// Group returns the replicas of one group.
+func (c *Cluster) Group(index int) []*Replica {
+	return slices.Clip(c.Replicas[c.Config.Place(index, 0):c.Config.Place(index+1, 0)])
 }
 
 // scratch holds copies of disks.
@@ -271,9 +287,7 @@ func (c *Cluster) Close() error {
 	if temporary {
 		stop = (*Node).Kill
 	}
-	if c.Admin != nil {
-		c.Admin.Close()
-	}
+	c.Groups.Close()
 	err := errors.Join(Each(c.Edges, stop), Each(c.nodes(), stop))
 	for _, n := range c.nodes() {
 		n.mu.Lock()

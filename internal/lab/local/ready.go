@@ -22,7 +22,7 @@ const (
 // ErrNotReady is wrapped by the error of a WaitReady whose context ended.
 var ErrNotReady = errors.New("the cluster is not ready")
 
-// Primary waits until a majority follows one primary, and returns its index.
+// Primary waits until a majority of the first group follows one primary, and returns its index.
 func (c *Cluster) Primary(ctx context.Context) (int, error) {
 	status, err := c.Admin.Primary(ctx)
 	return status.Index, err
@@ -50,7 +50,12 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 
 // Ready asks once what WaitReady waits for.
 func (c *Cluster) Ready(ctx context.Context) error {
-	overview := c.Admin.Status(ctx)
+	_, err := admin.AskGroups(c.Groups, func(group *admin.Client) (struct{}, error) { return struct{}{}, c.groupReady(ctx, group) })
+	return err
+}
+
+func (c *Cluster) groupReady(ctx context.Context, group *admin.Client) error {
+	overview := group.Status(ctx)
 	if overview.Primary == nil {
 		return errors.New(overview.Problem())
 	}
@@ -61,16 +66,16 @@ func (c *Cluster) Ready(ctx context.Context) error {
 		}
 	}
 	return Each(c.Gateways(), func(addr string) error {
-		if err := c.greeted(ctx, addr); err != nil {
+		if err := greeted(ctx, addr, c.probes[group.Group.Index]); err != nil {
 			return fmt.Errorf("the edge at %s: %w", addr, err)
 		}
 		return nil
 	})
 }
 
-func (c *Cluster) greeted(ctx context.Context, addr string) error {
+func greeted(ctx context.Context, addr string, probe *pki.Credential) error {
 	deadline := time.Now().Add(greetingTimeout)
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Deadline: deadline}, Config: c.probe.ClientTLS(pki.RoleEdge)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Deadline: deadline}, Config: probe.ClientTLS(pki.RoleEdge)}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ func (r *Replica) Replace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.cluster.Admin.Supersede(ctx, successor)
+	return r.cluster.Groups[successor.Group.Index].Supersede(ctx, successor)
 }
 
 // StartSuccessor is Replace without the revocation, which it leaves to the caller.

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -23,16 +24,17 @@ const (
 	heirWait    = 10 * time.Second
 )
 
-// A Client operates one cluster. It is safe for concurrent use. Calls that
+// A Client operates one group of a cluster. It is safe for concurrent use. Calls that
 // need the primary wait for one until their context ends.
 type Client struct {
+	Group wire.Group
 	// Timeout bounds each question to a node. Set it before the first call.
 	Timeout time.Duration
 
 	replicas, edges nodes
 }
 
-// Open returns a client for the cluster, with its folder's admin credential.
+// Open returns a client for the cluster's first group, with its folder's admin credential.
 func Open(cluster config.Cluster) (*Client, error) {
 	credential, err := cluster.Admin()
 	if err != nil {
@@ -41,12 +43,17 @@ func Open(cluster config.Cluster) (*Client, error) {
 	return NewClient(cluster, credential), nil
 }
 
-// NewClient returns a client for the cluster that presents the given credential.
+// NewClient returns a client for the cluster's first group that presents the given credential.
 func NewClient(cluster config.Cluster, credential *pki.Credential) *Client {
+	return newClient(cluster, 0, credential)
+}
+
+func newClient(cluster config.Cluster, group int, credential *pki.Credential) *Client {
 	return &Client{
+		Group:    cluster.Group(group),
 		Timeout:  DefaultTimeout,
-		replicas: newNodes(credential, pki.RoleReplica, cluster.AdminAddresses()),
-		edges:    newNodes(credential, pki.RoleEdge, cluster.HTTPSAddresses()),
+		replicas: newNodes(credential.GroupTLS(cluster.Group(group)), cluster.AdminAddresses(group)),
+		edges:    newNodes(credential.ClientTLS(pki.RoleEdge), cluster.HTTPSAddresses()),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -163,6 +164,9 @@ func (s *server) status(ctx context.Context, _ call[struct{}]) (Status, error) {
 func (s *server) inspect(ctx context.Context, c call[inspectRequest]) (Credential, error) {
 	if err := pki.CheckName(c.body.Name); err != nil {
 		return Credential{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := wire.CheckOwn(s.own.Group, c.body.Name); err != nil {
+		return Credential{}, fmt.Errorf("%w: %w", ErrInvalid, err) // its table would say that nothing ran
 	}
 	return s.backend.Inspect(ctx, c.body.Name)
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,8 +12,6 @@ import (
 	"net/url"
 	"sync"
 	"time"
-
-	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 const (
@@ -42,8 +41,8 @@ type nodes struct {
 	http      *http.Client
 }
 
-func newNodes(credential *pki.Credential, role pki.Role, addresses []string) nodes {
-	transport := &http.Transport{TLSClientConfig: credential.ClientTLS(role), TLSHandshakeTimeout: handlerTimeout, MaxIdleConnsPerHost: idleConnections}
+func newNodes(config *tls.Config, addresses []string) nodes {
+	transport := &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: handlerTimeout, MaxIdleConnsPerHost: idleConnections}
 	return nodes{addresses: addresses, http: &http.Client{Transport: transport}}
 }
 

@@ -26,19 +26,23 @@ type EdgeAddresses struct {
 	Metrics string `toml:"metrics" json:"metrics"` // as for a replica
 }
 
-// A host's nodes take ports upwards from a base port: replicas the first
-// hundred and edges the rest, ten for each node.
+// A host's nodes take ports upwards from a base port: ten replicas the first
+// hundred, edges the next 2,900 and further replicas the rest, ten for each node.
 const (
 	DefaultBasePort = 7400
 
 	portsPerNode   = 10
 	edgePortOffset = 100
+	morePortOffset = 3000
 	loopback       = "127.0.0.1"
 )
 
 // replicaAt returns the addresses of the nth replica on host, from 0.
 func replicaAt(host string, basePort, nth int) ReplicaAddresses {
 	port := basePort + nth*portsPerNode
+	if port >= basePort+edgePortOffset {
+		port += morePortOffset - edgePortOffset
+	}
 	return ReplicaAddresses{Peer: join(host, port), Link: join(host, port+1), Admin: join(host, port+2), Metrics: join(loopback, port+3)}
 }
 
@@ -156,10 +160,34 @@ func machine(host string) string {
 	return strings.ToLower(host)
 }
 
-// BasePort returns the one that the cluster was placed with: replica 0's peer port.
+// BasePort returns the one that the cluster was placed with: the lowest peer port.
 func (c Cluster) BasePort() int {
-	_, text, _ := net.SplitHostPort(c.Replicas[0].Peer) // Validate has checked it
-	port, _ := strconv.Atoi(text)
+	return slices.Min(collect(c.Replicas, func(r ReplicaAddresses) int {
+		port, _ := strconv.Atoi(portOf(r.Peer)) // Validate has checked it
+		return port
+	}))
+}
+
+// addressesOn returns the addresses that the replica at a place would have on host: its
+// present ports unless another group has them there, and otherwise the first that are free.
+func (c Cluster) addressesOn(host string, place int) ReplicaAddresses {
+	next := c.Replicas[place]
+	for _, address := range []*string{&next.Peer, &next.Link, &next.Admin} {
+		*address = net.JoinHostPort(host, portOf(*address))
+	}
+	taken := func(r ReplicaAddresses) bool {
+		return machine(Host(r.Peer)) == machine(host) && portOf(r.Peer) == portOf(next.Peer)
+	}
+	group, _ := c.Seat(place)
+	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):])
+	for nth := 0; slices.ContainsFunc(others, taken); nth++ {
+		next = replicaAt(host, c.BasePort(), nth)
+	}
+	return next
+}
+
+func portOf(address string) string {
+	_, port, _ := net.SplitHostPort(address)
 	return port
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 // Cluster is the operator's folder, from which every node's folder is made.
-// Its addresses are the ones that others dial.
+// Its addresses are the ones that others dial. Its methods know a replica by its
+// place in Replicas, which is its index only in the first group.
 type Cluster struct {
 	Format     int                `toml:"format"`
 	ID         ID                 `toml:"id"`
@@ -20,6 +21,8 @@ type Cluster struct {
 	ListenHost string             `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
 	DiskBudget Size               `toml:"disk_budget"`
 	Limits     Limits             `toml:"initial_limits"`
+	Groups     []ID               `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
+	Sites      Sites              `toml:"sites,omitempty"`
 	Replicas   []ReplicaAddresses `toml:"replica"`
 	Edges      []EdgeAddresses    `toml:"edge"`
 
@@ -44,7 +47,7 @@ func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c
 
 // Validate reports everything that is wrong with c.
 func (c Cluster) Validate() error {
-	errs := []error{checkReplicaCount(len(c.Replicas)), checkDiskBudget(c.DiskBudget), c.Limits.Validate()}
+	errs := []error{checkGroups(c.Groups, len(c.Replicas)), checkDiskBudget(c.DiskBudget), c.Limits.Validate()}
 	if len(c.Edges) == 0 {
 		errs = append(errs, errors.New("a cluster needs at least one edge"))
 	}
@@ -54,7 +57,7 @@ func (c Cluster) Validate() error {
 	var dialled []string
 	for i, r := range c.Replicas {
 		dialled = append(dialled, r.Peer, r.Link, r.Admin)
-		errs = append(errs, checkMetrics(pki.ReplicaName(i)+" metrics", r.Metrics))
+		errs = append(errs, checkMetrics(c.ReplicaName(i)+" metrics", r.Metrics))
 	}
 	for i, e := range c.Edges {
 		dialled = append(dialled, e.Binary, e.HTTPS)
@@ -64,7 +67,7 @@ func (c Cluster) Validate() error {
 }
 
 // ReplicaDir is the folder of replica index.
-func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, pki.ReplicaName(index)) }
+func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, c.ReplicaName(index)) }
 
 // DataDir is the data folder of replica index.
 func (c Cluster) DataDir(index int) string { return filepath.Join(c.ReplicaDir(index), dataFolder) }
@@ -87,13 +90,13 @@ func (c Cluster) HTTPSURLs() []string {
 	return collect(c.Edges, func(e EdgeAddresses) string { return "https://" + e.HTTPS })
 }
 
-// AdminAddresses lists the replicas' admin addresses, by index.
-func (c Cluster) AdminAddresses() []string {
-	return collect(c.Replicas, func(r ReplicaAddresses) string { return r.Admin })
+// AdminAddresses lists the replicas' admin addresses in one group, by index.
+func (c Cluster) AdminAddresses(group int) []string {
+	return collect(c.replicasOf(group), func(r ReplicaAddresses) string { return r.Admin })
 }
 
-func collect[T any](nodes []T, field func(T) string) []string {
-	values := make([]string, len(nodes))
+func collect[T, V any](nodes []T, field func(T) V) []V {
+	values := make([]V, len(nodes))
 	for i, node := range nodes {
 		values[i] = field(node)
 	}

@@ -15,7 +15,9 @@ import (
 
 // A Spec describes a cluster to be made. Zero values mean the defaults.
 type Spec struct {
-	Replicas   []ReplicaAddresses // 5 or 3, as others dial them
+	Groups     int
+	Sites      Sites
+	Replicas   []ReplicaAddresses // 5 or 3 for each group in turn, as others dial them
 	Edges      []EdgeAddresses
 	ListenHost string // see [Cluster]
 	Limits     Limits // start from [DefaultLimits] to change some
@@ -37,9 +39,16 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		ListenHost: spec.ListenHost,
 		DiskBudget: cmp.Or(spec.DiskBudget, DefaultDiskBudget),
 		Limits:     cmp.Or(spec.Limits, DefaultLimits()),
+		Sites:      spec.Sites,
 		Replicas:   spec.Replicas,
 		Edges:      spec.Edges,
 		Dir:        dir,
+	}
+	if spec.Groups > 1 {
+		c.Groups = make([]ID, spec.Groups)
+		for i := range c.Groups {
+			rand.Read(c.Groups[i][:])
+		}
 	}
 	return c.create(authority, []byte(registerStart), fill)
 }
@@ -139,13 +148,14 @@ func (c Cluster) populate(authority *pki.Authority, register []byte) error {
 	return c.Save() // last, so that a folder with a cluster.toml is complete
 }
 
-func (c Cluster) replica(index int) Replica {
-	own := c.Replicas[index]
+func (c Cluster) replica(place int) Replica {
+	own := c.Replicas[place]
+	group, index := c.Seat(place)
 	return Replica{
 		Format:     Format,
 		Cluster:    c.ID,
 		Index:      index,
-		Peers:      c.peerAddresses(),
+		Peers:      c.peerAddresses(group.Index),
 		DiskBudget: c.DiskBudget,
 		Listen: ReplicaAddresses{
 			Peer:    listenAddress(own.Peer, c.ListenHost),
@@ -154,7 +164,7 @@ func (c Cluster) replica(index int) Replica {
 			Metrics: own.Metrics,
 		},
 		Limits: c.Limits,
-		Dir:    c.ReplicaDir(index),
+		Dir:    c.ReplicaDir(place),
 	}
 }
 
@@ -164,6 +174,7 @@ func (c Cluster) edge(index int, key TicketKey) Edge {
 		Format:    Format,
 		Cluster:   c.ID,
 		Index:     index,
+		Groups:    c.Groups,
 		Replicas:  c.linkAddresses(),
 		TicketKey: key,
 		Listen: EdgeAddresses{
@@ -175,8 +186,8 @@ func (c Cluster) edge(index int, key TicketKey) Edge {
 	}
 }
 
-func (c Cluster) peerAddresses() []string {
-	return collect(c.Replicas, func(r ReplicaAddresses) string { return r.Peer })
+func (c Cluster) peerAddresses(group int) []string {
+	return collect(c.replicasOf(group), func(r ReplicaAddresses) string { return r.Peer })
 }
 
 func (c Cluster) linkAddresses() []string {

@@ -7,22 +7,25 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A member is a holder of one of the credentials kept in the cluster's folder.
 type member struct {
-	name string
-	role pki.Role
-	host string
+	name  string
+	role  pki.Role
+	host  string
+	group wire.Group // of a replica
 }
 
 func (c Cluster) members() []member {
-	members := []member{{pki.AdminName, pki.RoleAdmin, ""}}
+	members := []member{{name: pki.AdminName, role: pki.RoleAdmin}}
 	for i, r := range c.Replicas {
-		members = append(members, member{pki.ReplicaName(i), pki.RoleReplica, Host(r.Admin)})
+		group, _ := c.Seat(i)
+		members = append(members, member{c.ReplicaName(i), pki.RoleReplica, Host(r.Admin), group})
 	}
 	for i, e := range c.Edges {
-		members = append(members, member{pki.EdgeName(i), pki.RoleEdge, Host(e.HTTPS)})
+		members = append(members, member{name: pki.EdgeName(i), role: pki.RoleEdge, host: Host(e.HTTPS)})
 	}
 	return members
 }
@@ -53,7 +56,7 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 	if IsLoopback(m.host) {
 		hosts = slices.Compact([]string{"localhost", m.host, loopback})
 	}
-	credential, err := authority.Issue(pki.Identity{Name: m.name, Role: m.role}, hosts...)
+	credential, err := authority.Issue(pki.Identity{Name: m.name, Role: m.role, Group: m.group}, hosts...)
 	if err != nil {
 		return nil, err
 	}

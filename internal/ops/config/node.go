@@ -32,7 +32,7 @@ func LoadReplica(dir string) (Replica, error) {
 		return Replica{}, err
 	}
 	r.Credential = credential
-	return r, checkCredential(dir, credential, r.Cluster, pki.ReplicaName(r.Index))
+	return r, checkCredential(dir, credential, r.Cluster, pki.ReplicaNameIn(credential.Group, r.Index))
 }
 
 // DataDir is the folder that holds the replica's log and checkpoint.
@@ -58,6 +58,7 @@ type Edge struct {
 	Format    int           `toml:"format"`
 	Cluster   ID            `toml:"cluster"`
 	Index     int           `toml:"index"`
+	Groups    []ID          `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
 	Replicas  []string      `toml:"replicas,multiline" comment:"Every replica's link address, by index."`
 	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that TLS sessions resume at any of them."`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
@@ -86,7 +87,7 @@ func (e Edge) Validate() error {
 	if e.TicketKey == (TicketKey{}) {
 		noKey = errors.New("ticket_key is missing")
 	}
-	return errors.Join(checkReplicaCount(len(e.Replicas)), checkDial("replicas", e.Replicas), e.Listen.validate("listen"), noKey)
+	return errors.Join(checkGroups(e.Groups, len(e.Replicas)), checkDial("replicas", e.Replicas), e.Listen.validate("listen"), noKey)
 }
 
 func loadNode(dir string, role pki.Role, into validator) (*pki.Credential, error) {

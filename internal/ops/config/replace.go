@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +32,7 @@ func (c *Cluster) ReplaceReplica(index int, host string) (*pki.Credential, error
 	next := *c
 	if host != "" {
 		next.Replicas = slices.Clone(c.Replicas)
-		next.Replicas[index] = c.Replicas[index].movedTo(host)
+		next.Replicas[index] = c.addressesOn(host, index)
 		if err := errors.Join(CheckHost(host), next.Validate()); err != nil {
 			return nil, err
 		}
@@ -41,7 +40,7 @@ func (c *Cluster) ReplaceReplica(index int, host string) (*pki.Credential, error
 	if err := next.emptyData(index); err != nil {
 		return nil, err
 	}
-	credential, err := next.Renew(authority, pki.ReplicaName(index))
+	credential, err := next.Renew(authority, c.ReplicaName(index))
 	if err != nil {
 		return nil, err
 	}
@@ -67,14 +66,6 @@ func (c Cluster) CheckReplica(index int) error {
 	return nil
 }
 
-func (a ReplicaAddresses) movedTo(host string) ReplicaAddresses {
-	for _, address := range []*string{&a.Peer, &a.Link, &a.Admin} {
-		_, port, _ := net.SplitHostPort(*address)
-		*address = net.JoinHostPort(host, port)
-	}
-	return a
-}
-
 // emptyData moves a replica's data aside, since it may be the last copy of something.
 func (c Cluster) emptyData(index int) error {
 	data := c.DataDir(index)
@@ -95,7 +86,7 @@ func (c Cluster) emptyData(index int) error {
 		if err := os.MkdirAll(replaced, folderMode); err != nil {
 			return err
 		}
-		aside, err := os.MkdirTemp(replaced, pki.ReplicaName(index)+"-")
+		aside, err := os.MkdirTemp(replaced, c.ReplicaName(index)+"-")
 		if err != nil {
 			return err
 		}
@@ -112,11 +103,11 @@ func (c Cluster) spreadAddresses() error {
 	var errs []error
 	for i := range c.Replicas {
 		r := Replica{Dir: c.ReplicaDir(i)}
-		errs = append(errs, rewrite(r.Dir, &r, func() { r.Peers = c.peerAddresses() }))
+		errs = append(errs, rewrite(r.Dir, &r, func() { r.Peers = c.replica(i).Peers }))
 	}
 	for i := range c.Edges {
 		e := Edge{Dir: c.EdgeDir(i)}
-		errs = append(errs, rewrite(e.Dir, &e, func() { e.Replicas = c.linkAddresses() }))
+		errs = append(errs, rewrite(e.Dir, &e, func() { e.Groups, e.Replicas = c.Groups, c.linkAddresses() }))
 	}
 	return errors.Join(errs...)
 }

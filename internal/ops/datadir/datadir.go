@@ -11,8 +11,14 @@ import (
 )
 
 // Format formats the data folder of one replica.
-func Format(c config.Cluster, index int) error {
-	return store.Format(vfs.OS(c.DataDir(index)), store.Identity{Cluster: c.ID, Replica: index, Replicas: len(c.Replicas)})
+func Format(c config.Cluster, place int) error {
+	return store.Format(vfs.OS(c.DataDir(place)), Identity(c, place))
+}
+
+// Identity returns what a replica's data folder says of itself.
+func Identity(c config.Cluster, place int) store.Identity {
+	group, index := c.Seat(place)
+	return store.Identity{Cluster: c.History(group.Index), Replica: index, Replicas: c.GroupSize()}
 }
 
 // FormatAll formats every replica's. It is what [config.Create] usually takes.

@@ -153,6 +153,9 @@ func (a *Authority) IssueFor(lifetime time.Duration, id Identity, hosts ...strin
 	if err := id.Validate(); err != nil {
 		return nil, err
 	}
+	if id.Role != RoleReplica && groupReplicaName.MatchString(id.Name) {
+		return nil, fmt.Errorf("name %q is reserved for the cluster's own use", id.Name)
+	}
 	if lifetime <= 0 {
 		return nil, errors.New("a certificate's lifetime must be above zero")
 	}

@@ -162,6 +162,9 @@ func (c *Credential) baseTLS(accept []Role) *tls.Config {
 			if peer.Cluster != c.Cluster && !peer.Role.inFleet() && !c.Role.inFleet() {
 				return fmt.Errorf("%q belongs to cluster %x, and this is cluster %x", peer.Name, peer.Cluster, c.Cluster)
 			}
+			if peer.Role == RoleReplica && c.Role == RoleReplica {
+				return peer.checkGroup(c.Group)
+			}
 			return nil
 		},
 	}

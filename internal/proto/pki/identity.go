@@ -17,6 +17,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Limits on an identity. They keep a certificate, and so a TLS resumption
@@ -56,14 +58,23 @@ type Identity struct {
 	Cluster  [16]byte
 	Name     string
 	Role     Role
-	Topics   []string // allowed topic prefixes; none means every topic
-	Follow   []string // the prefixes that a gateway may read; none means none
-	Priority bool     // admitted ahead of others when the session table is full
-	Issued   uint64   // Unix nanoseconds; revocation is by name and this time
+	Topics   []string   // allowed topic prefixes; none means every topic
+	Follow   []string   // the prefixes that a gateway may read; none means none
+	Priority bool       // admitted ahead of others when the session table is full
+	Issued   uint64     // Unix nanoseconds; revocation is by name and this time
+	Group    wire.Group // of a replica, in a cluster of several
 }
 
 // ReplicaName is the credential and folder name of replica index.
 func ReplicaName(index int) string { return "replica-" + strconv.Itoa(index) }
+
+// ReplicaNameIn is ReplicaName for a replica of any group.
+func ReplicaNameIn(g wire.Group, index int) string {
+	if g.Several() {
+		return fmt.Sprintf("replica-%d-%d", g.Index, index)
+	}
+	return ReplicaName(index)
+}
 
 // EdgeName is the credential and folder name of edge index.
 func EdgeName(index int) string { return "edge-" + strconv.Itoa(index) }
@@ -73,10 +84,14 @@ const AdminName = "admin"
 
 var reservedName = regexp.MustCompile(`^(admin|(replica|edge)-[0-9]+)$`)
 
-// ReplicaIndex returns the index of the replica that id names, if it is one.
+// groupReplicaName is reserved too. Only issuing checks that, since a certificate of
+// such a name may be older than groups.
+var groupReplicaName = regexp.MustCompile(`^replica-[0-9]+-[0-9]+$`)
+
+// ReplicaIndex returns the index within its group of the replica that id names, if it is one.
 func (id Identity) ReplicaIndex() (int, bool) {
-	index, err := strconv.Atoi(strings.TrimPrefix(id.Name, "replica-"))
-	return index, err == nil && index >= 0 && id.Role == RoleReplica && id.Name == ReplicaName(index)
+	index, err := strconv.Atoi(id.Name[strings.LastIndex(id.Name, "-")+1:])
+	return index, err == nil && id.Role == RoleReplica && id.Name == ReplicaNameIn(id.Group, index)
 }
 
 // Allows reports whether id may use a topic, or every topic under a prefix.
@@ -135,7 +150,7 @@ func (id Identity) Validate() error {
 
 // The name is the certificate's common name. The rest is its one URI:
 //
-//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...
+//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID]
 const (
 	uriScheme  = "harrowgate"
 	uriVersion = "v1"
@@ -145,6 +160,9 @@ func (id Identity) uri() *url.URL {
 	query := url.Values{"issued": {strconv.FormatUint(id.Issued, 10)}, "topic": id.Topics, "follow": id.Follow}
 	if id.Priority {
 		query.Set("priority", "1")
+	}
+	if g := id.Group; g.Several() {
+		query.Set("group", fmt.Sprintf("%d-%d-%x", g.Index, g.Count, g.ID))
 	}
 	return &url.URL{
 		Scheme:   uriScheme,
@@ -193,6 +211,13 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		Follow:   query["follow"],
 		Priority: query.Get("priority") == "1",
 		Issued:   issued,
+	}
+	if query.Has("group") {
+		var raw []byte
+		if _, err := fmt.Sscanf(query.Get("group"), "%d-%d-%x", &id.Group.Index, &id.Group.Count, &raw); err != nil || len(raw) != len(id.Group.ID) {
+			return Identity{}, fmt.Errorf("certificate has a malformed group %q", query.Get("group"))
+		}
+		id.Group.ID = [16]byte(raw)
 	}
 	return id, id.Validate()
 }

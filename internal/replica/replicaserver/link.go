@@ -49,7 +49,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	defer s.enter(func() { s.node.Disconnect(edge) })
 
 	err = duplex(out, func() error { return s.readLink(c, out, edge, relieved) })
-	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, replica.ErrFlooded, replica.ErrOldFormat} {
+	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, wire.ErrWrongGroup, replica.ErrFlooded, replica.ErrOldFormat} {
 		if errors.Is(err, fault) {
 			return fmt.Errorf("%s: %w", c.peer.Name, err)
 		}
@@ -87,7 +87,11 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		if frame.Type() == wire.TypeBatch {
 			c.socket.readAhead()
 		}
-		if err = request.Parse(frame); err == nil {
+		err = request.Parse(frame)
+		if err == nil {
+			err = request.CheckGroup(s.config.Group())
+		}
+		if err == nil {
 			s.enter(receive)
 		}
 		for backlogged && err == nil {

@@ -38,7 +38,7 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 		})
 	})
 	return store.Open(waitForSpace(ctx, s.options.FS, s.log),
-		store.Identity{Cluster: s.config.Cluster, Replica: s.config.Index},
+		store.Identity{Cluster: s.config.History(), Replica: s.config.Index},
 		store.Options{SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)), Checked: func(bytes, total int64) {
 			s.opening.checked.Add(bytes)
 			s.opening.total.Store(total)

@@ -72,7 +72,7 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		return err
 	}
 	return s.hold(ctx, c, func(_ context.Context, c *conn) error {
-		if want := pki.ReplicaName(r.peer); c.peer.Name != want {
+		if want := pki.ReplicaNameIn(s.config.Group(), r.peer); c.peer.Name != want {
 			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
 		}
 		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c)); err != nil {

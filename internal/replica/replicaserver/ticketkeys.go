@@ -9,7 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// Ticket keys never touch the log or the disk. The primary draws them, and each
+// Ticket keys never touch the log or the disk. The first group's primary draws them, and each
 // edge keeps sending every replica the keys that it has, and takes that replica's
 // in return. So they outlast a failover, and a restart of either sort of node.
 
@@ -28,7 +28,7 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 		}
 		now := uint32(s.node.Clock().Unix())
 		ring := s.ticketKeys.InEpoch(uint64(s.revocations.edgeEpoch())).Merge(now, theirs)
-		if s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat {
+		if s.node.Status().IsPrimary && s.config.Group().Index == 0 && s.node.Format() >= wire.OldestFormat {
 			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
 		}
 		s.ticketKeys = *ring

@@ -1,0 +1,80 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// groupIn describes a group, given every group's history. A cluster of one group lists none.
+func groupIn(histories []ID, index int) wire.Group {
+	if len(histories) == 0 {
+		return wire.Group{}
+	}
+	return wire.Group{Index: index, Count: len(histories), ID: histories[index]}
+}
+
+func checkGroups(histories []ID, replicas int) error {
+	count := max(1, len(histories))
+	switch {
+	case len(histories) == 1 || count > wire.MaxGroups:
+		return fmt.Errorf("groups lists %d; it must list from 2 to %d, or be left out", count, wire.MaxGroups)
+	case replicas%count != 0:
+		return fmt.Errorf("%d replicas cannot make %d groups of one size", replicas, count)
+	}
+	return checkReplicaCount(replicas / count)
+}
+
+// GroupCount returns the number of groups, which is fixed when a cluster is made.
+func (c Cluster) GroupCount() int { return max(1, len(c.Groups)) }
+
+// GroupSize returns the number of replicas in each group.
+func (c Cluster) GroupSize() int { return max(1, len(c.Replicas)/c.GroupCount()) }
+
+// Group describes one of the cluster's groups.
+func (c Cluster) Group(index int) wire.Group { return groupIn(c.Groups, index) }
+
+// Place returns where a group's replica is in Replicas.
+func (c Cluster) Place(group, index int) int { return group*c.GroupSize() + index }
+
+// Seat is the reverse of Place.
+func (c Cluster) Seat(place int) (g wire.Group, index int) {
+	return c.Group(min(place/c.GroupSize(), c.GroupCount()-1)), place % c.GroupSize()
+}
+
+// ReplicaName returns the name of the replica at a place, and of its folder.
+func (c Cluster) ReplicaName(place int) string { return pki.ReplicaNameIn(c.Seat(place)) }
+
+// History returns the id that a group's data folders carry.
+func (c Cluster) History(group int) ID {
+	if len(c.Groups) == 0 {
+		return c.ID
+	}
+	return c.Groups[group]
+}
+
+func (c Cluster) replicasOf(group int) []ReplicaAddresses {
+	return slices.Clip(c.Replicas[c.Place(group, 0):c.Place(group+1, 0)])
+}
+
+// Group returns the replica's group, which only its certificate says.
+func (r Replica) Group() wire.Group { return r.Credential.Group }
+
+// History returns the id that the replica's data folder carries.
+func (r Replica) History() ID {
+	if g := r.Group(); g.Several() {
+		return g.ID
+	}
+	return r.Cluster
+}
+
+// GroupCount returns the number of groups that the edge serves.
+func (e Edge) GroupCount() int { return max(1, len(e.Groups)) }
+
+// Group describes one of those groups, and lists its replicas' link addresses.
+func (e Edge) Group(index int) (wire.Group, []string) {
+	size := len(e.Replicas) / e.GroupCount()
+	return groupIn(e.Groups, index), slices.Clip(e.Replicas[index*size:][:size])
+}

@@ -1,0 +1,184 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Sites lists, by name, the hosts that could be lost together.
+type Sites map[string][]string
+
+// Hosts lists the hosts of all sites, taking one from each in turn.
+func (s Sites) Hosts() (hosts []string) {
+	for nth, more := 0, true; more; nth++ {
+		more = false
+		for _, site := range slices.Sorted(maps.Keys(s)) {
+			if nth < len(s[site]) {
+				hosts, more = append(hosts, s[site][nth]), true
+			}
+		}
+	}
+	return hosts
+}
+
+// Of returns the site of a host, or "".
+func (s Sites) Of(host string) string {
+	for _, site := range slices.Sorted(maps.Keys(s)) {
+		if slices.ContainsFunc(s[site], func(h string) bool { return strings.EqualFold(h, host) }) {
+			return site
+		}
+	}
+	return ""
+}
+
+// A layout says which host has each replica. Its rules are that a host has at most one
+// replica of a group, and a site less than half of them. Within those, it evens out the
+// replicas and the preferred primaries, which are those of index 0.
+type layout struct {
+	hosts []string // a host that is named twice counts as two
+	sites []string // of each host; "" if there are none
+	size  int      // of a group
+	on    []int    // the host of each replica, group by group; nowhere if it has none yet
+}
+
+const nowhere = -1
+
+func newLayout(hosts []string, sites Sites, groups, size int) (*layout, error) {
+	l := &layout{hosts: hosts, sites: collect(hosts, sites.Of), size: size, on: slices.Repeat([]int{nowhere}, groups*size)}
+	if len(hosts) < size {
+		return nil, fmt.Errorf("a group of %d replicas needs %d hosts, and %d were given", size, size, len(hosts))
+	}
+	if len(sites) == 0 {
+		return l, nil
+	}
+	room := 0
+	for site, members := range sites {
+		room += min(len(members), size/2)
+		for i, host := range members {
+			if sites.Of(host) != site || slices.Index(members, host) != i {
+				return nil, fmt.Errorf("host %s is given twice", host)
+			}
+		}
+	}
+	if room < size {
+		return nil, fmt.Errorf("a site may have only %d of a group's %d replicas, or its loss would stop the group, and these sites have room for %d: add a site, or a host to a small one",
+			size/2, size, room)
+	}
+	return l, nil
+}
+
+// allows reports whether the replica at a place may be on a host.
+func (l *layout) allows(place, host int) bool {
+	first, atSite := place-place%l.size, 0
+	for other := first; other < first+l.size; other++ {
+		switch at := l.on[other]; {
+		case other == place || at == nowhere:
+		case at == host:
+			return false
+		case l.sites[at] != "" && l.sites[at] == l.sites[host]:
+			atSite++
+		}
+	}
+	return atSite < l.size/2
+}
+
+// loads counts each host's replicas, and its preferred primaries.
+func (l *layout) loads() (replicas, primaries []int) {
+	replicas, primaries = make([]int, len(l.hosts)), make([]int, len(l.hosts))
+	for place, host := range l.on {
+		if host != nowhere {
+			replicas[host]++
+			if place%l.size == 0 {
+				primaries[host]++
+			}
+		}
+	}
+	return replicas, primaries
+}
+
+// fill gives a host to each replica that has none, the preferred primaries first.
+func (l *layout) fill() {
+	for index := range l.size {
+		for place := index; place < len(l.on); place += l.size {
+			if l.on[place] == nowhere {
+				l.on[place] = l.best(place)
+			}
+		}
+	}
+}
+
+// best returns the host that should take a replica. newLayout has checked that one may.
+func (l *layout) best(place int) int {
+	replicas, primaries := l.loads()
+	if place%l.size != 0 {
+		clear(primaries)
+	}
+	// Ties go round from the host of the replica before, so that each index spreads too.
+	best, start := nowhere, 0
+	if place%l.size != 0 {
+		start = l.on[place-1] + 1
+	}
+	for step := range l.hosts {
+		host := (start + step) % len(l.hosts)
+		if l.allows(place, host) && (best == nowhere || cmp.Or(primaries[host]-primaries[best], replicas[host]-replicas[best]) < 0) {
+			best = host
+		}
+	}
+	return best
+}
+
+// even moves replicas, one at a time, for as long as that evens the hosts out.
+func (l *layout) even() {
+	for {
+		replicas, primaries := l.loads()
+		best, bestTo, bestGain := nowhere, nowhere, [2]int{}
+		for place, from := range l.on {
+			for to := range l.hosts {
+				gain := [2]int{0, replicas[from] - replicas[to] - 1}
+				if place%l.size == 0 {
+					gain[0] = primaries[from] - primaries[to] - 1
+				}
+				if to != from && min(gain[0], gain[1]) >= 0 && slices.Compare(gain[:], bestGain[:]) > 0 && l.allows(place, to) {
+					best, bestTo, bestGain = place, to, gain
+				}
+			}
+		}
+		if best == nowhere {
+			return
+		}
+		l.on[best] = bestTo
+	}
+}
+
+// Deal returns the host of each replica of a new cluster, group by group, for [Spec.Place].
+func Deal(hosts []string, sites Sites, groups, size int) ([]string, error) {
+	l, err := newLayout(hosts, sites, groups, size)
+	if err != nil {
+		return nil, err
+	}
+	l.fill()
+	l.even()
+	return collect(l.on, func(host int) string { return hosts[host] }), nil
+}
+
+// Spread returns the host that each replica should have if the cluster is to use
+// these hosts and no others. It moves few.
+func (c Cluster) Spread(hosts []string, sites Sites) ([]string, error) {
+	l, err := newLayout(hosts, sites, c.GroupCount(), c.GroupSize())
+	if err != nil {
+		return nil, err
+	}
+	for place, r := range c.Replicas {
+		for host, name := range hosts {
+			if l.on[place] == nowhere && strings.EqualFold(name, Host(r.Peer)) && l.allows(place, host) {
+				l.on[place] = host
+			}
+		}
+	}
+	l.fill()
+	l.even()
+	return collect(l.on, func(host int) string { return hosts[host] }), nil
+}

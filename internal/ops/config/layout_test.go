@@ -1,0 +1,111 @@
+package config
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func numbered(prefix string, count int) (hosts []string) {
+	for i := range count {
+		hosts = append(hosts, fmt.Sprint(prefix, i))
+	}
+	return hosts
+}
+
+// checkLayout requires the rules, and returns how unevenly replicas and preferred primaries lie.
+func checkLayout(t *testing.T, dealt, hosts []string, sites Sites, size int) (replicas, primaries int) {
+	t.Helper()
+	held, led := map[string]int{}, map[string]int{}
+	for _, host := range hosts {
+		held[host], led[host] = 0, 0
+	}
+	for group := range slices.Chunk(dealt, size) {
+		led[group[0]]++
+		atSite := map[string]int{}
+		for i, host := range group {
+			held[host]++
+			atSite[sites.Of(host)]++
+			if slices.Index(group, host) != i || !slices.Contains(hosts, host) || len(sites) > 0 && 2*atSite[sites.Of(host)] > size {
+				t.Fatalf("a group is on %v, of the sites %v", group, sites)
+			}
+		}
+	}
+	gap := func(m map[string]int) int {
+		counts := slices.Collect(maps.Values(m))
+		return slices.Max(counts) - slices.Min(counts)
+	}
+	return gap(held), gap(led)
+}
+
+func TestGroupsAreDealtEvenly(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for count := size; count <= 24; count++ {
+			for groups := 1; groups <= 12; groups++ {
+				hosts := numbered("r", count)
+				dealt, err := Deal(hosts, nil, groups, size)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if replicas, primaries := checkLayout(t, dealt, hosts, nil, size); replicas > 1 || primaries > 1 {
+					t.Errorf("%d groups of %d on %d hosts: %v", groups, size, count, dealt)
+				}
+			}
+		}
+	}
+}
+
+func TestLosingASiteLeavesEveryGroupAQuorum(t *testing.T) {
+	for _, counts := range [][]int{{2, 2, 1}, {7, 7, 6}, {10, 2, 1}, {1, 1, 1, 1, 1}, {4, 4, 4, 4}} {
+		sites := Sites{}
+		for i, count := range counts {
+			sites[fmt.Sprint("site", i)] = numbered(fmt.Sprint("s", i, "-"), count)
+		}
+		for groups := 1; groups <= 8; groups++ {
+			dealt, err := Deal(sites.Hosts(), sites, groups, 5)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, primaries := checkLayout(t, dealt, sites.Hosts(), sites, 5); primaries > 1 {
+				t.Errorf("%d groups on %v: %v", groups, counts, dealt)
+			}
+		}
+	}
+	for want, sites := range map[string]Sites{
+		"room for 4":  {"a": numbered("a", 5), "b": numbered("b", 5)},
+		"given twice": {"a": {"x", "y"}, "b": {"x", "z"}, "c": {"w"}},
+	} {
+		if _, err := Deal(sites.Hosts(), sites, 2, 5); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%v: got %v, want %q", sites, err, want)
+		}
+	}
+}
+
+func TestSpreadingMovesNoMoreThanItMust(t *testing.T) {
+	dealt, _ := Deal(numbered("r", 5), nil, 4, 5)
+	var spec Spec
+	if err := spec.Place(dealt, nil, 1, DefaultBasePort); err != nil {
+		t.Fatal(err)
+	}
+	c := Cluster{Groups: make([]ID, 4), Replicas: spec.Replicas}
+	for _, step := range []struct {
+		hosts []string
+		moves int
+	}{{numbered("r", 5), 0}, {numbered("r", 10), 10}, {numbered("r", 20), 15}, {numbered("r", 6)[1:], 4}} {
+		spread, err := c.Spread(step.hosts, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		moves := 0
+		for i := range spread {
+			if spread[i] != dealt[i] {
+				moves++
+			}
+		}
+		if replicas, primaries := checkLayout(t, spread, step.hosts, nil, 5); replicas > 0 || primaries > 1 || moves != step.moves {
+			t.Errorf("%d moves lead from %v to %v", moves, dealt, spread)
+		}
+	}
+}

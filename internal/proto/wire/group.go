@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// MaxGroups bounds the groups of a cluster.
+const MaxGroups = 64
+
+// A Group is one of a cluster's replication groups: some replicas, their log and
+// their client table. The zero Group is the only one of its cluster.
+type Group struct {
+	Index, Count int
+	// ID names the group's history. It changes only when the group is salvaged.
+	ID [16]byte
+}
+
+// Several reports whether the cluster has other groups too.
+func (g Group) Several() bool { return g.Count > 1 }
+
+// GroupSuffix, followed by a group's index, ends a name that chooses its group.
+const GroupSuffix = "@group-"
+
+// GroupOf returns the group in which the gateway of this name has its sessions and its
+// records, in a cluster of count groups. It must never change, and must depend on the
+// name alone: a retry that met another group's table would run a second time.
+func GroupOf[Name string | []byte](name Name, count int) int {
+	if count <= 1 {
+		return 0
+	}
+	digits := len(name)
+	for digits > 0 && len(name)-digits < 2 && name[digits-1] >= '0' && name[digits-1] <= '9' {
+		digits--
+	}
+	if suffix := digits - len(GroupSuffix); digits < len(name) && suffix >= 0 && string(name[suffix:digits]) == GroupSuffix {
+		chosen := 0
+		for i := digits; i < len(name); i++ {
+			chosen = 10*chosen + int(name[i]-'0')
+		}
+		return chosen % count
+	}
+	// FNV-1a, and then the finisher of SplitMix64, since FNV's low bits are poor.
+	h := uint64(0xcbf29ce484222325)
+	for i := range len(name) {
+		h = (h ^ uint64(name[i])) * 0x100000001b3
+	}
+	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
+	h = (h ^ h>>27) * 0x94d049bb133111eb
+	return int((h ^ h>>31) % uint64(count))
+}
+
+// ErrWrongGroup refuses a gateway at a group that is not its own.
+var ErrWrongGroup = errors.New("wrong group")
+
+// CheckOwn returns an error unless the gateway of this name belongs to g. Any other
+// group would say that its sessions never existed, and would run its retries anew.
+func CheckOwn[Name string | []byte](g Group, name Name) error {
+	if own := GroupOf(name, g.Count); own != g.Index {
+		return fmt.Errorf("%w: %q belongs to group %d of %d, and this is group %d", ErrWrongGroup, name, own, g.Count, g.Index)
+	}
+	return nil
+}
+
+// CheckCommands is CheckOwn for the sender of each submit and close among an edge's commands.
+func (g Group) CheckCommands(commands []byte) (err error) {
+	var cmd Command
+	for g.Several() && len(commands) > 0 && err == nil {
+		commands, err = cmd.Next(commands)
+		if err == nil && (cmd.Kind == KindSubmit || cmd.Kind == KindClose) {
+			err = CheckOwn(g, cmd.Name)
+		}
+	}
+	return err
+}
