@@ -71,15 +71,21 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 	case t == nil || vsr.View(b.View) != t.view:
 		return nil // the edge sends it again when it hears of the next view
 	case b.Probe:
-		return n.peek(from, b, (*broker.Broker).Probe)
-	case !n.hasQueueRoom(from, b) || !n.hasDiskRoom(b.Control) || r.survey.Format > t.format:
+		return n.peek(from, b, nil, (*broker.Broker).Probe)
+	case !n.hasQueueRoom(from, b) || r.survey.Format > t.format:
 		n.counts.Shed++
-		return n.peek(from, b, (*broker.Broker).Peek)
+		return n.peek(from, b, nil, (*broker.Broker).Peek)
+	case b.Control:
+		return n.takeControl(from, b)
 	}
+	return n.takeWrites(from, b, r.survey)
+}
+
+// log sends a batch, or the logged part of a division, on its way into the log.
+func (n *Node) log(from *Edge, b *wire.Batch, survey wire.Survey, d *division) {
 	from.waited, from.batched = time.Duration(b.Waited)*time.Millisecond, n.host.Now()
-	n.take(sender{edge: from, id: b.ID, numbers: r.survey.Numbers, control: b.Control, deadlines: r.survey.Deadlines}, b)
+	n.take(sender{edge: from, id: b.ID, division: d, numbers: survey.Numbers, deadlines: survey.Deadlines}, b)
 	n.propose()
-	return nil
 }
 
 // hasQueueRoom always has room for an edge with nothing queued, so that a few
@@ -98,17 +104,27 @@ func (n *Node) hasQueueRoom(e *Edge, b *wire.Batch) bool {
 // It ends with a frame being sent.
 func (e *Edge) Backlogged() bool { return e.peekBytes >= peekBacklog }
 
-// peek answers a batch from applied state.
-func (n *Node) peek(from *Edge, b *wire.Batch, answer func(b *broker.Broker, dst, commands []byte) []byte) error {
+// addPeek counts a batch that waits for the apply lane, until endPeek.
+func (e *Edge) addPeek(b *wire.Batch) error {
 	size := wire.BatchHeadSize + len(b.Commands)
-	if from.peekBytes+size > maxPeekBytes {
+	if e.peekBytes+size > maxPeekBytes {
 		return ErrFlooded
 	}
-	from.peekBytes += size
-	commands, frame := bytes.Clone(b.Commands), wire.BeginAnswers(nil, b.ID)
-	n.host.Run(vsr.LaneApply, func() { frame = answer(n.machine.broker, frame, commands) }, func() {
-		from.peekBytes -= size
-		n.answer(from, wire.End(frame, 0))
+	e.peekBytes += size
+	return nil
+}
+
+func (e *Edge) endPeek(b *wire.Batch) { e.peekBytes -= wire.BatchHeadSize + len(b.Commands) }
+
+// peek answers a batch, or a part of a division, from applied state.
+func (n *Node) peek(from *Edge, b *wire.Batch, d *division, answer func(b *broker.Broker, dst, commands []byte) []byte) error {
+	if err := from.addPeek(b); err != nil {
+		return err
+	}
+	kept, frame := wire.Batch{Commands: bytes.Clone(b.Commands)}, wire.BeginAnswers(nil, b.ID)
+	n.host.Run(vsr.LaneApply, func() { frame = answer(n.machine.broker, frame, kept.Commands) }, func() {
+		from.endPeek(&kept)
+		n.answer(from, d.join(false, wire.End(frame, 0)))
 	})
 	return nil
 }

@@ -14,7 +14,7 @@ const (
 	maxReserve = 256 << 20
 	// reclaimEvery bounds how often a full disk asks for a checkpoint.
 	reclaimEvery = 500 * time.Millisecond
-	// overdraftBytes is what a log that is over its budget takes in each idleEvery.
+	// overdraftBytes is the size of a keeper's step in a log that is over its budget.
 	overdraftBytes = 4 << 10
 )
 
@@ -37,17 +37,20 @@ type Room struct {
 	Beyond bool
 }
 
-// budget watches the disk. Its last tenth is kept for what frees space or
-// keeps the cluster going: positions, view changes, rejoins and checkpoints.
+// budget watches the disk. Its last tenth is a reserve for priority writes, and for
+// what frees space or keeps the cluster going. See ration.go.
 type budget struct {
 	Room
 	used      int64
+	written   int64 // commands that have been applied since used was read
+	usedThen  int64 // when Free was read
 	unwritten int64 // commands that are queued or proposed, and not yet applied
 	cramped   bool  // the file system itself is nearly full
 	full      bool  // this replica's disk is
 
 	statDue  time.Duration
 	statting bool
+	measured bool // Free is known
 
 	// As of the last checkpoint that was asked for to free space.
 	reclaimDue                      time.Duration
@@ -58,6 +61,39 @@ type budget struct {
 // reserve is the space that must stay free on the file system.
 func reserve(limit int64) int64 { return min(limit/10, maxReserve) }
 
+// A space is how a disk stands, by whichever of its limits is nearest.
+type space struct {
+	capacity int64 // the bytes used at which it is full
+	room     int64 // what is left of that; negative within the reserve
+	// overdraft is the share of the reserve that is used: 0 when the disk has just
+	// become full, and 1 when nothing is left.
+	overdraft float64
+	// ofFileSystem says that the nearest limit is not the budget.
+	ofFileSystem bool
+}
+
+// isTight reports whether at most a ninth of the capacity is left, as from 80% of the budget.
+func (s space) isTight() bool { return s.room <= s.capacity/9 }
+
+// space returns how this replica's disk would stand after so many more bytes. While
+// the primary is full only because its backups are, it takes their reserve to be like its own.
+func (n *Node) space(more int64) space {
+	b, limit := &n.budget, n.config.DiskBudget
+	used := b.used + b.written + more
+	s := space{room: limit - limit/10 - used}
+	s.overdraft = float64(-s.room) / float64(limit/10)
+	if b.measured {
+		room := b.Free - reserve(limit) - max(0, used-b.usedThen)
+		s.room, s.ofFileSystem = min(s.room, room), room < s.room
+		s.overdraft = max(s.overdraft, float64(-room)/float64(reserve(limit)))
+	}
+	if t := n.term; t != nil && t.full && !b.full {
+		s.overdraft = max(s.overdraft, float64(used-t.usedWhenFull)/float64(reserve(limit)))
+	}
+	s.capacity = used + s.room
+	return s
+}
+
 // statDisk has spare files given up well before they could make the disk full.
 func (n *Node) statDisk(now time.Duration, limit int64) {
 	b := &n.budget
@@ -67,17 +103,21 @@ func (n *Node) statDisk(now time.Duration, limit int64) {
 	b.statting, b.statDue = true, now+statEvery
 	var free int64
 	var err error
+	used, wantFree := b.used, 2*reserve(limit)+n.space(0).capacity/9
 	n.host.Spawn(func() {
-		_ = n.disk.MakeRoom(limit-limit/10, 2*reserve(limit)) // a disk that fails here fails the next append
+		_ = n.disk.MakeRoom(limit-limit/10, wantFree) // a disk that fails here fails the next append
 		free, err = n.disk.Free()
-	}, func() { b.statting, b.Free, b.cramped = false, free, err == nil && free < reserve(limit) })
+	}, func() {
+		b.statting, b.measured = false, err == nil
+		b.Free, b.usedThen, b.cramped = free, used, err == nil && free < reserve(limit)
+	})
 }
 
-func (b *budget) explain(limit int64) {
+func (b *budget) explain(limit int64, short, ofFileSystem bool) {
 	switch {
-	case !b.full:
+	case !short:
 		b.Shortage, b.Beyond = "", false
-	case b.cramped:
+	case b.cramped || ofFileSystem:
 		b.Shortage, b.Beyond = FileSystemShortage, b.Free+b.used-b.Checkpoints < reserve(limit)
 	case b.Checkpoints >= limit-limit/3:
 		b.Shortage, b.Beyond = CheckpointShortage, true
@@ -90,10 +130,10 @@ func (b *budget) explain(limit int64) {
 // log is trimmed only behind a checkpoint, and with no writes none is due. It
 // begins before the disk is full, so that released log never makes it so.
 func (n *Node) reclaim(now time.Duration, limit int64) {
-	b, step := &n.budget, reserve(limit)/4
+	b, step, s := &n.budget, reserve(limit)/4, n.space(0)
 	b.leastUsed = min(b.leastUsed, b.used)
-	tight := min(limit-limit/10-b.used, b.Free-reserve(limit)) < 2*step && b.used-b.leastUsed >= step
-	released := (b.full || tight) && n.applied.floor > b.reclaimedFloor
+	tight := s.room < s.capacity/9+2*step && b.used-b.leastUsed >= step
+	released := (s.isTight() || b.full || tight) && n.applied.floor > b.reclaimedFloor
 	mayShrink := b.Shortage == CheckpointShortage && n.applied.commit > b.reclaimedCommit
 	if (released || mayShrink) && now >= b.reclaimDue {
 		b.reclaimedFloor, b.reclaimedCommit = n.applied.floor, n.applied.commit
@@ -107,16 +147,29 @@ func (n *Node) reclaim(now time.Duration, limit int64) {
 func (n *Node) watchDisk() {
 	b, now, limit := &n.budget, n.host.Now(), n.config.DiskBudget
 	n.statDisk(now, limit)
-	b.used, b.Checkpoints = n.disk.Used()+n.reads.index.FileBytes(), n.disk.Checkpoints()
+	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.index.FileBytes(), 0, n.disk.Checkpoints()
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
 	n.vsr.SetNote(noteFull, b.full)
-	b.explain(limit)
-	n.reclaim(now, limit)
-	if t := n.term; t != nil && t.full != (b.full || n.fullBackupsDenyQuorum()) {
-		t.full = !t.full
-		n.enqueue(sender{numbers: 1}, broker.AppendFull(nil, t.full))
+	short := b.full
+	if t := n.term; t != nil {
+		n.watchCluster()
+		short = short || !t.full && t.refusing
 	}
+	b.explain(limit, short, n.space(0).ofFileSystem)
+	n.reclaim(now, limit)
+}
+
+// watchCluster decides, on the primary, whether the cluster is full and whether any writes are refused.
+func (n *Node) watchCluster() {
+	t, was := n.term, n.term.refusing
+	if full := n.budget.full || n.fullBackupsDenyQuorum(); full != t.full {
+		t.full, t.usedWhenFull = full, n.budget.used
+		n.enqueue(sender{numbers: 1}, broker.AppendFull(nil, full))
+		n.hurrySweep(full)
+	}
+	t.refusing = t.full || len(n.refusedHolders()) > 0
+	n.hurrySweep(t.refusing && !was)
 }
 
 // fullBackupsDenyQuorum lets the cluster go on past a full backup as it would
@@ -131,20 +184,4 @@ func (n *Node) fullBackupsDenyQuorum() bool {
 		}
 	}
 	return full > 0 && roomy <= n.config.Replicas/2
-}
-
-// hasDiskRoom reports whether the primary may log a batch. Control batches may
-// use the last tenth.
-func (n *Node) hasDiskRoom(control bool) bool {
-	b, limit := &n.budget, n.config.DiskBudget
-	return control || !n.term.full && (b.unwritten <= 0 || b.used+b.unwritten < limit-limit/20)
-}
-
-// overdrawn reports that the next entry must wait, because the log is over its
-// budget. Control batches are slowed and never refused: any of them may be what
-// a consumer needs before it frees space. An operator's change does not wait.
-func (n *Node) overdrawn(now time.Duration) bool {
-	t := n.term
-	return n.budget.used >= n.config.DiskBudget && t.controlBytes == t.queuedBytes &&
-		now < t.proposed+idleEvery*time.Duration(max(t.lastBytes, overdraftBytes))/overdraftBytes
 }

@@ -32,6 +32,7 @@ func TestSparesMakeWayForAnotherProgram(t *testing.T) {
 	for ; l.write("a", request, 50_000) == wire.Applied; request++ {
 		c.pass(TickInterval)
 	}
+	l.fill()
 	p := wire.Position{Op: wire.PositionOpen, Commit: l.state.Commit, Name: []byte("all")}
 	l.send(wire.Batch{Control: true}, wire.KindPosition, "reader", p.Append(nil))
 	c.pass(5 * time.Second)

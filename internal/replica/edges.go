@@ -56,7 +56,7 @@ func (n *Node) role() role {
 	begun := n.Format() >= wire.OldestFormat // so the limits are set, and the cluster has a clock
 	return role{
 		view: uint64(view), format: n.Format(), serving: begun && n.vsr.Serving(), primary: begun && n.term != nil && n.applied.Configured,
-		full: n.term != nil && n.term.full, news: n.applied.news,
+		full: n.term != nil && n.term.refusing, news: n.applied.news,
 	}
 }
 
@@ -146,9 +146,13 @@ func (n *Node) tell(e *Edge) {
 	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.
-	if r.primary && !r.full {
-		reserved := min(a.Room.Reserved, a.Room.Available)
+	reserved := min(a.Room.Reserved, a.Room.Available)
+	switch {
+	case !r.primary:
+	case !n.term.full:
 		m.Credits, m.PriorityCredits = n.edges.share(e, a.Room.Available-reserved), n.edges.share(e, reserved)
+	case n.space(0).overdraft < priorityShare:
+		m.PriorityCredits = n.edges.share(e, a.Room.Available)
 	}
 	e.send(m.Append(make([]byte, 0, 64)))
 }
@@ -160,9 +164,9 @@ func (s *edges) share(e *Edge, slots int) uint32 {
 }
 
 // answer sends an Answers frame. When slots are scarce fresh credits go first,
-// since the edge spends those that the answers give back.
+// since the edge spends those that the answers give back. A nil frame is not sent.
 func (n *Node) answer(e *Edge, frame []byte) {
-	if e.send == nil {
+	if e.send == nil || frame == nil {
 		return
 	}
 	if n.applied.Pressure && e.place >= 0 {

@@ -126,7 +126,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 		case len(commands) > 0:
 			k.busy = true
 			n.counts.KeptCopied += uint64(s.copied)
-			n.commit(sender{numbers: len(s.remains), control: true}, commands, func(_ wire.Commit, err error) {
+			n.commit(sender{numbers: len(s.remains)}, commands, func(_ wire.Commit, err error) {
 				if k.busy = false; err != nil {
 					again()
 				}

@@ -13,6 +13,7 @@ import (
 type machine struct {
 	broker   *broker.Broker
 	digest   uint64
+	passes   uint64 // of the sweep, since this process started
 	answered []*proposal
 	witness  func(vsr.Entry, uint64)
 }
@@ -27,6 +28,9 @@ type applied struct {
 	revocations       broker.Revocations
 	news, edgeRevoked wire.Commit
 	answered          []*proposal // by that job
+	unreleased        []broker.Sample
+	passes            uint64
+	sweeping, expired bool
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
 	digest uint64
@@ -38,6 +42,7 @@ func (m *machine) report() applied {
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
 		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
 		answered: m.answered, digest: m.digest,
+		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(),
 	}
 	m.answered = nil
 	return a
@@ -51,6 +56,9 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 	m.broker.Apply(e, parts)
 	if e.Numbers > 0 {
 		m.digest = m.broker.Digest()
+	}
+	if !m.broker.Sweeping() {
+		m.passes++
 	}
 	if m.witness != nil {
 		m.witness(e, m.broker.Digest())

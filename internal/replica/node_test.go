@@ -90,10 +90,10 @@ func TestCreditsAddUpAndTakeTurns(t *testing.T) {
 }
 
 func TestIdleEntriesEndLeases(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Limits.Sessions, c.Limits.Lease = 1, 2*linger })
+	c := newCluster(t, func(c *Config) { c.Limits.Sessions, c.Limits.Lease = 1, 2*time.Minute })
 	l := c.connect(c.primary())
 	l.write("a", 1, 10)
-	c.pass(2*linger - time.Second)
+	c.pass(2*time.Minute - time.Second)
 	expect(t, "credits within the lease", l.state.Credits, 0)
 
 	head := l.node.Status().Head
@@ -112,7 +112,7 @@ func TestIdleEntriesEndLeases(t *testing.T) {
 
 func TestClusterWithoutSessionsGoesQuiet(t *testing.T) {
 	c := newCluster(t, nil)
-	c.pass(linger)
+	c.pass(2 * linger)
 	head := c.primary().Status().Head
 	c.pass(10 * time.Second)
 	expect(t, "head", c.primary().Status().Head, head)
@@ -125,12 +125,13 @@ func TestFullDiskRefusesWritesUntilTheyAreRead(t *testing.T) {
 	for ; l.write("a", request, 20_000) == wire.Applied; request++ {
 		c.pass(TickInterval)
 	}
+	l.fill()
 	if used, budget := c.disks[0].Used(), l.node.config.DiskBudget; used < budget*8/10 || used > budget {
 		t.Fatalf("writes stopped at %d bytes of %d", used, budget)
 	}
 	c.pass(time.Minute)
 	expect(t, "edges are told", l.state.Full, true)
-	expect(t, "credits while full", l.state.Credits+l.state.PriorityCredits, 0)
+	expect(t, "credits while full", l.state.Credits, 0)
 	expect(t, "a new write", l.write("a", request, 20_000), wire.RetryLater)
 	expect(t, "a retry", l.write("a", request-1, 20_000), wire.Replayed)
 
@@ -139,54 +140,6 @@ func TestFullDiskRefusesWritesUntilTheyAreRead(t *testing.T) {
 	c.pass(5 * time.Second)
 	expect(t, "the write, once all is read, in its old session", l.write("a", request, 20_000), wire.Applied)
 	expect(t, "credits again", l.state.Credits > 0, true)
-}
-
-func TestPositionsOverTheBudgetAreSlowedAndStillFreeSpace(t *testing.T) {
-	c := newCluster(t, nil)
-	l := c.connect(c.primary())
-	disk, budget := c.disks[l.node.config.Index], l.node.config.DiskBudget
-	request := wire.RequestNum(1)
-	for ; l.write("a", request, 20_000) == wire.Applied; request++ {
-		c.pass(TickInterval)
-	}
-	position := func(name, prefix string) uint64 {
-		p := wire.Position{Op: wire.PositionOpen, Commit: l.state.Commit, Name: []byte(name), Prefix: []byte(prefix)}
-		return l.send(wire.Batch{Control: true}, wire.KindPosition, name, p.Append(nil))
-	}
-	// Each of these consumers waits for its answer, and none frees anything.
-	var awaited [200]uint64
-	babble := func(d time.Duration) {
-		for end := c.now + d; c.now < end; c.pass(TickInterval) {
-			for i, id := range awaited {
-				if id == 0 || l.answers[id] != nil {
-					awaited[i] = position("busy", "other/")
-				}
-			}
-		}
-	}
-	babble(time.Second)
-	before := disk.Used()
-	if before < budget {
-		t.Fatalf("the log has only %d bytes of %d", before, budget)
-	}
-	const period = 10 * time.Second
-	babble(period)
-	// The stated rate, with one entry's worth for where the period begins and ends.
-	if grown, limit := disk.Used()-before, int64(period/idleEvery)*overdraftBytes+32<<10; grown > limit {
-		t.Fatalf("the log grew by %d bytes in %v, want at most %d", grown, period, limit)
-	}
-
-	outcome := errors.New("no answer")
-	l.node.Commit(broker.AppendRevoke(nil, "b", 5), 1, func(_ wire.Commit, err error) { outcome = err })
-	c.drain()
-	expect(t, "an operator's change", outcome, nil)
-
-	c.pass(2 * time.Second)
-	gone := wire.Position{Op: wire.PositionDelete, Name: []byte("busy")}
-	l.send(wire.Batch{Control: true}, wire.KindPosition, "busy", gone.Append(nil))
-	position("all", "")
-	c.pass(5 * time.Second)
-	expect(t, "the write, once all is read", l.write("a", request, 20_000), wire.Applied)
 }
 
 func TestFullBackupsStopWritesOnlyWithoutAQuorum(t *testing.T) {

@@ -33,6 +33,9 @@ func (c *change) finish(commit wire.Commit, err error) {
 // done once, perhaps at once, with a commit number at or after theirs. done
 // must neither wait nor call the node.
 func (n *Node) Commit(commands []byte, count int, done func(commit wire.Commit, err error)) {
+	if n.term != nil {
+		n.hurrySweep(true) // it may release records
+	}
 	n.commit(sender{numbers: count}, commands, done)
 }
 
@@ -83,13 +86,18 @@ type Status struct {
 	FormatAwaits []int
 	OldEdgeLinks int
 
-	DiskUsed    int64
-	DiskFull    bool // this replica's own
-	Room        Room
-	KeptFull    bool // unread records hold the log, and this primary has no room to keep them
-	Edges       int
-	QueuedBytes int
-	Work        Counts
+	DiskUsed int64
+	DiskFull bool // this replica's own
+	Refusing bool // this primary refuses some writes, or all, for lack of disk
+	// Holders are refused first. OthersRefused says that only priority writes are
+	// taken, and PriorityRefused that not even those are.
+	Holders                        []Holder
+	OthersRefused, PriorityRefused bool
+	Room                           Room
+	KeptFull                       bool // unread records hold the log, and this primary has no room to keep them
+	Edges                          int
+	QueuedBytes                    int
+	Work                           Counts
 
 	// Margin and Standings are from [vsr.Replica.Margin].
 	Margin    int
@@ -105,7 +113,9 @@ func (n *Node) Status() Status {
 	}
 	s.Margin, s.Standings = n.vsr.Margin()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
-	if n.term != nil {
+	if t := n.term; t != nil {
+		s.Refusing, s.Holders = t.refusing, n.refusedHolders()
+		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.space(0).overdraft >= priorityShare
 		s.QueuedBytes, s.KeptFull = n.term.queuedBytes, n.term.keeper.blocked
 	}
 	return s

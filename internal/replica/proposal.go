@@ -18,12 +18,12 @@ type proposal struct {
 
 // A sender is an edge's batch, an operator's change, or neither.
 type sender struct {
-	edge   *Edge
-	id     uint64
-	change *change
+	edge     *Edge
+	id       uint64
+	division *division // if only a part of the batch is logged
+	change   *change
 
 	size, numbers int
-	control       bool
 	deadlines     bool // some of its writes have one
 }
 
@@ -48,15 +48,19 @@ func (n *Node) deliver(p *proposal) {
 	if t := n.term; t != nil {
 		now := n.host.Now()
 		t.delivered = now
+		if t.unapplied == p {
+			t.unapplied = nil
+		}
 		t.intake.passed(now, now-p.proposed)
 	}
 	for i, s := range p.senders {
 		switch {
 		case s.edge != nil:
-			n.answer(s.edge, wire.End(p.parts[i].Answers, 0))
+			n.answer(s.edge, s.division.join(true, wire.End(p.parts[i].Answers, 0)))
 		case s.change != nil:
 			s.change.finish(n.applied.commit, p.parts[i].Err)
 		}
 		n.budget.unwritten -= int64(s.size)
+		n.budget.written += int64(s.size)
 	}
 }

@@ -21,36 +21,35 @@ const (
 	// An entry takes no further batch beyond fullBytes. It crosses each hop whole and on
 	// one connection, so only many small ones keep all the connections busy.
 	fullBytes = 96 << 10
-
-	// idleEvery is the distance between entries that only move log time.
-	idleEvery = 250 * time.Millisecond
-	// linger is how long they go on after any command, for retention to see
-	// every topic.
-	linger = time.Minute
 )
 
 // A term is what a primary holds for the length of its view. What is queued
 // when the view ends is dropped, and the edges send it to the next primary.
 type term struct {
-	view         vsr.View
-	queue        []*proposal // only the last still takes commands
-	intake       intake
-	queuedBytes  int // in the intake too
-	controlBytes int // of those, in control batches
-	spare        []byte
-	changes      []*change // unfinished
+	view        vsr.View
+	queue       []*proposal // only the last still takes commands
+	intake      intake
+	queuedBytes int // in the intake too
+	spare       []byte
+	changes     []*change // unfinished
 
 	format   wire.Format   // of the next entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
 	keeper keeper
 
-	verdicts vsr.Op // the log carries those of entries through here
-	full     bool   // as last put in the queue
+	verdicts  vsr.Op // the log carries those of entries through here
+	sweep     sweeping
+	unapplied *proposal // the last to be proposed, until it is applied
+
+	full         bool  // as last put in the queue
+	usedWhenFull int64 // the disk's bytes at that moment
+	refusing     bool  // it is full, or refuses the largest holders
+	holders      holders
+	confirmed    time.Duration // when a barrier last got its turn on a full disk
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
-	lastBytes           int           // of the entry last proposed, if it held only control batches
 	fit                 time.Duration // when it last had no reason to give way
 }
 
@@ -76,7 +75,7 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, proposed: now, commanded: now, fit: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
+		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, fit: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
 		n.term.intake.lightWindow = lightWindow.FixedAt(n.config.IntakeBytes)
 		n.term.intake.bulkWindow = bulkWindow.FixedAt(n.config.IntakeBytes)
 		for _, e := range n.edges.list {
@@ -111,9 +110,6 @@ func (n *Node) countQueued(s *sender, bytes int) {
 
 func (t *term) countQueued(s *sender, bytes int) {
 	t.queuedBytes += bytes
-	if s.control {
-		t.controlBytes += bytes
-	}
 	if s.edge != nil {
 		s.edge.queuedBytes += bytes
 	}
@@ -139,7 +135,7 @@ func (n *Node) propose() {
 	}
 	now := n.host.Now()
 	n.admitWaiting(now)
-	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) && !n.overdrawn(now) {
+	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) {
 		p := t.queue[0]
 		if !t.mayStamp(p, now) {
 			if n.vsr.InFlight() == 0 {
@@ -151,7 +147,7 @@ func (n *Node) propose() {
 		t.dequeued(p)
 		n.seal(p, now)
 	}
-	if now-t.proposed >= idleEvery && n.vsr.InFlight() == 0 && n.vsr.CanPropose() && n.timeMatters(now) && !n.overdrawn(now) {
+	if n.wantsIdleEntry(now) && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
 		n.seal(t.newProposal(), now)
 	}
 }
@@ -162,12 +158,6 @@ func (t *term) ripe(uncommitted int, now time.Duration) bool {
 		now-t.proposed >= gatherTime
 }
 
-// timeMatters reports whether a lease, a receipt's protection or an age limit may be running out.
-func (n *Node) timeMatters(now time.Duration) bool {
-	a := &n.applied
-	return (a.Sessions > 0 || a.Protected > 0) && !a.Full || a.Limits.MaxAge > 0 && a.floor < a.commit || now-n.term.commanded < linger
-}
-
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.
 func (n *Node) seal(p *proposal, now time.Duration) {
 	t := n.term
@@ -176,10 +166,7 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		p.numbers++
 	}
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
-	t.lastBytes, p.proposed = 0, now
-	if !slices.ContainsFunc(p.senders, func(s sender) bool { return !s.control }) {
-		t.lastBytes = len(buf)
-	}
+	p.proposed, t.unapplied = now, p
 	n.counts.Entries++
 	n.vsr.Mark(uint8(t.format), n.clockMillis())
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)

@@ -206,6 +206,7 @@ func TestReleasedKeptRecordsAreFreedAfterAFailedRead(t *testing.T) {
 	script(t, p, func(w *World, cast []*machine) {
 		kept := func() int64 { return w.oracle.reference.Stats().KeptRecords }
 		away := w.consumers[1]
+		w.healed = true // or the consumers would come and go at random
 		away.busyUntil = w.now + time.Hour
 		w.devices[1].write("b/1")
 		stray := w.devices[1].write("b/0")

@@ -54,6 +54,7 @@ type state struct {
 	revocations revocations
 	tags        tags
 	changes     changes
+	writers     writers
 }
 
 // header is the replicated state of fixed size.
@@ -138,7 +139,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 
 	b.commit = e.Last
 	b.bytes += uint64(e.Size())
-	b.retain(elapsed, e.Size())
+	b.retain(elapsed, e.Size(), len(e.Body()) == 0)
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 
 	b.mu.Lock()
@@ -160,6 +161,7 @@ func (b *Broker) command(part *Part) {
 	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.uncheckedRevocation():
 		b.putOff(out)
 	case kind == wire.KindSubmit && w.wellFormed:
+		b.sampleWriter()
 		b.submit(out)
 	case kind == wire.KindClose:
 		b.close(out)

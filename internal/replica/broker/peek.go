@@ -30,8 +30,8 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 }
 
 // Peek answers a batch that cannot be logged, and changes nothing. Repeats get
-// their original replies and ended sessions their receipts; whatever needs the
-// log is told to retry later. Its answers are right even on a deposed primary.
+// their original replies, ended sessions their receipts, and positions that need not
+// move their numbers; whatever needs the log is told to retry later. Its answers are right even on a deposed primary.
 func (b *Broker) Peek(dst, commands []byte) []byte {
 	for b.ahead.over(commands); b.next(); {
 		w := b.walk
@@ -49,7 +49,7 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.commit)
 		case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:
-			dst = (&wire.Positioned{ID: p.ID, Result: wire.RetryLater}).Append(dst)
+			dst = b.peekPosition(dst, &p)
 		default:
 			dst = wire.AppendNoAnswer(dst)
 		}

@@ -22,10 +22,7 @@ func (b *Broker) position(out *[]byte) {
 		b.skip(out)
 		return
 	}
-	name := consumerName{name: string(p.Name)}
-	if b.walk.command.Gateway {
-		name.gateway = string(b.walk.command.Name)
-	}
+	name := positionName(&b.walk.command, &p)
 	a := wire.Positioned{ID: p.ID}
 	if a.Result, a.Commit = b.movePosition(name, &p); a.Result == wire.OK && p.Made != 0 && p.Op != wire.PositionDelete {
 		a.Made = max(b.consumers.pool.At(b.consumers.byName[name]).created, wire.MadeInFormat1)

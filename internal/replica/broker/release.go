@@ -105,6 +105,9 @@ func (b *Broker) aim() {
 		r.ledger.setCut(r.cut.commit)
 	}
 	raise(&r.horizon, []mark{r.cut}, 1)
+	if b.format >= wire.Format3 && b.table.Frozen() {
+		raise(&r.horizon, []mark{{b.commit, b.lastRecord, b.bytes, b.time}}, 1) // the next mark may be minutes away
+	}
 	raise(&r.horizon, marks, sort.Search(len(marks), func(i int) bool {
 		return !b.table.Frozen() && b.bytes-marks[i].bytes < uint64(limits.KeepBytes)
 	}))

@@ -63,10 +63,12 @@ const (
 	// Many are gone over more slowly while the disk has room, but sweepsPerKeep times in each Limits.KeepBytes of log.
 	sweepAtEase   = 8 * sweepEvery
 	sweepsPerKeep = 4
+	// From format 3 on no entry visits more than sweepStep topics, and an empty one visits that many.
+	sweepStep = 2048
 )
 
 // retain ends an entry: it leaves a mark if one is due and raises the floor.
-func (b *Broker) retain(elapsed time.Duration, size int) {
+func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
 	r := &b.retention
 	last := r.before(b.commit)
 	if b.commit > last.commit &&
@@ -79,6 +81,9 @@ func (b *Broker) retain(elapsed time.Duration, size int) {
 		n := share(max(sweepEvery, sweepPass/time.Duration(b.topics.len()+1)))
 		if needed := int64(b.topics.len()) * int64(size) * sweepsPerKeep / max(1, b.limits.KeepBytes); !b.table.Frozen() {
 			n = min(n, share(sweepAtEase)+int(min(needed, sweepMost)))
+		}
+		if b.format >= wire.Format3 && (empty || n > sweepStep) {
+			n = sweepStep
 		}
 		b.releaseTopics(n)
 		return

@@ -36,6 +36,7 @@ var sections = []section{
 	changesSection,
 	tagsSection,
 	releaseSection,
+	writersSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

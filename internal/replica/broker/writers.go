@@ -1,0 +1,85 @@
+package broker
+
+import (
+	"math"
+	"sort"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// writers says whose commands fill the log, from format 3 on. It notes the sender
+// of one byte in every so many. Counting for each credential would cost every
+// write a lookup, and only those that hold a large share are ever asked for.
+type writers struct {
+	samples []Sample // above the floor, oldest first; elements never change
+	due     int64    // the bytes that are left before the next sample
+}
+
+// A Sample stands for about Bytes of one credential's commands.
+type Sample struct {
+	Name     string
+	Priority bool
+	Bytes    int64
+	commit   wire.Commit
+}
+
+// Samples lie a 512th of the retained log apart on average, and at least 4 KiB.
+const (
+	samplesPerLog   = 512
+	leastSampleStep = 4 << 10
+)
+
+// sampleWriter counts the command that is running.
+func (b *Broker) sampleWriter() {
+	w, cmd := &b.writers, &b.walk.command
+	if b.format < wire.Format3 {
+		return
+	}
+	w.due -= int64(len(cmd.Name) + len(cmd.Body))
+	if w.due >= 0 {
+		return
+	}
+	step := max(leastSampleStep, int64(b.retained()/samplesPerLog))
+	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: b.walk.at}
+	// Uneven steps keep gateways that write in a fixed order from being always hit, or always missed.
+	for random := uint64(b.walk.at); w.due < 0; sample.Bytes += step {
+		random = flat.Mix(random, b.digest)
+		w.due += step/2 + int64(random%uint64(step))
+	}
+	w.samples = append(w.after(b.Floor()), sample)
+}
+
+func (w *writers) after(commit wire.Commit) []Sample {
+	return w.samples[sort.Search(len(w.samples), func(i int) bool { return w.samples[i].commit > commit }):]
+}
+
+// Unreleased returns the samples of the log from the oldest record that holds it.
+// Any goroutine may read them.
+func (b *Broker) Unreleased() []Sample { return b.writers.after(b.heldFrom()) }
+
+// heldFrom returns a commit number through which no record holds the log.
+func (b *Broker) heldFrom() wire.Commit { return max(b.Floor(), b.retention.sweep.done.through) }
+
+// The section is: | due | samples (commit, bytes, priority, name) |
+var writersSection = section{
+	name: "writers", since: wire.Format3,
+	capture: func(b *Broker) image {
+		w := b.writers
+		return image{write: func(e *flat.Encoder) {
+			e.Uints(uint64(w.due), uint64(len(w.samples)))
+			for _, s := range w.samples {
+				e.Uints(uint64(s.commit), uint64(s.Bytes))
+				e.Bool(s.Priority)
+				e.Bytes([]byte(s.Name))
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		w := &b.writers
+		w.due = int64(bounded(d))
+		for range d.List("samples", math.MaxInt32) {
+			w.samples = append(w.samples, Sample{commit: wire.Commit(d.Uint()), Bytes: int64(bounded(d)), Priority: d.Bool(), Name: string(text(d))})
+		}
+	},
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A primary refuses commands in this order as its disk fills:
+//
+//  1. When the room for writes is nearly gone: the writes of the largest holders.
+//  2. When it is gone, and the reserve begins: all writes but those of priority credentials.
+//  3. Beyond positionsShare of the reserve: closes, and positions that free nothing.
+//  4. Beyond priorityShare: priority writes, and gateways' word that they have read them.
+//  5. Beyond barriersShare: barriers.
+//
+// The rest of the reserve is for what frees space, and for restarts and elections.
+// Nothing waits for room, so that nothing can stand in the way of a remedy.
+const (
+	positionsShare = 0.3
+	priorityShare  = 0.6
+	barriersShare  = 0.8
+)
+
+// A Holder is a credential whose writes are refused, because its commands take
+// up much of the log that cannot be released.
+type Holder struct {
+	Name  string
+	Bytes int64 // an estimate
+}
+
+// holders is a count of the broker's samples of the log.
+type holders struct {
+	counted []broker.Sample
+	byName  map[string]broker.Sample // with the sum of their bytes
+	total   int64
+}
+
+func (h *holders) count(samples []broker.Sample) {
+	if len(samples) == len(h.counted) && (len(samples) == 0 || &samples[0] == &h.counted[0]) {
+		return
+	}
+	*h = holders{counted: samples, byName: make(map[string]broker.Sample)}
+	for _, s := range samples {
+		h.total += s.Bytes
+		s.Bytes += h.byName[s.Name].Bytes
+		h.byName[s.Name] = s
+	}
+}
+
+// isRationed reports whether the room for writes is so short that some may be refused.
+// It is not while a limit on the log's size will free space in time.
+func (n *Node) isRationed(s space) bool {
+	most := n.applied.Limits.MaxBytes
+	return n.term.full || s.room <= 0 || s.isTight() && (most == 0 || most+n.budget.Checkpoints >= s.capacity)
+}
+
+// holdsTooMuch reports whether a credential is among those to refuse first. The less
+// room is left, the less a credential may hold: a quarter of that room. The floor
+// spares those that the samples hit by chance, and a priority credential has to hold
+// a quarter of everything.
+func (h *holders) holdsTooMuch(held broker.Sample, s space) bool {
+	least := s.capacity / 128
+	if held.Priority {
+		least = s.capacity / 4
+	}
+	return h.total > s.capacity/4 && held.Bytes > max(s.room/4, least)
+}
+
+// refusedHolders lists the credentials that are refused for what they hold, largest first.
+func (n *Node) refusedHolders() (list []Holder) {
+	s := n.space(0)
+	if !n.isRationed(s) {
+		return nil
+	}
+	h := &n.term.holders
+	h.count(n.applied.unreleased)
+	for name, held := range h.byName {
+		if h.holdsTooMuch(held, s) {
+			list = append(list, Holder{name, held.Bytes})
+		}
+	}
+	slices.SortFunc(list, func(a, b Holder) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name)) })
+	return list
+}
+
+// takeWrites logs a batch of submits and closes, as far as the disk has room for its senders.
+func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
+	t, s := n.term, n.space(n.budget.unwritten)
+	if !n.isRationed(s) {
+		n.log(from, b, survey, nil)
+		return nil
+	}
+	t.holders.count(n.applied.unreleased)
+	shed := false
+	err := n.divide(from, b, func(_ int, cmd *wire.Command) bool {
+		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare
+		refused := !room || cmd.Kind != wire.KindClose && t.holders.holdsTooMuch(t.holders.byName[string(cmd.Name)], s)
+		shed = shed || refused
+		return !refused
+	})
+	if shed {
+		n.counts.Shed++
+	}
+	return err
+}
+
+// takeControl logs those positions, closes and barriers of a batch that are worth their room.
+func (n *Node) takeControl(from *Edge, b *wire.Batch) error {
+	t, kept, reach := n.term, *b, reserve(n.config.DiskBudget)/8
+	if err := from.addPeek(b); err != nil {
+		return err
+	}
+	kept.Commands = bytes.Clone(b.Commands)
+	var uses []broker.Use
+	n.host.Run(vsr.LaneApply, func() { uses = n.machine.broker.Appraise(nil, kept.Commands, reach) }, func() {
+		from.endPeek(&kept)
+		if n.term != t {
+			return // the edge sends it again when it hears of the next view
+		}
+		overdraft := n.space(n.budget.unwritten).overdraft
+		// That cannot flood the link, since as many bytes have just left it.
+		_ = n.divide(from, &kept, func(i int, _ *wire.Command) bool { return n.isWorthLogging(uses[i], overdraft) })
+	})
+	return nil
+}
+
+func (n *Node) isWorthLogging(use broker.Use, overdraft float64) bool {
+	t, now := n.term, n.host.Now()
+	switch {
+	case use == broker.NoUse:
+		return false
+	case use == broker.Frees:
+		n.hurrySweep(t.refusing)
+		return true
+	case use == broker.Acknowledges:
+		return overdraft < priorityShare
+	case use == broker.Confirms && overdraft >= positionsShare:
+		// Readers ask for barriers without end, so here they get one a second.
+		due := overdraft < barriersShare && now-t.confirmed >= time.Second
+		if due {
+			t.confirmed = now
+		}
+		return due
+	}
+	return overdraft < positionsShare
+}
