@@ -72,7 +72,7 @@ linters:
           list-mode: strict
           allow:
             [bufio, encoding/binary, errors, fmt, io, iter, math$, math/bits, slices, sync/atomic, time, unsafe,
-             corvale.example/harrowgate/internal/base/flat]
+             corvale.example/harrowgate/internal/base/flat, corvale.example/harrowgate/internal/base/tablehook]
         # An audit that shared the product's code would share its mistakes.
         audit:
           files: ["**/lab/drill/audit/*.go", "**/lab/drill/record/*.go", "**/lab/scenario/*.go", "!$test"]

@@ -13,7 +13,7 @@
 // holders can take turns. When a session ends, a Receipt records how far it got,
 // so its client can tell which requests ran before it resends any.
 //
-// After Upgrade a registration may also Yield: its session is never active, and
+// A registration may also Yield: its session is never active, and
 // ends whenever its slot is wanted. Such a registration runs even when every slot
 // is leased, and the replies of its session are kept with the receipt.
 //

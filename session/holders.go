@@ -16,7 +16,7 @@ type name struct {
 func (n *name) bytes() []byte { return n.text[:n.length] }
 
 // NameHolder gives a name, for Holders, to the credential's session if that has
-// a lease and no name yet. Names are replicated state. It does nothing before Upgrade.
+// a lease and no name yet. Names are replicated state.
 func (t *Table) NameHolder(credential Key, text []byte) {
 	if !t.upgraded || len(text) == 0 {
 		return
@@ -39,7 +39,7 @@ type Holder struct {
 	Session    ID
 	Watermark  RequestNum
 	Silent     time.Duration // since its lease was last renewed
-	Idle       time.Duration // since it opened or last ran a request, or since Upgrade
+	Idle       time.Duration // since it opened or last ran a request
 	Lapsed     bool
 }
 

@@ -108,7 +108,7 @@ type Room struct {
 	// leases run out together it is too low, and catches up with each Advance.
 	Available int
 	// Reserved is how many of those to keep for priority credentials: a 64th of
-	// the table. Before Upgrade it is 0 until such a credential has registered.
+	// the table.
 	Reserved int
 }
 

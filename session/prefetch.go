@@ -1,15 +1,8 @@
 package session
 
-import "corvale.example/harrowgate/internal/base/flat"
-
-// Intent says what an upcoming operation is, for Expect.
-type Intent uint8
-
-// The intents.
-const (
-	WillRegister Intent = iota
-	WillRequest         // or keep alive
-	WillClose
+import (
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/tablehook"
 )
 
 type upcoming struct {
@@ -18,23 +11,22 @@ type upcoming struct {
 	removed                 []flat.Ref // scratch
 }
 
-// Expect notes an operation that is about to be applied, for Prefetch.
-func (t *Table) Expect(intent Intent, credential *Key) {
+func (t *hooks) Expect(intent tablehook.Intent, credential *Key) {
 	u := &t.upcoming
-	if u.slots.Add(credential); intent == WillRequest {
+	u.slots.Add(credential)
+	if intent == tablehook.WillRequest {
 		return
 	}
-	if u.history.Add(credential); intent == WillRegister {
+	u.history.Add(credential)
+	if intent == tablehook.WillRegister {
 		u.registrations++
 	} else {
 		u.closes++
 	}
 }
 
-// Prefetch brings what the expected operations will touch into the processor's
-// cache, all at once. It is optional and changes no state. In a large table,
-// calling it for every few dozen operations makes them several times as fast.
-func (t *Table) Prefetch() {
+func (h *hooks) Prefetch() {
+	t := (*Table)(h)
 	u := &t.upcoming
 	if t.history.Len() >= t.limits.Receipts {
 		u.removed = t.history.PrefetchRemovals(u.removed[:0], t.history.Oldest(), u.registrations+u.closes)
@@ -43,7 +35,8 @@ func (t *Table) Prefetch() {
 		u.removed = t.slots.PrefetchRemovals(u.removed[:0], t.victim(), u.registrations)
 		for _, r := range u.removed {
 			s := t.slots.At(r)
-			if u.history.AddLikely(t.slots.KeyAt(r), s.memory); s.ring != 0 {
+			u.history.AddLikely(t.slots.KeyAt(r), s.memory)
+			if s.ring != 0 {
 				u.earlier.Add(new(pieceKey(s.id, 0)))
 				t.fetchRing(s)
 			}

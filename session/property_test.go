@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/session"
 )
 
@@ -19,12 +20,14 @@ type failer interface {
 	Fatalf(format string, args ...any)
 }
 
+// newTable returns a table with the first rules, which a test may upgrade.
 func newTable(t failer, limits session.Limits) *session.Table {
 	t.Helper()
 	table, err := session.New(limits)
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
+	tablehook.Of(table).UseFirstRules()
 	return table
 }
 
@@ -236,7 +239,7 @@ func (x *trial) keepAliveOrClose(t *rapid.T) {
 func (x *trial) upgrade() {
 	x.model.upgraded = true
 	for _, table := range x.tables {
-		table.Upgrade()
+		tablehook.Of(table).Upgrade()
 	}
 }
 

@@ -91,18 +91,8 @@ func New(limits Limits) (*Table, error) {
 	if err := t.SetLimits(limits); err != nil {
 		return nil, err
 	}
+	(*hooks)(t).Upgrade()
 	return t, nil
-}
-
-// Upgrade turns on, for good, the rules that a log written without them must not
-// be applied with: yielded sessions, replies in receipts, and a reserve for
-// priority credentials that Register itself keeps. Call it at the same place in
-// the log on every replica; for a new log, before the first entry.
-func (t *Table) Upgrade() {
-	if !t.upgraded {
-		t.upgraded, t.upgradedAt = true, t.clock
-		t.fold(uint64(t.commit), uint64(t.clock))
-	}
 }
 
 // Commit returns the commit number of the latest operation.

@@ -12,9 +12,11 @@ import (
 )
 
 func upgraded(t failer, limits session.Limits) *driver {
-	d := &driver{Table: newTable(t, limits)}
-	d.Upgrade()
-	return d
+	table, err := session.New(limits)
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	return &driver{Table: table}
 }
 
 // ask registers a credential with requests riding on the registration, as a

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -93,6 +94,7 @@ func New() *Broker {
 		panic(err)
 	}
 	b.table = table
+	tablehook.Of(table).UseFirstRules()
 	return b
 }
 

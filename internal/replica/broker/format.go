@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 
+	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -34,7 +35,7 @@ func (b *Broker) enterFormat2() {
 	if b.limits.Topics == defaultTopics1 {
 		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
 	}
-	b.table.Upgrade()
+	tablehook.Of(b.table).Upgrade()
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
-	"corvale.example/harrowgate/session"
 )
 
 // A group has its memory asked for together. It ends with groupSize commands or groupWrites writes.
@@ -66,17 +66,17 @@ func (b *Broker) likelyTopic(i int) flat.Ref {
 
 // prefetchGroup takes the next group from the agenda.
 func (b *Broker) prefetchGroup() {
-	a, steps, writes := &b.ahead, 0, 0
+	a, table, steps, writes := &b.ahead, tablehook.Of(b.table), 0, 0
 	for ; steps < min(groupSize, len(a.later)) && writes < groupWrites; steps++ {
 		s := &a.later[steps]
 		key := &s.command.Key
 		switch {
 		case s.command.Kind == wire.KindClose:
-			b.table.Expect(session.WillClose, key)
+			table.Expect(tablehook.WillClose, key)
 		case s.wellFormed && s.submit.Session == 0:
-			b.table.Expect(session.WillRegister, key)
+			table.Expect(tablehook.WillRegister, key)
 		case s.wellFormed:
-			b.table.Expect(session.WillRequest, key)
+			table.Expect(tablehook.WillRequest, key)
 		}
 		if writes += len(s.submit.Writes); len(s.submit.Writes) > 0 {
 			flat.FetchBytes(s.submit.Writes[0].Topic)
@@ -88,7 +88,7 @@ func (b *Broker) prefetchGroup() {
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic
 	a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
 	b.tags.last.Prefetch(&a.tags)
-	b.table.Prefetch()
+	table.Prefetch()
 }
 
 // prefetch asks for the topics with these hashes, and appends its guess at each, or 0.

@@ -1,0 +1,31 @@
+// Package tablehook gives the broker what the public package session keeps from
+// its other users: prefetching, and the rules of the first stored logs.
+package tablehook
+
+// An Intent says what an upcoming operation is.
+type Intent uint8
+
+// The intents.
+const (
+	WillRegister Intent = iota
+	WillRequest         // or keep alive
+	WillClose
+)
+
+// Hooks are the hidden methods of one table.
+type Hooks interface {
+	// Expect notes an operation that is about to be applied.
+	Expect(intent Intent, credential *[16]byte)
+	// Prefetch brings what the expected operations will touch into the processor's
+	// cache, all at once. It changes no state. In a large table, calling it for
+	// every few dozen operations makes them several times as fast.
+	Prefetch()
+	// UseFirstRules makes a new table follow the rules of cluster format 1, which has
+	// no yielded sessions, no replies in receipts, and no reserve that Register keeps.
+	UseFirstRules()
+	// Upgrade ends the first rules for good. Every replica must call it at the same place in the log.
+	Upgrade()
+}
+
+// Of returns the hooks of a *session.Table. Package session sets it.
+var Of func(table any) Hooks
