@@ -107,7 +107,7 @@ func newDrillWitnessCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return drill.Witness(cmd.Context(), p, cluster, *replica, at)
+		return drill.Witness(cmd.Context(), p, cluster, *replica, at, cmd.ErrOrStderr())
 	})
 }
 

@@ -341,6 +341,10 @@ func runApartAndMerge(t *testing.T, witnesses bool) {
 		if output, err := drill("merge", out); err == nil || !strings.Contains(output, audit.ReplicasDisagree) || strings.Contains(output, audit.Unfinished) {
 			t.Errorf("a merge with a witness that differs: %v: %s", err, output)
 		}
+		succeeds("", os.Remove(filepath.Join(out, "w1"+record.Extension)))
+		if output, err := drill("merge", out); err == nil || !strings.Contains(output, "replica 1: there is no record of its witness") {
+			t.Errorf("a merge before a witness has ended: %v: %s", err, output)
+		}
 	}
 	succeeds("", os.Remove(filepath.Join(out, "2"+record.Extension)))
 	if output, err := drill("merge", out); err == nil || !strings.Contains(output, "no record of shard 2") {

@@ -205,8 +205,8 @@ func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Ti
 }
 
 // Witness reads one replica for an observer that leaves that to witnesses. It ends soon after the observer.
-func Witness(ctx context.Context, p *Plan, cluster config.Cluster, replica int, start time.Time) (*record.Record, error) {
-	result, err := observe.Witness(ctx, p.Scenario, cluster, replica, steady(start))
+func Witness(ctx context.Context, p *Plan, cluster config.Cluster, replica int, start time.Time, progress io.Writer) (*record.Record, error) {
+	result, err := observe.Witness(ctx, p.Scenario, cluster, replica, steady(start), progress)
 	if err != nil {
 		return nil, err
 	}

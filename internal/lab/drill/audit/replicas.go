@@ -63,10 +63,19 @@ func checkReplicas(found *record.Findings, o *record.Observer) {
 		}
 	}
 	if unread := Unread(o); len(unread) > len(o.Replicas)/2 {
-		found.Add(Unfinished, "replicas %v could not be read through commit %d", unread, o.End)
+		found.Add(Unfinished, "replicas %v could not be read through commit %d%s", unread, o.End, whyUnread(o, unread))
 	} else if left := unexcused(o, unread); len(left) > 0 {
-		found.Add(Unfinished, "replicas %v could not be read through commit %d, and no fault that lasted names them", left, o.End)
+		found.Add(Unfinished, "replicas %v could not be read through commit %d, and no fault that lasted names them%s", left, o.End, whyUnread(o, left))
 	}
+}
+
+func whyUnread(o *record.Observer, unread []int) (text string) {
+	for _, r := range slices.Concat(o.Replicas, o.Rereads) {
+		if r.Stopped != "" && slices.Contains(unread, r.Index) {
+			text += fmt.Sprintf("; replica %d: %s", r.Index, r.Stopped)
+		}
+	}
+	return text
 }
 
 // unexcused takes from the unread replicas those that were lost to a fault. A fault that gives

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/drill/audit"
@@ -22,7 +23,7 @@ const (
 
 // Witness reads every record of a run from one replica. It keeps nothing on disk: started late,
 // or again, it reads what the replica retains.
-func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, replica int, start time.Time) (*record.Witness, error) {
+func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, replica int, start time.Time, progress io.Writer) (*record.Witness, error) {
 	if replica < 0 || replica >= len(cluster.Replicas) {
 		return nil, fmt.Errorf("there is no replica %d; they are 0 to %d", replica, len(cluster.Replicas)-1)
 	}
@@ -58,6 +59,7 @@ func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, 
 	}
 	result := &record.Witness{After: o.after, End: o.end, Replica: f.finish(ctx)}
 	if result.Replica.Through >= o.end && o.status.wasAway(replica) {
+		fmt.Fprintf(progress, "Replica %d was away during the run, so its %d MB of log are read once more.\n", replica, o.status.status(replica).Log.Bytes/1e6)
 		result.Rereads = []record.Replica{o.newFollower(replica).finish(ctx)}
 	}
 	return result, ctx.Err()
@@ -78,14 +80,31 @@ func (o *Observer) awaitNotice(ctx context.Context, ended bool) (notice, error) 
 	}
 }
 
-// finish reads to the end of the run, unless the replica gives nothing for leastGrace.
+// finish reads to the end of the run, unless neither it nor its replica gets anywhere for leastGrace.
+// A replica that returned late may need longer than that to catch up, and serves no reads until then.
 func (f *follower) finish(ctx context.Context) record.Replica {
 	if f.through.Load() < f.o.end {
-		during(ctx, f.run, func(ctx context.Context) {
-			for before := f.through.Load(); link.Sleep(ctx, leastGrace) == nil && f.through.Load() > before; {
-				before = f.through.Load()
-			}
-		})
+		during(ctx, f.run, func(ctx context.Context) { awaitStandstill(ctx, leastGrace, f.reach) })
 	}
-	return f.close()
+	result := f.close()
+	if s := f.o.status.status(result.Index); result.Through < f.o.end {
+		result.Stopped = fmt.Sprintf("its witness stopped at commit %d, when the replica was %s at commit %d", result.Through, s.Status, s.Commit)
+	}
+	return result
+}
+
+// reach grows while the follower reads, or its replica applies what the run wrote.
+func (f *follower) reach() uint64 {
+	return f.through.Load() + min(f.o.status.status(f.result.Index).Commit, f.o.end)
+}
+
+// awaitStandstill returns when a count has reached no new height for a whole period.
+func awaitStandstill(ctx context.Context, period time.Duration, count func() uint64) {
+	for highest := count(); link.Sleep(ctx, period) == nil; {
+		now := count()
+		if now <= highest {
+			return
+		}
+		highest = now
+	}
 }

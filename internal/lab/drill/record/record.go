@@ -182,6 +182,8 @@ type Replica struct {
 	Through uint64
 	Blocks  []Sequence  // of consecutive commit numbers
 	Skipped [][2]uint64 `json:",omitempty"` // commit numbers (after, through] retired while it was away
+	// Stopped says why a witness's reading ends before the run does.
+	Stopped string `json:",omitempty"`
 }
 
 // Consumer is what one of the scenario's consumers saw.

@@ -89,6 +89,11 @@ func (o *Observer) AddWitnesses(witnesses []*Witness) error {
 		}
 		present[i], o.Replicas[i], o.Rereads = true, w.Replica, append(o.Rereads, w.Rereads...)
 	}
+	for i := range o.Replicas {
+		if o.Log != nil && !present[i] {
+			o.Replicas[i].Stopped = "there is no record of its witness, which may still be reading: a replica that was away is read twice"
+		}
+	}
 	return nil
 }
 
