@@ -2,6 +2,8 @@ package examples_test
 
 import (
 	"bufio"
+	"crypto/rand"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,6 +64,41 @@ func (b *bench) runGateway(meanwhile func()) string {
 	return out.String()
 }
 
+// outlive writes and reads other records until every replica's log has moved past a commit number.
+func (b *bench) outlive(commit uint64) {
+	ctx := localtest.Context(b.t)
+	for passed := false; !passed; {
+		publish, filler := b.harrowgate("publish", "meters/1"), make([]byte, 24<<10)
+		var lines strings.Builder
+		for range 64 {
+			rand.Read(filler)
+			fmt.Fprintln(&lines, base64.StdEncoding.EncodeToString(filler))
+		}
+		publish.Stdin = strings.NewReader(lines.String())
+		check(b.t, publish.Run())
+		_, err := b.harrowgate("consume", "meters/", "--name", "billing", "--skip-released").Output()
+		check(b.t, err)
+		passed = !slices.ContainsFunc(b.Admin.Status(ctx).Replicas, func(r admin.Replica) bool { return r.Log.Floor <= commit })
+	}
+}
+
+func TestACommandWaitsForItsGatewayWhoeverElseReadsIt(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	commit, wait := b.send("open valve 7")
+	if out, err := b.harrowgate("consume", "commands/", "--name", "audit").Output(); err != nil || string(out) != "open valve 7\n" {
+		t.Fatalf("the auditor read %q: %v", out, err)
+	}
+	b.outlive(commit)
+	printed := b.runGateway(func() {
+		if said, err := wait(); err != nil || !strings.Contains(said, "valve 7 is open") {
+			t.Errorf("the control room printed %q: %v", said, err)
+		}
+	})
+	if strings.Contains(printed, "expired") {
+		t.Errorf("the gateway printed %q", printed)
+	}
+}
+
 func TestAnExpiredCommandIsReportedAndLaterOnesRun(t *testing.T) {
 	b := startValves(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
 	b.runGateway(func() {})
@@ -73,6 +110,9 @@ func TestAnExpiredCommandIsReportedAndLaterOnesRun(t *testing.T) {
 		check(t, publish.Run())
 	}
 	check(t, b.harrowgate("retention", "--max-age", "1h").Run())
+	for _, edge := range b.Edges { // for some seconds an edge can still give the command from its memory
+		check(t, errors.Join(edge.Kill(), edge.Start()))
+	}
 
 	printed := b.runGateway(func() {
 		if said, err := wait(); err == nil || !strings.Contains(said, fmt.Sprintf("command %d has expired", commit)) {

@@ -41,7 +41,10 @@ A credential is one PEM file: certificate, key and the cluster's authority.
 A new gateway may write only what --topics or --all-topics gives it.
 To rotate one, issue the same name again: the holder keeps its session, and the
 old certificate works until it expires or is revoked. Topics, priority and
-lifetime stay as they were, unless given. The cluster need not be running.`,
+lifetime stay as they were, unless given. The cluster need not be running.
+
+The cluster holds the records of a --follow prefix until that gateway has read
+them under a named position, is revoked, or is issued again without the prefix.`,
 		Example: `  harrowgate credential issue gw-17 --dir grid --role gateway --topics 'meters/{name}/' --out gw-17.pem
   harrowgate credential issue billing --dir grid --role consumer --topics meters/ --out billing.pem
   harrowgate credential issue --list fleet.csv --dir grid --role gateway --topics 'meters/{name}/' --follow 'commands/{name}/' --out fleet`,
@@ -65,9 +68,14 @@ lifetime stay as they were, unless given. The cluster need not be running.`,
 			return err
 		}
 		if source.file == "" {
-			return is.issueOne(ctx, list)
+			err = is.issueOne(ctx, list)
+		} else {
+			err = is.issueAll(ctx, list)
 		}
-		return is.issueAll(ctx, list)
+		if err == nil && is.rights.affectsFollowing {
+			warnOfFollowers(cmd.ErrOrStderr(), op.tellFollowers(ctx))
+		}
+		return err
 	})
 }
 

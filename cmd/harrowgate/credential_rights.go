@@ -28,6 +28,8 @@ type rights struct {
 	noFollow  bool
 	priority  bool
 	lifetime  config.Duration
+
+	affectsFollowing bool // some grant has prefixes to follow, or the one before it had
 }
 
 func newRights(flags *pflag.FlagSet) *rights {
@@ -85,6 +87,7 @@ func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, r
 		if err := identityOf(g).Validate(); err != nil {
 			return nil, 0, err
 		}
+		r.affectsFollowing = r.affectsFollowing || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
 		grants = append(grants, g)
 	}
 	switch {

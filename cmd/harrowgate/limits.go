@@ -156,6 +156,9 @@ func describeLog(log admin.Log) string {
 	switch {
 	case log.PinnedByConsumer != "":
 		text += "; pinned by consumer " + quote(log.PinnedByConsumer)
+	case log.PinnedByFollowed != "":
+		text += "; pinned by prefix " + quote(log.PinnedByFollowed) + ", which a gateway was issued to follow and has no position on" +
+			" (if it never will, revoke it or issue it with --no-follow)"
 	case log.PinnedByTopic != "":
 		text += "; pinned by topic " + quote(log.PinnedByTopic) + ", which no named consumer covers"
 	}

@@ -63,6 +63,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 			return err
 		}
 		defer op.client.Close()
+		defer op.catchUpFollowers(ctx, cmd.ErrOrStderr())
 		return run(ctx, op, args)
 	})
 }

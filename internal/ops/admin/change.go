@@ -13,7 +13,7 @@ import (
 // MaxRevoke bounds the revocations in one [Change].
 const MaxRevoke = 1000
 
-// A Change is an operator's command. Exactly one of its first five fields is set.
+// A Change is an operator's command. Exactly one of its first six fields is set.
 // With Since it is safe to delay and to repeat.
 type Change struct {
 	Configure      *Configure    `json:"configure,omitempty"`
@@ -21,6 +21,7 @@ type Change struct {
 	EndSession     *EndSession   `json:"end_session,omitempty"`
 	DeleteConsumer string        `json:"delete_consumer,omitempty"`
 	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
+	Followers      *Followers    `json:"followers,omitempty"`
 
 	// Owner narrows DeleteConsumer to one credential's position. A gateway's needs it.
 	Owner string `json:"owner,omitempty"`
@@ -109,6 +110,9 @@ func (c Change) Validate() error {
 	}
 	if c.DeleteTopics != nil {
 		checks = append(checks, wire.CheckTopic([]byte(c.DeleteTopics.Prefix)))
+	}
+	if c.Followers != nil {
+		checks = append(checks, c.Followers.validate())
 	}
 	if len(checks) != 1 {
 		return fmt.Errorf("%w: a change does one thing, not %d", ErrInvalid, len(checks))

@@ -184,6 +184,9 @@ func (s *server) commit(ctx context.Context, c call[Change]) (Changed, error) {
 	}
 	changed, err := s.backend.Commit(ctx, c.body)
 	if err == nil {
+		if f := c.body.Followers; f != nil {
+			f.Gateways = nil // there may be thousands, and the register has them
+		}
 		text, _ := json.Marshal(c.body)
 		s.log.Info("operator's change committed", "operator", c.by, "commit", changed.Commit, "change", json.RawMessage(text))
 	}

@@ -73,6 +73,9 @@ type Status struct {
 	Revocations  int    `json:"revocations"`
 	Limits       Limits `json:"limits"`
 
+	// Register is how much of the authority's register the cluster has been told of. See [Followers].
+	Register config.RegisterMark `json:"register,omitzero"`
+
 	Retention Retention `json:"retention"`
 	Log       Log       `json:"log"`
 	Counters  Counters  `json:"counters"`
@@ -134,6 +137,8 @@ type Log struct {
 	// full for a cause that releasing records would not mend.
 	PinnedByConsumer string `json:"pinned_by_consumer,omitempty"`
 	PinnedByTopic    string `json:"pinned_by_topic,omitempty"`
+	// PinnedByFollowed, in their place, is a prefix that a gateway was issued to follow and has no position on.
+	PinnedByFollowed string `json:"pinned_by_followed_prefix,omitempty"`
 }
 
 // The values of [Log.FullBecause] that are not the log itself.

@@ -61,29 +61,61 @@ func (c Cluster) Register(names []string) (Register, error) {
 	for _, name := range names {
 		r.Grants[name] = nil
 	}
+	first := true
+	err := c.eachRegisterLine(func(line []byte) error {
+		r.Complete, first = r.Complete || first && string(line) == registerStart, false
+		name, text, _ := bytes.Cut(line, []byte("\t"))
+		grants, wanted := r.Grants[string(name)]
+		if !wanted {
+			return nil
+		}
+		g, err := parseGrant(name, text)
+		r.Grants[g.Name] = append(grants, g)
+		return err
+	})
+	return r, err
+}
+
+// RegisterSize returns the register's length in bytes, or 0 if there is none.
+func (c Cluster) RegisterSize() int64 {
+	info, err := os.Stat(c.authorityFile(registerFile))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+var errDamagedLine = errors.New("is damaged; mend or remove it")
+
+func parseGrant(name, text []byte) (Grant, error) {
+	g := Grant{Name: string(name)}
+	if err := json.Unmarshal(text, &g); err != nil {
+		return g, fmt.Errorf("%w: %w", errDamagedLine, err)
+	}
+	return g, nil
+}
+
+// eachRegisterLine calls visit with each line and its end, until that returns an error.
+func (c Cluster) eachRegisterLine(visit func(line []byte) error) error {
 	file, err := os.Open(c.authorityFile(registerFile))
 	if errors.Is(err, os.ErrNotExist) {
-		return r, nil
+		return nil
 	} else if err != nil {
-		return r, err
+		return err
 	}
 	defer func() { _ = file.Close() }()
 	lines := bufio.NewReaderSize(file, 1<<20)
 	for number := 1; ; number++ {
 		line, err := lines.ReadSlice('\n')
 		if errors.Is(err, io.EOF) {
-			return r, nil // a line without its end was never reported as written
+			return nil // a line without its end was never reported as written
 		} else if err != nil {
-			return r, fmt.Errorf("%s: line %d: %w", file.Name(), number, err)
+			return fmt.Errorf("%s: line %d: %w", file.Name(), number, err)
 		}
-		r.Complete = r.Complete || number == 1 && string(line) == registerStart
-		name, text, _ := bytes.Cut(line, []byte("\t"))
-		if grants, wanted := r.Grants[string(name)]; wanted {
-			g := Grant{Name: string(name)}
-			if err := json.Unmarshal(text, &g); err != nil {
-				return r, fmt.Errorf("%s: line %d is damaged; mend or remove it: %w", file.Name(), number, err)
-			}
-			r.Grants[g.Name] = append(grants, g)
+		if err := visit(line); errors.Is(err, errDamagedLine) {
+			return fmt.Errorf("%s: line %d %w", file.Name(), number, err)
+		} else if err != nil {
+			return err
 		}
 	}
 }

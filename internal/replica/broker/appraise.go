@@ -75,6 +75,9 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 // make one for the topic that does. Its sender must learn its outcome in order to go on.
 func (b *Broker) namesPin(p *wire.Position) bool {
 	pin := b.pin()
+	if pin.Followed != "" {
+		return p.Op == wire.PositionOpen && b.walk.command.Gateway && hasPrefix(p.Prefix, pin.Followed)
+	}
 	return pin.Consumer == string(p.Name) || p.Op == wire.PositionOpen && pin.Topic != "" && hasPrefix([]byte(pin.Topic), string(p.Prefix))
 }
 

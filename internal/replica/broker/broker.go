@@ -55,6 +55,8 @@ type state struct {
 	revocations revocations
 	tags        tags
 	changes     changes
+	follows     follows
+	discards    logread.Discards
 	writers     writers
 }
 
@@ -83,6 +85,8 @@ type visible struct {
 	gone    wire.Commit
 	ledger  *ledger
 	parcels []logread.Parcel
+
+	discards logread.Discards // from format 3 on
 }
 
 // New returns the state before the first entry.
@@ -200,7 +204,7 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 func (b *Broker) publish() {
 	b.visible = visible{
 		op: b.op, commit: b.commit, floor: b.retention.floor,
-		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels,
+		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards,
 	}
 }
 

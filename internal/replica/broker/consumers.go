@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,6 +41,8 @@ type consumers struct {
 	pool   flat.Pool[consumer]
 	byName map[consumerName]flat.Ref
 	owned  map[string]int // how many each owner has
+	// ofGateway has the prefixes of each gateway's positions.
+	ofGateway map[string][]string
 
 	// followers has a heap, slowest first, of the positions of each prefix.
 	followers map[string][]flat.Ref
@@ -52,6 +55,10 @@ func (c *consumers) len() int { return len(c.byName) }
 func (c *consumers) add(v consumer) flat.Ref {
 	if c.byName == nil {
 		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
+		c.ofGateway = map[string][]string{}
+	}
+	if v.gateway != "" {
+		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], v.prefix)
 	}
 	ref := c.pool.Alloc()
 	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
@@ -74,6 +81,12 @@ func (c *consumers) remove(ref flat.Ref) {
 		delete(c.followers, v.prefix)
 	}
 	delete(c.byName, v.consumerName)
+	if prefixes := c.ofGateway[v.gateway]; len(prefixes) > 1 {
+		i := slices.Index(prefixes, v.prefix)
+		c.ofGateway[v.gateway] = slices.Delete(prefixes, i, i+1)
+	} else {
+		delete(c.ofGateway, v.gateway)
+	}
 	uncount(c.owned, v.owner)
 	c.lengths[len(v.prefix)]--
 	*v = consumer{}

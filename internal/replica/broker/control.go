@@ -143,8 +143,16 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindDropConsumer:
 		return b.dropNamed(string(cmd.Name), string(cmd.Body))
 	case cmd.Kind == kindDropTopics && b.format >= wire.Format2 && c.Len() > 0:
-		b.dropTopics(string(cmd.Body[1:]), cmd.Body[0] != 0)
+		prefix, discard := string(cmd.Body[1:]), cmd.Body[0] != 0
+		if discard && b.format >= wire.Format3 {
+			if err := b.discard(prefix); err != nil {
+				return err
+			}
+		}
+		b.dropTopics(prefix, discard)
 		return nil
+	case cmd.Kind == kindFollow && b.format >= wire.Format3 && c.Len() >= followHeadSize:
+		return b.follow(cmd.Body)
 	case cmd.Kind == kindKeep && b.format >= wire.Format2 && c.Len() >= keepHeadSize:
 		return b.keep(cmd.Body)
 	case cmd.Kind > kindDisown:

@@ -33,7 +33,7 @@ func (d *Decoder) View() logread.View {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
 	v := &d.broker.visible
-	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels}
+	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards}
 	if v.ledger != nil {
 		view.Ledger = v.ledger
 	}

@@ -230,7 +230,9 @@ func (l *ledger) Account(read *wire.Fetch) logread.Account {
 	e := l.prefix(read.Prefix)
 	a := logread.Account{Began: e.began, Released: e.released, Oldest: e.oldest, Newest: e.newest}
 	for _, w := range l.waivers[waiverKey{read.Reader, string(read.Prefix)}] {
-		a.Waived = a.Waived || w.admits(read) && !l.misses(e, read.After, w.through)
+		if w.admits(read) && !l.misses(e, read.After, w.through) {
+			a.Waived, a.WaivedThrough = true, max(a.WaivedThrough, w.through)
+		}
 	}
 	return a
 }
@@ -240,7 +242,11 @@ func (l *ledger) Released(topic []byte) wire.Commit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if to := l.descend(topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).topic)) == string(topic) {
-		return l.at(to).released
+		n := l.at(to)
+		if n.oldest == none {
+			return n.released
+		}
+		return max(n.released, n.oldest-1) // anything older was of a deleted topic that had the same name
 	}
 	return l.swept
 }

@@ -85,7 +85,9 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	if waived != 0 && slices.Contains(b.changes.abandoned, c.following()) {
 		c.opened = position
 	}
+	b.countWaiting(c.gateway, -1)
 	b.waive(b.consumers.add(c), waived)
+	b.countWaiting(c.gateway, +1)
 	return wire.OK, c.position
 }
 
@@ -110,7 +112,9 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.pool.At(ref)
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.waive(ref, 0)
+	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)
+	b.countWaiting(gone.gateway, +1)
 	if b.noteDeletion(gone.consumerName); b.format >= wire.Format2 {
 		b.changes.abandon(&gone)
 	}

@@ -76,6 +76,7 @@ func (b *Broker) releaseTopics(n int) {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.horizon.commit)
 		r.silences.ease(b.time)
+		b.forgetDiscards()
 		r.kept.through = max(r.kept.through, min(s.done.through, r.horizon.commit))
 		r.kept.dropBefore(r.ledger.prefix(nil).oldest)
 	}
@@ -117,10 +118,7 @@ func (b *Broker) aim() {
 // commit number at or before its oldest unread record that is not a kept one.
 func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 	r, t := &b.release, *b.topics.pool.At(ref)
-	var read wire.Commit
-	if slowest := b.consumers.slowestOf(b.topics.names.of(ref)); slowest != nil {
-		read = slowest.position
-	}
+	read := b.readThrough(b.topics.names.of(ref))
 	if t.first <= r.horizon.commit {
 		e, _ := r.ledger.topic(ref)
 		if through := max(min(read, r.horizon.commit), r.cut.commit); through >= t.first {
@@ -149,6 +147,16 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 		return none
 	}
 	return unread
+}
+
+// readThrough returns the commit number through which everyone that a topic is meant
+// for has read it, or an operator has discarded it.
+func (b *Broker) readThrough(topic []byte) wire.Commit {
+	var read wire.Commit
+	if slowest := b.consumers.slowestOf(topic); slowest != nil && b.follows.holding(topic) == nil {
+		read = slowest.position
+	}
+	return max(read, b.discards.Of(topic))
 }
 
 // passFloor remembers the floor, which is about to rise, if records are kept.
@@ -208,7 +216,7 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 	for ref, c := range b.consumers.all() {
 		waived := c.waived
 		if vague := l.prefix([]byte(c.prefix)).released; vague > c.position && !old.misses(old.prefix([]byte(c.prefix)), c.position, waived) {
-			waived = vague
+			waived = max(waived, vague)
 		}
 		b.waive(ref, waived)
 	}

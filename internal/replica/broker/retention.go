@@ -141,11 +141,12 @@ func (r *retention) before(commit wire.Commit) mark {
 func (b *Broker) Floor() wire.Commit { return b.retention.floor.commit }
 
 // A Pin says what holds the log from Commit on. At most one of
-// Consumer and Topic is set; neither is if nothing pins the log.
+// the other fields is set; none is if nothing pins the log.
 type Pin struct {
 	Commit   wire.Commit
 	Consumer string // the named consumer that is furthest behind
 	Topic    string // a topic with a record that no named consumer covers
+	Followed string // a prefix that a gateway was issued to follow, and has no position over
 }
 
 func (b *Broker) pin() Pin {
@@ -155,6 +156,9 @@ func (b *Broker) pin() Pin {
 		pin = Pin{Commit: f.through, Topic: string(topic)}
 		if c := b.consumers.slowestOf(topic); c != nil && b.format >= wire.Format2 {
 			pin = Pin{Commit: f.through, Consumer: c.name}
+		}
+		if prefix := b.follows.holding(topic); prefix != nil {
+			pin = Pin{Commit: f.through, Followed: string(prefix)}
 		}
 	}
 	if b.format < wire.Format2 {

@@ -118,7 +118,9 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 		return ErrTooManyRevocations
 	default:
 		r.add(Revocation{v, b.walk.at, true})
-		if r.sift(); edgeName.Match(name) {
+		r.sift()
+		b.revokeFollower(name, v.IssuedBefore)
+		if edgeName.Match(name) {
 			r.edge = b.walk.at
 		}
 	}

@@ -36,6 +36,8 @@ var sections = []section{
 	changesSection,
 	tagsSection,
 	releaseSection,
+	followsSection,
+	discardsSection,
 	writersSection,
 }
 

@@ -43,6 +43,7 @@ type Stats struct {
 	Topics      int
 	Consumers   int
 	Revocations int
+	Register    RegisterMark
 
 	Floor                  wire.Commit
 	RetainedBytes          int64         // of entries above the floor
@@ -62,7 +63,7 @@ func (b *Broker) Stats() Stats {
 	return Stats{
 		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
 		Full: b.table.Frozen(), Table: b.table.Stats(),
-		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest),
+		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,
 		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.malformed,

@@ -105,7 +105,7 @@ func (b *Broker) place(prefix []byte, after wire.Commit) (position, waived wire.
 	e := l.prefix(prefix)
 	position = max(after, min(e.oldest-1, l.swept, max(floor.commit, e.released)), 1)
 	if after == 0 {
-		return position, e.released, true
+		return position, max(e.released, b.discards.Reach(prefix)), true
 	}
 	return position, 0, after >= e.released
 }

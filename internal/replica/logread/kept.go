@@ -32,7 +32,8 @@ type Account struct {
 	Oldest, Newest  wire.Commit // of those that are kept
 	// Waived says that the reader comes from a named position which began after they
 	// were released, so that it has not missed them.
-	Waived bool
+	Waived        bool
+	WaivedThrough wire.Commit
 }
 
 // A Parcel is kept records: copies, in a later entry, of those that remained in
@@ -115,9 +116,10 @@ func (q *Query) judge(v *View) {
 	lost := a.Released > 0 && a.Began <= v.Floor // or else the log still has them
 	switch {
 	case a.Waived:
-		q.sift, q.Answer.Released = a.Released, true
-	case q.After == 0 || q.Onward && below:
-		q.sift, q.Answer.Released, q.Answer.Onward = v.Floor, lost, lost
+		q.sift, q.excused, q.Answer.Released = a.Released, a.WaivedThrough, true
+	case q.After == 0 || q.Onward && (below || q.After < q.discarded):
+		lacks := lost || q.After < q.discarded
+		q.sift, q.excused, q.Answer.Released, q.Answer.Onward = v.Floor, q.discarded, lacks, lacks
 	case below && lost && q.After < a.Released:
 		q.refuse(wire.Truncated)
 		return

@@ -34,6 +34,10 @@ type Query struct {
 	ledger Ledger
 	sift   wire.Commit // through here it passes over those that the log or a parcel still has
 	newest wire.Commit // no later kept record is of its prefix
+
+	discards  Discards
+	discarded wire.Commit // how far they reach into its prefix
+	excused   wire.Commit // through here it passes over their records
 }
 
 func (q *Query) begin(v *View) {
@@ -42,8 +46,12 @@ func (q *Query) begin(v *View) {
 	q.end, q.done = min(cmp.Or(q.Until, v.Commit), v.Commit), false
 	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
 	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame))
-	switch q.sift = 0; {
-	case v.Ledger != nil && q.Set == nil && q.After <= v.Gone:
+	q.sift, q.discards, q.discarded, q.excused = 0, v.Discards, 0, 0
+	if q.Set == nil {
+		q.discarded = v.Discards.Reach(q.Prefix)
+	}
+	switch {
+	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):
 		q.judge(v)
 	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained
 		q.refuse(wire.Truncated)
@@ -52,7 +60,7 @@ func (q *Query) begin(v *View) {
 
 // seal completes the frame.
 func (q *Query) seal(v *View) {
-	q.Answer.Onward = q.Answer.Onward && q.Answer.Through < v.Floor
+	q.Answer.Onward = q.Answer.Onward && q.Answer.Through < max(v.Floor, q.discarded)
 	q.Answer.Seal(q.Frame)
 }
 
@@ -65,6 +73,10 @@ func (q *Query) take(r *wire.Record) {
 	a := &q.Answer
 	if q.done || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since ||
 		r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {
+		return
+	}
+	if r.Commit <= q.discarded && r.Commit <= q.discards.Of(r.Topic) {
+		q.meetDiscarded(r)
 		return
 	}
 	if len(q.Frame)+r.StampedSize() > q.room {

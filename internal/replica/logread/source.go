@@ -29,6 +29,8 @@ type View struct {
 	Gone    wire.Commit // no record above this commit number has been released; at least Floor
 	Ledger  Ledger
 	Parcels []Parcel // in order of their records
+
+	Discards Discards
 }
 
 // A Decoder is all that a Reader knows of the state machine and of what it puts

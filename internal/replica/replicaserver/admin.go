@@ -156,6 +156,9 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
+	if change.Followers != nil && b.node.Format() < wire.Format3 {
+		return admin.ErrUpgrading
+	}
 	now := b.node.Clock()
 	for _, r := range change.Revoke {
 		if r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
@@ -174,6 +177,8 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		return broker.AppendEndSession(nil, change.EndSession.Name, wire.SessionID(change.EndSession.Session)), 1
 	case change.DeleteConsumer != "":
 		return broker.AppendDropConsumer(nil, change.DeleteConsumer, change.Owner), 1
+	case change.Followers != nil:
+		return followCommand(change.Followers), 1
 	case change.DeleteTopics != nil:
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}

@@ -180,6 +180,7 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
 	s.running.Go(func() { s.eraseKeys(ctx) })
+	s.running.Go(func() { s.watchRegister(ctx) })
 	s.running.Go(func() { s.revocations.enforce(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -53,8 +54,10 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	}
 	if !node.Room.Beyond {
 		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
+		s.Log.PinnedByFollowed = stats.Pin.Followed
 	}
 	b.describeCopies(&s)
+	s.Register = config.RegisterMark(stats.Register)
 	s.Margin = &node.Margin
 	for _, own := range node.Standings {
 		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded}

@@ -365,7 +365,7 @@ var bugs = []bug{
 	},
 	{
 		"unread: a first read does not say that records were released", "internal/replica/logread/kept.go",
-		"= v.Floor, lost, lost", "= v.Floor, false, lost",
+		"q.discarded, lacks, lacks", "q.discarded, false, lacks",
 	},
 	{
 		"stretch: a track that takes one over skips a commit number", "internal/gateway/consumer/stretch.go",

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+)
+
+// tellFollowers has the cluster hold records for the gateways that this folder has
+// issued with --follow. Credentials can be issued while the cluster is stopped, or were
+// issued by an earlier version, so every command that reaches the cluster ends with this.
+func (op *operator) tellFollowers(ctx context.Context) error {
+	if found, err := op.cluster.HasFollowers(); err != nil || !found {
+		return err
+	}
+	client, err := admin.Open(op.cluster)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.TellFollowers(ctx, op.cluster)
+}
+
+// catchUpFollowers is tellFollowers for a command with other work, which has said
+// so itself if the cluster is down.
+func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer) {
+	if err := op.tellFollowers(ctx); !errors.Is(err, admin.ErrNoPrimary) && ctx.Err() == nil {
+		warnOfFollowers(stderr, err)
+	}
+}
+
+func warnOfFollowers(stderr io.Writer, err error) {
+	if err != nil {
+		fmt.Fprintf(stderr, "harrowgate: the cluster could not be told which prefixes gateways follow (%v). "+
+			"The next command from this folder that reaches it will tell it, such as \"harrowgate status\".\n", err)
+	}
+}

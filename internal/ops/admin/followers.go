@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Followers tells the cluster what the gateways in a piece of the authority's register
+// were issued to follow, so that it holds those records for them.
+type Followers struct {
+	From     uint64              `json:"from"` // the size of the register before the piece
+	To       config.RegisterMark `json:"to"`
+	Gateways []Follower          `json:"gateways"`
+}
+
+// A Follower is one certificate of a gateway.
+type Follower struct {
+	Name   string   `json:"name"`
+	Issued uint64   `json:"issued"` // Unix nanoseconds
+	Follow []string `json:"follow"`
+}
+
+func (f *Followers) validate() error {
+	for _, g := range f.Gateways {
+		if err := (pki.Identity{Name: g.Name, Role: pki.RoleGateway, Follow: g.Follow}).Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Why a cluster cannot be told of followers yet.
+var (
+	ErrNoPrimary = errors.New("it has no primary that answers")
+	ErrUpgrading = fmt.Errorf("%w: the cluster has yet to reach format 3", ErrInvalid)
+)
+
+// TellFollowers commits what a primary with this status lacks of a folder's register.
+func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) error) error {
+	if primary.Format < int(wire.Format3) {
+		return ErrUpgrading
+	}
+	return cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+		piece := &Followers{From: from, To: to}
+		for _, g := range grants {
+			piece.Gateways = append(piece.Gateways, Follower{g.Name, g.Issued, g.Follow})
+		}
+		return commit(Change{Followers: piece})
+	})
+}
+
+// TellFollowers brings the cluster up to date with a folder's register. It does not
+// wait for a cluster that has no primary.
+func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) error {
+	overview := c.survey(ctx, func(o Overview) bool { return o.Primary != nil })
+	if overview.Primary == nil {
+		return ErrNoPrimary
+	}
+	return TellFollowers(cluster, &overview.Replicas[*overview.Primary].Status, func(change Change) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*workTimeout)
+		defer cancel()
+		_, err := c.Commit(ctx, change)
+		return err
+	})
+}

@@ -1,0 +1,109 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+// fetchAll reads to the head as a client does, a record at a time.
+func (p *primary) fetchAll(t *testing.T, fetch wire.Fetch) (payloads string, last wire.Delivery) {
+	t.Helper()
+	for released := false; ; fetch.After, fetch.Onward = last.Through, last.Onward {
+		q := logread.Query{Fetch: fetch}
+		q.Limit = 1
+		if err := p.NewReader(&p.log).Serve(&q); err != nil {
+			t.Fatal(err)
+		}
+		last, released = q.Answer, released || q.Answer.Released
+		last.Released = released
+		if last.Count > 0 {
+			var r wire.Record
+			_, _ = r.NextStamped(q.Frame[wire.DeliveryHeadSize:])
+			payloads += string(r.Payload) + " "
+		}
+		if last.Result != wire.OK || last.Through >= last.Head {
+			return payloads, last
+		}
+	}
+}
+
+func TestDiscardedKeptRecordsDoNotReturnWithTheirTopic(t *testing.T) {
+	for _, format := range []wire.Format{wire.Format2, wire.Format3} {
+		p, _ := keptPrimary(t)
+		p.head.Format = uint8(format)
+		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+		p.pass(time.Second)
+		p.answered(t, p.visitNow("gw", newWrite("b/1", "new")))
+		p.pass(time.Second)
+		if got, _ := p.fetchAll(t, wire.Fetch{}); got != "a/1 a/2 new " {
+			t.Errorf("format %d gives %q", format, got)
+		}
+	}
+}
+
+func TestDiscardedRecordsAreNotReadFromTheLog(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format3)
+	first := p.put(t, "a/1")
+	p.put(t, "a/2")
+	p.put(t, "junk/1")
+	p.put(t, "junk/busy")
+	p.put(t, "a/3")
+	discard := p.operatorNow(AppendDropTopics(nil, "junk/", true))
+	p.answered(t, p.visitNow("gw", newWrite("junk/busy", "unseen")))
+	p.commitEntry(discard)
+	p.answered(t, p.visitNow("gw", newWrite("junk/1", "new")))
+	p.pass(time.Second)
+	p.requireRestartChangesNothing(t)
+
+	if got, last := p.fetchAll(t, wire.Fetch{}); got != "a/1 a/2 a/3 unseen new " || !last.Released {
+		t.Errorf("a first read gives %q, and says released: %t", got, last.Released)
+	}
+	if got, last := p.fetchAll(t, wire.Fetch{After: first}); got != "a/2 " || last.Result != wire.Truncated {
+		t.Errorf("a reader that missed them gets %q and %v", got, last.Result)
+	}
+	if got, last := p.fetchAll(t, wire.Fetch{After: first, Prefix: []byte("junk/other")}); got != "" || last.Result != wire.OK || last.Released {
+		t.Errorf("a reader that missed nothing gets %q and %+v", got, last)
+	}
+}
+
+func TestAWiderConsumerGoesOnAfterADiscard(t *testing.T) {
+	p := releasingPrimary()
+	p.operate(t, "wide", false, wire.PositionOpen, "", 0)
+	p.operate(t, "same", false, wire.PositionOpen, "junk/", 0)
+	p.put(t, "junk/1")
+	p.put(t, "junk/busy")
+	p.put(t, "a/1")
+	discard := p.operatorNow(AppendDropTopics(nil, "junk/", true))
+	p.answered(t, p.visitNow("gw", newWrite("junk/busy", "unseen")))
+	p.commitEntry(discard)
+
+	check := func(when string) {
+		p.requireRestartChangesNothing(t)
+		as := func(owner, prefix string) wire.Fetch {
+			return wire.Fetch{After: 1, Made: p.commit, Reader: wire.ReaderOf(wire.KeyOf(owner)), Prefix: []byte(prefix)}
+		}
+		if got, last := p.fetchAll(t, as("wide", "")); got != "a/1 unseen " || last.Result != wire.OK || !last.Released {
+			t.Errorf("%s, the wider consumer gets %q and %+v", when, got, last)
+		}
+		if got, last := p.fetchAll(t, as("same", "junk/")); got != "" || last.Result != wire.Truncated {
+			t.Errorf("%s, the consumer of the discarded prefix gets %q and %v", when, got, last.Result)
+		}
+	}
+	check("at once")
+	p.pass(2 * time.Second)
+	k := p.Keeping()
+	remains, err := p.NewReader(&p.log).LogRemains(k.Through, k.Swept, 1<<20, 1<<20, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.commitEntry(AppendKeep(nil, &remains))
+	p.pass(2 * time.Second)
+	if len(p.discards.List) > 0 {
+		t.Fatalf("the discard is remembered with the floor at %d", p.Floor())
+	}
+	check("once the log has gone")
+}
