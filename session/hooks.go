@@ -7,16 +7,16 @@ type hooks Table
 
 func init() { tablehook.Of = func(table any) tablehook.Hooks { return (*hooks)(table.(*Table)) } }
 
-func (t *hooks) UseFirstRules() {
-	limits := t.limits
-	*t = hooks{}
-	_ = (*Table)(t).SetLimits(limits) // New has checked them
+func (h *hooks) UseFirstRules() {
+	limits := h.limits
+	*h = hooks{}
+	_ = (*Table)(h).SetLimits(limits) // New has checked them
 }
 
-func (t *hooks) Upgrade() {
-	if !t.upgraded {
-		t.upgraded, t.upgradedAt = true, t.clock
-		(*Table)(t).fold(uint64(t.commit), uint64(t.clock))
+func (h *hooks) Upgrade() {
+	if !h.upgraded {
+		h.upgraded, h.upgradedAt = true, h.clock
+		(*Table)(h).fold(uint64(h.commit), uint64(h.clock))
 	}
 }
 

@@ -11,8 +11,8 @@ type upcoming struct {
 	removed                 []flat.Ref // scratch
 }
 
-func (t *hooks) Expect(intent tablehook.Intent, credential *Key) {
-	u := &t.upcoming
+func (h *hooks) Expect(intent tablehook.Intent, credential *Key) {
+	u := &h.upcoming
 	u.slots.Add(credential)
 	if intent == tablehook.WillRequest {
 		return

@@ -108,7 +108,7 @@ func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 		c.expectCode(denied.who, denied.method, denied.path, http.StatusForbidden)
 	}
 	g := c.gatewayWith(meter, 0)
-	g.send(&wire.Read{ID: 1})
+	g.send(&wire.Fetch{ID: 1})
 	g.expectHangUp(wire.CodeForbidden)
 
 	addresses := c.Config.Replicas[0]

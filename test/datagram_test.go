@@ -120,7 +120,7 @@ func TestAnyEdgeAnswersATicketWithinItsRights(t *testing.T) {
 	w.Topic = []byte("valves")
 	w.Checksum = wire.Checksum(w.Topic, w.Payload)
 	s.expectReplies(s.submit(1, foreign), wire.Refused)
-	if r := s.exchange(1, new(wire.Read)); r.Frame.Type() != wire.TypeError {
+	if r := s.exchange(1, new(wire.Fetch)); r.Frame.Type() != wire.TypeError {
 		t.Errorf("a gateway's read was answered with a frame of type %d", r.Frame.Type())
 	}
 	c.expectRecords("", "a")

@@ -124,7 +124,7 @@ func TestStalledGatewayAndConsumerHoldUpNobody(t *testing.T) {
 
 	before := c.Usage()
 	c.must(flood(g.conn, g.writes(9, "again"), 5_000_000))
-	c.must(flood(consumer, &wire.Read{ID: 1, Prefix: []byte("deaf")}, 5_000_000))
+	c.must(flood(consumer, &wire.Fetch{Prefix: []byte("deaf")}, 5_000_000))
 	l.progress()
 	c.expectBounded(before)
 	l.finish()

@@ -121,10 +121,7 @@ func TestUnfinishedUploadsDoNotFillAnEdge(t *testing.T) {
 }
 
 func TestConsumersThatStopReadingDoNotFillAnEdge(t *testing.T) {
-	var reads []byte
-	for id := range uint64(4) {
-		reads = (&wire.Read{ID: 100 * (id + 1), Wait: 60_000, Follow: true}).Append(reads)
-	}
+	reads := (&wire.Fetch{ID: 100, Wait: 60_000, Ahead: wire.Unasked}).Append(nil)
 	for _, door := range []struct {
 		name    string
 		address func(*cluster) string

@@ -47,7 +47,7 @@ func TestALinkIsSentOnlyTheRevocationsThatItLacks(t *testing.T) {
 		commits = append(commits, changed.Commit)
 	}
 	primary, _ := c.roles()
-	if got := c.revocationsSent(primary, (&wire.Read{}).Append(nil), wire.TypeRecords); got != 0 {
+	if got := c.revocationsSent(primary, (&wire.Fetch{}).Append(nil), wire.TypeDelivery); got != 0 {
 		t.Errorf("a link for reads was sent %d", got)
 	}
 	for heard, want := range map[uint64]int{0: fleet, commits[len(commits)-2]: admin.MaxRevoke} {

@@ -174,7 +174,7 @@ func TestBadFramesEndOnlyTheirOwnConnection(t *testing.T) {
 		"oversized":       {[]byte{0, 0, 0, 0x7f, wire.Version, byte(wire.TypeSubmit)}, wire.CodeTooLarge},
 		"cut short":       {[]byte{3, 0, 0, 0, wire.Version, byte(wire.TypeSubmit), 1}, wire.CodeMalformed},
 		"wrong checksum":  {forged.Append(nil), wire.CodeMalformed},
-		"wrong role":      {(&wire.Read{ID: 1}).Append(nil), wire.CodeForbidden},
+		"wrong role":      {(&wire.Fetch{ID: 1}).Append(nil), wire.CodeForbidden},
 	} {
 		g := c.gateway(strings.ReplaceAll(name, " ", "-"))
 		_, err := g.conn.Write(bad.bytes)

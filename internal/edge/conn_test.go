@@ -35,8 +35,8 @@ func TestBadFramesCloseOnlyTheirOwnConnection(t *testing.T) {
 		{"cut short", Gateway, wire.End(wire.Begin(nil, wire.TypeSubmit), 0), wire.CodeMalformed, "cut short"},
 		{"gateway acts as an edge", Gateway, (&wire.Batch{}).Append(nil), wire.CodeMalformed, "frame type 64"},
 		{"gateway acts as a replica", Gateway, (&wire.State{}).Append(nil), wire.CodeMalformed, "frame type 66"},
-		{"gateway reads", Gateway, (&wire.Read{}).Append(nil), wire.CodeForbidden, "role gateway"},
-		{"gateway follows", Gateway, (&wire.Read{Follow: true}).Append(nil), wire.CodeForbidden, "role gateway"},
+		{"gateway reads", Gateway, (&wire.Fetch{}).Append(nil), wire.CodeForbidden, "role gateway"},
+		{"a retired frame", Consumer, wire.End(wire.Begin(nil, 8), 0), wire.CodeMalformed, "frame type 8"},
 		{"gateway keeps a position", Gateway, (&wire.Position{Op: wire.PositionOpen, Name: []byte("p")}).Append(nil), wire.CodeForbidden, "role gateway"},
 		{"consumer writes", Consumer, submit(writeOf("t", "")), wire.CodeForbidden, "role consumer"},
 		{"admin closes a session", Admin, (&wire.Close{Session: 2}).Append(nil), wire.CodeForbidden, "role admin"},
@@ -89,7 +89,7 @@ func TestAConsumerStaysWithinItsTopics(t *testing.T) {
 		if err := answer.Decode(c.frames[0].Body()); err != nil || (answer.Result == wire.OK) != allowed {
 			t.Errorf("a position on %q got %v, %v", prefix, answer.Result, err)
 		}
-		c.send((&wire.Read{Prefix: []byte(prefix)}).Append(nil))
+		c.send((&wire.Fetch{Prefix: []byte(prefix)}).Append(nil))
 		if relayed := len(c.reads) == 1; relayed != allowed || len(c.reads)+len(c.frames) != 2 {
 			t.Errorf("a read of %q: %d relayed, %d frames", prefix, len(c.reads), len(c.frames))
 		}

@@ -140,7 +140,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		}
 	case wire.TypeAskTicket:
 		out.Ticket = true
-	case wire.TypeRead, wire.TypeFollow, wire.TypeFetch:
+	case wire.TypeFetch:
 		out.Read = c.read(conn, r, asker)
 	case wire.TypeContinue:
 		out.Continue = r.id

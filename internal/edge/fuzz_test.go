@@ -16,7 +16,7 @@ func FuzzClientFrame(f *testing.F) {
 	f.Add((&wire.Submit{Nonce: wire.Nonce{1}, Since: 1, Window: 2, First: 1, Writes: []wire.Write{writeOf("t", "p")}}).Append(nil))
 	f.Add((&wire.Close{Session: 2}).Append(nil))
 	f.Add((&wire.Ping{}).Append(nil))
-	f.Add((&wire.Read{Replica: 6}).Append(nil))
+	f.Add((&wire.Fetch{Replica: 6}).Append(nil))
 	f.Add((&wire.Position{Op: wire.PositionOpen, Name: []byte("p")}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w := newWorld(t, 2, Config{})

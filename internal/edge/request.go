@@ -83,11 +83,6 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		var m wire.Fetch
 		err = m.Decode(r.body)
 		r.noteRead(id, reads.Request{Fetch: m})
-	default:
-		var m wire.Read
-		err = m.Decode(r.body)
-		m.Follow = r.frameType == wire.TypeFollow
-		r.noteRead(id, reads.Request{Fetch: m.Fetch(), Plain: true, Bookmarked: true})
 	}
 	return err
 }
@@ -144,7 +139,7 @@ func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 		return nil
 	case wire.TypeSubmit, wire.TypeClose, wire.TypeAskTicket:
 		return id.mayWrite()
-	case wire.TypeRead, wire.TypeFollow, wire.TypeFetch, wire.TypeContinue, wire.TypePosition:
+	case wire.TypeFetch, wire.TypeContinue, wire.TypePosition:
 		return id.mayRead()
 	default:
 		return fmt.Errorf("%w: a client cannot send frame type %d", wire.ErrMalformed, t)

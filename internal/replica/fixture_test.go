@@ -121,7 +121,7 @@ type link struct {
 	state   wire.State
 	revoked []wire.Revocation
 	answers map[uint64]wire.Frame // the first of each batch
-	records []wire.Records
+	records []wire.Delivery
 	lastID  uint64
 }
 
@@ -145,8 +145,8 @@ func (l *link) take(f wire.Frame) (err error) {
 		var m wire.Revoked
 		err = m.Decode(f.Body())
 		l.revoked = append(l.revoked, m.List...)
-	case wire.TypeRecords:
-		var m wire.Records
+	case wire.TypeDelivery:
+		var m wire.Delivery
 		err = m.Decode(f.Body())
 		l.records = append(l.records, m)
 	default:

@@ -159,7 +159,7 @@ func TestFullBackupsStopWritesOnlyWithoutAQuorum(t *testing.T) {
 func TestLongPollWaitsForItsPrefix(t *testing.T) {
 	c := newCluster(t, nil)
 	w, r := c.connect(c.primary()), c.connect(c.nodes[c.backup(1)])
-	read := wire.Read{ID: 7, Wait: 5000, Prefix: []byte("t/b")}
+	read := wire.Fetch{ID: 7, Wait: 5000, Prefix: []byte("t/b")}
 	r.frame(read.Append(nil))
 	r.types = nil
 	w.write("a", 1, 10)
@@ -183,7 +183,7 @@ func TestLongPollWaitsForItsPrefix(t *testing.T) {
 	expect(t, "records at the deadline", r.records[1].Count, 0)
 	expect(t, "scanned through", r.records[1].Through, w.state.Commit)
 
-	r.frame((&wire.Read{AtLeast: 1000}).Append(nil))
+	r.frame((&wire.Fetch{AtLeast: 1000}).Append(nil))
 	c.pass(2 * readPatience)
 	expect(t, "a read ahead of the replica", r.records[2].Result, wire.RetryLater)
 }
@@ -232,7 +232,7 @@ func FuzzFrame(f *testing.F) {
 		f.Add((&wire.Batch{View: 1, Probe: probe, Commands: command.Append(nil)}).Append(nil))
 	}
 	f.Add((&wire.Batch{View: 1, Commands: broker.AppendFull(nil, true)}).Append(nil))
-	f.Add((&wire.Read{Wait: 10}).Append(nil))
+	f.Add((&wire.Fetch{Wait: 10}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, _, _ := wire.Split(data, wire.MaxFrame)
 		if frame == nil {
@@ -257,14 +257,14 @@ func TestCatchingUpReadsAheadAndMissesNothing(t *testing.T) {
 	}
 	c.pass(TickInterval) // for the backup to apply them
 	r := c.connect(c.nodes[c.backup(1)])
-	for read, next := (wire.Read{MaxBytes: 5000}), wire.RequestNum(1); next <= writes; {
+	for read, next := (wire.Fetch{MaxBytes: 5000}), wire.RequestNum(1); next <= writes; {
 		r.frame(read.Append(nil))
 		c.drain()
 		m := r.records[len(r.records)-1]
 		expect(t, "result", m.Result, wire.OK)
 		for data := m.Data; len(data) > 0; next++ {
 			var record wire.Record
-			data, _ = record.Next(data)
+			data, _ = record.NextStamped(data)
 			expect(t, "request", record.Request, next)
 		}
 		read.After = m.Through

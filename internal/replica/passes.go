@@ -112,9 +112,6 @@ func (s *scanner) serve(batch []*read) {
 		batch[0].Frame = *buf
 	}
 	_ = s.reader.Serve(queries...) // an error comes with frames that say retry_later
-	for _, r := range batch {
-		r.encode()
-	}
 	if r := batch[0]; buf != nil && len(r.Frame) < largeFrame {
 		*buf, r.Frame = r.Frame, bytes.Clone(r.Frame)
 		frames.Put(buf)

@@ -28,7 +28,7 @@ var frames spare.Buffers
 // Sent takes back a frame that a node handed to a link, once nothing refers to
 // it any more. A host need not call it.
 func Sent(frame []byte) {
-	if f := wire.Frame(frame); len(f) >= largeFrame && (f.Type() == wire.TypeDelivery || f.Type() == wire.TypeRecords) {
+	if f := wire.Frame(frame); len(f) >= largeFrame && f.Type() == wire.TypeDelivery {
 		buf := frame // only this copy escapes
 		frames.Put(&buf)
 	}
@@ -51,10 +51,6 @@ func (r *readRequest) parse(frame wire.Frame) (err error) {
 		var m wire.Tail
 		err = m.Decode(frame.Body())
 		r.fetch = wire.Fetch{ID: m.ID, After: m.After, MaxBytes: m.MaxBytes, Wait: m.Wait}
-	case wire.TypeRead: // from an edge that has yet to be upgraded
-		var m wire.Read
-		err = m.Decode(frame.Body())
-		r.fetch = m.Fetch()
 	default:
 		r.kind = 0
 	}
@@ -142,7 +138,6 @@ func (n *Node) advanceRead(r *read) {
 	case !n.vsr.Serving() || behind && now >= max(r.deadline, r.began+readPatience):
 		r.Answer = wire.Delivery{ID: r.ID, Result: wire.RetryLater, Through: r.After}
 		r.Frame = r.Answer.Append(nil)
-		r.encode()
 		n.finishRead(r)
 	case behind || r.caughtUp && n.applied.commit <= r.After && now < r.deadline:
 		n.reads.waiting = append(n.reads.waiting, r)
@@ -172,15 +167,6 @@ func (n *Node) passed(r *read) {
 		} else {
 			n.advanceRead(r)
 		}
-	}
-}
-
-// encode turns the answer into the frame that the edge understands.
-func (r *read) encode() {
-	if r.kind == wire.TypeRead {
-		m := r.Answer
-		m.Data = r.Frame[wire.DeliveryHeadSize:]
-		r.Frame = m.AppendRecords(r.Frame[:0])
 	}
 }
 

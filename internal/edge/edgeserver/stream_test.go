@@ -39,13 +39,13 @@ func TestFramesMayBeCutAnywhere(t *testing.T) {
 	}
 
 	consumer := e.connect(e.credential("c", pki.RoleConsumer))
-	consumer.send((&wire.Read{ID: 9}).Append(nil))
-	var records wire.Records
-	consumer.receive(wire.TypeRecords, &records)
+	consumer.send((&wire.Fetch{ID: 9}).Append(nil))
+	var records wire.Delivery
+	consumer.receive(wire.TypeDelivery, &records)
 	data := records.Data
 	for i, payload := range payloads {
 		var r wire.Record
-		if data = must(r.Next(data)); !bytes.Equal(r.Payload, payload) || string(r.Credential) != "g" || records.ID != 9 {
+		if data = must(r.NextStamped(data)); !bytes.Equal(r.Payload, payload) || string(r.Credential) != "g" || records.ID != 9 {
 			t.Fatalf("record %d is not what was written", i)
 		}
 	}
@@ -65,7 +65,7 @@ func TestBadBytesAreNamedAndHarmNobodyElse(t *testing.T) {
 		{"shorter than a header", []byte{1, 0, 0, 0, 1, 2}, wire.CodeMalformed, "shorter"},
 		{"unknown type", []byte{2, 0, 0, 0, 1, 50}, wire.CodeMalformed, "type 50"},
 		{"HTTP", []byte("GET / HTTP/1.1\r\n\r\n"), wire.CodeVersion, "version"},
-		{"a read by a gateway", (&wire.Read{}).Append(nil), wire.CodeForbidden, "role gateway"},
+		{"a read by a gateway", (&wire.Fetch{}).Append(nil), wire.CodeForbidden, "role gateway"},
 	} {
 		p := e.connect(e.credential("bad", pki.RoleGateway))
 		p.send(test.bytes)
@@ -264,25 +264,25 @@ func TestAConsumerThatStallsSlowsNobodyAndLosesNothing(t *testing.T) {
 	for n := range wire.RequestNum(8) {
 		g.publish(n+1, make([]byte, wire.MaxPayload))
 	}
-	const consumers, reads = 3, 4
+	const consumers, answers = 3, 2
 	var stalled []*peer
 	for range consumers {
 		p := e.connect(e.credential("stalled", pki.RoleConsumer))
 		_ = p.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10)
-		p.send(bytes.Repeat((&wire.Read{}).Append(nil), reads))
+		p.send((&wire.Fetch{Ahead: wire.Unasked}).Append(nil))
 		stalled = append(stalled, p)
 	}
-	eventually(t, "the reads are under way", func() bool { return e.status().Reads == consumers*reads })
+	eventually(t, "the reads are under way", func() bool { return e.status().Reads == consumers })
 
 	g.publish(9, nil)
-	var records wire.Records
+	var records wire.Delivery
 	lively := e.connect(e.credential("lively", pki.RoleConsumer))
-	lively.send((&wire.Read{Limit: 1}).Append(nil))
-	if lively.receive(wire.TypeRecords, &records); records.Count != 1 {
+	lively.send((&wire.Fetch{Limit: 1}).Append(nil))
+	if lively.receive(wire.TypeDelivery, &records); records.Count != 1 {
 		t.Fatalf("the lively consumer got %v and %d records", records.Result, records.Count)
 	}
-	for range reads {
-		if stalled[0].receive(wire.TypeRecords, &records); records.Count < 4 {
+	for range answers {
+		if stalled[0].receive(wire.TypeDelivery, &records); records.Count < 4 {
 			t.Fatalf("the stalled consumer got %v and %d records", records.Result, records.Count)
 		}
 	}
@@ -300,19 +300,19 @@ func TestAFollowerIsSentEverythingInOrder(t *testing.T) {
 	for i := range 18 {
 		p := e.connect(e.credential("c", pki.RoleConsumer))
 		_ = p.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10)
-		p.send((&wire.Read{ID: 7, Follow: true, Limit: uint32(i % 2 * 3)}).Append(nil))
+		p.send((&wire.Fetch{ID: 7, Ahead: wire.Unasked, Limit: uint32(i % 2 * 3)}).Append(nil))
 		followers = append(followers, p)
 	}
 	for _, p := range followers {
-		var records wire.Records
+		var records wire.Delivery
 		var r wire.Record
 		id, offset := uint64(7), uint64(0)
 		for more := true; more; more = records.More() {
-			if p.receive(wire.TypeRecords, &records); records.ID != id {
+			if p.receive(wire.TypeDelivery, &records); records.ID != id {
 				t.Fatalf("answer %d came in place of %d", records.ID, id)
 			}
 			for data := records.Data; len(data) > 0; offset++ {
-				if data = must(r.Next(data)); r.Offset != offset {
+				if data = must(r.NextStamped(data)); r.Offset != offset {
 					t.Fatalf("offset %d came in place of %d", r.Offset, offset)
 				}
 			}
@@ -335,14 +335,14 @@ func TestAnAnswerCutShortLeavesNoGapInAFollow(t *testing.T) {
 	const cut = 4
 	e.locked(func() { e.cutRead = cut })
 	p := e.connect(e.credential("c", pki.RoleConsumer))
-	p.send((&wire.Read{ID: 1, Follow: true, Limit: 1}).Append(nil))
-	var records wire.Records
+	p.send((&wire.Fetch{ID: 1, Ahead: wire.Unasked, Limit: 1}).Append(nil))
+	var records wire.Delivery
 	var r wire.Record
 	for offset := range uint64(10) {
-		if p.receive(wire.TypeRecords, &records); records.ID != offset+1 || records.Count != 1 {
+		if p.receive(wire.TypeDelivery, &records); records.ID != offset+1 || records.Count != 1 {
 			t.Fatalf("answer %d is %+v", offset+1, records)
 		}
-		if must(r.Next(records.Data)); r.Offset != offset {
+		if must(r.NextStamped(records.Data)); r.Offset != offset {
 			t.Fatalf("offset %d came in place of %d", r.Offset, offset)
 		}
 	}

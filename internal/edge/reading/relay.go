@@ -69,9 +69,9 @@ func (r *Relay) lock() time.Duration {
 }
 
 // Ask is reads.Core.Ask.
-func (r *Relay) Ask(client *reads.Client, request *reads.Request) bool {
+func (r *Relay) Ask(client *reads.Client, request *reads.Request) {
 	defer r.mu.Unlock()
-	return r.core.Ask(r.lock(), client, request)
+	r.core.Ask(r.lock(), client, request)
 }
 
 // Continue is reads.Core.Continue.

@@ -3,7 +3,6 @@ package reads
 import (
 	"cmp"
 	"container/list"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -32,7 +31,6 @@ type Answer struct {
 	// Buffer, if set, is a frame that the host gave to Core.Frame. After Taken it is the host's again.
 	Buffer []byte
 
-	plain   bool
 	parts   [][]byte // its records, if it has no Buffer
 	client  *Client
 	bytes   int
@@ -50,7 +48,7 @@ func (a *Answer) Records() [][]byte {
 
 // Frame returns the frame to send. It may be called once, and needs no lock.
 func (a *Answer) Frame() wire.Frame {
-	m, frame := a.Delivery, a.Buffer
+	frame := a.Buffer
 	if frame == nil {
 		frame = make([]byte, wire.DeliveryHeadSize, wire.DeliveryHeadSize+a.bytes)
 		for _, part := range a.parts {
@@ -58,16 +56,7 @@ func (a *Answer) Frame() wire.Frame {
 		}
 		a.parts = nil // or a slow client would keep whole answers of the feed alive
 	}
-	if !a.plain {
-		return m.Seal(frame)
-	}
-	// Records has no other way to say that a reader has not caught up.
-	if m.More() {
-		m.Head = max(m.Head, m.Through+1)
-	}
-	// It is shorter in every part, so it can take the place of its source.
-	m.Data = frame[wire.DeliveryHeadSize:]
-	return m.AppendRecords(frame[:0])
+	return a.Seal(frame)
 }
 
 // answer sends a reader its records, if any, and where it now stands.
@@ -91,7 +80,7 @@ func (c *Core) refuse(r *reader, result wire.Result) {
 
 func (c *Core) deliver(r *reader, a *Answer) {
 	a.ID, a.Floor, a.Head = r.ID, r.floor, max(r.head, c.proof.commit)
-	a.plain, a.client, a.since, a.untaken = r.Plain, r.client, c.now, c.untaken.PushBack(a)
+	a.client, a.since, a.untaken = r.client, c.now, c.untaken.PushBack(a)
 	c.held += a.bytes
 	r.client.answer = a
 	if r.ID++; !a.More() || r.Ahead == 0 || r.reachedUntil() {
@@ -108,7 +97,9 @@ func (c *Core) Taken(now time.Duration, a *Answer) {
 	}
 	c.held -= a.bytes
 	a.client.answer = nil
-	c.stepAll(slices.Clone(a.client.readers))
+	if r := a.client.reader; r != nil {
+		c.step(r)
+	}
 }
 
 // answerBytes returns the size at which a reader's answer is full.

@@ -25,9 +25,6 @@ import (
 // silence after which an edge closes a connection.
 const MaxWait = 25 * time.Minute
 
-// MaxClientReads bounds the unanswered reads of one connection.
-const MaxClientReads = 4
-
 // A Link names one connection to a replica.
 type Link struct {
 	ID      uint64 // from 1, and never used again
@@ -112,10 +109,10 @@ func New(config Config, host Host) *Core {
 	return c
 }
 
-// A Client is one connection's reads.
+// A Client is one connection that reads.
 type Client struct {
 	sink    Sink
-	readers []*reader
+	reader  *reader // of its latest Fetch, until that has had its last answer
 	answer  *Answer // not yet taken
 	barrier uint64  // the first that counts for it
 	fetchID uint64  // of its latest Fetch
@@ -128,9 +125,6 @@ func NewClient(sink Sink) *Client { return &Client{sink: sink} }
 // A Request is a read that the edge has permitted. The Core keeps its prefix.
 type Request struct {
 	wire.Fetch
-	// Plain says that it came as a Read or a Follow, and is answered with
-	// Records. Any other request replaces the connection's last.
-	Plain bool
 	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
 	Bookmarked bool
 	// Fresh holds back all records until a barrier sent after this request has returned.
@@ -142,31 +136,19 @@ type Request struct {
 
 // Refusal returns the answer that refuses the request.
 func (r *Request) Refusal(result wire.Result) wire.Message {
-	if r.Plain {
-		return &wire.Records{ID: r.ID, Result: result, Through: r.After}
-	}
 	return &wire.Delivery{ID: r.ID, Result: result, Through: r.After}
 }
 
-// Ask starts a read. It returns false if the client has too many already.
-func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
+// Ask starts a read. It replaces the client's last.
+func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	defer c.begin(now)()
-	if client.closed {
-		return true
+	late := request.ID <= client.fetchID && client.fetchID != 0
+	if client.closed || late {
+		return
 	}
-	if !request.Plain {
-		if request.ID <= client.fetchID && client.fetchID != 0 {
-			return true // a late copy
-		}
-		client.fetchID = request.ID
-		for _, r := range slices.Clone(client.readers) {
-			if !r.Plain {
-				c.end(r)
-			}
-		}
-	}
-	if len(client.readers) >= MaxClientReads {
-		return false
+	client.fetchID = request.ID
+	if client.reader != nil {
+		c.end(client.reader)
 	}
 	r := newReader(now, client, request)
 	if client.barrier == 0 || r.Fresh {
@@ -176,21 +158,17 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) bool {
 	if r.Bookmarked {
 		c.bookmarks.recall(now, &r.Fetch)
 	}
-	client.readers = append(client.readers, r)
+	client.reader = r
 	heap.Push(&c.timers, r)
 	c.step(r)
-	return true
 }
 
 // Continue lets a client's Fetch be answered up to this ID.
 func (c *Core) Continue(now time.Duration, client *Client, id uint64) {
 	defer c.begin(now)()
-	for _, r := range client.readers {
-		if !r.Plain && id > r.allowed {
-			r.allowed = id
-			c.step(r)
-			return
-		}
+	if r := client.reader; r != nil && id > r.allowed {
+		r.allowed = id
+		c.step(r)
 	}
 }
 
@@ -198,8 +176,8 @@ func (c *Core) Continue(now time.Duration, client *Client, id uint64) {
 func (c *Core) Close(now time.Duration, client *Client) {
 	defer c.begin(now)()
 	client.closed = true
-	for len(client.readers) > 0 {
-		c.end(client.readers[0])
+	if client.reader != nil {
+		c.end(client.reader)
 	}
 }
 

@@ -351,19 +351,3 @@ func TestWithoutAQuorumRecordsComeButNobodyHasCaughtUp(t *testing.T) {
 		t.Fatalf("an edge that is cut off told its listener %+v", listener.last)
 	}
 }
-
-func TestAConnectionHasFewReadsAtOnce(t *testing.T) {
-	w := newWorld(t)
-	c := &client{w: w}
-	c.Client, w.clients = NewClient(c), append(w.clients, c)
-	ask := func() bool { return w.core.Ask(w.now, c.Client, &Request{Plain: true, Fetch: wire.Fetch{Limit: 1}}) }
-	for i := range MaxClientReads + 1 {
-		if ask() != (i < MaxClientReads) {
-			t.Fatalf("read %d", i+1)
-		}
-	}
-	w.clients = nil
-	if w.pass(5 * tick); !ask() {
-		t.Fatal("a finished read did not make room")
-	}
-}

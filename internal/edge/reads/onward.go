@@ -8,9 +8,8 @@ import (
 
 // A read from 0 may end an answer among kept records, with released ones still
 // ahead. Its next request must say wire.Fetch.Onward, or it is truncated. So must one
-// that began at a new position say wire.Fetch.Made. A Read cannot say them and an HTTPS
-// caller need not know of them, so the edge remembers
-// where it left such readers: the last maxBookmarks, for bookmarkLife.
+// that began at a new position say wire.Fetch.Made. An HTTPS caller need not know of them,
+// so the edge remembers where it left such readers: the last maxBookmarks, for bookmarkLife.
 const (
 	maxBookmarks = 1 << 14
 	bookmarkLife = 10 * time.Minute

@@ -3,7 +3,6 @@ package reads
 import (
 	"container/heap"
 	"math"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -155,6 +154,5 @@ func (c *Core) end(r *reader) {
 	c.dropPieces(r)
 	c.unsubscribe(r)
 	heap.Remove(&c.timers, r.timer)
-	r.client.readers = slices.DeleteFunc(r.client.readers, func(other *reader) bool { return other == r })
-	r.ended = true
+	r.client.reader, r.ended = nil, true
 }

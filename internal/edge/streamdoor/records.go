@@ -3,7 +3,6 @@ package streamdoor
 import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A readCall is what a stream asks of the read side, once the hub is unlocked.
@@ -26,10 +25,8 @@ func (c readCall) run() {
 	st, d := c.stream, c.stream.door
 	if c.read == nil {
 		d.relay.Continue(st.reads, c.upTo)
-	} else if !d.relay.Ask(st.reads, c.read) {
-		d.hub.Lock()
-		st.Answer(c.read.Refusal(wire.RetryLater))
-		d.hub.Unlock()
+	} else {
+		d.relay.Ask(st.reads, c.read)
 	}
 }
 

@@ -102,8 +102,8 @@ func (c *connection) read(out edge.Outcome) {
 	}
 	if s := c.sink; out.Read == nil {
 		s.side.core.Continue(c.server.Now(), s.client, out.Continue)
-	} else if !s.side.core.Ask(c.server.Now(), s.client, out.Read) {
-		c.Answer(out.Read.Refusal(wire.RetryLater))
+	} else {
+		s.side.core.Ask(c.server.Now(), s.client, out.Read)
 	}
 }
 

@@ -254,10 +254,6 @@ func (f *follower) take(b *consumer.Batch) {
 		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
 	}
 	f.placed, f.firstRead = true, cmp.Or(f.firstRead, w.now)
-	var m wire.Records
-	if err := m.Decode(wire.Frame(b.AppendRecords(nil)).Body()); err != nil {
-		w.failf("%s got a broken batch: %v", name, err)
-	}
 	var r wire.Record
 	for data := b.Data; len(data) > 0; {
 		data, _ = r.NextStamped(data)
@@ -269,7 +265,7 @@ func (f *follower) take(b *consumer.Batch) {
 			w.failf("record %d has tag %d, and its write had %d", r.Commit, r.Tag, wr.loggedTag)
 		}
 	}
-	for _, wr := range w.oracle.read(-1, &wire.Read{After: b.After, Prefix: []byte(f.config.Prefix)}, &m, b.Released) {
+	for _, wr := range w.oracle.read(-1, &wire.Fetch{After: b.After, Prefix: []byte(f.config.Prefix)}, &b.Delivery, b.Released) {
 		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position {
 			w.failf("%s went on past record %d, which was released while it was reading", name, wr.commit)
 		}

@@ -59,14 +59,12 @@ func (o *oracle) tallyKept(before, after *broker.Stats) {
 func (s *successor) checkReadable(log logread.Log, through wire.Commit) {
 	reader, q := s.state.NewReader(log), logread.Query{Fetch: wire.Fetch{Until: through}}
 	for q.After < through {
-		var m wire.Records
 		if err := reader.Serve(&q); err != nil || q.Answer.Result != wire.OK {
 			s.w.failf("a successor cannot be read after %d: %v, %v", q.After, q.Answer.Result, err)
 		}
 		a := q.Answer
 		a.Data, a.Through = q.Frame[wire.DeliveryHeadSize:], min(a.Through, through)
-		_ = m.Decode(wire.Frame(a.AppendRecords(nil)).Body())
-		s.w.oracle.read(-1, &wire.Read{After: q.After}, &m, a.Released)
+		s.w.oracle.read(-1, &wire.Fetch{After: q.After}, &a, a.Released)
 		q.After, q.Onward = a.Through, a.Onward
 	}
 	s.w.count("kept: salvaged", uint64(s.state.Stats().KeptRecords))

@@ -28,7 +28,7 @@ func (p *prober) read() {
 	if from.waiting() && (p.w.healed || p.w.chance(0.7)) {
 		return
 	}
-	from.read(pick(p.w.rand, "", "a/"), after, func(r *wire.Records) {
+	from.read(pick(p.w.rand, "", "a/"), after, func(r *wire.Delivery) {
 		switch {
 		case after != p.position:
 		case r.Result == wire.OK:
@@ -51,29 +51,29 @@ func (p *prober) lacking() string {
 	return ""
 }
 
-// A reader reads one replica as an edge of format 1 does, and shows the oracle every answer.
+// A reader reads one replica, and shows the oracle every answer.
 type reader struct {
 	w       *World
 	machine *machine
 	link    *link
-	request wire.Read
-	then    func(*wire.Records) // nil once answered
-	calm    bool                // the request was made after the faults ended
+	request wire.Fetch
+	then    func(*wire.Delivery) // nil once answered
+	calm    bool                 // the request was made after the faults ended
 }
 
 // waiting reports whether the replica owes an answer.
 func (r *reader) waiting() bool { return r.then != nil && r.link != nil && !r.link.broken }
 
 // read asks, and forgets any earlier question.
-func (r *reader) read(prefix string, after wire.Commit, then func(*wire.Records)) {
-	r.request = wire.Read{
-		ID: r.request.ID + 1, After: after, Prefix: []byte(prefix),
+func (r *reader) read(prefix string, after wire.Commit, then func(*wire.Delivery)) {
+	r.request = wire.Fetch{
+		ID: r.request.ID + 1, After: after, Prefix: []byte(prefix), Made: wire.MadeWhenever, Resumed: true,
 		Limit: pick[uint32](r.w.rand, 0, 0, 1, 7), MaxBytes: pick[uint32](r.w.rand, 0, 0, 600),
 		Wait: pick[uint32](r.w.rand, 0, 0, 30, 400),
 	}
 	r.calm = r.w.healed
 	if r.waiting() {
-		r.link.sever() // such an edge has one read on a link
+		r.link.sever() // or the replica would go on with the last read
 	}
 	if r.link == nil || r.link.broken {
 		r.link = r.machine.accept(r.w.self, r.receive, func() {})
@@ -84,8 +84,8 @@ func (r *reader) read(prefix string, after wire.Commit, then func(*wire.Records)
 }
 
 func (r *reader) receive(f wire.Frame) {
-	var m wire.Records
-	if f.Type() != wire.TypeRecords || m.Decode(f.Body()) != nil || m.ID != r.request.ID {
+	var m wire.Delivery
+	if f.Type() != wire.TypeDelivery || m.Decode(f.Body()) != nil || m.ID != r.request.ID {
 		return
 	}
 	r.w.oracle.read(r.machine.index, &r.request, &m, r.request.After == 0)
@@ -97,8 +97,8 @@ func (r *reader) receive(f wire.Frame) {
 // auditReplica reads everything that a replica retains.
 func (w *World) auditReplica(m *machine) {
 	r, position, asked := &reader{w: w, machine: m}, wire.Commit(0), w.now-healLimit
-	var next func(*wire.Records)
-	next = func(records *wire.Records) {
+	var next func(*wire.Delivery)
+	next = func(records *wire.Delivery) {
 		if records.Result == wire.Truncated {
 			position = 0
 		}

@@ -171,7 +171,7 @@ func TestReplacedEntriesAreNotReadFromASlowDisk(t *testing.T) {
 		old.stalledTil = w.now + 3*time.Second
 		r := &reader{w: w, machine: old}
 		for range 50 {
-			r.read("", 0, func(*wire.Records) {})
+			r.read("", 0, func(*wire.Delivery) {})
 			w.runFor(40 * ms)
 		}
 		s := old.node.Status()

@@ -101,7 +101,7 @@ func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
 // read checks that a replica returned exactly the records that took effect. A
 // reader that began at the oldest retained record may lack released ones, and
 // read returns those.
-func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOldest bool) (lacked []*write) {
+func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOldest bool) (lacked []*write) {
 	o.w.count("read: "+m.Result.String(), 1)
 	if m.Result == wire.Truncated {
 		o.truncated(request.Prefix, request.After, m.Floor)
@@ -118,14 +118,18 @@ func (o *oracle) read(replica int, request *wire.Read, m *wire.Records, fromOlde
 			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,
 			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload,
 		}
-		var found bool
+		var got wire.Record
+		rest, _ := got.NextStamped(data)        // nothing shows as a zero record
+		want.Time, want.Tag = got.Time, got.Tag // its caller checks these
+		found := bytes.HasPrefix(data, want.AppendStamped(nil))
+		if found {
+			data = rest
+		}
 		unsaid := request.After == 0 && wr.commit <= o.format1End // format 1 does not say "released"
-		switch data, found = bytes.CutPrefix(data, want.Append(nil)); {
+		switch {
 		case !found && (fromOldest || unsaid) && wr.read && wr.commit <= m.Floor:
 			lacked = append(lacked, wr)
 		case !found:
-			var got wire.Record
-			_, _ = got.Next(data) // nothing shows as a zero record
 			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
 		case wr.commit <= o.reference.Floor():
 			o.w.count("read: a record below the floor", 1)

@@ -107,15 +107,17 @@ func denied(frame wire.Frame) (bits uint16) {
 // Records returns every write that took effect, in commit order.
 func (c *Cluster) Records() (records []wire.Record) {
 	for after := wire.Commit(0); ; {
-		frame, head, err := c.Broker.NewReader(&c.log).Read(nil, &wire.Read{After: after})
+		q := logread.Query{Fetch: wire.Fetch{After: after}}
+		err := c.Broker.NewReader(&c.log).Serve(&q)
 		must(err)
-		for data := frame[wire.RecordsHeadSize:]; len(data) > 0; {
+		for data := q.Frame[wire.DeliveryHeadSize:]; len(data) > 0; {
 			var r wire.Record
-			data, err = r.Next(data)
+			data, err = r.NextStamped(data)
 			must(err)
 			records = append(records, r)
 		}
-		if after = head.Through; after >= head.Head {
+		after = q.Answer.Through
+		if after >= q.Answer.Head {
 			return records
 		}
 	}

@@ -5,95 +5,9 @@ import (
 	"math"
 )
 
-// A Read asks for the records of a topic prefix, in commit order.
-//
-//	| id 8 | after 8 | at least 8 | limit 4 | max bytes 4 | wait 4 | replica 1 | prefix length 1 | prefix |
-type Read struct {
-	ID       uint64 // echoed in Records
-	After    Commit // records above this commit number; 0 starts at the oldest retained record
-	AtLeast  Commit // the replica first waits until it has applied this commit number
-	Limit    uint32 // most records; 0 for no limit
-	MaxBytes uint32 // stop after about this many bytes; 0 for the server's limit
-	Wait     uint32 // milliseconds to wait while there is no such record
-	Replica  uint8  // 0 for any replica, otherwise its index + 1
-	Prefix   []byte
-
-	// Follow makes the frame a TypeFollow, which only an edge takes. It answers
-	// as if the client sent the next read, with the next ID, after each Records
-	// that has More. Decode leaves it false, since it is not in the body.
-	Follow bool
-}
-
-// Append appends the frame.
-func (m *Read) Append(b []byte) []byte {
-	t := TypeRead
-	if m.Follow {
-		t = TypeFollow
-	}
-	out := AppendU64(AppendU64(le.AppendUint64(Begin(b, t), m.ID), m.After), m.AtLeast)
-	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Limit), m.MaxBytes), m.Wait)
-	return End(AppendText(append(out, m.Replica), m.Prefix), len(b))
-}
-
-// Decode reads a body.
-func (m *Read) Decode(body []byte) error {
-	c := NewCursor(body)
-	*m = Read{
-		ID: c.U64(), After: c.Commit(), AtLeast: c.Commit(), Limit: c.U32(), MaxBytes: c.U32(), Wait: c.U32(),
-		Replica: c.U8(), Prefix: c.Text(),
-	}
-	return c.Finish("read")
-}
-
-// RecordsHeadSize is the size of a Records frame without records.
-const RecordsHeadSize = HeaderSize + 37
-
-// Records answers a Read.
-//
-//	| id 8 | result 1 | through 8 | floor 8 | head 8 | count 4 | records |
-//
-// To build one in place, reserve RecordsHeadSize bytes, append each Record,
-// and call Seal.
-type Records struct {
-	ID      uint64
-	Result  Result // OK, Truncated, Forbidden or RetryLater
-	Through Commit // every matching record up to here is included: the next After
-	Floor   Commit // records at or below this commit number may be gone
-	Head    Commit // the replica's highest applied commit number
-	Count   uint32
-	Data    []byte // the records; read them with Record.Next
-}
-
-// More reports whether the replica has more to read after this answer.
-func (m *Records) More() bool { return m.Result == OK && m.Through < m.Head }
-
-func (m *Records) appendHead(b []byte) []byte {
-	b = append(le.AppendUint64(Begin(b, TypeRecords), m.ID), byte(m.Result))
-	return le.AppendUint32(AppendU64(AppendU64(AppendU64(b, m.Through), m.Floor), m.Head), m.Count)
-}
-
-// Append appends the frame.
-func (m *Records) Append(b []byte) []byte { return End(append(m.appendHead(b), m.Data...), len(b)) }
-
-// Seal writes m, but for Data, over the first RecordsHeadSize bytes of frame.
-func (m *Records) Seal(frame []byte) Frame {
-	m.appendHead(frame[:0])
-	return End(frame, 0)
-}
-
-// Decode reads a body.
-func (m *Records) Decode(body []byte) error {
-	c := NewCursor(body)
-	*m = Records{
-		ID: c.U64(), Result: Result(c.U8()), Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(),
-		Count: c.U32(), Data: c.Rest(),
-	}
-	return c.Finish("records")
-}
-
 // A Record is a write that took effect.
 //
-//	| commit 8 | offset 8 | session 8 | request 8 | payload length 4 |
+//	| time 8 | tag 8 | commit 8 | offset 8 | session 8 | request 8 | payload length 4 |
 //	| topic length 1 | topic | credential length 1 | credential | payload |
 type Record struct {
 	Commit                     Commit
@@ -102,21 +16,25 @@ type Record struct {
 	Request                    RequestNum
 	Topic, Credential, Payload []byte
 
-	// Only a Delivery carries these.
-	Time int64  `format:"2"` // when it was logged, in Unix nanoseconds; 0 if that was in format 1
-	Tag  uint64 `format:"2"` // as its writer gave it
+	Time int64  // when it was logged, in Unix nanoseconds; 0 if that was in format 1
+	Tag  uint64 // as its writer gave it
 }
 
-// Append appends the record.
-func (r *Record) Append(b []byte) []byte {
+// StampedSize returns the bytes that AppendStamped adds.
+func (r *Record) StampedSize() int { return 54 + len(r.Topic) + len(r.Credential) + len(r.Payload) }
+
+// AppendStamped appends the record as a Delivery holds it.
+func (r *Record) AppendStamped(b []byte) []byte {
+	b = le.AppendUint64(le.AppendUint64(b, uint64(r.Time)), r.Tag)
 	b = AppendU64(AppendU64(le.AppendUint64(AppendU64(b, r.Commit), r.Offset), r.Session), r.Request)
 	b = AppendText(AppendText(le.AppendUint32(b, uint32(len(r.Payload))), r.Topic), r.Credential)
 	return append(b, r.Payload...)
 }
 
-// Next reads the first record of data and returns what follows it.
-func (r *Record) Next(data []byte) (rest []byte, err error) {
+// NextStamped reads the first record of Delivery.Data and returns what follows it.
+func (r *Record) NextStamped(data []byte) (rest []byte, err error) {
 	c := NewCursor(data)
+	r.Time, r.Tag = int64(c.U64()), c.U64()
 	r.Commit, r.Offset, r.Session, r.Request = c.Commit(), c.U64(), c.SessionID(), c.RequestNum()
 	size := c.U32()
 	r.Topic, r.Credential, r.Payload = c.Text(), c.Text(), c.Bytes(int(size))

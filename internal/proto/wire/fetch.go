@@ -90,14 +90,6 @@ func (m *Fetch) Decode(body []byte) error {
 	return c.Finish("fetch")
 }
 
-// Fetch returns the fetch that asks for the same.
-func (m *Read) Fetch() Fetch {
-	return Fetch{
-		ID: m.ID, After: m.After, AtLeast: m.AtLeast, Limit: m.Limit, MaxBytes: m.MaxBytes, Wait: m.Wait,
-		Ahead: Flag(m.Follow, Unasked), Replica: m.Replica, Made: MadeWhenever, Resumed: true, Prefix: m.Prefix,
-	}
-}
-
 // A Continue lets an edge send the answers to a Fetch up to this ID.
 //
 //	| id 8 |
@@ -179,44 +171,6 @@ func (m *Delivery) Decode(body []byte) error {
 		Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(), Count: c.U32(), Data: c.Rest(),
 	}
 	return c.Finish("delivery")
-}
-
-// AppendRecords appends the Records frame that answers a Read with the same
-// records, less their times and tags.
-func (m *Delivery) AppendRecords(b []byte) []byte {
-	out := (&Records{ID: m.ID, Result: m.Result, Through: m.Through, Floor: m.Floor, Head: m.Head, Count: m.Count}).appendHead(b)
-	var r Record
-	for data := m.Data; len(data) > 0; {
-		rest, err := r.NextStamped(data)
-		if err != nil {
-			break // and the reader finds fewer records than Count
-		}
-		out, data = append(out, data[stampSize:len(data)-len(rest)]...), rest
-	}
-	return End(out, len(b))
-}
-
-const stampSize = 16
-
-// StampedSize returns the bytes that AppendStamped adds.
-func (r *Record) StampedSize() int {
-	return stampSize + 38 + len(r.Topic) + len(r.Credential) + len(r.Payload)
-}
-
-// AppendStamped appends the record as a Delivery holds it.
-//
-//	| time 8 | tag 8 | the record as Append gives it |
-func (r *Record) AppendStamped(b []byte) []byte {
-	return r.Append(le.AppendUint64(le.AppendUint64(b, uint64(r.Time)), r.Tag))
-}
-
-// NextStamped reads the first record of Delivery.Data and returns what follows it.
-func (r *Record) NextStamped(data []byte) (rest []byte, err error) {
-	if len(data) < stampSize {
-		return nil, fmt.Errorf("%w: record is cut short", ErrMalformed)
-	}
-	r.Time, r.Tag = int64(le.Uint64(data)), le.Uint64(data[8:])
-	return r.Next(data[stampSize:])
 }
 
 // Limits on what one link may ask of a replica.

@@ -39,8 +39,7 @@ const HeaderSize = 6
 // Type says what a frame's body is.
 type Type uint8
 
-// Frames between a client and an edge. Read and Records also pass between an
-// edge and a replica.
+// Frames between a client and an edge.
 const (
 	TypeGreeting Type = iota + 1
 	TypeSubmit
@@ -49,11 +48,10 @@ const (
 	TypePing
 	TypePong
 	TypeError
-	TypeRead
-	TypeRecords
+	_ // 8, 9 and 12 were the frames that read before version 0.2.0
+	_
 	TypePosition
 	TypePositioned
-	TypeFollow
 )
 
 // Frames between an edge and a replica.

@@ -96,7 +96,7 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%+v became %+v, %v", m, again, err)
 		}
 		switch m := m.(type) {
-		case *Records:
+		case *Delivery:
 			_, _ = splitRecords(m.Data)
 		case *Batch:
 			if s, err := SurveyCommands(m.Commands); err == nil && (s.Numbers > 0) != (len(m.Commands) > 0) {

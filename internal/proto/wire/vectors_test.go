@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"reflect"
 	"regexp"
@@ -58,8 +59,8 @@ type message interface {
 func newMessage(t Type) message {
 	return map[Type]message{
 		TypeGreeting: new(Greeting), TypeSubmit: new(Submit), TypeClose: new(Close), TypeAnswer: new(Answer),
-		TypePing: new(Ping), TypePong: new(Pong), TypeError: new(Error), TypeRead: new(Read), TypeRecords: new(Records),
-		TypePosition: new(Position), TypePositioned: new(Positioned), TypeFollow: new(Read),
+		TypePing: new(Ping), TypePong: new(Pong), TypeError: new(Error), TypeFetch: new(Fetch), TypeDelivery: new(Delivery),
+		TypePosition: new(Position), TypePositioned: new(Positioned), TypeContinue: new(Continue),
 		TypeBatch: new(Batch), TypeAnswers: new(Answers), TypeState: new(State), TypeRevoked: new(Revoked),
 	}[t]
 }
@@ -90,6 +91,8 @@ func describe(name string, v reflect.Value) any {
 		return fmt.Sprintf("%016x", v.Uint())
 	case v.CanUint():
 		return float64(v.Uint())
+	case v.CanInt():
+		return float64(v.Int())
 	case v.Kind() == reflect.Bool:
 		return v.Bool()
 	case v.Kind() == reflect.Struct:
@@ -115,7 +118,7 @@ func describe(name string, v reflect.Value) any {
 func splitRecords(data []byte) (records []Record, err error) {
 	for len(data) > 0 && err == nil {
 		var r Record
-		data, err = r.Next(data)
+		data, err = r.NextStamped(data)
 		records = append(records, r)
 	}
 	return records, err
@@ -133,13 +136,7 @@ func TestFrameVectors(t *testing.T) {
 			value := reflect.ValueOf(m).Elem()
 			got := describe("", value).(map[string]any)
 			typeName := value.Type().Name()
-			if m, ok := m.(*Read); ok {
-				delete(got, "follow") // it is the frame's type, and no field
-				if m.Follow = Frame(v.Bytes).Type() == TypeFollow; m.Follow {
-					typeName = "Follow"
-				}
-			}
-			if m, ok := m.(*Records); ok {
+			if m, ok := m.(*Delivery); ok {
 				records, err := splitRecords(m.Data)
 				if err != nil {
 					t.Fatal(err)
@@ -147,9 +144,12 @@ func TestFrameVectors(t *testing.T) {
 				delete(got, "data")
 				got["records"], m.Data = describe("", reflect.ValueOf(records)), nil
 				for _, r := range records {
-					m.Data = r.Append(m.Data)
+					m.Data = r.AppendStamped(m.Data)
 				}
 			}
+			maps.DeleteFunc(got, func(name string, value any) bool {
+				return v.Fields[name] == nil && (value == false || value == 0.0) // a vector need not list what its frame leaves out
+			})
 			if !strings.EqualFold(typeName, v.Type) || !reflect.DeepEqual(got, v.Fields) {
 				t.Errorf("decoded as %s\n%v, want %s\n%v", typeName, got, v.Type, v.Fields)
 			}
@@ -158,7 +158,7 @@ func TestFrameVectors(t *testing.T) {
 			}
 		})
 	}
-	if len(covered) != int(TypeFollow) {
+	if len(covered) != 12 {
 		t.Errorf("the vectors cover only the types %v", covered)
 	}
 }
@@ -183,7 +183,7 @@ func TestRefusedVectors(t *testing.T) {
 func TestEveryBodyCutShortIsRefused(t *testing.T) {
 	for _, v := range loadVectors(t).Frames {
 		frame := Frame(v.Bytes)
-		if frame.Type() == TypeError || frame.Type() == TypeRecords {
+		if frame.Type() == TypeError || frame.Type() == TypeDelivery {
 			continue // these end in bytes of any length
 		}
 		for n := range frame.Body() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -117,16 +118,15 @@ func BenchmarkRead(b *testing.B) {
 	f.fill(p, 2000, entryVisits)
 	read := func(prefix string) func(*testing.B) {
 		return func(b *testing.B) {
-			r, frame, records := p.NewReader(&p.log), []byte(nil), 0
+			r, q, records := p.NewReader(&p.log), logread.Query{}, 0
 			p.log.read = 0
 			for b.Loop() {
-				for request := (wire.Read{Prefix: []byte(prefix)}); request.After < p.commit; {
-					var head wire.Records
-					var err error
-					if frame, head, err = r.Read(frame[:0], &request); err != nil {
+				for request := (wire.Fetch{Prefix: []byte(prefix)}); request.After < p.commit; {
+					q = logread.Query{Fetch: request, Frame: q.Frame[:0]}
+					if err := r.Serve(&q); err != nil {
 						b.Fatal(err)
 					}
-					request.After, records = head.Through, records+int(head.Count)
+					request.After, records = q.Answer.Through, records+int(q.Answer.Count)
 				}
 			}
 			b.ReportMetric(float64(records)/b.Elapsed().Seconds(), "delivered/s")

@@ -243,7 +243,7 @@ func FuzzApply(f *testing.F) {
 		}
 		restart(t, backup)
 		requireSameState(t, p.Broker, backup)
-		records, _ := readAll(t, p.NewReader(&p.log), wire.Read{})
+		records, _ := readAll(t, p.NewReader(&p.log), wire.Fetch{})
 		if s := p.Stats(); s.Floor <= 1 && uint64(len(records)) != s.Table.Counts.Applied {
 			t.Fatalf("read %d records of %d", len(records), s.Table.Counts.Applied)
 		}

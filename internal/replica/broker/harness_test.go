@@ -98,15 +98,23 @@ func (p *primary) verdicts() []byte {
 	return command
 }
 
+// readOnce returns the frame that answers a request, and that frame's head.
+func readOnce(r *logread.Reader, request *wire.Fetch) ([]byte, wire.Delivery, error) {
+	q := logread.Query{Fetch: *request}
+	q.Made, q.Resumed = wire.MadeWhenever, true
+	err := r.Serve(&q)
+	return q.Frame, q.Answer, err
+}
+
 // readAll reads to the head in as many frames as that takes.
-func readAll(t failer, r *logread.Reader, request wire.Read) (records []wire.Record, result wire.Result) {
+func readAll(t failer, r *logread.Reader, request wire.Fetch) (records []wire.Record, result wire.Result) {
 	t.Helper()
 	for {
-		frame, head, err := r.Read(nil, &request)
+		frame, head, err := readOnce(r, &request)
 		if err != nil {
 			t.Fatalf("read after %d: %v", request.After, err)
 		}
-		var decoded wire.Records
+		var decoded wire.Delivery
 		if err := decoded.Decode(wire.Frame(frame).Body()); err != nil || decoded.Through != head.Through {
 			t.Fatalf("the frame says %+v (%v), and its head %+v", decoded, err, head)
 		}
@@ -115,7 +123,7 @@ func readAll(t failer, r *logread.Reader, request wire.Read) (records []wire.Rec
 		}
 		for range decoded.Count {
 			var record wire.Record
-			if decoded.Data, err = record.Next(decoded.Data); err != nil {
+			if decoded.Data, err = record.NextStamped(decoded.Data); err != nil {
 				t.Fatalf("%v", err)
 			}
 			records = append(records, record)

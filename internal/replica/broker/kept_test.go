@@ -38,7 +38,7 @@ func keptPrimary(t *testing.T) (p *primary, commits []wire.Commit) {
 	return p, commits
 }
 
-func (p *primary) requireRecords(t *testing.T, request wire.Read, want wire.Result, topics ...string) {
+func (p *primary) requireRecords(t *testing.T, request wire.Fetch, want wire.Result, topics ...string) {
 	t.Helper()
 	records, result := readAll(t, p.NewReader(&p.log), request)
 	if result != want || !slices.EqualFunc(records, topics, func(r wire.Record, topic string) bool { return string(r.Payload) == topic }) {
@@ -64,7 +64,7 @@ func TestKeepCommandThatDoesNotFitChangesNothing(t *testing.T) {
 		t.Errorf("a record that is cut short: %v", err)
 	}
 	p.requireRestartChangesNothing(t)
-	p.requireRecords(t, wire.Read{}, wire.OK, "a/1", "b/1", "a/2")
+	p.requireRecords(t, wire.Fetch{}, wire.OK, "a/1", "b/1", "a/2")
 }
 
 func TestAgeLimitReleasesKeptRecordsOneByOne(t *testing.T) {
@@ -72,11 +72,11 @@ func TestAgeLimitReleasesKeptRecordsOneByOne(t *testing.T) {
 	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: 150 * time.Minute}, FieldMaxAge)))
 	p.pass(time.Second)
 	p.requireRestartChangesNothing(t)
-	p.requireRecords(t, wire.Read{}, wire.OK, "b/1", "a/2")
-	p.requireRecords(t, wire.Read{After: commits[0] - 1, Prefix: []byte("a/")}, wire.Truncated)
-	p.requireRecords(t, wire.Read{After: commits[0] - 1, Prefix: []byte("b/")}, wire.OK, "b/1")
+	p.requireRecords(t, wire.Fetch{}, wire.OK, "b/1", "a/2")
+	p.requireRecords(t, wire.Fetch{After: commits[0] - 1, Prefix: []byte("a/")}, wire.Truncated)
+	p.requireRecords(t, wire.Fetch{After: commits[0] - 1, Prefix: []byte("b/")}, wire.OK, "b/1")
 	p.pass(3 * time.Hour)
-	if p.requireRecords(t, wire.Read{}, wire.OK); p.Stats().KeptRecords != 0 {
+	if p.requireRecords(t, wire.Fetch{}, wire.OK); p.Stats().KeptRecords != 0 {
 		t.Errorf("%d records are still kept", p.Stats().KeptRecords)
 	}
 }
@@ -85,13 +85,13 @@ func TestDeletingTopicsGivesUpOnlyTheirKeptRecords(t *testing.T) {
 	p, commits := keptPrimary(t)
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "a/", false)))
 	p.pass(time.Second)
-	p.requireRecords(t, wire.Read{}, wire.OK, "a/1", "b/1", "a/2")
+	p.requireRecords(t, wire.Fetch{}, wire.OK, "a/1", "b/1", "a/2")
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "a/", true)))
 	p.pass(time.Second)
 	p.requireRestartChangesNothing(t)
-	p.requireRecords(t, wire.Read{}, wire.OK, "b/1")
-	p.requireRecords(t, wire.Read{After: commits[0] - 1, Prefix: []byte("a/")}, wire.Truncated)
-	p.requireRecords(t, wire.Read{After: commits[0] - 1, Prefix: []byte("b/")}, wire.OK, "b/1")
+	p.requireRecords(t, wire.Fetch{}, wire.OK, "b/1")
+	p.requireRecords(t, wire.Fetch{After: commits[0] - 1, Prefix: []byte("a/")}, wire.Truncated)
+	p.requireRecords(t, wire.Fetch{After: commits[0] - 1, Prefix: []byte("b/")}, wire.OK, "b/1")
 }
 
 func TestOnlyThoseWhoCameFromAPositionHaveItsWaiver(t *testing.T) {

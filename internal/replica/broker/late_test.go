@@ -135,7 +135,7 @@ func TestCommandThatPredatesItsRevocationDoesNotRun(t *testing.T) {
 	}
 	p.answered(t, other)
 	p.answered(t, p.visitNow("stolen", newWrite("t", "with a new certificate")))
-	records, _ := readAll(t, p.NewReader(&p.log), wire.Read{})
+	records, _ := readAll(t, p.NewReader(&p.log), wire.Fetch{})
 	if len(records) != 2 || string(records[0].Payload) != "honest" {
 		t.Errorf("the records are %+v", records)
 	}

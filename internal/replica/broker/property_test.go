@@ -166,7 +166,7 @@ func (x *trial) wait(t *rapid.T) {
 }
 
 func (x *trial) read(t *rapid.T) {
-	request := wire.Read{
+	request := wire.Fetch{
 		Prefix: []byte(rapid.SampledFrom(trialPrefixes).Draw(t, "prefix")), After: wire.Commit(rapid.Uint64Range(0, uint64(x.head.Last)).Draw(t, "after")),
 		Limit: rapid.Uint32Range(0, 3).Draw(t, "limit"), MaxBytes: rapid.SampledFrom([]uint32{0, 1, 30_000}).Draw(t, "bytes"),
 	}

@@ -18,17 +18,17 @@ func TestMissingEntriesAreNeverSkipped(t *testing.T) {
 	// The fourth entry of writes is held, but not the one after it, with its verdicts.
 	short := memoryLog{entries: p.log.entries[:5]}
 	r := p.NewReader(&short)
-	_, head, err := r.Read(nil, &wire.Read{})
+	_, head, err := readOnce(r, &wire.Fetch{})
 	if err != nil || head.Result != wire.OK || head.Count != 30 || head.Through != short.entries[3].Last {
 		t.Fatalf("%+v, %v", head, err)
 	}
-	_, stuck, err := r.Read(nil, &wire.Read{After: head.Through})
+	_, stuck, err := readOnce(r, &wire.Fetch{After: head.Through})
 	if !errors.Is(err, vsr.ErrMissing) || stuck.Result != wire.RetryLater || stuck.Count != 0 || stuck.Through != head.Through {
 		t.Fatalf("%+v, %v", stuck, err)
 	}
 
 	// The hole is at the start.
-	_, stuck, err = p.NewReader(&memoryLog{entries: p.log.entries, trimmed: 3}).Read(nil, &wire.Read{})
+	_, stuck, err = readOnce(p.NewReader(&memoryLog{entries: p.log.entries, trimmed: 3}), &wire.Fetch{})
 	if !errors.Is(err, vsr.ErrMissing) || stuck.Result != wire.RetryLater || stuck.Count != 0 {
 		t.Fatalf("%+v, %v", stuck, err)
 	}
@@ -39,7 +39,7 @@ func TestFramesStayWithinTheLimit(t *testing.T) {
 	f.payload = make([]byte, wire.MaxPayload)
 	p := f.start(DefaultLimits())
 	f.fill(p, 10, 4)
-	frame, head, err := p.NewReader(&p.log).Read(nil, &wire.Read{MaxBytes: 1 << 31})
+	frame, head, err := readOnce(p.NewReader(&p.log), &wire.Fetch{MaxBytes: 1 << 31})
 	if err != nil || head.Count < 10 || head.Through == head.Head || len(frame) > wire.MaxFrame {
 		t.Fatalf("%d bytes: %+v, %v", len(frame), head, err)
 	}
@@ -60,14 +60,14 @@ func TestReadersRunBesideApply(t *testing.T) {
 	var readers sync.WaitGroup
 	for range 2 {
 		readers.Go(func() {
-			r, request := b.NewReader(&memoryLog{entries: source.log.entries}), wire.Read{}
+			r, request := b.NewReader(&memoryLog{entries: source.log.entries}), wire.Fetch{}
 			offsets := map[string]uint64{}
 			for count := 0; count < entries*visits; {
-				frame, head, err := r.Read(nil, &request)
-				data := frame[wire.RecordsHeadSize:]
+				frame, head, err := readOnce(r, &request)
+				data := frame[wire.DeliveryHeadSize:]
 				for i := uint32(0); i < head.Count && err == nil; i++ {
 					var record wire.Record
-					if data, err = record.Next(data); record.Offset != offsets[string(record.Topic)] {
+					if data, err = record.NextStamped(data); record.Offset != offsets[string(record.Topic)] {
 						err = errors.New("wrong offset: " + describeRecord(record))
 					}
 					offsets[string(record.Topic)]++
@@ -124,7 +124,7 @@ func TestUncommittedEntriesAreNotBelieved(t *testing.T) {
 		p.commitEntry(p.verdicts())
 		log.entries = p.log.entries
 	}
-	if records, _ := readAll(t, p.NewReader(log), wire.Read{}); len(records) != 1 || records[0].Offset != 0 {
+	if records, _ := readAll(t, p.NewReader(log), wire.Fetch{}); len(records) != 1 || records[0].Offset != 0 {
 		t.Fatalf("%+v", records)
 	}
 }

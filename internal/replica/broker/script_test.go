@@ -147,7 +147,7 @@ func (s *script) run() string {
 }
 
 func (s *script) read() string {
-	request := wire.Read{Prefix: []byte(s.options["prefix"]), After: s.number(s.options["after"])}
+	request := wire.Fetch{Prefix: []byte(s.options["prefix"]), After: s.number(s.options["after"])}
 	s.log.trim(s.Floor())
 	records, result := readAll(s, s.backup.NewReader(&s.log), request)
 	if result != wire.OK {

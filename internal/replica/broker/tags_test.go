@@ -25,7 +25,7 @@ func TestWritePastItsDeadlineIsRefusedForGood(t *testing.T) {
 	if r[0].Commit != first.Replies[0].Commit || r[0].Result == wire.Refused || r[1] != first.Replies[1] {
 		t.Errorf("repeats with other deadlines gave %+v", r)
 	}
-	if records, _ := readAll(t, p.NewReader(&p.log), wire.Read{}); len(records) != 2 {
+	if records, _ := readAll(t, p.NewReader(&p.log), wire.Fetch{}); len(records) != 2 {
 		t.Errorf("the records are %+v", records)
 	}
 }

@@ -39,16 +39,6 @@ func New(decoder Decoder, log Log, index Index) *Reader {
 	return r
 }
 
-// Read appends to dst the Records frame that answers request, and also returns
-// the frame's head. In all else it is Serve.
-func (r *Reader) Read(dst []byte, request *wire.Read) ([]byte, wire.Records, error) {
-	q := Query{Fetch: request.Fetch()}
-	err := r.Serve(&q)
-	a := &q.Answer
-	a.Data = q.Frame[wire.DeliveryHeadSize:]
-	return a.AppendRecords(dst), wire.Records{ID: a.ID, Result: a.Result, Through: a.Through, Floor: a.Floor, Head: a.Head, Count: a.Count}, err
-}
-
 // Serve answers queries from what has been applied, in one pass that starts at
 // the lowest position. It never waits. Its work is bounded, so a query may stop
 // short of Head with no records: read on from Through.

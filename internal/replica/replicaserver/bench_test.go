@@ -118,9 +118,9 @@ func offer(conn net.Conn, edge int, view uint64, rate int, length time.Duration)
 
 func readBack(conn net.Conn, through wire.Commit) (count uint64) {
 	var frame wire.Frame
-	for m := (wire.Records{}); m.Through < through; count += uint64(m.Count) {
-		must(conn.Write((&wire.Read{After: m.Through, AtLeast: through}).Append(nil)))
-		frame = await(conn, frame, wire.TypeRecords)
+	for m := (wire.Delivery{}); m.Through < through; count += uint64(m.Count) {
+		must(conn.Write((&wire.Fetch{After: m.Through, AtLeast: through}).Append(nil)))
+		frame = await(conn, frame, wire.TypeDelivery)
 		must(0, m.Decode(frame.Body()))
 	}
 	return count
