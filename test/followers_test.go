@@ -1,0 +1,96 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// recordFollower adds a gateway to a folder's register and tells nobody, as an earlier version did.
+func (c *cluster) recordFollower(folder config.Cluster, name string) {
+	c.must(folder.Record([]config.Grant{{
+		Name: name, Role: pki.RoleGateway, Follow: []string{"commands/" + name + "/"},
+		Issued: uint64(time.Now().UnixNano()), Lifetime: config.Duration{Duration: time.Hour},
+	}}))
+}
+
+func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.recordFollower(c.Config, "near")
+	c.eventually("the primary has read the register beside it", func() error {
+		if primary, _ := c.roles(); c.status(primary).Register.Size == 0 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+
+	// No replica can see this folder, as on an operator's own machine.
+	far := c.Config
+	far.Dir = t.TempDir()
+	c.must(os.CopyFS(filepath.Join(far.Dir, "authority"), os.DirFS(filepath.Join(c.Dir, "authority"))), far.Save())
+	c.recordFollower(far, "far")
+	c.must(exec.CommandContext(c.ctx(), c.folderArgs("status")[0], "status", "--wait", "--dir", far.Dir).Run())
+
+	f := c.billedLoad()
+	for _, name := range []string{"near", "far", "nobody"} {
+		_, err := f.gateway.Publish(c.ctx(), "commands/"+name+"/valves", []byte("open "+name))
+		c.must(err)
+	}
+	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
+	c.must(audit.Commit(c.ctx(), through))
+	f.releaseMuch()
+	c.command(argv("consume commands/"), "open near\nopen far\n")
+	c.commandFails(argv("consume commands/nobody/ --after 1"), "--skip-released")
+}
+
+func TestConsumersGoOnAfterADiscard(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	gateway := c.client("gw", 1)
+	publish := func(topic string) {
+		_, err := gateway.Publish(c.ctx(), topic, []byte(topic))
+		c.must(err)
+	}
+	python := func(skip string) *exec.Cmd {
+		const program = `
+import sys
+from harrowgate import Consumer
+for batch in Consumer(sys.argv[1:2], sys.argv[2], "junk/", name="python", skip_released=sys.argv[3] == "skip"):
+    print(*["released"][:batch.released], *[r.payload.decode() for r in batch.records], end="")
+    if batch.caught_up:
+        break
+`
+		cmd := exec.CommandContext(c.ctx(), "python3", "-c", program, c.Gateways()[0], c.readerFile("python"), skip)
+		cmd.Dir = "../clients/python"
+		return cmd
+	}
+	c.command(argv("consume --name wide"))
+	c.command(argv("consume junk/ --name narrow"))
+	c.must(python("").Run())
+	publish("junk/old")
+	publish("meters/1")
+	c.command(argv("topics junk/ --delete --discard"))
+	publish("junk/new")
+	c.agree()
+	c.must(c.Edges[0].Kill(), c.Edges[0].Start()) // its feed may still have the record
+	c.ready()
+
+	c.command(argv("consume --name wide"), "meters/1\njunk/new\n")
+	c.commandFails(argv("consume junk/ --name narrow"), "--skip-released")
+	c.command(argv("consume junk/ --name narrow --skip-released"), "junk/new\n")
+	c.command(argv("consume junk/ --name narrow"))
+	if out, err := python("").CombinedOutput(); err == nil || !strings.Contains(string(out), "TruncatedError") {
+		t.Errorf("the Python consumer printed %q: %v", out, err)
+	}
+	if out, err := python("skip").CombinedOutput(); err != nil || !strings.Contains(string(out), "released") || !strings.HasSuffix(string(out), "junk/new") {
+		t.Errorf("the Python consumer that skips printed %q: %v", out, err)
+	}
+}
