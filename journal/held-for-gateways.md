@@ -1,0 +1,48 @@
+# Records that are held for a gateway, and records that are discarded
+
+## A command that an auditor released
+
+A record was released once every named position over it had passed it. A gateway that had never connected had no position, so an
+auditor of `commands/` released its commands. `TestACommandWaitsForItsGatewayWhoeverElseReadsIt` showed the loss on a 16 MiB budget.
+
+The cluster has to know who a record is meant for, and only the authority's folder knows: certificates are issued without the cluster.
+
+| option | |
+|---|---|
+| The edge reports a certificate's prefixes when it first sees it | Too late for a gateway that has never connected. |
+| A wider position releases nothing | Billing on `meters/` has the same shape as an auditor on `commands/`. |
+| Guess from the positions of other gateways | Wrong for the first gateway, and for any fleet with another pattern. |
+| `credential issue` makes a position | It cannot while the cluster is stopped, nor for credentials that exist. The gateway chooses its position's name. |
+| **Tell the cluster of the register** | Built. |
+
+The cluster stores how much of the register it has been told of, as a size and a hash. So any command can find out what is missing, a salvaged
+or restored cluster is told again, and a second copy of the folder is noticed. Each gateway's newest certificate wins, so pieces may be late or repeated.
+`credential issue` tells at once, every other command that reaches the cluster tells afterwards, and a primary that runs inside the folder tells by itself.
+
+What is left open: on separate machines, a gateway that was issued while the cluster was out of reach is not held for until the next such command. `issue` says so.
+
+A hold is a count for each prefix, not a position. A prefix that 300,000 gateways share then costs the sweep one lookup.
+The price is that a gateway which may follow a prefix, and never keeps a position on it, holds it until a limit, a revocation or a new certificate.
+
+## Discarded records
+
+The reported case was kept records that returned when their topic was written again. One line mends that. But the log's own records returned as well, with
+offsets that the new topic used again, so a discard is now remembered until the floor has passed it, and readers pass over its records.
+
+A reader of the discarded prefix is told `truncated`, at the first such record and not before. A named consumer of a wider prefix goes on and is told
+*released*, since an operator discards junk in order that such a consumer can.
+
+## A simpler rule for `truncated`
+
+We looked for one rule in place of silences, waivers, *onward* and the edge's bookmarks. Each candidate was checked on paper against the cases in
+`test/remade_test.go`, and none was built.
+
+| rule | fails because |
+|---|---|
+| Never stop a reader below the floor; say *released* | A program that ignores the flag, as every HTTPS caller may, loses records silently. |
+| Serve a reader that stands exactly on a kept record, and stop any other | A sleeper whose last record happens to be a kept one is served past its loss. |
+| A read is *onward* if it starts where an open has just said; no waivers | A reader that opens at one edge and reads at another is stopped, though it has missed nothing. |
+| The reader carries the highest released number that it was told of | It is the simplest correct rule, but the documented clients and HTTPS callers carry no such number. |
+| Drop the silences, and err towards `truncated` | They move the floor, which is in the digest. Replicas of 0.2.0 would disagree during an upgrade, and so would a replay of their logs. |
+
+So the rule stays. The silences can go when format 2 need no longer be applied, and the waivers when every reader carries such a number.
