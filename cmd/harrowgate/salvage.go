@@ -60,7 +60,8 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 			salvage.Report
 		}{successor.ID, report}, func(w io.Writer) {
 			fmt.Fprintf(w, "Made cluster %v in %s, with %d topics and %d named consumers.\n", successor.ID, *out, report.Topics, report.Consumers)
-			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes and revocations are lost.\n", report.Floor, report.Through)
+			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes are lost.\n", report.Floor, report.Through)
+			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			if report.Damaged {
 				fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
 			}

@@ -27,6 +27,8 @@ type applied struct {
 	keeping           broker.Keeping
 	revocations       broker.Revocations
 	news, edgeRevoked wire.Commit
+	skips             wire.Skips
+	foreign           wire.Commit
 	answered          []*proposal // by that job
 	unreleased        []broker.Sample
 	passes            uint64
@@ -41,7 +43,7 @@ func (m *machine) report() applied {
 	a := applied{
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
 		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
-		answered: m.answered, digest: m.digest,
+		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(),
 	}
 	m.answered = nil

@@ -105,6 +105,7 @@ type Node struct {
 	reads   reads
 	budget  budget
 	counts  Counts
+	history history
 }
 
 // Counts are totals since the node started.
@@ -124,6 +125,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	}
 	n.applied, n.reads.ahead.disk = n.machine.report(), disk
 	n.startIndexing()
+	n.config.ColdSkip = n.coldSkip
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
 	n.view, _ = n.vsr.Leading()
 	return n
@@ -202,6 +204,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 // absorb takes in the broker's new state, and delivers the answers behind it.
 func (n *Node) absorb(report applied) {
 	n.applied, n.applied.answered = report, nil
+	n.watchHistory()
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {
 		n.deliver(p)

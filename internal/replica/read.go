@@ -171,6 +171,9 @@ func (n *Node) passed(r *read) {
 }
 
 func (n *Node) finishRead(r *read) {
+	if r.Answer.Foreign && r.Until == 0 {
+		n.noteNumber(r.After)
+	}
 	link := &r.edge.reads
 	link.unanswered, link.room = link.unanswered-1, link.room-r.room()
 	link.tailing = link.tailing && r.kind != wire.TypeTail

@@ -16,7 +16,9 @@ const (
 // has them all, or 0.
 func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	first := !e.pinged
-	e.pinged, e.revocations = true, max(e.revocations, heard)
+	n.noteNumber(heard)
+	// An edge that has heard of more than this log holds may have heard it in another history.
+	e.pinged, e.revocations = true, max(e.revocations, min(heard, n.applied.commit))
 	if first && len(n.applied.revocations) > 0 && e.place >= 0 {
 		n.tell(e)
 	}

@@ -74,6 +74,7 @@ func (c *Core) answer(r *reader, a *Answer) {
 
 func (c *Core) refuse(r *reader, result wire.Result) {
 	a := &Answer{}
+	a.Foreign = r.foreign
 	a.Result, a.Through, a.Elsewhere = result, r.told, result == wire.RetryLater && c.replicas.CutOff
 	c.deliver(r, a)
 }

@@ -227,6 +227,10 @@ func (c *Core) fail(link Link) {
 func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	defer c.begin(now)()
 	wasCutOff := c.replicas.CutOff
+	if cluster.Commit < c.replicas.Commit { // the log has gone back, so what was proved of its end is void
+		c.proof.number, c.proof.commit = 0, 0
+		c.restartFeed()
+	}
 	c.replicas.observe(now, cluster)
 	c.watchFeed()
 	c.watchScans()

@@ -110,7 +110,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 	}
 	switch m.Result {
 	case wire.OK:
-	case wire.Truncated:
+	case wire.Truncated, wire.Invalid:
 		f.asked = 0
 		c.restartFeed()
 		return nil

@@ -30,6 +30,7 @@ type reader struct {
 	head       wire.Commit   // where its latest source said that the log ends
 	floor      wire.Commit   // and where it begins
 	sourced    bool          // it has had such a source
+	foreign    bool          // its position is of another history
 	released   bool          // its next answer says wire.Delivery.Released
 	doubted    bool          // it is Placed, or a replica has said truncated, so only a current one may serve it
 	deadline   time.Duration // the end of its wait

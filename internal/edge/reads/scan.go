@@ -141,13 +141,22 @@ func (c *Core) takePiece(r *reader) {
 		c.dropPieces(r)
 		r.doubted, r.Fresh, r.client.barrier = true, true, c.proof.asked+1
 		return
+	case m.Result == wire.Invalid && p.until != r.Until:
+		// The edge read ahead to a number that the log has skipped. A scan without a bound gets past it.
+		c.dropPieces(r)
+		return
+	case m.Foreign && r.After != r.told:
+		// Only the edge had gone on in the history that was lost.
+		c.dropPieces(r)
+		r.After, r.head, r.sourced = r.told, 0, false
+		return
 	case m.Result == wire.RetryLater:
 		c.replicas.shun(c.now, p.replica)
 		c.dropPieces(r)
 		r.resume = c.now + retryPause
 		return
 	default:
-		r.floor = m.Floor
+		r.floor, r.foreign = m.Floor, m.Foreign
 		c.refuse(r, m.Result)
 		return
 	}

@@ -75,7 +75,7 @@ func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor
 		w.failf("format: %v", err)
 	}
 	target, _ := open(fs)
-	if _, err := salvage.Transplant(source, found, target, smallGap, random); err != nil || found.Head.Op == 0 {
+	if _, err := salvage.Transplant(source, found, target, salvage.Seam{Gap: smallGap, Random: random}); err != nil || found.Head.Op == 0 {
 		return nil
 	}
 	fs.PowerCut()

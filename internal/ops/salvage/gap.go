@@ -2,8 +2,10 @@ package salvage
 
 import (
 	"errors"
-	"math"
+	"slices"
+	"time"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -22,23 +24,39 @@ var DefaultGap = Gap{Least: 1 << 44, Spread: 1 << 48}
 // maxExact is the highest number that JSON keeps exact. Thirty gaps fit below it.
 const maxExact = 1 << 53
 
-// seam returns the entries that follow the survivor's last: the gap, and then
-// the command that disowns its sessions.
-func seam(head vsr.Header, gap Gap, random uint64) ([]vsr.Entry, error) {
-	if head.Last+wire.Commit(2*gap.Least)+wire.Commit(gap.Spread) > maxExact {
+// revocationsPerEntry keeps each entry of a seam quick to apply.
+const revocationsPerEntry = 1024
+
+// A Seam is what a successor's log adds to the survivor's.
+type Seam struct {
+	Gap         Gap
+	Random      uint64
+	Now         time.Time
+	Revocations []config.Revocation // which the survivor may lack
+}
+
+// entries returns those that follow the survivor's last. The first passes over the gap and
+// disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
+func (s Seam) entries(head vsr.Header) ([]vsr.Entry, error) {
+	if head.Last+wire.Commit(2*s.Gap.Least)+wire.Commit(s.Gap.Spread) > maxExact {
 		return nil, errors.New("the cluster has been salvaged too often: another gap would take its commit numbers past 2^53")
 	}
 	var entries []vsr.Entry
-	add := func(numbers uint32, buf []byte) {
+	add := func(skipped uint64, numbers int, buf []byte) {
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
-			Last: head.Last + wire.Commit(numbers), Numbers: numbers, Kind: vsr.KindBatch, Format: head.Format, Clock: head.Clock,
+			Last: head.Last + wire.Commit(skipped) + wire.Commit(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch,
+			Format: max(head.Format, uint8(wire.Format3)), Clock: max(head.Clock, uint64(max(0, s.Now.UnixMilli()))),
 		}, buf)
 		entries, head = append(entries, e), e.Header
 	}
-	for end := head.Last + wire.Commit(gap.Least) + wire.Commit(random%gap.Spread); head.Last < end; {
-		add(uint32(min(end-head.Last, math.MaxUint32)), make([]byte, vsr.HeaderSize))
+	add(s.Gap.Least+s.Random%s.Gap.Spread, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
+	for chunk := range slices.Chunk(s.Revocations, revocationsPerEntry) {
+		buf := make([]byte, vsr.HeaderSize)
+		for _, r := range chunk {
+			buf = broker.AppendRevoke(buf, r.Name, r.IssuedBefore)
+		}
+		add(0, len(chunk), buf)
 	}
-	add(1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
 	return entries, nil
 }

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -29,6 +30,8 @@ type Report struct {
 	Topics    int    `json:"topics"`
 	Consumers int    `json:"consumers"`
 	Sessions  int    `json:"sessions_ended"`
+	// Revocations counts those of the old folder, which the successor has whether or not the survivor did.
+	Revocations int `json:"revocations"`
 }
 
 // Run makes a successor of old in dir, from the data folder of old's replica
@@ -42,16 +45,20 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		return successor, report, fmt.Errorf("%s: %w", data, err)
 	}
 	defer lock.Close()
+	seam := Seam{Gap: DefaultGap, Random: rand.Uint64(), Now: time.Now()}
+	if seam.Revocations, err = old.Revocations(); err != nil {
+		return successor, report, err
+	}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
 		// Opening a folder changes it, so a copy is opened.
 		scratch := filepath.Join(c.ReplicaDir(index), "survivor")
 		if err := os.CopyFS(scratch, os.DirFS(data)); err != nil {
 			return err
 		}
-		if report, err = carryOver(scratch, store.Identity{Cluster: old.ID, Replica: index}, c); err != nil {
+		if report, err = carryOver(scratch, store.Identity{Cluster: old.ID, Replica: index}, c, seam); err != nil {
 			return fmt.Errorf("salvage from %s: %w", data, err)
 		}
-		return errors.Join(os.RemoveAll(scratch), formatJustEnough(c, index))
+		return errors.Join(os.RemoveAll(scratch), formatJustEnough(c, index), c.RecordRevocations(seam.Revocations))
 	})
 	return successor, report, err
 }
@@ -65,7 +72,7 @@ func formatJustEnough(c config.Cluster, index int) (err error) {
 	return err
 }
 
-func carryOver(from string, id store.Identity, c config.Cluster) (report Report, err error) {
+func carryOver(from string, id store.Identity, c config.Cluster, seam Seam) (report Report, err error) {
 	options := store.Options{SegmentSize: store.SegmentSizeFor(int64(c.DiskBudget))}
 	source, found, err := store.Open(vfs.OS(from), id, options)
 	if err != nil {
@@ -83,5 +90,5 @@ func carryOver(from string, id store.Identity, c config.Cluster) (report Report,
 		return report, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	return Transplant(source, found, target, DefaultGap, rand.Uint64())
+	return Transplant(source, found, target, seam)
 }

@@ -16,7 +16,7 @@ const chunkBytes = 4 << 20
 
 // Transplant copies the checkpoint and the retained log, entry for entry, and
 // adds the seam. It applies the log on the way, to learn what is retained.
-func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, gap Gap, random uint64) (Report, error) {
+func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, seam Seam) (Report, error) {
 	state, base := broker.New(), found.Checkpoint.Op
 	if base > 0 {
 		var saved bytes.Buffer
@@ -51,7 +51,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, g
 			return Report{}, err
 		}
 	}
-	added, err := seam(found.Head, gap, random)
+	added, err := seam.entries(found.Head)
 	if err == nil {
 		err = target.Append(added)
 	}
@@ -60,7 +60,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, g
 	}
 	return Report{
 		Floor: uint64(stats.Floor), Through: uint64(found.Head.Last), Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
-		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
+		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, Revocations: len(seam.Revocations),
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 

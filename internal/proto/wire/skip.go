@@ -3,8 +3,8 @@ package wire
 import "sort"
 
 // A Skip is a run of commit numbers that a log has passed over: those above From and
-// below To. A cold start and a salvage each make one, since the disks that they begin
-// from may be old copies, whose next numbers have been used already.
+// below To, which itself serves only as a position. A cold start and a salvage each make one,
+// since the disks that they begin from may be old copies, whose next numbers have been used.
 //
 // So a commit number names its history. One that lies in a Skip was not given out by
 // this log, which has nothing after From in common with the log that did give it out.
@@ -30,13 +30,14 @@ func (s Skips) Holds(number Commit) bool {
 
 // Next returns the first number above this one that an operation can have.
 func (s Skips) Next(number Commit) Commit {
-	for {
-		skip, found := s.Find(number + 1)
-		if !found {
-			return number + 1
+	first := sort.Search(len(s), func(i int) bool { return s[i].To > number })
+	for _, skip := range s[first:] {
+		if number < skip.From {
+			break
 		}
 		number = skip.To
 	}
+	return number + 1
 }
 
 // Between returns how many numbers above from and through to were not skipped.

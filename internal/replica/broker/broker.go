@@ -26,7 +26,8 @@ import (
 // Broker is the state machine. Make one with New or Load.
 type Broker struct {
 	state
-	err error
+	err     error
+	foreign wire.Commit // see Foreign
 
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 
@@ -55,6 +56,7 @@ type state struct {
 	revocations revocations
 	tags        tags
 	changes     changes
+	skips       wire.Skips
 	follows     follows
 	discards    logread.Discards
 	writers     writers
@@ -84,6 +86,7 @@ type visible struct {
 	// From format 2 on.
 	gone    wire.Commit
 	ledger  *ledger
+	skips   wire.Skips
 	parcels []logread.Parcel
 
 	discards logread.Discards // from format 3 on
@@ -119,6 +122,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	if b.err != nil {
 		return
 	}
+	b.skipTo(&e)
 	if e.Op != b.op+1 || e.First() != b.commit+1 {
 		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.op, b.commit))
 	}
@@ -203,7 +207,7 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
 	b.visible = visible{
-		op: b.op, commit: b.commit, floor: b.retention.floor,
+		op: b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips,
 		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards,
 	}
 }

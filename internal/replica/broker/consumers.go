@@ -261,6 +261,7 @@ func (b *Broker) Consumers() func() []Consumer {
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
+	skips := b.skips
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)
@@ -271,7 +272,7 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 				Truncated: truncated(c),
 			}
 			if c.position < h.lastRecord {
-				v.Lag, v.LagBytes = uint64(h.lastRecord-c.position), int64(h.bytes-r.before(c.position).bytes)
+				v.Lag, v.LagBytes = skips.Between(c.position, h.lastRecord), int64(h.bytes-r.before(c.position).bytes)
 			}
 			list = append(list, v)
 		}

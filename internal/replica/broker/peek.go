@@ -63,6 +63,9 @@ func (b *Broker) isLive(id wire.SessionID) bool {
 
 func (b *Broker) peekSubmit(dst []byte) []byte {
 	w, applied := b.walk, b.commit
+	if b.refuseForeign(&dst, applied) {
+		return dst
+	}
 	o, id := answer.Outcome{Commit: b.commit, Requests: b.decided[:0]}, w.submit.Session
 	// A session above the commit number may have been registered in a view that this replica has not seen.
 	undecided := id > wire.SessionID(b.commit)

@@ -51,7 +51,7 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 			b.dropConsumer(ref)
 		}
 		return wire.OK, 0
-	case p.Commit >= b.walk.at:
+	case p.Commit >= b.walk.at || b.isForeign(p.Commit):
 		return wire.Invalid, 0
 	case ref == 0 && p.Op == wire.PositionOpen:
 		return b.addConsumer(name, p)

@@ -17,6 +17,9 @@ func (b *Broker) submit(out *[]byte) {
 	var o answer.Outcome
 	o.Commit = w.end()
 	b.verdict.needed = b.verdict.needed || len(s.Writes) > 0
+	if b.refuseForeign(out, o.Commit) {
+		return
+	}
 
 	id, writes := s.Session, len(s.Writes)
 	switch {

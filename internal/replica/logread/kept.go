@@ -200,7 +200,7 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 	defer r.reset()
 	r.view, r.only = r.window.decoder.View(), &Query{}
 	s := Remains{After: after, Through: after}
-	for op := r.window.log.Locate(after + 1); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
+	for op := r.locate(after); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
 		e, err := r.window.moveTo(op, r.view.Op)
 		if err != nil {
 			return s, err

@@ -50,7 +50,15 @@ func (q *Query) begin(v *View) {
 	if q.Set == nil {
 		q.discarded = v.Discards.Reach(q.Prefix)
 	}
+	skip, foreign := v.Skips.Find(q.After)
 	switch {
+	case foreign:
+		q.refuse(wire.Invalid)
+		q.Answer.Foreign, q.Answer.Floor = true, skip.From
+	case v.Skips.Holds(q.Until): // the answer would leave its reader at a number that is refused
+		q.refuse(wire.Invalid)
+	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):
+		q.refuse(wire.Truncated) // a feed that spanned a skip would serve the positions within it
 	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):
 		q.judge(v)
 	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained

@@ -140,6 +140,11 @@ func (r *Reader) give(record *wire.Record) {
 	})
 }
 
+// locate returns an entry from which reading soon reaches what follows a position.
+func (r *Reader) locate(after wire.Commit) vsr.Op {
+	return r.window.log.Locate(r.view.Skips.Next(after))
+}
+
 // first returns the open query with the lowest position, or nil.
 func (r *Reader) first() *Query {
 	for ; len(r.open) > 0; r.open = r.open[1:] {
@@ -168,7 +173,7 @@ func (r *Reader) scan() error {
 	for q := r.first(); q != nil && budget > 0; q = r.first() {
 		if q.Answer.Through > r.at || next == 0 { // nobody needs what lies between
 			r.at = q.Answer.Through
-			if next = max(next, r.window.log.Locate(r.at+1)); next == 0 {
+			if next = max(next, r.locate(r.at)); next == 0 {
 				return vsr.ErrMissing
 			}
 		}

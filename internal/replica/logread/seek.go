@@ -27,7 +27,7 @@ func (r *Reader) seek(q *Query) error {
 // before since; if not, none from first on is.
 func (r *Reader) ageAt(look, high wire.Commit, since int64) (first, last wire.Commit, old bool, err error) {
 	w := &r.window
-	for op := w.log.Locate(look); op <= r.view.Op; {
+	for op := r.locate(look - 1); op <= r.view.Op; {
 		entries, err := w.read(op, firstChunk, r.view.Op)
 		if err != nil {
 			return 0, 0, false, err

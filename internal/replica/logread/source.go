@@ -23,6 +23,8 @@ type View struct {
 	Floor  wire.Commit // entries at or below this commit number may be gone
 	// Released is the highest record at or below the floor.
 	Released wire.Commit
+	// Skips lists the numbers that the log has passed over.
+	Skips wire.Skips
 
 	// From format 2 on records are released by topic, and those that remain
 	// below the floor are kept.

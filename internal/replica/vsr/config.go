@@ -3,6 +3,8 @@ package vsr
 import (
 	"cmp"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const maxChunkBytes = 2 << 20
@@ -36,6 +38,10 @@ type Config struct {
 	Scrub time.Duration
 	// DigestEvery is the distance between ops at which digests are compared; 8.
 	DigestEvery Op
+
+	// ColdSkip, if set, says how many commit numbers the entry that opens a cold start
+	// passes over, given the entry before it, and what Header.Clock that opening has.
+	ColdSkip func(head Header) (numbers wire.Commit, clock uint64)
 }
 
 func (c Config) withDefaults() Config {

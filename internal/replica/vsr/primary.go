@@ -23,8 +23,9 @@ type primary struct {
 	opening Op   // the view's first entry
 	open    bool // that entry is applied
 	roster  Roster
-	format  uint8  // from Mark
-	clock   uint64 // from Mark
+	format  uint8       // from Mark
+	clock   uint64      // from Mark
+	skip    wire.Commit // numbers that the next entry passes over
 	acked   [MaxReplicas]Op
 	stamped time.Duration // when the head was made
 	quorate time.Duration // when a quorum was last in touch
@@ -55,6 +56,9 @@ func (r *Replica) openView(invite *Invite) {
 		}
 		r.join(opening)
 		r.counts.ColdStarts++
+		if r.cfg.ColdSkip != nil {
+			r.primary.skip, r.primary.clock = r.cfg.ColdSkip(*r.log.head())
+		}
 	}
 	r.proposeRoster()
 }
@@ -107,9 +111,10 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.primary.stamped = r.now
 	e := Seal(Header{
 		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
-		Last: head.Last + wire.Commit(numbers), Numbers: uint32(numbers), Kind: kind,
+		Last: head.Last + r.primary.skip + wire.Commit(numbers), Numbers: uint32(numbers), Kind: kind,
 		Format: max(head.Format, r.primary.format), Clock: max(head.Clock, r.primary.clock),
 	}, buf)
+	r.primary.skip = 0
 	r.log.push(e, tag)
 	s := r.log.at(e.Op)
 	s.proposed = r.now

@@ -272,7 +272,7 @@ var bugs = []bug{
 	},
 	{
 		"two successors skip the same commit numbers", "internal/ops/salvage/gap.go",
-		" + wire.Commit(random%gap.Spread);", ";",
+		"+s.Random%s.Gap.Spread,", ",",
 	},
 	{
 		"a successor keeps the survivor's receipts", "internal/replica/broker/control.go",

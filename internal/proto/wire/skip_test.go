@@ -1,0 +1,29 @@
+package wire
+
+import "testing"
+
+func TestSkipsAgreeWithCountingEveryNumber(t *testing.T) {
+	skips := Skips{{3, 7}, {7, 9}, {12, 13}, {15, 20}}
+	inside := func(n Commit) bool { return n > 3 && n < 7 || n == 8 || n > 15 && n < 20 }
+	unused := func(n Commit) bool { return n > 3 && n <= 9 || n == 13 || n > 15 && n <= 20 }
+	for from := range Commit(24) {
+		if skips.Holds(from) != inside(from) {
+			t.Errorf("Holds(%d) is %t", from, !inside(from))
+		}
+		next := from + 1
+		for unused(next) {
+			next++
+		}
+		if got := skips.Next(from); got != next {
+			t.Errorf("Next(%d) is %d, want %d", from, got, next)
+		}
+		for to, count := from, uint64(0); to < 24; to++ {
+			if to > from && !unused(to) {
+				count++
+			}
+			if got := skips.Between(from, to); got != count {
+				t.Errorf("Between(%d, %d) is %d, want %d", from, to, got, count)
+			}
+		}
+	}
+}

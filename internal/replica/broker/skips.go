@@ -1,0 +1,84 @@
+package broker
+
+import (
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// maxSkips bounds the skips that are remembered. A number in an older one is taken for
+// the skip's first, so a reader that brings it still misses no record.
+const maxSkips = 1024
+
+// skipTo passes over the commit numbers that lie before an entry's first, which it may
+// have from format 3 on. Position From stays as good as any: it only has further to go.
+func (b *Broker) skipTo(e *vsr.Entry) {
+	if wire.Format(e.Format) < wire.Format3 || e.First() <= b.commit+1 {
+		return
+	}
+	skip := wire.Skip{From: b.commit, To: e.First() - 1}
+	b.skips = append(b.skips[max(0, len(b.skips)+1-maxSkips):], skip)
+	b.commit = skip.To
+}
+
+// Skips returns the commit numbers that the log has passed over.
+func (b *Broker) Skips() wire.Skips { return b.skips }
+
+// Foreign returns the last commit number of another history that a command has brought
+// since this process began to apply the log, or 0.
+func (b *Broker) Foreign() wire.Commit { return b.foreign }
+
+// isForeign reports whether a client's number is of another history, and notes it if so.
+func (b *Broker) isForeign(number wire.Commit) bool {
+	if !b.skips.Holds(number) {
+		return false
+	}
+	b.foreign = number
+	return true
+}
+
+// refuseForeign answers a submit whose since or session is of another history, and reports
+// whether it was one. Its writes may have run there, so their outcome is unknown.
+func (b *Broker) refuseForeign(out *[]byte, commit wire.Commit) bool {
+	s := &b.walk.submit
+	number := wire.Commit(s.Session)
+	if number == 0 {
+		number = s.Since
+	}
+	if !b.isForeign(number) {
+		return false
+	}
+	if out != nil {
+		*out = answer.Unknown(*out, s, commit)
+	}
+	return true
+}
+
+// | count | (from | to)... |
+var skipsSection = section{
+	name:  "skips",
+	since: wire.Format3,
+	capture: func(b *Broker) image {
+		skips := b.skips
+		if len(skips) == 0 {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) {
+			e.Uint(uint64(len(skips)))
+			for _, s := range skips {
+				e.Uints(uint64(s.From), uint64(s.To))
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		var last wire.Commit
+		for range d.List("skips", maxSkips) {
+			s := wire.Skip{From: wire.Commit(d.Uint()), To: wire.Commit(d.AtMost("the end of a skip", uint64(b.commit)))}
+			if s.From < last || s.To <= s.From {
+				d.Fail("the skip from commit %d to %d is out of order", s.From, s.To)
+			}
+			b.skips, last = append(b.skips, s), s.To
+		}
+	},
+}
