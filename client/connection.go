@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,11 +33,15 @@ func (n *connection) Frame(frame []byte) {
 		return
 	}
 	n.heard = true
-	if err := c.core.Receive(c.now(), n.edge, frame); err != nil {
+	err := c.core.Receive(c.now(), n.edge, frame)
+	switch {
+	case err != nil:
 		c.connectionFailed(n, err)
-	} else if wire.Frame(frame).Type() == wire.TypeTicket {
+	case wire.Frame(frame).Type() == wire.TypeTicket:
 		n.takeTicket(frame)
-	} else if c.core.Connected() {
+	case wire.Frame(frame).Type() == wire.TypeWait:
+		c.edges.toldToWait(n.edge, frame)
+	case c.core.Connected():
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {
@@ -176,4 +181,10 @@ func (n *connection) send(frames []byte) {
 	if err != nil {
 		c.connectionFailed(n, err)
 	}
+}
+
+// toldToWait notes the reason in a Wait frame.
+func (e *edges) toldToWait(edge int, frame wire.Frame) {
+	delete(e.mismatches, edge)
+	e.trouble = fmt.Errorf("edge %s is waiting for the cluster: %q", e.addrs[edge], frame.Body())
 }

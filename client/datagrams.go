@@ -70,6 +70,9 @@ func (c *Client) sendDatagrams(sender *seal.Sender, edge int, frames []byte) {
 	d, addr := &c.datagrams, c.edges.addrs[edge]
 	buf := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buf)
+	if m, able := d.transport.(mover); able && c.core.Struck(edge) && m.moveOn(addr) {
+		sender.Met(edge, 0) // the mark was another edge's
+	}
 	var err error
 	for len(frames) > 0 && err == nil && c.cause == nil {
 		if d.socket == nil {

@@ -53,7 +53,7 @@ func TestPassingErrorsAreOutlasted(t *testing.T) {
 			if instead != "" && time.Now().Before(ends) {
 				addr = instead
 			}
-			return tcpDialer.DialContext(ctx, network, addr)
+			return wideDialer.DialContext(ctx, network, addr)
 		}}
 	}
 	results := make(chan error)

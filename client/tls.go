@@ -24,28 +24,39 @@ const readAhead = 128 << 10
 type TLSTransport struct {
 	// Config holds the credential, as from [Credential.TLSConfig].
 	Config *tls.Config
-	// DialContext opens the underlying connection. The default dials TCP.
+	// DialContext opens the underlying connection. The default dials TCP, at each of
+	// a name's addresses in turn, with segments that fit a packet of 1,280 bytes.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	ticket lastTicket
 }
 
-// The protocol's own pings take the place of TCP keep-alives.
-var tcpDialer = net.Dialer{KeepAlive: -1}
-
 // Dial implements [Transport].
 func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn, error) {
-	dial := t.DialContext
-	if dial == nil {
-		dial = tcpDialer.DialContext
-	}
-	raw, err := dial(ctx, "tcp", addr)
+	conn, err := t.open(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
+	go func() { r.Closed(conn.read(r)) }()
+	return *conn, nil
+}
+
+func (t *TLSTransport) open(ctx context.Context, addr string) (*tlsConn, error) {
+	if t.DialContext == nil {
+		return t.race(ctx, addr)
+	}
+	raw, err := t.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return t.shake(ctx, raw)
+}
+
+// shake makes the handshake, and closes raw if that fails.
+func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error) {
 	config := t.Config.Clone()
 	config.DynamicRecordSizingDisabled = true // a frame is of use only whole: one record, one write
-	config.NextProtos = []string{wire.ALPN}
+	config.NextProtos = wire.Protocols()
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = &t.ticket
 	}
@@ -55,8 +66,7 @@ func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn,
 		_ = raw.Close()
 		return nil, err
 	}
-	go func() { r.Closed(conn.read(r)) }()
-	return conn, nil
+	return &conn, nil
 }
 
 type tlsConn struct {

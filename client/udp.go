@@ -5,8 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
-	"time"
 )
 
 // A DatagramTransport can also carry datagrams, which the client seals itself.
@@ -43,6 +41,8 @@ type UDPTransport struct {
 	// at addr, and gives receive whatever arrives there. A reply proves itself, so
 	// it does not matter where it came from. The default takes any free port.
 	Listen func(addr string, receive func(datagram []byte)) (PacketConn, error)
+
+	choices choices
 }
 
 // A PacketConn is the sending half of a [net.UDPConn].
@@ -61,74 +61,45 @@ func (t *UDPTransport) OpenDatagrams(addr string, receive func(datagram []byte))
 	if err != nil {
 		return nil, err
 	}
-	return udpConn{socket}, nil
+	return udpConn{socket, &t.choices}, nil
 }
 
-type udpConn struct{ PacketConn }
+type udpConn struct {
+	PacketConn
+	choices *choices
+}
 
 func (c udpConn) SendTo(addr string, datagram []byte) error {
-	if to, known := udpAddresses.known(addr); known {
+	if to, known := c.choices.of(addr); known {
 		_, err := c.WriteToUDPAddrPort(datagram, to)
 		return err
 	}
 	datagram = slices.Clone(datagram)
 	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+		defer cancel()
 		// If this fails, the edge is silent, and a dial will give the cause.
-		if to, err := udpAddresses.lookUp(addr); err == nil {
+		if _, err := resolve(ctx, addr); err == nil {
+			to, _ := c.choices.of(addr)
 			_, _ = c.WriteToUDPAddrPort(datagram, to)
 		}
 	}()
 	return nil
 }
 
-const (
-	// addressLife is how long an edge's name is not looked up again. A lookup
-	// costs about as many bytes as a reading.
-	addressLife = 6 * time.Hour
-)
-
-// udpAddresses is shared by a process's clients, and has an entry for each edge
-// that any of them was given.
-var udpAddresses addressBook
-
-type addressBook struct{ entries sync.Map } // of *address, by host:port
-
-type address struct {
-	netip.AddrPort
-	learnt time.Time
+// A mover is a transport that may know several addresses for an edge's name.
+type mover interface {
+	moveOn(addr string) (moved bool)
 }
 
-func (b *addressBook) known(addr string) (netip.AddrPort, bool) {
-	if entry, found := b.entries.Load(addr); found && time.Since(entry.(*address).learnt) < addressLife {
-		return entry.(*address).AddrPort, true
-	}
-	to, err := netip.ParseAddrPort(addr)
-	if err == nil {
-		b.learn(addr, to)
-	}
-	return to, err == nil
-}
-
-func (b *addressBook) learn(addr string, to netip.AddrPort) netip.AddrPort {
-	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
-	b.entries.Store(addr, &address{to, time.Now()})
-	return to
-}
-
-// lookUp prefers IPv4, as package net does when it cannot try several addresses.
-func (b *addressBook) lookUp(addr string) (netip.AddrPort, error) {
-	to, err := net.ResolveUDPAddr("udp", addr)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	return b.learn(addr, to.AddrPort()), nil
-}
+func (t *UDPTransport) moveOn(addr string) bool { return t.choices.moveOn(addr) }
 
 // Dial implements [Transport]. Datagrams then go to the address that answered.
 func (t *UDPTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn, error) {
 	conn, err := t.TLSTransport.Dial(ctx, addr, r)
 	if err == nil && t.DialContext == nil { // another dialler may have reached a proxy
-		udpAddresses.learn(addr, conn.(tlsConn).stream.RemoteAddr().(*net.TCPAddr).AddrPort())
+		to := conn.(tlsConn).stream.RemoteAddr().(*net.TCPAddr).AddrPort()
+		t.choices.set(addr, unmapped(to.Addr(), to.Port()))
 	}
 	return conn, err
 }

@@ -57,6 +57,10 @@ func (c *Core) Connected() bool { return c.route.Connected() }
 // Confirm asks for a frame from some edge, even with a ticket and nothing to send.
 func (c *Core) Confirm(now time.Duration) { c.route.Confirm(now) }
 
+// Struck reports, once, that an edge has failed since it last answered. A host that
+// knows several addresses for it then takes the next.
+func (c *Core) Struck(edge int) bool { return c.route.Struck(edge) }
+
 // Memory returns what to pass as Config.Memory after a reboot.
 func (c *Core) Memory() route.Memory { return c.route.Memory() }
 

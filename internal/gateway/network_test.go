@@ -28,6 +28,7 @@ func (e *fakeEdge) work(now time.Duration, packets int) time.Duration {
 // A carrier is what a device's link does beside delaying and losing frames.
 type carrier struct {
 	blocksUDP    bool
+	deadTicket   bool          // edges that are not mute answer its datagrams with the hint
 	datagramLoss float64       // of requests
 	refusals     int           // so many more datagrams are refused for their mark
 	maxDatagram  int           // if set, larger ones are lost
@@ -58,12 +59,25 @@ func (d *device) dial(edge int) {
 		if d.step(); e.refuses {
 			return
 		}
-		greeting := d.greeting
-		if greeting == nil {
-			greeting = d.cluster.Greeting()
-		}
-		d.answer(edge, conn, 0, greeting)
+		d.greet(edge, conn, 0)
 	})
+}
+
+// greet greets a connection, or has it wait until the edge can.
+func (d *device) greet(edge, conn int, waited time.Duration) {
+	const poll = 500 * time.Millisecond
+	switch {
+	case conn != d.conns[edge]:
+	case d.edges[edge].waits:
+		if waited%wire.WaitRepeat == 0 {
+			d.answer(edge, conn, 0, (&wire.Wait{Reason: "no primary"}).Append(nil))
+		}
+		d.after(poll, func() { d.greet(edge, conn, waited+poll) })
+	case d.greeting != nil:
+		d.answer(edge, conn, 0, d.greeting)
+	default:
+		d.answer(edge, conn, 0, d.cluster.Greeting())
+	}
 }
 
 func (d *device) carry(conn int, p path, delay time.Duration, deliver func()) {
@@ -99,6 +113,12 @@ func (d *device) sendOn(to route.Path, frame wire.Frame) {
 	}
 	d.carry(conn, d.out, upload, func() {
 		if d.edges[to.Edge].work(d.now, 1) > socketHolds {
+			return
+		}
+		if e := d.edges[to.Edge]; to.Datagram && (d.deadTicket || e.keyless) {
+			if !e.mute {
+				d.carry(conn, d.in, 0, func() { d.core.DoubtTicket(d.now); d.step() })
+			}
 			return
 		}
 		if to.Datagram && d.refusals > 0 {
@@ -191,6 +211,7 @@ func (d *device) answer(edge, conn int, sentAt time.Duration, frame wire.Frame) 
 			d.ticket = Ticket{Cluster: d.cluster.ID, Ticket: route.Ticket{
 				Renew: d.now + fakeTicketFor/2, End: d.now + fakeTicketFor, MaxFrame: fakeMaxFrame,
 			}}
+			d.deadTicket = false
 			d.core.SetTicket(d.now, d.ticket)
 		default:
 			err = d.core.Receive(d.now, edge, frame)

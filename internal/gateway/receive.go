@@ -54,6 +54,10 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		if err = g.Decode(f.Body()); err == nil && !from.Datagram {
 			c.greeted(now, from.Edge, &g)
 		}
+	case wire.TypeWait:
+		if !from.Datagram {
+			c.route.Waiting(now, from.Edge)
+		}
 	case wire.TypePong:
 		var p wire.Pong
 		if err = p.Decode(f.Body()); err == nil && trusted {

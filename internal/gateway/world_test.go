@@ -38,6 +38,8 @@ type fakeEdge struct {
 	dead      bool          // it says nothing
 	mute      bool          // it greets, and says nothing more
 	refuses   bool          // it is cut off, and hangs up after each handshake
+	waits     bool          // it is cut off, and greets once that is over
+	keyless   bool          // it cannot open any datagram
 	delay     time.Duration // of what it sends
 	loss      float64       // of the same
 	cost      time.Duration // of its processor, for each packet in or out

@@ -87,12 +87,7 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 		st.outlet = &d.outlets[d.nextOutlet]
 		d.nextOutlet = (d.nextOutlet + 1) % len(d.outlets)
 	}
-	if opened, refusal := d.hub.Core.Open(now, identity, edge.StreamTerms, st); refusal != nil {
-		st.Close(refusal)
-	} else {
-		st.conn = opened
-		st.Answer(d.hub.Core.Greeting(opened))
-	}
+	st.greet(now, 0)
 	d.hub.Unlock()
 	d.poller.add(st)
 }

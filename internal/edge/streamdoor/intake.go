@@ -34,6 +34,9 @@ type intake struct {
 
 // feed takes a stream's next bytes, which must not change before flush.
 func (in *intake) feed(st *stream, data []byte) {
+	if len(data) > 0 && st.waiting.Load() {
+		st.turnAway(errEarly)
+	}
 	for len(data) > 0 && !st.refused.Load() {
 		frame, from, rest, err := st.partial.next(st, data)
 		if from != nil {
@@ -75,7 +78,7 @@ func (in *intake) arrived(st *stream, now time.Time) {
 	switch p := &st.partial; {
 	case p.noted.IsZero():
 		p.noted = now
-	case now.Sub(p.noted) >= noteEvery && !st.refused.Load():
+	case now.Sub(p.noted) >= noteEvery && !st.refused.Load() && !st.waiting.Load():
 		p.noted = now
 		_ = in.add(st, stillArriving, false) // a ping is always sound
 	}

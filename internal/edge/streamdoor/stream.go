@@ -28,7 +28,7 @@ type stream struct {
 	accepted *accept.Socket
 	socket   *socket
 	outlet   *outlet
-	conn     *edge.Conn // nil if the core refused it
+	conn     *edge.Conn // nil while it waits, or if the core refused it
 
 	// The reader's own.
 	partial    partial
@@ -37,6 +37,7 @@ type stream struct {
 	backlogAt  time.Duration
 
 	polling polling
+	waiting atomic.Bool // for its greeting
 	refused atomic.Bool
 	ended   atomic.Bool
 
@@ -63,10 +64,13 @@ func (st *stream) turnAway(reason *wire.Error) {
 	h := st.door.hub
 	now := h.Lock()
 	defer h.Unlock()
-	if !st.refused.Load() {
-		h.Core.Closed(now, st.conn)
-		st.Close(reason)
+	if st.refused.Load() {
+		return
 	}
+	if st.conn != nil {
+		h.Core.Closed(now, st.conn)
+	}
+	st.Close(reason)
 }
 
 // Answer implements edge.Asker.

@@ -36,7 +36,8 @@ type Ticket struct {
 type datagrams struct {
 	enabled  bool
 	ticket   Ticket
-	ticketAt time.Duration
+	ticketAt time.Duration // when an edge gave it; long ago if that was before a reboot
+	hinted   bool          // an edge has said that it is dead
 
 	waiting    bool          // nothing has been heard since a request was sent
 	quietSince time.Duration // the first such request
@@ -72,10 +73,13 @@ type datagrams struct {
 // SetTicket notes that the host has a ticket.
 func (r *Router) SetTicket(now time.Duration, t Ticket) {
 	d := &r.datagrams
-	if r.now = now; r.stream.up() && !r.hasTicket() {
-		d.blocked = true
+	r.now = now
+	if r.stream.up() {
+		// A hint has shown that datagrams get through. Without a ticket, nothing has.
+		d.blocked = (d.blocked || !r.hasTicket()) && !d.hinted
+		d.ticketAt, d.hinted = now, false
 	}
-	d.ticket, d.ticketAt, d.probes, d.probeAt = t, now, 0, now
+	d.ticket, d.probes, d.probeAt = t, 0, now
 	// An edge whose tickets are soon due for renewal is not asked without pause.
 	r.stream.asks, r.stream.askAt = 0, now+time.Second
 }
@@ -86,7 +90,10 @@ func (r *Router) DropTicket() { r.datagrams.ticket = Ticket{} }
 // DoubtTicket notes a hint, which anybody could have sent, that the ticket is dead.
 func (r *Router) DoubtTicket(now time.Duration) {
 	d := &r.datagrams
-	d.ticket.Renew = min(d.ticket.Renew, max(now, d.ticketAt+leastRenewal))
+	d.ticket.Renew, d.hinted = min(d.ticket.Renew, max(now, d.ticketAt+leastRenewal)), true
+	if waiting, _ := r.dialer.waiting(); waiting == 0 {
+		r.dialer.served(now) // an edge has keys again
+	}
 }
 
 func (r *Router) hasTicket() bool { return r.now < r.datagrams.ticket.End }
@@ -165,6 +172,9 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	switch {
 	case d.waiting && now-d.triedAt >= r.pace.datagramBase():
 		d.misses, d.shrunk = saturate(d.misses), uint8(MaxDatagrams-max(r.Window()/2, 1))
+		if d.hinted { // the silence bears the hint out, however new the ticket is
+			d.ticket.Renew = min(d.ticket.Renew, now)
+		}
 	case now >= r.stallAt:
 		r.stalled()
 	default:
@@ -218,5 +228,5 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 	}
 	r.weighLoss(now, reply)
 	r.edges.home = edge
-	d.waiting, d.held, d.misses, d.blocked, d.confirming = false, reply == Held, 0, false, false
+	d.waiting, d.held, d.misses, d.blocked, d.confirming, d.hinted = false, reply == Held, 0, false, false, false
 }

@@ -24,9 +24,7 @@ const (
 	leastRace = 1500 * time.Millisecond
 )
 
-// An edge that is cut off from the replicas finishes a handshake and then refuses
-// to greet. If it is not alone, dials only add to the load, so a gateway that has
-// another way to hear of the recovery waits this long after each refusal.
+// A gateway that has a stream, or a ticket, waits this long after each edge that does not greet.
 var refusalWaits = [...]time.Duration{minRedial, 10 * time.Second, 30 * time.Second, time.Minute}
 
 // A dial is a connection that is not the stream: one that awaits its greeting,
@@ -36,7 +34,19 @@ type dial struct {
 	began    time.Duration
 	opened   time.Duration // when the handshake ended, or Never
 	until    time.Duration
+	waited   time.Duration // its handshake's time, once its edge has said to wait; see waiting.go
 	unwanted bool
+}
+
+// handshake returns how long the link took over the dial, given the time of the edge's first frame.
+func (x *dial) handshake(now time.Duration) time.Duration {
+	switch {
+	case x.waited != 0:
+		return x.waited
+	case x.opened == Never:
+		return now - x.began
+	}
+	return min(now-x.began, maxHandshakeShare*(now-x.opened))
 }
 
 type dialer struct {
@@ -93,6 +103,7 @@ func (r *Router) Link(now time.Duration) (Action, int) {
 			return Release, x.edge
 		case now < x.until:
 			continue
+		case x.waited != 0:
 		case x.opened == Never:
 			d.slowDials = saturate(d.slowDials)
 		default:
@@ -112,6 +123,11 @@ func (r *Router) Link(now time.Duration) (Action, int) {
 	}
 	if now < r.dialAt() {
 		return Stay, 0
+	}
+	if count, oldest := d.waiting(); count >= maxWaiting || r.freeEdges() == 0 {
+		edge := d.dials[oldest].edge // even its own address may lead to another edge next time
+		d.remove(oldest)
+		return Release, edge
 	}
 	if len(d.dials) == maxDials {
 		edge := d.dials[maxDials-1].edge // the newest has come least far
@@ -156,7 +172,7 @@ func (r *Router) freeEdges() int {
 
 // dialAt returns when to start a dial.
 func (r *Router) dialAt() time.Duration {
-	if r.freeEdges() == 0 {
+	if waiting, _ := r.dialer.waiting(); r.freeEdges() == 0 && (waiting == 0 || waiting < len(r.dialer.dials)) {
 		return Never
 	}
 	at := max(r.dialer.next, r.streamWantedAt())
@@ -191,13 +207,14 @@ func (r *Router) linkAt() time.Duration {
 func (r *Router) Opened(now time.Duration, edge int) {
 	d := &r.dialer
 	i := d.find(edge)
-	if i == none {
+	if i == none || d.dials[i].waited != 0 {
 		return
 	}
 	x := &d.dials[i]
 	beyondLeast := max(0, now-x.began-minGreetingWait)
 	wait := min(doubled(minGreetingWait, d.lostGreetings)+beyondLeast, maxTrip)
-	if x.opened = now; r.freeEdges() == 0 {
+	x.opened = now
+	if r.freeEdges() == 0 {
 		x.until = now + wait
 	} else { // the work is done, so it is kept while another edge is tried
 		x.until, d.next = max(x.until, now+wait), now+max(wait/2, leastRace)
@@ -221,11 +238,7 @@ func (r *Router) Uses(p Path) bool {
 func (r *Router) Greeted(now time.Duration, edge int, givesTickets bool) bool {
 	s, d := &r.stream, &r.dialer
 	i := d.find(edge)
-	handshake := now - d.dials[i].began
-	if opened := d.dials[i].opened; opened != Never {
-		handshake = min(handshake, maxHandshakeShare*(now-opened))
-	}
-	trip := handshake / handshakeTrips
+	trip := d.dials[i].handshake(now) / handshakeTrips
 	for i := range d.dials {
 		d.dials[i].unwanted = true
 	}
@@ -266,14 +279,9 @@ func (r *Router) Disconnected(now time.Duration, edge int) {
 	case i != none && d.dials[i].unwanted:
 		d.remove(i)
 		return
-	case i != none && d.dials[i].opened != Never && (s.up() || r.hasTicket() && r.fits()):
+	case i != none && d.dials[i].opened != Never && d.dials[i].waited == 0 && (s.up() || r.triesByDatagram()):
 		d.remove(i)
-		r.edges.failed(edge)
-		if !s.up() {
-			d.refusals = max(d.refusals, 2) // datagrams are trying the edges already
-		}
-		wait := refusalWaits[min(int(d.refusals), len(refusalWaits)-1)]
-		d.refusals, d.next = saturate(d.refusals), now+wait/4+r.jitter(wait*5/4)
+		r.refused(now, edge)
 		return
 	case i != none:
 		d.remove(i)
@@ -294,14 +302,16 @@ func (r *Router) redial(now time.Duration, edge int) {
 	r.edges.failed(edge)
 	wait := min(minRedial<<min(d.failures, 10), maxRedial)
 	at := now + wait/4 + r.jitter(wait*3/4)
-	if d.failures = saturate(d.failures); len(d.dials) > 0 {
+	d.failures = saturate(d.failures)
+	if len(d.dials) > 0 {
 		at = min(at, max(d.next, now+wait/4))
 	}
 	d.next = at
 }
 
 func (r *Router) dropStream() {
-	if r.stream = (stream{edge: none}); !r.path.Datagram {
+	r.stream = stream{edge: none}
+	if !r.path.Datagram {
 		r.path.Edge, r.stallAt = none, Never
 	}
 }

@@ -7,13 +7,18 @@ const maxStrikes = 3
 // gateways of a lost edge spread over all the others.
 type edges struct {
 	order   []uint16
-	strikes []uint8 // by edge: failures since it last answered
-	home    int     // the edge in use, or the one to try first
+	strikes []strikes // by edge
+	home    int       // the edge in use, or the one to try first
+}
+
+type strikes struct {
+	count uint8 // failures since the edge last answered
+	news  bool  // takeNews has yet to tell of the latest
 }
 
 // newEdges starts at home if there is such an edge.
 func newEdges(n, home int, random func() uint64) edges {
-	e := edges{order: make([]uint16, n), strikes: make([]uint8, n), home: home}
+	e := edges{order: make([]uint16, n), strikes: make([]strikes, n), home: home}
 	for i := 1; i < n; i++ {
 		j := random() % uint64(i+1)
 		e.order[i] = e.order[j]
@@ -25,11 +30,18 @@ func newEdges(n, home int, random func() uint64) edges {
 	return e
 }
 
-func (e *edges) answered(edge int) { e.strikes[edge] = 0 }
+func (e *edges) answered(edge int) { e.strikes[edge] = strikes{} }
+
+func (e *edges) takeNews(edge int) bool {
+	news := e.strikes[edge].news
+	e.strikes[edge].news = false
+	return news
+}
 
 // failed gives an edge a strike, and leaves it for the best that there is.
 func (e *edges) failed(edge int) {
-	if e.strikes[edge] = min(e.strikes[edge]+1, maxStrikes); edge == e.home {
+	e.strikes[edge] = strikes{min(e.strikes[edge].count+1, maxStrikes), true}
+	if edge == e.home {
 		e.home = e.best(1, func(int) bool { return false })
 	}
 }
@@ -44,7 +56,7 @@ func (e *edges) best(skip int, taken func(edge int) bool) int {
 	best := none
 	for i := range e.order {
 		edge := int(e.order[(start+skip+i)%len(e.order)])
-		if !taken(edge) && (best == none || e.strikes[edge] < e.strikes[best]) {
+		if !taken(edge) && (best == none || e.strikes[edge].count < e.strikes[best].count) {
 			best = edge
 		}
 	}

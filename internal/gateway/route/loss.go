@@ -21,7 +21,7 @@ const (
 	maxRefusedSteps  = 14
 	// In a long silence, repeats are a silenceShare of it apart, up to maxSilentWait.
 	silenceShare  = 4
-	maxSilentWait = 15 * time.Second
+	maxSilentWait = 4 * time.Second
 )
 
 // Window returns how many full datagrams may be unanswered. A silent timeout halves it, and an

@@ -66,7 +66,7 @@ type Router struct {
 // tickets that datagrams need.
 func (r *Router) Init(edges int, tickets bool, m Memory, random func() uint64) {
 	*r = Router{random: random, edges: newEdges(edges, m.Edge-1, random), path: Path{Edge: none}, stallAt: Never}
-	r.stream.edge, r.datagrams = none, datagrams{enabled: tickets, blocked: m.Blocked, scout: none, better: none}
+	r.stream.edge, r.datagrams = none, datagrams{enabled: tickets, blocked: m.Blocked, ticketAt: -leastRenewal, scout: none, better: none}
 	if m.Trip > 0 {
 		r.pace.guess(m.Trip)
 	}
@@ -79,7 +79,8 @@ func (r *Router) Memory() Memory {
 
 // Update takes what the gateway now has to send.
 func (r *Router) Update(now time.Duration, need Need) {
-	if r.now, r.need = now, need; now >= r.datagrams.lossyUntil {
+	r.now, r.need = now, need
+	if now >= r.datagrams.lossyUntil {
 		r.pace.strain = 0
 	}
 	if !need.Awaiting {
@@ -193,16 +194,15 @@ const (
 // Heard takes a frame. sentAt is when what it answers was sent: of a stream's
 // frames, only a Pong has one.
 func (r *Router) Heard(now time.Duration, from Path, reply Reply, sentAt time.Duration) {
-	if r.corrected = false; from.Datagram {
+	r.corrected = false
+	if from.Datagram {
 		r.heardDatagram(now, from.Edge, reply, sentAt)
 	} else {
 		r.heardStream(now, reply, sentAt)
 	}
 	if reply == Answer {
 		r.stallAt, r.stalls, r.dialer.silences = Never, 0, 0
-		if d := &r.dialer; d.refusals > 0 {
-			d.refusals, d.next = 0, now
-		}
+		r.dialer.served(now)
 	}
 }
 
@@ -212,6 +212,9 @@ func (r *Router) Sample(trip time.Duration) {
 		r.pace.sample(trip)
 	}
 }
+
+// Struck reports, once, that an edge has failed since it last answered.
+func (r *Router) Struck(edge int) bool { return r.edges.takeNews(edge) }
 
 // Trip returns the mean round trip.
 func (r *Router) Trip() time.Duration { return r.pace.mean }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -137,15 +138,33 @@ func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receiv
 		return c
 	}
 	e.conns = append(slices.DeleteFunc(e.conns, func(c *connection) bool { return c.ended }), c)
-	c.server.after(w.upTo(w.plan.Clients.Delay), func() {
-		var refusal *wire.Error
-		if c.conn, refusal = e.core.Open(c.server.Now(), id, edge.StreamTerms, c); refusal != nil {
-			c.reset()
-		} else {
-			c.Answer(e.core.Greeting(c.conn))
-		}
-	})
+	c.server.after(w.upTo(w.plan.Clients.Delay), func() { c.greet(0) })
 	return c
+}
+
+// greet greets or refuses the connection, or keeps it waiting as the edge's door does.
+func (c *connection) greet(remindAt time.Duration) {
+	core, now := c.edge.core, c.server.Now()
+	if wait := core.Wait(now, &c.identity); wait != nil {
+		if now >= remindAt {
+			c.Answer(wait)
+			remindAt = now + wire.WaitRepeat
+		}
+		if !c.hungUp {
+			c.server.after(250*ms+c.w.upTo(500*ms), func() { c.greet(remindAt) })
+		}
+		return
+	}
+	if remindAt != 0 {
+		c.w.count("edge: greeted a connection that had waited", 1)
+	}
+	var refusal *wire.Error
+	c.conn, refusal = core.Open(now, c.identity, edge.StreamTerms, c)
+	if refusal != nil {
+		c.reset()
+	} else {
+		c.Answer(core.Greeting(c.conn))
+	}
 }
 
 // send passes a frame to the edge.
@@ -194,7 +213,7 @@ func (c *connection) Answer(m wire.Message) {
 			c.receive(f)
 		}
 	}
-	if f.Type() == wire.TypeGreeting {
+	if f.Type() == wire.TypeGreeting || f.Type() == wire.TypeWait {
 		c.client.after(0, deliver)
 		return
 	}

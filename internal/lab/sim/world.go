@@ -162,7 +162,9 @@ func (w *World) await(limit time.Duration, lacking func() string) {
 // finish heals everything, and requires that every write, consumer and replica finishes.
 func (w *World) finish() {
 	w.heal()
+	checkComebacks := w.watchComebacks()
 	w.await(healLimit, func() string {
+		checkComebacks()
 		for _, m := range w.machines {
 			if what := m.lacking(); what != "" {
 				return what

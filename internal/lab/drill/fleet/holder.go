@@ -75,6 +75,9 @@ func (h *holder) visit(ctx context.Context, edge string) {
 			if frame == nil {
 				return
 			}
+			if wire.Frame(frame).Type() == wire.TypeWait {
+				return // another edge may greet
+			}
 			unanswered = 0
 			next.Reset(h.take(frame))
 		case <-next.C:

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+// The edges are up long before the replicas, and have lost their ticket keys.
+func TestGatewaysWriteWithinSecondsOfTheClustersReturn(t *testing.T) {
+	for name, c := range map[string]struct {
+		down         fakeEdge
+		tickets, udp bool
+		edges        int
+	}{
+		"datagrams":                      {fakeEdge{mute: true, waits: true}, true, true, 6},
+		"streams":                        {fakeEdge{mute: true, waits: true}, false, false, 6},
+		"datagrams are blocked":          {fakeEdge{mute: true, waits: true}, true, false, 6},
+		"one edge":                       {fakeEdge{mute: true, waits: true}, true, true, 1},
+		"edges that hang up":             {fakeEdge{mute: true, refuses: true, keyless: true}, true, true, 6},
+		"edges that hang up, and no UDP": {fakeEdge{mute: true, refuses: true, keyless: true}, true, false, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, outage := range []time.Duration{20 * time.Second, 5 * time.Minute} {
+				const gateways = 100
+				f := newFleet(t, c.tickets, c.edges, gateways, 20*time.Second, func(d *device) { d.blocksUDP = !c.udp })
+				f.run(time.Minute)
+				for i := range f.edges {
+					f.edges[i] = c.down
+				}
+				for _, d := range f.devices {
+					d.deadTicket = true
+					for edge := range c.edges {
+						delete(d.conns, edge)
+						d.core.Disconnected(f.now, edge)
+					}
+					d.write("during the outage")
+					d.onFinish = nil
+				}
+				f.stopped = true
+				before := f.handshakes
+				f.run(outage)
+				each := float64(f.handshakes-before) / gateways
+				clear(f.edges)
+				f.run(7 * time.Second)
+				for _, d := range f.devices {
+					if d.core.Pending() > 0 {
+						t.Fatalf("7 s after an outage of %v, %s has not written", outage, d.name)
+					}
+				}
+				if c.down.waits && each > 6+1.5*outage.Minutes() {
+					t.Errorf("%.1f handshakes a gateway in %v", each, outage)
+				}
+			}
+		})
+	}
+}
+
+func TestAGatewayDoesNotWaitAtTheEdgesThatAreCutOff(t *testing.T) {
+	f := newFleet(t, false, 6, 100, 2*time.Second, nil)
+	f.edges[0].waits, f.edges[1].waits = true, true
+	if worst := f.measure(10 * time.Second)(1); worst > 2*time.Second {
+		t.Errorf("a write took %v", worst)
+	}
+	for _, d := range f.devices {
+		if len(d.conns) != 1 {
+			t.Fatalf("%s has the connections %v", d.name, d.conns)
+		}
+	}
+}
+
+func TestAGatewayThatRunsBrieflyReplacesADeadTicket(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.deadTicket = true
+	for range 10 {
+		d.reboot()
+		d.timed("reading")
+		w.run(100 * ms)
+	}
+	if d.deadTicket || w.handshakes != 2 {
+		t.Errorf("after %d handshakes, its ticket is dead: %t", w.handshakes, d.deadTicket)
+	}
+}
