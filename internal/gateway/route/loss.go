@@ -17,7 +17,7 @@ const (
 	// The wait after "retry later" starts at leastRefusedWait. Each refusal adds two steps of
 	// a half, and each other answer takes one away, so a fleet settles at a third refused.
 	leastRefusedWait = 100 * time.Millisecond
-	maxRefusedWait   = 10 * time.Second
+	maxRefusedWait   = 5 * time.Second
 	maxRefusedSteps  = 14
 	// In a long silence, repeats are a silenceShare of it apart, up to maxSilentWait.
 	silenceShare  = 4

@@ -48,6 +48,9 @@ func (p *pacer) sample(trip time.Duration) {
 		return
 	}
 	if !p.measured {
+		if p.mean != 0 { // an answer far later than the guess has more likely waited out an outage
+			trip = min(trip, 4*p.base())
+		}
 		*p = pacer{mean: max(trip, 1), deviation: trip / 2, measured: true}
 		return
 	}

@@ -8,7 +8,7 @@ import (
 // The outage is far longer than those of the random faults, so every back-off reaches its limit.
 func TestGatewaysComeBackAfterEdgesStartLongBeforeTheReplicas(t *testing.T) {
 	p := calmPlan()
-	p.Edges, p.Gateways, p.Leasing, p.ClockRate = 4, 12, 0, 1
+	p.Edges, p.Gateways, p.Leasing, p.ClockRate, p.Waiting = 4, 12, 0, 1, true
 	script(t, p, func(w *World, cast []*machine) {
 		w.runFor(2 * time.Second)
 		for _, m := range cast {

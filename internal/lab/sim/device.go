@@ -146,9 +146,11 @@ func (d *device) drive() {
 		d.perform(d.core.Poll(now, nil))
 	}
 	d.checkTag()
-	if at := d.core.Deadline(); at < d.wake {
+	// The core's time may jump, as after a suspend, so timers are compared in the world's.
+	wait := max(min(d.core.Deadline()-now, time.Hour), ms)
+	if at := d.w.now + wait; at < d.wake {
 		d.wake = at
-		d.proc.after(max(at-now, ms), func() {
+		d.proc.after(wait, func() {
 			if d.wake == at {
 				d.wake = gateway.Never
 				d.drive()

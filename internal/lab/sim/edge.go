@@ -145,7 +145,7 @@ func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receiv
 // greet greets or refuses the connection, or keeps it waiting as the edge's door does.
 func (c *connection) greet(remindAt time.Duration) {
 	core, now := c.edge.core, c.server.Now()
-	if wait := core.Wait(now, &c.identity); wait != nil {
+	if wait := core.Wait(now, &c.identity); wait != nil && c.w.plan.Waiting {
 		if now >= remindAt {
 			c.Answer(wait)
 			remindAt = now + wire.WaitRepeat

@@ -42,6 +42,7 @@ type plan struct {
 	WriteEvery time.Duration
 	Silence    float64 // chance that a gateway falls silent just after writing
 	FaultEvery time.Duration
+	Waiting    bool          // an edge that does not hear the cluster keeps new gateways waiting, where an older one refuses them
 	Length     time.Duration // of the time with faults
 	Faults     []string
 }
@@ -94,6 +95,7 @@ func drawPlan(r *rand.Rand) plan {
 	if p.Leasing = pick(r, 0, 0, 0.5, 1); p.Leasing == 0 && p.Limits.Receipts >= ampleReceipts {
 		p.Holders = pick(r, 0, 1, 4)
 	}
+	p.Waiting = pick(r, true, true, true, false)
 	p.UpgradeBy, p.Marks = pick(r, 0, 0, 0, p.Length/2), pick(r, 0, 0.1, 0.5)
 	share := pick(r, 0.2, 0.5, 0.9)
 	for _, f := range faults {
