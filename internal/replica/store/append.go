@@ -16,8 +16,25 @@ const (
 	zeroAhead   = 256 << 10
 )
 
-// Append implements vsr.Disk, with one sync.
-func (s *Store) Append(entries []vsr.Entry) error {
+// inSegments stores entries a segment's worth at a time. A larger file would be
+// trimmed late, and that matters where segments are a large part of the budget.
+func (s *Store) inSegments(entries []vsr.Entry, store func([]vsr.Entry) error) error {
+	for {
+		count := 0
+		for size := int64(0); count < len(entries) && size < s.opts.SegmentSize; count++ {
+			size += int64(len(entries[count].Bytes))
+		}
+		if err := store(entries[:count]); err != nil || count == len(entries) {
+			return err
+		}
+		entries = entries[count:]
+	}
+}
+
+// Append implements vsr.Disk, with one sync for each segment's worth.
+func (s *Store) Append(entries []vsr.Entry) error { return s.inSegments(entries, s.appendPiece) }
+
+func (s *Store) appendPiece(entries []vsr.Entry) error {
 	return s.change("appending to the log", func() error {
 		if len(entries) == 0 {
 			return nil
@@ -65,7 +82,9 @@ func checkChain(parent vsr.Header, entries []vsr.Entry) error {
 
 // Fill implements vsr.Disk. It writes to a segment of its own, so it neither
 // waits for Append nor overwrites anything.
-func (s *Store) Fill(entries []vsr.Entry) error {
+func (s *Store) Fill(entries []vsr.Entry) error { return s.inSegments(entries, s.fillPiece) }
+
+func (s *Store) fillPiece(entries []vsr.Entry) error {
 	return s.change("mending the log", func() error {
 		if len(entries) == 0 {
 			return nil

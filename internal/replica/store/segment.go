@@ -160,8 +160,10 @@ func (s *Store) retire(seg *segment) error {
 	if err != nil {
 		return err
 	}
+	// The unused end of a file that is too large would outlast every trimming.
+	usual := seg.size >= s.opts.SegmentSize/2 && seg.size <= s.opts.SegmentSize*3/2+int64(s.fs.BlockSize())
 	s.mu.Lock()
-	keep := len(s.spares) < maxSpares && seg.size >= s.opts.SegmentSize/2 && s.spareBytes()+seg.size <= free
+	keep := len(s.spares) < maxSpares && usual && s.spareBytes()+seg.size <= free
 	s.mu.Unlock()
 	if !keep {
 		return s.fs.Remove(seg.name)
