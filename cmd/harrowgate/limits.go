@@ -142,7 +142,7 @@ func describeKept(log admin.Log) string {
 func describeLog(log admin.Log) string {
 	text := config.Size(log.Bytes).Rounded() + " of " + config.Size(log.Budget).Rounded()
 	if log.Full {
-		text += ", FULL: new writes are told to retry later"
+		text += ", FULL: " + describeRefused(log)
 	}
 	switch log.FullBecause {
 	case admin.FullOfCheckpoints:
@@ -161,6 +161,25 @@ func describeLog(log admin.Log) string {
 			" (if it never will, revoke it or issue it with --no-follow)"
 	case log.PinnedByTopic != "":
 		text += "; pinned by topic " + quote(log.PinnedByTopic) + ", which no named consumer covers"
+	}
+	return text
+}
+
+// describeRefused says whose writes a full disk refuses, and who holds most of it.
+func describeRefused(log admin.Log) string {
+	const mostNamed = 3
+	text := "new writes are told to retry later"
+	switch log.Refused {
+	case admin.RefusedHolders:
+		text = "new writes of its largest holders are told to retry later"
+	case admin.RefusedOrdinary:
+		text += ", except priority ones"
+	}
+	for _, h := range log.Holders[:min(len(log.Holders), mostNamed)] {
+		text += "; credential " + quote(h.Name) + " holds about " + config.Size(h.Bytes).Rounded()
+	}
+	if more := len(log.Holders) - mostNamed; more > 0 {
+		text += fmt.Sprintf("; --json names %d more", more)
 	}
 	return text
 }

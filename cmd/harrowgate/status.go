@@ -56,14 +56,15 @@ without a stall, and what a stalled cluster waits for. It exits non-zero if ther
 is no primary.
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
-stores a new entry within a second, and every edge is ready.`,
+stores a new entry within a second, every edge is ready, and no writes are refused
+for lack of disk.`,
 		Example: `  harrowgate status --dir grid
   harrowgate status --dir grid --json
   harrowgate status --dir grid --wait --timeout 10m    # between the steps of a rolling restart`,
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "wait until every node is sound, and fail if one is not by the timeout")
-	given := cmd.Flags().StringSlice("except", nil, "the `nodes` not to wait for, such as 2, replica-2 or edge-0")
+	given := cmd.Flags().StringSlice("except", nil, "the `nodes` not to wait for, such as 2, replica-2 or edge-0; \"disk\" overlooks a full disk")
 	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		except, err := op.nodeNames(*given)
 		if err != nil {

@@ -19,6 +19,8 @@ const (
 	inStep = time.Second
 	// probeTimeout bounds the commit of that entry.
 	probeTimeout = 3 * time.Second
+	// exceptDisk is given among the nodes not to wait for, so that a full disk is no obstacle.
+	exceptDisk = "disk"
 )
 
 // A probe is an entry that changes nothing. Replicas that are idle look alike
@@ -106,6 +108,9 @@ func (s clusterStatus) unsound(except []string) (err error) {
 			err = errors.Join(err, fmt.Errorf("%s is not in step: %s", name, r.Describe()))
 		}
 	}
+	if log := s.mostAdvanced().Log; log.Full && !slices.Contains(except, exceptDisk) {
+		err = errors.Join(err, fmt.Errorf("the log is at %s; to go on all the same, use --except %s", describeLog(log), exceptDisk))
+	}
 	if down := slices.DeleteFunc(s.edgesDown(), func(name string) bool { return slices.Contains(except, name) }); len(down) > 0 {
 		err = errors.Join(err, fmt.Errorf("not every edge is ready: %s; to go on without, use --except", strings.Join(down, ", ")))
 	}
@@ -135,7 +140,7 @@ func (op *operator) nodeNames(given []string) (names []string, err error) {
 			}
 			name = pki.ReplicaName(index)
 		}
-		if name == pki.AdminName || !slices.Contains(op.cluster.Members(), name) {
+		if name != exceptDisk && (name == pki.AdminName || !slices.Contains(op.cluster.Members(), name)) {
 			return nil, fmt.Errorf("the cluster has no node %q; give one such as 2, replica-2 or edge-0", name)
 		}
 		names = append(names, name)

@@ -17,14 +17,14 @@ import (
 //  2. When it is gone, and the reserve begins: all writes but those of priority credentials.
 //  3. Beyond positionsShare of the reserve: closes, and positions that free nothing.
 //  4. Beyond priorityShare: priority writes, and gateways' word that they have read them.
-//  5. Beyond barriersShare: barriers.
 //
 // The rest of the reserve is for what frees space, and for restarts and elections.
 // Nothing waits for room, so that nothing can stand in the way of a remedy.
 const (
 	positionsShare = 0.3
 	priorityShare  = 0.6
-	barriersShare  = 0.8
+	// Beyond priorityShare one barrier is logged in each barrierPause, and beyond positionsShare ten.
+	barrierPause = 10 * time.Second
 )
 
 // A Holder is a credential whose writes are refused, because its commands take
@@ -141,8 +141,8 @@ func (n *Node) isWorthLogging(use broker.Use, overdraft float64) bool {
 	case use == broker.Acknowledges:
 		return overdraft < priorityShare
 	case use == broker.Confirms && overdraft >= positionsShare:
-		// Readers ask for barriers without end, so here they get one a second.
-		due := overdraft < barriersShare && now-t.confirmed >= time.Second
+		// Readers ask for barriers without end, so here they have to take turns.
+		due := now-t.confirmed >= barrierPause || overdraft < priorityShare && now-t.confirmed >= barrierPause/10
 		if due {
 			t.confirmed = now
 		}

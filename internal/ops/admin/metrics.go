@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // ServeMetrics serves a replica's metrics, health and profiles until ctx ends.
-// The replica is ready while it is normal.
+// The replica is ready while it is normal and its disk has room.
 func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, log *slog.Logger, extra ...prometheus.Collector) error {
 	return telemetry.Serve(ctx, replica.Listen.Metrics, replica.Credential, log, telemetry.Source[Status]{
 		Read:    backend.Status,
@@ -24,6 +25,9 @@ func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, 
 func ready(s Status) error {
 	if s.Status != Normal {
 		return fmt.Errorf("status is %s", s.Status)
+	}
+	if s.Log.Full {
+		return errors.New("the disk is full, and new writes are told to retry later")
 	}
 	return nil
 }
@@ -55,6 +59,7 @@ func Metrics(s Status) []telemetry.Metric {
 		gauge("log_bytes", "Disk space counted against the budget.", s.Log.Bytes),
 		gauge("log_budget_bytes", "The disk budget.", s.Log.Budget),
 		flag("log_full", "Whether new writes are refused for lack of disk.", s.Log.Full),
+		telemetry.Gauge("log_holders_refused", "Credentials whose writes are refused because they hold much of a nearly full log.", len(s.Log.Holders)),
 		gauge("kept_records", "Unread records that are kept from below the floor.", s.Log.KeptRecords),
 		gauge("kept_bytes", "Their size.", s.Log.KeptBytes),
 		gauge("kept_limit_bytes", "The most that may be kept. Further unread records hold the log.", s.Log.KeptLimit),

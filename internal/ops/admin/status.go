@@ -121,7 +121,10 @@ type Log struct {
 	Floor  uint64 `json:"floor"` // records at or below this commit number may be gone
 	Bytes  int64  `json:"bytes"` // counted against the budget
 	Budget int64  `json:"budget"`
-	Full   bool   `json:"full"` // new writes are told to retry later
+	Full   bool   `json:"full"` // some or all new writes are told to retry later
+	// Refused says whose, from the primary. Holders names the credentials that are refused first, largest first.
+	Refused string      `json:"refused,omitempty"`
+	Holders []LogHolder `json:"holders,omitempty"`
 	// FullBecause is "log", or one of the Full constants.
 	FullBecause     string `json:"full_because,omitempty"`
 	CheckpointBytes int64  `json:"checkpoint_bytes"` // their part of Bytes
@@ -140,6 +143,19 @@ type Log struct {
 	// PinnedByFollowed, in their place, is a prefix that a gateway was issued to follow and has no position on.
 	PinnedByFollowed string `json:"pinned_by_followed_prefix,omitempty"`
 }
+
+// A LogHolder is a credential whose writes take up much of the log that cannot be released.
+type LogHolder struct {
+	Name  string `json:"name"`
+	Bytes int64  `json:"bytes"` // an estimate
+}
+
+// The values of [Log.Refused].
+const (
+	RefusedHolders  = "holders"
+	RefusedOrdinary = "all_but_priority"
+	RefusedAll      = "all"
+)
 
 // The values of [Log.FullBecause] that are not the log itself.
 const (

@@ -33,6 +33,10 @@ func (s *server) narrate(ctx context.Context) {
 		if now.DamageRepairs != last.DamageRepairs && now.Serving && last.Serving {
 			s.warn("repaired damage to the log from a peer")
 		}
+		if len(now.Holders) > 0 && len(last.Holders) == 0 {
+			s.warn("the disk is nearly full, so the credentials that hold most of the log are refused",
+				"largest", now.Holders[0].Name, "bytes", now.Holders[0].Bytes, "count", len(now.Holders))
+		}
 		if now.DiskFull && !last.DiskFull {
 			s.log.Warn("the disk is nearly full; \"harrowgate status\" shows what pins the log",
 				"used", now.DiskUsed, "budget", int64(s.config.DiskBudget))

@@ -35,7 +35,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Limits:    admin.Limits{Sessions: limits.Sessions, LeaseMS: limits.Lease.Milliseconds(), Receipts: limits.Receipts, Topics: limits.Topics},
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
 		Log: admin.Log{
-			Floor: uint64(stats.Floor), Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull,
+			Floor: uint64(stats.Floor), Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull || node.Refusing,
 			FullBecause: string(node.Room.Shortage), CheckpointBytes: node.Room.Checkpoints, FreeBytes: node.Room.Free,
 			KeptRecords: stats.KeptRecords, KeptBytes: stats.KeptBytes, KeptLimit: replica.KeptLimit(int64(b.config.DiskBudget)), KeptFull: node.KeptFull,
 		},
@@ -52,6 +52,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	if stats.Full && !node.DiskFull {
 		s.Log.FullBecause = admin.FullElsewhere
 	}
+	s.Log.Refused, s.Log.Holders = refusals(&node)
 	if !node.Room.Beyond {
 		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
 		s.Log.PinnedByFollowed = stats.Pin.Followed
@@ -70,6 +71,21 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Digest = fmt.Sprintf("%016x", node.Digest)
 	}
 	return s, nil
+}
+
+func refusals(node *replica.Status) (refused string, holders []admin.LogHolder) {
+	for _, h := range node.Holders {
+		holders = append(holders, admin.LogHolder(h))
+	}
+	switch {
+	case node.PriorityRefused:
+		refused = admin.RefusedAll
+	case node.OthersRefused:
+		refused = admin.RefusedOrdinary
+	case node.Refusing:
+		refused = admin.RefusedHolders
+	}
+	return refused, holders
 }
 
 func stateOf(node *replica.Status) string {

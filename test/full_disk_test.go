@@ -1,0 +1,105 @@
+package test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// flood has a gateway write as fast as it can until the test ends, or stop is called.
+func (c *cluster) flood(name string) (stop func()) {
+	gateway, payload := c.client(name, 16), make([]byte, 16<<10)
+	_, _ = rand.Read(payload)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for gateway.PublishAsync(ctx, client.Write{Topic: "meters/" + name, Payload: payload}, func(client.Result, error) {}) == nil {
+		}
+	})
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(stop)
+	return stop
+}
+
+func TestOneGatewayThatFillsTheDiskIsNamedAndStopsNobodyElse(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	c.command(argv("consume meters/ --name billing"))
+	stop := c.flood("junk")
+	c.awaitStatus("FULL", "largest holders", "credential junk holds", "pinned by consumer billing")
+
+	issued, err := c.Authority.Issue(pki.Identity{Name: "control", Role: pki.RoleGateway, Priority: true})
+	c.must(err)
+	credential, err := client.ParseCredential(issued.PEM())
+	c.must(err)
+	control, err := client.New(client.Config{Edges: c.Gateways(), Credential: credential})
+	c.must(err)
+	defer control.Kill()
+	for _, gateway := range []*client.Client{control, c.client("meter", 1)} {
+		_, err = gateway.Publish(c.ctx(), "meters/7", []byte("41.9 kWh"))
+		c.must(err)
+	}
+
+	c.commandFails(argv("status --wait --timeout 1s"), "FULL", "junk")
+	c.command(argv("status --wait --except disk"))
+	primary, _ := c.roles()
+	if code, body := c.scrape(c.Config.Replicas[primary.Index].Metrics, "/readyz"); code != http.StatusServiceUnavailable {
+		t.Errorf("the primary's /readyz is %d: %s", code, body)
+	}
+
+	stop()
+	c.command(argv("retention --max-size 4MiB"))
+	c.command(argv("status --wait"))
+}
+
+func folderBytes(dir string) (total int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return nil // files come and go
+		}
+		if info, err := entry.Info(); err == nil && !info.IsDir() {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
+
+func TestARebuiltReplicaKeepsWithinItsBudget(t *testing.T) {
+	const budget = config.MinDiskBudget
+	c := start(t, local.Options{Replicas: 3, DiskBudget: budget})
+	c.command(argv("retention --max-size 10MiB"))
+	c.flood("meter")
+	for range 3 {
+		_, backups := c.roles()
+		r := backups[0]
+		c.eventually("the log has been trimmed", func() error {
+			if c.status(r).Log.Floor == 0 {
+				return errors.New("its floor is 0")
+			}
+			return nil
+		})
+		c.must(r.Kill(), r.Replace(c.ctx()))
+		most := int64(0)
+		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+			most = max(most, folderBytes(r.Data))
+		}
+		if most > int64(budget+budget/8) {
+			t.Errorf("the rebuilt replica took %d bytes, with a budget of %d", most, budget)
+		}
+		c.command(argv("status --wait --except disk"))
+	}
+}
