@@ -81,6 +81,8 @@ type Status struct {
 	Number wire.Commit
 	Digest uint64
 
+	Lost LostHistory
+
 	// FormatAwaits lists the replicas that keep the cluster from a newer format,
 	// and OldEdgeLinks counts the links of edges that do.
 	FormatAwaits []int
@@ -112,6 +114,7 @@ func (n *Node) Status() Status {
 		DiskUsed: n.budget.used, DiskFull: n.budget.full, Room: n.budget.Room, Edges: len(n.edges.list), Work: n.counts,
 	}
 	s.Margin, s.Standings = n.vsr.Margin()
+	s.Lost = n.LostHistory()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
 	if t := n.term; t != nil {
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()

@@ -18,6 +18,7 @@ FRESH_SECONDS = 60.0
 SLOW_TRIP_SECONDS = 1.0
 
 _RELEASED = wire.Write(0, b"")
+_LOST_HISTORY = "the cluster has started from old copies of its disks"
 _FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSED)
 _REFUSALS = {1: "the credential has no right to the topic", 2: "there is no room for a new topic"}
 _REFUSED_LATE = 3
@@ -303,7 +304,10 @@ class Publisher:
                 self._end(session, answer.receipt, kept, now)
             elif answer.result is Result.GAP:
                 self._fill_gap()
-            elif answer.result in (Result.RETRY_LATER, Result.INVALID):
+            elif answer.result is Result.INVALID:  # The log has never reached the since.
+                self._abandon(_LOST_HISTORY)
+                self._seen, self._unknown_at = answer.commit, now
+            elif answer.result is Result.RETRY_LATER:
                 self._wait(answer, now)
 
     def _take_replies(self, session: _Session, answer: wire.Answer, now: float) -> None:
@@ -335,6 +339,8 @@ class Publisher:
                 self._repeat_at = now + self.round_trip.timeout()
         if Result.RETRY_LATER in not_final:
             self._wait(answer, now)
+        elif Result.GAP in not_final and answer.next <= session.done and answer.commit >= self._seen:
+            self._abandon(_LOST_HISTORY)  # It awaits a request that has been answered, so no repeat helps.
         elif Result.GAP in not_final:
             self._fill_gap()
 

@@ -46,6 +46,14 @@ class PublisherTest(unittest.TestCase):
         self.assertEqual(self.publisher.poll(1.9), [])
         self.assertEqual(self.publisher.poll(3.1), self.sent)
 
+    def test_a_gap_before_answered_writes_is_a_restored_session_unless_it_is_late(self) -> None:
+        self.answer(Result.REGISTERED, 1, applied(1), applied(2))
+        self.publisher.poll(0)
+        self.answer(Result.OK, 3, Reply(Result.GAP, 0, 0), next=2, commit=105)
+        self.assertIsNone(self.entries[2].outcome)
+        self.answer(Result.OK, 3, Reply(Result.GAP, 0, 0), next=2, commit=9000)
+        self.assertEqual(self.outcomes(), [Ack, Ack, MayHaveRunError])
+
     def test_a_grant_ends_the_wait(self) -> None:
         self.answer(Result.RETRY_LATER, session=0, retry_after=2000)
         self.answer(Result.REGISTERED, 1, applied(1), applied(2))

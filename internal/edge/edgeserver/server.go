@@ -169,7 +169,7 @@ func (s *server) clientTLS() *tls.Config {
 func (s *server) tick(ctx context.Context) {
 	ticker := time.NewTicker(edge.TickInterval)
 	defer ticker.Stop()
-	primary, view := -1, uint64(0)
+	primary, view, wentBack := -1, uint64(0), uint64(0)
 	for {
 		select {
 		case <-ctx.Done():
@@ -180,6 +180,10 @@ func (s *server) tick(ctx context.Context) {
 		s.hub.Core.Tick(now)
 		stats := s.hub.Core.Uplink.Stats()
 		s.hub.Unlock()
+		if stats.WentBack != wentBack {
+			wentBack = stats.WentBack
+			s.hub.Log.Error("the replicas have gone back to an earlier state, as after a restore from old copies; following them", "view", stats.View)
+		}
 		if stats.Primary == primary && stats.View == view {
 			continue
 		}

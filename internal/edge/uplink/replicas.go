@@ -42,6 +42,9 @@ type cluster struct {
 	view     uint64 // of that primary
 	// primaryHeard is when any primary last sent its State.
 	primaryHeard time.Duration
+	// behind says that a working quorum lacks what the edge has heard of, since behindSince.
+	behind      bool
+	behindSince time.Duration
 
 	format   wire.Format // the highest heard of
 	commit   wire.Commit // the highest heard of
@@ -62,6 +65,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 	if m.Serving && m.Commit >= cl.commit {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}
+	u.noticeGoingBack(now)
 	u.followPrimary()
 	cl.clock.take(now, m, from == cl.primary)
 	if from == cl.primary {

@@ -12,6 +12,7 @@ type Stats struct {
 	InFlightBytes int // sent to the primary, and not answered
 	Batches       uint64
 	Resubmitted   uint64 // batches
+	WentBack      uint64 // times that the replicas proved to have lost what the edge had heard of
 	AnswerTimes   Histogram
 }
 
