@@ -339,7 +339,7 @@ class Publisher:
                 self._repeat_at = now + self.round_trip.timeout()
         if Result.RETRY_LATER in not_final:
             self._wait(answer, now)
-        elif Result.GAP in not_final and answer.next <= session.done and answer.commit >= self._seen:
+        elif Result.GAP in not_final and 0 < answer.next <= session.done and answer.commit >= self._seen:
             self._abandon(_LOST_HISTORY)  # It awaits a request that has been answered, so no repeat helps.
         elif Result.GAP in not_final:
             self._fill_gap()
