@@ -33,7 +33,8 @@ type Door struct {
 	desk    *datagrams.Desk // guarded by the hub
 	sockets []*socket
 
-	ring atomic.Pointer[seal.Ring] // changed only with the hub locked
+	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
+	epochs map[int]uint64            // that each serving replica last named; guarded by the hub
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool

@@ -2,6 +2,9 @@ package datagramdoor
 
 import (
 	"crypto/tls"
+	"maps"
+	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/seal"
@@ -24,17 +27,28 @@ func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
 func (d *Door) AppendKeys(frames []byte) []byte { return d.ring.Load().Append(frames) }
 
 // TakeKeys implements links.Keys.
-func (d *Door) TakeKeys(frame wire.Frame) error {
+func (d *Door) TakeKeys(now time.Duration, replica int, frame wire.Frame) error {
 	theirs, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err
 	}
+	if d.epochs == nil {
+		d.epochs = make(map[int]uint64)
+	}
+	d.epochs[replica] = theirs.Epoch
+	// A replica that does not serve may not yet have applied the last revocation.
+	uplink := d.hub.Core.Uplink
+	maps.DeleteFunc(d.epochs, func(replica int, _ uint64) bool {
+		_, serves := uplink.Serving(now, replica)
+		return !serves
+	})
+	d.ring.Store(d.ring.Load().InAgreedEpoch(slices.Collect(maps.Values(d.epochs)), uplink.Size()))
 	d.merge(theirs)
 	return nil
 }
 
 func (d *Door) merge(theirs *seal.Ring) {
-	d.ring.Store(d.ring.Load().InEpoch(theirs.Epoch).Merge(d.unix(), theirs))
+	d.ring.Store(d.ring.Load().Merge(d.unix(), theirs))
 }
 
 // Ticket answers the gateway of a connection that asks for one. The hub must be locked.

@@ -106,11 +106,15 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 	switch d.guard.Check(unix, &a.sealed) {
 	case seal.Fresh:
 		// What a throttled credential sends reaches no further, and must not fill the guard.
-		if throttled := d.serve(now, a, k); !throttled {
+		throttled := d.serve(now, a, k)
+		if throttled {
+			d.guard.TurnAway(&a.sealed)
+		} else {
 			d.guard.Remember(&a.sealed)
 		}
 	case seal.Stale:
 		d.Stale++
+		d.guard.TurnAway(&a.sealed)
 		d.stage(k, nil)
 	default:
 		d.Duplicates++

@@ -305,3 +305,19 @@ func TestMemoryForEachGateway(t *testing.T) {
 	}
 	runtime.KeepAlive(fleet)
 }
+
+func TestCopiesOfARequestThatWasTurnedAwayDrawOneReply(t *testing.T) {
+	g := newBench(t).gateway("meter")
+	stale := g.seal(write("meter", 1))
+	g.pass((seal.Window + 2) * time.Second)
+	revoked := g.seal(write("meter", 1))
+	g.must(g.core.Uplink.Frame(g.now, 0, (&wire.Revoked{List: []wire.Revocation{{Key: wire.KeyOf("meter"), IssuedBefore: 1}}}).Append(nil)))
+	for name, request := range map[string][]byte{"stale": stale, "revoked": revoked} {
+		for range 1000 {
+			g.arrive(request)
+		}
+		if replies := len(g.replies()); replies != 1 {
+			t.Errorf("1,000 copies of a %s request drew %d replies", name, replies)
+		}
+	}
+}

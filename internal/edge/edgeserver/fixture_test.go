@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -53,6 +54,7 @@ type cluster struct {
 	mute    bool   // commit batches, but answer none
 	cutRead uint64 // the link of the fetch with this number ends in the middle of its answer
 	fetches uint64
+	keys    []*seal.Ring  // that each replica hands out, if any
 	lead    time.Duration // of the clock, which is this machine's, over the date
 }
 
@@ -120,6 +122,8 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 		var tail wire.Tail
 		var watch wire.Watch
 		switch reply = reply[:0]; {
+		case frame.Type() == wire.TypeTicketKeys && c.keys != nil:
+			c.locked(func() { reply = c.keys[index].Append(reply) })
 		case frame.Type() == wire.TypeBatch && batch.Decode(frame.Body()) == nil:
 			if reply = c.answer(reply, &batch); batch.Control {
 				reply = append(c.state(index), reply...) // as a replica does when positions come and go

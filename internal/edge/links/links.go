@@ -50,7 +50,7 @@ type Keys interface {
 	// AppendKeys appends a TicketKeys frame.
 	AppendKeys(frames []byte) []byte
 	// TakeKeys takes a replica's TicketKeys frame, with the hub locked.
-	TakeKeys(frame wire.Frame) error
+	TakeKeys(now time.Duration, replica int, frame wire.Frame) error
 	// HasKeys reports whether there are any.
 	HasKeys() bool
 }
@@ -186,7 +186,7 @@ func (l *link) read(conn *tls.Conn) error {
 		switch {
 		case err != nil:
 		case frame.Type() == wire.TypeTicketKeys && l.Keys != nil:
-			err = l.Keys.TakeKeys(frame)
+			err = l.Keys.TakeKeys(now, l.index, frame)
 		default:
 			err = l.hub.Core.Uplink.Frame(now, l.index, frame)
 		}

@@ -12,6 +12,7 @@ package seal
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/fips140"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -80,7 +81,11 @@ func newAEAD(key []byte) cipher.AEAD {
 	if err != nil {
 		panic(err) // the sizes of keys are fixed
 	}
-	aead, err := cipher.NewGCM(block)
+	newGCM := cipher.NewGCM
+	if fips140.Enforced() {
+		newGCM = cipher.NewGCMWithRandomNonce // the only kind that GODEBUG=fips140=only allows
+	}
+	aead, err := newGCM(block)
 	if err != nil {
 		panic(err)
 	}
@@ -95,16 +100,23 @@ func appendNonce(b []byte, random Random) (_ []byte, plain int) {
 }
 
 // encrypt seals b[plain:] in place, under the nonce before it. What lies between
-// start and that nonce is authenticated.
+// start and that nonce is authenticated. An aead that draws its own nonces replaces that one.
 func encrypt(aead cipher.AEAD, b []byte, start, plain int) []byte {
 	b = slices.Grow(b, tagSize)
 	nonce := plain - nonceSize
+	if aead.NonceSize() == 0 {
+		return append(b[:nonce], aead.Seal(nil, nil, b[plain:], b[start:nonce])...)
+	}
 	return b[:plain+len(aead.Seal(b[plain:plain], b[nonce:plain], b[plain:], b[start:nonce]))]
 }
 
 // decrypt undoes encrypt in place. It returns false if b is not genuine.
 func decrypt(aead cipher.AEAD, b []byte, plain int) ([]byte, bool) {
 	nonce := plain - nonceSize
+	if aead.NonceSize() == 0 {
+		text, err := aead.Open(nil, nil, b[nonce:], b[:nonce])
+		return append(b[plain:plain], text...), err == nil
+	}
 	text, err := aead.Open(b[plain:plain], b[nonce:plain], b[plain:], b[:nonce])
 	return text, err == nil
 }

@@ -9,6 +9,8 @@ const (
 	// maxRemembered bounds the ids of the past that a Guard keeps, at about 15 bytes
 	// each. Beyond it the oldest second is forgotten, and its requests count as stale.
 	maxRemembered = 4 << 20
+	// The ids of the last maxTurnedAway to twice as many requests that were not taken are kept too.
+	maxTurnedAway = 1 << 17
 )
 
 // Freshness is what a Guard makes of a request.
@@ -33,6 +35,8 @@ type Guard struct {
 	floor   uint32                     // earlier requests are stale
 	seconds map[uint32]map[id]struct{} // the ids taken, by their requests' time
 	count   int
+	// turnedAway has the newer and the older ids of requests that were answered without being taken.
+	turnedAway [2]map[id]struct{}
 }
 
 // An id is an echo as bytes. A map would pad an integer to twice its size.
@@ -92,6 +96,11 @@ func (g *Guard) forget(floor uint32) {
 // Check judges a request, and changes nothing but by the passing of time.
 func (g *Guard) Check(now uint32, r *Request) Freshness {
 	g.Tick(now)
+	for _, ids := range g.turnedAway {
+		if _, seen := ids[idOf(r)]; seen {
+			return Duplicate
+		}
+	}
 	if r.Time < g.floor || r.Time > now+maxAhead || r.Edge != 0 && r.Edge != g.mark {
 		return Stale
 	}
@@ -112,4 +121,13 @@ func (g *Guard) Remember(r *Request) {
 	if g.count++; g.count > maxRemembered {
 		g.forget(min(g.floor+1, g.latest-maxAhead/2))
 	}
+}
+
+// TurnAway makes a request that was not taken a Duplicate, until many others have been turned
+// away. So whoever has recorded it cannot have the edge seal reply after reply under one key.
+func (g *Guard) TurnAway(r *Request) {
+	if g.turnedAway[0] == nil || len(g.turnedAway[0]) == maxTurnedAway {
+		g.turnedAway = [2]map[id]struct{}{{}, g.turnedAway[0]}
+	}
+	g.turnedAway[0][idOf(r)] = struct{}{}
 }

@@ -78,15 +78,15 @@ func (s *Sender) Time(clock Clock) uint32 {
 func (s *Sender) Seal(b []byte, clock Clock, edge int, frame []byte) []byte {
 	out := append(le.AppendUint16(append(b, kindRequest), uint16(len(s.pass.Ticket))), s.pass.Ticket...)
 	out, plain := appendNonce(out, s.random)
+	out = le.AppendUint16(le.AppendUint32(out, s.Time(clock)), s.marks[edge])
+	out = encrypt(s.request, append(out, frame...), len(b), plain)
 
 	old := max(0, len(s.waiting)+1-maxWaiting)
 	for old < len(s.waiting) && clock.Now-s.waiting[old].sentAt > waitFor {
 		old++
 	}
 	s.waiting = append(slices.Delete(s.waiting, 0, old), waiting{echo: le.Uint64(out[plain-nonceSize:]), sentAt: clock.Now, edge: int32(edge)})
-
-	out = le.AppendUint16(le.AppendUint32(out, s.Time(clock)), s.marks[edge])
-	return encrypt(s.request, append(out, frame...), len(b), plain)
+	return out
 }
 
 // Kind is what a datagram turned out to be.
