@@ -108,7 +108,11 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 		c.ended(m)
 	case wire.Gap:
 		c.fillGap(now)
-	default: // retry-later, or a since that this primary has yet to see committed
+	case wire.Invalid:
+		// The log has never reached the since, which is therefore of a history that was lost.
+		c.giveUp()
+		c.state.Commit, c.emptyDue = m.Commit, max(c.emptyDue, 1)
+	default:
 		c.pause(now, m)
 	}
 }
@@ -176,6 +180,10 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	switch {
 	case busy:
 		c.pause(now, m)
+	case gap && m.Next <= a.Done && m.Commit >= c.state.Commit:
+		// The newest word is that the session awaits a request which has been answered. So the
+		// cluster has started from old copies of its disks, and no repeat will ever fill the gap.
+		c.giveUp()
 	case gap:
 		c.fillGap(now)
 	}

@@ -10,7 +10,7 @@ import (
 func (o *oracle) answered(name string, f wire.Frame) {
 	var a wire.Answer
 	cred := o.credential(name)
-	if cred == nil || f.Type() != wire.TypeAnswer || a.Decode(f.Body()) != nil {
+	if cred == nil || o.lost != nil || f.Type() != wire.TypeAnswer || a.Decode(f.Body()) != nil {
 		return
 	}
 	o.w.count("answer: "+a.Result.String(), 1)
@@ -59,6 +59,9 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 	// reply and closed the session. Only the first telling is owed that reply.
 	toldBefore := wr.told
 	wr.told = true
+	if o.lost != nil {
+		return
+	}
 	switch out.Status {
 	case gateway.Acknowledged:
 		if wr.commit == 0 || out.Commit != wr.commit || out.Offset != wr.offset {

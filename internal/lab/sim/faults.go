@@ -59,6 +59,7 @@ var faults = []struct {
 	{"retention limit", (*World).limitRetention},
 	{"suspended gateway", func(w *World) { pick(w.rand, w.devices...).suspend(w.while()) }},
 	{"wrong wall clock", (*World).missetClock},
+	{"backup of every disk", (*World).backUpAll},
 	{"salvage", (*World).salvageTwice},
 	{"broken link", func(w *World) {
 		if m := w.victim(); len(m.links) > 0 {

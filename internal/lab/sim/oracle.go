@@ -18,6 +18,7 @@ type oracle struct {
 	w            *World
 	reference    *broker.Broker
 	log          []committed     // by op, from 1
+	lost         []committed     // what a restore took from the log; then it knows of nothing but entries
 	records      []*write        // in commit order
 	unread       []*write        // those of them that may not be released
 	positions    map[string]bool // the named ones
@@ -43,7 +44,7 @@ type limitChange struct {
 
 type committed struct {
 	sum, digest uint64
-	last        wire.Commit
+	first, last wire.Commit
 }
 
 // A write is one of a device's writes. Its payload starts with its index.
@@ -138,7 +139,9 @@ func (o *oracle) firstRetained() vsr.Op {
 
 // applied checks an entry that a replica has applied (P1, P3, P9).
 func (o *oracle) applied(replica int, e vsr.Entry, digest uint64) {
-	if int(e.Op) == len(o.log)+1 {
+	if next := int(e.Op) == len(o.log)+1; next && o.lost != nil {
+		o.extendRestored(e, digest)
+	} else if next {
 		o.extend(e)
 	}
 	if int(e.Op) > len(o.log) || o.log[e.Op-1].sum != e.Sum {
@@ -170,7 +173,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.checkFormat(e, before.Format)
 	o.bytes += int64(e.Size())
 	o.reference.Apply(e, parts)
-	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.Last})
+	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.First(), e.Last})
 	known := len(o.records)
 	var gaveUp map[*credential]bool
 	if parts != nil {

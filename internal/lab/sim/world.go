@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // healLimit is how long a healed cluster may take to finish all work.
@@ -44,6 +46,7 @@ type World struct {
 	consumers []*follower
 	prober    *prober // nil if there is no consumer
 	oracle    *oracle
+	backup    []*vfs.Mem // of every disk: see restore.go
 }
 
 // Run simulates one seed. If trace is not nil, the run tells its story there.
@@ -56,6 +59,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		w.self.after(300*ms, w.misbehave)
 		w.runFor(w.plan.Length)
 		w.finish()
+		w.restoreAll()
 	})
 	return w.Result
 }

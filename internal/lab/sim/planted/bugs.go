@@ -5,6 +5,26 @@ type bug struct{ name, file, right, wrong string }
 
 var bugs = []bug{
 	{
+		"a cold start skips no commit numbers", "internal/replica/vsr/primary.go",
+		"if r.cfg.ColdSkip != nil {", "if false {",
+	},
+	{
+		"a position from a lost history is served", "internal/replica/logread/query.go",
+		"	case foreign:", "	case foreign && false:",
+	},
+	{
+		"a since from a lost history is accepted", "internal/replica/broker/skips.go",
+		"		number = s.Since\n", "		number = 0\n",
+	},
+	{
+		"an edge takes a restored primary for a deposed one", "internal/edge/uplink/history.go",
+		"	case !behind:", "	case !behind || true:",
+	},
+	{
+		"a gateway waits for a restored session to fill its gap", "internal/gateway/receive.go",
+		"case gap && m.Next <= a.Done &&", "case false && m.Next <= a.Done &&",
+	},
+	{
 		"a backup acknowledges before it syncs", "internal/replica/vsr/backup.go",
 		"return min(r.backup.match, r.writer.synced)", "return r.backup.match",
 	},

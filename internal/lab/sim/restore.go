@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// To put every disk back to an old copy loses acknowledged writes, so the oracle's history
+// cannot go on through it. A run that has taken such copies restores them last of all, while its
+// edges and gateways stay up. Then no lost commit number may be used again or accepted from a
+// client, and every gateway must finish a write.
+
+// backUpAll copies every disk at one instant.
+func (w *World) backUpAll() {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad }) {
+		return
+	}
+	w.backup = nil
+	for _, m := range w.machines {
+		w.backup = append(w.backup, m.fs.Clone(w.rand.Uint64()))
+	}
+}
+
+// newestEntry returns the head of the newest log among copies.
+func (w *World) newestEntry(copies []*vfs.Mem) (newest vsr.Header) {
+	for i, fs := range copies {
+		fs = fs.Clone(1)
+		fs.SetCapacity(roomyDisk)
+		_, found, err := store.Open(fs, w.machines[i].identity(), store.Options{SegmentSize: w.plan.SegmentSize, Random: func() uint64 { return 1 }})
+		if err != nil {
+			w.failf("a copy of disk %d cannot be opened: %v", i, err)
+		}
+		if newest.Stamp().Before(found.Head.Stamp()) {
+			newest = found.Head
+		}
+	}
+	return newest
+}
+
+// restoreAll follows finish.
+func (w *World) restoreAll() {
+	if w.backup == nil || w.plan.DiskBudget < 1<<20 {
+		return // no consumer will be left to make room on a small disk
+	}
+	head, old := w.newestEntry(w.backup), w.oracle
+	// Copies whose last entries were never committed hold numbers that both histories use.
+	if wire.Format(head.Format) < wire.Format3 || int(head.Op) >= len(old.log) || old.log[head.Op-1].sum != head.Sum ||
+		old.log[len(old.log)-1].last == head.Last {
+		return
+	}
+	w.logf("every disk goes back to commit %d", head.Last)
+	w.count("restored every disk", 1)
+	w.self.dead = true // with what is left of the faults, and the prober
+	w.self = &process{w: w}
+	for _, f := range w.consumers {
+		for ; f != nil; f = f.twin {
+			f.proc.dead = true
+		}
+	}
+	w.oracle = newOracle(w)
+	w.oracle.log, w.oracle.lost = slices.Clone(old.log[:head.Op]), old.log[head.Op:]
+	w.oracle.credentials, w.oracle.writes = old.credentials, old.writes
+	for i, m := range w.machines {
+		m.crash(true)
+		m.fs, m.wallError = w.backup[i], 0
+		w.self.after(time.Second+w.upTo(200*ms), m.start)
+	}
+	for _, e := range w.edges {
+		e.strandedWith = nil
+		e.proc.resume()
+		if e.proc.dead {
+			e.start()
+		}
+	}
+	w.writeAfterRestore()
+	w.askAfterRestore(head.Last)
+}
+
+func (w *World) writeAfterRestore() {
+	var writes []*write
+	for _, d := range w.devices {
+		if !d.gone {
+			d.asksAfter = nil // its last tag may be among what was lost
+			d.proc.resume()
+			writes = append(writes, d.queue(w.oracle.newWrite(d, topics[0]), 0))
+		}
+	}
+	w.await(healLimit, func() string {
+		if i := slices.IndexFunc(writes, func(wr *write) bool { return !wr.told }); i >= 0 {
+			return "after a restore, " + writes[i].device.lacking()
+		}
+		return ""
+	})
+}
+
+// askAfterRestore brings a lost number to each edge, as a position and as a since.
+func (w *World) askAfterRestore(shared wire.Commit) {
+	lost := pick(w.rand, w.oracle.lost...).last
+	if lost == shared {
+		return
+	}
+	reader := edge.Identity{Name: "latecomer", Role: edge.Consumer, Speaks: wire.LatestFormat}
+	writer := edge.Identity{Name: "latecomer", Role: edge.Gateway, Speaks: wire.LatestFormat}
+	for _, e := range w.edges {
+		var d wire.Delivery
+		w.insist(e, reader, &wire.Fetch{ID: 1, After: lost}, func(f wire.Frame) bool {
+			return f.Type() == wire.TypeDelivery && d.Decode(f.Body()) == nil && d.Result != wire.RetryLater && !d.More()
+		})
+		// A lost number is above all the new ones only if a wrong clock has made it so.
+		if ahead := d.CaughtUp && d.Head < lost; !ahead && (!d.Foreign || d.Floor < shared) {
+			w.failf("position %d, which was lost with all after %d, was answered %+v", lost, shared, d)
+		}
+		var a wire.Answer
+		w.insist(e, writer, &wire.Submit{Nonce: wire.Nonce{1}, Since: lost, Window: 1, Tenure: wire.Yield}, func(f wire.Frame) bool {
+			return f.Type() == wire.TypeAnswer && a.Decode(f.Body()) == nil && a.Result != wire.RetryLater
+		})
+		if a.Result != wire.Invalid && (a.Result != wire.Stale || a.Known) {
+			w.failf("P7: since %d, which was lost with all after %d, was answered %+v", lost, shared, a)
+		}
+		if d.Foreign && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.LostHistory().Seen != 0 }) {
+			w.failf("no replica tells of the restore")
+		}
+	}
+}
+
+// insist sends a request to an edge, on one connection after another, until a frame settles it.
+func (w *World) insist(e *edgeHost, id edge.Identity, request wire.Message, settles func(wire.Frame) bool) {
+	settled, again := false, w.now
+	w.await(healLimit, func() string {
+		if settled {
+			return ""
+		}
+		if w.now >= again {
+			again = w.now + 3*time.Second
+			var conn *connection
+			conn = w.connectTo(e, w.self, id, func(f wire.Frame) {
+				if f.Type() == wire.TypeGreeting {
+					conn.send(request.Append(nil))
+				} else if !settled {
+					settled = settles(f)
+				}
+			}, func() {})
+		}
+		return fmt.Sprintf("after a restore, an edge does not settle %+v", request)
+	})
+}
+
+// extendRestored is extend, for the history that follows a restore.
+func (o *oracle) extendRestored(e vsr.Entry, digest uint64) {
+	for _, lost := range o.lost {
+		if e.Numbers > 0 && e.First() <= lost.last && lost.first <= min(e.Last, lost.last) {
+			o.w.failf("op %d uses commit number %d, which the history that was lost had used", e.Op, max(e.First(), lost.first))
+		}
+	}
+	o.log = append(o.log, committed{sum: e.Sum, digest: digest, first: e.First(), last: e.Last})
+}
