@@ -21,7 +21,7 @@ import (
 // The defaults of [ConsumerConfig.KeepAlive], and its limits.
 const (
 	DefaultKeepAlive        = 2 * time.Second
-	DefaultGatewayKeepAlive = 3 * time.Minute
+	DefaultGatewayKeepAlive = 210 * time.Second
 	MinKeepAlive            = 100 * time.Millisecond
 	MaxKeepAlive            = 25 * time.Minute
 )
@@ -68,7 +68,8 @@ type ConsumerConfig struct {
 	Replica *int
 	// KeepAlive is the longest that an idle connection stays silent. It sets what
 	// an idle consumer costs in data, and how soon it notices a link that has died
-	// without a word. Records come at once, whatever it is. The default is
+	// without a word. Records come at once, whatever it is. Above 14 seconds, a second
+	// connection to another edge notices within seconds that a record is being missed. The default is
 	// [DefaultKeepAlive], or [DefaultGatewayKeepAlive] with a gateway's credential.
 	KeepAlive time.Duration
 	// OnTrouble is told why, when no edge has served the consumer for five seconds,
@@ -189,7 +190,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		}
 	}
 	c := &Consumer{cfg: cfg, born: time.Now(), core: consumer.New(config), hint: wire.WildcardHint(cfg.Prefix)}
-	c.tracks[0] = &track{edges: edges}
+	c.tracks[0], c.bulk = &track{edges: edges}, role == pki.RoleConsumer
 	return c, nil
 }
 

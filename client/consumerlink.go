@@ -17,6 +17,9 @@ const (
 	troubleEvery = time.Minute
 )
 
+// After narrowAfter silent connections, a consumer suspects a path that drops large packets.
+const narrowAfter = 2
+
 // largeFrames holds the memory of consumers' frames of largeFrame bytes or more.
 var largeFrames spare.Buffers
 
@@ -31,7 +34,8 @@ func recycle(frame []byte) {
 // consumerLink is how a Consumer does what its core asks. It has no goroutine
 // while it is idle, other than its transport's.
 type consumerLink struct {
-	tracks [consumer.Tracks]*track // nil until first used
+	tracks [consumer.Connections]*track // nil until first used
+	bulk   bool                         // it is no gateway, and may read enough to gain by large segments
 	timer  *time.Timer
 	due    time.Duration // when the timer fires
 
@@ -41,8 +45,9 @@ type consumerLink struct {
 
 // A track is one of the connections that the core may ask for.
 type track struct {
-	edges  edges
-	stream *stream // nil while disconnected
+	edges    edges
+	stream   *stream // nil while disconnected
+	silences int     // connections in a row that ended in silence, since a frame of several segments
 }
 
 // A stream is one dial of a Consumer, and its [Receiver]. What it reports once it
@@ -96,8 +101,15 @@ func (c *Consumer) perform(i int, effects *consumer.Effects) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		l := c.tracks[i]
+		if c.bulk && l.silences < narrowAfter {
+			ctx = context.WithValue(ctx, wideSegments{}, true)
+		}
+		addr := l.edges.next()
+		if i == consumer.Lookout && addr == c.tracks[0].edges.addr() {
+			addr = l.edges.next()
+		}
 		l.stream = &stream{consumer: c, track: i, cancel: cancel}
-		go l.stream.dial(ctx, l.edges.transport, l.edges.next())
+		go l.stream.dial(ctx, l.edges.transport, addr)
 	}
 	if len(effects.Frames) > 0 {
 		s := c.tracks[i].stream
@@ -109,6 +121,9 @@ func (c *Consumer) perform(i int, effects *consumer.Effects) {
 // failed ends a track's connection, and notes why.
 func (c *Consumer) failed(i int, why error) {
 	c.tracks[i].hangUp()
+	if errors.Is(why, consumer.ErrSilent) {
+		c.tracks[i].silences++
+	}
 	if err := c.tracks[i].edges.failed(why); err != nil {
 		c.core.Fail(err)
 		c.changed.broadcast()
@@ -202,6 +217,9 @@ func (s *stream) Frame(frame []byte) {
 		return
 	}
 	c.core.Receive(c.now(), s.track, buf)
+	if len(frame) > narrowSegment {
+		c.tracks[s.track].silences = 0
+	}
 	if edges := &c.tracks[s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !c.core.Failing() {
 		trouble := edges.trouble
 		if edges.succeeded(); c.core.Failing() {

@@ -1,7 +1,8 @@
 // Package consumer is the logic of a client that follows a prefix, without I/O:
 // what to ask for, when an edge has failed it, and what is final. Connection 0
 // carries its reads and the operations on its named position (track.go). The
-// others help while it is far behind (stretch.go).
+// others help while it is far behind (stretch.go), or watch that its edge has not
+// frozen (lookout.go).
 //
 // After each call on a Core the host calls Poll, and does what that returns. A
 // Core is not safe for concurrent use. Times are on the host's monotonic clock.
@@ -18,8 +19,12 @@ import (
 // Never is the deadline of a Core that waits for nothing.
 const Never = time.Duration(math.MaxInt64)
 
-// Tracks is the most connections that a consumer has.
-const Tracks = 4
+const (
+	// Tracks is the most connections that a consumer reads on.
+	Tracks = 4
+	// Connections counts the lookout too.
+	Connections = Tracks + 1
+)
 
 // Errors that end the reading.
 var (
@@ -71,6 +76,7 @@ type Effects struct {
 type Core struct {
 	tracks [Tracks]*track // all but the first are nil until they are needed
 	stretches
+	lookout lookout
 }
 
 // New returns a consumer that does nothing until Start or Operate.
@@ -98,7 +104,8 @@ func (c *Core) Failing() bool {
 }
 
 // Poll returns what is due on each connection, and when Poll must next be called.
-func (c *Core) Poll(now time.Duration) (effects [Tracks]Effects, deadline time.Duration) {
+func (c *Core) Poll(now time.Duration) (effects [Connections]Effects, deadline time.Duration) {
+	c.lookout.report(now, c.tracks[0])
 	deadline = c.shareOut(now)
 	for i, l := range c.tracks {
 		if l != nil {
@@ -107,16 +114,25 @@ func (c *Core) Poll(now time.Duration) (effects [Tracks]Effects, deadline time.D
 			deadline = min(deadline, due)
 		}
 	}
-	return effects, deadline
+	var due time.Duration
+	effects[Lookout], due = c.lookout.poll(now, c.tracks[0])
+	return effects, min(deadline, due)
+}
+
+func (c *Core) track(connection int) *track {
+	if connection == Lookout {
+		return c.lookout.track
+	}
+	return c.tracks[connection]
 }
 
 // Receive takes a frame of a track's present connection, and may keep it as a Batch's.
 func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
-	c.tracks[track].receive(now, frame)
+	c.track(track).receive(now, frame)
 }
 
 // Closed reports that a track's present connection has ended, or could not be made.
-func (c *Core) Closed(now time.Duration, track int) { c.tracks[track].closed(now) }
+func (c *Core) Closed(now time.Duration, track int) { c.track(track).closed(now) }
 
 // Fail ends the reading, and every operation so far, with an error that no edge will mend.
 func (c *Core) Fail(err error) { c.tracks[0].fail(err) }

@@ -30,7 +30,12 @@ func silenceBorne(t *testing.T, edges int, gap time.Duration) time.Duration {
 		}
 	}
 	_, due := c.Poll(now)
-	if effects, _ := c.Poll(due); !errors.Is(effects[0].HangUp, ErrSilent) {
+	effects, next := c.Poll(due)
+	for effects[0].HangUp == nil && next != Never { // a lookout has deadlines too
+		due = next
+		effects, next = c.Poll(due)
+	}
+	if !errors.Is(effects[0].HangUp, ErrSilent) {
 		t.Fatalf("at its deadline it did %+v", effects[0])
 	}
 	return due - now

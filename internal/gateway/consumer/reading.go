@@ -114,6 +114,9 @@ func (l *track) sendFetch() {
 	if ahead == 0 {
 		m.Ahead = 1 // with none the edge would end the fetch, rather than wait for a Continue
 	}
+	if l.looksOut {
+		m.Limit, m.Ahead = 1, 0
+	}
 	l.expected, l.allowed, l.awaited = m.ID, m.ID+uint64(m.Ahead), l.now+wait
 	l.send(&m)
 }

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,23 +13,29 @@ const (
 	// It doubles while answers time out, to suit a slow link.
 	patience    = 5 * time.Second
 	maxDoubling = 5
-	// The pause after a failure doubles from minPause to maxPause, or for a
-	// listener to an eighth of its keep-alive, since a whole fleet may be pausing.
-	minPause = 10 * time.Millisecond
-	maxPause = 2 * time.Second
-	// refusalsPerEdge answers of retry_later in a row make it try the next edge.
+	// The pause after a failure doubles from minPause to maxPause, or for a listener to
+	// listenerPause, since a whole fleet may be pausing. A lookout, and a listener that an
+	// edge keeps waiting, lose nothing by a longer one: an eighth of the keep-alive.
+	listenerPause = 5 * time.Second
+	minPause      = 10 * time.Millisecond
+	maxPause      = 2 * time.Second
+	// refusalsPerEdge answers of retry_later in a row make it try the next edge. Once several
+	// edges have done no better, that takes up to maxRefusals, since each move is a handshake.
 	refusalsPerEdge = 2
+	maxRefusals     = 8
 )
 
 // A track is one of a consumer's connections, and what it reads there.
 type track struct {
-	config  Config
-	pinned  bool // to the cluster that its owner named
-	now     time.Duration
-	effects Effects
+	config   Config
+	pinned   bool // to the cluster that its owner named
+	looksOut bool // see lookout.go
+	now      time.Duration
+	effects  Effects
 
 	connected, greeted bool
 	greetingDue        time.Duration
+	waitReason         string // why the edge keeps it waiting for that; empty if it does not
 	heard              time.Duration
 	resume             time.Duration // nothing is sent or dialled before then
 	lastID             uint64
@@ -89,6 +96,11 @@ func (l *track) answerDue() time.Duration {
 }
 
 func (l *track) timeOut() {
+	if l.waitReason != "" {
+		l.hangUp(fmt.Errorf("%w: %q", ErrCutOff, l.waitReason))
+		l.resume = l.now // it has spent its pause waiting
+		return
+	}
 	if op := l.sentOperation(); op != nil && l.now >= op.sentAt+l.patience() && l.heard > op.sentAt {
 		if op.id = 0; l.now < l.answerDue() {
 			return // the connection works, so only ask again
@@ -115,6 +127,11 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 	switch frame.Type() {
 	case wire.TypeGreeting:
 		err = l.greet(frame.Body())
+	case wire.TypeWait:
+		// The edge greets as soon as the cluster is back, so a pause is best spent here.
+		if !l.greeted && l.waitReason == "" {
+			l.waitReason, l.greetingDue = cmp.Or(string(frame.Body()), "no reason"), now+l.drawPause(l.config.KeepAlive/8)
+		}
 	case wire.TypeDelivery:
 		err = l.delivered(frame)
 	case wire.TypePositioned:
@@ -149,6 +166,7 @@ func (l *track) greet(body []byte) error {
 		return err
 	}
 	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.position
+	l.waitReason = ""
 	return nil
 }
 
@@ -168,13 +186,22 @@ func (l *track) disconnect() {
 		op.id = 0
 	}
 	l.connected, l.greeted, l.expected, l.refusals, l.atEnd, l.streak = false, false, 0, 0, false, 0
+	l.waitReason = ""
 	l.pause()
 }
 
 func (l *track) pause() {
-	longest := min(minPause<<min(l.failures, 16), max(maxPause, l.config.KeepAlive/8))
+	limit := l.config.KeepAlive / 8
+	if !l.looksOut {
+		limit = min(limit, listenerPause)
+	}
+	l.resume = l.now + l.drawPause(limit)
 	l.failures++
-	l.resume = l.now + longest - l.upTo(longest/2)
+}
+
+func (l *track) drawPause(limit time.Duration) time.Duration {
+	longest := min(minPause<<min(l.failures, 16), max(maxPause, limit))
+	return longest - l.upTo(longest/2)
 }
 
 func (l *track) upTo(d time.Duration) time.Duration {
@@ -187,7 +214,8 @@ func (l *track) refused(elsewhere bool) {
 	if elsewhere {
 		why = ErrCutOff
 	}
-	if l.refusals++; elsewhere || l.refusals >= refusalsPerEdge {
+	l.refusals++
+	if elsewhere || l.refusals >= min(max(refusalsPerEdge, l.failures/2-2), maxRefusals) {
 		l.hangUp(why)
 	} else {
 		l.pause()

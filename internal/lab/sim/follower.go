@@ -37,7 +37,7 @@ type follower struct {
 	// Of its present run.
 	proc      *process
 	core      *consumer.Core
-	conns     [consumer.Tracks]*connection
+	conns     [consumer.Connections]*connection
 	wake      time.Duration
 	started   time.Duration
 	asked     map[uint64]time.Duration // when each fetch was sent
@@ -53,7 +53,7 @@ type follower struct {
 func newFollower(w *World, i int) *follower {
 	f := &follower{w: w, identity: edge.Identity{Name: fmt.Sprint("consumer", i), Role: edge.Consumer}}
 	f.config = consumer.Config{
-		Prefix: []string{"", "a/", "a/0", "b/"}[i%4], KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second),
+		Prefix: []string{"", "a/", "a/0", "b/"}[i%4], KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second, 15*time.Second),
 		MaxBytes: pick[uint32](w.rand, 0, 0, 1, 600), Edges: len(w.edges), Rejected: errors.New("rejected"), Random: w.rand.Uint64,
 		StretchBytes: pick(w.rand, 0, 200, 1500),
 	}
@@ -229,9 +229,12 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 	for _, frame := range effects.Frames {
 		var m wire.Fetch
 		if frame := wire.Frame(frame); frame.Type() == wire.TypeFetch && m.Decode(frame.Body()) == nil {
-			if m.Until == 0 {
+			switch {
+			case track == consumer.Lookout:
+				w.count("consumer: kept a lookout", 1)
+			case m.Until == 0:
 				f.asked[m.ID>>32] = w.now
-			} else {
+			default:
 				w.count("consumer: fetched a stretch", 1)
 			}
 		}

@@ -1,0 +1,101 @@
+package consumer
+
+import (
+	"errors"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A listener's connection is silent for minutes, so it cannot tell a frozen edge from a
+// lack of records. It therefore keeps a lookout: a second connection, to another edge,
+// that waits for the same next record. When the lookout sees one, the first edge has
+// no more reason to hold its answer back, and is left if that answer is late.
+const (
+	// Lookout is the lookout's number among a consumer's connections.
+	Lookout = Tracks
+
+	// A consumer whose keep-alive is at most lookoutAbove finds a frozen edge soon enough by itself.
+	lookoutAbove = 14 * time.Second
+	// lookoutDelay spares a consumer that only catches up and stops.
+	lookoutDelay = 2 * time.Second
+	// lookoutRest follows each record that it sees, so that few are sent twice.
+	lookoutRest = 8 * time.Second
+	// With a keep-alive of quietKeepAlive or more, the lookout asks only every lookoutWait. The
+	// edge's TCP keep-alives, which are far smaller, then keep it in the memory of any NAT.
+	quietKeepAlive = 3 * time.Minute
+	lookoutWait    = 25 * time.Minute
+)
+
+var errNoLookout = errors.New("the lookout is not needed")
+
+type lookout struct {
+	*track                // nil while there is none
+	startAt time.Duration // 0 until the first connection has caught up
+}
+
+// poll starts, moves and stops the lookout, as the main track goes on.
+func (o *lookout) poll(now time.Duration, main *track) (effects Effects, deadline time.Duration) {
+	config := main.config
+	if config.KeepAlive <= lookoutAbove || config.Edges < 2 || config.Replica != 0 {
+		return effects, Never
+	}
+	if !main.greeted || main.err != nil {
+		// Its link may have died too, and the main track may now take its edge.
+		if o.track != nil && o.connected {
+			effects.HangUp = errNoLookout
+		}
+		*o = lookout{}
+		return effects, Never
+	}
+	if o.startAt == 0 && main.atEnd {
+		o.startAt = now + lookoutDelay
+	}
+	switch {
+	case o.startAt == 0:
+		return effects, Never
+	case now < o.startAt:
+		return effects, o.startAt
+	case o.track == nil:
+		if config.KeepAlive >= quietKeepAlive {
+			config.KeepAlive = lookoutWait
+		}
+		config.Name, config.After, config.SkipReleased = "", 0, false
+		o.track = &track{config: config, looksOut: true}
+		o.start()
+	}
+	if o.expected == 0 {
+		o.follow(main)
+	}
+	return o.track.poll(now)
+}
+
+// follow has the lookout wait for the record that the main track awaits.
+func (o *lookout) follow(main *track) {
+	if main.position >= o.position {
+		o.position, o.onward = main.position, main.onward
+	}
+	o.since, o.made, o.resumed, o.atEnd = main.since, main.made, main.resumed, true
+}
+
+// report tells the main track what the lookout has seen.
+func (o *lookout) report(now time.Duration, main *track) {
+	if o.track == nil || len(o.batches) == 0 && o.err == nil {
+		return
+	}
+	rest := o.err != nil // only the main track's errors count
+	for _, batch := range o.batches {
+		var first wire.Record
+		if _, err := first.NextStamped(batch.Data); err != nil || batch.Count == 0 {
+			continue
+		}
+		rest = true
+		if first.Commit > main.position && main.expected != 0 {
+			main.awaited = min(main.awaited, now)
+		}
+	}
+	if rest {
+		o.position, o.resume = 0, max(o.resume, now+lookoutRest)
+	}
+	o.batches, o.err, o.expected = nil, nil, 0
+}
