@@ -35,6 +35,7 @@ type Conn struct {
 	knew        wire.Commit   // what the uplink had heard when it opened, or was last answered about a position
 	silentUntil time.Duration // see leaving.go
 	refused     diskRefusal
+	readsGroup  int
 	listens     bool // it has read, and so may be silent for as long as it waits
 	positioned  bool // it has been answered about a named position
 	closed      bool
@@ -79,7 +80,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		return nil, revokedError(identity.Name)
 	}
 
-	if refusal := c.checkWelcome(now, &identity, terms); refusal != nil {
+	if refusal := cmp.Or(c.checkHome(&identity, terms), c.checkWelcome(now, &identity, terms)); refusal != nil {
 		return nil, refusal
 	}
 
@@ -93,6 +94,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 	c.lastConn++
 	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now, knew: c.Uplink.Heard()}
 	conn.allowance = c.allowanceOf(&identity)
+	conn.readsGroup = c.firstReadsGroup(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	c.limitConns(now, conn)

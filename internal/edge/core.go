@@ -32,7 +32,10 @@ const TickInterval = 10 * time.Millisecond
 // Config describes a Core. A zero limit takes its default.
 type Config struct {
 	Cluster  [16]byte
-	Replicas int
+	Replicas int // in the group
+	Group    wire.Group
+	// Commands are the prefixes that gateways may follow in a cluster of several groups.
+	Commands []string
 	Seed     uint64
 
 	// MaxPendingBytes bounds the requests that await the primary's answer.
@@ -129,6 +132,9 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		return out
 	}
 	conn.heard = now
+	if c.config.Group.Several() && !c.applyGroupRules(now, conn, r, &out) {
+		return out
+	}
 	switch r.frameType {
 	case wire.TypePing:
 		if !c.silent(now, conn) {

@@ -35,6 +35,8 @@ type Outcome struct {
 	// Repeat says that the request was dropped, because an earlier copy awaits
 	// its answer on the same connection.
 	Repeat bool
+	// Elsewhere says that a position is for the Core of Conn.ReadsGroup, and has not been taken.
+	Elsewhere bool
 	// Ticket says that a gateway asks for a ticket, which only TLS can give it.
 	Ticket bool
 	// Read is a read that is permitted, and Continue the ID of a wire.Continue.
@@ -51,6 +53,8 @@ type Terms struct {
 	// request, and retry_later need not be the last word. Other clients get
 	// exactly one answer to each request.
 	Pipelined bool
+	// Guest marks GuestTerms.
+	Guest bool
 	// Hold is how long a write that overtook an earlier one waits for it. Then
 	// it goes on, and its gap answer makes the client send both again.
 	Hold time.Duration

@@ -29,9 +29,9 @@ type Door struct {
 	// OwnExpiry is when the edge's certificate ends. It must be set before Ticket is called.
 	OwnExpiry time.Time
 
-	hub     *hub.Hub
-	desk    *datagrams.Desk // guarded by the hub
-	sockets []*socket
+	hub      *hub.Hub   // of the first group, which has the ticket keys
+	counters []*counter // by group
+	sockets  []*socket
 
 	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
 	epochs map[int]uint64            // that each serving replica last named; guarded by the hub
@@ -40,10 +40,21 @@ type Door struct {
 	parcels, drafts sync.Pool
 }
 
-// New returns a door that has no keys and no socket yet.
-func New(h *hub.Hub, cluster [16]byte) *Door {
-	d := &Door{hub: h}
-	d.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(d) })
+// A counter is the part of a door that serves one group, by that group's clock.
+type counter struct {
+	door *Door
+	hub  *hub.Hub
+	desk *datagrams.Desk // guarded by the hub
+}
+
+// New returns a door for each group's hub. It has no keys and no socket yet.
+func New(cluster [16]byte, hubs ...*hub.Hub) *Door {
+	d := &Door{hub: hubs[0]}
+	for _, h := range hubs {
+		c := &counter{door: d, hub: h}
+		c.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(c) })
+		d.counters = append(d.counters, c)
+	}
 	d.ring.Store(&seal.Ring{Cluster: cluster})
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
 	d.drafts.New = func() any { return newBatch() }
@@ -59,8 +70,10 @@ type Status struct {
 	datagrams.Counts
 }
 
-// Status must be called with the hub locked.
-func (d *Door) Status() Status { return Status{len(d.sockets) > 0, d.ring.Load().Len(), d.desk.Counts} }
+// Status gives the counts of one group, whose hub must be locked.
+func (d *Door) Status(group int) Status {
+	return Status{len(d.sockets) > 0, d.ring.Load().Len(), d.counters[group].desk.Counts}
+}
 
 // Run serves until ctx ends, and closes the sockets.
 func (d *Door) Run(ctx context.Context) {
@@ -74,8 +87,10 @@ func (d *Door) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticks.C:
-			d.desk.Tick(d.hub.Lock(), d.unix())
-			d.hub.Unlock()
+			for _, c := range d.counters {
+				c.desk.Tick(c.hub.Lock(), c.unix())
+				c.hub.Unlock()
+			}
 		case <-erasures.C:
 			d.hub.Lock()
 			d.merge(new(seal.Ring))
@@ -90,13 +105,14 @@ func (d *Door) Run(ctx context.Context) {
 
 // HandOver implements hub.Outlet. The caller is mostly a link's reader, which
 // should go on at once, so all but a few replies are sent by other goroutines.
-func (d *Door) HandOver() (send func()) {
+func (c *counter) HandOver() (send func()) {
+	d := c.door
 	p := d.parcels.Get().(*datagrams.Parcel)
-	d.desk.Take(p)
+	c.desk.Take(p)
 	return func() {
 		count := p.Len()
 		if count <= inlineReplies {
-			d.send(p, 0, count)
+			c.send(p, 0, count)
 			d.parcels.Put(p)
 			return
 		}
@@ -105,7 +121,7 @@ func (d *Door) HandOver() (send func()) {
 		for from := 0; from < count; from += batchSize {
 			d.hub.Workers.Go(func() {
 				to := min(from+batchSize, count)
-				if d.send(p, from, to); left.Add(int64(from-to)) == 0 {
+				if c.send(p, from, to); left.Add(int64(from-to)) == 0 {
 					d.parcels.Put(p)
 				}
 			})
@@ -113,8 +129,9 @@ func (d *Door) HandOver() (send func()) {
 	}
 }
 
-func (d *Door) send(p *datagrams.Parcel, from, to int) {
-	out, unix := d.drafts.Get().(*batch), d.unix()
+func (c *counter) send(p *datagrams.Parcel, from, to int) {
+	d := c.door
+	out, unix := d.drafts.Get().(*batch), c.unix()
 	defer d.drafts.Put(out)
 	for i := range to - from {
 		datagram, route := p.Append(out.buffer(i)[:0], from+i, unix, random)

@@ -11,9 +11,19 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// unix returns the cluster's time without the hub's lock, or 0 if the edge has yet to hear it.
+// unix returns the time of the first group that the edge has heard, or 0.
 func (d *Door) unix() uint32 {
-	date, known := d.hub.Date()
+	for _, c := range d.counters {
+		if unix := c.unix(); unix != 0 {
+			return unix
+		}
+	}
+	return 0
+}
+
+// unix returns the group's time without the hub's lock, or 0 if the edge has yet to hear it.
+func (c *counter) unix() uint32 {
+	date, known := c.hub.Date()
 	if !known {
 		return 0
 	}
@@ -51,13 +61,13 @@ func (d *Door) merge(theirs *seal.Ring) {
 	d.ring.Store(d.ring.Load().Merge(d.unix(), theirs))
 }
 
-// Ticket answers the gateway of a connection that asks for one. The hub must be locked.
+// Ticket answers the gateway of a connection that asks for one. Its group's hub must be locked.
 func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
-	state := conn.ConnectionState()
+	c, state := d.counters[wire.GroupOf(id.Name, len(d.counters))], conn.ConnectionState()
 	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
 	// A gateway takes a ticket's date for one that has been reached, and judges edges' certificates by it.
-	if err != nil || len(d.sockets) == 0 || int64(d.unix()) > d.OwnExpiry.Unix() {
+	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry.Unix() {
 		return new(wire.Ticket)
 	}
-	return d.desk.Ticket(d.ring.Load(), d.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))
+	return c.desk.Ticket(d.ring.Load(), c.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))
 }

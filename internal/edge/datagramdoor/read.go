@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -34,6 +35,7 @@ type intake struct {
 	count    int
 	sockets  [batchSize]*socket // that each came from
 	arrivals [batchSize]datagrams.Arrival
+	sorted   [wire.MaxGroups][]*datagrams.Arrival // by group
 }
 
 // read takes the datagrams of all sockets until ctx ends. Under light load it
@@ -125,7 +127,7 @@ func (d *Door) fill(in *intake, s *socket) int {
 	return count
 }
 
-// serve hands an intake to the core, and empties it.
+// serve hands an intake to the cores, and empties it.
 func (d *Door) serve(in *intake) {
 	if in.count == 0 {
 		return
@@ -133,14 +135,29 @@ func (d *Door) serve(in *intake) {
 	ring, unix := d.ring.Load(), d.unix()
 	for i := range in.count {
 		datagram, route := in.sockets[i].arrival(in.batch, i)
-		in.arrivals[i].Open(ring, unix, route, datagram)
+		a := &in.arrivals[i]
+		a.Open(ring, unix, route, datagram)
+		group := a.Group(len(d.counters))
+		in.sorted[group] = append(in.sorted[group], a)
 	}
-	now := d.hub.Lock()
-	unix = d.unix() // read under the lock, it never seems to have been set back
-	d.desk.Prefetch(in.arrivals[:in.count])
-	for i := range in.count {
-		d.desk.Receive(now, unix, &in.arrivals[i])
+	for group, c := range d.counters {
+		if len(in.sorted[group]) > 0 {
+			c.serve(in.sorted[group])
+			in.sorted[group] = in.sorted[group][:0]
+		}
 	}
-	d.hub.Unlock()
 	in.count = 0
+}
+
+func (c *counter) serve(arrivals []*datagrams.Arrival) {
+	now := c.hub.Lock()
+	defer c.hub.Unlock()
+	unix := c.unix() // read under the lock, it never seems to have been set back
+	if unix == 0 && c.hub.Core.Group().Several() {
+		return // this edge has never heard the group, so the gateways should try another
+	}
+	c.desk.Prefetch(arrivals)
+	for _, a := range arrivals {
+		c.desk.Receive(now, unix, a)
+	}
 }

@@ -18,7 +18,7 @@ func TestReplyLeavesFromTheAddressThatWasDialled(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	d := New(hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)), [16]byte{})
+	d := New([16]byte{}, hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)))
 	conn, err := net.ListenUDP("udp", nil)
 	must(err)
 	must(d.adopt(conn))

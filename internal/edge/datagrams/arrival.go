@@ -27,6 +27,14 @@ type Arrival struct {
 	unfit    error // why its frame is refused
 }
 
+// Group returns the group, of so many, whose Desk is to receive the arrival. The first takes those that could not be opened.
+func (a *Arrival) Group(count int) int {
+	if a.unopened != nil {
+		return 0
+	}
+	return wire.GroupOf(a.identity.Name, count)
+}
+
 // Open does most of a datagram's work, and may run at the same time as any other
 // call. It decrypts in place, and the datagram must not change before Receive.
 func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byte) {

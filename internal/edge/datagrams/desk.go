@@ -79,10 +79,10 @@ func (k *asker) Answer(m wire.Message) {
 }
 
 // Prefetch makes Receive quicker for these arrivals, by overlapping its cache misses.
-func (d *Desk) Prefetch(arrivals []Arrival) {
+func (d *Desk) Prefetch(arrivals []*Arrival) {
 	d.keys = d.keys[:0]
-	for i := range arrivals {
-		if a := &arrivals[i]; a.unopened == nil {
+	for _, a := range arrivals {
+		if a.unopened == nil {
 			d.keys = append(d.keys, a.key)
 		}
 	}

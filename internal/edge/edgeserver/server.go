@@ -1,5 +1,5 @@
-// Package edgeserver puts an edge together and runs it: the core in its hub, an
-// acceptor, the doors, the links to the replicas and the reading side.
+// Package edgeserver puts an edge together and runs it: an acceptor and the doors, and
+// for each group a core in its hub, the links to the replicas and the reading side.
 package edgeserver
 
 import (
@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/datagramdoor"
+	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
@@ -61,10 +62,10 @@ type Options struct {
 // A server is a running edge.
 type server struct {
 	config    config.Edge
-	hub       *hub.Hub
+	hub       *hub.Hub // of the first group; its log serves for the whole edge
+	groups    groups.Set
 	acceptor  *accept.Acceptor
-	links     *links.Links
-	relay     *reading.Relay
+	links     []*links.Links // by group
 	datagrams *datagramdoor.Door
 }
 
@@ -86,16 +87,20 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		return err
 	}
 	defer func() { _ = https.Close() }()
-	streams, err := streamdoor.New(ctx, s.hub, s.relay, s.datagrams.Ticket)
-	if err != nil {
-		return err
+	streams := make([]*streamdoor.Door, len(s.groups))
+	for home := range streams {
+		streams[home], err = streamdoor.New(ctx, s.groups, home, s.datagrams.Ticket)
+		if err != nil {
+			return err
+		}
 	}
+	admit := func(conn *tls.Conn, socket *accept.Socket) { streams[s.home(conn)].Admit(conn, socket) }
 	// Another program may have had the UDP port since before edges used it.
 	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {
 		s.hub.Log.Error("this edge serves TLS alone", "error", err)
 	}
 	calls := httpsdoor.Door{
-		Hub: s.hub, Relay: s.relay, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: len(cfg.Replicas),
+		Groups: s.groups, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.links[0].Count(),
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
 	}
@@ -110,18 +115,33 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
 	}
-	group.Go(func() error { return s.links.Run(ctx) })
-	start(s.tick)
-	start(s.relay.Run)
+	for i, g := range s.groups {
+		group.Go(func() error { return s.links[i].Run(ctx) })
+		start(func(ctx context.Context) { tick(ctx, g.Hub) })
+		start(g.Relay.Run)
+		group.Go(streams[i].Run)
+	}
 	start(s.datagrams.Run)
-	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, streams.Admit) })
-	group.Go(streams.Run)
+	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
 	group.Go(func() error { return s.serveMetrics(ctx) })
 	err = group.Wait()
-	streams.Close()
-	s.hub.Workers.Wait()
+	for _, door := range streams {
+		door.Close()
+	}
+	for _, g := range s.groups {
+		g.Hub.Workers.Wait()
+	}
 	return err
+}
+
+// home returns the group that is to greet a connection.
+func (s *server) home(conn *tls.Conn) int {
+	if len(s.groups) == 1 {
+		return 0
+	}
+	id, _ := hub.Identify(conn) // the door meets the same error
+	return s.groups.Home(&id)
 }
 
 func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, error) {
@@ -145,28 +165,35 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 
-	h := hub.New(edge.Config{
-		Cluster: cfg.Cluster, Replicas: len(cfg.Replicas),
-		Seed: rand.Uint64(),
-	}, options.Logger)
-	l := links.New(h, cfg.Replicas, cfg.Credential, options.Dial)
-	datagrams := datagramdoor.New(h, cfg.Cluster)
-	l.Keys, datagrams.OwnExpiry = datagrams, cfg.Credential.Expires
-	return &server{
-		config: cfg, hub: h, links: l, datagrams: datagrams, relay: reading.NewRelay(ctx, h, l, rand.Uint64()),
-		acceptor: accept.New(maxSockets, options.MaxHandshakes, h.Behind, h.Sparse),
-	}, nil
+	s := &server{config: cfg}
+	var hubs []*hub.Hub
+	for index := range cfg.GroupCount() {
+		group, addresses := cfg.Group(index)
+		log := options.Logger
+		if group.Several() {
+			log = log.With("group", index)
+		}
+		h := hub.New(edge.Config{Cluster: cfg.Cluster, Replicas: len(addresses), Group: group, Commands: cfg.Commands, Seed: rand.Uint64()}, log)
+		hubs = append(hubs, h)
+		h.Uploads = hubs[0].Uploads
+		l := links.New(h, addresses, cfg.Credential, options.Dial)
+		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
+	}
+	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)
+	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
+	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
+	return s, nil
 }
 
 // clientTLS accepts every role, so that the wrong one can be told so in words.
 func (s *server) clientTLS() *tls.Config {
 	c := s.config.Credential.ServerTLS(pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin, pki.RoleEdge, pki.RoleReplica)
 	c.SetSessionTicketKeys([][32]byte{s.config.TicketKey})
-	c.DynamicRecordSizingDisabled, c.Time = true, s.hub.CertificateTime
+	c.DynamicRecordSizingDisabled, c.Time = true, s.groups.CertificateTime
 	return c
 }
 
-func (s *server) tick(ctx context.Context) {
+func tick(ctx context.Context, h *hub.Hub) {
 	ticker := time.NewTicker(edge.TickInterval)
 	defer ticker.Stop()
 	primary, view, wentBack := -1, uint64(0), uint64(0)
@@ -176,21 +203,21 @@ func (s *server) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		now := s.hub.Lock()
-		s.hub.Core.Tick(now)
-		stats := s.hub.Core.Uplink.Stats()
-		s.hub.Unlock()
+		now := h.Lock()
+		h.Core.Tick(now)
+		stats := h.Core.Uplink.Stats()
+		h.Unlock()
 		if stats.WentBack != wentBack {
 			wentBack = stats.WentBack
-			s.hub.Log.Error("the replicas have gone back to an earlier state, as after a restore from old copies; following them", "view", stats.View)
+			h.Log.Error("the replicas have gone back to an earlier state, as after a restore from old copies; following them", "view", stats.View)
 		}
 		if stats.Primary == primary && stats.View == view {
 			continue
 		}
 		if primary, view = stats.Primary, stats.View; primary < 0 {
-			s.hub.Log.Warn("no primary", "last_view", view)
+			h.Log.Warn("no primary", "last_view", view)
 		} else {
-			s.hub.Log.Info("following the primary", "primary", primary, "view", view)
+			h.Log.Info("following the primary", "primary", primary, "view", view)
 		}
 	}
 }

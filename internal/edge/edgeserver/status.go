@@ -29,16 +29,19 @@ type Status struct {
 	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
+
+	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 }
 
+// status describes the edge. Of several groups it gives the sums, and is ready if any is, since
+// otherwise a load balancer would drop every edge when one group stops.
 func (s *server) status() Status {
-	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Reading: s.relay.Stats(), Usage: s.hub.Uploads.Usage()}
-	now := s.hub.Lock()
-	status.Stats, status.Datagrams = s.hub.Core.Stats(now), s.datagrams.Status()
-	err := s.hub.Core.Uplink.Ready(now)
-	s.hub.Unlock()
-	if status.Ready = err == nil; err != nil {
-		status.NotReady = err.Error()
+	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
+	for index := range s.groups {
+		status.add(index, s.groupStatus(index))
+	}
+	if len(s.groups) == 1 {
+		status.Groups = nil
 	}
 	return status
 }
@@ -69,7 +72,7 @@ func answerTimes(h uplink.Histogram) prometheus.Metric {
 }
 
 func metrics(s Status) []telemetry.Metric {
-	return []telemetry.Metric{
+	return append(groupMetrics(s.Groups), []telemetry.Metric{
 		telemetry.Flag("edge_ready", "Whether the edge hears from a primary.", s.Ready),
 		telemetry.Gauge("edge_view", "The view of the primary that the edge follows.", s.View),
 		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),
@@ -120,5 +123,5 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_handshakes_full_total", "Full TLS handshakes.", s.FullHandshakes),
 		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),
 		telemetry.Counter("edge_handshakes_failed_total", "TLS handshakes that failed, stalled ones included.", s.FailedHandshakes),
-	}
+	}...)
 }

@@ -74,7 +74,7 @@ func (c *call) readBody(limit int64) ([]byte, error) {
 		_, err := body.ReadFrom(from)
 		return body.Bytes(), err
 	}
-	u, refusal := c.door.Hub.Uploads.Begin(c.identity.Name, c.identity.Priority, int(size), from.interrupt)
+	u, refusal := c.hub.Uploads.Begin(c.identity.Name, c.identity.Priority, int(size), from.interrupt)
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -8,7 +8,9 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -21,6 +23,9 @@ type callerKey struct{}
 // A caller is an HTTPS connection.
 type caller struct {
 	door     *Door
+	hub      *hub.Hub       // of its home group
+	relay    *reading.Relay // of the group that it reads
+	guest    *groups.Guest  // in that group, unless it is the home
 	tls      *tls.Conn
 	socket   *gatherer
 	identity edge.Identity
@@ -33,6 +38,7 @@ type caller struct {
 func (d *Door) newCaller(conn *tls.Conn) *caller {
 	c := &caller{door: d, tls: conn, answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
+	c.hub, c.relay = d.Groups[d.Groups.Home(&c.identity)].Hub, d.Groups[0].Relay
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
 	socket.Divert(c.socket)
@@ -62,7 +68,7 @@ func (c *caller) Answer(m wire.Message) {
 
 // Close implements edge.Closer.
 func (c *caller) Close(*wire.Error) {
-	c.door.Hub.Workers.Go(c.hangUp)
+	c.hub.Workers.Go(c.hangUp)
 }
 
 func (c *caller) hangUp() {
@@ -73,10 +79,13 @@ func (c *caller) hangUp() {
 // to make a call, whose answer says why.
 func (c *caller) open() {
 	if c.refusal == nil {
-		h := c.door.Hub
+		h := c.hub
 		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
 		if h.Unlock(); refusal == nil {
 			c.conn = conn
+			if first := c.door.Groups[0]; first.Hub != h && len(c.identity.Follow) > 0 {
+				c.guest = first.Guest(c.identity, c)
+			}
 			return
 		}
 		c.refusal = refusal
@@ -91,7 +100,8 @@ func (c *caller) dismiss() {
 }
 
 func (c *caller) end() {
-	if h := c.door.Hub; c.conn != nil {
+	c.guest.Leave()
+	if h := c.hub; c.conn != nil {
 		h.Core.Closed(h.Lock(), c.conn)
 		h.Unlock()
 		c.conn = nil
@@ -111,12 +121,25 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	if err := set(&r, &c.identity, m); err != nil {
 		return nil, nil, err
 	}
-	h := c.door.Hub
+	if c.conn.ReadsGroup() == edge.Unchosen {
+		return nil, nil, &wire.Error{Code: wire.CodeForbidden, Text: "this cluster has several groups, and this call would see only one"}
+	}
+	h := c.hub
 	out := h.Core.Receive(h.Lock(), c.conn, &r, c.caller)
 	h.Unlock()
+	var refusal *wire.Error
+	if out.Elsewhere {
+		out.Pause, refusal = c.guest.Position(&r, c.caller)
+	} else if out.Read != nil && c.guest != nil {
+		refusal = c.guest.Enter()
+	}
 	r.Release()
 	c.endUpload()
-	if time.Sleep(out.Pause); out.Read != nil {
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	time.Sleep(out.Pause)
+	if out.Read != nil {
 		return nil, out.Read, nil
 	}
 	answer, ok := any(c.await(c.r.Context())).(*A)

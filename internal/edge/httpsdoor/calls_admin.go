@@ -27,9 +27,11 @@ func (c *call) throttled() error {
 	if err := c.requireAdmin(); err != nil {
 		return err
 	}
-	h := c.door.Hub
-	list := h.Core.Throttled(h.Lock())
-	h.Unlock()
+	list := []edge.Throttled{}
+	for _, g := range c.door.Groups {
+		list = append(list, g.Hub.Core.Throttled(g.Hub.Lock())...)
+		g.Hub.Unlock()
+	}
 	c.respond(http.StatusOK, list)
 	return nil
 }

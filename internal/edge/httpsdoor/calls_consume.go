@@ -79,18 +79,18 @@ func (l *listing) Deliver(a *reads.Answer) { l.pending <- a }
 
 // Drop implements reads.Sink.
 func (l *listing) Drop() {
-	l.door.Hub.Workers.Go(func() {
-		l.door.Hub.Sparse.Warn("closed a connection", "credential", l.identity.Name, "reason", reads.WhyDropped)
+	l.hub.Workers.Go(func() {
+		l.hub.Sparse.Warn("closed a connection", "credential", l.identity.Name, "reason", reads.WhyDropped)
 		l.hangUp()
 	})
 }
 
 func (l *listing) close() {
-	l.door.Relay.Close(l.reads)
+	l.relay.Close(l.reads)
 	if len(l.pending) > 0 {
-		l.door.Relay.Taken(<-l.pending)
+		l.relay.Taken(<-l.pending)
 	}
-	if h := l.door.Hub; l.served > 0 && l.conn != nil {
+	if h := l.hub; l.served > 0 && l.conn != nil {
 		h.Lock()
 		h.Core.ReadsServed(l.conn, l.served)
 		h.Unlock()
@@ -111,7 +111,7 @@ func (l *listing) next() (done bool, err error) {
 		return true, l.refuse(refusal)
 	}
 	read.Fresh = l.head == 0
-	l.door.Relay.Ask(l.reads, read)
+	l.relay.Ask(l.reads, read)
 	for more := true; more && !done && err == nil; {
 		select {
 		case <-l.r.Context().Done():
@@ -119,7 +119,7 @@ func (l *listing) next() (done bool, err error) {
 		case a := <-l.pending:
 			done, err = l.take(a)
 			more = a.More() && l.fetch.Ahead != 0 && l.fetch.Wait <= read.Wait
-			l.door.Relay.Taken(a)
+			l.relay.Taken(a)
 		}
 	}
 	return done, err

@@ -9,7 +9,7 @@ import (
 
 // clusterTime returns the cluster's date, and how far the clock by which deadlines are judged is ahead of it.
 func (c *call) clusterTime() (date time.Time, leadMillis int64) {
-	h := c.door.Hub
+	h := c.hub
 	now := h.Lock()
 	defer h.Unlock()
 	millis := int64(h.Core.Uplink.Date(now))

@@ -13,8 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/accept"
-	"corvale.example/harrowgate/internal/edge/hub"
-	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/groups"
 )
 
 const (
@@ -30,11 +29,10 @@ const (
 
 // A Door answers calls.
 type Door struct {
-	Hub      *hub.Hub
-	Relay    *reading.Relay
+	Groups   groups.Set
 	Acceptor *accept.Acceptor
 	Cluster  string // its id, as calls name it
-	Replicas int
+	Replicas int    // in each group
 	// Patience is how long a client may send none of a body, or take none of a response.
 	Patience time.Duration
 	// Status returns the answer to GET /v1/admin/status.
@@ -44,6 +42,7 @@ type Door struct {
 // Serve takes connections from l until ctx ends, which must also close l.
 func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config) error {
 	shaken := &shakenListener{Listener: l, conns: make(chan net.Conn), done: ctx.Done()}
+	first := d.Groups[0].Hub
 	var callers sync.Map // of *caller, by net.Conn
 	web := &http.Server{
 		Handler:           routes(),
@@ -51,10 +50,10 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		ReadTimeout:       httpHeaderTimeout + d.Patience, // a call that reads its body extends this
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(d.Hub.Log.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(first.Log.Handler(), slog.LevelDebug),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			d.Hub.Workers.Add(1)
+			first.Workers.Add(1)
 			c := d.newCaller(conn.(*tls.Conn))
 			callers.Store(conn, c)
 			return context.WithValue(ctx, callerKey{}, c)
@@ -63,7 +62,7 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 			if state == http.StateClosed {
 				c, _ := callers.LoadAndDelete(conn)
 				c.(*caller).end()
-				d.Hub.Workers.Done()
+				first.Workers.Done()
 			}
 		},
 	}

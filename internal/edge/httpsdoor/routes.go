@@ -106,7 +106,7 @@ func (rt route) serve(c *call) (err error) {
 
 // charge has the credential pay for a call that achieved nothing.
 func (c *call) charge() {
-	if h := c.door.Hub; c.conn != nil {
+	if h := c.hub; c.conn != nil {
 		pause := h.Core.Wasted(h.Lock(), c.conn)
 		h.Unlock()
 		time.Sleep(pause)

@@ -37,8 +37,8 @@ type Hub struct {
 	Log  *slog.Logger
 	// Sparse is the log for what clients can cause at will.
 	Sparse *sparselog.Log
-	// Uploads holds the requests that are still arriving. It needs no lock.
-	Uploads upload.Room
+	// Uploads holds the requests that are still arriving. It needs no lock, and an edge's hubs share one.
+	Uploads *upload.Room
 	// Workers counts the goroutines that work for one connection or read.
 	Workers sync.WaitGroup
 
@@ -52,7 +52,7 @@ type Hub struct {
 
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
-	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log)}
+	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room)}
 	for range config.Replicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}

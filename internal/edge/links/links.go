@@ -60,7 +60,7 @@ type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
 // New returns links to the replicas at these addresses. Nothing is dialled yet.
 func New(h *hub.Hub, addresses []string, credential *pki.Credential, dial Dialer) *Links {
-	config := credential.ClientTLS(pki.RoleReplica)
+	config := credential.GroupTLS(h.Core.Group())
 	config.DynamicRecordSizingDisabled, config.Time = true, h.CertificateTime
 	return &Links{hub: h, addresses: addresses, tls: config, dial: dial}
 }
@@ -111,7 +111,7 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 	if err != nil {
 		return err
 	}
-	if want := pki.ReplicaName(index); id.Name != want {
+	if want := pki.ReplicaNameIn(s.hub.Core.Group(), index); id.Name != want {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
 	}
 	if id.Speaks < wire.OldestFormat {

@@ -10,16 +10,17 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
-	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A Door serves the connections that it is given.
+// A Door serves the connections that it is given, which all have one group as their home.
 type Door struct {
 	ctx    context.Context
 	hub    *hub.Hub
-	relay  *reading.Relay
+	groups groups.Set
+	home   int // the group of hub
 	poller *poller
 	ticket Ticketer
 
@@ -36,13 +37,13 @@ type Door struct {
 type Ticketer func(*edge.Identity, *tls.Conn) *wire.Ticket
 
 // New returns a door that lasts until ctx ends. The caller calls Run, and at last Close.
-func New(ctx context.Context, h *hub.Hub, relay *reading.Relay, ticket Ticketer) (*Door, error) {
+func New(ctx context.Context, all groups.Set, home int, ticket Ticketer) (*Door, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
 	return &Door{
-		ctx: ctx, hub: h, relay: relay, poller: poller, ticket: ticket,
+		ctx: ctx, hub: all[home].Hub, groups: all, home: home, poller: poller, ticket: ticket,
 		bulkOutlet: outlet{bulk: true}, streams: make(map[*stream]struct{}),
 	}, nil
 }
@@ -65,6 +66,7 @@ func (d *Door) Close() {
 func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	identity, err := hub.Identify(conn)
 	st := &stream{door: d, identity: identity, tls: conn, accepted: accepted}
+	st.readFirstGroup()
 	if err == nil {
 		st.socket, err = newSocket(accepted.TCPConn, st.end)
 	}

@@ -98,6 +98,8 @@ func (in *intake) flush() {
 		}
 		if st.pause = max(st.pause+out.Pause, out.Rest); out.Read != nil || out.Continue != 0 {
 			in.reads = append(in.reads, st.noteRead(&out))
+		} else if out.Elsewhere {
+			in.reads = append(in.reads, readCall{stream: st, position: &in.requests[i]})
 		} else if out.Ticket {
 			st.Answer(st.door.ticket(&st.identity, st.tls))
 		}

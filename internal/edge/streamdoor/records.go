@@ -7,9 +7,10 @@ import (
 
 // A readCall is what a stream asks of the read side, once the hub is unlocked.
 type readCall struct {
-	stream *stream
-	read   *reads.Request
-	upTo   uint64 // if read is nil
+	stream   *stream
+	read     *reads.Request
+	upTo     uint64        // if read is nil
+	position *edge.Request // in place of both: one for another group
 }
 
 // noteRead prepares the call for a request that the core has permitted. The caller holds the core.
@@ -18,15 +19,18 @@ func (st *stream) noteRead(out *edge.Outcome) readCall {
 		st.reads = reads.NewClient(st)
 	}
 	st.door.hub.Core.ReadsServed(st.conn, int(st.served.Swap(0)))
-	return readCall{st, out.Read, out.Continue}
+	return readCall{stream: st, read: out.Read, upTo: out.Continue}
 }
 
 func (c readCall) run() {
-	st, d := c.stream, c.stream.door
-	if c.read == nil {
-		d.relay.Continue(st.reads, c.upTo)
-	} else {
-		d.relay.Ask(st.reads, c.read)
+	switch st := c.stream; {
+	case c.position != nil:
+		st.positionElsewhere(c.position)
+	case !st.enterGroup():
+	case c.read == nil:
+		st.relay.Continue(st.reads, c.upTo)
+	default:
+		st.relay.Ask(st.reads, c.read)
 	}
 }
 
@@ -36,9 +40,9 @@ func (st *stream) Deliver(a *reads.Answer) {
 		st.served.Add(1)
 	}
 	st.door.hub.Workers.Go(func() {
-		defer st.door.relay.Taken(a)
+		defer st.relay.Taken(a)
 		if st.refused.Load() {
-			st.door.relay.Close(st.reads)
+			st.relay.Close(st.reads)
 			return
 		}
 		frame := a.Frame()

@@ -8,6 +8,8 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -41,8 +43,10 @@ type stream struct {
 	refused atomic.Bool
 	ended   atomic.Bool
 
-	reads  *reads.Client // made at the first read, with the hub locked
-	served atomic.Int32  // useful answers since then, or since the last read
+	relay  *reading.Relay // of the group that it reads
+	guest  *groups.Guest  // in that group, unless it is the home
+	reads  *reads.Client  // made at the first read, with the hub locked
+	served atomic.Int32   // useful answers since then, or since the last read
 }
 
 // takePause returns how long the reader should leave the stream alone.
@@ -122,9 +126,11 @@ func (st *stream) end() {
 		h.Core.Closed(now, st.conn)
 	}
 	reader := st.reads
-	if h.Unlock(); reader != nil {
-		st.door.relay.Close(reader)
+	h.Unlock()
+	if reader != nil {
+		st.relay.Close(reader)
 	}
+	st.guest.Leave()
 	st.door.poller.remove(st)
 	st.partial.drop()
 	_ = st.accepted.Close()

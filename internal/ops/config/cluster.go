@@ -22,6 +22,7 @@ type Cluster struct {
 	DiskBudget Size               `toml:"disk_budget"`
 	Limits     Limits             `toml:"initial_limits"`
 	Groups     []ID               `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
+	Commands   []string           `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	Sites      Sites              `toml:"sites,omitempty"`
 	Replicas   []ReplicaAddresses `toml:"replica"`
 	Edges      []EdgeAddresses    `toml:"edge"`

@@ -16,6 +16,7 @@ import (
 // A Spec describes a cluster to be made. Zero values mean the defaults.
 type Spec struct {
 	Groups     int
+	Commands   []string // see [Cluster]; only with several groups, and by default DefaultCommands
 	Sites      Sites
 	Replicas   []ReplicaAddresses // 5 or 3 for each group in turn, as others dial them
 	Edges      []EdgeAddresses
@@ -45,7 +46,10 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		Dir:        dir,
 	}
 	if spec.Groups > 1 {
-		c.Groups = make([]ID, spec.Groups)
+		c.Groups, c.Commands = make([]ID, spec.Groups), spec.Commands
+		if len(c.Commands) == 0 {
+			c.Commands = []string{DefaultCommands}
+		}
 		for i := range c.Groups {
 			rand.Read(c.Groups[i][:])
 		}
@@ -176,6 +180,7 @@ func (c Cluster) edge(index int, key TicketKey) Edge {
 		Index:     index,
 		Groups:    c.Groups,
 		Replicas:  c.linkAddresses(),
+		Commands:  c.Commands,
 		TicketKey: key,
 		Listen: EdgeAddresses{
 			Binary:  listenAddress(own.Binary, c.ListenHost),

@@ -8,6 +8,9 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+// DefaultCommands is the prefix that gateways may follow in a cluster of several groups, unless others are given.
+const DefaultCommands = "commands/"
+
 // groupIn describes a group, given every group's history. A cluster of one group lists none.
 func groupIn(histories []ID, index int) wire.Group {
 	if len(histories) == 0 {

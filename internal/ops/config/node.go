@@ -60,6 +60,7 @@ type Edge struct {
 	Index     int           `toml:"index"`
 	Groups    []ID          `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
 	Replicas  []string      `toml:"replicas,multiline" comment:"Every replica's link address, by index."`
+	Commands  []string      `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that TLS sessions resume at any of them."`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
 

@@ -1,0 +1,89 @@
+package edge
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// In a cluster of several groups an edge has one Core for each. A connection's home is
+// the Core that greets it and checks its rights: for a gateway, that of its own group.
+// It may read another group, and then its positions go to that group's Core, as a guest.
+
+// Unchosen is the ReadsGroup of a consumer that has not said which group it reads.
+const Unchosen = -1
+
+// GuestTerms are for a connection's presence in a Core that is not its home. Its home
+// has charged for it, and closes it when it is silent.
+var GuestTerms = &Terms{Guest: true, GatewayConns: 2 * CallTerms.GatewayConns, OtherConns: 2 * CallTerms.OtherConns}
+
+// Group returns the group that the Core serves.
+func (c *Core) Group() wire.Group { return c.config.Group }
+
+// ReadsGroup returns the group whose records and positions the connection asks for.
+func (conn *Conn) ReadsGroup() int { return conn.readsGroup }
+
+// ReadGroup has a consumer's further reads and positions be of one group.
+func (conn *Conn) ReadGroup(index int) { conn.readsGroup, conn.positioned = index, false }
+
+// OpenGuest is Open on GuestTerms. knew is what the uplink had heard when the client chose this group.
+func (c *Core) OpenGuest(now time.Duration, identity Identity, knew wire.Commit, closer Closer) (*Conn, *wire.Error) {
+	conn, refusal := c.Open(now, identity, GuestTerms, closer)
+	if refusal == nil {
+		conn.knew, conn.readsGroup = knew, c.config.Group.Index
+	}
+	return conn, refusal
+}
+
+// checkHome refuses a gateway of another group, whose greeting, pongs and answers would carry the wrong numbers.
+func (c *Core) checkHome(identity *Identity, terms *Terms) *wire.Error {
+	if identity.Role != Gateway || terms.Guest {
+		return nil
+	}
+	if err := wire.CheckOwn(c.config.Group, identity.Name); err != nil {
+		return forbidden("%v", err)
+	}
+	return nil
+}
+
+// firstReadsGroup is the first group for a gateway, since commands are written only there.
+func (c *Core) firstReadsGroup(identity *Identity) int {
+	if identity.Role == Gateway || !c.config.Group.Several() {
+		return 0
+	}
+	return Unchosen
+}
+
+// Barred reports whether a topic may not be written in this group, because the gateways
+// that follow it read only the first.
+func (c *Core) Barred(topic []byte) bool { return c.config.Group.Index != 0 && c.isCommand(topic) }
+
+func (c *Core) isCommand(prefix []byte) bool {
+	return len(c.config.Commands) > 0 && within(prefix, c.config.Commands)
+}
+
+// applyGroupRules takes from a request the rights that several groups cannot give, and
+// reports whether this Core should go on with it.
+func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, out *Outcome) bool {
+	reads := r.frameType == wire.TypeFetch || r.frameType == wire.TypePosition
+	switch {
+	case conn.terms.Guest && r.frameType != wire.TypePosition:
+		c.Fail(now, conn, wire.ErrWrongGroup)
+		return false
+	case r.frameType == wire.TypeSubmit:
+		for i := range r.submit.Writes {
+			if c.Barred(r.submit.Writes[i].Topic) {
+				r.denied |= 1 << i
+			}
+		}
+	case reads && conn.readsGroup == Unchosen:
+		c.Fail(now, conn, forbidden("this cluster has %d groups, and this reader would see only one: upgrade it", c.config.Group.Count))
+		return false
+	case r.frameType == wire.TypeFetch && conn.identity.Role == Gateway:
+		r.forbidden = r.forbidden || !c.isCommand(r.read.Prefix) // other groups may hold records of it
+	case r.frameType == wire.TypePosition && !r.forbidden && conn.readsGroup != c.config.Group.Index:
+		conn.positioned, out.Elsewhere = true, true
+		return false
+	}
+	return true
+}

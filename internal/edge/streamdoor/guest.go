@@ -1,0 +1,57 @@
+package streamdoor
+
+import (
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// readFirstGroup prepares a new stream for the first group, which is all that a gateway reads.
+func (st *stream) readFirstGroup() {
+	first := st.door.groups[0]
+	st.relay = first.Relay
+	if st.door.home != 0 && len(st.identity.Follow) > 0 {
+		st.guest = first.Guest(st.identity, visitor{st})
+	}
+}
+
+// enterGroup reports whether the group that the stream reads admits it, and otherwise closes it.
+func (st *stream) enterGroup() bool {
+	if st.guest == nil {
+		return true
+	}
+	refusal := st.guest.Enter()
+	if refusal != nil {
+		st.turnAway(refusal)
+	}
+	return refusal == nil
+}
+
+// positionElsewhere takes a position to the group that the stream reads.
+func (st *stream) positionElsewhere(r *edge.Request) {
+	pause, refusal := st.guest.Position(r, visitor{st})
+	st.pause += pause
+	if refusal != nil {
+		st.turnAway(refusal)
+	}
+}
+
+// A visitor is a stream as another group's core sees it. That core's lock is held when it
+// is called, and the stream's own must not be taken under it.
+type visitor struct{ stream *stream }
+
+// Answer implements edge.Asker.
+func (v visitor) Answer(m wire.Message) {
+	positioned, h := *m.(*wire.Positioned), v.stream.door.hub
+	h.Workers.Go(func() {
+		h.Lock()
+		defer h.Unlock()
+		if !v.stream.refused.Load() {
+			v.stream.Answer(&positioned)
+		}
+	})
+}
+
+// Close implements edge.Closer.
+func (v visitor) Close(reason *wire.Error) {
+	v.stream.door.hub.Workers.Go(func() { v.stream.turnAway(reason) })
+}
