@@ -1,0 +1,33 @@
+# A full disk
+
+## The problem
+
+A full disk stopped everybody, and could stay full after its cause had gone.
+
+- Positions and barriers shared 16 KiB of log a second. Two thousand listeners that committed every batch kept the queue full, and the consumer that would have freed the disk waited behind them.
+- That trickle had no end. Where the file system was the limit it used up the reserve, and then no remedy could be logged.
+- The sweep that releases records moves only with entries. An idle primary made four a second, and none after a minute, so with millions of topics a size limit took effect late or never.
+- One gateway's junk stopped priority commands, and nothing named it.
+
+## Who filled it
+
+| option | why or why not |
+|---|---|
+| Count unread bytes for each credential | Exact, but a lookup for every write, a counter for every credential in each checkpoint, and releases would have to know each record's size. Not built. |
+| Have the primary read samples of its log when space is short | No state at all. But a fast writer crosses the last tenth of a small budget in milliseconds, before the reads end. Not built. |
+| **Note the sender of one byte in every so many, while applying** | A subtraction for each command, about 512 samples for the whole log, and every replica has them, so a new primary knows at once. |
+
+A credential is refused from 80% of the budget if it holds more than a quarter of the room that is left. So one large writer stops at 80%, fifty at about 84%, and a fleet of equals at 90% as before.
+
+## Refuse, and never queue
+
+Anything that waits for room can stand in front of a remedy. So each position, close and barrier is first appraised against applied state, and is logged, answered from that state, or told to retry.
+The reserve is used in steps, and only what moves the oldest position may use its last part.
+
+A listener that blocks in `Commit` hears no further command. So on a full disk a commit that passes no record of its prefix succeeds without being stored. Its reader gets the same records from the older number.
+
+## Wrong guesses
+
+- We first refused barriers altogether near the end of the reserve. The simulator found a reader that had nothing new to commit, and so never learnt that its position had been made anew. They now get one turn in ten seconds.
+- We took a rebuilt replica's excess, 22 MiB under a budget of 16, for log that was trimmed late. Its log was within the budget. It had stored its history in files of four times the usual size, and recycled them for ever.
+  With segments held to their size it peaks at 15 MiB.
