@@ -152,3 +152,22 @@ func TestLeavingSomethingOutDestroysNothing(t *testing.T) {
 	c.commandFails([]string{"publish", "t", "--credential", ""}, "--credential is empty")
 	c.commandFails([]string{"publish", "t", "--outbox", ""}, "--outbox is empty")
 }
+
+func TestRotatingAListReadmitsNoRevokedName(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	list := c.writeList("kept\nstolen\n")
+	issue := func(flags ...string) []string {
+		return append(argv("credential issue --role gateway --topics meters/{name}/ --list "+list+" --out "+filepath.Join(t.TempDir(), "fleet")), flags...)
+	}
+	c.command(issue())
+	_, file := c.issueByCommand("kept --role gateway")
+	c.command(argv("credential revoke kept --keep " + file))
+	c.command(argv("credential revoke stolen"))
+	c.commandFails(issue(), "1 of the list's names", "stolen", "--readmit")
+
+	// Now only the cluster knows, as when the revocation was made from another folder.
+	c.must(os.RemoveAll(filepath.Join(c.Dir, "authority", "revoked.txt")))
+	c.commandFails(issue(), "1 of the list's names", "stolen")
+	c.command(issue("--readmit"))
+	c.command(issue())
+}

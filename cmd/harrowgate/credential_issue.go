@@ -29,6 +29,7 @@ type issuer struct {
 	authority *pki.Authority
 	rights    *rights
 	out       string
+	readmit   bool
 }
 
 func newIssueCommand() *cobra.Command {
@@ -53,6 +54,7 @@ them under a named position, is revoked, or is issued again without the prefix.`
 	is := &issuer{rights: newRights(cmd.Flags())}
 	source := newNameSource(cmd)
 	cmd.Flags().StringVar(&is.out, "out", "", "the file to write or, with --list, a new folder")
+	cmd.Flags().BoolVar(&is.readmit, "readmit", false, "with --list, also issue names that have been revoked")
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
 		if err := is.rights.check(); err != nil {
 			return err
@@ -179,6 +181,11 @@ func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	grants, rotated, err := is.rights.grants(ctx, is.operator, list, nil)
 	if err != nil {
 		return err
+	}
+	if !is.readmit {
+		if err := is.checkNoneShutOut(ctx, list.Names); err != nil {
+			return err
+		}
 	}
 	if err := vfs.MakeDir(is.out); err != nil {
 		return err

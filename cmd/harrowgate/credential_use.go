@@ -43,21 +43,31 @@ func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string]
 			note(c.Owner, pki.RoleConsumer)
 		}
 	}
+	err = op.inspectEach(ctx, primary.Index, names, func(name string, seen admin.Credential) {
+		if hasRegistered(seen) {
+			note(name, pki.RoleGateway)
+		}
+	})
+	return roles, err
+}
+
+// inspectEach asks a replica about many names at once, and calls visit for one at a time.
+func (op *operator) inspectEach(ctx context.Context, replica int, names []string, visit func(string, admin.Credential)) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelQuestions)
 	for _, name := range names {
 		group.Go(func() error {
-			seen, err := op.client.InspectAt(ctx, primary.Index, name)
-			if err == nil && hasRegistered(seen) {
+			seen, err := op.client.InspectAt(ctx, replica, name)
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				note(name, pki.RoleGateway)
+				visit(name, seen)
 			}
 			return err
 		})
 	}
-	return roles, group.Wait()
+	return group.Wait()
 }
 
 func hasRegistered(c admin.Credential) bool {

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// checkNoneShutOut fails if a list has a name whose every certificate is revoked. A fleet's
+// list is seldom edited when a device is stolen, and rotating the fleet would let that name back in.
+func (op *operator) checkNoneShutOut(ctx context.Context, names []string) error {
+	register, err := op.cluster.Register(names)
+	if err != nil {
+		return err
+	}
+	revokedBefore, err := op.revocationsOf(ctx, names, register)
+	if err != nil {
+		return err
+	}
+	shutOut := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		spared := func(g config.Grant) bool { return g.Issued >= revokedBefore[name] }
+		return revokedBefore[name] == 0 || slices.ContainsFunc(register.Grants[name], spared)
+	})
+	if len(shutOut) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was issued: %d of the list's names were revoked, such as %q. Take them out of the list, or let them back in with --readmit",
+		len(shutOut), shutOut[:min(len(shutOut), shownNames)])
+}
+
+// revocationsOf returns the time before which each name is revoked. The folder lacks revocations that
+// were made from another one, so a cluster that is running is asked about the names that may have been issued.
+func (op *operator) revocationsOf(ctx context.Context, names []string, register config.Register) (map[string]uint64, error) {
+	recorded, err := op.cluster.Revocations()
+	if err != nil {
+		return nil, err
+	}
+	revokedBefore := make(map[string]uint64, len(recorded))
+	for _, r := range recorded {
+		revokedBefore[r.Name] = r.IssuedBefore
+	}
+	issued := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return register.Complete && len(register.Grants[name]) == 0 })
+	if len(issued) == 0 {
+		return revokedBefore, nil
+	}
+	if err := op.connect(askTimeout); err != nil {
+		return nil, err
+	}
+	defer op.client.Close()
+	primary := op.client.Status(ctx).Primary
+	if primary == nil {
+		return revokedBefore, nil
+	}
+	err = op.inspectEach(ctx, *primary, issued, func(name string, seen admin.Credential) {
+		revokedBefore[name] = max(revokedBefore[name], seen.RevokedBefore)
+	})
+	return revokedBefore, err
+}
