@@ -140,6 +140,12 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	if o.Primary != nil && (normal <= len(o.Replicas)/2+1 || o.Margin != nil && *o.Margin <= 0) {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
 	}
+	if i := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.LostHistory != nil }); i >= 0 {
+		lost := o.Replicas[i].LostHistory
+		warnings = append(warnings, fmt.Sprintf("the cluster appears to have started from old copies of its disks, which end at commit %d: "+
+			"a client or an edge has seen commit %d, which it lacks. Writes and revocations after the copies are lost; run \"harrowgate credential revoke --again\"",
+			lost.SharedThrough, lost.Seen))
+	}
 	if o.Primary != nil && len(o.edgesDown()) == len(o.Edges) {
 		warnings = append(warnings, "no edge is ready, so no gateway or consumer is served")
 	}

@@ -114,6 +114,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach the primary."
           runbook: Lost quorum
+      - alert: HarrowgateHistoryLost
+        expr: max(harrowgate_history_lost) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The cluster appears to have started from old copies of its disks, and has lost what followed them. See harrowgate status.
       - alert: HarrowgateTopicsNearlyExhausted
         expr: max(harrowgate_topics / harrowgate_topics_limit) > 0.9
         labels: {severity: ticket}

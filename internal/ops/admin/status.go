@@ -76,6 +76,9 @@ type Status struct {
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register config.RegisterMark `json:"register,omitzero"`
 
+	// LostHistory is set for a day after the replica last met a commit number that its log has lost.
+	LostHistory *LostHistory `json:"lost_history,omitempty"`
+
 	Retention Retention `json:"retention"`
 	Log       Log       `json:"log"`
 	Counters  Counters  `json:"counters"`
@@ -101,6 +104,12 @@ const stalledAfter = 2 * time.Second
 // Stalled reports whether the replica's disk has stopped answering. Such a replica
 // is still normal, but counts towards no quorum.
 func (s Status) Stalled() bool { return s.WritingMS >= stalledAfter.Milliseconds() }
+
+// A LostHistory is evidence that the cluster started from old copies of its disks.
+type LostHistory struct {
+	SharedThrough uint64 `json:"shared_through"` // the last commit number that those copies had
+	Seen          uint64 `json:"seen"`           // a later one, which a client or an edge has seen
+}
 
 // Limits are the replicated limits now in force.
 type Limits struct {

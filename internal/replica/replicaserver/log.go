@@ -27,6 +27,10 @@ func (s *server) narrate(ctx context.Context) {
 				s.warn("a replica is degraded: it lags", "replica", i, "margin", now.Margin)
 			}
 		}
+		if now.Lost.Shared != last.Lost.Shared && now.Lost.Seen != 0 {
+			s.log.Error("the cluster appears to have started from old copies of its disks: a client or an edge has seen a commit number that it lacks",
+				"copies_end_at", now.Lost.Shared, "seen", now.Lost.Seen)
+		}
 		if now.Transfers != last.Transfers {
 			s.log.Info("installed a peer's checkpoint", "op", now.Checkpoint)
 		}

@@ -67,6 +67,9 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		}
 		s.Standings = append(s.Standings, standing)
 	}
+	if lost := node.Lost; lost.Seen != 0 {
+		s.LostHistory = &admin.LostHistory{SharedThrough: uint64(lost.Shared), Seen: uint64(lost.Seen)}
+	}
 	if node.Digest != 0 {
 		s.Digest = fmt.Sprintf("%016x", node.Digest)
 	}
