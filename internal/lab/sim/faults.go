@@ -58,6 +58,7 @@ var faults = []struct {
 	{"revocation", (*World).revoke},
 	{"retention limit", (*World).limitRetention},
 	{"suspended gateway", func(w *World) { pick(w.rand, w.devices...).suspend(w.while()) }},
+	{"topics deleted", (*World).deleteTopics},
 	{"wrong wall clock", (*World).missetClock},
 	{"backup of every disk", (*World).backUpAll},
 	{"salvage", (*World).salvageTwice},

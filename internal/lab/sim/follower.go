@@ -30,7 +30,8 @@ type follower struct {
 	deleting bool          // it has asked to delete its named position, and has no answer
 	guarded  bool          // that position was made in format 2, which knows when
 	robbed   bool          // a late delete has taken one of format 1, and it may yet be told so
-	exposed  bool          // its records have been without that position's protection
+	unplaced bool          // the position has been deleted, and not yet made anew
+	exposed  wire.Commit   // through here its records have been without that position's protection
 	twin     *follower     // see startTwin; nil until there has been one
 	ended    time.Duration // of a twin: when it had made the position anew
 
@@ -44,6 +45,7 @@ type follower struct {
 	commit    *consumer.Operation
 	busyUntil time.Duration // it takes no batch before then
 	caughtUp  bool
+	from      wire.Commit   // it reads after here, or further on
 	placed    bool          // it began after a position of its own, or has taken a batch
 	undated   bool          // it began at its named position, in format 1
 	firstRead time.Duration // when it took its first batch, or 0
@@ -65,7 +67,10 @@ func newFollower(w *World, i int) *follower {
 		}
 	}
 	if named {
-		f.config.Name = f.identity.Name
+		f.config.Name, f.config.SkipReleased = f.identity.Name, w.chance(0.3)
+	}
+	if i == 1 && w.plan.Strays > 0 && w.chance(0.5) {
+		f.becomeLateGateway()
 	}
 	if i > 0 && w.chance(0.2) {
 		f.config.Replica = uint8(1 + w.rand.IntN(w.plan.Replicas))
@@ -79,6 +84,7 @@ func (f *follower) start() {
 	if config.After = f.position; config.Name != "" && w.chance(0.3) {
 		config.After = 0 // and it goes on from the named position
 	}
+	f.from = cmp.Or(config.After, f.named)
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
 	f.undated, f.firstRead = config.Name != "" && config.After == 0 && w.plan.UpgradeBy > 0 && w.inFormat1(), 0
@@ -88,7 +94,7 @@ func (f *follower) start() {
 	} else {
 		f.core.Start()
 	}
-	if f.config.Prefix == "" && w.now < f.busyUntil && w.plan.Strays > 0 {
+	if (f.config.Prefix == "" || f.identity.Role == edge.Gateway) && w.now < f.busyUntil && w.plan.Strays > 0 {
 		f.proc.after(f.busyUntil-w.now, f.restart) // it has yet to turn up
 		return
 	}
@@ -107,24 +113,36 @@ func (f *follower) restart() {
 // deletePosition retires the named position, and then makes it anew.
 func (f *follower) deletePosition() {
 	if f.config.Name != "" {
-		f.deleting, f.exposed = true, true
+		f.deleting = true
+		f.exposeNow()
 		f.restart()
 	}
 }
+
+// expose notes that records through a commit number may be released though the follower has not read them.
+func (f *follower) expose(through wire.Commit) { f.exposed = max(f.exposed, through) }
+
+func (f *follower) exposeNow() {
+	_, commit := f.w.oracle.reference.Applied()
+	f.expose(commit + 1)
+}
+
+// mayHaveMissed reports whether the follower has yet to read past such records.
+func (f *follower) mayHaveMissed() bool { return f.from < f.exposed }
 
 // lostPosition checks an entry that has deleted the named position.
 func (f *follower) lostPosition(e vsr.Entry) {
 	if f.w.count("position deleted", 1); !f.deleting && f.guarded && (f.twin == nil || !f.twin.deleting) {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
-	f.robbed = f.robbed || !f.deleting
+	f.robbed, f.unplaced = f.robbed || !f.deleting, true
 }
 
 // deletedLate reports whether err tells of the delete of a twin that lived in this run, or a late one
 // that format 1 may have let through. The oracle does not see one that shares an entry with the position's making.
 func (f *follower) deletedLate(err error) bool {
 	return err != nil && strings.HasSuffix(err.Error(), "it has been deleted") &&
-		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started) || f.w.plan.UpgradeBy > 0 && f.exposed && !f.guarded)
+		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started) || f.w.plan.UpgradeBy > 0 && f.exposed != 0 && !f.guarded)
 }
 
 // inFormat1 is also true while an edge has yet to hear of the switch, since that edge leaves an open undated.
@@ -147,7 +165,7 @@ func (f *follower) hangUp(track int) {
 
 func (f *follower) tick() {
 	if op := f.commit; op != nil && op.Done {
-		if op.Op == wire.PositionDelete && op.Err == nil || f.exposed && errors.Is(op.Err, consumer.ErrTruncated) || f.deletedLate(op.Err) {
+		if op.Op == wire.PositionDelete && op.Err == nil || f.mayHaveMissed() && errors.Is(op.Err, consumer.ErrTruncated) || f.deletedLate(op.Err) {
 			f.deleting, f.named = false, 0
 			f.restart()
 			return
@@ -172,7 +190,7 @@ func (f *follower) drive() {
 	w, now := f.w, f.proc.Now()
 	for w.now >= f.busyUntil {
 		batch, ok, err := f.core.Take(now)
-		if errors.Is(err, consumer.ErrTruncated) && (f.config.Name == "" || f.exposed) {
+		if errors.Is(err, consumer.ErrTruncated) && (f.config.Name == "" || f.mayHaveMissed() && !f.config.SkipReleased) {
 			w.count("consumer: truncated", 1)
 			f.position, f.lastTime, f.deleting = 0, 0, f.config.Name != ""
 			f.restart()
@@ -251,7 +269,7 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 func (f *follower) take(b *consumer.Batch) {
 	w, name := f.w, f.identity.Name
 	if b.After > f.position {
-		if f.position > 0 && (f.placed || !f.exposed) {
+		if f.position > 0 && (f.placed || f.position >= f.exposed) {
 			w.failf("%s has read through %d, and was next given what follows %d", name, f.position, b.After)
 		}
 		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
@@ -269,7 +287,8 @@ func (f *follower) take(b *consumer.Batch) {
 		}
 	}
 	for _, wr := range w.oracle.read(-1, &wire.Fetch{After: b.After, Prefix: []byte(f.config.Prefix)}, &b.Delivery, b.Released) {
-		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position {
+		skipped := f.config.SkipReleased && f.mayHaveMissed()
+		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position && wr.discarded == 0 && !skipped {
 			w.failf("%s went on past record %d, which was released while it was reading", name, wr.commit)
 		}
 		if f.position > 0 {
@@ -284,7 +303,7 @@ func (f *follower) take(b *consumer.Batch) {
 			w.failf("%s was told that it had caught up at %d, long after record %d was committed", name, b.Through, want)
 		}
 	}
-	f.position = max(f.position, b.Through)
+	f.position, f.from = max(f.position, b.Through), b.Through
 	f.highest = max(f.highest, f.position)
 }
 
@@ -300,5 +319,18 @@ func (f *follower) lacking() string {
 	if want := f.w.oracle.lastRecord(); !f.caughtUp || f.position < want {
 		return fmt.Sprintf("%s has read through %d of %d, and has caught up: %v", f.identity.Name, f.position, want, f.caughtUp)
 	}
+	if want := f.w.oracle.lastRecord(); f.config.Name != "" && f.w.oracle.positions[f.config.Name] < want {
+		return fmt.Sprintf("the position of %s is not yet at %d", f.identity.Name, want)
+	}
 	return ""
+}
+
+// readLimit returns how long the readers may take once all is written. An idle one learns
+// where the log ends after its keep-alive, and one with small answers needs a round trip for each record.
+func (w *World) readLimit() time.Duration {
+	var keepAlive time.Duration
+	for _, f := range w.consumers {
+		keepAlive = max(keepAlive, f.config.KeepAlive)
+	}
+	return 10*time.Second + keepAlive + time.Duration(len(w.oracle.records))*2*w.plan.Clients.Delay
 }

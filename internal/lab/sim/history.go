@@ -118,7 +118,7 @@ func (o *oracle) addRecord(e vsr.Entry, wr *write, s *sessionHistory, request wi
 		o.w.failf("P6: write %d of device %d took effect after its write %d", wr.index, wr.device.id, last)
 	case topic == topics[len(topics)-1]:
 		o.w.failf("write %d took effect outside its credential's topics", wr.index)
-	case reply.Commit <= o.lastRecord() || reply.Offset != o.offsets[topic]:
+	case reply.Commit <= o.lastRecord() || reply.Offset != o.nextOffset(topic, reply.Offset):
 		o.w.failf("write %d has commit %d and offset %d, out of sequence", wr.index, reply.Commit, reply.Offset)
 	}
 	wr.commit, wr.offset, wr.session, wr.request = reply.Commit, reply.Offset, s.number, request

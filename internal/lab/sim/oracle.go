@@ -17,12 +17,14 @@ import (
 type oracle struct {
 	w            *World
 	reference    *broker.Broker
-	log          []committed     // by op, from 1
-	lost         []committed     // what a restore took from the log; then it knows of nothing but entries
-	records      []*write        // in commit order
-	unread       []*write        // those of them that may not be released
-	positions    map[string]bool // the named ones
-	format1End   wire.Commit     // the last commit number of format 1
+	log          []committed            // by op, from 1
+	lost         []committed            // what a restore took from the log; then it knows of nothing but entries
+	records      []*write               // in commit order
+	unread       []*write               // those of them that may not be released
+	positions    map[string]wire.Commit // the named ones
+	deletions    []deletion             // that an operator has asked for
+	deletable    map[string]bool        // topics whose next record may have offset 0
+	format1End   wire.Commit            // the last commit number of format 1
 	oldestParcel wire.Commit
 	offsets      map[string]uint64
 	bytes        int64                    // of the log
@@ -63,10 +65,11 @@ type write struct {
 	at, logTime time.Duration
 	loggedTag   uint64
 
-	read   bool // so the cluster may release it
-	readAt time.Duration
-	told   bool // the client has reported its outcome
-	not    bool // and said that it did not run
+	read      bool // so the cluster may release it
+	readAt    time.Duration
+	discarded wire.Commit // the end of the entry in which an operator discarded it
+	told      bool        // the client has reported its outcome
+	not       bool        // and said that it did not run
 }
 
 type credential struct {
@@ -95,7 +98,7 @@ type sessionHistory struct {
 
 func newOracle(w *World) *oracle {
 	return &oracle{
-		w: w, reference: broker.New(), offsets: map[string]uint64{}, proposed: map[uint64]time.Duration{},
+		w: w, reference: broker.New(), offsets: map[string]uint64{}, deletable: map[string]bool{}, proposed: map[uint64]time.Duration{},
 		sessions: map[wire.SessionID]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
 }
@@ -175,6 +178,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.reference.Apply(e, parts)
 	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.First(), e.Last})
 	known := len(o.records)
+	o.learnDeletions(e)
 	var gaveUp map[*credential]bool
 	if parts != nil {
 		gaveUp = o.learn(e, parts[0].Answers)

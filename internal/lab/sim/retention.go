@@ -9,8 +9,8 @@ import (
 )
 
 // The oracle has its own idea of what the cluster may release: a record that at
-// some moment was covered by named positions, all of which had passed it, or
-// was beyond a limit that the operator had set. Every
+// some moment was covered by named positions, all of which had passed it, while no
+// gateway that follows it lacked one; or that an operator limited or discarded. Every
 // other record must be readable for good, wherever the cluster keeps it.
 
 // learnPositions follows an entry, before which there were so many records.
@@ -20,16 +20,21 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		o.format1End = e.Last
 	}
 	positions := o.reference.Consumers()()
-	known := map[string]bool{}
+	known := map[string]wire.Commit{}
 	for _, c := range positions {
-		if known[c.Name] = true; !o.positions[c.Name] {
+		known[c.Name] = c.Position
+		if o.positions[c.Name] == 0 {
 			o.w.follower(c.Name).guarded = wire.Format(e.Format) >= wire.Format2
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
 	}
 	for _, f := range o.w.consumers {
-		if name := f.config.Name; o.positions[name] && !known[name] {
+		if name := f.config.Name; o.positions[name] != 0 && known[name] == 0 {
 			f.lostPosition(e)
+		}
+		if f.unplaced {
+			f.expose(e.Last)
+			f.unplaced = known[f.config.Name] == 0
 		}
 	}
 	limits := o.reference.Stats().Limits
@@ -39,10 +44,10 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	for _, c := range positions {
 		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
 		if next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
-			o.w.follower(c.Name).exposed = true
+			o.w.follower(c.Name).expose(e.Last)
 		}
 	}
-	unread := o.unread[:0]
+	unread, awaited := o.unread[:0], o.awaitedPrefix()
 	for _, wr := range o.unread {
 		covered, passed := false, true
 		for _, c := range positions {
@@ -51,13 +56,14 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 			}
 		}
 		switch {
-		case covered && passed:
+		case wr.discarded != 0:
+		case covered && passed && !awaits(awaited, wr):
 			wr.read, wr.readAt = true, o.w.now
 		case o.overLimit(e, &limits, wr):
 			wr.read, wr.readAt = true, o.w.now
 			o.w.count("retention limit reached", 1)
 			for _, f := range o.w.consumers {
-				f.exposed = true
+				f.expose(e.Last)
 			}
 		default:
 			unread = append(unread, wr)
@@ -127,10 +133,12 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 		}
 		unsaid := request.After == 0 && wr.commit <= o.format1End // format 1 does not say "released"
 		switch {
-		case !found && (fromOldest || unsaid) && wr.read && wr.commit <= m.Floor:
+		case !found && (fromOldest || unsaid) && wr.read && (wr.commit <= m.Floor || wr.discarded != 0):
 			lacked = append(lacked, wr)
 		case !found:
 			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
+		case replica >= 0 && wr.discarded != 0 && m.Head >= wr.discarded:
+			o.w.failf("replica %d showed record %d, which was discarded at %d", replica, wr.commit, wr.discarded)
 		case wr.commit <= o.reference.Floor():
 			o.w.count("read: a record below the floor", 1)
 		}

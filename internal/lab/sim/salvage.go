@@ -115,7 +115,7 @@ func (s *successor) checkRecords(disk *store.Store, survived vsr.Header) {
 		var want uint64
 		for _, wr := range o.records {
 			if wr.commit <= survived.Last && bytes.Equal(wr.Topic, []byte(t.Name)) {
-				want++
+				want = wr.offset + 1
 			}
 		}
 		if t.Records != want {

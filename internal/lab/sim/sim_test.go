@@ -25,7 +25,7 @@ func TestSeeds(t *testing.T) {
 		"consumer: went on past released records", "consumer: fetched a stretch", "consumer: took a stretch from a slow edge",
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
 		"table: replies from a protected receipt",
-		"restored every disk", "revoked", "position deleted", "retention limit reached", "format raised under faults",
+		"restored every disk", "topics: record discarded", "topics: begun anew", "revoked", "position deleted", "retention limit reached", "format raised under faults",
 		"write: in time", "write: refused as late", "client: learned its last tag",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
 		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",

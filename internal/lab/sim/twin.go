@@ -16,7 +16,8 @@ func (f *follower) startTwin() {
 	}
 	t := &follower{w: w, identity: f.identity, proc: w.spawn(), core: consumer.New(f.config), wake: consumer.Never, deleting: true}
 	remakeAt := w.now + w.upTo(2*time.Second)
-	f.twin, f.exposed, f.busyUntil = t, true, max(f.busyUntil, remakeAt+w.upTo(time.Second))
+	f.twin, f.busyUntil = t, max(f.busyUntil, remakeAt+w.upTo(time.Second))
+	f.exposeNow()
 	op := &consumer.Operation{Op: wire.PositionDelete}
 	t.core.Operate(op)
 	t.proc.every(20*ms, func() {

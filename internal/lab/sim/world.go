@@ -182,6 +182,9 @@ func (w *World) finish() {
 		if w.prober != nil && w.prober.lacking() != "" {
 			return w.prober.lacking()
 		}
+		return ""
+	})
+	w.await(w.readLimit(), func() string {
 		for _, c := range w.consumers {
 			if what := c.lacking(); what != "" {
 				return what

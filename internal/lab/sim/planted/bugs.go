@@ -372,6 +372,39 @@ var bugs = []bug{
 		"\tfor i := range parcels {\n\t\trecords, err", "\tfor i := range max(1, len(parcels)-1) {\n\t\trecords, err",
 	},
 	{
+		"unread: an auditor releases what a gateway was issued to follow", "internal/replica/broker/release.go",
+		" && b.follows.holding(topic) == nil {", " {",
+	},
+	{
+		"unread: a checkpoint forgets what gateways follow", "internal/replica/broker/follows.go",
+		"f.Prefixes = append(f.Prefixes, string(text(d)))", "_ = text(d)",
+	},
+	{
+		"unread: a gateway that deletes its position is no longer waited for", "internal/replica/broker/positions.go",
+		"\tb.countWaiting(gone.gateway, -1)\n\tb.consumers.remove(ref)\n\tb.countWaiting(gone.gateway, +1)\n",
+		"\tb.consumers.remove(ref)\n",
+	},
+	{
+		"discard: its records are still read from the log", "internal/replica/logread/query.go",
+		"if r.Commit <= q.discarded && ", "if false && ",
+	},
+	{
+		"discard: a reader that missed its records is not told", "internal/replica/logread/discards.go",
+		"case r.Commit <= q.excused:", "case true:",
+	},
+	{
+		"discard: it stops a consumer of a wider prefix", "internal/replica/broker/discards.go",
+		"\tb.excuseWiderPositions(d)\n", "",
+	},
+	{
+		"discard: it takes records that the operator had not seen", "internal/replica/broker/discards.go",
+		"d.Through = min(heard, d.Through)", "_ = heard",
+	},
+	{
+		"reader: one that skips released records asks again for ever", "internal/gateway/consumer/reading.go",
+		"l.placed, l.onward, l.atEnd = true, true, false", "l.placed, l.atEnd = true, false",
+	},
+	{
 		"unread: a new position starts at the floor", "internal/replica/broker/waivers.go",
 		"min(e.oldest-1, l.swept, max(floor.commit, e.released))", "max(floor.commit, e.released)",
 	},
