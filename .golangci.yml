@@ -45,6 +45,7 @@ linters:
             - "**/internal/edge/reads/*.go"
             - "**/internal/edge/datagrams/*.go"
             - "**/internal/replica/logread/*.go"
+            - "**/internal/replica/fetches/*.go"
             - "**/internal/proto/seal/*.go"
             - "**/internal/gateway/*.go"
             - "**/internal/gateway/consumer/*.go"

@@ -64,6 +64,10 @@ func TestEveryDoorTakesAGatewayToItsOwnGroup(t *testing.T) {
 		group := wire.GroupOf(name, 3)
 		written[group] += 3
 
+		library := c.client(name, 1)
+		c.publish(library, "t", "library")
+		c.must(library.Close(c.ctx()))
+
 		raw := c.gateway(name).register(1)
 		raw.expectSameReply(raw.write(1, "stream", wire.Applied), raw.write(1, "stream", wire.Replayed))
 		raw.expectResult(raw.ask(&wire.Close{Session: raw.session}), wire.Closed)
@@ -71,10 +75,6 @@ func TestEveryDoorTakesAGatewayToItsOwnGroup(t *testing.T) {
 		caller := c.caller(raw.credential)
 		since := c.expectCall(caller, http.MethodGet, "/v1/since", "ok").Commit
 		c.expectCall(caller, http.MethodPut, fmt.Sprintf("/v1/writes/%032x?topic=t&since=%d", n+1, since), "applied")
-
-		library := c.client(name, 1)
-		c.publish(library, "t", "library")
-		c.must(library.Close(c.ctx()))
 
 		for other, client := range c.Groups {
 			if _, err := client.InspectPrimary(c.ctx(), name); (err == nil) != (other == group) {

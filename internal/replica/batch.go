@@ -2,12 +2,12 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -22,11 +22,11 @@ const (
 )
 
 // ErrFlooded means that an edge has sent more than it may have unanswered.
-var ErrFlooded = errors.New("the edge has too many unanswered requests")
+var ErrFlooded = fetches.ErrFlooded
 
 // A Request is a checked frame from an edge.
 type Request struct {
-	read   readRequest
+	read   fetches.Request
 	batch  wire.Batch
 	survey wire.Survey
 }
@@ -34,7 +34,8 @@ type Request struct {
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
 // call it beside one.
 func (r *Request) Parse(frame wire.Frame) (err error) {
-	if err = r.read.parse(frame); r.read.kind != 0 {
+	err = r.read.Parse(frame)
+	if r.read.Reads() {
 		return err
 	}
 	switch frame.Type() {
@@ -63,8 +64,9 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 	if err := n.checkFormat(from.speaks); err != nil {
 		return err
 	}
-	if r.read.kind != 0 {
-		return n.beginRead(from, &r.read)
+	if r.read.Reads() {
+		n.edges.remove(from)
+		return n.reads.Begin(&from.reads, &r.read)
 	}
 	b, t := &r.batch, n.term
 	switch {

@@ -147,7 +147,7 @@ func (n *Node) reclaim(now time.Duration, limit int64) {
 func (n *Node) watchDisk() {
 	b, now, limit := &n.budget, n.host.Now(), n.config.DiskBudget
 	n.statDisk(now, limit)
-	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.index.FileBytes(), 0, n.disk.Checkpoints()
+	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.Stats().IndexBytes, 0, n.disk.Checkpoints()
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
 	n.vsr.SetNote(noteFull, b.full)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/fetches"
 )
 
 // stateEvery is the longest that an edge goes without a State frame.
@@ -31,7 +32,7 @@ type Edge struct {
 	bulkServed  uint64 // see intake.takeBulk
 	// waited is the Waited of its last batch, which came at batched.
 	waited, batched time.Duration
-	reads           linkReads
+	reads           fetches.Link
 }
 
 // edges are the links that are told the node's state.
@@ -68,7 +69,7 @@ func (n *Node) Connect(speaks wire.Format, send func(frame []byte)) (*Edge, erro
 		return nil, err
 	}
 	n.formats.edges[speaks]++
-	e := &Edge{send: send, speaks: speaks, place: len(n.edges.list)}
+	e := &Edge{send: send, speaks: speaks, place: len(n.edges.list), reads: fetches.Link{Send: send}}
 	n.edges.list = append(n.edges.list, e)
 	n.tell(e)
 	return e, nil
@@ -80,7 +81,7 @@ func (n *Node) Disconnect(e *Edge) {
 	if e.send != nil {
 		n.formats.edges[e.speaks]--
 	}
-	e.send = nil
+	e.send, e.reads.Send = nil, nil
 }
 
 func (s *edges) remove(e *Edge) {

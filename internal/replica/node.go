@@ -10,9 +10,10 @@ import (
 	"cmp"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/fetches"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -28,16 +29,9 @@ type Host interface {
 
 // A Disk is the replica's store.
 type Disk interface {
-	vsr.Disk
+	fetches.Disk
 	// Used returns, without waiting, the bytes that count against the budget.
 	Used() int64
-	// Reach returns, without waiting, about the op after the last that Read
-	// would return; 0 if from is not held.
-	Reach(from vsr.Op, maxBytes int) vsr.Op
-	// Cached reports whether reading from an op on needs no device.
-	Cached(from vsr.Op) bool
-	// Folder returns where files that only save time may be kept.
-	Folder() vfs.FS
 	// Free returns how many more bytes the file system has room for.
 	Free() (int64, error)
 	// Checkpoints returns, without waiting, their part of Used.
@@ -102,7 +96,7 @@ type Node struct {
 	edges   edges
 	formats formats
 	clocks  [vsr.MaxReplicas]peerClock
-	reads   reads
+	reads   *fetches.Scheduler
 	budget  budget
 	counts  Counts
 	history history
@@ -123,8 +117,11 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	if config.Wall == nil {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
-	n.applied, n.reads.ahead.disk = n.machine.report(), disk
-	n.startIndexing()
+	n.reads = fetches.New(fetches.Config{
+		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber,
+		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: func() bool { return n.vsr.Serving() },
+	}, host, disk)
+	n.setApplied(n.machine.report())
 	n.config.ColdSkip = n.coldSkip
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
 	n.view, _ = n.vsr.Leading()
@@ -141,7 +138,8 @@ func (n *Node) Tick() {
 	n.giveWay()
 	n.keep()
 	n.raiseFormat()
-	n.pollReads()
+	n.vsr.SetReaders(n.reads.Stats().FarPasses)
+	n.reads.Tick()
 	n.proceed()
 	n.catchUpEdges()
 	n.announceRegularly()
@@ -201,9 +199,14 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 	})
 }
 
+func (n *Node) setApplied(report applied) {
+	n.applied, n.applied.answered = report, nil
+	n.reads.Advance(fetches.Applied{Op: report.op, Commit: report.commit, Floor: report.floor})
+}
+
 // absorb takes in the broker's new state, and delivers the answers behind it.
 func (n *Node) absorb(report applied) {
-	n.applied, n.applied.answered = report, nil
+	n.setApplied(report)
 	n.watchHistory()
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {

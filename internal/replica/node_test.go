@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/fetches"
 )
 
 func TestRetryAfterHandoverIsReplayed(t *testing.T) {
@@ -184,7 +185,7 @@ func TestLongPollWaitsForItsPrefix(t *testing.T) {
 	expect(t, "scanned through", r.records[1].Through, w.state.Commit)
 
 	r.frame((&wire.Fetch{AtLeast: 1000}).Append(nil))
-	c.pass(2 * readPatience)
+	c.pass(2 * fetches.Patience)
 	expect(t, "a read ahead of the replica", r.records[2].Result, wire.RetryLater)
 }
 
@@ -269,7 +270,7 @@ func TestCatchingUpReadsAheadAndMissesNothing(t *testing.T) {
 		}
 		read.After = m.Through
 	}
-	expect(t, "chunks held", len(r.node.reads.ahead.chunks), maxChunks)
-	c.pass(2 * chunkLife)
-	expect(t, "chunks held later", len(r.node.reads.ahead.chunks), 0)
+	expect(t, "chunks held", r.node.reads.Stats().Chunks, fetches.MaxChunks)
+	c.pass(2 * fetches.ChunkLife)
+	expect(t, "chunks held later", r.node.reads.Stats().Chunks, 0)
 }

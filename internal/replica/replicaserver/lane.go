@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
-	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -99,7 +99,7 @@ func signal(c chan struct{}) {
 	}
 }
 
-const poolWorkers = replica.SpawnedJobs
+const poolWorkers = fetches.SpawnedJobs
 
 // A pool runs jobs on several goroutines, oldest first. The node bounds
 // their number.

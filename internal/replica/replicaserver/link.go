@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/base/lobby"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/fetches"
 )
 
 const (
@@ -31,7 +32,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 		return fmt.Errorf("edges already hold %d connections, which is the limit", limit)
 	}
 	out := newSendQueue(c, linkQueue)
-	out.sent = replica.Sent
+	out.sent = fetches.Sent
 	relieved := make(chan struct{}, 1)
 	var edge *replica.Edge
 	var err error

@@ -1,4 +1,4 @@
-package replica
+package fetches
 
 import (
 	"slices"
@@ -12,14 +12,14 @@ import (
 
 const (
 	// aheadChunks are kept read beyond where a consumer has got to, convoyChunks
-	// beyond a convoy, and maxChunks for all together. The oldest gives way.
+	// beyond a convoy, and MaxChunks for all together. The oldest gives way.
 	aheadChunks  = 4
 	convoyChunks = 16
-	maxChunks    = 24
+	MaxChunks    = 24
 	// maxLoading chunks are read at once. Further consumers go without.
 	maxLoading = 2
-	// chunkLife is how long chunks outlast the last consumer that was behind.
-	chunkLife = time.Second
+	// ChunkLife is how long chunks outlast the last consumer that was behind.
+	ChunkLife = time.Second
 )
 
 // readAhead reads the log for consumers that are catching up, while their last
@@ -27,7 +27,7 @@ const (
 type readAhead struct {
 	disk Disk
 
-	// The node's own.
+	// The scheduler's own.
 	used    time.Duration
 	loading int
 
@@ -69,14 +69,14 @@ func (a *readAhead) add(from, applied vsr.Op, size int) *chunk {
 	})
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.chunks = append(a.chunks, c); len(a.chunks) > maxChunks {
+	if a.chunks = append(a.chunks, c); len(a.chunks) > MaxChunks {
 		a.chunks = slices.Delete(a.chunks, 0, 1)
 	}
 	return c
 }
 
 func (a *readAhead) expire(now time.Duration) {
-	if a.used != 0 && now-a.used > chunkLife {
+	if a.used != 0 && now-a.used > ChunkLife {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.chunks, a.used = nil, 0
@@ -84,23 +84,23 @@ func (a *readAhead) expire(now time.Duration) {
 }
 
 // prefetch reads so many chunks on from op.
-func (n *Node) prefetch(op vsr.Op, chunks int) {
-	a := &n.reads.ahead
-	a.used = n.host.Now()
-	for ; chunks > 0 && op <= n.applied.op; chunks-- {
+func (s *Scheduler) prefetch(op vsr.Op, chunks int) {
+	a := &s.ahead
+	a.used = s.host.Now()
+	for ; chunks > 0 && op <= s.applied.Op; chunks-- {
 		c := a.find(op)
 		if c == nil {
 			if a.loading == maxLoading {
 				return
 			}
-			if c = a.add(op, n.applied.op, 2*n.config.EntryBytes); c == nil {
+			if c = a.add(op, s.applied.Op, 2*s.config.EntryBytes); c == nil {
 				return
 			}
 			a.loading++
 			left := chunks - 1
-			n.host.Spawn(func() { c.load() }, func() {
+			s.host.Spawn(func() { c.load() }, func() {
 				a.loading--
-				n.prefetch(c.until, left)
+				s.prefetch(c.until, left)
 			})
 		}
 		op = c.until

@@ -1,4 +1,4 @@
-package replica
+package fetches
 
 import (
 	"time"
@@ -12,8 +12,8 @@ import (
 // it takes up to indexSteps at once, or it would have to read a fast log back from the disk.
 // Once it has caught up it rests for indexRest, or until the log has grown by a step's worth.
 const (
-	indexPause = 2 * TickInterval
-	indexRest  = 10 * TickInterval
+	indexPause = 10 * time.Millisecond
+	indexRest  = 50 * time.Millisecond
 	indexSteps = 16
 )
 
@@ -25,34 +25,36 @@ type indexing struct {
 	stepping bool
 	behind   bool
 	due      time.Duration
+	next     vsr.Op // the entry that the builder needs next
 	seen     vsr.Op // applied, when a step last left nothing to do
 }
 
 // startIndexing makes each of the index's smallest files describe as much log as
 // lies between two checkpoints.
-func (n *Node) startIndexing() {
-	x := &n.reads.indexing
-	x.index = logindex.New(n.disk.Folder())
-	x.unit = int(n.config.CheckpointBytes / logindex.FileUnits)
-	x.builder = logindex.NewBuilder(x.index, n.machine.broker.NewDecoder(), n.disk, int64(x.unit))
+func (s *Scheduler) startIndexing() {
+	x := &s.indexing
+	x.index = logindex.New(s.disk.Folder())
+	x.unit = int(s.config.CheckpointBytes / logindex.FileUnits)
+	x.builder = logindex.NewBuilder(x.index, s.config.NewDecoder(), s.disk, int64(x.unit))
 }
 
-func (n *Node) advanceIndex() {
-	x, applied := &n.reads.indexing, n.applied.op
-	if x.stepping || applied == x.seen || n.host.Now() < x.due && (x.behind || n.disk.Reach(x.seen+1, x.unit) > applied) {
+func (s *Scheduler) advanceIndex() {
+	x, applied := &s.indexing, s.applied.Op
+	if x.stepping || applied == x.seen || s.host.Now() < x.due && (x.behind || s.disk.Reach(x.seen+1, x.unit) > applied) {
 		return
 	}
 	x.stepping = true
 	var more bool
-	n.host.Spawn(func() {
+	s.host.Spawn(func() {
 		for range indexSteps {
-			if more = x.builder.Step(); !more || !n.disk.Cached(x.builder.Next()) {
+			if more = x.builder.Step(); !more || !s.disk.Cached(x.builder.Next()) {
 				return
 			}
 		}
 	}, func() {
-		if x.stepping, x.behind, x.due = false, more, n.host.Now()+indexPause; !more {
-			x.seen, x.due = applied, n.host.Now()+indexRest
+		x.stepping, x.behind, x.due, x.next = false, more, s.host.Now()+indexPause, x.builder.Next()
+		if !more {
+			x.seen, x.due = applied, s.host.Now()+indexRest
 		}
 	})
 }

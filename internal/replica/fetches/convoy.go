@@ -1,4 +1,4 @@
-package replica
+package fetches
 
 import (
 	"slices"
@@ -35,13 +35,13 @@ type convoy struct {
 // a reader's many, or a feed, or where its time lies is not yet known.
 func (r *read) alone() bool { return r.Until != 0 || r.Set != nil || r.Since != 0 }
 
-func (n *Node) belongs(r *read, c *convoy) bool {
-	return !r.alone() && c.low <= n.position(r) && n.position(r) <= c.high
+func (s *Scheduler) belongs(r *read, c *convoy) bool {
+	return !r.alone() && c.low <= s.position(r) && s.position(r) <= c.high
 }
 
-func (n *Node) readyFor(c *convoy) (count int) {
-	for _, r := range n.reads.ready[far] {
-		if n.belongs(r, c) {
+func (s *Scheduler) readyFor(c *convoy) (count int) {
+	for _, r := range s.ready[far] {
+		if s.belongs(r, c) {
 			count++
 		}
 	}
@@ -49,38 +49,38 @@ func (n *Node) readyFor(c *convoy) (count int) {
 }
 
 // halt follows a convoy's pass. Those that came meanwhile are to go on with it.
-func (n *Node) halt(c *convoy) {
-	c.running, c.ended, c.size = false, n.host.Now(), c.size+n.readyFor(c)
+func (s *Scheduler) halt(c *convoy) {
+	c.running, c.ended, c.size = false, s.host.Now(), c.size+s.readyFor(c)
 }
 
 // regrouped reports whether a convoy has halted, and its readers are back or late.
-func (n *Node) regrouped(c *convoy) bool {
-	return !c.running && (n.host.Now()-c.ended >= regroupTime || n.readyFor(c) >= c.size)
+func (s *Scheduler) regrouped(c *convoy) bool {
+	return !c.running && (s.host.Now()-c.ended >= regroupTime || s.readyFor(c) >= c.size)
 }
 
 // takeConvoy takes the read that has waited longest, and those that lie near it.
 // It passes over those whose convoy is still out, and may take none.
-func (n *Node) takeConvoy() (batch []*read, c *convoy) {
-	s, now := &n.reads, n.host.Now()
-	s.convoys = slices.DeleteFunc(s.convoys, n.regrouped)
+func (s *Scheduler) takeConvoy() (batch []*read, c *convoy) {
+	now := s.host.Now()
+	s.convoys = slices.DeleteFunc(s.convoys, s.regrouped)
 	var oldest *read
 	for _, r := range s.ready[far] {
 		if (oldest == nil || r.ready < oldest.ready) &&
-			(now-r.ready > convoyPatience || !slices.ContainsFunc(s.convoys, func(c *convoy) bool { return n.belongs(r, c) })) {
+			(now-r.ready > convoyPatience || !slices.ContainsFunc(s.convoys, func(c *convoy) bool { return s.belongs(r, c) })) {
 			oldest = r
 		}
 	}
 	if oldest == nil {
 		return nil, nil
 	}
-	at := n.position(oldest)
-	reach := (n.applied.commit - at) / convoyShare
+	at := s.position(oldest)
+	reach := (s.applied.Commit - at) / convoyShare
 	c = &convoy{low: at - min(at, reach), high: at + max(reach, 2*passNumbers), running: true}
 	if now-oldest.ready > convoyPatience {
 		c.low = at
 	}
 	s.ready[far] = slices.DeleteFunc(s.ready[far], func(r *read) bool {
-		joins := r == oldest || !oldest.alone() && n.belongs(r, c) && len(batch) < maxConvoy
+		joins := r == oldest || !oldest.alone() && s.belongs(r, c) && len(batch) < maxConvoy
 		if joins {
 			batch = append(batch, r)
 		}

@@ -1,4 +1,4 @@
-package replica
+package fetches
 
 import (
 	"bytes"
@@ -15,9 +15,9 @@ import (
 const (
 	// maxWait bounds a long poll.
 	maxWait = 30 * time.Second
-	// readPatience is how long a read waits for this replica to catch up with
+	// Patience is how long a read waits for this replica to catch up with
 	// it, or for an applied entry to reach the disk, before it is told to retry.
-	readPatience = time.Second
+	Patience = time.Second
 	// largeFrame is the size from which a frame's memory is used again.
 	largeFrame = 512 << 10
 )
@@ -25,7 +25,7 @@ const (
 // frames holds buffers in which to gather records.
 var frames spare.Buffers
 
-// Sent takes back a frame that a node handed to a link, once nothing refers to
+// Sent takes back a frame that a Scheduler handed to a link, once nothing refers to
 // it any more. A host need not call it.
 func Sent(frame []byte) {
 	if f := wire.Frame(frame); len(f) >= largeFrame && f.Type() == wire.TypeDelivery {
@@ -34,15 +34,20 @@ func Sent(frame []byte) {
 	}
 }
 
-// A readRequest is a checked frame of a link that reads.
-type readRequest struct {
+// A Request is a checked frame of a link that reads.
+type Request struct {
 	kind  wire.Type // 0 if the frame is of another sort
 	fetch wire.Fetch
 	watch wire.Watch
 }
 
-func (r *readRequest) parse(frame wire.Frame) (err error) {
-	switch r.kind = frame.Type(); r.kind {
+// Reads reports whether the frame last parsed was of a link that reads.
+func (r *Request) Reads() bool { return r.kind != 0 }
+
+// Parse checks a frame, which r then aliases, unless it is of another sort.
+func (r *Request) Parse(frame wire.Frame) (err error) {
+	r.kind = frame.Type()
+	switch r.kind {
 	case wire.TypeFetch:
 		err = r.fetch.Decode(frame.Body())
 	case wire.TypeWatch:
@@ -57,8 +62,11 @@ func (r *readRequest) parse(frame wire.Frame) (err error) {
 	return err
 }
 
-// linkReads is what one link has asked for.
-type linkReads struct {
+// A Link is one connection from an edge, and what it has asked for.
+type Link struct {
+	// Send takes each answer. It is nil once the link has ended.
+	Send func(frame []byte)
+
 	unanswered int
 	room       int // that their frames may take
 	watched    prefixes.Set
@@ -68,7 +76,7 @@ type linkReads struct {
 type read struct {
 	logread.Query
 	kind     wire.Type
-	edge     *Edge
+	link     *Link
 	began    time.Duration
 	deadline time.Duration
 	ready    time.Duration // since when it has waited for a pass that gets it somewhere
@@ -77,16 +85,16 @@ type read struct {
 
 func (r *read) room() int { return int(min(cmp.Or(r.Room, wire.MaxFrame), wire.MaxFrame)) }
 
-func (n *Node) beginRead(from *Edge, request *readRequest) error {
-	n.edges.remove(from)
-	link, now := &from.reads, n.host.Now()
+// Begin takes a link's request, and keeps none of its bytes. After an error the host closes the link.
+func (s *Scheduler) Begin(link *Link, request *Request) error {
+	now := s.host.Now()
 	if link.tailing && request.kind != wire.TypeFetch {
 		return fmt.Errorf("%w: frame type %d came while a tail was unanswered", wire.ErrMalformed, request.kind)
 	}
 	if request.kind == wire.TypeWatch {
 		return link.watch(&request.watch)
 	}
-	r := &read{kind: request.kind, edge: from, began: now}
+	r := &read{kind: request.kind, link: link, began: now}
 	r.Fetch, r.deadline = request.fetch, now+min(time.Duration(request.fetch.Wait)*time.Millisecond, maxWait)
 	r.Prefix = bytes.Clone(r.Prefix)
 	if link.unanswered == wire.MaxFetches || link.room+r.room() > wire.MaxFetchRoom {
@@ -96,15 +104,15 @@ func (n *Node) beginRead(from *Edge, request *readRequest) error {
 	if r.kind == wire.TypeTail {
 		// It waits for a tick, so that all the edges' feeds share a pass.
 		link.tailing, r.Set, r.caughtUp = true, &link.watched, true
-		n.reads.waiting = append(n.reads.waiting, r)
+		s.waiting = append(s.waiting, r)
 		return nil
 	}
-	n.advanceRead(r)
-	n.startPasses()
+	s.advanceRead(r)
+	s.startPasses()
 	return nil
 }
 
-func (l *linkReads) watch(m *wire.Watch) error {
+func (l *Link) watch(m *wire.Watch) error {
 	switch {
 	case m.Remove:
 		l.watched.Delete(string(m.Prefix))
@@ -116,68 +124,67 @@ func (l *linkReads) watch(m *wire.Watch) error {
 	return nil
 }
 
-// pollReads looks at the reads that wait for the log. Doing so on each Tick,
+// Tick looks at the reads that wait for the log. Doing so on each tick,
 // rather than on each entry, makes them cost writers nothing.
-func (n *Node) pollReads() {
-	n.advanceIndex()
-	n.reads.ahead.expire(n.host.Now())
-	n.vsr.SetReaders(n.reads.running[far] + min(len(n.reads.ready[far]), maxPasses[far]))
-	waiting := n.reads.waiting
-	n.reads.waiting = waiting[:0] // advanceRead puts back at most the read that it is given
+func (s *Scheduler) Tick() {
+	s.advanceIndex()
+	s.ahead.expire(s.host.Now())
+	waiting := s.waiting
+	s.waiting = waiting[:0] // advanceRead puts back at most the read that it is given
 	for _, r := range waiting {
-		n.advanceRead(r)
+		s.advanceRead(r)
 	}
-	clear(waiting[len(n.reads.waiting):])
-	n.startPasses()
+	clear(waiting[len(s.waiting):])
+	s.startPasses()
 }
 
-func (n *Node) advanceRead(r *read) {
-	now, behind := n.host.Now(), n.applied.commit < r.AtLeast
+func (s *Scheduler) advanceRead(r *read) {
+	now, behind := s.host.Now(), s.applied.Commit < r.AtLeast
 	switch {
-	case r.edge.send == nil:
-	case !n.vsr.Serving() || behind && now >= max(r.deadline, r.began+readPatience):
+	case r.link.Send == nil:
+	case !s.config.Serving() || behind && now >= max(r.deadline, r.began+Patience):
 		r.Answer = wire.Delivery{ID: r.ID, Result: wire.RetryLater, Through: r.After}
 		r.Frame = r.Answer.Append(nil)
-		n.finishRead(r)
-	case behind || r.caughtUp && n.applied.commit <= r.After && now < r.deadline:
-		n.reads.waiting = append(n.reads.waiting, r)
+		s.finishRead(r)
+	case behind || r.caughtUp && s.applied.Commit <= r.After && now < r.deadline:
+		s.waiting = append(s.waiting, r)
 	default:
 		r.ready = now
-		n.queueRead(r)
+		s.queueRead(r)
 	}
 }
 
 // passed decides what becomes of a read after a pass.
-func (n *Node) passed(r *read) {
-	now, a := n.host.Now(), &r.Answer
+func (s *Scheduler) passed(r *read) {
+	now, a := s.host.Now(), &r.Answer
 	switch {
-	case a.Result == wire.RetryLater && now < r.began+readPatience:
+	case a.Result == wire.RetryLater && now < r.began+Patience:
 		// Replication mends the hole.
 		r.caughtUp = false
-		n.reads.waiting = append(n.reads.waiting, r)
+		s.waiting = append(s.waiting, r)
 	case a.Result == wire.OK && a.Through == r.After && !a.Full && a.Through < min(a.Head, cmp.Or(r.Until, a.Head)):
-		n.queueRead(r) // the pass ended before it came to this one
+		s.queueRead(r) // the pass ended before it came to this one
 	case a.Result != wire.OK || a.Count > 0 || a.Full || a.Released && a.Through > r.After || now >= r.deadline || r.kind == wire.TypeTail:
-		n.finishRead(r)
+		s.finishRead(r)
 	default:
 		r.Onward = false
 		r.After, r.caughtUp = a.Through, a.Through >= a.Head || r.Until != 0 && a.Through >= r.Until
 		if r.caughtUp {
-			n.reads.waiting = append(n.reads.waiting, r)
+			s.waiting = append(s.waiting, r)
 		} else {
-			n.advanceRead(r)
+			s.advanceRead(r)
 		}
 	}
 }
 
-func (n *Node) finishRead(r *read) {
+func (s *Scheduler) finishRead(r *read) {
 	if r.Answer.Foreign && r.Until == 0 {
-		n.noteNumber(r.After)
+		s.config.Foreign(r.After)
 	}
-	link := &r.edge.reads
+	link := r.link
 	link.unanswered, link.room = link.unanswered-1, link.room-r.room()
 	link.tailing = link.tailing && r.kind != wire.TypeTail
-	if r.edge.send != nil {
-		r.edge.send(r.Frame)
+	if r.link.Send != nil {
+		r.link.Send(r.Frame)
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package fetches
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ const (
 // maxPasses is how many passes of each class run at once.
 var maxPasses = [classes]int{feeds: 1, near: 1, far: 3}
 
-// SpawnedJobs is the most jobs that a Node has with Host.Spawn at a time. A
+// SpawnedJobs is the most jobs that a Scheduler has with Host.Spawn at a time. A
 // host that runs them all at once keeps the classes of reads apart.
 const SpawnedJobs = 5 + maxLoading + 3
 
@@ -30,73 +30,63 @@ const SpawnedJobs = 5 + maxLoading + 3
 // take it to the end. The store has that much in memory.
 const nearHops = 4
 
-type reads struct {
-	waiting  []*read // for the log
-	ready    [classes][]*read
-	running  [classes]int
-	convoys  []*convoy
-	scanners []*scanner
-	ahead    readAhead
-	indexing
-}
-
 // position returns where a read's pass would start.
-func (n *Node) position(r *read) wire.Commit {
-	return min(max(r.After, n.applied.floor), n.applied.commit)
+func (s *Scheduler) position(r *read) wire.Commit {
+	return min(max(r.After, s.applied.Floor), s.applied.Commit)
 }
 
-func (n *Node) isNear(r *read) bool {
-	op := n.disk.Locate(n.position(r) + 1)
-	for hop := 0; hop < nearHops && op != 0 && op < n.applied.op; hop++ {
-		op = n.disk.Reach(op, 4*n.config.EntryBytes)
+func (s *Scheduler) isNear(r *read) bool {
+	op := s.disk.Locate(s.position(r) + 1)
+	for hop := 0; hop < nearHops && op != 0 && op < s.applied.Op; hop++ {
+		op = s.disk.Reach(op, 4*s.config.EntryBytes)
 	}
-	return op >= n.applied.op
+	return op >= s.applied.Op
 }
 
-func (n *Node) queueRead(r *read) {
+func (s *Scheduler) queueRead(r *read) {
 	class := far
-	if n.isNear(r) {
-		if class = near; r.kind == wire.TypeTail {
+	if s.isNear(r) {
+		class = near
+		if r.kind == wire.TypeTail {
 			class = feeds
 		}
 	}
-	n.reads.ready[class] = append(n.reads.ready[class], r)
+	s.ready[class] = append(s.ready[class], r)
 }
 
-func (n *Node) startPasses() {
-	s := &n.reads
+func (s *Scheduler) startPasses() {
 	for class := range classes {
 		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] {
 			batch, c := s.ready[class], &convoy{}
 			if class != far {
 				s.ready[class] = nil
-			} else if batch, c = n.takeConvoy(); c == nil {
+			} else if batch, c = s.takeConvoy(); c == nil {
 				break
 			}
-			n.pass(class, batch, c)
+			s.pass(class, batch, c)
 		}
 	}
 }
 
-func (n *Node) pass(class class, batch []*read, c *convoy) {
-	s := n.takeScanner()
-	s.next, s.run = 0, 0
-	n.reads.running[class]++
-	n.host.Spawn(func() { s.serve(batch) }, func() {
-		n.reads.running[class]--
+func (s *Scheduler) pass(class class, batch []*read, c *convoy) {
+	scan := s.takeScanner()
+	scan.next, scan.run = 0, 0
+	s.running[class]++
+	s.host.Spawn(func() { scan.serve(batch) }, func() {
+		s.running[class]--
 		if class == far {
-			n.halt(c)
+			s.halt(c)
 		}
-		if r := batch[0]; r.Until == 0 && r.Answer.Through < r.Answer.Head && s.run >= n.config.EntryBytes/2 {
-			n.prefetch(s.next, min(aheadChunks*len(batch), convoyChunks))
+		if r := batch[0]; r.Until == 0 && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
+			s.prefetch(scan.next, min(aheadChunks*len(batch), convoyChunks))
 		}
-		n.reads.scanners = append(n.reads.scanners, s)
+		s.scanners = append(s.scanners, scan)
 		for _, r := range batch {
-			if r.edge.send != nil {
-				n.passed(r)
+			if r.link.Send != nil {
+				s.passed(r)
 			}
 		}
-		n.startPasses()
+		s.startPasses()
 	})
 }
 
@@ -118,14 +108,14 @@ func (s *scanner) serve(batch []*read) {
 	}
 }
 
-func (n *Node) takeScanner() *scanner {
-	last := len(n.reads.scanners) - 1
+func (s *Scheduler) takeScanner() *scanner {
+	last := len(s.scanners) - 1
 	if last < 0 {
-		s := &scanner{ahead: &n.reads.ahead}
-		s.reader = logread.New(n.machine.broker.NewDecoder(), s, n.reads.index)
-		return s
+		scan := &scanner{ahead: &s.ahead}
+		scan.reader = logread.New(s.config.NewDecoder(), scan, s.index)
+		return scan
 	}
-	s := n.reads.scanners[last]
-	n.reads.scanners = n.reads.scanners[:last]
-	return s
+	scan := s.scanners[last]
+	s.scanners = s.scanners[:last]
+	return scan
 }

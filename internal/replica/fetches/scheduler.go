@@ -1,0 +1,100 @@
+// Package fetches decides, without I/O, when and how a replica serves its edges' reads:
+// which wait for the log, which share a pass over it, and what is read ahead. It also keeps
+// the index in step with the log. Package logread does the reading itself.
+//
+// A Scheduler is not safe for concurrent use. Only the work that it hands to its Host runs beside it.
+package fetches
+
+import (
+	"errors"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// ErrFlooded means that an edge has sent more than it may have unanswered.
+var ErrFlooded = errors.New("the edge has too many unanswered requests")
+
+// A Host is a Scheduler's clock and goroutines.
+type Host interface {
+	Now() time.Duration
+	// Spawn runs work that needs no order and may wait for the disk, and then done as an event.
+	Spawn(work, done func())
+}
+
+// A Disk is the replica's store.
+type Disk interface {
+	vsr.Disk
+	// Reach returns, without waiting, about the op after the last that Read
+	// would return; 0 if from is not held.
+	Reach(from vsr.Op, maxBytes int) vsr.Op
+	// Cached reports whether reading from an op on needs no device.
+	Cached(from vsr.Op) bool
+	// Folder returns where files that only save time may be kept.
+	Folder() vfs.FS
+}
+
+// Config describes a Scheduler.
+type Config struct {
+	EntryBytes      int   // the size of a full entry
+	CheckpointBytes int64 // the log between two checkpoints
+	NewDecoder      func() logread.Decoder
+	// Serving reports whether the replica may answer reads.
+	Serving func() bool
+	// Foreign is told of a position that a reader gave, and that this log has skipped.
+	Foreign func(wire.Commit)
+}
+
+// Applied is how far the replica has applied its log.
+type Applied struct {
+	Op            vsr.Op
+	Commit, Floor wire.Commit
+}
+
+// A Scheduler serves the reads of one replica.
+type Scheduler struct {
+	config  Config
+	host    Host
+	disk    Disk
+	applied Applied
+
+	waiting  []*read // for the log
+	ready    [classes][]*read
+	running  [classes]int
+	convoys  []*convoy
+	scanners []*scanner
+	ahead    readAhead
+	indexing
+}
+
+// New returns a scheduler with no reads.
+func New(config Config, host Host, disk Disk) *Scheduler {
+	s := &Scheduler{config: config, host: host, disk: disk}
+	s.ahead.disk = disk
+	s.startIndexing()
+	return s
+}
+
+// Advance says that more of the log has been applied. Reads that wait for it go on at the next Tick.
+func (s *Scheduler) Advance(applied Applied) { s.applied = applied }
+
+// Stats describe a Scheduler.
+type Stats struct {
+	FarPasses  int    // over old parts of the log, running or about to
+	Chunks     int    // of the log, held for readers that are catching up
+	IndexBytes int64  // on the disk
+	IndexNext  vsr.Op // the first entry that the index lacks
+}
+
+// Stats describes the scheduler.
+func (s *Scheduler) Stats() Stats {
+	s.ahead.mu.Lock()
+	defer s.ahead.mu.Unlock()
+	return Stats{
+		FarPasses: s.running[far] + min(len(s.ready[far]), maxPasses[far]),
+		Chunks:    len(s.ahead.chunks), IndexBytes: s.index.FileBytes(), IndexNext: s.next,
+	}
+}
