@@ -24,7 +24,8 @@ and cost nothing after an ordinary power cut.
 | Skip numbers only when an edge or a client shows a higher one | The evidence may come after the numbers have been used again. |
 | **Skip numbers at every cold start** | Chosen. A number then names its own history, so nothing new is carried, and a cursor needs only a number for each group. |
 
-The price is that commit numbers jump after a power cut, and that a number which a person works out, such as "the head less 1,000", may be refused.
+The price is that commit numbers jump after a power cut, and that a number which a person works out, such as half the head, may be refused. The promise check
+reads from "the newest record less 50", as any tool might, so the last 65,536 numbers of a skip are accepted. A lost history would have had to end 32 ms before the restore to reach them.
 
 ## How far to skip
 

@@ -114,7 +114,7 @@ func (w *World) askAfterRestore(shared wire.Commit) {
 			return f.Type() == wire.TypeDelivery && d.Decode(f.Body()) == nil && d.Result != wire.RetryLater && !d.More()
 		})
 		// A lost number is above all the new ones only if a wrong clock has made it so.
-		if ahead := d.CaughtUp && d.Head < lost; !ahead && (!d.Foreign || d.Floor < shared) {
+		if ahead := d.CaughtUp && d.Head < lost; !ahead && d.Result != wire.Truncated && (!d.Foreign || d.Floor < shared) {
 			w.failf("position %d, which was lost with all after %d, was answered %+v", lost, shared, d)
 		}
 		var a wire.Answer

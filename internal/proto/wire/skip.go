@@ -13,16 +13,20 @@ type Skip struct{ From, To Commit }
 // Skips lists a log's skips in order. Its elements never change, so goroutines may share it.
 type Skips []Skip
 
-// Find returns the skip that holds a number, if there is one.
+// lookBack is how many of a skip's last numbers serve as positions all the same, up to half of it.
+// A reader may work out "a little before the newest record", and a lost history never gets that far.
+const lookBack = 1 << 16
+
+// Find returns the skip that holds a number, if the number is of another history.
 func (s Skips) Find(number Commit) (Skip, bool) {
 	if len(s) == 0 || number >= s[len(s)-1].To {
 		return Skip{}, false
 	}
 	skip := s[sort.Search(len(s), func(i int) bool { return s[i].To > number })]
-	return skip, number > skip.From
+	return skip, number > skip.From && number < skip.To-min(lookBack, (skip.To-skip.From)/2)
 }
 
-// Holds reports whether a number was skipped.
+// Holds reports whether a number is of another history.
 func (s Skips) Holds(number Commit) bool {
 	_, found := s.Find(number)
 	return found

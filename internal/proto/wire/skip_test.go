@@ -4,7 +4,7 @@ import "testing"
 
 func TestSkipsAgreeWithCountingEveryNumber(t *testing.T) {
 	skips := Skips{{3, 7}, {7, 9}, {12, 13}, {15, 20}}
-	inside := func(n Commit) bool { return n > 3 && n < 7 || n == 8 || n > 15 && n < 20 }
+	inside := func(n Commit) bool { return n == 4 || n == 16 || n == 17 } // the lower half of each
 	unused := func(n Commit) bool { return n > 3 && n <= 9 || n == 13 || n > 15 && n <= 20 }
 	for from := range Commit(24) {
 		if skips.Holds(from) != inside(from) {
@@ -25,5 +25,12 @@ func TestSkipsAgreeWithCountingEveryNumber(t *testing.T) {
 				t.Errorf("Between(%d, %d) is %d, want %d", from, to, got, count)
 			}
 		}
+	}
+}
+
+func TestAPositionALittleBeforeTheEndOfASkipIsAccepted(t *testing.T) {
+	skips := Skips{{100, 1 << 30}}
+	if skips.Holds(1<<30-1000) || !skips.Holds(1<<30-1<<20) || !skips.Holds(101) {
+		t.Error("only the last numbers of a skip are to be accepted")
 	}
 }

@@ -50,6 +50,19 @@ func (q *Query) begin(v *View) {
 	if q.Set == nil {
 		q.discarded = v.Discards.Reach(q.Prefix)
 	}
+	switch {
+	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):
+		q.judge(v)
+	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained
+		q.refuse(wire.Truncated)
+	}
+	if !q.done {
+		q.checkHistory(v)
+	}
+}
+
+// checkHistory refuses a query that begins or ends at a number which the log has skipped.
+func (q *Query) checkHistory(v *View) {
 	skip, foreign := v.Skips.Find(q.After)
 	switch {
 	case foreign:
@@ -59,10 +72,6 @@ func (q *Query) begin(v *View) {
 		q.refuse(wire.Invalid)
 	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):
 		q.refuse(wire.Truncated) // a feed that spanned a skip would serve the positions within it
-	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):
-		q.judge(v)
-	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained
-		q.refuse(wire.Truncated)
 	}
 }
 
