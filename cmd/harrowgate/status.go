@@ -115,7 +115,7 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	if own, err := op.cluster.Admin(); err == nil {
 		expiring(own.Name, own.Expires)
 	}
-	normal, largest := 0, int64(0)
+	normal, largest, stepped := 0, int64(0), false
 	for _, r := range o.Replicas {
 		largest = max(largest, r.Log.Budget)
 	}
@@ -128,6 +128,12 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 		}
 		if r.Degraded {
 			warnings = append(warnings, fmt.Sprintf("writes would stall if they needed %s: %s", pki.ReplicaName(r.Index), r.Describe()))
+		}
+		if r.Clock.Wrong() {
+			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", pki.ReplicaName(r.Index), r.Clock.Describe()))
+		}
+		if step := r.Clock.DescribeStep(); step != "" && !stepped {
+			warnings, stepped = append(warnings, step), true
 		}
 		if r.Error == "" && r.Log.Budget < largest {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",

@@ -4,51 +4,122 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// clockSpan is how long a reading of a peer's clock counts, at least.
-const clockSpan = 5 * time.Second
+// The cluster keeps two times. Its date follows the replicas' wall clocks: see date.go.
+// Its clock, by which deadlines are judged, starts from the date and from then on counts
+// real time, however wall clocks are set. Every node that knows the clock counts it on and
+// tells the others, and the highest count holds, so it outlasts any fault that leaves one
+// replica or edge running. Entries carry the clock, and the log says how far it leads the date.
+const (
+	// slewShare of the time that passes may be gained or lost to keep step with the date.
+	slewShare = 10_000
+	// unknownOutage is how long the cluster is taken to have been down, if nothing kept
+	// running and the wall clocks were set back meanwhile.
+	unknownOutage = 24 * time.Hour
+)
 
-// A peerClock is how far a peer's wall clock is ahead of this node's monotonic
-// one. Delay on the way only lowers a reading, so the highest of the present
-// span and the one before is the best.
-type peerClock struct {
-	offset, before time.Duration
-	began          time.Duration // of the present span
-	known          bool
+// A clock is a node's count of the cluster's.
+type clock struct {
+	known    bool
+	origin   time.Duration // the cluster's clock when Config.Elapsed was 0
+	slewedAt time.Duration
 }
 
-// PeerClock takes a reading of a peer's wall clock.
-func (n *Node) PeerClock(peer int, wall time.Time) {
-	c, now := &n.clocks[peer], n.host.Now()
-	switch offset := time.Duration(wall.UnixNano()) - now; {
-	case !c.known:
-		*c = peerClock{offset: offset, before: offset, began: now, known: true}
-	case now-c.began >= clockSpan:
-		c.offset, c.before, c.began = offset, c.offset, now
+// Counted returns the cluster's clock for a peer's HearClock, or 0 if this node does not know it.
+func (n *Node) Counted() uint64 {
+	if !n.clock.known {
+		return 0
+	}
+	return uint64(n.clock.origin + n.config.Elapsed())
+}
+
+// HearClock takes another node's count of the cluster's clock, in nanoseconds. Delay on the
+// way only lowers it, and 0 is no count.
+func (n *Node) HearClock(count uint64) {
+	now, c := n.config.Elapsed(), &n.clock
+	switch origin := time.Duration(count) - now; {
+	case count == 0:
+	case c.known:
+		c.origin = max(c.origin, origin)
 	default:
-		c.offset = max(c.offset, offset)
+		*c = clock{known: true, origin: origin, slewedAt: now}
 	}
 }
 
-// Clock returns the cluster's time: the median of the wall clocks of this node
-// and of the peers that it has heard from. Entries carry it and it never falls in
-// the log, so one machine's wrong clock must not be able to set it.
-func (n *Node) Clock() time.Time {
-	now := n.host.Now()
-	var buffer [vsr.MaxReplicas + 1]time.Duration
-	offsets := append(buffer[:0], time.Duration(n.config.Wall().UnixNano())-now)
-	for _, c := range n.clocks {
-		if c.known {
-			offsets = append(offsets, max(c.offset, c.before))
+// clockOrigin guesses it if this node has yet to hear the clock. In format 2 the clock is the date.
+func (n *Node) clockOrigin(now time.Duration) time.Duration {
+	if n.clock.known {
+		return n.clock.origin
+	}
+	return n.dateOrigin(now) + n.applied.lead
+}
+
+// startClock makes sure that a primary in format 3 knows the clock, and that the log is not ahead of it.
+func (n *Node) startClock() {
+	if n.term == nil || n.term.format < wire.Format3 {
+		return
+	}
+	head := n.vsr.Head()
+	last := time.Duration(head.Clock) * time.Millisecond
+	if !n.clock.known {
+		now := n.config.Elapsed()
+		guess := n.clockOrigin(now) + now
+		if last-guess > broker.LeadTolerance && wire.Format(head.Format) >= wire.Format3 {
+			guess = last + unknownOutage
 		}
+		n.HearClock(uint64(max(guess, 1)))
 	}
-	slices.Sort(offsets)
-	return time.Unix(0, int64(now+offsets[(len(offsets)-1)/2]))
+	n.HearClock(uint64(last))
 }
 
-func (n *Node) clockMillis() uint64 { return uint64(max(0, n.Clock().UnixMilli())) }
+func (n *Node) clockMillis() uint64 {
+	n.startClock()
+	now := n.config.Elapsed()
+	return uint64(max(0, (n.clockOrigin(now) + now).Milliseconds()))
+}
+
+// leadError returns how far the log's lead is from dating entries rightly.
+func (n *Node) leadError() time.Duration {
+	if !n.clock.known {
+		return 0
+	}
+	return n.clock.origin - n.dateOrigin(n.config.Elapsed()) - n.applied.lead
+}
+
+// lead returns how far the clock is ahead of the date: what the log says, or soon will.
+func (n *Node) lead() time.Duration {
+	if off := n.leadError(); off.Abs() > broker.LeadTolerance {
+		return n.applied.lead + off
+	}
+	return n.applied.lead
+}
+
+// leadIsWrong reports whether the next entry must give a new lead.
+func (n *Node) leadIsWrong() bool {
+	return n.term.format >= wire.Format3 && n.lead() != n.applied.lead
+}
+
+// stamp gives a proposal its clock, and a new lead if that is needed.
+func (n *Node) stamp(p *proposal) {
+	n.vsr.Mark(uint8(n.term.format), n.clockMillis())
+	if n.leadIsWrong() {
+		p.buf, p.numbers = broker.AppendLead(p.buf, n.lead()), p.numbers+1
+	}
+}
+
+// tickClocks follows the wall clocks. Small differences are slewed away, so that drift needs no new lead.
+func (n *Node) tickClocks() {
+	now, c := n.config.Elapsed(), &n.clock
+	n.tickDate(now)
+	most := (now - c.slewedAt) / slewShare
+	if off := n.leadError(); off.Abs() <= broker.LeadTolerance {
+		c.origin -= min(max(off, -most), most)
+	}
+	c.slewedAt = now
+}
 
 // quorumSeen is how recently an entry must have been applied for the next one to
 // be expected to commit at once.

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"io"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -24,6 +25,7 @@ type applied struct {
 	op                vsr.Op
 	commit            wire.Commit
 	floor             wire.Commit
+	lead              time.Duration
 	keeping           broker.Keeping
 	revocations       broker.Revocations
 	news, edgeRevoked wire.Commit
@@ -46,6 +48,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(),
 	}
+	a.lead = m.broker.Lead()
 	m.answered = nil
 	return a
 }

@@ -56,6 +56,8 @@ type Config struct {
 	SwitchAfter time.Duration
 	// Wall reads the machine's wall clock; the host's clock, counted from 1970.
 	Wall func() time.Time
+	// Elapsed reads a clock that never goes back and counts the machine's suspends; the host's clock.
+	Elapsed func() time.Duration
 	// EntryBytes of commands make an entry full; 1 MiB, which is the most.
 	EntryBytes int
 	// EdgeQueueBytes from one edge, and four times as much from all, may wait
@@ -90,16 +92,17 @@ type Node struct {
 	vsr     *vsr.Replica
 	machine machine
 
-	applied applied
-	view    vsr.View
-	term    *term // nil unless this node is the primary
-	edges   edges
-	formats formats
-	clocks  [vsr.MaxReplicas]peerClock
-	reads   *fetches.Scheduler
-	budget  budget
-	counts  Counts
-	history history
+	applied  applied
+	view     vsr.View
+	term     *term // nil unless this node is the primary
+	edges    edges
+	formats  formats
+	clock    clock
+	calendar calendar
+	reads    *fetches.Scheduler
+	budget   budget
+	counts   Counts
+	history  history
 }
 
 // Counts are totals since the node started.
@@ -114,6 +117,9 @@ type Counts struct {
 // New returns a node that starts from what its disk held. Check Err.
 func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New(), witness: config.Witness}}
+	if config.Elapsed == nil {
+		n.config.Elapsed = host.Now
+	}
 	if config.Wall == nil {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
@@ -133,6 +139,7 @@ func (n *Node) Err() error { return n.vsr.Err() }
 
 // Tick moves the timers.
 func (n *Node) Tick() {
+	n.tickClocks()
 	n.vsr.Tick()
 	n.watchDisk()
 	n.giveWay()

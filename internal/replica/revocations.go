@@ -31,7 +31,7 @@ func (n *Node) sendRevocations(e *Edge, limit int) bool {
 	if len(lacking) == 0 || !e.pinged {
 		return len(lacking) == 0
 	}
-	m, now := wire.Revoked{List: make([]wire.Revocation, min(limit, len(lacking)))}, n.Clock()
+	m, now := wire.Revoked{List: make([]wire.Revocation, min(limit, len(lacking)))}, n.Date()
 	for i := range m.List {
 		v := &lacking[i]
 		m.List[i], e.revocations = wire.Revocation{Key: v.Key, IssuedBefore: v.InForce(now)}, v.Commit

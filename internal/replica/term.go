@@ -147,7 +147,7 @@ func (n *Node) propose() {
 		t.dequeued(p)
 		n.seal(p, now)
 	}
-	if n.wantsIdleEntry(now) && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
+	if (n.wantsIdleEntry(now) || n.leadIsWrong()) && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
 		n.seal(t.newProposal(), now)
 	}
 }
@@ -161,6 +161,7 @@ func (t *term) ripe(uncommitted int, now time.Duration) bool {
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.
 func (n *Node) seal(p *proposal, now time.Duration) {
 	t := n.term
+	n.stamp(p)
 	buf, through := n.machine.broker.AppendVerdicts(p.buf, t.verdicts, vsr.HeaderSize+vsr.MaxBody-len(p.buf))
 	if through != t.verdicts {
 		p.numbers++
@@ -168,6 +169,5 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
 	p.proposed, t.unapplied = now, p
 	n.counts.Entries++
-	n.vsr.Mark(uint8(t.format), n.clockMillis())
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

@@ -200,8 +200,9 @@ func (l *link) read(conn *tls.Conn) error {
 
 // appendPing also tells the replica which revocations it need not send.
 func (l *link) appendPing(frames []byte) []byte {
-	l.hub.Lock()
+	now := l.hub.Lock()
 	defer l.hub.Unlock()
+	frames = l.hub.Core.Uplink.AppendClock(now, frames)
 	return (&wire.Ping{Token: uint64(l.hub.Core.Uplink.Heard())}).Append(frames)
 }
 

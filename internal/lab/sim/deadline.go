@@ -61,7 +61,8 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	w.count("write: in time", 1)
 	// A peer's clock is read a message's delay late. A monotonic clock that jumps breaks any count.
 	slack, jumped := w.plan.Peers.Delay+2*ms, w.jumped || wr.device.jumped
-	if logged.Deadline == 0 || late || !jumped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
+	jumped = jumped || o.stepped && (o.lostClock || w.plan.UpgradeBy != 0)
+	if logged.Deadline == 0 || late || !jumped && !o.stepped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}
 	if made := o.proposed[e.Sum]; !jumped && made != 0 && made > wr.due+slack {

@@ -140,7 +140,11 @@ func (e *edgeHost) accept(replica int, receive func(wire.Frame), closed func()) 
 	if e.strandedWith != nil && e.strandedWith.index != replica && !e.w.healed {
 		return nil
 	}
-	return e.w.machines[replica].accept(e.proc, receive, closed)
+	l := e.w.machines[replica].accept(e.proc, receive, closed)
+	if l != nil {
+		l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
+	}
+	return l
 }
 
 // strandEdge cuts an edge and one replica off from all the rest.

@@ -59,6 +59,7 @@ var faults = []struct {
 	{"retention limit", (*World).limitRetention},
 	{"suspended gateway", func(w *World) { pick(w.rand, w.devices...).suspend(w.while()) }},
 	{"topics deleted", (*World).deleteTopics},
+	{"stepped clocks", (*World).stepClocks},
 	{"wrong wall clock", (*World).missetClock},
 	{"backup of every disk", (*World).backUpAll},
 	{"salvage", (*World).salvageTwice},

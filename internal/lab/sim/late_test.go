@@ -26,7 +26,7 @@ func TestDeadlineCountsTheTimeWithoutAQuorum(t *testing.T) {
 	})
 }
 
-// A primary whose peers have all died must not be left with its own clock: the log's time never falls.
+// A primary whose peers have all died must not be left with its own clock.
 func TestOneWrongClockDoesNotSetTheLogsTime(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		cast[0].wallError = 24 * time.Hour
@@ -43,6 +43,21 @@ func TestOneWrongClockDoesNotSetTheLogsTime(t *testing.T) {
 		command := w.valve(10 * time.Second)
 		w.until("a command was answered", func() bool { return command.told })
 		w.expect(command.commit != 0, "the command ran")
+		w.expectRightDate()
+	})
+}
+
+// A step is believed once it has lasted, so these clocks are wrong for long.
+func TestOneWrongClockDoesNotSetTheDate(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		cast[0].wallError = 24 * time.Hour
+		w.runFor(10 * time.Second)
+		w.expectRightDate()
+		for _, m := range cast[1:] {
+			m.crash(false)
+		}
+		w.runFor(10 * time.Second)
+		w.expect(cast[0].node.Date().Sub(w.wall()).Abs() < time.Second, "a replica that is left alone keeps the date")
 	})
 }
 

@@ -61,6 +61,7 @@ func (m *machine) identity() store.Identity {
 }
 
 func (m *machine) start() {
+	m.w.noteLostClock()
 	if !m.dead {
 		return
 	}
@@ -203,20 +204,20 @@ func (m *machine) Send(to int, message vsr.Message) {
 
 func (m *machine) deliver(from int, message vsr.Message) {
 	peer := m.w.machines[from]
-	connected, speaks, wall := !peer.dead, peer.format, peer.wall()
+	connected, speaks, pulse := !peer.dead, peer.format, peer.pulse()
 	if m.paused {
-		m.run(func() { m.step(from, message, connected, speaks, wall) })
+		m.run(func() { m.step(from, message, connected, speaks, pulse) })
 	} else if !m.dead {
-		m.step(from, message, connected, speaks, wall)
+		m.step(from, message, connected, speaks, pulse)
 	}
 }
 
 // step also stands for the handshake and the pulses of the message's connection.
-func (m *machine) step(from int, message vsr.Message, connected bool, speaks wire.Format, wall time.Time) {
+func (m *machine) step(from int, message vsr.Message, connected bool, speaks wire.Format, pulse pulse) {
 	if connected {
 		m.node.PeerUp(from, speaks)
 	}
-	m.node.PeerClock(from, wall.Add(-m.w.upTo(m.w.plan.Peers.Delay)))
+	m.hear(from, pulse)
 	m.node.Step(from, message)
 }
 

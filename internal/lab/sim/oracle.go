@@ -15,6 +15,8 @@ import (
 // that never restarts, learns from that broker's answers which writes took
 // effect, and holds everything that anyone is told against that history.
 type oracle struct {
+	clockFaults
+
 	w            *World
 	reference    *broker.Broker
 	log          []committed            // by op, from 1

@@ -42,6 +42,8 @@ func (s *scripted) Status(ctx context.Context) (status Status, err error) {
 	return status, ctx.Err()
 }
 
+func (*scripted) Date() time.Time { return time.Now() }
+
 func (*scripted) Opening() bool { return false }
 
 func (s *scripted) Revoked(pki.Identity) (revoked bool) {

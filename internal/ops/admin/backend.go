@@ -6,6 +6,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -13,6 +14,8 @@ import (
 // A Backend is one replica. Its methods are called concurrently, and return
 // when their context ends.
 type Backend interface {
+	// Date returns the cluster's date, by which certificates are judged.
+	Date() time.Time
 	// Status answers in every state, even while the replica's disk is stuck.
 	Status(ctx context.Context) (Status, error)
 

@@ -78,5 +78,5 @@ func Metrics(s Status) []telemetry.Metric {
 		counter("peer_messages_dropped_total", "Messages that found a peer's queue full.", s.Counters.MessagesDropped),
 		counter("repairs_total", "Stretches of log fetched from peers to fill holes.", s.Counters.Repairs),
 		counter("transfers_total", "Checkpoints fetched from peers.", s.Counters.Transfers),
-	}, marginMetrics(s)...)
+	}, append(marginMetrics(s), s.Clock.metrics()...)...)
 }

@@ -64,7 +64,9 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathCommit, handle(s, s.commit))
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
 	mux.Handle("POST "+pathStart, handle(s, s.start))
-	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, own.ServerTLS(pki.RoleAdmin)), mux, s.welcome, log)
+	settings := own.ServerTLS(pki.RoleAdmin)
+	settings.Time = backend.Date
+	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, settings), mux, s.welcome, log)
 }
 
 type server struct {

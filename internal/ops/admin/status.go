@@ -79,6 +79,7 @@ type Status struct {
 	// LostHistory is set for a day after the replica last met a commit number that its log has lost.
 	LostHistory *LostHistory `json:"lost_history,omitempty"`
 
+	Clock     Clock     `json:"clock"`
 	Retention Retention `json:"retention"`
 	Log       Log       `json:"log"`
 	Counters  Counters  `json:"counters"`

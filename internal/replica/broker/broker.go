@@ -56,6 +56,7 @@ type state struct {
 	revocations revocations
 	tags        tags
 	changes     changes
+	dates       dates
 	skips       wire.Skips
 	follows     follows
 	discards    logread.Discards
@@ -88,6 +89,7 @@ type visible struct {
 	ledger  *ledger
 	skips   wire.Skips
 	parcels []logread.Parcel
+	dates   dates
 
 	discards logread.Discards // from format 3 on
 }
@@ -207,7 +209,8 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
 	b.visible = visible{
-		op: b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips,
+		dates: b.dates,
+		op:    b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips,
 		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards,
 	}
 }

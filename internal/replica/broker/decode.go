@@ -3,7 +3,6 @@ package broker
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -35,6 +34,7 @@ func (d *Decoder) View() logread.View {
 	v := &d.broker.visible
 	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards}
 	view.Skips = v.skips
+	view.Falls = v.dates.falls
 	if v.ledger != nil {
 		view.Ledger = v.ledger
 	}
@@ -43,7 +43,9 @@ func (d *Decoder) View() logread.View {
 
 // Time implements logread.Decoder. Entries of format 1 have time 0.
 func (d *Decoder) Time(e *vsr.Entry) (int64, bool) {
-	return int64(e.Clock) * int64(time.Millisecond), e.Kind == vsr.KindBatch
+	d.broker.mu.Lock()
+	defer d.broker.mu.Unlock()
+	return d.broker.visible.dates.of(e), e.Kind == vsr.KindBatch
 }
 
 // Decode implements logread.Decoder.

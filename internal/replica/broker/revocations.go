@@ -112,7 +112,7 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 		}
 		r.add(Revocation{v, r.newest + 1, false})
 		r.names = append(r.names, string(name))
-	case v.IssuedBefore > uint64(b.clock.Add(RevocationLead).UnixNano()):
+	case v.IssuedBefore > uint64(b.date().Add(RevocationLead).UnixNano()):
 		return ErrFutureRevocation
 	case before == 0 && len(r.latest) == MaxRevokedNames:
 		return ErrTooManyRevocations

@@ -36,6 +36,7 @@ var sections = []section{
 	changesSection,
 	tagsSection,
 	releaseSection,
+	datesSection,
 	skipsSection,
 	followsSection,
 	discardsSection,

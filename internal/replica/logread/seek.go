@@ -2,19 +2,34 @@ package logread
 
 import "corvale.example/harrowgate/internal/proto/wire"
 
-// seek raises a query's position over the entries from before its Since, by
-// bisecting the log. It stops a little early, since take checks each record.
+// seek raises a query's position over the entries from before its Since.
 func (r *Reader) seek(q *Query) error {
+	a := &q.Answer
+	for _, fall := range r.view.Falls {
+		end := min(fall.After, q.end)
+		if a.Through < end && fall.Time < q.Since {
+			a.Through, a.Released = end, false
+		}
+		if err := r.bisect(q, end); err != nil || a.Through < end {
+			return err
+		}
+	}
+	return r.bisect(q, q.end)
+}
+
+// bisect is seek through commit number end, up to which the date does not fall.
+// It stops a little early, since take checks each record.
+func (r *Reader) bisect(q *Query, end wire.Commit) error {
 	a := &q.Answer
 	// Every record through a.Through is too old, and none after high is. Most
 	// queries have been this way before, so the first look is at the start.
-	for high, look := q.end, a.Through+1; a.Through < high; look = a.Through + 1 + (high-a.Through)/2 {
+	for high, look := end, a.Through+1; a.Through < high; look = a.Through + 1 + (high-a.Through)/2 {
 		first, last, old, err := r.ageAt(look, high, q.Since)
 		if err != nil {
 			return err
 		}
 		if old {
-			a.Through, a.Released = min(last, q.end), false // what was released is older still
+			a.Through, a.Released = min(last, end), false // what was released is older still
 		} else {
 			high = max(first, 1) - 1
 		}

@@ -31,8 +31,17 @@ type View struct {
 	Gone    wire.Commit // no record above this commit number has been released; at least Floor
 	Ledger  Ledger
 	Parcels []Parcel // in order of their records
+	Falls   []Fall   // oldest first
 
 	Discards Discards
+}
+
+// A Fall is a place in the log at which the date was set back.
+type Fall struct {
+	After wire.Commit // the last commit number before it
+	// Time is the latest that it may have been, in Unix nanoseconds. Records before it
+	// are no newer, whatever their dates say.
+	Time int64
 }
 
 // A Decoder is all that a Reader knows of the state machine and of what it puts
@@ -40,7 +49,7 @@ type View struct {
 type Decoder interface {
 	View() View
 	// Time returns the time of an entry's records in Unix nanoseconds, which
-	// never falls from one entry to the next. It reports false for an entry
+	// falls only at the View's Falls. It reports false for an entry
 	// that has no place in that order.
 	Time(e *vsr.Entry) (int64, bool)
 	// Decode appends the entry's writes whose topics are wanted, and passes on

@@ -159,7 +159,7 @@ func (b backend) check(change admin.Change) error {
 	if change.Followers != nil && b.node.Format() < wire.Format3 {
 		return admin.ErrUpgrading
 	}
-	now := b.node.Clock()
+	now := b.node.Date()
 	for _, r := range change.Revoke {
 		if r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
 			return fmt.Errorf("%w: the cluster's time is %s; check this machine's clock", broker.ErrFutureRevocation, now.UTC().Format(time.RFC3339))

@@ -81,6 +81,10 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			}
 			continue
 		}
+		if frame.Type() == wire.TypeClock {
+			err = s.hearClock(frame)
+			continue
+		}
 		if frame.Type() == wire.TypeTicketKeys {
 			err = s.tradeKeys(c, out, frame)
 			continue

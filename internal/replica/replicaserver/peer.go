@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -17,9 +18,10 @@ import (
 // connections that it dialled:
 //
 //	dialler:  | version 1 | route 1 | process 8 | (length 4 | message)...
-//	listener: | process 8 | pulse 8 |...
+//	listener: | process 8 | (wall clock 8 | [cluster's clock 8])... |
 //
-// A pulse is the listener's wall clock, in Unix nanoseconds.
+// A pulse is the listener's wall clock, in Unix nanoseconds, and from format 3 on its
+// count of the cluster's clock.
 // It shows the dialler that the route still works. Without it a healed
 // partition would wait for TCP's retransmission timer, which grows to minutes.
 const (
@@ -89,7 +91,7 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 }
 
 func (s *server) awaitPulses(c *conn, r *route) error {
-	pulse := make([]byte, 8)
+	pulse, count := make([]byte, 8), make([]byte, 8)
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
 			return err
@@ -100,9 +102,17 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 		if binary.LittleEndian.Uint64(pulse) == refusalPulse {
 			return s.noteRefusal(r.peer)
 		}
+		if c.speaks >= wire.Format3 {
+			if _, err := io.ReadFull(c, count); err != nil {
+				return err
+			}
+		}
 		c.pulses.Add(1)
 		if r.channel == vsr.ChannelControl {
-			s.enter(func() { s.node.PeerClock(r.peer, time.Unix(0, int64(binary.LittleEndian.Uint64(pulse)))) })
+			s.enter(func() {
+				s.node.PeerClock(r.peer, time.Unix(0, int64(binary.LittleEndian.Uint64(pulse))))
+				s.node.HearClock(binary.LittleEndian.Uint64(count))
+			})
 		}
 	}
 }
@@ -132,7 +142,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		signal(r.redial)
 	}
 	s.running.Go(func() {
-		for c.send(binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))) == nil {
+		for c.send(s.pulse(c)) == nil {
 			select {
 			case <-ctx.Done():
 				return

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -51,6 +52,8 @@ type Options struct {
 }
 
 type server struct {
+	clocks clocks
+
 	config  config.Replica
 	options Options
 	log     *slog.Logger
@@ -137,10 +140,10 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 }
 
 func nodeConfig(cfg config.Replica) replica.Config {
-	l := cfg.Limits
+	l, elapsed := cfg.Limits, steady.New(steady.This())
 	return replica.Config{
 		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers)},
-		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now,
+		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now,
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
 			KeepBytes: int64(cfg.DiskBudget) / 4,
@@ -180,6 +183,7 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
 	s.running.Go(func() { s.eraseKeys(ctx) })
+	s.running.Go(func() { s.watchClocks(ctx) })
 	s.running.Go(func() { s.watchRegister(ctx) })
 	s.running.Go(func() { s.revocations.enforce(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })

@@ -70,6 +70,9 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	if lost := node.Lost; lost.Seen != 0 {
 		s.LostHistory = &admin.LostHistory{SharedThrough: uint64(lost.Shared), Seen: uint64(lost.Seen)}
 	}
+	if clock := b.clocks.status.Load(); clock != nil {
+		s.Clock = *clock
+	}
 	if node.Digest != 0 {
 		s.Digest = fmt.Sprintf("%016x", node.Digest)
 	}

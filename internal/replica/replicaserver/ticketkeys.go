@@ -26,7 +26,7 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 			err = errRevoked
 			return
 		}
-		now := uint32(s.node.Clock().Unix())
+		now := uint32(s.node.Date().Unix())
 		ring := s.ticketKeys.InEpoch(uint64(s.revocations.edgeEpoch())).Merge(now, theirs)
 		if s.node.Status().IsPrimary && s.config.Group().Index == 0 && s.node.Format() >= wire.OldestFormat {
 			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
@@ -40,6 +40,6 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 // eraseKeys drops the keys whose tickets have ended, even if no edge is linked.
 func (s *server) eraseKeys(ctx context.Context) {
 	every(ctx, time.Minute, func() {
-		s.enter(func() { s.ticketKeys = *s.ticketKeys.Merge(uint32(s.node.Clock().Unix()), new(seal.Ring)) })
+		s.enter(func() { s.ticketKeys = *s.ticketKeys.Merge(uint32(s.node.Date().Unix()), new(seal.Ring)) })
 	})
 }

@@ -158,12 +158,12 @@ var bugs = []bug{
 		"return now-t.delivered <= quorumSeen ||", "return true ||",
 	},
 	{
-		"a deadline is judged by the primary's own clock", "internal/replica/clock.go",
-		"	slices.Sort(offsets)\n", "	offsets = offsets[:1]\n",
+		"records are dated by the primary's own clock", "internal/replica/date.go",
+		"	slices.Sort(origins)\n", "	origins = slices.Clip(origins[:1])\n",
 	},
 	{
-		"a dead peer's clock is forgotten, so that one wrong clock decides a deadline", "internal/replica/node.go",
-		"	n.vsr.PeerDown(peer)\n", "	n.clocks[peer] = peerClock{}\n	n.vsr.PeerDown(peer)\n",
+		"a dead peer's clock is forgotten, so that one wrong clock decides the date", "internal/replica/node.go",
+		"	n.vsr.PeerDown(peer)\n", "	n.calendar.peers[peer] = peerClock{}\n	n.vsr.PeerDown(peer)\n",
 	},
 	{
 		"a deadline does not count a gateway's suspend", "internal/base/steady/steady.go",
@@ -176,6 +176,22 @@ var bugs = []bug{
 	{
 		"a deadline's uptime is taken for another boot's", "internal/gateway/timetable.go",
 		" && r.boot == t.start.Boot }", " }",
+	},
+	{
+		"the clock for deadlines follows wall clocks that are set", "internal/replica/clock.go",
+		"	if n.clock.known {\n		return n.clock.origin\n	}\n", "",
+	},
+	{
+		"an edge does not carry the clock for deadlines through a power cut", "internal/edge/uplink/clock.go",
+		" || !u.cluster.clock.confirmed {", " || true {",
+	},
+	{
+		"an outage of unknown length stretches a deadline", "internal/replica/clock.go",
+		"guess = last + unknownOutage", "guess = last",
+	},
+	{
+		"a wrong date is never put right", "internal/replica/broker/dates.go",
+		"if (lead - b.Lead()).Abs() <= LeadTolerance {", "if lead-b.Lead() >= -LeadTolerance {",
 	},
 	{
 		"a deadline begins again when its write is first sent", "internal/gateway/deadline.go",
@@ -450,7 +466,7 @@ var bugs = []bug{
 	},
 	{
 		"an edge forgets the datagrams that it has taken", "internal/proto/seal/guard.go",
-		"[idOf(r)]; seen {", "[idOf(r)]; seen && false {",
+		"[r.Time][idOf(r)]; seen {", "[r.Time][idOf(r)]; seen && false {",
 	},
 	{
 		"an edge takes a datagram that was meant for another", "internal/proto/seal/guard.go",

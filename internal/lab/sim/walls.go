@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// clockFaults are those after which the oracle expects less of times.
+type clockFaults struct {
+	stepped bool // a majority's wall clocks were set, so dates may fall
+	// lostClock says that at some time no replica knew the cluster's clock. Only
+	// the wall clocks may then have been left to say how much time had passed.
+	lostClock bool
+}
+
+// A pulse is what a replica tells its peers of the time.
+type pulse struct {
+	wall  time.Time
+	count uint64
+}
+
+func (m *machine) pulse() pulse {
+	p := pulse{wall: m.wall()}
+	if m.knowsClock() {
+		p.count = m.node.Counted()
+	}
+	return p
+}
+
+func (m *machine) knowsClock() bool { return m.node != nil && !m.dead && m.node.Counted() != 0 }
+
+func (m *machine) hear(from int, p pulse) {
+	delay := m.w.upTo(m.w.plan.Peers.Delay)
+	m.node.PeerClock(from, p.wall.Add(-delay))
+	if p.count != 0 {
+		m.node.HearClock(p.count - uint64(delay))
+	}
+}
+
+// tellClock brings an edge's Clock frame, if there is one, ahead of all else on a link.
+func (l *link) tellClock(frame wire.Frame) {
+	var m wire.Clock
+	if len(frame) > 0 && m.Decode(frame.Body()) == nil {
+		l.up.put(l.server, 0, func() { l.node.HearClock(m.Millis * uint64(ms)) })
+	}
+}
+
+func (w *World) noteLostClock() {
+	if w.now > 0 && !slices.ContainsFunc(w.machines, (*machine).knowsClock) {
+		w.oracle.lostClock = true
+	}
+}
+
+// setClocks makes the wall clocks of some replicas wrong by so much.
+func (w *World) setClocks(by time.Duration, machines ...*machine) {
+	w.oracle.stepped = true
+	for _, m := range machines {
+		m.wallError = by
+	}
+}
+
+// stepClocks sets the wall clocks of a majority, or of all, and may correct them later.
+func (w *World) stepClocks() {
+	const year = 365 * 24 * time.Hour
+	set := w.machines[:pick(w.rand, w.plan.Replicas/2+1, w.plan.Replicas)]
+	w.setClocks(pick(w.rand, 2*time.Second, -2*time.Second, 20*time.Second, -time.Hour, year), set...)
+	w.count("replica: clocks stepped", 1)
+	if w.chance(0.5) {
+		w.self.after(4*w.while(), func() { w.setClocks(0, set...) })
+	}
+}

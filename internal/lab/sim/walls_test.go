@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+const year = 365 * 24 * time.Hour
+
+// runs hands over a command, and reports whether it ran.
+func (w *World) runs(within time.Duration) bool {
+	command := w.valve(within)
+	w.until("a command was answered", func() bool { return command.told })
+	return command.commit != 0
+}
+
+// since returns the records that a replica gives a reader who starts at a date.
+func (m *machine) since(date time.Time) (records []wire.Record) {
+	m.w.runFor(300 * ms) // for the verdicts to be logged
+	for after := wire.Commit(0); ; {
+		q := logread.Query{Fetch: wire.Fetch{After: after, Since: date.UnixNano(), Onward: true}}
+		var d wire.Delivery
+		l := m.accept(m.w.self, func(f wire.Frame) {
+			if f.Type() == wire.TypeDelivery {
+				m.w.expect(d.Decode(f.Body()) == nil, "a delivery is whole")
+			}
+		}, func() {})
+		l.send(q.Fetch.Append(nil))
+		m.w.until("a read was answered", func() bool { return d.Head != 0 })
+		l.sever()
+		for data := d.Data; len(data) > 0; {
+			var r wire.Record
+			data, _ = r.NextStamped(data)
+			records = append(records, r)
+		}
+		if after = d.Through; after >= d.Head {
+			return records
+		}
+	}
+}
+
+// expectRightDate requires that a new record has the true date, and that a reader who starts now gets it alone.
+func (w *World) expectRightDate() {
+	w.runFor(time.Second)
+	from := w.wall().Add(-400 * ms)
+	w.put()
+	records := w.primary().since(from)
+	w.expect(len(records) == 1, "a reader who starts now gets only the new record")
+	w.expect(time.Unix(0, records[0].Time).Sub(w.wall()).Abs() < time.Second, "the new record has the true date")
+}
+
+func TestDeadlinesHoldAfterClocksAreCorrected(t *testing.T) {
+	for _, restart := range []string{"none", "one by one", "all at once"} {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			w.setClocks(20*time.Second, cast...)
+			w.runFor(30 * time.Second)
+			w.expect(w.runs(time.Second), "a command ran while the clocks were ahead")
+			w.runFor(30 * time.Second)
+			w.setClocks(0, cast...)
+			for _, m := range cast {
+				if restart != "none" {
+					m.crash(true)
+				}
+				if restart == "one by one" {
+					m.start()
+					w.settle()
+				}
+			}
+			if restart == "all at once" {
+				held := w.valve(10 * time.Second)
+				w.runFor(25 * time.Second) // so that the log's last date has passed: only the edge can tell
+				for _, m := range cast {
+					m.start()
+				}
+				w.until("the held command was answered", func() bool { return held.told })
+				w.expect(held.commit == 0, "the held command did not run")
+				w.settle()
+			}
+			w.runFor(15 * time.Second)
+			for _, m := range cast[:3] {
+				m.paused = true
+			}
+			w.runFor(50 * ms)
+			late := w.valve(2 * time.Second)
+			w.runFor(12 * time.Second)
+			for _, m := range cast {
+				m.resume()
+			}
+			w.until("the late command was answered", func() bool { return late.told })
+			w.expect(late.commit == 0, "the late command did not run")
+			w.expect(w.runs(time.Second), "a timely command ran")
+		})
+	}
+}
+
+func TestClocksThatWereWrongDoNoLastingHarm(t *testing.T) {
+	for _, c := range []struct{ by, lasts time.Duration }{{year, 2 * time.Second}, {year, 20 * time.Second}, {-year, 20 * time.Second}} {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			w.expect(w.runs(time.Second), "a command ran before")
+			began := w.wall().Add(-time.Second)
+			w.setClocks(c.by, cast[:3]...)
+			for end := w.now + c.lasts; w.now < end; w.runFor(time.Second) {
+				w.expect(w.runs(time.Second), "a command ran while the clocks were wrong")
+			}
+			w.setClocks(0, cast...)
+			if c.lasts > 5*time.Second {
+				w.expect(cast[4].node.DateStatus().Step.Abs() > year/2, "the step can be shown to an operator")
+				w.runFor(8 * time.Second)
+			}
+			w.expect(w.runs(time.Second), "a command ran afterwards")
+			w.expectRightDate()
+			w.expect(w.primary().since(began)[0].Time < began.Add(2*time.Second).UnixNano(), "a reader still finds what came before")
+
+			// The dates outlast a checkpoint.
+			for range 50 {
+				w.put()
+			}
+			for _, m := range cast {
+				m.crash(true)
+			}
+			for _, m := range cast {
+				m.start()
+			}
+			w.settle()
+			w.expect(w.runs(time.Second), "a command ran after a restart")
+			w.expectRightDate()
+		})
+	}
+}
+
+// Nothing can say how long the cluster was down, so no deadline from before may hold good.
+func TestClocksSetBackDuringAPowerCutStretchNoDeadline(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.expect(w.runs(time.Second), "a command ran before")
+		for _, m := range cast {
+			m.crash(true)
+		}
+		late := w.valve(2 * time.Second)
+		w.runFor(50 * ms)
+		w.edges[0].crash()
+		w.runFor(10 * time.Second)
+		w.setClocks(-time.Hour, cast...)
+		for _, m := range cast {
+			m.start()
+		}
+		w.edges[0].start()
+		w.until("the late command was answered", func() bool { return late.told })
+		w.expect(late.commit == 0, "the late command did not run")
+		w.runs(time.Second) // the gateway may need this refusal to learn that the clock has jumped
+		w.expect(w.runs(time.Second), "a timely command ran")
+		w.setClocks(0, cast...)
+		w.runFor(8 * time.Second)
+		w.expectRightDate()
+	})
+}
+
+// The gateway stores a command offline, with a clock that is ahead, and then loses power for too long.
+func TestDeadlineStoredOfflineDoesNotTrustTheGatewaysClock(t *testing.T) {
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		d, edge := w.devices[0], w.edges[0]
+		w.expect(w.runs(time.Second), "a command ran before")
+		reboot := func(after time.Duration) {
+			d.powerOff()
+			w.runFor(after)
+			d.bootID = [16]byte{}
+			d.boot()
+		}
+		edge.crash()
+		for reboot(ms); d.wallError < time.Hour; {
+			reboot(ms)
+		}
+		late, timely := w.valve(5*time.Second), w.valve(time.Minute)
+		d.perform(gateway.Effects{Save: true})
+		edge.start()
+		reboot(10 * time.Second)
+		w.until("both commands were answered", func() bool { return late.told && timely.told })
+		w.expect(late.commit == 0 && timely.commit != 0, "only the timely command ran")
+	})
+}

@@ -1,0 +1,82 @@
+package replicaserver
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+)
+
+// watchClocksEvery is how often the node's times are copied.
+const watchClocksEvery = 50 * time.Millisecond
+
+// clocks are the node's times, for goroutines that must not wait for its lock. Each is
+// what it was when the server began, in nanoseconds, or 0 if that is not known.
+type clocks struct {
+	date, count atomic.Int64
+	status      atomic.Pointer[admin.Clock]
+}
+
+// watchClocks keeps s.clocks current until ctx ends, and logs what is wrong with them.
+func (s *server) watchClocks(ctx context.Context) {
+	var last admin.Clock
+	every(ctx, watchClocksEvery, func() {
+		var status replica.DateStatus
+		s.enter(func() {
+			// Reading the server's age last makes the count err low, as it must.
+			date, count, age := s.node.Date().UnixNano(), int64(s.node.Counted()), int64(time.Since(s.began))
+			s.clocks.date.Store(date - age)
+			if count != 0 {
+				s.clocks.count.Store(count - age)
+			}
+			status = s.node.DateStatus()
+		})
+		now := admin.Clock{OffMS: status.Off.Milliseconds(), StepMS: status.Step.Milliseconds(), StepAgeMS: status.Ago.Milliseconds()}
+		s.clocks.status.Store(&now)
+		if now.Wrong() && !last.Wrong() {
+			s.warn("this machine's clock differs from the cluster's date", "ahead_by", status.Off.Round(time.Millisecond))
+		}
+		if now.StepMS != last.StepMS {
+			s.log.Warn("most replicas' clocks were set, and the cluster's date has followed them", "ahead_by", status.Step.Round(time.Millisecond))
+		}
+		last = now
+	})
+}
+
+// date is for judging certificates, so that this machine's own clock shuts nobody out.
+func (s *server) date() time.Time {
+	origin := s.clocks.date.Load()
+	if origin == 0 {
+		return time.Now()
+	}
+	return time.Unix(0, origin).Add(time.Since(s.began))
+}
+
+// Date implements [admin.Backend].
+func (b backend) Date() time.Time { return b.date() }
+
+func (s *server) pulse(c *conn) []byte {
+	pulse := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(time.Now().UnixNano()))
+	if c.speaks < wire.Format3 {
+		return pulse
+	}
+	count := s.clocks.count.Load()
+	if count != 0 {
+		count += int64(time.Since(s.began))
+	}
+	return binary.LittleEndian.AppendUint64(pulse, uint64(count))
+}
+
+// hearClock takes an edge's Clock frame.
+func (s *server) hearClock(frame wire.Frame) error {
+	var m wire.Clock
+	err := m.Decode(frame.Body())
+	if err == nil {
+		s.enter(func() { s.node.HearClock(m.Millis * uint64(time.Millisecond)) })
+	}
+	return err
+}
