@@ -187,6 +187,9 @@ func (ad *admission) probed(now time.Duration, cred *credential, nonce wire.Nonc
 	case refusal.Taken:
 		ad.stats.Contested++
 		cred.account.contest(now)
+		for _, w := range a.waiters {
+			w.taken = true
+		}
 		ad.turnAway(cred, time.Duration(refusal.RetryAfter)*time.Millisecond+ad.jitter.around(minHint))
 	default:
 		ad.enqueue(cred)

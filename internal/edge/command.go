@@ -212,7 +212,7 @@ func (cs *commands) retryLater(asker Asker, s *summary, after time.Duration) {
 	default:
 		cs.answer = wire.Answer{
 			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())),
-			Session: s.session, Nonce: s.nonce, First: s.first, Commit: cs.uplink.Commit(),
+			Session: s.session, Nonce: s.nonce, First: s.first, Taken: s.taken, Commit: cs.uplink.Commit(),
 		}
 		asker.Answer(&cs.answer)
 	}

@@ -192,6 +192,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 	}
 	if wait := cred.account.chargeCommand(now, &r.summary, cred.applicant.admitted); wait > 0 {
 		c.stats.Throttled++
+		r.taken = r.registers() && cred.account.contested(now)
 		c.commands.retryLater(asker, &r.summary, wait+c.jitter.around(throttledHint))
 		return Outcome{Pause: commandCost, Backlog: true}
 	}

@@ -21,6 +21,7 @@ type summary struct {
 	quiet   bool
 	deletes bool        // a position
 	tenure  wire.Tenure // as the log will get it
+	taken   bool        // a registration that its credential's own session is known to be in the way of
 	offered bool        // its client was willing to yield
 }
 

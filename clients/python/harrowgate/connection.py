@@ -1,5 +1,6 @@
 """One mutual-TLS connection to an edge."""
 
+import contextlib
 import errno
 import os
 import random
@@ -9,8 +10,9 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 from . import wire
 from .expiry import Context
@@ -18,6 +20,23 @@ from .expiry import Context
 _SERVER_NAME = "edge.harrowgate"
 _CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
 _CHUNK = 65_536
+# This TCP segment fits a packet of 1,280 bytes. Some paths drop larger ones without telling the sender.
+_SEGMENT = 1280 - 40 - 20
+# The kernel repeats an unanswered connect at waits that double. A new dial finds a returned edge sooner.
+_CONNECT_REPEATS = 3
+# While a name has other addresses, one gets this long for its handshake, doubled after slow dials.
+HASTY_SECONDS = 3.0
+
+# By name: how often it has been dialled, from a random start. Each dial begins at its next address.
+_turns: dict[tuple[str, int], int] = {}
+
+
+class PortalError(OSError):
+    """Something that is no edge has answered, such as a carrier's portal."""
+
+
+class WaitedError(TimeoutError):
+    """The edge has kept the connection waiting for the cluster."""
 
 
 class EdgeError(Exception):
@@ -35,7 +54,7 @@ def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
         raise ValueError(f"{path} is not a credential: it must hold a certificate, a key and an authority")
     context = Context(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.set_alpn_protocols([wire.PROTOCOL])
+    context.set_alpn_protocols(wire.PROTOCOLS)
     try:
         context.load_cert_chain(path)
         context.load_verify_locations(cadata=certificates[1].decode("ascii"))
@@ -53,62 +72,112 @@ def parse_address(edge: str) -> tuple[str, int]:
 
 
 class Connection:
-    """Given a timeout, it blocks until it is greeted; given None, call advance. It never blocks later."""
+    """Given a timeout, it blocks until it is greeted; given None, call advance. It never blocks later.
+
+    If it blocks, it gives one of a name's several addresses hasty seconds for the handshake, and
+    stays for stay seconds at an edge that keeps it waiting.
+    """
 
     socket: socket.socket
     greeting: wire.Greeting
 
-    def __init__(self, address: tuple[str, int], context: ssl.SSLContext, timeout: float | None) -> None:
+    def __init__(
+        self,
+        address: tuple[str, int],
+        context: ssl.SSLContext,
+        timeout: float | None,
+        *,
+        hasty: float = HASTY_SECONDS,
+        stay: float = 0,
+    ) -> None:
         self._incoming = bytearray()
         self.outgoing: deque[memoryview] = deque()
         self.opened = False  # The handshake is over, and the greeting is due.
+        self.has_alternatives = False  # The name has other addresses.
+        self.wait_reason: str | None = None  # The edge's, if it keeps the connection waiting.
         self._steps = self._dial(address, context)
         self.awaited = next(self._steps)  # The selector event that advance waits for, or 0 once greeted.
         if timeout is not None:
-            self._block(time.monotonic() + timeout)
+            self._block(timeout, hasty, stay)
 
     def advance(self) -> bool:
         """Go on with the dial, without waiting, and tell whether it is greeted. It may replace socket."""
         self.awaited = next(self._steps, 0)
         return not self.awaited
 
-    def _block(self, until: float) -> None:
+    def _block(self, timeout: float, hasty: float, stay: float) -> None:
+        began = time.monotonic()
         try:
             while self.awaited:
+                allowed = timeout
+                if self.wait_reason is not None:
+                    allowed = min(timeout, stay)
+                elif self.has_alternatives and not self.opened:
+                    allowed = min(timeout, hasty)
                 with selectors.DefaultSelector() as selector:
                     selector.register(self.socket, self.awaited)
-                    if not selector.select(until - time.monotonic()):
-                        raise TimeoutError("no greeting in time")
+                    ready = selector.select(began + allowed - time.monotonic())
+                if not ready and self.wait_reason is not None:
+                    raise WaitedError(f"it is waiting for the cluster: {self.wait_reason!r}")
+                if not ready:
+                    raise TimeoutError("no greeting in time")
                 self.advance()
         except BaseException:
             self.socket.close()
             raise
 
     def _dial(self, address: tuple[str, int], context: ssl.SSLContext) -> Generator[int, None, None]:
-        yield from self._connect(address)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        places = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+        places.sort(key=str)
+        turn = _turns[address] = _turns.get(address, random.getrandbits(16)) + 1
+        turn %= max(len(places), 1)
+        places, self.has_alternatives = places[turn:] + places[:turn], len(places) > 1
+        yield from self._connect(places)
+        try:
+            secure = yield from self._shake(context)
+        except ssl.SSLCertVerificationError as error:
+            self.socket.close()
+            yield from self._connect(places)
+            if not (yield from self._is_edge()):
+                raise PortalError(f"something that is no edge has answered: {error}") from error
+            raise
+        self.opened = True
+        if isinstance(context, Context):
+            context.check_expiry(secure.getpeercert(binary_form=True) or b"")
+        while not isinstance(frame := next(self.receive(), None), wire.Greeting):
+            if isinstance(frame, wire.Wait):
+                self.wait_reason = frame.reason
+            elif frame is None:
+                yield selectors.EVENT_READ
+            else:
+                raise wire.ProtocolError("a first frame that is not a greeting")
+        self.greeting, self.wait_reason = frame, None
+
+    def _shake(self, context: ssl.SSLContext) -> Generator[int, None, ssl.SSLSocket]:
         self.socket = secure = context.wrap_socket(
             self.socket, server_hostname=_SERVER_NAME, do_handshake_on_connect=False
         )
-        while not self.opened:
+        while True:
             try:
                 secure.do_handshake()
-                self.opened = True
+                return secure
             except ssl.SSLWantReadError:
                 yield selectors.EVENT_READ
             except ssl.SSLWantWriteError:
                 yield selectors.EVENT_WRITE
-        if isinstance(context, Context):
-            context.check_expiry(secure.getpeercert(binary_form=True) or b"")
-        while (greeting := next(self.receive(), None)) is None:
-            yield selectors.EVENT_READ
-        if not isinstance(greeting, wire.Greeting):
-            raise wire.ProtocolError("a first frame that is not a greeting")
-        self.greeting = greeting
 
-    def _connect(self, address: tuple[str, int]) -> Generator[int, None, None]:
-        places = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
-        random.shuffle(places)  # One that swallows packets then spoils only some dials.
+    def _is_edge(self) -> Generator[int, None, bool]:
+        """Tell another cluster's edge from a portal. Nothing is shown to the peer, or believed of it."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.set_alpn_protocols(wire.PROTOCOLS)
+        try:
+            secure = yield from self._shake(context)
+        except OSError:
+            return False
+        return secure.selected_alpn_protocol() in wire.PROTOCOLS
+
+    def _connect(self, places: Sequence[Any]) -> Generator[int, None, None]:
         failure = OSError("the name has no address")
         for family, kind, protocol, _, place in places:
             try:
@@ -117,6 +186,10 @@ class Connection:
                 failure = error
                 continue
             self.socket.setblocking(False)
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with contextlib.suppress(OSError, AttributeError):  # Not every system has these.
+                self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SEGMENT)
+                self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, _CONNECT_REPEATS)
             if (code := self.socket.connect_ex(place)) in (0, errno.EINPROGRESS, errno.EWOULDBLOCK):
                 yield selectors.EVENT_WRITE
                 if not (code := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):

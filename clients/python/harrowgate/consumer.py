@@ -4,6 +4,7 @@ import logging
 import os
 import random
 import socket
+import ssl
 import struct
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -11,8 +12,8 @@ from datetime import UTC, datetime, timedelta
 from types import TracebackType
 from typing import NamedTuple, Self, TypeVar
 
-from . import wire
-from .connection import Connection, EdgeError, load_credential, parse_address
+from . import lookout, wire
+from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError, load_credential, parse_address
 
 _ERROR, _POSITION, _POSITIONED, _FETCH, _DELIVERY = 7, 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE = 1, 2, 3
@@ -108,7 +109,7 @@ class Consumer:
         cluster: str = "",
         since: datetime | None = None,
         skip_unread: bool = False,
-        keep_alive: float = 180,
+        keep_alive: float = 210,
         skip_released: bool = False,
     ) -> None:
         if isinstance(edges, str) or not edges:
@@ -137,6 +138,7 @@ class Consumer:
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._matched = self._onward = False
         self._socket: socket.socket | None = None
+        self._lookout: lookout.Lookout | None = None
         self._id = self._foreign = 0
 
     def __enter__(self) -> Self:
@@ -186,7 +188,9 @@ class Consumer:
         """Disconnect. The next call connects again."""
         if self._socket is not None:
             self._socket.close()
-        self._socket, self._at_end = None, False
+        if self._lookout is not None:
+            self._lookout.close()
+        self._socket, self._lookout, self._at_end = None, None, False
 
     def _open(self, until: float) -> None:
         if not self._opened:
@@ -201,14 +205,17 @@ class Consumer:
 
     def _insist(self, attempt: Callable[[float], _T], until: float) -> _T:
         """Repeat an attempt, at one edge after another. It is told the seconds that are left."""
-        pause, warn_at = 0.01, time.monotonic() + _PATIENCE
+        pause, hasty, warn_at = 0.01, HASTY_SECONDS, time.monotonic() + _PATIENCE
         while True:
             try:
                 left = max(0.01, until - time.monotonic())
-                self._connect(left)
+                self._connect(left, hasty, stay=pause)
                 return attempt(left)
             except (OSError, EdgeError, _RetryError, wire.ProtocolError, struct.error) as error:
                 self.close()
+                paused = isinstance(error, WaitedError)  # At an edge, which would have told of the end.
+                if isinstance(error, TimeoutError) and not paused:
+                    hasty *= 1.5
                 trouble = "edge {}:{}: {}".format(*self._edges[0], error)
                 if isinstance(error, EdgeError) and error.code in _BARRED:
                     raise ReadError(trouble) from error
@@ -221,14 +228,17 @@ class Consumer:
             if now >= warn_at:
                 _log.warning("the consumer is not being served, and goes on trying: %s", trouble)
                 warn_at = now + 60
-            time.sleep(min(random.uniform(pause / 2, pause), until - now))
+            if not paused:
+                time.sleep(min(random.uniform(pause / 2, pause), _PATIENCE, until - now))
             pause = min(2 * pause, max(2.0, self._keep_alive / 8))
 
-    def _connect(self, left: float) -> None:
+    def _connect(self, left: float, hasty: float, stay: float) -> None:
         if self._socket is not None:
             return
         foreign, self._foreign = self._foreign, 0
-        connection = Connection(self._edges[0], self._context, min(left, 2 * _PATIENCE))
+        connection = Connection(
+            self._edges[0], self._context, min(left, 2 * _PATIENCE), hasty=hasty, stay=stay
+        )
         self._socket, cluster = connection.socket, connection.greeting.cluster.hex()
         self._origin = self._position
         if self._pinned and self._cluster and cluster != self._cluster:
@@ -241,7 +251,9 @@ class Consumer:
     def _ask(self, kind: int, body: bytes, answer: int, seconds: float) -> bytes:
         assert self._socket is not None
         self._socket.settimeout(seconds)
-        self._socket.sendall(_HEADER.pack(len(body) + 2, wire.VERSION, kind) + body)
+        self._socket.sendall(_frame(kind, body))
+        if seconds > lookout.NEEDED_ABOVE + _PATIENCE and len(self._edges) > 1:
+            self._watch(seconds)
         while True:
             length, version, got = _HEADER.unpack(self._read(_HEADER.size))
             if version != wire.VERSION or not 2 <= length <= wire.MAX_FRAME_FROM_EDGE:
@@ -251,6 +263,18 @@ class Consumer:
                 raise EdgeError(wire.Error(frame[0], frame[1:].decode(errors="replace")))
             if got == answer and frame[:8] == body[:8]:
                 return frame
+
+    def _watch(self, seconds: float) -> None:
+        """Wait for an answer to begin, with a lookout at another edge."""
+        assert isinstance(self._socket, ssl.SSLSocket)
+        if self._lookout is None:
+            self._lookout = lookout.Lookout(
+                self._edges[1:],
+                self._context,
+                self._keep_alive,
+                lambda wait: _frame(_FETCH, self._fetch_body(self._since, wait, limit=1)),
+            )
+        self._lookout.watch(self._socket, self._position, seconds)
 
     def _read(self, size: int) -> bytes:
         assert self._socket is not None
@@ -273,16 +297,21 @@ class Consumer:
         _check(result, f"position {self._name!r}")
         return stored, int.from_bytes(frame[17:25], "little")
 
+    def _fetch_body(self, since: int, wait: float, limit: int = 0) -> bytes:
+        self._id += 1
+        flags = self._onward | (_SAYS_MADE if self._made else 0) | (_RESUMED if self._resumed else 0)
+        body = _FETCH_BODY.pack(
+            self._id, self._position, 0, 0, since, 0, limit, 0, int(wait * 1000), 0, 0, flags
+        )
+        if self._made:
+            body += struct.pack("<Q", self._made)
+        return body + _text(self._prefix)
+
     def _fetch(self, left: float) -> Batch | None:
         """Return the next batch, or None if it must be asked for in another way."""
         since = 0 if self._looking and self._position >= self._named else self._since
-        self._id += 1
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
-        flags = self._onward | (_SAYS_MADE if self._made else 0) | (_RESUMED if self._resumed else 0)
-        body = _FETCH_BODY.pack(self._id, self._position, 0, 0, since, 0, 0, 0, int(wait * 1000), 0, 0, flags)
-        if self._made:
-            body += struct.pack("<Q", self._made)
-        frame = self._ask(_FETCH, body + _text(self._prefix), _DELIVERY, min(left, wait + _PATIENCE))
+        frame = self._ask(_FETCH, self._fetch_body(since, wait), _DELIVERY, min(left, wait + _PATIENCE))
         _, result, flags, through, floor, head, count = _DELIVERY_HEAD.unpack_from(frame)
         caught_up = bool(flags & _CAUGHT_UP)
         if flags & _FOREIGN:
@@ -339,6 +368,10 @@ def _nanoseconds(when: datetime) -> int:
 
 def _deadline(timeout: float | None) -> float:
     return float("inf") if timeout is None else time.monotonic() + timeout
+
+
+def _frame(kind: int, body: bytes) -> bytes:
+    return _HEADER.pack(len(body) + 2, wire.VERSION, kind) + body
 
 
 def _text(text: str) -> bytes:

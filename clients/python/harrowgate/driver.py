@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 
 from . import wire
 from .clock import real_time
-from .connection import Connection, EdgeError, parse_address
+from .connection import HASTY_SECONDS, Connection, EdgeError, parse_address
 from .outcomes import MayHaveRunError
 from .publisher import Publisher
 from .route import Router
@@ -151,6 +151,8 @@ class Driver:
             if not publisher.has_work() and not self._connections:
                 return math.inf
             edge_to_dial = router.dial(now)
+            for unwanted in [e for e in self._connections if e == edge_to_dial or not router.wants(e)]:
+                self._connections.pop(unwanted).socket.close()
             until = min(router.deadline(), self._poll_at(), publisher.expires_at())
         if edge_to_dial:
             self._dial(edge_to_dial)
@@ -160,14 +162,16 @@ class Driver:
     def _dial(self, edge: str) -> None:
         """Start a dial without the lock, since looking a name up may block."""
         try:
-            self._connections[edge] = Connection(self._addresses[edge], self._context, None)
+            connection = self._connections[edge] = Connection(self._addresses[edge], self._context, None)
+            if connection.has_alternatives:
+                self._router.hurry(edge, HASTY_SECONDS)
         except _FAILURES as error:
             with self.changed:
                 self._router.failed(edge, real_time())
                 self._failed(edge, error, real_time())
 
     def _guarded(self, act: Callable[[str, float], None], edge: str, now: float) -> None:
-        if connection := self._connections.get(edge):
+        if (connection := self._connections.get(edge)) and self._router.wants(edge):
             try:
                 act(edge, now)
             except _FAILURES as error:
@@ -177,7 +181,14 @@ class Driver:
     def _receive(self, edge: str, now: float) -> None:
         connection, publisher, router = self._connections[edge], self.publisher, self._router
         if connection.awaited:
-            if not connection.advance():
+            greeted = connection.advance()
+            if connection.opened:
+                router.hurry(edge, math.inf)
+            if connection.wait_reason is not None:
+                router.told_to_wait(edge, now)
+                self._last_failure = f"edge {edge} is waiting for the cluster: {connection.wait_reason!r}"
+                self._rejected_since.pop(edge, None)
+            if not greeted:
                 return
             if (trip := router.greeted(edge, now)) is not None:
                 publisher.connected(connection.greeting, trip, now)

@@ -17,12 +17,20 @@ _MAX_STRIKES = 3
 _RECORD = 16_384
 _SLOWEST_BYTE = 0.0004
 _REFUSAL_WAITS = (0.05, 10.0, 30.0, 60.0)
+# An edge that keeps a connection waiting greets it when the cluster is back, and says so every 5 s.
+_MAX_WAITING = _MAX_DIALS - 1
+_WAITING_PATIENCE = 15.0
 
 
 @dataclass(slots=True)
 class _Dial:
     began: float
     until: float
+    hurried_until: float = math.inf  # For its handshake, if its name has other addresses.
+    waited: float | None = None  # How long its handshake took, once its edge has said to wait.
+
+    def due(self) -> float:
+        return min(self.until, self.hurried_until)
 
 
 @dataclass(slots=True)
@@ -74,7 +82,7 @@ class Router:
 
     def expired(self, now: float) -> list[str]:
         """Give up the connections that have not answered in time, and return their edges."""
-        edges = [edge for edge, dial in self._dials.items() if now >= dial.until]
+        edges = [edge for edge, dial in self._dials.items() if now >= dial.due()]
         self._slow_dials += len(edges)
         if len(self._dials) == _MAX_DIALS and not edges and now >= self._next_dial:
             edges.append(next(iter(self._dials)))
@@ -86,8 +94,13 @@ class Router:
         return edges
 
     def dial(self, now: float) -> str | None:
-        """Return an edge to dial now, if any."""
-        if now < self._dial_at() or len(self._dials) == _MAX_DIALS:
+        """Return an edge to dial now, if any. That may leave another connection unwanted."""
+        if now < self._dial_at():
+            return None
+        waiting = self._waiting()
+        if len(waiting) >= _MAX_WAITING or not self._has_free_edge():
+            del self._dials[waiting[0]]  # Even its own address may lead to another edge next time.
+        if len(self._dials) == _MAX_DIALS:
             return None
         edge = min((e for e in self._strikes if not self.wants(e)), key=self._strikes.__getitem__)
         self._raced += bool(self._dials)
@@ -96,9 +109,36 @@ class Router:
         self._next_dial = now + _doubled(race, self._raced, 5) * random.uniform(1, 1.25)
         return edge
 
+    def hurry(self, edge: str, seconds: float) -> None:
+        """Bound a dial's handshake, doubled after slow dials; or with math.inf, note that it is over."""
+        if dial := self._dials.get(edge):
+            dial.hurried_until = dial.began + _doubled(seconds, self._slow_dials)
+
+    def told_to_wait(self, edge: str, now: float) -> None:
+        """Note that an edge will greet when it can. Others are tried only in case it alone is cut off."""
+        dial = self._dials[edge]
+        dial.until = now + _WAITING_PATIENCE + self._late()
+        if dial.waited is None:
+            dial.waited, self._raced = now - dial.began, 0
+            self._strike(edge)
+            self._refused(now)
+
+    def _refused(self, now: float) -> None:
+        wait = min(_doubled(0.05, 2 * self._refusals, 12), 60)
+        if self._stream:
+            wait = _REFUSAL_WAITS[min(self._refusals, len(_REFUSAL_WAITS) - 1)]
+        self._refusals, self._next_dial = self._refusals + 1, now + wait * random.uniform(0.25, 1.5)
+
+    def _waiting(self) -> list[str]:
+        return [edge for edge, dial in self._dials.items() if dial.waited is not None]
+
+    def _has_free_edge(self) -> bool:
+        return len(self._dials) + bool(self._stream) < len(self._strikes)
+
     def greeted(self, edge: str, now: float) -> float | None:
         """Take a greeting. If its connection is now the one in use, return a guess at the round trip."""
-        trip = (now - self._dials[edge].began) / 3
+        dial = self._dials[edge]
+        trip = (dial.waited or now - dial.began) / 3
         self._dials.clear()
         self._raced = self._slow_dials = self._refusals = 0
         self._next_dial = now
@@ -116,14 +156,14 @@ class Router:
     def failed(self, edge: str, now: float, *, after_handshake: bool = False) -> None:
         """Note that a connection or a dial has ended."""
         self._strike(edge)
-        self._dials.pop(edge, None)
+        dial = self._dials.pop(edge, None)
+        refused = after_handshake and not (dial and dial.waited)
         if self._stream and edge == self._stream.edge:
             if now - self._stream.since > 5:
                 self._failures = 0
             self._stream = None
-        if self._stream and after_handshake:  # It may be cut off from the replicas, like all the others.
-            wait = _REFUSAL_WAITS[min(self._refusals, len(_REFUSAL_WAITS) - 1)]
-            self._refusals, self._next_dial = self._refusals + 1, now + wait * random.uniform(0.25, 1.5)
+        if self._stream and refused:  # It may be cut off from the replicas, like all the others.
+            self._refused(now)
         else:
             wait = min(_doubled(0.05, self._failures, 10), 5)
             self._failures, self._next_dial = self._failures + 1, now + wait * random.uniform(0.25, 1)
@@ -149,6 +189,8 @@ class Router:
         self._strikes[stream.edge] = 0
         if pong is None:
             self._failures = self._silences = self._stalls = self._refusals = 0
+            for edge in self._waiting():
+                del self._dials[edge]
             stream.stall_at, self._next_dial = math.inf, min(self._next_dial, now + self._late())
         elif 0 < pong <= stream.pings_sent:  # Any other token reports the progress of an upload.
             self._silences = min(self._silences, int(self._awaiting))
@@ -170,7 +212,7 @@ class Router:
 
     def deadline(self) -> float:
         """Say when expired, dial or ping is next due."""
-        times = [self._dial_at(), *(dial.until for dial in self._dials.values())]
+        times = [self._dial_at(), *(dial.due() for dial in self._dials.values())]
         if stream := self._stream:
             times += [self._dead_at(stream), self._ping_at(stream)]
         return min(times)
@@ -194,7 +236,7 @@ class Router:
         self._slow_uploads = self._slow_uploads + 1 if stream.upload else 0
 
     def _dial_at(self) -> float:
-        if len(self._dials) + bool(self._stream) == len(self._strikes):
+        if not self._has_free_edge() and not 0 < len(self._waiting()) == len(self._dials):
             return math.inf
         return max(self._next_dial, self._doubt_at(self._stream)) if self._stream else self._next_dial
 

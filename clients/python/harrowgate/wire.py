@@ -8,7 +8,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 VERSION = 1
-PROTOCOL = "harrowgate/2"
+PROTOCOLS = ["harrowgate/3", "harrowgate/2"]
 MAX_WINDOW = 16
 MAX_TOPIC = 255
 MAX_PAYLOAD = 262_144
@@ -18,6 +18,8 @@ MAX_FRAME_FROM_EDGE = 4_194_304
 NO_NONCE = bytes(16)
 
 _GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
+_DELIVERY, _WAIT = 25, 36
+_FIRST_COMMIT = slice(54, 62)  # In a Delivery, after its head and the first record's time and tag.
 _PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY, _LAST_TAG = 1, 2, 4, 8, 16, 32, 64, 128
 _HEADER = struct.Struct("<IBB")
 _CONTROL_BYTE = re.compile(rb"[\x00-\x1f\x7f]")
@@ -67,7 +69,7 @@ class Greeting(NamedTuple):
     cluster: bytes
     commit: int
     lease: int
-    format: int = 0  # 0 from an edge that did not choose PROTOCOL.
+    format: int = 0  # 0 from an edge that chose none of PROTOCOLS.
 
 
 class Receipt(NamedTuple):
@@ -119,7 +121,19 @@ class Error(NamedTuple):
     text: str
 
 
-Frame = Greeting | Answer | Pong | Error
+class Wait(NamedTuple):
+    """The edge does not hear the cluster, and will greet as soon as it does."""
+
+    reason: str
+
+
+class Delivery(NamedTuple):
+    """As much of one as a lookout needs."""
+
+    first: int  # The commit number of its first record, or 0.
+
+
+Frame = Greeting | Answer | Pong | Error | Wait | Delivery
 
 
 def write(topic: str, payload: bytes) -> Write:
@@ -211,6 +225,10 @@ def _decode(kind: int, body: bytes) -> Frame:
         return Pong(*struct.unpack("<QQ" if len(body) == 16 else "<QQQ", body))
     if kind == _ERROR:
         return Error(body[0], body[1:].decode(errors="replace"))
+    if kind == _WAIT:
+        return Wait(body.decode(errors="replace"))
+    if kind == _DELIVERY:
+        return Delivery(int.from_bytes(body[_FIRST_COMMIT], "little"))
     raise ProtocolError(f"a frame of unknown type {kind}")
 
 
