@@ -99,7 +99,7 @@ func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
 	t.holders.count(n.applied.unreleased)
 	shed := false
 	err := n.divide(from, b, func(_ int, cmd *wire.Command) bool {
-		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare
+		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare || s.overdraft < positionsShare && opensMQTT(cmd)
 		refused := !room || cmd.Kind != wire.KindClose && t.holders.holdsTooMuch(t.holders.byName[string(cmd.Name)], s)
 		shed = shed || refused
 		return !refused
@@ -108,6 +108,13 @@ func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
 		n.counts.Shed++
 	}
 	return err
+}
+
+// opensMQTT reports whether a command connects or subscribes an MQTT client. It is worth
+// as much as a position, since that client can read nothing without it.
+func opensMQTT(cmd *wire.Command) bool {
+	var s wire.Submit
+	return cmd.Kind == wire.KindSubmit && cmd.DecodeSubmit(&s) == nil && s.MQTT != nil && len(s.Writes) == 0
 }
 
 // takeControl logs those positions, closes and barriers of a batch that are worth their room.

@@ -68,6 +68,9 @@ type Answer struct {
 	// those that the receipt keeps, and otherwise the Submit's.
 	First   RequestNum
 	Replies []Reply
+
+	// MQTT is the MQTTSession for an edge's CONNECT. It follows the count, as in a Submit.
+	MQTT []byte `format:"3"`
 }
 
 const (
@@ -102,7 +105,7 @@ func (a *Answer) Append(b []byte) []byte {
 	if t := &a.LastTag; a.HasLastTag {
 		b = append(AppendU64(le.AppendUint64(b, t.Tag), t.Commit), Flag(t.Forgotten, 1))
 	}
-	b = append(AppendU64(b, a.First), byte(len(a.Replies)))
+	b = appendCount(AppendU64(b, a.First), len(a.Replies), a.MQTT)
 	for _, r := range a.Replies {
 		b = le.AppendUint64(AppendU64(append(b, byte(r.Result)), r.Commit), r.Offset)
 	}
@@ -131,7 +134,8 @@ func (a *Answer) Decode(body []byte) error {
 		a.LastTag = LastTag{Tag: c.U64(), Commit: c.Commit(), Forgotten: c.U8() != 0}
 	}
 	a.First = c.RequestNum()
-	count := int(c.U8())
+	var count int
+	count, a.MQTT = c.count()
 	if count > MaxWindow {
 		return fmt.Errorf("%w: %d replies in one answer, and the limit is %d", ErrMalformed, count, MaxWindow)
 	}

@@ -152,7 +152,7 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			return Survey{}, err
 		}
 		if s.Numbers += used; cmd.Heard != 0 || cmd.Packed || cmd.Kind > KindPosition {
-			s.Format = Format2
+			s.Format = max(s.Format, Format2)
 		}
 	}
 	return s, nil

@@ -23,10 +23,16 @@ const (
 	packedFinished
 	packedFirstIsOne
 	packedCountShift = iota
+
+	// A submit with an MQTT part begins | packedMQTT | length | part |. No count gives that byte.
+	packedMQTT = 0xff
 )
 
 // Pack makes the command a packed s. Heard must be set. The body is appended to b.
 func (m *Command) Pack(s *Submit, b []byte) {
+	if s.MQTT != nil {
+		b = append(binary.AppendUvarint(append(b, packedMQTT), uint64(len(s.MQTT))), s.MQTT...)
+	}
 	finished := flat.Abridge(&s.Finished)
 	flags := Flag(s.Session == 0, packedRegisters) | Flag(finished != Nonce{}, packedFinished) | Flag(s.First == 1, packedFirstIsOne)
 	b = append(b, flags|byte(len(s.Writes))<<packedCountShift)
@@ -70,6 +76,10 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 	}
 	flags := c.U8()
 	*s = Submit{First: 1, Writes: s.Writes[:0]}
+	if flags == packedMQTT {
+		s.MQTT = c.Bytes(int(min(c.Varint(), MaxFrame)))
+		flags = c.U8()
+	}
 	if flags&packedRegisters == 0 {
 		s.Session = SessionID(below())
 	} else {

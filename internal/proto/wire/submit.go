@@ -105,6 +105,32 @@ type Submit struct {
 
 	First  RequestNum // request number of Writes[0]; 0 without writes
 	Writes []Write
+
+	// MQTT, if set, is an MQTTCommand, and Session is then an MQTT connection. Only an edge
+	// makes such a submit. It adds 128 to the count, and puts | length 2 | part | after that.
+	MQTT []byte `format:"3"`
+}
+
+// hasMQTT is added to the count of a Submit's writes, or of an Answer's replies.
+const hasMQTT = 128
+
+func appendCount(b []byte, count int, mqtt []byte) []byte {
+	if len(mqtt) == 0 {
+		return append(b, byte(count))
+	}
+	return append(le.AppendUint16(append(b, byte(count)|hasMQTT), uint16(len(mqtt))), mqtt...)
+}
+
+// count reads what appendCount wrote. An empty part leaves the count too high.
+func (c *Cursor) count() (count int, mqtt []byte) {
+	count = int(c.U8())
+	if count&hasMQTT != 0 && count&^hasMQTT <= MaxWindow {
+		mqtt = c.Bytes(int(c.U16()))
+	}
+	if len(mqtt) == 0 {
+		return count, nil
+	}
+	return count &^ hasMQTT, mqtt
 }
 
 // Append appends the frame.
@@ -120,7 +146,7 @@ func (s *Submit) AppendBody(b []byte) []byte {
 		b = append(AppendU64(b, s.Since), s.windowByte())
 		b = append(b, s.Finished[:]...)
 	}
-	b = append(AppendU64(b, s.First), byte(len(s.Writes)))
+	b = appendCount(AppendU64(b, s.First), len(s.Writes), s.MQTT)
 	for i := range s.Writes {
 		w := &s.Writes[i]
 		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload))|uint32(w.optional())<<writeShift)
@@ -152,7 +178,8 @@ func (s *Submit) Decode(body []byte) error {
 		s.setWindowByte(s.Window)
 	}
 	s.First = c.RequestNum()
-	count := int(c.U8())
+	var count int
+	count, s.MQTT = c.count()
 	if count > MaxWindow {
 		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, count, MaxWindow)
 	}
@@ -193,8 +220,11 @@ func (s *Submit) checkShape() error {
 	return nil
 }
 
-// Verify checks every write's topic and checksum.
+// Verify checks every write's topic and checksum in a client's submit, which has no MQTT part.
 func (s *Submit) Verify() error {
+	if s.MQTT != nil {
+		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, hasMQTT+len(s.Writes), MaxWindow)
+	}
 	for i := range s.Writes {
 		w := &s.Writes[i]
 		err := CheckTopic(w.Topic)
@@ -210,6 +240,9 @@ func (s *Submit) Verify() error {
 
 // Format returns the lowest cluster format that understands the submit.
 func (s *Submit) Format() Format {
+	if s.MQTT != nil {
+		return Format3
+	}
 	if s.Tenure != Lease || s.AsksTag || slices.ContainsFunc(s.Writes, func(w Write) bool { return w.optional() != 0 }) {
 		return Format2
 	}

@@ -59,6 +59,7 @@ type state struct {
 	dates       dates
 	skips       wire.Skips
 	follows     follows
+	mqtt        mqttSessions
 	discards    logread.Discards
 	writers     writers
 }

@@ -139,6 +139,7 @@ func (b *Broker) control() error {
 		return nil
 	case cmd.Kind == kindDisown && c.Len() == 0:
 		b.table.Disown(at)
+		b.disownMQTT()
 		return nil
 	case cmd.Kind == kindDropConsumer:
 		return b.dropNamed(string(cmd.Name), string(cmd.Body))

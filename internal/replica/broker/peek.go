@@ -14,7 +14,7 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 	for b.ahead.over(commands); b.next(); {
 		w := b.walk
 		o := answer.Outcome{Commit: b.commit}
-		if w.wellFormed && w.submit.Session == 0 {
+		if w.wellFormed && w.submit.Session == 0 && w.submit.MQTT == nil {
 			o.Admission = b.table.PeekRegister(b.commit, *w.registration(new(session.Registration)))
 		}
 		switch decision := o.Admission.Decision; {
@@ -65,6 +65,9 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 	w, applied := b.walk, b.commit
 	if b.refuseForeign(&dst, applied) {
 		return dst
+	}
+	if w.submit.MQTT != nil {
+		return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
 	}
 	o, id := answer.Outcome{Commit: b.commit, Requests: b.decided[:0]}, w.submit.Session
 	// A session above the commit number may have been registered in a view that this replica has not seen.

@@ -39,6 +39,7 @@ var sections = []section{
 	datesSection,
 	skipsSection,
 	followsSection,
+	mqttSection,
 	discardsSection,
 	writersSection,
 }

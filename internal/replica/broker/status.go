@@ -40,10 +40,11 @@ type Stats struct {
 	Full   bool
 	Table  session.Stats // Table.Counts.Applied is the number of records ever written
 
-	Topics      int
-	Consumers   int
-	Revocations int
-	Register    RegisterMark
+	Topics       int
+	Consumers    int
+	Revocations  int
+	MQTTSessions int
+	Register     RegisterMark
 
 	Floor                  wire.Commit
 	RetainedBytes          int64         // of entries above the floor
@@ -60,9 +61,11 @@ type Stats struct {
 
 // Stats returns the state's figures, in about a microsecond.
 func (b *Broker) Stats() Stats {
+	table := b.table.Stats()
+	table.Counts.Applied += b.mqtt.records
 	return Stats{
 		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
-		Full: b.table.Frozen(), Table: b.table.Stats(),
+		Full: b.table.Frozen(), Table: table, MQTTSessions: b.mqtt.table.Len(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,

@@ -20,6 +20,10 @@ func (b *Broker) submit(out *[]byte) {
 	if b.refuseForeign(out, o.Commit) {
 		return
 	}
+	if s.MQTT != nil {
+		b.mqttSubmit(out)
+		return
+	}
 
 	id, writes := s.Session, len(s.Writes)
 	switch {

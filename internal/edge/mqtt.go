@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// MQTTTerms are for the MQTT door, which has one command of a connection under way at a time.
+var MQTTTerms = &Terms{
+	Patience: 100 * time.Millisecond, GatewayConns: wire.MaxMQTTClients, OtherConns: 256, ConnectionCost: connectionCost,
+}
+
+// SetMQTT is SetSubmit for a submit with an MQTT part. Any role has MQTT sessions, and only a gateway writes.
+func (r *Request) SetMQTT(id *Identity, m *wire.Submit) {
+	size := 128 + len(m.MQTT)
+	for i := range m.Writes {
+		size += m.Writes[i].Size()
+	}
+	r.buffer = spare.Sized(size)
+	r.frameType, r.body, r.forbidden, r.submit = wire.TypeSubmit, m.AppendBody(*r.buffer), false, *m
+	r.noteSubmit(id)
+	if id.mayWrite() != nil {
+		r.denied = 1<<len(m.Writes) - 1
+	}
+}
+
+// MayWrite reports whether this Core lets an identity write to a topic. It needs no lock.
+func (c *Core) MayWrite(id *Identity, topic []byte) bool {
+	return id.Role == Gateway && id.covers(topic) && !c.Barred(topic)
+}
+
+// MayRead reports whether this Core lets an identity read a prefix. It needs no lock.
+func (c *Core) MayRead(id *Identity, prefix []byte) bool {
+	if id.Role == Gateway && (len(id.Follow) == 0 || c.config.Group.Several() && !c.isCommand(prefix)) {
+		return false
+	}
+	return id.coversReading(prefix)
+}

@@ -1,0 +1,151 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+)
+
+// From format 3 on, an edge logs what an MQTT client does as submits that have an
+// MQTT part. A CONNECT is a registration, and its commit number is the Session of the
+// connection's later commands. They use the MQTT sessions, and never the client table.
+
+// MaxMQTTClients bounds the client identifiers that one credential has sessions for.
+const MaxMQTTClients = 8
+
+// The limits of one MQTT session.
+const (
+	MaxMQTTHeld          = 16 // packet ids of QoS 2 messages that are stored and not yet released
+	MaxMQTTSubscriptions = 8
+	MaxMQTTReleases      = 64 // in one command
+)
+
+// An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
+//
+//	| flags 1: clean 1, persistent 2, subscribes 4, ends 8 | client 8, in a CONNECT, or number |
+//	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes |
+type MQTTCommand struct {
+	// Of a CONNECT.
+	Client     uint64 // a hash of the client identifier
+	Clean      bool   // an earlier session of this client is dropped
+	Persistent bool   // the session outlives the connection
+
+	// Of a later command. Its parts run in this order.
+	Number        uint64   // counts the connection's commands, from 1
+	Released      []uint16 // packet ids that are no longer held
+	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
+	Subscribes    bool     // Subscriptions replaces the session's
+	Subscriptions []MQTTSubscription
+	Ends          bool // the session is dropped
+}
+
+// An MQTTSubscription is a topic filter, with its options as MQTT 5 lays them out.
+//
+//	| options 1 | filter length 1 | filter |
+type MQTTSubscription struct {
+	Filter  string
+	Options uint8
+}
+
+// Append appends the part, which is that of a CONNECT if Number is 0.
+func (m *MQTTCommand) Append(b []byte) []byte {
+	b = append(b, Flag(m.Clean, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends, 8))
+	if m.Number == 0 {
+		b = le.AppendUint64(b, m.Client)
+	} else {
+		b = binary.AppendUvarint(b, m.Number)
+	}
+	for _, ids := range [...][]uint16{m.Released, m.IDs} {
+		b = append(b, byte(len(ids)))
+		for _, id := range ids {
+			b = le.AppendUint16(b, id)
+		}
+	}
+	if m.Subscribes {
+		b = appendSubscriptions(b, m.Subscriptions)
+	}
+	return b
+}
+
+// Decode reads the MQTT part of a submit. It reuses the memory of Released and IDs.
+func (m *MQTTCommand) Decode(s *Submit) error {
+	c := NewCursor(s.MQTT)
+	flags := c.U8()
+	*m = MQTTCommand{Clean: flags&1 != 0, Persistent: flags&2 != 0, Subscribes: flags&4 != 0, Ends: flags&8 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
+	if s.Session == 0 {
+		m.Client = c.U64()
+	} else {
+		m.Number = c.Varint()
+	}
+	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
+		for range c.U8() {
+			*ids = append(*ids, c.U16())
+		}
+	}
+	if m.Subscribes {
+		m.Subscriptions = c.subscriptions()
+	}
+	if s.Session == 0 && len(s.Writes) > 0 || s.Session != 0 && m.Number == 0 || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
+		len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
+		return fmt.Errorf("%w: an MQTT command does not fit its submit or its limits", ErrMalformed)
+	}
+	return c.Finish("MQTT command")
+}
+
+func appendSubscriptions(b []byte, list []MQTTSubscription) []byte {
+	b = append(b, byte(len(list)))
+	for _, s := range list {
+		b = AppendText(append(b, s.Options), s.Filter)
+	}
+	return b
+}
+
+func (c *Cursor) subscriptions() (list []MQTTSubscription) {
+	for range c.U8() {
+		list = append(list, MQTTSubscription{Options: c.U8(), Filter: string(c.Text())})
+	}
+	return list
+}
+
+// An MQTTHeld is the packet id of a stored QoS 2 message, with that message's Checksum.
+type MQTTHeld struct {
+	ID       uint16
+	Checksum uint64
+}
+
+// An MQTTSession is the MQTT part of the Answer that grants a CONNECT.
+//
+//	| present 1 | count 1 | (id 2 | checksum 8)... | count 1 | subscriptions |
+type MQTTSession struct {
+	Present       bool // an earlier connection left it
+	Held          []MQTTHeld
+	Subscriptions []MQTTSubscription
+}
+
+// Append appends the part.
+func (m *MQTTSession) Append(b []byte) []byte {
+	b = append(b, Flag(m.Present, 1), byte(len(m.Held)))
+	for _, h := range m.Held {
+		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
+	}
+	return appendSubscriptions(b, m.Subscriptions)
+}
+
+// Decode reads the part.
+func (m *MQTTSession) Decode(part []byte) error {
+	c := NewCursor(part)
+	*m = MQTTSession{Present: c.U8() != 0}
+	for range c.U8() {
+		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})
+	}
+	m.Subscriptions = c.subscriptions()
+	return c.Finish("MQTT session")
+}
+
+// MQTTPosition names the position of a consumer's persistent subscription. The
+// cluster deletes that position when the subscription or its session ends.
+func MQTTPosition(credential *Key, client uint64, filter string) string {
+	return "mqtt-" + strconv.FormatUint(xxh3.Hash(append(le.AppendUint64(credential[:len(credential):len(credential)], client), filter...)), 16)
+}

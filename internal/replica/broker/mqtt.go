@@ -1,0 +1,352 @@
+package broker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An MQTT connection is a session whose client is the edge. The commit number of its
+// CONNECT fences every earlier connection of the same credential and client identifier,
+// and its commands run strictly in order. A QoS 2 message and its packet id are stored
+// by one command, so no failure can leave one without the other.
+
+const (
+	// MaxMQTTSessions bounds the sessions in all. Beyond Limits.Receipts, those that
+	// hold neither a packet id nor a subscription are forgotten.
+	MaxMQTTSessions = 1 << 22
+	// A session that has been unused for mqttAbandoned gives way to another client of its
+	// own credential, whatever it holds. Otherwise a device that draws a new identifier at
+	// each start could shut itself out for good.
+	mqttAbandoned = 7 * 24 * time.Hour
+)
+
+type mqttSessions struct {
+	// table has each credential's sessions under the keys that seatKey gives. Those
+	// that may not be forgotten are set aside.
+	table flat.LRU[mqttSession]
+	// horizon is the latest connection that has been forgotten, of those that fence.
+	horizon wire.SessionID
+	records uint64 // that MQTT clients have written
+
+	command wire.MQTTCommand // scratch
+	replies [wire.MaxWindow]wire.Reply
+}
+
+type mqttSession struct {
+	client     uint64
+	nonce      wire.Nonce
+	connection wire.SessionID
+	horizon    wire.SessionID // the latest connection of the sessions that it has displaced, of those that fence
+	number     uint64         // of the connection's last command
+	refused    uint16         // bit i: write i of that command was refused
+	used       time.Duration
+	persistent bool
+	// fences is set once the client has had a persistent session. A late CONNECT could then
+	// bring a message that a later connection has delivered, so that must be remembered.
+	fences bool
+	// The slices are replaced and never changed, so a snapshot may share them.
+	wire.MQTTSession
+}
+
+func (s *mqttSession) pinned() bool { return s.persistent && len(s.Held)+len(s.Subscriptions) > 0 }
+
+// fence returns the connection that a CONNECT must know of once s is forgotten.
+func (s *mqttSession) fence() wire.SessionID {
+	if s.fences {
+		return s.connection
+	}
+	return s.horizon
+}
+
+// seatKey returns the key of one of a credential's sessions.
+func seatKey(credential *wire.Key, seat int) *wire.Key {
+	key := *credential
+	key[0] ^= byte(seat)
+	return &key
+}
+
+// mqttSubmit runs a submit that has an MQTT part.
+func (b *Broker) mqttSubmit(out *[]byte) {
+	w, m := b.walk, &b.mqtt
+	if b.format < wire.Format3 || m.command.Decode(&w.submit) != nil {
+		b.skip(out)
+		return
+	}
+	a := wire.Answer{Session: w.submit.Session, Commit: w.end(), Nonce: w.submit.Nonce, First: w.submit.First}
+	if w.submit.Session == 0 {
+		a.Result = b.mqttConnect(&a)
+	} else {
+		a.Result = b.mqttCommand(&a)
+	}
+	b.fold(uint64(a.Session)+uint64(a.Result), uint64(w.at))
+	if out != nil {
+		*out = a.Append(*out)
+	}
+}
+
+func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
+	w, m, cmd := b.walk, &b.mqtt, &b.mqtt.command
+	since := wire.SessionID(w.submit.Since)
+	own, free, victim, horizon := b.mqttSeats(cmd.Client)
+	var old mqttSession
+	if own != 0 {
+		old = *m.table.At(own)
+	}
+	switch {
+	case own != 0 && old.nonce == w.submit.Nonce:
+		a.Session, a.MQTT = old.connection, old.Append(nil)
+		return wire.Registered
+	case w.submit.Since >= w.at:
+		return wire.Invalid
+	case since < old.connection:
+		return wire.Stale
+	case own == 0 && since < horizon && (cmd.Persistent || !cmd.Clean):
+		return wire.Stale
+	case own != 0:
+	case free == nil && victim == 0, free != nil && m.table.Len() >= MaxMQTTSessions && m.table.Oldest() == 0:
+		return wire.Refused
+	case free != nil:
+		own, _ = m.table.Add(free)
+	default:
+		own = victim
+		b.setSubscriptions(m.table.Edit(own), nil)
+		old.horizon = m.table.At(own).fence()
+	}
+	if cmd.Clean || !old.persistent {
+		b.setSubscriptions(&old, nil)
+		old.Held = nil
+	}
+	old.Present = old.persistent && !cmd.Clean
+	s := m.table.Edit(own)
+	*s = mqttSession{
+		client: cmd.Client, nonce: w.submit.Nonce, connection: wire.SessionID(w.at), horizon: old.horizon,
+		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession,
+	}
+	a.Session, a.MQTT = s.connection, s.Append(nil)
+	b.mqttUsed(own)
+	return wire.Registered
+}
+
+// mqttSeats looks through the running command's credential's sessions. It returns the client's
+// own, the key of a free seat, the session that can best give way, and the horizon.
+func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim flat.Ref, horizon wire.SessionID) {
+	m, cmd := &b.mqtt, &b.walk.command
+	horizon = m.horizon
+	for seat := range wire.MaxMQTTClients {
+		key := seatKey(&cmd.Key, seat)
+		ref := m.table.Find(key)
+		if ref == 0 {
+			if free == nil {
+				free = key
+			}
+			continue
+		}
+		s := m.table.At(ref)
+		horizon = max(horizon, s.horizon)
+		// A gateway's positions do not end with its subscriptions, so it loses nothing with them.
+		needed := s.persistent && (len(s.Held) > 0 || len(s.Subscriptions) > 0 && !cmd.Gateway)
+		switch {
+		case s.client == client:
+			own = ref
+		case needed && b.time-s.used < mqttAbandoned:
+		case victim == 0 || s.givesWayBefore(m.table.At(victim)):
+			victim = ref
+		}
+	}
+	return own, free, victim, horizon
+}
+
+func (s *mqttSession) givesWayBefore(other *mqttSession) bool {
+	if s.persistent != other.persistent {
+		return other.persistent
+	}
+	return s.used < other.used
+}
+
+func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
+	w, m, cmd := b.walk, &b.mqtt, &b.mqtt.command
+	ref := m.find(&w.command.Key, w.submit.Session)
+	if ref == 0 {
+		return wire.SessionEnded
+	}
+	s := m.table.Edit(ref)
+	a.Next, a.Replies = w.submit.First+wire.RequestNum(len(w.submit.Writes)), m.replies[:len(w.submit.Writes)]
+	if cmd.Number == s.number {
+		for i := range a.Replies {
+			a.Replies[i] = wire.Reply{Result: wire.Replayed}
+			if s.refused>>i&1 == 1 {
+				a.Replies[i].Result = wire.Refused
+			}
+		}
+		return wire.OK
+	}
+	held, fits := heldAfterReleases(s.Held, cmd)
+	if cmd.Number != s.number+1 || !fits {
+		a.Next, a.Replies = 0, nil
+		return wire.Stale
+	}
+	s.number, s.refused, s.Held = cmd.Number, 0, held
+	for i := range a.Replies {
+		a.Replies[i] = b.mqttPublish(s, i)
+	}
+	if cmd.Subscribes {
+		b.setSubscriptions(s, cmd.Subscriptions)
+	}
+	if cmd.Ends {
+		b.setSubscriptions(s, nil)
+		s.Held, s.persistent = nil, false
+	}
+	b.fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
+	if cmd.Ends && s.fence() == 0 {
+		m.table.Remove(ref)
+	} else {
+		b.mqttUsed(ref)
+	}
+	return wire.OK
+}
+
+// find returns the session that a connection of a credential still has, or 0.
+func (m *mqttSessions) find(credential *wire.Key, connection wire.SessionID) flat.Ref {
+	for seat := range wire.MaxMQTTClients {
+		if ref := m.table.Find(seatKey(credential, seat)); ref != 0 && m.table.At(ref).connection == connection {
+			return ref
+		}
+	}
+	return 0
+}
+
+// heldAfterReleases returns the ids that a command leaves held before its writes, as a copy
+// if it may change them. It also reports whether the ids of those writes will fit.
+func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand) (left []wire.MQTTHeld, fits bool) {
+	if len(cmd.Released)+len(cmd.IDs) == 0 {
+		return held, true
+	}
+	count := 0
+	for _, h := range held {
+		if slices.Contains(cmd.Released, h.ID) {
+			continue
+		}
+		left = append(left, h)
+		if !slices.Contains(cmd.IDs, h.ID) {
+			count++
+		}
+	}
+	for _, id := range cmd.IDs {
+		count += int(min(id, 1))
+	}
+	return left, count <= wire.MaxMQTTHeld
+}
+
+// mqttPublish stores write i, and with it the packet id if it has one. The edge answers
+// a repeat by itself, from the ids that its CONNECT was told of. So an id that is held
+// already belongs to a message that its client has forgotten.
+func (b *Broker) mqttPublish(s *mqttSession, i int) wire.Reply {
+	w, ids := b.walk, b.mqtt.command.IDs
+	at := w.firstWrite() + wire.Commit(i)
+	value, refused := b.write(at, s.connection, i)
+	if refused {
+		s.refused |= 1 << i
+		return wire.Reply{Result: wire.Refused, Commit: at, Offset: value}
+	}
+	b.mqtt.records++
+	if len(ids) > 0 && ids[i] != 0 {
+		others := slices.DeleteFunc(s.Held, func(h wire.MQTTHeld) bool { return h.ID == ids[i] })
+		s.Held = append(others, wire.MQTTHeld{ID: ids[i], Checksum: w.submit.Writes[i].Checksum})
+	}
+	return wire.Reply{Result: wire.Applied, Commit: at, Offset: value}
+}
+
+// setSubscriptions also deletes a consumer's positions for those that end.
+func (b *Broker) setSubscriptions(s *mqttSession, list []wire.MQTTSubscription) {
+	cmd := &b.walk.command
+	for _, old := range s.Subscriptions {
+		if slices.ContainsFunc(list, func(kept wire.MQTTSubscription) bool { return kept.Filter == old.Filter }) {
+			continue
+		}
+		ref := b.consumers.byName[consumerName{name: wire.MQTTPosition(&cmd.Key, s.client, old.Filter)}]
+		if ref != 0 && b.consumers.pool.At(ref).owner == string(cmd.Name) {
+			b.dropConsumer(ref)
+		}
+	}
+	s.Subscriptions = list
+}
+
+// mqttUsed makes a session the last to be forgotten, and forgets others if there are too many.
+func (b *Broker) mqttUsed(ref flat.Ref) {
+	m := &b.mqtt
+	if m.table.At(ref).pinned() {
+		m.table.SetAside(ref).used = b.time
+	} else {
+		m.table.Use(ref).used = b.time
+	}
+	// Two at a time, so that a lowered limit is reached in the end.
+	for range 2 {
+		oldest := m.table.Oldest()
+		if m.table.Len() <= min(b.limits.Receipts, MaxMQTTSessions) || oldest == 0 || oldest == ref {
+			return
+		}
+		m.horizon = max(m.horizon, m.table.At(oldest).fence())
+		m.table.Remove(oldest)
+	}
+}
+
+// disownMQTT forgets every session, for a cluster that has lost the end of its log. A packet
+// id that was released in the lost part would otherwise swallow the next message that is like it.
+func (b *Broker) disownMQTT() {
+	if b.mqtt.table.Len() > 0 {
+		b.mqtt = mqttSessions{horizon: wire.SessionID(b.walk.at), records: b.mqtt.records}
+	}
+}
+
+// | horizon | records | sessions, least recently used first |
+//
+//	session: | key 16 | client 8 | nonce 16 | connection | horizon | number | refused | used |
+//	         | persistent | fences | the wire.MQTTSession |
+var mqttSection = section{
+	name: "mqtt", since: wire.Format3,
+	capture: func(b *Broker) image {
+		horizon, records := b.mqtt.horizon, b.mqtt.records
+		if b.mqtt.table.Len() == 0 && horizon == 0 && records == 0 {
+			return image{}
+		}
+		view := b.mqtt.table.Freeze()
+		return image{release: view.Release, write: func(e *flat.Encoder) {
+			e.Uints(uint64(horizon), records, uint64(view.Len()))
+			var part []byte
+			for key, s := range view.All() {
+				e.Raw(key[:])
+				e.Word(s.client)
+				e.Raw(s.nonce[:])
+				e.Uints(uint64(s.connection), uint64(s.horizon), s.number, uint64(s.refused), uint64(s.used))
+				e.Bool(s.persistent)
+				e.Bool(s.fences)
+				part = s.Append(part[:0])
+				e.Bytes(part)
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		m := &b.mqtt
+		m.horizon, m.records = wire.SessionID(d.Uint()), d.Uint()
+		for range d.List("MQTT sessions", MaxMQTTSessions+1) {
+			key := d.Key()
+			s := mqttSession{
+				client: d.Word(), nonce: d.Key(), connection: wire.SessionID(d.Uint()), horizon: wire.SessionID(d.Uint()), number: d.Uint(),
+				refused: uint16(d.AtMost("refusals", math.MaxUint16)), used: time.Duration(bounded(d)), persistent: d.Bool(), fences: d.Bool(),
+			}
+			if s.Decode(d.Bytes("an MQTT session", math.MaxUint16)) != nil || m.table.Find(&key) != 0 {
+				d.Fail("an MQTT session is malformed, or appears twice")
+				return
+			}
+			ref, added := m.table.Add(&key)
+			*added = s
+			if s.pinned() {
+				m.table.SetAside(ref)
+			}
+		}
+	},
+}
