@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -30,8 +31,12 @@ func TestAlertsDashboardAndDocsNameRealMetrics(t *testing.T) {
 	c.agree()
 	_, fromReplica := c.scrape(c.Config.Replicas[0].Metrics, "/metrics")
 	_, fromEdge := c.scrape(c.Config.Edges[0].Metrics, "/metrics")
-	served := fromReplica + fromEdge
-	for _, reading := range []string{"sessions 1", "writes_total 1", "edge_writes_applied_total 1", "replica_normal 1", "replica_edges 1"} {
+	several := localtest.Start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	_, fromSecondGroup := c.scrape(several.Config.Replicas[3].Metrics, "/metrics")
+	_, fromTheirEdge := c.scrape(several.Config.Edges[0].Metrics, "/metrics")
+	served := fromReplica + fromEdge + fromSecondGroup + fromTheirEdge
+	for _, reading := range []string{"sessions 1", "writes_total 1", "edge_writes_applied_total 1", "replica_normal 1", "replica_edges 1",
+		`replica_normal{group="1"} 1`, `edge_group_ready{group="1"} 1`} {
 		if !strings.Contains(served, "\nharrowgate_"+reading+"\n") {
 			t.Errorf("no reading is %q", reading)
 		}

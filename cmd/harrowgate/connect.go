@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // access holds the flags with which publish and consume reach a cluster.
@@ -18,6 +19,7 @@ type access struct {
 	dir     string
 	edges   []string
 	timeout time.Duration
+	writes  string // the topic, for a credential that is issued on the spot
 }
 
 func (a *access) addFlags(cmd *cobra.Command) {
@@ -59,6 +61,9 @@ func (a *access) credential(file, name string, role pki.Role) (*client.Credentia
 	authority, err := cluster.Authority()
 	if err != nil {
 		return nil, fmt.Errorf("no --credential was given, and none can be issued: %w", err)
+	}
+	if cluster.IsCommand(a.writes) {
+		name += wire.GroupSuffix + "0"
 	}
 	issued, err := authority.Issue(pki.Identity{Name: name, Role: role})
 	if err != nil {

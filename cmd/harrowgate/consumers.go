@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,20 +33,57 @@ func newConsumersCommand() *cobra.Command {
 	return cmd
 }
 
+// A position is listed once for each group that has it.
+type positionInGroup struct {
+	admin.Consumer
+	inGroup
+
+	client *admin.Client
+}
+
+// consumers lists the positions of a name and an owner, either of which may be empty.
+func (op *operator) consumers(ctx context.Context, name, owner string) ([]positionInGroup, error) {
+	groups, err := eachGroup(op, func(op *operator) (positions []positionInGroup, _ error) {
+		found, err := op.client.ConsumersOf(ctx, name, owner)
+		for _, c := range found {
+			positions = append(positions, positionInGroup{c, op.inGroup(), op.client})
+		}
+		return positions, err
+	})
+	positions := slices.Concat(groups...)
+	if op.severalGroups() {
+		slices.SortStableFunc(positions, func(a, b positionInGroup) int { return strings.Compare(a.Name, b.Name) })
+	}
+	return positions, err
+}
+
+// countOwners tells one consumer's positions in several groups from several gateways' of one name.
+func countOwners(positions []positionInGroup) int {
+	type owner struct {
+		name    string
+		gateway bool
+	}
+	owners := map[owner]bool{}
+	for _, p := range positions {
+		owners[owner{p.Owner, p.Gateway}] = true
+	}
+	return len(owners)
+}
+
 func listConsumers(ctx context.Context, op *operator, _ []string) error {
-	consumers, err := op.client.Consumers(ctx)
+	consumers, err := op.consumers(ctx, "", "")
 	if err != nil {
 		return err
 	}
 	return op.print(map[string]any{"consumers": orEmpty(consumers)}, func(w io.Writer) {
-		tableRow(w, "CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")
+		tableRow(w, op.heading("CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")...)
 		for _, c := range consumers {
 			var note string
 			if c.Truncated {
 				note = "retention dropped records that it had not read"
 			}
-			tableRow(w, quote(c.Name), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
-				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)
+			tableRow(w, c.row(quote(c.Name), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
+				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)...)
 		}
 	})
 }
@@ -64,7 +102,7 @@ func newDeleteConsumerCommand() *cobra.Command {
 		if *all == (len(args) == 1) || !*all && args[0] == "" || *all && *owner == "" {
 			return errors.New("give a consumer's name, or --all with --owner")
 		}
-		consumers, err := op.client.ConsumersOf(ctx, strings.Join(args, ""), *owner)
+		consumers, err := op.consumers(ctx, strings.Join(args, ""), *owner)
 		if err != nil {
 			return err
 		}
@@ -73,15 +111,15 @@ func newDeleteConsumerCommand() *cobra.Command {
 			return fmt.Errorf("%q owns no position; \"harrowgate consumers\" lists them", *owner)
 		case len(consumers) == 0:
 			return fmt.Errorf("no consumer is named %q; \"harrowgate consumers\" lists them", args[0])
-		case len(consumers) > 1 && *owner == "":
-			return fmt.Errorf("%d credentials have a position named %q; choose one with --owner", len(consumers), args[0])
+		case countOwners(consumers) > 1 && *owner == "":
+			return fmt.Errorf("%d credentials have a position named %q; choose one with --owner", countOwners(consumers), args[0])
 		}
 		for _, c := range consumers {
 			change := admin.Change{DeleteConsumer: c.Name}
 			if c.Gateway {
 				change.Owner = c.Owner
 			}
-			if _, err := op.client.Commit(ctx, change); err != nil && !errors.Is(err, admin.ErrNotFound) {
+			if _, err := c.client.Commit(ctx, change); err != nil && !errors.Is(err, admin.ErrNotFound) {
 				return err
 			}
 		}
@@ -89,6 +127,9 @@ func newDeleteConsumerCommand() *cobra.Command {
 			return op.printf(map[string]any{"deleted": consumers}, "Deleted the %d positions of %s.", len(consumers), quote(*owner))
 		}
 		c := consumers[0]
+		if op.severalGroups() {
+			return op.printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, from every group.", quote(c.Name), quote(c.Prefix))
+		}
 		return op.printf(map[string]any{"deleted": c}, "Deleted consumer %s, which had read %s through commit %d.", quote(c.Name), quote(c.Prefix), c.Position)
 	})
 }

@@ -19,6 +19,7 @@ import (
 )
 
 type inspection struct {
+	inGroup
 	Name     string              `json:"name"`
 	Replicas []replicaMemory     `json:"replicas"`
 	Outcome  *admin.Outcome      `json:"outcome,omitempty"` // by the most advanced replica
@@ -71,6 +72,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 				return err
 			}
 		}
+		op.client = op.groups.Of(args[0])
 		in, newest, err := op.inspect(ctx, args[0])
 		if err != nil {
 			return err
@@ -93,7 +95,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 
 // inspect also returns the memory of the most advanced replica.
 func (op *operator) inspect(ctx context.Context, name string) (*inspection, *admin.Credential, error) {
-	in := &inspection{Name: name}
+	in := &inspection{Name: name, inGroup: op.inGroup()}
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		all, _ := op.throttled(ctx) // an edge that is down throttles nobody
@@ -193,6 +195,9 @@ func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential
 }
 
 func (in *inspection) write(w io.Writer) {
+	if in.Group != nil {
+		fmt.Fprintf(w, "A gateway of this name is in group %d.\n\n", *in.Group)
+	}
 	tableRow(w, "REPLICA", "COMMIT", "SESSION", "APPLIED THROUGH", "IDLE", "RECEIPTS (SESSION:THROUGH)", "")
 	for _, r := range in.Replicas {
 		if r.Credential == nil {

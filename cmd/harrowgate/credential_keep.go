@@ -31,7 +31,7 @@ func (op *operator) spareKept(ctx context.Context, revocations []admin.Revocatio
 		if r.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
 			// What is in the way may have been revoked already.
 			step, cancel := context.WithTimeout(ctx, op.timeout)
-			seen, askErr := op.client.InspectPrimary(step, r.Name)
+			seen, askErr := op.groups.Of(r.Name).InspectPrimary(step, r.Name)
 			cancel()
 			if askErr != nil {
 				return askErr

@@ -49,12 +49,9 @@ func (op *operator) revocationsOf(ctx context.Context, names []string, register 
 	if err := op.connect(askTimeout); err != nil {
 		return nil, err
 	}
-	defer op.client.Close()
-	primary := op.client.Status(ctx).Primary
-	if primary == nil {
-		return revokedBefore, nil
-	}
-	err = op.inspectEach(ctx, *primary, issued, func(name string, seen admin.Credential) {
+	defer op.groups.Close()
+	primaries, _ := eachGroup(op, func(op *operator) (*int, error) { return op.client.Status(ctx).Primary, nil })
+	err = op.inspectEach(ctx, primaries, issued, func(name string, seen admin.Credential) {
 		revokedBefore[name] = max(revokedBefore[name], seen.RevokedBefore)
 	})
 	return revokedBefore, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -114,7 +115,13 @@ func (op *operator) revokeAgain(ctx context.Context, names []string) error {
 		"Committed the recorded revocations of %d names.", len(revocations))
 }
 
-func (op *operator) revoke(ctx context.Context, revocations []admin.Revocation) (changed admin.Changed, err error) {
+// revoke succeeds only when every group has all the revocations.
+func (op *operator) revoke(ctx context.Context, revocations []admin.Revocation) (admin.Changed, error) {
+	changed, err := eachGroup(op, func(op *operator) (admin.Changed, error) { return op.revokeInGroup(ctx, revocations) })
+	return changed[0], err
+}
+
+func (op *operator) revokeInGroup(ctx context.Context, revocations []admin.Revocation) (changed admin.Changed, err error) {
 	var done int
 	for chunk := range slices.Chunk(revocations, admin.MaxRevoke) {
 		step, cancel := context.WithTimeout(ctx, op.timeout)
@@ -158,8 +165,8 @@ func (op *operator) checkLockout(revocations []admin.Revocation, keeping bool) e
 			return fmt.Errorf("that would revoke the certificate this command is using; run \"harrowgate renew %s\", then revoke with --keep %s",
 				pki.AdminName, op.cluster.CredentialPath(pki.AdminName))
 		}
-		if index, isReplica := (pki.Identity{Name: r.Name, Role: pki.RoleReplica}).ReplicaIndex(); isReplica && !keeping {
-			return fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %d\", or --keep", index)
+		if _, err := op.replicaPlace(r.Name); err == nil && strings.HasPrefix(r.Name, "replica-") && !keeping {
+			return fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %s\", or --keep", strings.TrimPrefix(r.Name, "replica-"))
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -84,7 +85,7 @@ func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, r
 			unrecorded = append(unrecorded, name)
 		}
 		g := r.grant(name, last)
-		if err := identityOf(g).Validate(); err != nil {
+		if err := cmp.Or(identityOf(g).Validate(), op.cluster.CheckGrant(g)); err != nil {
 			return nil, 0, err
 		}
 		r.affectsFollowing = r.affectsFollowing || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
@@ -146,7 +147,7 @@ func (r *rights) checkNew(ctx context.Context, op *operator, names []string) err
 	if err := op.connect(askTimeout); err != nil {
 		return err
 	}
-	defer op.client.Close()
+	defer op.groups.Close()
 	used, err := op.rolesInUse(ctx, names)
 	if err != nil {
 		return fmt.Errorf("this folder has no record of whether %s was issued before, with fewer topics, and the cluster cannot say (%w). %s",

@@ -22,11 +22,14 @@ func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string]
 	}
 	first, cancel := context.WithTimeout(ctx, op.timeout)
 	defer cancel()
-	consumers, err := op.client.Consumers(first)
+	consumers, err := op.consumers(first, "", "")
 	if err != nil {
 		return nil, err
 	}
-	primary, err := op.client.Primary(first)
+	primaries, err := eachGroup(op, func(op *operator) (*int, error) {
+		primary, err := op.client.Primary(first)
+		return &primary.Index, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +46,7 @@ func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string]
 			note(c.Owner, pki.RoleConsumer)
 		}
 	}
-	err = op.inspectEach(ctx, primary.Index, names, func(name string, seen admin.Credential) {
+	err = op.inspectEach(ctx, primaries, names, func(name string, seen admin.Credential) {
 		if hasRegistered(seen) {
 			note(name, pki.RoleGateway)
 		}
@@ -51,14 +54,20 @@ func (op *operator) rolesInUse(ctx context.Context, names []string) (map[string]
 	return roles, err
 }
 
-// inspectEach asks a replica about many names at once, and calls visit for one at a time.
-func (op *operator) inspectEach(ctx context.Context, replica int, names []string, visit func(string, admin.Credential)) error {
+// inspectEach asks about many names at once, each at the primary of its group if there is
+// one, and calls visit for one at a time.
+func (op *operator) inspectEach(ctx context.Context, primaries []*int, names []string, visit func(string, admin.Credential)) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelQuestions)
 	for _, name := range names {
+		own := op.groups.Of(name)
+		primary := primaries[own.Group.Index]
+		if primary == nil {
+			continue
+		}
 		group.Go(func() error {
-			seen, err := op.client.InspectAt(ctx, replica, name)
+			seen, err := own.InspectAt(ctx, *primary, name)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,15 @@ func newHandoverCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	target := cmd.Flags().String("to", "", "the `index` of the replica to take over (default any that is ready)")
+	chooseGroup := addGroupFlag(cmd, "the `group` whose primary is to change, if there are several; --to 1-2 says it too")
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) (err error) {
+		chosen, err := chooseGroup(op)
+		if err != nil {
+			return err
+		}
+		if op.severalGroups() && chosen == cmd.Flags().Changed("to") {
+			return errors.New("this cluster has several groups: give either --group, or --to with a replica such as 1-2")
+		}
 		to := admin.AnyReplica
 		if cmd.Flags().Changed("to") {
 			if to, err = op.replicaIndex(*target); err != nil {

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newInitCommand) }
@@ -18,9 +20,9 @@ const maxEdgesPerHost = 256
 
 func newInitCommand() *cobra.Command {
 	var (
-		dir                     string
-		replicaHosts, edgeHosts []string
-		edgesPerHost, basePort  int
+		dir                               string
+		replicaHosts, edgeHosts           []string
+		edgesPerHost, basePort, groupSize int
 	)
 	spec := config.Spec{Limits: config.DefaultLimits(), DiskBudget: config.DefaultDiskBudget}
 	cmd := &cobra.Command{
@@ -30,15 +32,24 @@ func newInitCommand() *cobra.Command {
 
 Copy each replica-N and edge-N folder to its host. Keep the rest, above all
 authority/, on the operator's machine. Host names are better than addresses:
-a replacement machine can take over its predecessor's name.`,
+a replacement machine can take over its predecessor's name.
+
+One group of replicas carries what one log can. With --groups the fleet is divided
+among several, which are dealt over the hosts. They may share machines at first,
+and "harrowgate spread" moves them to more. Their number cannot change.`,
 		Example: `  harrowgate init --dir grid --replicas r0,r1,r2,r3,r4 --edges e0,e1 --disk-budget 400GiB
-  harrowgate init --dir big --replicas r0,r1,r2,r3,r4 --edges e0,e1,e2,e3 --edges-per-host 6`,
+  harrowgate init --dir big --replicas r0,r1,r2,r3,r4 --edges e0,e1,e2,e3 --edges-per-host 6
+  harrowgate init --dir wide --groups 8 --site a=r0,r1 --site b=r2,r3 --site c=r4,r5 --edges e0,e1`,
 		Args: cobra.NoArgs,
 	}
 	out := newOutput(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", "", "the `folder` to make")
-	flags.StringSliceVar(&replicaHosts, "replicas", nil, "the `hosts` of 5 replicas, or of 3, as other machines reach them")
+	flags.StringSliceVar(&replicaHosts, "replicas", nil, "the `hosts` of 5 replicas, or of 3, as other machines reach them; with --groups, any number")
+	readSites := addSiteFlag(cmd)
+	flags.IntVar(&spec.Groups, "groups", 1, "replication groups, for the cluster's whole life")
+	flags.IntVar(&groupSize, "group-size", 0, "replicas in each group: 5 or 3 (default 5, or 3 on three hosts)")
+	flags.StringSliceVar(&spec.Commands, "commands", nil, "with --groups, the `prefixes` that gateways may follow (default "+config.DefaultCommands+")")
 	flags.StringSliceVar(&edgeHosts, "edges", nil, "the `hosts` of the edges, as gateways reach them")
 	flags.IntVar(&edgesPerHost, "edges-per-host", 1, "edge processes on each of those hosts")
 	flags.IntVar(&basePort, "base-port", config.DefaultBasePort, "replicas listen from this port up, and edges from 100 above it")
@@ -47,11 +58,18 @@ a replacement machine can take over its predecessor's name.`,
 	flags.BoolVar(&spec.DrillOnly, "drill-only", false, "allow fault injection for the cluster's whole life; never for production")
 	addLimitFlags(cmd, &spec.Limits)
 	cmd.RunE = func(*cobra.Command, []string) error {
+		var err error
+		if replicaHosts, spec.Sites, err = readSites(replicaHosts); err != nil {
+			return err
+		}
 		if dir == "" || len(replicaHosts) == 0 || len(edgeHosts) == 0 {
 			return errors.New(`init needs --dir, --replicas and --edges; for a cluster on this machine, "harrowgate up" needs no init`)
 		}
 		if edgesPerHost < 1 || edgesPerHost > maxEdgesPerHost {
 			return fmt.Errorf("--edges-per-host is %d; it must be from 1 to %d", edgesPerHost, maxEdgesPerHost)
+		}
+		if replicaHosts, err = deal(spec, replicaHosts, groupSize); err != nil {
+			return err
 		}
 		if err := spec.Place(replicaHosts, edgeHosts, edgesPerHost, basePort); err != nil {
 			return err
@@ -63,6 +81,59 @@ a replacement machine can take over its predecessor's name.`,
 		return printCluster(out, cluster)
 	}
 	return cmd
+}
+
+// addSiteFlag adds --site. Its result returns the hosts that either that flag or --replicas gives.
+func addSiteFlag(cmd *cobra.Command) func(replicaHosts []string) ([]string, config.Sites, error) {
+	given := cmd.Flags().StringArray("site", nil, "in place of --replicas, `NAME=HOST,...` for each site; losing one then stops no group")
+	return func(hosts []string) ([]string, config.Sites, error) {
+		if len(*given) == 0 {
+			return trimmed(hosts), nil, nil
+		}
+		sites := config.Sites{}
+		for _, text := range *given {
+			name, list, _ := strings.Cut(text, "=")
+			if name == "" || list == "" || len(hosts) > 0 {
+				return nil, nil, fmt.Errorf("--site is %q; give each as NAME=HOST,HOST, and leave --replicas out", text)
+			}
+			sites[name] = append(sites[name], trimmed(strings.Split(list, ","))...)
+		}
+		return sites.Hosts(), sites, nil
+	}
+}
+
+func trimmed(hosts []string) []string {
+	for i := range hosts {
+		hosts[i] = strings.TrimSpace(hosts[i])
+	}
+	return hosts
+}
+
+func checkGroupCount(groups int) error {
+	if groups < 1 || groups > wire.MaxGroups {
+		return fmt.Errorf("--groups is %d; it must be from 1 to %d", groups, wire.MaxGroups)
+	}
+	return nil
+}
+
+// deal returns the host of each replica.
+func deal(spec config.Spec, hosts []string, size int) ([]string, error) {
+	switch {
+	case spec.Groups == 1 && len(spec.Commands) > 0:
+		return nil, errors.New("--commands is only for several groups; with one, a gateway may follow any prefix")
+	case spec.Groups == 1 && spec.Sites == nil && size == 0:
+		return hosts, nil
+	case size == 0 && len(hosts) == 3:
+		size = 3
+	case size == 0:
+		size = 5
+	case size != 3 && size != 5:
+		return nil, fmt.Errorf("--group-size is %d; a group has 5 or 3 replicas", size)
+	}
+	if err := checkGroupCount(spec.Groups); err != nil {
+		return nil, err
+	}
+	return config.Deal(hosts, spec.Sites, spec.Groups, size)
 }
 
 func addLimitFlags(cmd *cobra.Command, limits *config.Limits) {
@@ -81,7 +152,7 @@ type nodeFolder struct {
 }
 
 func replicaFolder(c config.Cluster, i int) nodeFolder {
-	return nodeFolder{pki.ReplicaName(i), c.ReplicaDir(i), config.Host(c.Replicas[i].Peer), c.Replicas[i]}
+	return nodeFolder{c.ReplicaName(i), c.ReplicaDir(i), config.Host(c.Replicas[i].Peer), c.Replicas[i]}
 }
 
 func edgeFolder(c config.Cluster, i int) nodeFolder {
@@ -110,6 +181,9 @@ func printCluster(out *output, c config.Cluster) error {
 		for i, node := range result.Edges {
 			e := c.Edges[i]
 			tableRow(w, node.Dir, node.Host, "harrowgate edge --dir "+node.Name, e.Binary+" (binary), https://"+e.HTTPS)
+		}
+		if c.GroupCount() > 1 {
+			fmt.Fprintf(w, "\nEach replica has its own disk budget of %v, so a host needs that for each of its replicas.\n", c.DiskBudget)
 		}
 		fmt.Fprintf(w, "\nKeep the rest here, and back up authority/ and cluster.toml. The cluster starts once all %d replicas are up.\n", len(c.Replicas))
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -31,7 +32,7 @@ func newLimitsCommand() *cobra.Command {
 	addLimitFlags(cmd, &limits)
 	cmd.Flags().Lookup("lease").DefValue = "0"
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
-		s, err := op.configure(ctx, admin.Configure{
+		all, err := op.configure(ctx, admin.Configure{
 			Sessions: ifGiven(cmd, "sessions", limits.Sessions),
 			LeaseMS:  ifGiven(cmd, "lease", limits.Lease.Milliseconds()),
 			Receipts: ifGiven(cmd, "receipts", limits.Receipts),
@@ -40,13 +41,20 @@ func newLimitsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return op.print(s.Limits, func(w io.Writer) {
+		s := all[0]
+		for _, other := range all {
+			s.Sessions, s.Receipts, s.Topics = max(s.Sessions, other.Sessions), max(s.Receipts, other.Receipts), max(s.Topics, other.Topics)
+		}
+		return errors.Join(checkAlike(all), op.print(s.Limits, func(w io.Writer) {
 			tableRow(w, "LIMIT", "VALUE", "IN USE")
 			tableRow(w, "sessions", s.Limits.Sessions, s.Sessions)
 			tableRow(w, "receipts", s.Limits.Receipts, s.Receipts)
 			tableRow(w, "topics", s.Limits.Topics, s.Topics)
 			tableRow(w, "lease", fromMillis(s.Limits.LeaseMS))
-		})
+			if op.severalGroups() {
+				fmt.Fprintln(w, "\nEach group has these limits. The use is that of the fullest.")
+			}
+		}))
 	})
 }
 
@@ -59,7 +67,8 @@ func newRetentionCommand() *cobra.Command {
 With no limit, a record is kept until every named consumer that covers it has
 read it, and for good if none covers it. Up to an eighth of the disk budget, such
 records cost only their own bytes. More hold the log, and a full disk refuses new writes.
-With a limit, older records are dropped even if nobody has read them.`,
+With a limit, older records are dropped even if nobody has read them.
+In a cluster of several groups, the size is that of each.`,
 		Example: `  harrowgate retention --dir grid
   harrowgate retention --dir grid --max-age 7d --max-size 300GiB
   harrowgate retention --dir grid --max-age 0 --max-size 0    # never drop an unread record`,
@@ -74,14 +83,23 @@ With a limit, older records are dropped even if nobody has read them.`,
 		if age.Duration > 0 && age.Duration < time.Millisecond {
 			return fmt.Errorf("--max-age is %v; the least is 1ms, and 0 means no limit", age)
 		}
-		s, err := op.configure(ctx, admin.Configure{
+		all, err := op.configure(ctx, admin.Configure{
 			MaxAgeMS: ifGiven(cmd, "max-age", age.Milliseconds()),
 			MaxBytes: ifGiven(cmd, "max-size", int64(size.Size)),
 		})
 		if err != nil {
 			return err
 		}
-		return op.printf(s.Retention, "Retention: %s.\nLog: %s.", describeRetention(s.Retention), describeLog(s.Log))
+		return errors.Join(checkAlike(all), op.print(all[0].Retention, func(w io.Writer) {
+			fmt.Fprintf(w, "Retention: %s.\n", describeRetention(all[0].Retention))
+			for group, s := range all {
+				if op.severalGroups() {
+					fmt.Fprintf(w, "Group %d's log: %s.\n", group, describeLog(s.Log))
+				} else {
+					fmt.Fprintf(w, "Log: %s.\n", describeLog(s.Log))
+				}
+			}
+		}))
 	})
 }
 
@@ -106,14 +124,28 @@ func fromMillis(ms int64) config.Duration {
 	return config.Duration{Duration: time.Duration(ms) * time.Millisecond}
 }
 
-// configure commits a change, unless it is empty, and returns the primary's status after it.
-func (op *operator) configure(ctx context.Context, change admin.Configure) (admin.Status, error) {
+// configure commits a change in every group, unless it is empty, and returns their primaries'
+// statuses after it.
+func (op *operator) configure(ctx context.Context, change admin.Configure) ([]admin.Status, error) {
 	if change != (admin.Configure{}) {
-		if _, err := op.client.Commit(ctx, admin.Change{Configure: &change}); err != nil {
-			return admin.Status{}, err
+		if _, err := op.groups.Commit(ctx, admin.Change{Configure: &change}); err != nil {
+			return nil, err
 		}
 	}
-	return op.client.Primary(ctx)
+	return eachGroup(op, func(op *operator) (admin.Status, error) { return op.client.Primary(ctx) })
+}
+
+// checkAlike finds what is left of a change that reached only some groups.
+func checkAlike(primaries []admin.Status) error {
+	for _, s := range primaries {
+		switch {
+		case s.Limits != primaries[0].Limits:
+			return errors.New(`the groups' limits differ; set them again with "harrowgate limits"`)
+		case s.Retention != primaries[0].Retention:
+			return errors.New(`the groups' retention differs; set it again with "harrowgate retention"`)
+		}
+	}
+	return nil
 }
 
 func describeRetention(r admin.Retention) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +20,8 @@ const dirVariable = "HARROWGATE_DIR"
 type operator struct {
 	*output
 	cluster config.Cluster
-	client  *admin.Client // nil for a command that asks no node
+	groups  admin.Groups  // nil for a command that asks no node
+	client  *admin.Client // of the group that is being worked on; at first, the first
 	timeout time.Duration
 }
 
@@ -62,16 +62,19 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		if err := op.connect(timeout.Duration); err != nil {
 			return err
 		}
-		defer op.client.Close()
+		defer op.groups.Close()
 		defer op.catchUpFollowers(ctx, cmd.ErrOrStderr())
 		return run(ctx, op, args)
 	})
 }
 
-// connect gives the operator a client, which the caller closes.
+// connect gives the operator its clients, which the caller closes.
 func (op *operator) connect(timeout time.Duration) (err error) {
 	op.timeout = timeout
-	op.client, err = admin.Open(op.cluster)
+	op.groups, err = admin.OpenGroups(op.cluster)
+	if err == nil {
+		op.client = op.groups[0]
+	}
 	return err
 }
 
@@ -107,13 +110,4 @@ func arguments(least, most int, what string) cobra.PositionalArgs {
 		}
 		return nil
 	}
-}
-
-// replicaIndex reads "2" or "replica-2".
-func (op *operator) replicaIndex(text string) (int, error) {
-	index, err := strconv.Atoi(strings.TrimPrefix(text, "replica-"))
-	if err != nil {
-		return 0, fmt.Errorf("%q is not a replica's index, such as 2", text)
-	}
-	return index, op.cluster.CheckReplica(index)
 }

@@ -100,6 +100,7 @@ func (p *publisher) check(topic string) error {
 
 func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	ctx, topic, input := cmd.Context(), args[0], cmd.InOrStdin()
+	p.writes = topic
 	if err := p.check(topic); err != nil {
 		return err
 	}

@@ -23,7 +23,6 @@ type replacement struct {
 	DiskBudget int64    `json:"disk_budget"`
 	Unasked    []string `json:"settings_unknown"` // nodes that did not report theirs
 
-	index        int
 	moved, blind bool // blind: no replica reported a budget, and none was given
 }
 
@@ -58,21 +57,21 @@ it votes or answers.`,
 		if r := status.Replicas[index]; r.Error == "" {
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first", index, r.Status.Status)
 		}
-		running, unasked := runningSettings(status, index)
+		running, unasked := op.runningSettings(status, index)
 		if err := op.cluster.Adopt(running); err != nil {
 			return err
 		}
-		credential, err := op.cluster.ReplaceReplica(index, *host)
+		credential, err := op.cluster.ReplaceReplica(op.place(index), *host)
 		if err != nil {
 			return err
 		}
-		folder, err := op.cluster.FitReplacement(index, *budget, running)
+		folder, err := op.cluster.FitReplacement(op.place(index), *budget, running)
 		if err != nil {
 			return err
 		}
 		done := replacement{
-			nodeFolder: replicaFolder(op.cluster, index), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
-			index: index, moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
+			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
+			moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
 		// With no primary, the cluster may be waiting for this very replacement.
 		if status.Primary != nil {
@@ -92,16 +91,16 @@ func addBudgetFlag(cmd *cobra.Command, usage string) *config.Size {
 
 // runningSettings collects the nodes' settings, and names those that did not
 // report them all, but for one replica.
-func runningSettings(s clusterStatus, but int) (running config.Running, unasked []string) {
+func (op *operator) runningSettings(s clusterStatus, but int) (running config.Running, unasked []string) {
 	running = config.Running{Budgets: map[int]config.Size{}, Replicas: map[int]config.ReplicaAddresses{}, Edges: map[int]config.EdgeAddresses{}}
 	for _, r := range s.Replicas {
 		if r.Status.Status != admin.Unreachable {
-			running.Budgets[r.Index] = config.Size(r.Log.Budget)
+			running.Budgets[op.place(r.Index)] = config.Size(r.Log.Budget)
 		}
 		if r.Listen != (config.ReplicaAddresses{}) {
-			running.Replicas[r.Index] = r.Listen
+			running.Replicas[op.place(r.Index)] = r.Listen
 		} else if r.Index != but {
-			unasked = append(unasked, pki.ReplicaName(r.Index))
+			unasked = append(unasked, s.name(r.Index))
 		}
 	}
 	for _, e := range s.Edges {
@@ -122,7 +121,7 @@ func (r replacement) write(w io.Writer, c config.Cluster) {
 	}
 	if r.moved {
 		fmt.Fprintf(w, "It joins once the others know its address. Copy each one's new node.toml, and restart them one at a time,\n"+
-			"waiting after each with: harrowgate status --wait --except %d --dir %s\n", r.index, shellWords(c.Dir))
+			"waiting after each with: harrowgate status --wait --except %s --dir %s\n", strings.TrimPrefix(r.Name, "replica-"), shellWords(c.Dir))
 		if len(r.Unasked) > 0 {
 			fmt.Fprintf(w, "These did not report their settings, so change only the address in the node.toml on their hosts: %s.\n", strings.Join(r.Unasked, ", "))
 		}

@@ -26,8 +26,11 @@ were acknowledged. The new cluster has a new id and new node certificates, with
 the old addresses, records, named positions and gateways' credentials. Every
 old session ends, and its unfinished writes are reported as unknown.
 
-The old folders are only read. FOLDER needs room for twice the survivor's data.`,
-		Example: "  harrowgate salvage 2 --dir grid --data /mnt/rescued/data --out grid2",
+The old folders are only read. FOLDER needs room for twice the survivor's data.
+
+Of several groups only the survivor's is salvaged, and the others go on. Its new
+folders take the place of the old, whose data goes to replaced/. It needs no --out.`,
+		Example: "  harrowgate salvage 2 --dir grid --data /mnt/rescued/data --out grid2\n  harrowgate salvage 1-2 --dir big --data /mnt/rescued/data",
 		Args:    oneArgument("the index of the replica whose data survived"),
 	}
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
@@ -38,8 +41,11 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 		if err != nil {
 			return err
 		}
-		if *out == "" {
+		switch {
+		case *out == "" && !op.severalGroups():
 			return errors.New("give the new cluster's folder with --out")
+		case *out != "" && op.severalGroups():
+			return errors.New("one of several groups is salvaged within the cluster's own folder, so leave --out out")
 		}
 		status := op.survey(ctx)
 		if err := status.Refusal(); err != nil {
@@ -48,9 +54,12 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 		if primary := status.Primary; primary != nil {
 			return fmt.Errorf("the cluster is running, with replica %d as its primary; to mend a replica use \"harrowgate replace\"", *primary)
 		}
-		survivor := cmp.Or(*data, op.cluster.DataDir(index))
-		running, _ := runningSettings(status, index)
+		survivor := cmp.Or(*data, op.cluster.DataDir(op.place(index)))
+		running, _ := op.runningSettings(status, index)
 		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
+		if op.severalGroups() {
+			return op.salvageGroup(index, survivor)
+		}
 		successor, report, err := salvage.Run(op.cluster, index, survivor, *out)
 		if err != nil {
 			return err
@@ -70,5 +79,27 @@ The old folders are only read. FOLDER needs room for twice the survivor's data.`
 			fmt.Fprintf(w, "The disk budget is %v.\n", successor.DiskBudget)
 			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
 		})
+	})
+}
+
+func (op *operator) salvageGroup(index int, survivor string) error {
+	group := op.client.Group.Index
+	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor)
+	if err != nil {
+		return err
+	}
+	return op.print(struct {
+		inGroup
+		salvage.Report
+	}{op.inGroup(), report}, func(w io.Writer) {
+		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
+		if report.Damaged {
+			fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
+		}
+		fmt.Fprintf(w, "%d sessions were ended. Its new commit numbers are above %d.\n", report.Sessions, report.Resumes)
+		fmt.Fprintf(w, "A consumer that had read past commit %d of this group is stopped, and told so.\n", report.Through)
+		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
+			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
+		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 	})
 }

@@ -29,6 +29,7 @@ effect. The gateway may register again; to stop that, revoke the credential.`,
 	}
 	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
 		name := args[0]
+		op.client = op.groups.Of(name)
 		seen, err := op.client.InspectPrimary(ctx, name)
 		if err != nil {
 			return err

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +37,7 @@ that have yielded are left out: their slots go to whoever wants them.`,
 	cmd.Flags().Var(&idle, "idle", "only those that have written nothing for this long")
 	limit := cmd.Flags().Int("limit", 100, fmt.Sprintf("list at most this `many`, up to %d", admin.MaxHolders))
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
-		found, err := op.client.Holders(ctx, admin.HolderQuery{IdleMS: idle.Milliseconds(), Limit: *limit})
+		found, err := op.holders(ctx, admin.HolderQuery{IdleMS: idle.Milliseconds(), Limit: *limit})
 		if err != nil {
 			return err
 		}
@@ -49,6 +51,21 @@ that have yielded are left out: their slots go to whoever wants them.`,
 			}
 		})
 	})
+}
+
+// holders asks every group, and keeps the longest idle of them all.
+func (op *operator) holders(ctx context.Context, query admin.HolderQuery) (admin.Holders, error) {
+	groups, err := eachGroup(op, func(op *operator) (admin.Holders, error) { return op.client.Holders(ctx, query) })
+	if err != nil {
+		return admin.Holders{}, err
+	}
+	all := groups[0]
+	for _, found := range groups[1:] {
+		all.Count, all.Holders = all.Count+found.Count, append(all.Holders, found.Holders...)
+	}
+	slices.SortStableFunc(all.Holders, func(a, b admin.Holder) int { return cmp.Compare(b.IdleMS, a.IdleMS) })
+	all.Holders = all.Holders[:min(len(all.Holders), query.Limit)]
+	return all, nil
 }
 
 func holderName(h admin.Holder) string {

@@ -48,9 +48,13 @@ back later, with its data, and rejoins by itself.`,
 		}
 		var absent []int
 		for _, text := range *without {
+			before := op.client
 			index, err := op.replicaIndex(text)
 			if err != nil {
 				return err
+			}
+			if len(absent) > 0 && op.client != before {
+				return errors.New("each group starts by itself: run this once for each that waits")
 			}
 			absent = append(absent, index)
 		}
@@ -111,13 +115,13 @@ func startWarnings(s clusterStatus) (warnings []string) {
 		cold = cold || r.Status.Status == admin.ColdStart
 		if r.SetAside > 0 {
 			warnings = append(warnings, fmt.Sprintf("%s gave up %d log entries that the cluster had started without, and saved them as data/given-up-*; "+
-				"none was acknowledged, unless more disks were old copies than the start assumed", pki.ReplicaName(r.Index), r.SetAside))
+				"none was acknowledged, unless more disks were old copies than the start assumed", s.name(r.Index), r.SetAside))
 		}
 	}
 	if cold && len(absent) > 0 && s.CheckStartWithout(absent, 0, "") == nil {
-		list := fmt.Sprint(absent[0])
+		list := shortName(s.group, absent[0])
 		for _, i := range absent[1:] {
-			list += fmt.Sprint(",", i)
+			list += "," + shortName(s.group, i)
 		}
 		warnings = append(warnings, fmt.Sprintf("if %s will not be back soon, see \"harrowgate start --without %s --help\"", admin.ListReplicas(absent), list))
 	}
@@ -132,7 +136,7 @@ func copyWarnings(s clusterStatus) (warnings []string) {
 			if !slices.Contains(named, c.Replica) {
 				named = append(named, c.Replica)
 				warnings = append(warnings, fmt.Sprintf("a second copy of %s is running, and connects from %s; it is shut out, so stop it",
-					pki.ReplicaName(c.Replica), c.From))
+					s.name(c.Replica), c.From))
 			}
 		}
 	}

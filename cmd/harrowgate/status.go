@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newStatusCommand) }
@@ -28,6 +29,7 @@ const (
 
 var errNoPrimary = errors.New("the cluster has no primary")
 
+// A clusterStatus describes one group, which is all that most clusters have.
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
 	admin.Overview
@@ -37,6 +39,9 @@ type clusterStatus struct {
 	IdleHolders *admin.Holders `json:"idle_holders,omitempty"` // a few of those that have leases and write nothing
 	Edges       []edgeStatus   `json:"edges"`
 	Warnings    []string       `json:"warnings"`
+	inGroup
+
+	group wire.Group
 }
 
 type edgeStatus struct {
@@ -57,7 +62,9 @@ is no primary.
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
 stores a new entry within a second, every edge is ready, and no writes are refused
-for lack of disk.`,
+for lack of disk.
+
+Of several groups it shows a line for each, and needs all of them to be well.`,
 		Example: `  harrowgate status --dir grid
   harrowgate status --dir grid --json
   harrowgate status --dir grid --wait --timeout 10m    # between the steps of a rolling restart`,
@@ -65,23 +72,38 @@ for lack of disk.`,
 	}
 	wait := cmd.Flags().Bool("wait", false, "wait until every node is sound, and fail if one is not by the timeout")
 	given := cmd.Flags().StringSlice("except", nil, "the `nodes` not to wait for, such as 2, replica-2 or edge-0; \"disk\" overlooks a full disk")
+	chooseGroup := addGroupFlag(cmd, "show this `group` in full, and no other")
 	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		except, err := op.nodeNames(*given)
 		if err != nil {
 			return err
 		}
-		var status clusterStatus
-		if *wait {
-			status, err = op.awaitSound(ctx, except)
-		} else if status = op.survey(ctx); status.Primary == nil {
-			err = errNoPrimary
+		look := func(op *operator) (clusterStatus, error) {
+			if *wait {
+				return op.awaitSound(ctx, except)
+			}
+			status := op.survey(ctx)
+			if status.Primary == nil {
+				return status, errNoPrimary
+			}
+			return status, nil
 		}
+		chosen, err := chooseGroup(op)
+		if err != nil {
+			return err
+		}
+		if chosen || !op.severalGroups() {
+			status, err := look(op)
+			return errors.Join(op.print(status, status.write), err)
+		}
+		groups, err := eachGroup(op, look)
+		status := op.joinStatuses(groups)
 		return errors.Join(op.print(status, status.write), err)
 	})
 }
 
 func (op *operator) survey(ctx context.Context) clusterStatus {
-	s := clusterStatus{Cluster: op.cluster.ID}
+	s := clusterStatus{Cluster: op.cluster.ID, inGroup: op.inGroup(), group: op.client.Group}
 	var edges []admin.Answer[edgeserver.Status]
 	var wg sync.WaitGroup
 	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
@@ -99,6 +121,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 			s.Edges = append(s.Edges, edgeStatus{Index: i, Error: answer.Err.Error()})
 			continue
 		}
+		answer.Value = answer.Value.Of(s.group.Index)
 		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
@@ -120,27 +143,27 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 		largest = max(largest, r.Log.Budget)
 	}
 	for _, r := range o.Replicas {
-		expiring(pki.ReplicaName(r.Index), r.CertificateExpires)
+		expiring(o.name(r.Index), r.CertificateExpires)
 		if r.Stalled() {
-			warnings = append(warnings, describeStall(r))
+			warnings = append(warnings, o.describeStall(r))
 		} else if r.Status.Status == admin.Normal {
 			normal++
 		}
 		if r.Degraded {
-			warnings = append(warnings, fmt.Sprintf("writes would stall if they needed %s: %s", pki.ReplicaName(r.Index), r.Describe()))
+			warnings = append(warnings, fmt.Sprintf("writes would stall if they needed %s: %s", o.name(r.Index), r.Describe()))
 		}
 		if r.Clock.Wrong() {
-			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", pki.ReplicaName(r.Index), r.Clock.Describe()))
+			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", o.name(r.Index), r.Clock.Describe()))
 		}
 		if step := r.Clock.DescribeStep(); step != "" && !stepped {
 			warnings, stepped = append(warnings, step), true
 		}
 		if r.Error == "" && r.Log.Budget < largest {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
-				pki.ReplicaName(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
+				o.name(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
 		}
 		if r.Error == "" && !r.Opening && !r.Whole {
-			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", pki.ReplicaName(r.Index)))
+			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", o.name(r.Index)))
 		}
 	}
 	if o.Primary != nil && (normal <= len(o.Replicas)/2+1 || o.Margin != nil && *o.Margin <= 0) {
@@ -160,9 +183,9 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 
 func (s clusterStatus) write(w io.Writer) {
 	if s.Primary == nil {
-		fmt.Fprintf(w, "Cluster %v has NO PRIMARY (view %d): %s.\n", s.Cluster, s.View, s.Problem)
+		fmt.Fprintf(w, "%s has NO PRIMARY (view %d): %s.\n", s.title(), s.View, s.Problem)
 	} else {
-		fmt.Fprintf(w, "Cluster %v: view %d, primary replica %d.\n", s.Cluster, s.View, *s.Primary)
+		fmt.Fprintf(w, "%s: view %d, primary replica %d.\n", s.title(), s.View, *s.Primary)
 	}
 	if s.Margin != nil {
 		fmt.Fprintf(w, "Margin: %s.\n", s.describeMargin())
@@ -182,13 +205,22 @@ func (s clusterStatus) write(w io.Writer) {
 		if r.Log.KeptRecords > 0 || r.Log.KeptFull {
 			fmt.Fprintf(w, "Kept\t%s\n", describeKept(r.Log))
 		}
-		fmt.Fprintf(w, "Format\t%s\n", describeFormat(r))
+		fmt.Fprintf(w, "Format\t%s\n", s.describeFormat(r))
 		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", describeRetention(r.Retention), r.Log.Floor)
 	}
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}
 }
+
+func (s clusterStatus) title() string {
+	if s.group.Several() {
+		return fmt.Sprintf("Group %d of cluster %v", s.group.Index, s.Cluster)
+	}
+	return fmt.Sprintf("Cluster %v", s.Cluster)
+}
+
+func (s clusterStatus) name(replica int) string { return pki.ReplicaNameIn(s.group, replica) }
 
 func (s clusterStatus) describeMargin() string {
 	text := fmt.Sprintf("%d more of the replicas can fail without a stall", max(0, *s.Margin))

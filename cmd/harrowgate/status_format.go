@@ -5,21 +5,20 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // describeFormat gives the cluster format, and who keeps the cluster from the latest.
-func describeFormat(r admin.Replica) string {
+func (s clusterStatus) describeFormat(r admin.Replica) string {
 	if r.Format >= int(wire.LatestFormat) {
 		return fmt.Sprint(r.Format)
 	}
 	var awaited []string
 	if r.LatestFormat < int(wire.LatestFormat) {
-		awaited = append(awaited, pki.ReplicaName(r.Index)) // an older replica awaits nobody
+		awaited = append(awaited, s.name(r.Index)) // an older replica awaits nobody
 	}
 	for _, index := range r.FormatAwaits {
-		awaited = append(awaited, pki.ReplicaName(index))
+		awaited = append(awaited, s.name(index))
 	}
 	if r.OldEdgeLinks > 0 {
 		awaited = append(awaited, "every connected edge")

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -48,7 +48,7 @@ func (op *operator) probe(ctx context.Context) (*probe, error) {
 // missedBy names the replicas that have yet to sync and apply the probe.
 func (p *probe) missedBy(s clusterStatus, except []string) (err error) {
 	for _, r := range s.Replicas {
-		switch name := pki.ReplicaName(r.Index); {
+		switch name := s.name(r.Index); {
 		case slices.Contains(except, name):
 		case r.Synced != nil && *r.Synced < p.op && r.Op >= p.op:
 			err = errors.Join(err, fmt.Errorf("the disk of %s has not synced the newest entries", name))
@@ -94,7 +94,7 @@ func (s clusterStatus) unsound(except []string) (err error) {
 		return errNoPrimary
 	}
 	for _, r := range s.Replicas {
-		switch name := pki.ReplicaName(r.Index); {
+		switch name := s.name(r.Index); {
 		case slices.Contains(except, name):
 		case r.Status.Status != admin.Normal:
 			err = errors.Join(err, fmt.Errorf("not every replica is normal: %s is %s", name, r.Status.Status))
@@ -103,7 +103,7 @@ func (s clusterStatus) unsound(except []string) (err error) {
 		case !r.Whole:
 			err = errors.Join(err, fmt.Errorf("the disk of %s is not whole", name))
 		case r.Stalled():
-			err = errors.Join(err, errors.New(describeStall(r)))
+			err = errors.Join(err, errors.New(s.describeStall(r)))
 		case r.Trouble != "":
 			err = errors.Join(err, fmt.Errorf("%s is not in step: %s", name, r.Describe()))
 		}
@@ -126,22 +126,23 @@ func (s clusterStatus) edgesDown() (names []string) {
 	return names
 }
 
-func describeStall(r admin.Replica) string {
-	return fmt.Sprintf("the disk of %s has not finished a write in %v", pki.ReplicaName(r.Index), fromMillis(r.WritingMS).Round(time.Second/10))
+func (s clusterStatus) describeStall(r admin.Replica) string {
+	return fmt.Sprintf("the disk of %s has not finished a write in %v", s.name(r.Index), fromMillis(r.WritingMS).Round(time.Second/10))
 }
 
 // nodeNames reads nodes given by name or, for replicas, by index.
 func (op *operator) nodeNames(given []string) (names []string, err error) {
 	for _, name := range given {
 		name = strings.TrimSpace(name)
-		if index, err := strconv.Atoi(name); err == nil {
-			if err := op.cluster.CheckReplica(index); err != nil {
+		if name != "" && unicode.IsDigit(rune(name[0])) {
+			place, err := op.replicaPlace(name)
+			if err != nil {
 				return nil, err
 			}
-			name = pki.ReplicaName(index)
+			name = op.cluster.ReplicaName(place)
 		}
 		if name != exceptDisk && (name == pki.AdminName || !slices.Contains(op.cluster.Members(), name)) {
-			return nil, fmt.Errorf("the cluster has no node %q; give one such as 2, replica-2 or edge-0", name)
+			return nil, fmt.Errorf("the cluster has no node %q; give one such as %s or edge-0", name, op.cluster.ReplicaName(2))
 		}
 		names = append(names, name)
 	}

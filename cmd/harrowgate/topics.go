@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,30 +42,42 @@ records no longer hold the log. A topic that is written again starts at offset 0
 			return op.deleteTopics(ctx, admin.DeleteTopics{Prefix: prefix, Discard: *discard}, len(topics))
 		}
 		return op.print(map[string]any{"topics": topics}, func(w io.Writer) {
-			tableRow(w, "TOPIC", "RECORDS", "LAST COMMIT")
+			tableRow(w, op.heading("TOPIC", "RECORDS", "LAST COMMIT")...)
 			for _, t := range topics {
-				tableRow(w, quote(t.Name), t.Records, t.LastCommit)
+				tableRow(w, t.row(quote(t.Name), t.Records, t.LastCommit)...)
 			}
 		})
 	})
 }
 
-func (op *operator) topics(ctx context.Context, prefix string) ([]admin.Topic, error) {
-	query, topics := admin.TopicQuery{Prefix: prefix, Limit: admin.MaxTopicPage}, []admin.Topic{}
-	for {
-		page, err := op.client.Topics(ctx, query)
-		if topics = append(topics, page...); err != nil || len(page) < query.Limit {
-			return topics, err
+// A topic is listed once for each group that has records of it, since each counts its own offsets.
+type topicInGroup struct {
+	admin.Topic
+	inGroup
+}
+
+func (op *operator) topics(ctx context.Context, prefix string) ([]topicInGroup, error) {
+	groups, err := eachGroup(op, func(op *operator) (topics []topicInGroup, _ error) {
+		for query := (admin.TopicQuery{Prefix: prefix, Limit: admin.MaxTopicPage}); ; query.After = topics[len(topics)-1].Name {
+			page, err := op.client.Topics(ctx, query)
+			for _, t := range page {
+				topics = append(topics, topicInGroup{t, op.inGroup()})
+			}
+			if err != nil || len(page) < query.Limit {
+				return topics, err
+			}
 		}
-		query.After = page[len(page)-1].Name
-	}
+	})
+	topics := orEmpty(slices.Concat(groups...))
+	slices.SortStableFunc(topics, func(a, b topicInGroup) int { return strings.Compare(a.Name, b.Name) })
+	return topics, err
 }
 
 func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics, found int) error {
 	if found == 0 {
 		return fmt.Errorf("no topic begins with %q", what.Prefix)
 	}
-	if _, err := op.client.Commit(ctx, admin.Change{DeleteTopics: &what}); err != nil {
+	if _, err := op.groups.Commit(ctx, admin.Change{DeleteTopics: &what}); err != nil {
 		return err
 	}
 	left, err := op.topics(ctx, what.Prefix)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -30,11 +32,11 @@ const (
 func init() { register(newUpCommand) }
 
 type upFlags struct {
-	dir             string
-	replicas, edges int
-	limits          config.Limits
-	diskBudget      config.Size
-	json            bool
+	dir                     string
+	groups, replicas, edges int
+	limits                  config.Limits
+	diskBudget              config.Size
+	json                    bool
 }
 
 func newUpCommand() *cobra.Command {
@@ -55,7 +57,8 @@ reported with the command that restarts it, and is not restarted.`,
 	flags.StringVar(&f.dir, "dir", "", "the cluster's folder, made if it is new")
 	flags.IntVar(&f.limits.Sessions, "sessions", f.limits.Sessions, "slots in the session table")
 	flags.Var(&f.limits.Lease, "lease", "how long a silent session is safe from eviction")
-	flags.IntVar(&f.replicas, "replicas", 5, "replicas in a new cluster: 5 or 3")
+	flags.IntVar(&f.replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")
+	flags.IntVar(&f.groups, "groups", 1, "replication groups in a new cluster")
 	flags.IntVar(&f.edges, "edges", 2, "edges in a new cluster")
 	flags.Var(&f.diskBudget, "disk-budget", "most that each replica of a new cluster stores")
 	flags.BoolVar(&f.json, "json", false, "print one line of JSON when ready")
@@ -75,13 +78,16 @@ func (f upFlags) check(given func(flag string) bool) error {
 		return fmt.Errorf("--disk-budget is %v; it must be at least %v", f.diskBudget, config.MinDiskBudget)
 	}
 	if c, err := config.LoadCluster(f.dir); err == nil {
-		if given("replicas") && f.replicas != len(c.Replicas) || given("edges") && f.edges != len(c.Edges) ||
+		if given("replicas") && f.replicas != c.GroupSize() || given("edges") && f.edges != len(c.Edges) ||
 			given("disk-budget") && f.diskBudget != c.DiskBudget {
 			return fmt.Errorf("%s already holds a cluster of %d replicas and %d edges with a disk budget of %v; "+
 				"--replicas, --edges and --disk-budget shape only a new one", f.dir, len(c.Replicas), len(c.Edges), c.DiskBudget)
 		}
+		if given("groups") && f.groups != c.GroupCount() {
+			return fmt.Errorf("%s already holds a cluster of %d groups, and their number cannot change", f.dir, c.GroupCount())
+		}
 	}
-	return f.limits.Validate()
+	return cmp.Or(checkGroupCount(f.groups), f.limits.Validate())
 }
 
 func runUp(cmd *cobra.Command, f upFlags) error {
@@ -96,9 +102,9 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	ctx, stderr := cmd.Context(), cmd.ErrOrStderr()
-	crashes := make(chan local.Crash, f.replicas+maxLocalEdges)
+	crashes := make(chan local.Crash, 5*wire.MaxGroups+maxLocalEdges)
 	c, err := local.Launch(local.Options{
-		Binary: binary, Dir: f.dir, Replicas: f.replicas, Edges: f.edges, DiskBudget: f.diskBudget,
+		Binary: binary, Dir: f.dir, Groups: f.groups, Replicas: f.replicas, Edges: f.edges, DiskBudget: f.diskBudget,
 		Sessions: f.limits.Sessions, Lease: f.limits.Lease.Duration,
 		OnCrash: func(crash local.Crash) { crashes <- crash },
 	})
@@ -153,13 +159,15 @@ func (f upFlags) applyLimits(ctx context.Context, c *local.Cluster, given func(f
 		change.LeaseMS = &lease
 	}
 	if change != (admin.Configure{}) {
-		_, err = c.Admin.Commit(ctx, admin.Change{Configure: &change})
+		_, err = c.Groups.Commit(ctx, admin.Change{Configure: &change})
 	}
 	return err
 }
 
 type upNode struct {
-	Index   int      `json:"index"`
+	Index int    `json:"index"`
+	Name  string `json:"name"`
+	inGroup
 	PID     int      `json:"pid"`
 	Data    string   `json:"data,omitempty"`
 	Command []string `json:"command"`
@@ -176,10 +184,15 @@ type upReady struct {
 func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	ready := upReady{HTTP: c.HTTP(), Binary: c.Gateways()}
 	for i, r := range c.Replicas {
-		ready.Replicas = append(ready.Replicas, upNode{i, r.PID(), r.Data, r.Command, r.Log})
+		group, index := c.Config.Seat(i)
+		node := upNode{Index: index, Name: r.Name, PID: r.PID(), Data: r.Data, Command: r.Command, Log: r.Log}
+		if group.Several() {
+			node.Group = &group.Index
+		}
+		ready.Replicas = append(ready.Replicas, node)
 	}
 	for i, e := range c.Edges {
-		ready.Edges = append(ready.Edges, upNode{Index: i, PID: e.PID(), Command: e.Command, Log: e.Log})
+		ready.Edges = append(ready.Edges, upNode{Index: i, Name: e.Name, PID: e.PID(), Command: e.Command, Log: e.Log})
 	}
 	if f.json {
 		return json.NewEncoder(w).Encode(ready)
@@ -187,10 +200,10 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "The cluster is up. Its logs are in %s. Ctrl-C stops it.\n\n", filepath.Dir(c.Replicas[0].Log))
 	for i, r := range c.Replicas {
-		fmt.Fprintf(&text, "  %-10s pid %d\n", r.Name, ready.Replicas[i].PID)
+		fmt.Fprintf(&text, "  %-12s pid %d\n", r.Name, ready.Replicas[i].PID)
 	}
 	for i, e := range c.Edges {
-		fmt.Fprintf(&text, "  %-10s pid %-8d binary %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.HTTP[i])
+		fmt.Fprintf(&text, "  %-12s pid %-8d binary %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.HTTP[i])
 	}
 	fmt.Fprintf(&text, `
 Next, in another terminal:

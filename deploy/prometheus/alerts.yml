@@ -9,6 +9,20 @@ groups:
         annotations:
           summary: The cluster has no primary, and acknowledges nothing.
           runbook: Lost quorum
+      - alert: HarrowgateGroupHasNoPrimary
+        expr: count by (group) (harrowgate_edge_group_ready) unless on(group) harrowgate_replica_primary == 1
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} has no primary, and acknowledges nothing to its gateways."
+          runbook: Lost quorum
+      - alert: HarrowgateNoEdgeForGroup
+        expr: max by (group) (harrowgate_edge_group_ready) == 0 and on(group) harrowgate_replica_primary == 1
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "No edge reaches the primary of group {{ $labels.group }}, so its gateways are not served."
+          runbook: Edges down
       - alert: HarrowgateNoSpareReplica
         expr: harrowgate_peer_in_step == 0 and on(instance) (harrowgate_margin <= 0 and harrowgate_replica_primary == 1)
         for: 30s
@@ -36,10 +50,10 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has not finished a write in {{ $value | humanizeDuration }}."
           runbook: Slow or stalled replica
-      # Replicas are scraped at different moments, so each is compared with where the cluster was.
+      # Replicas are scraped at different moments, so each is compared with where its group was.
       - alert: HarrowgateReplicaLagging
         expr: >-
-          harrowgate_replica_commit < on() group_left max(harrowgate_replica_commit offset 15s)
+          harrowgate_replica_commit < on(group) group_left max by (group) (harrowgate_replica_commit offset 15s)
           and harrowgate_replica_normal == 1
         for: 30s
         labels: {severity: page}
@@ -108,7 +122,9 @@ groups:
           summary: "{{ $labels.instance }} has little room for the connections of a lost edge or a storm."
           runbook: Reconnect storm
       - alert: HarrowgateEdgeNotReady
-        expr: harrowgate_edge_ready == 0 and on() harrowgate_replica_primary == 1
+        expr: >-
+          (harrowgate_edge_ready == 0 and on() harrowgate_replica_primary == 1)
+          or (harrowgate_edge_group_ready == 0 and on(group) harrowgate_replica_primary == 1)
         for: 1m
         labels: {severity: ticket}
         annotations:

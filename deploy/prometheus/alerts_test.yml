@@ -46,3 +46,31 @@ tests:
       - expr: *pages
         eval_time: 90s
         exp_samples: [{labels: '{alertname="HarrowgateReplicaLagging"}', value: 1}]
+  - name: two healthy groups, whose commit numbers are far apart
+    interval: 10s
+    input_series:
+      - *edge
+      - *ready
+      - &first {series: 'harrowgate_replica_primary{instance="r0", group="0"}', values: 1x30}
+      - &second {series: 'harrowgate_replica_primary{instance="r1", group="1"}', values: 1x30}
+      - &heard {series: 'harrowgate_edge_group_ready{instance="e0", group="0"}', values: 1x30}
+      - {series: 'harrowgate_edge_group_ready{instance="e0", group="1"}', values: 1x30}
+      - {series: 'harrowgate_replica_normal{instance="r1", group="1"}', values: 1x30}
+      - {series: 'harrowgate_replica_commit{instance="r0", group="0"}', values: 9000000+1000x30}
+      - {series: 'harrowgate_replica_commit{instance="r1", group="1"}', values: 100+10x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+  - name: one of two groups is gone
+    interval: 10s
+    input_series: [*edge, *ready, *first, *heard, &unheard {series: 'harrowgate_edge_group_ready{instance="e0", group="1"}', values: 0x30}]
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 40s
+        exp_samples: [{labels: '{alertname="HarrowgateGroupHasNoPrimary"}', value: 1}]
+  - name: no edge reaches one of two groups
+    interval: 10s
+    input_series: [*edge, *ready, *first, *second, *heard, *unheard]
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 40s
+        exp_samples: [{labels: '{alertname="HarrowgateNoEdgeForGroup"}', value: 1}]

@@ -1,5 +1,6 @@
 # Scrapes one cluster. A node's metrics listen on loopback until you change
 # listen.metrics in its node.toml, or scrape them with an agent on its host.
+# Of several groups, list every replica: each says its own group in a label.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

@@ -48,7 +48,7 @@ func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c
 
 // Validate reports everything that is wrong with c.
 func (c Cluster) Validate() error {
-	errs := []error{checkGroups(c.Groups, len(c.Replicas)), checkDiskBudget(c.DiskBudget), c.Limits.Validate()}
+	errs := []error{checkGroups(c.Groups, len(c.Replicas)), checkCommands(c.Commands), checkDiskBudget(c.DiskBudget), c.Limits.Validate()}
 	if len(c.Edges) == 0 {
 		errs = append(errs, errors.New("a cluster needs at least one edge"))
 	}

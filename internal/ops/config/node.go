@@ -88,7 +88,8 @@ func (e Edge) Validate() error {
 	if e.TicketKey == (TicketKey{}) {
 		noKey = errors.New("ticket_key is missing")
 	}
-	return errors.Join(checkGroups(e.Groups, len(e.Replicas)), checkDial("replicas", e.Replicas), e.Listen.validate("listen"), noKey)
+	return errors.Join(checkGroups(e.Groups, len(e.Replicas)), checkCommands(e.Commands), checkDial("replicas", e.Replicas),
+		e.Listen.validate("listen"), noKey)
 }
 
 func loadNode(dir string, role pki.Role, into validator) (*pki.Credential, error) {

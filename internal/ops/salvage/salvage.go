@@ -40,39 +40,61 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 	if _, err := os.Stat(data); err != nil {
 		return successor, report, err
 	}
-	lock, err := vfs.OS(data).Lock()
-	if err != nil {
-		return successor, report, fmt.Errorf("%s: %w", data, err)
-	}
-	defer lock.Close()
-	seam := Seam{Gap: DefaultGap, Random: rand.Uint64(), Now: time.Now()}
-	if seam.Revocations, err = old.Revocations(); err != nil {
-		return successor, report, err
-	}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
-		// Opening a folder changes it, so a copy is opened.
-		scratch := filepath.Join(c.ReplicaDir(index), "survivor")
-		if err := os.CopyFS(scratch, os.DirFS(data)); err != nil {
-			return err
-		}
-		if report, err = carryOver(scratch, store.Identity{Cluster: old.ID, Replica: index}, c, seam); err != nil {
-			return fmt.Errorf("salvage from %s: %w", data, err)
-		}
-		return errors.Join(os.RemoveAll(scratch), formatJustEnough(c, index), c.RecordRevocations(seam.Revocations))
+		report, err = fill(old, c, index, data)
+		revocations, _ := old.Revocations() // fill has read them
+		return errors.Join(err, c.RecordRevocations(revocations))
 	})
 	return successor, report, err
 }
 
+// RunGroup is Run for one of several groups, which gets a new history and new folders
+// within the cluster's own. The other groups go on as they are.
+func RunGroup(c *config.Cluster, place int, data string) (report Report, err error) {
+	if _, err := os.Stat(data); err != nil {
+		return report, err
+	}
+	group, _ := c.Seat(place)
+	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
+		report, err = fill(*c, next, place, data)
+		return err
+	})
+	return report, err
+}
+
+// fill makes the data folders of the survivor's group in a successor.
+func fill(old, successor config.Cluster, place int, data string) (report Report, err error) {
+	lock, err := vfs.OS(data).Lock()
+	if err != nil {
+		return report, fmt.Errorf("%s: %w", data, err)
+	}
+	defer lock.Close()
+	seam := Seam{Gap: DefaultGap, Random: rand.Uint64(), Now: time.Now()}
+	if seam.Revocations, err = old.Revocations(); err != nil {
+		return report, err
+	}
+	// Opening a folder changes it, so a copy is opened.
+	scratch := filepath.Join(successor.ReplicaDir(place), "survivor")
+	if err := os.CopyFS(scratch, os.DirFS(data)); err != nil {
+		return report, err
+	}
+	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
+		return report, fmt.Errorf("salvage from %s: %w", data, err)
+	}
+	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place))
+}
+
 // formatJustEnough formats the fewest other folders with which the cluster
 // starts. So it does not start, blank, if the salvaged folder goes astray.
-func formatJustEnough(c config.Cluster, index int) (err error) {
-	for i := 1; i <= len(c.Replicas)/2; i++ {
-		err = errors.Join(err, datadir.Format(c, (index+i)%len(c.Replicas)))
+func formatJustEnough(c config.Cluster, place int) (err error) {
+	group, index := c.Seat(place)
+	for i := 1; i <= c.GroupSize()/2; i++ {
+		err = errors.Join(err, datadir.Format(c, c.Place(group.Index, (index+i)%c.GroupSize())))
 	}
 	return err
 }
 
-func carryOver(from string, id store.Identity, c config.Cluster, seam Seam) (report Report, err error) {
+func carryOver(from string, id store.Identity, c config.Cluster, place int, seam Seam) (report Report, err error) {
 	options := store.Options{SegmentSize: store.SegmentSizeFor(int64(c.DiskBudget))}
 	source, found, err := store.Open(vfs.OS(from), id, options)
 	if err != nil {
@@ -82,10 +104,10 @@ func carryOver(from string, id store.Identity, c config.Cluster, seam Seam) (rep
 	if found.Head.Op == 0 {
 		return report, errors.New("it holds no usable checkpoint or log")
 	}
-	if err := datadir.Format(c, id.Replica); err != nil {
+	if err := datadir.Format(c, place); err != nil {
 		return report, err
 	}
-	target, _, err := store.Open(vfs.OS(c.DataDir(id.Replica)), store.Identity{Cluster: c.ID, Replica: id.Replica}, options)
+	target, _, err := store.Open(vfs.OS(c.DataDir(place)), datadir.Identity(c, place), options)
 	if err != nil {
 		return report, err
 	}

@@ -1,6 +1,9 @@
 package telemetry
 
 import (
+	"maps"
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -50,6 +53,11 @@ func newCollector(own *pki.Credential, read func() ([]Metric, error)) prometheus
 			Flag("healthy", "Whether the node described itself in time.", err == nil),
 			Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", own.Expires.Unix()))
 		for _, m := range metrics {
+			if own.Group.Several() {
+				labels := map[string]string{"group": strconv.Itoa(own.Group.Index)}
+				maps.Copy(labels, m.Labels)
+				m.Labels = labels
+			}
 			out <- prometheus.MustNewConstMetric(prometheus.NewDesc(Prefix+m.Name, m.Help, nil, m.Labels), m.kind, m.Value)
 		}
 		out <- prometheus.MustNewConstMetric(info, prometheus.GaugeValue, 1)

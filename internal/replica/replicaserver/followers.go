@@ -19,7 +19,7 @@ const registerPeriod = 200 * time.Millisecond
 // so that those issued while the cluster was stopped need no operator's command.
 func (s *server) watchRegister(ctx context.Context) {
 	cluster, err := config.LoadCluster(filepath.Join(s.config.Dir, ".."))
-	if err != nil || cluster.ID != s.config.Cluster {
+	if err != nil || cluster.ID != s.config.Cluster || s.config.Group().Index != 0 {
 		return
 	}
 	var told int64 // the register's size when it was last gone through

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// A groupsStatus describes a cluster of several groups.
+type groupsStatus struct {
+	Cluster  config.ID       `json:"cluster"`
+	Groups   []clusterStatus `json:"groups"`
+	Warnings []string        `json:"warnings"`
+
+	hosts []string // of each group's primary
+}
+
+func (op *operator) joinStatuses(groups []clusterStatus) groupsStatus {
+	all := groupsStatus{Cluster: op.cluster.ID, Groups: groups, Warnings: []string{}, hosts: make([]string, len(groups))}
+	var primaries []admin.Status
+	for index, s := range groups {
+		if s.Primary == nil {
+			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d has NO PRIMARY, so its gateways wait: %s", index, s.Problem))
+		} else {
+			primaries = append(primaries, s.mostAdvanced().Status)
+			all.hosts[index] = config.Host(op.cluster.Replicas[op.cluster.Place(index, *s.Primary)].Peer)
+		}
+		for _, warning := range s.Warnings {
+			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d: %s", index, warning))
+		}
+	}
+	if err := checkAlike(primaries); err != nil {
+		all.Warnings = append(all.Warnings, err.Error())
+	}
+	return all
+}
+
+func (all groupsStatus) write(w io.Writer) {
+	fmt.Fprintf(w, "Cluster %v: %d groups. For one in full, add --group.\n\n", all.Cluster, len(all.Groups))
+	tableRow(w, "GROUP", "PRIMARY", "ON", "MARGIN", "COMMIT", "SESSIONS", "LOG", "")
+	for index, s := range all.Groups {
+		r, primary, host, margin := s.mostAdvanced(), "NONE", "-", "-"
+		if s.Primary != nil {
+			primary, host = s.name(*s.Primary), all.hosts[index]
+		}
+		if s.Margin != nil {
+			margin = fmt.Sprint(max(0, *s.Margin))
+		}
+		log := config.Size(r.Log.Bytes).Rounded() + " of " + config.Size(r.Log.Budget).Rounded()
+		tableRow(w, index, primary, host, margin, r.Commit, r.Sessions, log, s.troubles())
+	}
+	fmt.Fprintln(w)
+	all.writeEdges(w)
+	for _, warning := range all.Warnings {
+		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
+	}
+}
+
+// troubles names a full log, and the replicas that do not count towards the margin.
+func (s clusterStatus) troubles() string {
+	var troubles []string
+	if s.mostAdvanced().Log.Full {
+		troubles = append(troubles, "its log is FULL")
+	}
+	for _, r := range s.Replicas {
+		if r.Status.Status != admin.Normal {
+			troubles = append(troubles, s.name(r.Index)+" is "+r.Status.Status)
+		} else if r.Trouble != "" {
+			troubles = append(troubles, s.name(r.Index)+" is not in step")
+		}
+	}
+	return strings.Join(troubles, "; ")
+}
+
+func (all groupsStatus) writeEdges(w io.Writer) {
+	tableRow(w, "EDGE", "READY FOR", "CONNECTIONS", "WAITING", "")
+	for index, first := range all.Groups[0].Edges {
+		if !slices.ContainsFunc(all.Groups, func(s clusterStatus) bool { return s.Edges[index].Status != nil }) {
+			tableRow(w, index, admin.Unreachable, "-", "-", first.Error)
+			continue
+		}
+		var ready, connections, waiting int
+		var note string
+		for group, s := range all.Groups {
+			e := s.Edges[index]
+			if e.Status != nil {
+				connections, waiting = connections+e.Connections, waiting+e.Waiting
+			}
+			if e.Status != nil && e.Ready {
+				ready++
+			} else {
+				note += fmt.Sprintf("not for group %d. ", group)
+			}
+		}
+		tableRow(w, index, fmt.Sprintf("%d of %d groups", ready, len(all.Groups)), connections, waiting, strings.TrimSpace(note))
+	}
+}

@@ -1,0 +1,41 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// IsCommand reports whether only the first group takes writes to all the topics of a prefix.
+func (c Cluster) IsCommand(prefix string) bool {
+	return slices.ContainsFunc(c.Commands, func(commands string) bool { return strings.HasPrefix(prefix, commands) })
+}
+
+// CheckGrant refuses a gateway's rights that a cluster of several groups could not honour.
+func (c Cluster) CheckGrant(g Grant) error {
+	if c.GroupCount() == 1 || g.Role != pki.RoleGateway {
+		return nil
+	}
+	for _, prefix := range g.Follow {
+		if !c.IsCommand(prefix) {
+			return fmt.Errorf("a gateway can follow only commands, which in this cluster begin with %q, and not %q: read other topics with a consumer's credential",
+				c.Commands, prefix)
+		}
+	}
+	if at := slices.IndexFunc(g.Topics, c.IsCommand); at >= 0 && wire.GroupOf(g.Name, c.GroupCount()) != 0 {
+		return fmt.Errorf("only a gateway of the first group can write commands such as %q: name it %q", g.Topics[at], g.Name+wire.GroupSuffix+"0")
+	}
+	return nil
+}
+
+func checkCommands(prefixes []string) error {
+	for _, prefix := range prefixes {
+		if err := wire.CheckTopic([]byte(prefix)); err != nil {
+			return fmt.Errorf("commands: %w", err)
+		}
+	}
+	return nil
+}
