@@ -140,6 +140,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Writes to new topics will soon be refused. Raise the limit with harrowgate limits --topics.
+      - alert: HarrowgateClockWrong
+        expr: abs(harrowgate_clock_off_seconds) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from most replicas'. If most become wrong, records get wrong dates."
+      - alert: HarrowgateDateStepped
+        expr: abs(harrowgate_date_step_seconds) > 2 and changes(harrowgate_date_step_seconds[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Most replicas' clocks were set, and records are dated by them. Check that they are right.
       - alert: HarrowgateCertificateExpiring
         expr: harrowgate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -26,6 +26,7 @@ type calendar struct {
 
 	step      time.Duration // the last one that was believed
 	steppedAt time.Duration
+	undone    bool // it undid the one before, and so was believed at once
 }
 
 // A peerClock is the origin of a peer's wall clock. Delay on the way only lowers a
@@ -73,10 +74,11 @@ func (n *Node) dateOrigin(now time.Duration) time.Duration {
 func (n *Node) tickDate(now time.Duration) {
 	c, median := &n.calendar, n.medianOrigin(now)
 	if step := median - c.origin; c.settled && step.Abs() > broker.LeadTolerance {
-		if now-c.agreed < believeAfter {
+		undoes := !c.undone && (step+c.step).Abs() < c.step.Abs()/2
+		if now-c.agreed < believeAfter && !undoes {
 			return
 		}
-		c.step, c.steppedAt = step, now
+		c.step, c.steppedAt, c.undone = step, now, undoes
 	}
 	c.settled, c.origin, c.agreed = true, median, now
 }

@@ -6,7 +6,6 @@ import (
 
 	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 const year = 365 * 24 * time.Hour
@@ -22,14 +21,14 @@ func (w *World) runs(within time.Duration) bool {
 func (m *machine) since(date time.Time) (records []wire.Record) {
 	m.w.runFor(300 * ms) // for the verdicts to be logged
 	for after := wire.Commit(0); ; {
-		q := logread.Query{Fetch: wire.Fetch{After: after, Since: date.UnixNano(), Onward: true}}
+		q := wire.Fetch{After: after, Since: date.UnixNano(), Onward: true}
 		var d wire.Delivery
 		l := m.accept(m.w.self, func(f wire.Frame) {
 			if f.Type() == wire.TypeDelivery {
 				m.w.expect(d.Decode(f.Body()) == nil, "a delivery is whole")
 			}
 		}, func() {})
-		l.send(q.Fetch.Append(nil))
+		l.send(q.Append(nil))
 		m.w.until("a read was answered", func() bool { return d.Head != 0 })
 		l.sever()
 		for data := d.Data; len(data) > 0; {
@@ -109,7 +108,7 @@ func TestClocksThatWereWrongDoNoLastingHarm(t *testing.T) {
 			w.setClocks(0, cast...)
 			if c.lasts > 5*time.Second {
 				w.expect(cast[4].node.DateStatus().Step.Abs() > year/2, "the step can be shown to an operator")
-				w.runFor(8 * time.Second)
+				w.runFor(1500 * ms)
 			}
 			w.expect(w.runs(time.Second), "a command ran afterwards")
 			w.expectRightDate()

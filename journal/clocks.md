@@ -1,0 +1,58 @@
+# Clocks
+
+## The problem
+
+A deadline was a time on one clock, the median of the replicas' wall clocks, which also dated records and never fell in the log. Six faults came from that,
+and from what gateways assumed of their own clocks. Each was reproduced at `8c068cd`:
+
+- A gateway that was suspended ran a command late, and then refused fresh ones for five minutes. The monotonic clocks of Go and Python stop in a suspend.
+- Replicas' clocks that were corrected from 20 s ahead gave every deadline 20 s more.
+- Three replicas that were a year ahead for two seconds misdated every later record, and refused every deadline, for a year.
+- An outbox had one offset for all its writes, so one run without a link made them all late.
+- `publish --deadline` began to count only once it had connected.
+- Certificates were judged by each machine's own clock. A slow edge let an expired one in, and a slow gateway was locked out.
+
+## The cluster's clock
+
+The options were judged on paper, and only the last was built.
+
+| option | against |
+|---|---|
+| Let the one clock fall | It mends the dates. Every reading that a client holds still stretches its deadlines by the correction. |
+| Number the corrections, and refuse a deadline from before the last | It is safe, but refuses timely writes, needs a new field in every deadline, and leaves released clients refused for five minutes. |
+| Never follow a step of the wall clocks | A cluster that started with a wrong date would keep it. |
+| **Two times: a clock that counts real time, and a date** | A command in the log whenever the date is set, and dates that can fall. |
+
+The clock is what entries and pongs already carried, so released clients gain without a change. Replicas tell each other their count in each pulse, and edges in each ping.
+The highest count holds, since delay can only lower one. A median of delayed counts would lose a little in every round.
+
+The date is the clock less a lead, which the primary logs when it is off by more than 250 ms. Smaller differences are slewed away at 100 ppm, which is within the 200 ppm that
+clients allow for drift. A step is believed after 5 s, or at once if it undoes the last. So a brief slip misdates nothing, and ends no certificate or ticket.
+
+If every replica and every edge stops, only the wall clocks can say for how long. If they have been set back behind the log meanwhile, the outage counts as a day. If they have been
+set back by less than the outage, nothing can know, and deadlines from before it last that much longer.
+
+Reading from a time used to bisect one rising sequence. It now bisects each stretch between falls, and passes over a stretch that ended before the time asked for, whatever its dates say.
+
+## The gateway's clocks
+
+Linux has a clock that counts suspends, but Go reaches it only by a system call. Every suspend moves the wall clock away from the monotonic one, and `time.Now` gives both,
+so the client asks the kernel only when they have moved apart. Elsewhere any jump ahead counts as a suspend, which can refuse a write and cannot stretch a deadline.
+
+A pong that waits out a suspend shows a time that is long past. A reading now keeps its round trip as its doubt, and serves only deadlines that are further off than that.
+
+A write that is stored offline has no reading of its own. Trusting the wall clock, if it agrees with the cluster's before and after, would run most such writes in time. It would also run
+one late whenever the clock was ahead for just that boot. Only two things are certain, and the outbox keeps both for each run: the uptime, for as long as the machine does not reboot, and
+that the run began after the last reading. So a write that is stored offline and then meets a reboot loses the time between that reading and the start of its run.
+
+## Certificates
+
+A client cannot learn the cluster's time before it has verified an edge. Ignoring dates altogether would let a stolen edge certificate work for ever. So only the start of a certificate is ignored,
+and the client's clock is believed unless it says that the client's own certificate is not valid. One case is left: a gateway with no ticket, whose clock is past the end of the edge's certificate and not
+past that of its own. It cannot tell that from a certificate that has really expired.
+
+## What went wrong
+
+- The first stories for the edge's count and for an outage of unknown length passed with those rules taken out. In one the gateway read the clock again before it mattered, and in the other it gave the write up by its own timer.
+  Both now have a write waiting at the edge.
+- 1,500 seeds did not catch a planted bug that trusted the wall clock of an offline run. It takes two reboots within one deadline, and now has a story.
