@@ -149,6 +149,12 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 		} else if r.Status.Status == admin.Normal {
 			normal++
 		}
+		if r.Shortage != nil {
+			warnings = append(warnings, "the cluster is short of capacity: "+r.Shortage.Describe())
+		}
+		if r.Starved {
+			warnings = append(warnings, fmt.Sprintf("%s is kept from running for much of the time; look at its machine's load and limits", pki.ReplicaName(r.Index)))
+		}
 		if r.Degraded {
 			warnings = append(warnings, fmt.Sprintf("writes would stall if they needed %s: %s", o.name(r.Index), r.Describe()))
 		}

@@ -150,7 +150,6 @@ func (n *Node) watchDisk() {
 	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.Stats().IndexBytes, 0, n.disk.Checkpoints()
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
-	n.vsr.SetNote(noteFull, b.full)
 	short := b.full
 	if t := n.term; t != nil {
 		n.watchCluster()
@@ -163,25 +162,11 @@ func (n *Node) watchDisk() {
 // watchCluster decides, on the primary, whether the cluster is full and whether any writes are refused.
 func (n *Node) watchCluster() {
 	t, was := n.term, n.term.refusing
-	if full := n.budget.full || n.fullBackupsDenyQuorum(); full != t.full {
+	if full := n.budget.full || n.health.FullBackupsDenyQuorum(); full != t.full {
 		t.full, t.usedWhenFull = full, n.budget.used
 		n.enqueue(sender{numbers: 1}, broker.AppendFull(nil, full))
 		n.hurrySweep(full)
 	}
 	t.refusing = t.full || len(n.refusedHolders()) > 0
 	n.hurrySweep(t.refusing && !was)
-}
-
-// fullBackupsDenyQuorum lets the cluster go on past a full backup as it would
-// past a dead one, while a quorum has room.
-func (n *Node) fullBackupsDenyQuorum() bool {
-	roomy, full := 1, 0
-	for _, p := range n.vsr.Status().Peers {
-		if p.Live && p.Notes[noteFull] {
-			full++
-		} else if p.Live && p.Member {
-			roomy++
-		}
-	}
-	return full > 0 && roomy <= n.config.Replicas/2
 }

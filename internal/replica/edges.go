@@ -118,7 +118,6 @@ func (n *Node) announce() {
 		status := n.vsr.Status()
 		s.leaderless = status.Primary < 0 || status.Unheard > vouchFor
 	}
-	n.vsr.SetWaiting(n.waiting())
 	for _, e := range s.list {
 		n.tell(e)
 	}
@@ -139,7 +138,7 @@ func (n *Node) tell(e *Edge) {
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
 	}
 	if r.serving {
-		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.vsr.Load())
+		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
 		m.Leaderless = n.edges.leaderless
 	}
 	if r.format >= wire.OldestFormat {

@@ -17,7 +17,7 @@ const bulkTurn = 50 * time.Millisecond
 //
 //   - priority and control batches do not wait;
 //   - light ones enter while the pipeline holds less than twice their window;
-//   - bulk ones enter while it holds less than theirs, and no backup lags.
+//   - bulk ones enter while it holds less than theirs.
 //
 // No batch passes an earlier one of its own class or of a more urgent one, so a
 // gateway's writes keep their order. The edges send little bulk before it is
@@ -74,7 +74,7 @@ func (n *Node) hasPipelineRoom(bulk bool) bool {
 	in := &n.term.intake
 	inside := int(n.budget.unwritten) - in.bytes
 	if bulk {
-		return n.vsr.BulkMayFlow() && in.bulkWindow.Admits(inside)
+		return in.bulkWindow.Admits(inside)
 	}
 	return in.lightWindow.Admits(inside / 2)
 }
@@ -86,7 +86,7 @@ func (n *Node) admitWaiting(now time.Duration) {
 		switch {
 		case !n.hasPipelineRoom(false):
 			return
-		case len(in.light) == 0 && n.hasPipelineRoom(true), in.bulkOverdue(now) && n.vsr.BulkMayFlow():
+		case len(in.light) == 0 && n.hasPipelineRoom(true), in.bulkOverdue(now):
 			b, in.bulkEntered = in.takeBulk(), now
 		case len(in.light) > 0:
 			b, in.light[0], in.light = in.light[0], waitingBatch{}, in.light[1:]

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/fetches"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -67,6 +68,9 @@ type Config struct {
 	// otherwise follows its pace.
 	IntakeBytes int
 
+	// Preferred, if set, is the replica that should lead while nothing speaks against it.
+	Preferred *int
+
 	// Witness, if set, is shown each applied entry and the state's digest after it.
 	Witness func(e vsr.Entry, digest uint64)
 }
@@ -90,6 +94,7 @@ type Node struct {
 	host    Host
 	disk    Disk
 	vsr     *vsr.Replica
+	health  *health.Monitor
 	machine machine
 
 	applied  applied
@@ -124,12 +129,15 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
 	n.reads = fetches.New(fetches.Config{
-		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber,
+		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Allowance: ownDisk{n},
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: func() bool { return n.vsr.Serving() },
 	}, host, disk)
 	n.setApplied(n.machine.report())
 	n.config.ColdSkip = n.coldSkip
-	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, found)
+	n.health = health.New(health.Config{
+		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
+	}, host.Now())
+	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, n.health, found)
 	n.view, _ = n.vsr.Leading()
 	return n
 }
@@ -142,10 +150,9 @@ func (n *Node) Tick() {
 	n.tickClocks()
 	n.vsr.Tick()
 	n.watchDisk()
-	n.giveWay()
+	n.judgeHealth()
 	n.keep()
 	n.raiseFormat()
-	n.vsr.SetReaders(n.reads.Stats().FarPasses)
 	n.reads.Tick()
 	n.proceed()
 	n.catchUpEdges()

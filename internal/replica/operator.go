@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -101,9 +102,7 @@ type Status struct {
 	QueuedBytes                    int
 	Work                           Counts
 
-	// Margin and Standings are from [vsr.Replica.Margin].
-	Margin    int
-	Standings []vsr.Standing
+	Health health.Status
 }
 
 // Status describes the node, without waiting for any lane.
@@ -113,8 +112,7 @@ func (n *Node) Status() Status {
 		Status: n.vsr.Status(), Serving: r.serving, IsPrimary: r.primary, Number: n.applied.commit, Digest: n.applied.digest,
 		DiskUsed: n.budget.used, DiskFull: n.budget.full, Room: n.budget.Room, Edges: len(n.edges.list), Work: n.counts,
 	}
-	s.Margin, s.Standings = n.vsr.Margin()
-	s.Lost = n.LostHistory()
+	s.Health, s.Lost = n.health.Status(), n.LostHistory()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
 	if t := n.term; t != nil {
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()

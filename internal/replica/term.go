@@ -50,7 +50,6 @@ type term struct {
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
-	fit                 time.Duration // when it last had no reason to give way
 }
 
 // followView begins and ends terms.
@@ -75,7 +74,7 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, fit: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
+		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
 		n.term.intake.lightWindow = lightWindow.FixedAt(n.config.IntakeBytes)
 		n.term.intake.bulkWindow = bulkWindow.FixedAt(n.config.IntakeBytes)
 		for _, e := range n.edges.list {

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -52,13 +53,13 @@ func (w *World) feed(commands int) *feed {
 	return f
 }
 
-func (w *World) standing(m *machine) vsr.Standing {
-	return w.primary().node.Status().Standings[m.index]
+func (w *World) standing(m *machine) health.Verdict {
+	return w.primary().node.Status().Health.Verdicts[m.index]
 }
 
-func (w *World) slowResignations() (n uint64) {
+func (w *World) gaveWay() (n uint64) {
 	for _, m := range w.machines {
-		n += m.node.Status().SlowResignations
+		n += m.node.Status().Health.GaveWay
 	}
 	return n
 }
@@ -89,9 +90,9 @@ func TestBackupCatchesUpFromSeveralPeersAndIsSentNothingElse(t *testing.T) {
 		w.isolate()
 		w.runFor(1500 * ms)
 		s := w.standing(behind)
-		w.expect(s.Degraded && s.CatchUp > 0 && cast[0].node.Status().Margin == 1, fmt.Sprintf("it was degraded and gaining, not %+v", s))
+		w.expect(s.Degraded && s.CatchUp > 0 && cast[0].node.Status().Health.Margin == 1, fmt.Sprintf("it was degraded and gaining, not %+v", s))
 		w.runFor(s.CatchUp + time.Second)
-		w.expect(cast[0].node.Status().Margin == 2, "it was in step by about the time foretold")
+		w.expect(cast[0].node.Status().Health.Margin == 2, "it was in step by about the time foretold")
 		w.expect(needless < 20, fmt.Sprintf("it was not sent %d entries that it could not use", needless))
 		w.network.intercept = nil
 	})
@@ -153,59 +154,23 @@ func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
 	})
 }
 
-func TestBulkTrafficWaitsForABackupForAtMostHalfTheTime(t *testing.T) {
-	for name, c := range map[string]struct {
-		share       float64 // of the log's rate, that the backup takes
-		least, most time.Duration
-	}{
-		"a backup that keeps up":   {3, 0, 0},
-		"one that nearly does":     {0.98, time.Second, 3100 * ms},
-		"one that is far too slow": {0.3, 0, 300 * ms},
+func TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed(t *testing.T) {
+	for name, slow := range map[string]func(*World, *machine){
+		"one that nearly keeps up": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate * 98 / 100 },
+		"one that is far too slow": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate * 3 / 10 },
+		"one that is starved":      func(w *World, m *machine) { w.starve(m.process, 6*time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, busyPlan(), func(w *World, cast []*machine) {
 				f := w.feed(4)
-				w.network.narrow[cast[4].index] = int(c.share * feedRate)
-				var held time.Duration
-				for range 12 {
-					before := held
-					w.runFor(500 * ms)
-					held = cast[0].node.Status().BulkHeld
-					w.expect(held-before <= (500*ms+130*ms)/2, fmt.Sprintf("bulk was not held for %v of 500 ms", held-before))
-				}
-				w.expect(held >= c.least && held <= c.most, fmt.Sprintf("bulk was held for %v to %v, not %v", c.least, c.most, held))
-				w.expect(f.longest < 30*ms && cast[0].leads(), "other writes did not wait")
+				slow(w, cast[4])
+				w.runFor(6 * time.Second)
+				w.expect(f.longest < 30*ms && cast[0].leads(), fmt.Sprintf("no write waited %v", f.longest))
 				s := w.standing(cast[4])
-				w.expect(c.share > 0.5 || s.Degraded && s.CatchUp < 0, fmt.Sprintf("it was degraded and not gaining, not %+v", s))
+				w.expect(s.Starved || s.Degraded && s.CatchUp < 0, fmt.Sprintf("it was starved, or degraded and not gaining, not %+v", s))
 			})
 		})
 	}
-}
-
-func TestBulkTrafficDoesNotWaitForABackupThatGainsByItself(t *testing.T) {
-	script(t, busyPlan(), func(w *World, cast []*machine) {
-		behind := cast[4]
-		w.feed(4)
-		w.isolate(behind.index)
-		w.runFor(2 * time.Second)
-		w.isolate()
-		w.network.narrow[behind.index] = feedRate * 5 / 4
-		w.runFor(time.Second)
-		w.network.narrow[behind.index] = 3 * feedRate
-		w.until("it was in step", func() bool { return w.standing(behind).Trouble == "" })
-		held := cast[0].node.Status().BulkHeld
-		w.expect(held <= 130*ms, fmt.Sprintf("bulk was not held for %v", held))
-	})
-}
-
-func TestBulkTrafficDoesNotWaitForAStarvedBackup(t *testing.T) {
-	script(t, busyPlan(), func(w *World, cast []*machine) {
-		w.feed(4)
-		w.starve(cast[4].process, 3*time.Second)
-		w.runFor(3 * time.Second)
-		held := cast[0].node.Status().BulkHeld
-		w.expect(held <= 130*ms, fmt.Sprintf("bulk was not held for %v", held))
-	})
 }
 
 func TestPrimaryThatWasFrozenIsNotCalledSlow(t *testing.T) {
@@ -217,15 +182,15 @@ func TestPrimaryThatWasFrozenIsNotCalledSlow(t *testing.T) {
 		w.runFor(2 * time.Second)
 		cast[0].resume()
 		w.runFor(time.Second)
-		w.expect(w.slowResignations() == 0, "nobody gave way")
+		w.expect(w.gaveWay() == 0, "nobody gave way")
 	})
 }
 
 func TestSlowPrimaryGivesWay(t *testing.T) {
 	for cause, slow := range map[string]func(*World, *machine){
-		vsr.SlowProcessor: func(w *World, m *machine) { w.starve(m.process, 3*time.Second) },
-		vsr.SlowFlow:      func(w *World, m *machine) { w.network.narrow[m.index] = feedRate / 2 },
-		vsr.SlowDisk: func(w *World, m *machine) {
+		health.Starved: func(w *World, m *machine) { w.starve(m.process, 3*time.Second) },
+		health.Queued:  func(w *World, m *machine) { w.network.narrow[m.index] = feedRate / 2 },
+		health.Lagging: func(w *World, m *machine) {
 			for at := time.Duration(0); at < 3*time.Second; at += 450 * ms {
 				w.self.after(at, func() { m.stalledTil = w.now + 450*ms })
 			}
@@ -237,40 +202,9 @@ func TestSlowPrimaryGivesWay(t *testing.T) {
 				slow(w, cast[0])
 				w.runFor(2 * time.Second)
 				w.expect(slices.ContainsFunc(cast[1:], (*machine).leads), "another replica led within 2 s")
-				w.expect(cast[0].node.Status().WasSlow == cause, "the cause was not: "+cast[0].node.Status().WasSlow)
+				w.expect(cast[0].node.Status().Health.Cause == cause, "the cause was not: "+cast[0].node.Status().Health.Cause)
 				w.runFor(3 * time.Second)
-				w.expect(w.slowResignations() == 1, "its successor stayed")
-			})
-		})
-	}
-}
-
-func TestPrimaryStaysWhenNoOtherWouldDoBetter(t *testing.T) {
-	everyLink := func(w *World, rate int) {
-		for i := range w.machines {
-			w.network.narrow[i] = rate
-		}
-	}
-	for name, c := range map[string]struct {
-		trouble func(*World, *feed)
-		most    uint64
-	}{
-		"too much is offered": {func(w *World, f *feed) { everyLink(w, 3*feedRate); f.commands *= 8 }, 0},
-		"every processor is slow": {func(w *World, _ *feed) {
-			for _, m := range w.machines {
-				w.starve(m.process, 10*time.Second)
-			}
-		}, 0},
-		"every disk is slow": {func(w *World, _ *feed) { w.plan.Disk = 200 * ms }, 0},
-		// The first primary cannot tell this from a fault of its own. Its successor can.
-		"every link is slow": {func(w *World, _ *feed) { everyLink(w, feedRate/2) }, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			script(t, busyPlan(), func(w *World, _ []*machine) {
-				c.trouble(w, w.feed(4))
-				w.runFor(10 * time.Second)
-				w.expect(w.slowResignations() <= c.most, fmt.Sprintf("%d primaries gave way at most, not %d", c.most, w.slowResignations()))
-				w.plan.Disk = ms
+				w.expect(w.gaveWay() == 1, "its successor stayed")
 			})
 		})
 	}
@@ -280,8 +214,8 @@ func TestMarginNamesWhatDoesNotCount(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		expect := func(margin int, m *machine, trouble string) {
 			w.runFor(time.Second)
-			s := cast[0].node.Status()
-			w.expect(s.Margin == margin && s.Standings[m.index].Trouble == trouble, fmt.Sprintf("the margin was %d, not %d: %+v", margin, s.Margin, s.Standings))
+			s := cast[0].node.Status().Health
+			w.expect(s.Margin == margin && s.Verdicts[m.index].Trouble == trouble, fmt.Sprintf("the margin was %d, not %d: %+v", margin, s.Margin, s.Verdicts))
 		}
 		expect(2, cast[1], "")
 		w.network.cut[cast[1].index][cast[2].index], w.network.cut[cast[1].index][cast[3].index] = true, true

@@ -34,6 +34,8 @@ type machine struct {
 	format    wire.Format // the newest that its build knows
 	wallError time.Duration
 
+	preferred *int // the replica that its configuration would have lead
+
 	synced map[uint64]bool // the sums of all entries that it has ever synced
 	copies []*vfs.Mem      // of its disk, from earlier
 	// bad is set from when the disk loses synced data until a later run has
@@ -83,7 +85,7 @@ func (m *machine) start() {
 	m.savedView = found.Meta.View
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: p.DiskBudget, EntryBytes: p.EntryBytes,
-		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall,
+		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred,
 		Witness: func(e vsr.Entry, digest uint64) { w.oracle.applied(m.index, e, digest) },
 	}
 	config.Index, config.Replicas = m.index, p.Replicas
@@ -265,10 +267,9 @@ func (m *machine) tally() {
 	w.count("cold start", s.ColdStarts)
 	w.count("candidacy lost", s.CandidaciesLost)
 	w.count("primary resigned", s.Resignations)
-	w.count("slow primary resigned", s.SlowResignations)
+	w.count("primary gave way", s.Health.GaveWay)
 	w.count("late entry asked for", s.Resends)
 	w.count("slow backup passed over", s.Detours)
-	w.count("bulk traffic held", uint64(s.BulkHeld/ms))
 	w.count("handover", s.Handovers)
 	w.count("vote of an old run discarded", s.VotesDiscarded)
 	w.count("rejoin", s.Rejoins)

@@ -18,11 +18,42 @@ type Standing struct {
 	// it needs at its present pace, and nil if it is not gaining.
 	Degraded  bool   `json:"degraded"`
 	CatchUpMS *int64 `json:"catch_up_ms,omitempty"`
+	// Starved says that its process is kept from running for much of the time.
+	Starved bool `json:"starved,omitempty"`
+}
+
+// A Shortage says that writes queue because the cluster carries less than it is offered.
+type Shortage struct {
+	Of      string `json:"of"` // "processor", "disk", "network" or "edges"
+	SinceMS int64  `json:"since_ms"`
+	WaitMS  int64  `json:"wait_ms"`
+}
+
+// shortages says what each value of [Shortage.Of] means.
+var shortages = []struct{ of, meaning string }{
+	{"processor", "the primary's processor"},
+	{"disk", "the disks of the replicas that make the quorum"},
+	{"network", "the network between the primary and the backups"},
+	{"edges", "the edges, or their links to the primary"},
+}
+
+// Describe says in a phrase how long writes wait, and for what.
+func (s Shortage) Describe() string {
+	what := s.Of
+	for _, known := range shortages {
+		if known.of == s.Of {
+			what = known.meaning
+		}
+	}
+	return fmt.Sprintf("writes have queued for %v, and now wait %v, mostly for %s", rounded(s.SinceMS), rounded(s.WaitMS), what)
+}
+
+func rounded(ms int64) time.Duration {
+	return (time.Duration(ms) * time.Millisecond).Round(time.Second / 10)
 }
 
 // Describe says in a phrase what is wrong, or nothing.
 func (s Standing) Describe() string {
-	rounded := func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Round(time.Second / 10) }
 	switch {
 	case !s.Degraded:
 		return s.Trouble
@@ -45,9 +76,14 @@ func marginMetrics(s Status) (metrics []telemetry.Metric) {
 			metrics = append(metrics, m)
 		}
 	}
+	for _, known := range shortages {
+		m := telemetry.Flag("short_of_capacity", "Whether writes queue at this primary, by what they mostly wait for.", s.Shortage != nil && s.Shortage.Of == known.of)
+		m.Labels = map[string]string{"of": known.of}
+		metrics = append(metrics, m)
+	}
 	return append(metrics,
 		telemetry.Counter("late_entries_total", "Requests for entries that were late.", s.Counters.LateEntries),
 		telemetry.Counter("detours_total", "Times that the primary passed over a backup that relayed slowly.", s.Counters.Detours),
-		telemetry.Counter("gave_way_total", "Times that the replica resigned as a slow primary.", s.Counters.GaveWay),
-		telemetry.Counter("bulk_held_milliseconds_total", "Time for which bulk traffic was told to wait for a backup.", s.Counters.BulkHeldMS))
+		telemetry.Counter("gave_way_total", "Times that the replica, as the primary, began to hand over unasked.", s.Counters.GaveWay),
+		telemetry.Counter("background_yielded_milliseconds_total", "Time for which catching up and old reads waited for commits.", s.Counters.YieldedMS))
 }

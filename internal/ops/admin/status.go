@@ -61,6 +61,8 @@ type Status struct {
 	// sees best. A replica too old to say leaves them out.
 	Margin    *int       `json:"margin,omitempty"`
 	Standings []Standing `json:"standings,omitempty"`
+	// Shortage is set at a primary for which writes are queueing.
+	Shortage *Shortage `json:"shortage,omitempty"`
 
 	Sessions     int    `json:"sessions"`
 	Yielded      int    `json:"yielded_sessions"` // of Sessions: they end whenever their slots are wanted
@@ -192,8 +194,9 @@ type Counters struct {
 	Transfers       uint64 `json:"transfers"`         // checkpoints fetched from peers
 	KeptCopied      uint64 `json:"kept_copied_bytes"` // of kept records that it put in the log as the primary
 
-	LateEntries uint64 `json:"late_entries"` // requests for entries that were late
-	Detours     uint64 `json:"detours"`      // times that it passed over a backup that relayed slowly
-	GaveWay     uint64 `json:"gave_way"`     // times that it resigned as a slow primary
-	BulkHeldMS  uint64 `json:"bulk_held_ms"` // for which bulk traffic was told to wait for a backup
+	LateEntries uint64 `json:"late_entries"`          // requests for entries that were late
+	Detours     uint64 `json:"detours"`               // times that it passed over a backup that relayed slowly
+	GaveWay     uint64 `json:"gave_way"`              // times that it began to hand over unasked
+	YieldedMS   uint64 `json:"background_yielded_ms"` // for which its catching up and old reads waited for commits
+	BulkHeldMS  uint64 `json:"bulk_held_ms"`          // always 0, since no write waits for a backup outside the quorum
 }

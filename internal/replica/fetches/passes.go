@@ -56,7 +56,7 @@ func (s *Scheduler) queueRead(r *read) {
 
 func (s *Scheduler) startPasses() {
 	for class := range classes {
-		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] {
+		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] && (class != far || s.config.Allowance.Affords()) {
 			batch, c := s.ready[class], &convoy{}
 			if class != far {
 				s.ready[class] = nil
@@ -70,12 +70,13 @@ func (s *Scheduler) startPasses() {
 
 func (s *Scheduler) pass(class class, batch []*read, c *convoy) {
 	scan := s.takeScanner()
-	scan.next, scan.run = 0, 0
+	scan.next, scan.run, scan.bytes = 0, 0, 0
 	s.running[class]++
 	s.host.Spawn(func() { scan.serve(batch) }, func() {
 		s.running[class]--
 		if class == far {
 			s.halt(c)
+			s.config.Allowance.Spend(scan.bytes)
 		}
 		if r := batch[0]; r.Until == 0 && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
 			s.prefetch(scan.next, min(aheadChunks*len(batch), convoyChunks))

@@ -115,6 +115,7 @@ type scanner struct {
 	ahead *readAhead
 	next  vsr.Op // after the last entry read
 	run   int    // bytes read in order, up to there
+	bytes int    // read in this pass
 }
 
 func (s *scanner) Locate(number wire.Commit) vsr.Op { return s.ahead.disk.Locate(number) }
@@ -131,7 +132,7 @@ func (s *scanner) Read(from vsr.Op, maxBytes int) (entries []vsr.Entry, err erro
 		s.run = 0
 	}
 	for i := range entries {
-		s.run += entries[i].Size()
+		s.run, s.bytes = s.run+entries[i].Size(), s.bytes+entries[i].Size()
 	}
 	s.next = from + vsr.Op(len(entries))
 	return entries, err

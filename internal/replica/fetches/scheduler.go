@@ -45,7 +45,15 @@ type Config struct {
 	// Serving reports whether the replica may answer reads.
 	Serving func() bool
 	// Foreign is told of a position that a reader gave, and that this log has skipped.
-	Foreign func(wire.Commit)
+	Foreign   func(wire.Commit)
+	Allowance Allowance
+}
+
+// An Allowance paces the passes over old parts of the log, so that they yield to commits.
+type Allowance interface {
+	// Affords reports whether one may begin, and Spend notes how much of the log one has read.
+	Affords() bool
+	Spend(bytes int)
 }
 
 // Applied is how far the replica has applied its log.

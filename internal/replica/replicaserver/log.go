@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/health"
 )
 
 const narrateEvery = 20 * time.Millisecond
@@ -19,18 +20,11 @@ func (s *server) narrate(ctx context.Context) {
 			s.log.Info("state changed", "state", now.State, "view", now.View, "primary", now.Primary,
 				"commit", now.Number, "reason", now.Reason)
 		}
-		if now.SlowResignations != last.SlowResignations {
-			s.log.Warn("gave way as a slow primary", "cause", now.WasSlow)
-		}
-		for i := range min(len(now.Standings), len(last.Standings)) {
-			if degraded := now.Standings[i].Degraded; now.IsPrimary && degraded && !last.Standings[i].Degraded {
-				s.warn("a replica is degraded: it lags", "replica", i, "margin", now.Margin)
-			}
-		}
 		if now.Lost.Shared != last.Lost.Shared && now.Lost.Seen != 0 {
 			s.log.Error("the cluster appears to have started from old copies of its disks: a client or an edge has seen a commit number that it lacks",
 				"copies_end_at", now.Lost.Shared, "seen", now.Lost.Seen)
 		}
+		s.narrateHealth(&last.Health, &now.Health, now.IsPrimary)
 		if now.Transfers != last.Transfers {
 			s.log.Info("installed a peer's checkpoint", "op", now.Checkpoint)
 		}
@@ -49,6 +43,20 @@ func (s *server) narrate(ctx context.Context) {
 		}
 		last = now
 	})
+}
+
+func (s *server) narrateHealth(last, now *health.Status, primary bool) {
+	if now.GaveWay != last.GaveWay {
+		s.log.Warn("giving way as the primary", "cause", now.Cause, "to", now.Heir)
+	}
+	if now.Shortage != nil && last.Shortage == nil {
+		s.warn("the cluster is short of capacity", "of", now.Shortage.Of, "wait", now.Shortage.Wait)
+	}
+	for i := range min(len(now.Verdicts), len(last.Verdicts)) {
+		if primary && now.Verdicts[i].Degraded && !last.Verdicts[i].Degraded {
+			s.warn("a replica is degraded: it lags", "replica", i, "margin", now.Margin)
+		}
+	}
 }
 
 // warn logs at a limited rate, for what others can cause at will.

@@ -45,8 +45,8 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Yields: table.Counts.Yielded, Slotless: table.Counts.Passed,
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
-			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.SlowResignations,
-			BulkHeldMS: uint64(node.BulkHeld.Milliseconds()),
+			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.Health.GaveWay,
+			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),
 		},
 	}
 	if stats.Full && !node.DiskFull {
@@ -59,9 +59,12 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	}
 	b.describeCopies(&s)
 	s.Register = config.RegisterMark(stats.Register)
-	s.Margin = &node.Margin
-	for _, own := range node.Standings {
-		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded}
+	s.Margin = &node.Health.Margin
+	if short := node.Health.Shortage; short != nil {
+		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}
+	}
+	for _, own := range node.Health.Verdicts {
+		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded, Starved: own.Starved}
 		if own.Degraded && own.CatchUp >= 0 {
 			standing.CatchUpMS = new(own.CatchUp.Milliseconds())
 		}

@@ -19,14 +19,15 @@ const decodedShare = 256
 
 // An applier feeds committed entries to the state machine.
 type applier struct {
-	loading  bool // the state is being replaced by a checkpoint's
-	started  Op   // handed to the lane
-	last     Header
-	finished Op
-	floor    wire.Commit // from Machine.Summary
-	jobs     int
-	decoding int  // jobs on LaneDecode
-	rested   bool // it has started no job since the last tick
+	loading        bool // the state is being replaced by a checkpoint's
+	started        Op   // handed to the lane
+	last           Header
+	finished       Op
+	floor          wire.Commit // from Machine.Summary
+	bytes, numbers int64       // totals of what has been applied
+	jobs           int
+	decoding       int  // jobs on LaneDecode
+	rested         bool // it has started no job since the last tick
 
 	reading bool
 	retry   time.Duration // after a read met a hole
@@ -85,7 +86,9 @@ func (r *Replica) replay(from Op) {
 	}
 	a.reading = true
 	var entries []Entry
-	through := r.log.base.Op
+	// It reads on into what memory holds. If it stopped short of that, the log would have moved
+	// on during the read, and the replica would stay a whole tail behind.
+	through := min(r.applicable(), r.writer.synced)
 	r.run(LaneRead, "replay the log", func() (err error) {
 		entries, err = r.read(from, through, r.cfg.ChunkBytes)
 		return err
@@ -122,6 +125,9 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		return nil
 	}, func() {
 		a.jobs--
+		for i := range entries {
+			a.bytes, a.numbers = a.bytes+int64(entries[i].Size()), a.numbers+int64(entries[i].Numbers)
+		}
 		a.finished, a.floor = entries[len(entries)-1].Op, floor
 		r.primary.open = r.mode == leading && a.finished >= r.primary.opening
 		r.digests.record(marks, r.cfg.DigestEvery)

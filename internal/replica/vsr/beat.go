@@ -8,8 +8,6 @@ type peer struct {
 	heard   time.Duration
 	up      bool // it has been heard since its connection last closed
 	serving int  // reads running for it
-
-	fetchingUntil time.Duration // it counts as a reader here
 }
 
 // pulse times this replica's own beats.
@@ -45,9 +43,6 @@ func (r *Replica) PeerDown(i int) {
 	}
 }
 
-// SetNote sets one of the notes that the peers are shown.
-func (r *Replica) SetNote(note int, set bool) { r.notes[note] = set }
-
 // watchClock forgives silence during which this process did not run: the
 // peers' beats may be waiting in its sockets.
 func (r *Replica) watchClock() {
@@ -55,8 +50,6 @@ func (r *Replica) watchClock() {
 	r.pulse.slack = max(0, r.pulse.slack-(r.now-r.pulse.ticked)/slackDecay)
 	if gap < 2*r.cfg.Suspect { // a longer one is a pause, and says nothing about load
 		r.pulse.slack = max(r.pulse.slack, lateFactor*gap)
-	} else {
-		r.primary.strain.fine = r.now
 	}
 	if gap > 0 {
 		for i := range r.peers {
@@ -66,7 +59,6 @@ func (r *Replica) watchClock() {
 			r.backup.patience = min(r.now+r.timeout(), r.backup.patience+gap)
 		}
 		r.primary.quorate = min(r.now, r.primary.quorate+gap)
-		r.primary.flowed = min(r.now, r.primary.flowed+gap)
 	}
 	r.pulse.ticked = r.now
 }
@@ -87,11 +79,10 @@ func (r *Replica) beat() {
 	m := &Beat{
 		Boot: r.boot, Seq: p.last.Seq + 1, View: r.meta.View,
 		Leading: r.mode == leading, Standing: r.mode == standing, Complaining: complaining,
-		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Notes: r.notes,
+		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Note: r.health.Note(),
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
-		Gauged: true, Far: r.backup.far, Starved: r.starved(), Stalled: r.diskStalled(),
-		Done: r.done(), Readers: uint64(r.readersAndFetchers()),
+		Far: r.backup.far, Stalled: r.diskStalled(), Done: r.done(),
 	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())
@@ -113,11 +104,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	if m.Boot == p.Boot && m.Seq <= p.Seq || !r.fits(m.Roster.size()) {
 		return
 	}
-	if m.Head != p.Head {
-		r.primary.flowed = r.now
-	}
 	p.Beat, p.heard, p.up = *m, r.now, true
-	r.paces[from].observe(r.now, r.lag(m.done()))
 	r.heardCommit = max(r.heardCommit, m.Commit)
 	r.saver.released = max(r.saver.released, m.Keep)
 	r.compareDigest(from, m)

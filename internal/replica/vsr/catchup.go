@@ -26,12 +26,12 @@ func (r *Replica) catchUp() {
 	}
 	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
 	// Far behind, it only fetches. New entries would queue on its link until it fetched them too.
-	behind := max(float64(lacks)/float64(r.cfg.PipelineBytes), float64(r.lag(b.match))/float64(MaxLag))
+	behind := max(float64(lacks)/float64(r.cfg.PipelineBytes), r.health.Lateness(b.match))
 	b.far = r.transfer.active || behind > 1 || b.far && behind > 0.5
 	if b.far {
 		b.overdue = b.head
 	}
-	needed := b.overdue > b.match && r.quorumLacks()
+	needed := b.overdue > b.match && r.spares() < 0
 	switch {
 	case r.transfer.active || r.backlogged():
 	case r.log.head().Op == 0 && r.peers[r.cfg.primaryOf(r.meta.View)].Checkpoint > 0:
@@ -42,7 +42,7 @@ func (r *Replica) catchUp() {
 		b.skipped, r.transfer.optional = true, true
 	default:
 		b.window.pull(r, &want{
-			span: opSpan(b.match+1, b.head), unit: r.entryBytes, room: r.cfg.PipelineBytes, urgent: needed,
+			span: opSpan(b.match+1, b.head), unit: r.entryBytes, room: r.cfg.PipelineBytes, urgent: needed, background: b.far,
 			due: r.due, reach: r.reach, request: r.requestEntries,
 		})
 	}
@@ -54,7 +54,7 @@ func (r *Replica) due(gap span, waited time.Duration) uint64 {
 	b := &r.backup
 	patience := max(r.cfg.Heartbeat/2+b.lateness, b.transit)
 	if Op(gap.from) <= b.commit {
-		patience = max(patience, min(4*patience, holdLag/2)) // no write waits for it yet
+		patience = max(patience, min(4*patience, 4*r.cfg.Heartbeat)) // no write waits for it yet
 	}
 	if waited >= patience {
 		return gap.end

@@ -12,7 +12,7 @@ import (
 const MessageVersion = uint8(wire.LatestFormat)
 
 // MaxMessage bounds an encoded message: a chunk, the entry that passes it, and fields.
-const MaxMessage = maxChunkBytes + HeaderSize + MaxBody + 4096
+const MaxMessage = MaxChunkBytes + HeaderSize + MaxBody + 4096
 
 // Encode returns a message's bytes in parts, which share its entries' bytes.
 //
@@ -140,18 +140,21 @@ func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)
 	number(c, &m.Seq)
 	number(c, &m.View)
-	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Notes[0], &m.Notes[1]) // the byte is full
+	c.flags(&m.Leading, &m.Standing, &m.Complaining, &m.Member, &m.Able, &m.Whole, &m.Note.Flags[0], &m.Note.Flags[1]) // the byte is full
 	m.Head.fields(c)
 	for _, op := range [...]*Op{&m.Acked, &m.Commit, &m.Checkpoint, &m.Keep, &m.DigestOp} {
 		number(c, op)
 	}
 	number(c, &m.Digest)
 	m.Roster.fields(c)
-	c.flags(&m.Gauged, &m.Far, &m.Starved, &m.Stalled)
+	c.flags(new(true), &m.Far, &m.Note.Flags[2], &m.Stalled) // the last release ignores the rest unless the first is set
 	number(c, &m.Done)
-	number(c, &m.Readers)
+	number(c, &m.Note.Numbers[0])
 	number(c, &m.Hears)
 	number(c, &m.Transit)
+	for i := 1; c.version >= 3 && i < len(m.Note.Numbers); i++ {
+		number(c, &m.Note.Numbers[i])
+	}
 }
 
 func (m *Invite) fields(c *codec) {

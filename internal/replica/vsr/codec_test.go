@@ -21,7 +21,7 @@ func samples() []Message {
 	roster := Roster{1: {Boot: 7, Since: Stamp{2, 1}, Cold: true}, 4: {Boot: 8, Since: Stamp{3, 6}}}
 	return []Message{
 		&Beat{
-			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Notes: Notes{true, true}, Head: Stamp{4, 5},
+			Boot: 1, Seq: 2, View: 3, Leading: true, Member: true, Note: Note{Flags: [3]bool{true, true}}, Head: Stamp{4, 5},
 			Acked: 6, Commit: 7, Checkpoint: 8, Keep: 9, DigestOp: 10, Digest: 11, Roster: roster,
 		},
 		&Invite{View: 1, Cold: true, Boots: [MaxReplicas]uint64{2, 3, 4, 5, 6}},
@@ -40,7 +40,7 @@ func samples() []Message {
 // newerSamples have the fields that version 2 adds.
 func newerSamples() []Message {
 	return []Message{
-		&Beat{Boot: 1, Gauged: true, Far: true, Stalled: true, Done: 2, Readers: 3, Hears: 5, Transit: 6},
+		&Beat{Boot: 1, Far: true, Stalled: true, Done: 2, Note: Note{Numbers: [4]uint64{3}}, Hears: 5, Transit: 6},
 		&Fetch{From: 1, Through: 2, Bytes: 3},
 		&FetchChunk{Op: 1, Offset: 2, Bytes: 3},
 	}
@@ -49,7 +49,10 @@ func newerSamples() []Message {
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{2: append(samples(), newerSamples()...)} {
+	for version, messages := range map[uint8][]Message{
+		2: append(samples(), newerSamples()...),
+		3: {&Beat{Boot: 1, Note: Note{Flags: [3]bool{2: true}, Numbers: [4]uint64{3, 4, 5, 6}}}},
+	} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)

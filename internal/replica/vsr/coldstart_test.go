@@ -182,9 +182,9 @@ func TestReplacedRunStopsAndDoesNotTakeItsPlaceBack(t *testing.T) {
 	c := newCluster(t)
 	c.do("start r0 r1 r2 r3 r4; wait 100ms")
 	m := c.members[4]
-	frozen, words := m.replica, m.words
+	frozen, words, health := m.replica, m.words, m.health
 	c.do("wipe r4; start r4; wait 1s; propose first")
-	m.replica, m.words, m.mayStop = frozen, words, true
+	m.replica, m.words, m.health, m.mayStop = frozen, words, health, true
 	c.do("wait 1s")
 	if !errors.Is(frozen.Err(), vsr.ErrReplaced) {
 		t.Fatalf("%s: %v", m.describe(), frozen.Err())

@@ -7,7 +7,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const maxChunkBytes = 2 << 20
+// MaxChunkBytes is the default of Config.ChunkBytes, and its limit.
+const MaxChunkBytes = 2 << 20
 
 // Config sets up a Replica. Zero fields, but for the first two, take defaults.
 type Config struct {
@@ -52,7 +53,7 @@ func (c Config) withDefaults() Config {
 	c.RelayBytes = cmp.Or(c.RelayBytes, 16<<10)
 	c.StripeBytes = cmp.Or(c.StripeBytes, 1<<20)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
-	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, maxChunkBytes), maxChunkBytes)
+	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, MaxChunkBytes), MaxChunkBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 256<<20)
 	c.Scrub = cmp.Or(c.Scrub, 250*time.Millisecond)
 	c.DigestEvery = cmp.Or(c.DigestEvery, 8)

@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 )
@@ -95,11 +96,10 @@ func (r *Replica) hasPrimary() bool {
 }
 
 // rank counts the replicas that should stand before this one: any that already
-// stand, then the able, then by newest log, then in turn after the last primary.
+// stand, then the able, then by newest log, and then as precedes has it.
 func (r *Replica) rank(cold bool) (rank int) {
 	n, head, able := r.cfg.Replicas, r.log.head().Stamp(), r.able()
 	last := r.cfg.primaryOf(r.highestView())
-	turn := func(i int) int { return (i + n - 1 - last) % n }
 	if !able {
 		rank = n
 	}
@@ -108,11 +108,18 @@ func (r *Replica) rank(cold bool) (rank int) {
 		if !r.live(i) || p.Leading || !p.Member && !cold || able && !p.Able {
 			continue
 		}
-		if p.Standing || head.Before(p.Head) || head == p.Head && turn(i) < turn(r.cfg.Index) {
+		if p.Standing || head.Before(p.Head) || head == p.Head && r.precedes(i, r.cfg.Index, last) {
 			rank++
 		}
 	}
 	return rank
+}
+
+// precedes reports whether one replica should lead sooner than another: by their health,
+// and then in turn after the last primary.
+func (r *Replica) precedes(a, b, last int) bool {
+	n := r.cfg.Replicas
+	return cmp.Or(r.health.Place(a)-r.health.Place(b), (a+n-1-last)%n-(b+n-1-last)%n) < 0
 }
 
 func (r *Replica) highestView() View {

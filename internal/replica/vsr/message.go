@@ -38,7 +38,8 @@ type Beat struct {
 	Member      bool // it has rejoined
 	Able        bool // it could lead at once
 	Whole       bool // Meta.Whole
-	Notes       Notes
+	Far         bool // it is too far behind to use new entries
+	Stalled     bool // a write to its disk has hung
 
 	Head       Stamp
 	Acked      Op // as in Ack
@@ -49,27 +50,11 @@ type Beat struct {
 	Digest     uint64 // of its state after DigestOp
 	Roster     Roster // of its log
 
-	// The rest is new in version 2.
-	Gauged  bool   // it is there
-	Far     bool   // it is too far behind to use new entries
-	Starved bool   // it is kept from running for much of the time
-	Stalled bool   // a write to its disk has hung
-	Done    Op     // it has synced and applied the log through here
-	Readers uint64 // that it serves from its disk
-	Hears   uint64 // bit i: it hears replica i
+	Done  Op     // it has synced and applied the log through here
+	Hears uint64 // bit i: it hears replica i
 	// Transit is how long a primary's entries have lately taken to commit. None is late sooner.
 	Transit time.Duration
-}
-
-// Notes are flags that a replica's owner shows to the others' owners. They mean nothing here.
-type Notes [2]bool
-
-// done returns Done, or what comes nearest to it in version 1.
-func (m *Beat) done() Op {
-	if m.Gauged {
-		return m.Done
-	}
-	return min(m.Acked, m.Commit)
+	Note    Note
 }
 
 // An Invite asks for votes that make the sender the primary of View. It names
@@ -131,7 +116,7 @@ type Fetch struct {
 	control
 	From, Through Op
 	Repair        bool
-	Bytes         int64 // about the most to send, if set; new in version 2
+	Bytes         int64 // about the most to send, if set
 }
 
 // Fetched answers a Fetch. It has no entries if the sender lacks From. Only
@@ -152,7 +137,7 @@ type FetchChunk struct {
 	control
 	Op     Op
 	Offset int64
-	Bytes  int64 // the most to send, if set; new in version 2
+	Bytes  int64 // the most to send, if set
 }
 
 // FetchedChunk answers a FetchChunk. Its size is 0 if the checkpoint is gone.

@@ -2,7 +2,6 @@ package vsr
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,35 +19,29 @@ const uncommittedShare = 4
 
 // primary is the state of the replica that leads.
 type primary struct {
-	opening Op   // the view's first entry
-	open    bool // that entry is applied
-	roster  Roster
-	format  uint8       // from Mark
-	clock   uint64      // from Mark
-	skip    wire.Commit // numbers that the next entry passes over
-	acked   [MaxReplicas]Op
-	stamped time.Duration // when the head was made
-	quorate time.Duration // when a quorum was last in touch
-	transit time.Duration // Beat.Transit
-	flowed  time.Duration // when a backup's log last grew, or none needed to
+	opening  Op   // the view's first entry
+	open     bool // that entry is applied
+	roster   Roster
+	format   uint8       // from Mark
+	clock    uint64      // from Mark
+	skip     wire.Commit // numbers that the next entry passes over
+	acked    [MaxReplicas]Op
+	stamped  time.Duration // when the head was made
+	quorate  time.Duration // when a quorum was last in touch
+	transit  time.Duration // Beat.Transit
+	quickest time.Duration // from a proposal to its commit
 
 	order, slow [MaxReplicas]int // room for audience
 	stripes     stripes
-	flow        flow
-	strain      strain
 
-	heir      int // the replica being handed to
-	heirUntil time.Duration
-	heirTold  bool
+	heir heir
 }
 
 // openView makes the winner of an election the primary.
 func (r *Replica) openView(invite *Invite) {
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
-	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, flowed: r.now}
-	r.primary.strain = strain{began: r.now, fine: r.now}
-	r.primary.flow.credit = longestHold
+	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
 	r.counts.ViewsOpened++
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
@@ -75,7 +68,7 @@ func (r *Replica) Leading() (View, bool) { return r.meta.View, r.mode == leading
 
 // CanPropose reports whether the replica is leading and has room for an entry.
 func (r *Replica) CanPropose() bool {
-	if _, ok := r.Leading(); !ok || r.now < r.primary.heirUntil {
+	if _, ok := r.Leading(); !ok || r.primary.heir.chosen {
 		return false
 	}
 	return r.log.bytesAfter(min(r.applier.finished, r.writer.synced)) < r.cfg.PipelineBytes &&
@@ -141,7 +134,7 @@ func (r *Replica) advanceCommit() {
 	}
 	r.commitThrough(op)
 	p, took := &r.primary, r.now-r.log.at(op).proposed
-	p.strain.quickest = min(cmp.Or(p.strain.quickest, took), took)
+	p.quickest = min(cmp.Or(p.quickest, took), took)
 	p.transit += (took - p.transit) / 4
 	if r.InFlight() == 0 {
 		r.broadcast(&Prepare{View: r.meta.View, Commit: op}) // no entry may follow to carry it
@@ -160,7 +153,7 @@ func (r *Replica) onRejoin(from int, m *Rejoin) {
 	r.proposeRoster()
 }
 
-// watchQuorum makes a primary that cannot work give way, and one that has been
+// watchQuorum makes a primary that has no quorum resign, and one that has been
 // passed by a failed candidate move above it, since that replica cannot come back down.
 func (r *Replica) watchQuorum() {
 	if r.mode != leading {
@@ -176,25 +169,12 @@ func (r *Replica) watchQuorum() {
 			}
 		}
 	}
-	if !r.entriesAwaited() {
-		p.flowed = r.now
-	}
 	switch {
 	case backers < r.cfg.quorum():
 		if r.now-p.quorate > 2*r.timeout() {
 			r.counts.Resignations++
 			r.resign()
 		}
-	case r.diskStalled() && r.commit > r.writer.synced:
-		r.counts.Resignations++
-		r.resign()
-	case r.now-p.flowed > 16*r.timeout()<<min(r.choked, 4):
-		// Its beats get through and its entries do not. The limit grows in case
-		// the network is only slow. It has the newest log, so it must hold back.
-		r.choked++
-		r.counts.Resignations++
-		r.election.shyUntil = r.now + 4*r.timeout()
-		r.resign()
 	case passed && r.commit >= p.opening:
 		r.stand(false)
 	default:
@@ -219,48 +199,4 @@ func (r *Replica) entriesAwaited() bool {
 		}
 	}
 	return ready >= r.cfg.quorum() && holders < r.cfg.quorum()
-}
-
-// Handover begins to pass the primary's part to a replica, or with -1 to the
-// best one. If that has not happened within a timeout, this one carries on.
-func (r *Replica) Handover(to int) error {
-	r.enter()
-	if _, ok := r.Leading(); !ok {
-		return errors.New("this replica is not the primary")
-	}
-	p, heir := &r.primary, -1
-	for step := 1; step < r.cfg.Replicas; step++ {
-		i := (r.cfg.Index + step) % r.cfg.Replicas
-		peer := &r.peers[i]
-		if (to < 0 || to == i) && r.live(i) && peer.Member && peer.Able && peer.View == r.meta.View &&
-			(heir < 0 || p.acked[i] > p.acked[heir]) {
-			heir = i
-		}
-	}
-	switch {
-	case heir >= 0:
-		p.heir, p.heirUntil, p.heirTold = heir, r.now+r.timeout(), false
-		r.proceed()
-		return nil
-	case to < 0:
-		return errors.New("no backup is ready to lead")
-	default:
-		return fmt.Errorf("replica %d is not a backup that is ready to lead", to)
-	}
-}
-
-// handOver tells the heir to stand once it holds the whole log.
-func (r *Replica) handOver() {
-	p := &r.primary
-	if r.mode == leading && r.now < p.heirUntil && !p.heirTold && p.acked[p.heir] == r.log.head().Op {
-		p.heirTold = true
-		r.host.Send(p.heir, &TakeOver{View: r.meta.View})
-	}
-}
-
-func (r *Replica) onTakeOver(m *TakeOver) {
-	if m.View == r.meta.View && r.mode == following && r.member() && !r.transfer.active {
-		r.counts.Handovers++
-		r.stand(false)
-	}
 }

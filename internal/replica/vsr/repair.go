@@ -51,7 +51,7 @@ func (r *Replica) mendHistory() {
 		r.fillFrom(first)
 	}
 	m.window.pull(r, &want{
-		span: opSpan(max(first, m.filling), last), unit: r.entryBytes, room: stashChunks * int64(r.cfg.ChunkBytes),
+		span: opSpan(max(first, m.filling), last), unit: r.entryBytes, room: stashChunks * int64(r.cfg.ChunkBytes), background: true,
 		reach: func(i int, p *peer) uint64 { return uint64(r.repairLimit(i, p.View, p.Commit)) + 1 },
 		request: func(piece span, bytes int) Message {
 			return &Fetch{From: Op(piece.from), Through: Op(piece.end - 1), Repair: true, Bytes: int64(bytes)}

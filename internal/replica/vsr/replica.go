@@ -31,6 +31,7 @@ type Replica struct {
 	host    Host
 	disk    Disk
 	machine Machine
+	health  Health
 	err     error
 	now     time.Duration
 
@@ -40,10 +41,8 @@ type Replica struct {
 	since Stamp // the entry that admitted this run; zero until it is a member
 	// lastAdmitted is the boot id of this process that a committed entry last named.
 	lastAdmitted uint64
+	inherited    View // the last that it began at its predecessor's wish
 	leave        Runs // from StartWithout
-
-	notes  Notes
-	choked int // times that it has resigned because its entries reached no quorum
 
 	log         tail
 	commit      Op
@@ -51,10 +50,7 @@ type Replica struct {
 	roster      Roster // of the committed log, as far as this run has seen it
 
 	peers      [MaxReplicas]peer
-	paces      [MaxReplicas]pace // its own too
-	milestones milestones
 	entryBytes int64 // about the size of recent entries
-	readers    int   // from SetReaders
 
 	pulse    pulse
 	election election
@@ -66,14 +62,13 @@ type Replica struct {
 	transfer transfer
 	repair   repair
 	digests  digests
-	gauge    gauge
 	checked  checked
 	counts   Counts
 }
 
 // New returns a replica that starts from what its disk held. Check Err.
-func New(cfg Config, host Host, disk Disk, machine Machine, found Recovered) *Replica {
-	r := &Replica{cfg: cfg.withDefaults(), host: host, disk: disk, machine: machine, now: host.Now()}
+func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found Recovered) *Replica {
+	r := &Replica{cfg: cfg.withDefaults(), host: host, disk: disk, machine: machine, health: health, now: host.Now()}
 	r.boot, r.entryBytes = host.Random(), HeaderSize
 	r.meta = found.Meta
 	r.meta.View = max(r.meta.View, found.Head.View)
@@ -108,12 +103,7 @@ func (r *Replica) Tick() {
 	if r.enter() {
 		elapsed := r.now - r.pulse.ticked
 		r.watchClock()
-		r.milestones.note(max(r.commit, r.backup.commit), r.now)
-		r.paces[r.cfg.Index].observe(r.now, r.lag(r.done()))
-		r.measureSelf(elapsed)
 		r.watchQuorum()
-		r.watchStrain(elapsed)
-		r.paceBulk(elapsed)
 		r.primary.stripes.forgive(elapsed)
 		r.watchCandidacy()
 		r.mendHistory()

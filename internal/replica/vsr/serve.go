@@ -1,44 +1,8 @@
 package vsr
 
-import (
-	"time"
-
-	"corvale.example/harrowgate/internal/proto/balance"
-)
-
 // maxServing bounds the disk reads that one peer may have waiting here, for its three
 // windows. A request beyond it is dropped, and the peer asks again.
 const maxServing = 3 * Streams
-
-// SetReaders says how many readers the replica's owner is serving from the disk.
-func (r *Replica) SetReaders(n int) { r.readers = n }
-
-// Load returns what this replica tells readers, for [balance.Pick].
-func (r *Replica) Load() balance.Load { return r.load(r.cfg.Index) }
-
-func (r *Replica) load(i int) balance.Load {
-	readers := int(r.peers[i].Readers)
-	if i == r.cfg.Index {
-		readers = r.readersAndFetchers()
-	}
-	switch {
-	case i == r.cfg.primaryOf(r.meta.View):
-		return balance.Primary
-	case r.paces[i].degraded || i == r.cfg.Index && r.repair.from != 0:
-		return balance.Lagging
-	}
-	return balance.Backup(r.cfg.Replicas-1-r.turn(i), readers)
-}
-
-func (r *Replica) readersAndFetchers() int {
-	n := r.readers
-	for i := range r.peers {
-		if r.now < r.peers[i].fetchingUntil {
-			n++
-		}
-	}
-	return n
-}
 
 // onFetch serves repairs in any state, so that replicas can mend each other
 // before a cold start. Only a member helps a backup catch up: until then its
@@ -104,16 +68,13 @@ func (r *Replica) chunk(asked int64) int {
 	return int(min(asked, int64(r.cfg.ChunkBytes)))
 }
 
-// fetcherMemory is how long after its last request a peer still counts as a reader.
-const fetcherMemory = 200 * time.Millisecond
-
 // serve reads the disk for a peer, and replies whether or not it found anything.
 func (r *Replica) serve(to int, read func() error, reply func()) {
 	p := &r.peers[to]
 	if p.serving >= maxServing {
 		return
 	}
-	p.serving, p.fetchingUntil = p.serving+1, r.now+fetcherMemory
+	p.serving++
 	done := func() {
 		p.serving--
 		reply()

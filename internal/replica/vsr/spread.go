@@ -12,12 +12,21 @@ const (
 	stripeFor = 500 * time.Millisecond
 	// thinQueue is how much longer than the quickest an entry takes, to count as queueing.
 	thinQueue = 8 * time.Millisecond
+	// thinSpan is how long they must mostly do so.
+	thinSpan = 100 * time.Millisecond
 	// A backup through which an entry comes late keeps blameShare of its turns, but at
 	// least leastShare of a full share, and has them back within about forgiveAfter.
 	blameShare   = 0.7
 	leastShare   = 0.02
 	forgiveAfter = 3 * time.Second
 )
+
+// An average follows a quantity, and forgets its past within about a span of time.
+type average float64
+
+func (a *average) add(value float64, elapsed, span time.Duration) {
+	*a += (average(value) - *a) * average(elapsed) / average(elapsed+span)
+}
 
 // stripes is how the primary shares out the passing on of entries.
 type stripes struct {
@@ -46,12 +55,6 @@ func (s *stripes) forgive(elapsed time.Duration) {
 	for i := range s.blame {
 		s.blame[i].add(0, elapsed, forgiveAfter)
 	}
-}
-
-// turn returns how many places after the primary a replica comes. The first backups
-// hear from the primary itself and make its quorum, and the last pass nothing on.
-func (r *Replica) turn(i int) int {
-	return (i + r.cfg.Replicas - r.cfg.primaryOf(r.meta.View)) % r.cfg.Replicas
 }
 
 // spread sends a new entry on its way to the backups. The primary's network
@@ -96,12 +99,12 @@ func (r *Replica) spread(s *slot) {
 // thinNetwork reports that writes wait to reach the primary while its entries queue on their way
 // to the backups. The pipeline is then kept too short to hold StripeBytes, or large entries.
 func (r *Replica) thinNetwork() bool {
-	s, backlog := &r.primary.stripes, r.gauge.waiting > congestedAt
+	s, backlog := &r.primary.stripes, r.health.WritesQueue()
 	queueing := 0.0
-	if backlog && r.InFlight() > 1 && r.now-r.log.at(r.commit+1).proposed > r.primary.strain.quickest+thinQueue && r.entriesAwaited() {
+	if backlog && r.InFlight() > 1 && r.now-r.log.at(r.commit+1).proposed > r.primary.quickest+thinQueue && r.entriesAwaited() {
 		queueing = 1
 	}
-	s.queueing.add(queueing, min(r.now-s.judged, thinQueue), congestedAt)
+	s.queueing.add(queueing, min(r.now-s.judged, thinQueue), thinSpan)
 	s.judged, s.thin = r.now, backlog && (s.thin || s.queueing > 0.5)
 	return s.thin
 }
@@ -118,14 +121,20 @@ func (r *Replica) audience(striping bool) (order []int, prompt int) {
 		i := (r.cfg.Index + step) % n
 		switch peer := &r.peers[i]; {
 		case !r.live(i) || peer.Far && peer.View == r.meta.View:
-		case !peer.Member || peer.Starved || r.paces[i].degraded,
-			r.lag(p.acked[i]) > 2*r.cfg.Heartbeat && (!striping || r.now-peer.heard > 2*r.cfg.Heartbeat):
+		case !r.health.Sound(i),
+			r.ackOverdue(i) && (!striping || r.now-peer.heard > 2*r.cfg.Heartbeat):
 			slow = append(slow, i)
 		default:
 			quick = append(quick, i)
 		}
 	}
 	return append(quick, slow...), len(quick)
+}
+
+// ackOverdue reports whether a backup has yet to acknowledge an entry that a quorum did two beats ago.
+func (r *Replica) ackOverdue(i int) bool {
+	next := max(r.primary.acked[i]+1, r.primary.opening)
+	return next <= r.commit && (!r.log.holds(next) || r.now-r.log.at(next).proposed > r.primary.transit+2*r.cfg.Heartbeat)
 }
 
 // blameFor gives fewer turns to the backup that should have passed on an entry, once a

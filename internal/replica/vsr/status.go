@@ -28,10 +28,6 @@ type Counts struct {
 	DamageRepairs uint64
 	// Resends are requests for entries that were late, and Detours the times that a backup lost turns for that.
 	Resends, Detours uint64
-	// SlowResignations are the times that it gave way as a slow primary.
-	SlowResignations uint64
-	// BulkHeld is how long bulk traffic was told to wait for a backup.
-	BulkHeld time.Duration
 }
 
 // Status describes a replica for operators and for its host.
@@ -51,9 +47,6 @@ type Status struct {
 	Writing time.Duration // how long the running write to the log has taken
 	Unheard time.Duration // how long a backup has had no beat from Primary
 
-	// WasSlow is why it last gave way as a slow primary.
-	WasSlow string
-
 	Reason  string // why the state is not normal
 	Waiting []int  // the replicas whose return would end that
 	Peers   []PeerStatus
@@ -63,7 +56,6 @@ type Status struct {
 // PeerStatus is what a replica knows of another. Its own entry is zero.
 type PeerStatus struct {
 	Live, Member, Differs bool
-	Notes                 Notes
 	View                  View
 	Commit                Op
 }
@@ -73,11 +65,11 @@ func (r *Replica) Status() Status {
 	s := Status{
 		View: r.meta.View, Primary: -1, Run: r.boot, Member: r.member(), Counts: r.counts, LastNumber: r.log.head().Last,
 		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
-		Checkpoint: r.saver.current, Keep: r.meta.Keep, WasSlow: r.gauge.lastGaveWayBy, Peers: make([]PeerStatus, r.cfg.Replicas),
+		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas),
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
-		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.Notes, p.View, p.Commit}
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.View, p.Commit}
 	}
 	if r.writer.busy {
 		s.Writing = r.now - r.writer.started

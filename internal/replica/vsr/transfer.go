@@ -75,7 +75,7 @@ func (r *Replica) advanceTransfer() {
 	default:
 		r.storeChunks()
 		t.window.pull(r, &want{
-			span: span{uint64(t.offset), uint64(t.size)}, unit: 1, room: stashChunks * int64(r.cfg.ChunkBytes),
+			span: span{uint64(t.offset), uint64(t.size)}, unit: 1, room: stashChunks * int64(r.cfg.ChunkBytes), background: true,
 			reach: func(i int, _ *peer) uint64 {
 				if i != t.source {
 					return 0
@@ -98,7 +98,7 @@ func (r *Replica) askForCheckpoint() {
 	}
 	pick := func() int {
 		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) {
-			return r.load(i), 0, r.live(i) && !t.tried[i] && r.peers[i].Member && r.peers[i].Checkpoint > r.commit
+			return r.health.Load(i), 0, r.live(i) && !t.tried[i] && r.peers[i].Member && r.peers[i].Checkpoint > r.commit
 		})
 	}
 	if t.source < 0 {

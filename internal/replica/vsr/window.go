@@ -43,9 +43,10 @@ type piece struct {
 // A want is what a window should fetch just now.
 type want struct {
 	span
-	unit   int64 // about how many bytes each op takes; 1 for a file
-	room   int64 // for the stash and all that is asked for
-	urgent bool  // commits wait for it, so no peer is spared
+	unit       int64 // about how many bytes each op takes; 1 for a file
+	room       int64 // for the stash and all that is asked for
+	urgent     bool  // commits wait for it, so no peer is spared
+	background bool  // it yields to commits
 
 	// due, if set, returns the end of the part of a gap that is not just late.
 	due func(gap span, waited time.Duration) uint64
@@ -87,6 +88,9 @@ func (w *window[T]) pull(r *Replica, want *want) {
 		gap.end = min(gap.end, want.reach(to, &r.peers[to]), gap.from+uint64(max(1, int64(w.pieceBytes)/want.unit)))
 		w.asked = slices.Insert(w.asked, at, piece{gap, to, r.now, r.now})
 		r.host.Send(to, want.request(gap, w.pieceBytes))
+		if want.background {
+			r.health.Spend(to, int(min(int64(w.pieceBytes), int64(gap.end-gap.from)*want.unit)))
+		}
 	}
 }
 
@@ -110,18 +114,20 @@ func (w *window[T]) source(r *Replica, want *want, from uint64) int {
 		mine[p.to]++
 	}
 	holds := func(i int) bool { return r.live(i) && !w.failed[i] && want.reach(i, &r.peers[i]) > from }
-	// A peer of the first version fills each answer to a whole chunk.
-	idle := func(i int) bool { return mine[i] == 0 || mine[i] < Streams && r.peers[i].Gauged }
-	best := balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.load(i), 0, holds(i) })
+	idle := func(i int) bool { return mine[i] < Streams && (!want.background || r.health.Affords(i)) }
+	best := balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.health.Load(i), 0, holds(i) })
 	switch {
 	case best < 0:
 		if r.now-w.lastFailed >= r.cfg.Heartbeat {
 			w.failed = [MaxReplicas]bool{} // begin another round
 		}
 		return -1
-	case want.urgent || w.wide && !r.load(best).LastResort():
+	case want.urgent || w.wide && !r.health.Load(best).LastResort():
+		// When commits wait for every replica that is in step, the primary is as good a source as any.
+		anyInStep := want.background && r.spares() == 0
 		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) {
-			return r.load(i), mine[i], holds(i) && idle(i) && (want.urgent || !r.load(i).LastResort())
+			load := r.health.Load(i)
+			return load, mine[i], holds(i) && idle(i) && (!load.LastResort() || want.urgent || anyInStep && load == balance.Primary)
 		})
 	case idle(best):
 		return best

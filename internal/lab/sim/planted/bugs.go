@@ -102,28 +102,48 @@ var bugs = []bug{
 		"w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat", "w.wide = false",
 	},
 	{
-		"a slow backup stops all bulk traffic", "internal/replica/vsr/flow.go",
-		"f.holding = wanted && f.credit > 0", "f.holding = wanted",
-	},
-	{
-		"bulk traffic waits for a backup that is only getting under way", "internal/replica/vsr/lag.go",
-		"p.losing >= helpAfter", "p.losing >= 1",
-	},
-	{
 		"a backup that is seconds behind fetches what is also sent to it", "internal/replica/vsr/catchup.go",
-		"float64(r.lag(b.match))/float64(MaxLag))", "0)",
+		"r.health.Lateness(b.match))", "0)",
 	},
 	{
-		"a slow primary stays", "internal/replica/vsr/strain.go",
-		"r.now-s.fine >= strainFor &&", "r.now-s.fine >= time.Hour &&",
+		"health: a slow primary stays", "internal/replica/health/trial.go",
+		"queuedAfter = 100 * time.Millisecond", "queuedAfter = time.Hour",
 	},
 	{
-		"a primary that is offered too much gives way", "internal/replica/vsr/strain.go",
-		" && g.rate < (1-s.held)*max(shareOfEasy*g.easy, shareOfRecord*g.record):", ":",
+		"health: trials that gain nothing go on", "internal/replica/health/trial.go",
+		"mostDoublings = 8", "mostDoublings = 0",
 	},
 	{
-		"a replica that lags counts towards the margin", "internal/replica/vsr/margin.go",
-		"case pace.degraded:", "case false:",
+		"health: a back-off outlives its cause", "internal/replica/health/trial.go",
+		"calmAfter = 2 * time.Second", "calmAfter = time.Hour",
+	},
+	{
+		"health: a primary is tried while the quorum waits for its disks", "internal/replica/health/trial.go",
+		" && m.shortOf() != OfDisk", "",
+	},
+	{
+		"health: a handover has no bound", "internal/replica/vsr/handover.go",
+		") && r.othersCanElect():", ") && false:",
+	},
+	{
+		"health: elections ignore it", "internal/replica/vsr/election.go",
+		"r.health.Place(a)-r.health.Place(b), ", "",
+	},
+	{
+		"health: a replica that lags counts towards the margin", "internal/replica/health/verdict.go",
+		"case v.behind:", "case false:",
+	},
+	{
+		"health: background work does not yield", "internal/replica/health/background.go",
+		"backgroundWait = 30 * time.Millisecond", "backgroundWait = time.Minute",
+	},
+	{
+		"health: laggards return together", "internal/replica/health/background.go",
+		"first >= 0 && first != m.self {", "first >= len(m.replicas) {",
+	},
+	{
+		"health: replay stops short of what memory holds", "internal/replica/vsr/apply.go",
+		"through := min(r.applicable(), r.writer.synced)", "through := r.log.base.Op",
 	},
 	{
 		"the format is raised before every replica understands it", "internal/replica/format.go",

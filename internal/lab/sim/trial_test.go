@@ -1,0 +1,217 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/health"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// leaders runs the world, and lists who led in turn, as places in the cast.
+func (w *World) leaders(d time.Duration, cast []*machine) (places []int) {
+	for end := w.now + d; w.now < end; w.runFor(5 * ms) {
+		for place, m := range cast {
+			if m == w.primary() && m.leads() && (len(places) == 0 || places[len(places)-1] != place) {
+				places = append(places, place)
+			}
+		}
+	}
+	return places
+}
+
+func (w *World) narrowAll(rate int) {
+	for i := range w.machines {
+		w.network.narrow[i] = rate
+	}
+}
+
+func TestTrialsThatGainNothingSoonStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		trouble func(*World, *feed)
+		most    uint64 // in the first 20 s
+		of      string
+	}{
+		"too much is offered": {func(w *World, f *feed) { w.narrowAll(2 * feedRate); f.commands *= 8 }, 5, health.OfNetwork},
+		"every link is slow":  {func(w *World, _ *feed) { w.narrowAll(feedRate / 2) }, 7, health.OfNetwork},
+		"every processor is slow": {func(w *World, _ *feed) {
+			for _, m := range w.machines {
+				w.starve(m.process, 60*time.Second)
+			}
+		}, 0, ""},
+		"every log is slow to sync": {func(w *World, _ *feed) {
+			for at := time.Duration(0); at < time.Minute; at += 200 * ms {
+				w.self.after(at, func() {
+					for _, m := range w.machines {
+						m.stalledTil = w.now + 240*ms
+					}
+				})
+			}
+		}, 1, health.OfDisk},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, busyPlan(), func(w *World, _ []*machine) {
+				c.trouble(w, w.feed(4))
+				w.runFor(20 * time.Second)
+				early := w.gaveWay()
+				w.expect(early <= c.most, fmt.Sprintf("%d primaries gave way at most, not %d", c.most, early))
+				w.runFor(40 * time.Second)
+				w.expect(w.gaveWay() <= early+3, fmt.Sprintf("3 more did at most, not %d", w.gaveWay()-early))
+				if c.of != "" {
+					short := w.primary().node.Status().Health.Shortage
+					w.expect(short != nil && short.Of == c.of, fmt.Sprintf("the cluster was short of %s, not %+v", c.of, short))
+				}
+			})
+		})
+	}
+}
+
+func TestShortageEndsWithItsCause(t *testing.T) {
+	script(t, busyPlan(), func(w *World, _ []*machine) {
+		w.feed(4)
+		w.narrowAll(feedRate / 2)
+		w.runFor(20 * time.Second)
+		w.narrowAll(0)
+		w.runFor(5 * time.Second)
+		w.expect(w.primary().node.Status().Health.Shortage == nil, "the shortage was over")
+		// The back-off that the fruitless trials built up is gone too.
+		slow := w.primary()
+		w.network.narrow[slow.index] = feedRate / 2
+		w.runFor(700 * ms)
+		w.expect(w.primary() != nil && w.primary() != slow, "a primary that was slowed later gave way at once")
+	})
+}
+
+// Every quorum needs the two slow survivors, so neither is seen to lag.
+func TestBestOfThreeSurvivorsLeadsWithinTwoSeconds(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		f := w.feed(4)
+		cast[4].crash(false)
+		w.runFor(time.Second)
+		w.network.narrow[cast[1].index], w.network.narrow[cast[2].index] = linkRate*5/4, linkRate*5/4
+		cast[0].crash(false)
+		w.runFor(2 * time.Second)
+		w.expect(cast[3].leads(), "the replica with the good link led")
+		f.longest = 0
+		led := w.leaders(20*time.Second, cast)
+		w.expect(len(led) == 1 && f.longest < 100*ms, fmt.Sprintf("it stayed, and no write waited: %v, %v", led, f.longest))
+	})
+}
+
+func TestReplicaThatWasLatelySlowStandsLast(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.starve(cast[1].process, time.Second)
+		w.runFor(5 * time.Second)
+		w.settle()
+		cast[0].crash(false)
+		w.until("another led", func() bool { return w.primary() != nil })
+		w.expect(w.primary() == cast[2], "the next in turn after it led")
+	})
+}
+
+func TestBadTrialEnds(t *testing.T) {
+	for name, spoil := range map[string]func(*World, *machine){
+		"the heir's link is thinner": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate / 4 },
+		"its entries do not get out": func(w *World, m *machine) { w.network.choked[m.index] = true },
+		"it freezes":                 func(_ *World, m *machine) { m.paused = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, busyPlan(), func(w *World, cast []*machine) {
+				f := w.feed(4)
+				w.network.narrow[cast[0].index] = feedRate / 2
+				w.until("a backup was on trial", func() bool { return w.primary() != nil && w.primary() != cast[0] })
+				heir := w.primary()
+				spoil(w, heir)
+				w.runFor(3 * time.Second) // a thin link takes over a second to empty the pipeline
+				f.longest = 0
+				w.runFor(2 * time.Second)
+				now := w.primary()
+				w.expect(now != nil && now != heir && now != cast[0] && f.longest < 100*ms, "a third replica led, and writes did not wait")
+			})
+		})
+	}
+}
+
+func TestPreferredReplicaLeadsWhileNothingSpeaksAgainstIt(t *testing.T) {
+	script(t, busyPlan(), func(w *World, _ []*machine) {
+		for _, m := range w.machines {
+			m.preferred = new(3)
+		}
+		w.crashAll()
+		preferred := w.machines[3]
+		w.feed(4)
+		w.runFor(12 * time.Second)
+		w.expect(preferred.leads(), "it led")
+		w.network.narrow[preferred.index] = 2 * feedRate // enough for a backup
+		w.runFor(3 * time.Second)
+		led := w.leaders(time.Minute, w.machines)
+		w.expect(len(led) == 1 && led[0] != preferred.index, fmt.Sprintf("it was not given the part back, having been slow in it: %v", led))
+	})
+}
+
+// The sources have little to spare, so two that fetched at once would both be late.
+func TestLaggardsReturnOneAtATime(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		first, second := cast[3], cast[4]
+		w.feed(4)
+		w.isolate(second.index)
+		w.runFor(time.Second)
+		w.isolate(first.index, second.index)
+		w.runFor(10 * time.Second)
+		var free time.Duration
+		fetched := map[*machine]int{}
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			answer, ok := m.(*vsr.Fetched)
+			if !ok {
+				return false
+			}
+			free = max(free, w.now)
+			for _, e := range answer.Entries {
+				free += time.Duration(e.Size()) * time.Second / (3 * feedRate)
+				fetched[w.machines[to]] += e.Size()
+			}
+			w.self.after(free-w.now, func() { w.machines[to].deliver(from, m) })
+			return true
+		}
+		w.isolate()
+		w.until("one was in step", func() bool { return cast[0].node.Status().Health.Margin == 1 })
+		a, b := fetched[first], fetched[second]
+		w.expect(max(a, b) > 3*min(a, b), fmt.Sprintf("it had most of what was sent: %d and %d", a, b))
+		w.until("both were", func() bool { return cast[0].node.Status().Health.Margin == 2 })
+		w.network.intercept = nil
+	})
+}
+
+// The quorum's links carry the log with a quarter to spare, and a laggard could use them all.
+func TestCatchingUpYieldsToCommits(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		f := w.feed(4)
+		cast[3].crash(false)
+		w.isolate(cast[4].index)
+		w.runFor(5 * time.Second)
+		for _, m := range cast[:3] {
+			w.network.narrow[m.index] = 2 * linkRate * 5 / 4
+		}
+		w.isolate()
+		w.runFor(time.Second)
+		f.longest = 0
+		w.until("it was in step", func() bool { return w.standing(cast[4]).Trouble == "" })
+		w.expect(f.longest < 100*ms && cast[0].leads(), fmt.Sprintf("no write waited %v", f.longest))
+		w.expect(cast[4].node.Status().Health.Yielded > 0, "it yielded")
+	})
+}
+
+// While it reads from its disk, the part of the log that memory holds moves on.
+func TestReplayReachesTheEndOfAGrowingLog(t *testing.T) {
+	p := busyPlan()
+	p.VSR.TailBytes, p.Disk = feedRate, 20*ms
+	script(t, p, func(w *World, cast []*machine) {
+		w.feed(4)
+		cast[4].crash(false)
+		cast[4].start()
+		w.runFor(3 * time.Second)
+		s := w.standing(cast[4])
+		w.expect(s.Trouble == "", fmt.Sprintf("it was in step, not %+v", s))
+	})
+}

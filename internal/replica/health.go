@@ -1,0 +1,20 @@
+package replica
+
+import (
+	"corvale.example/harrowgate/internal/replica/health"
+)
+
+// judgeHealth tells the monitor what only the node knows, and has it form its verdict.
+func (n *Node) judgeHealth() {
+	n.health.Tick(n.host.Now(), n.vsr, health.Local{
+		Linked: len(n.edges.list) > 0, Full: n.budget.full, Cramped: n.budget.cramped, Waiting: n.waiting(),
+		Readers: n.reads.Stats().FarPasses,
+	})
+}
+
+// ownDisk is the allowance for background work, as the reads of the node's own disk draw on it.
+type ownDisk struct{ *Node }
+
+func (n ownDisk) Affords() bool { return n.health.Affords(n.config.Index) }
+
+func (n ownDisk) Spend(bytes int) { n.health.Spend(n.config.Index, bytes) }

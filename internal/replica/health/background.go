@@ -1,0 +1,98 @@
+package health
+
+import (
+	"math"
+	"time"
+)
+
+// Catching up, rebuilding, and reading for consumers that are behind are background work. It
+// takes what commits leave of the machines that the quorum needs. Each replica has an allowance
+// of bytes a second for such work, which grows while writes wait less than a target, and shrinks
+// while they wait longer. Work that touches no needed machine is free.
+
+const (
+	// The target is backgroundWait longer than writes wait without this replica's work, and at most queuedAfter.
+	backgroundWait = 30 * time.Millisecond
+	// An allowance changes by at most a factor of e in adaptTime.
+	adaptTime = 100 * time.Millisecond
+	// It is at least leastShare of the work that the primary carries.
+	leastShare = 1.0 / 16
+	mostRate   = 1 << 40 // which is no limit
+)
+
+// An allowance is a bucket of bytes. Work may begin while it is not in debt.
+type allowance struct {
+	leastRate    float64
+	rate, credit float64
+	spent        float64 // since the last tick
+	used         average // bytes a second
+	usual        average // the wait, in nanoseconds, while it used no more than the least
+	yielded      time.Duration
+}
+
+func (m *Monitor) pace() {
+	a, wait := &m.background, float64(m.leader.wait)
+	least := max(leastShare*m.leader.rate, a.leastRate)
+	a.used.add(a.spent/m.elapsed.Seconds(), m.elapsed, quickly)
+	if float64(a.used) <= least || a.rate <= least {
+		a.usual.add(min(wait, float64(queuedAfter-backgroundWait)), m.elapsed, slowly)
+	}
+	slack := max(-1, min(1, 1-(wait-float64(a.usual))/float64(backgroundWait)))
+	if slack < 0 {
+		a.rate = min(a.rate, float64(a.used)/fallShare)
+	}
+	a.rate *= math.Exp(slack * float64(m.elapsed) / float64(adaptTime))
+	// Laggards return one at a time. Meanwhile the others wait, and readers may keep up with the log.
+	if first := m.leader.firstLaggard; first >= 0 && first != m.self {
+		a.rate = min(a.rate, float64(m.logRate))
+		if !m.InStep(m.self) {
+			a.rate = 0
+		}
+	}
+	a.rate, a.spent = min(max(a.rate, least), mostRate), 0
+	if a.credit < 0 {
+		a.yielded += m.elapsed
+	}
+	// A large piece of work delays the next by a bounded time, since that may be a gateway's short read.
+	a.credit = max(a.credit, -a.rate*slowly.Seconds()) + a.rate*m.elapsed.Seconds()
+	a.credit = min(a.credit, a.rate*backgroundWait.Seconds())
+}
+
+// firstLaggard returns the replica whose fetching goes first, or -1. It is the nearest to being in
+// step, of those that are gaining and have little left to apply of what they have fetched. Only
+// the primary can tell, since a new run does not know its own lag.
+func (m *Monitor) firstLaggard() int {
+	first := -1
+	for i := range m.replicas {
+		p := &m.replicas[i]
+		fetched := m.milestones.age(p.Head, m.now)
+		hungry := fetched > MaxLag && p.Lag-fetched < slowly
+		if p.Live && hungry && p.trend.slope < 0 && (first < 0 || p.Done > m.replicas[first].Done) {
+			first = i
+		}
+	}
+	return first
+}
+
+// needed reports whether commits wait for a replica: it is the primary, or one of the first
+// backups that make a quorum with it.
+func (m *Monitor) needed(i int) bool {
+	before, _ := m.soundAround(i)
+	return m.outlook.Primary >= 0 && (m.turn(i) == 0 || m.replicas[i].inStep() && before < m.quorum()-1)
+}
+
+// Affords implements [vsr.Health]. A replica's owner asks it too, of reads from its own disk.
+func (m *Monitor) Affords(source int) bool { return m.background.credit > 0 || !m.paced(source) }
+
+// Spend implements [vsr.Health].
+func (m *Monitor) Spend(source, bytes int) {
+	if m.paced(source) {
+		m.background.credit -= float64(bytes)
+		m.background.spent += float64(bytes)
+	}
+}
+
+// paced is false while no quorum is in step, since commits then wait for the catching up itself.
+func (m *Monitor) paced(source int) bool {
+	return (m.needed(source) || m.needed(m.self)) && (m.margin() >= 0 || source == m.self)
+}

@@ -1,0 +1,191 @@
+// Package health gives one verdict on each replica, and acts on it. The verdict orders
+// elections, relays and readers, and is what an operator sees. Replication is safe
+// whatever it says.
+//
+//   - verdict.go: which replicas are in step, and in what order they should lead.
+//   - trial.go: when the primary gives way, and to whom.
+//   - background.go: how much a replica may fetch or read while writes wait.
+//   - shortage.go: what a cluster that is short of capacity is waiting for.
+//
+// Every replica runs the same rules on what the beats show it. The package does no I/O.
+package health
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Local is what a replica's owner knows, and replication does not.
+type Local struct {
+	Linked  bool // an edge reaches it
+	Full    bool // its disk is nearly full
+	Cramped bool // for want of room on its own file system, which a peer may have
+	Readers int  // that it is serving from its disk
+	// Waiting is how long writes have lately waited for this primary. It is 0 when they wait
+	// for something that no faster primary would give them, such as room on the disk.
+	Waiting time.Duration
+}
+
+// A Monitor follows the health of a cluster from one of its replicas. It implements
+// [vsr.Health], and belongs to that replica's goroutine.
+type Monitor struct {
+	self      int
+	preferred int // or -1
+	replicas  []replica
+
+	now     time.Duration
+	elapsed time.Duration // since the tick before, but at most longestTick
+	outlook vsr.Outlook
+	cramped bool
+	own     report
+	leader  report // the latest from any primary, which may be this replica
+
+	milestones milestones
+	lateTicks  average // the share of the time in which this process did not run
+	logRate    average // the bytes that it applies in a second
+	order      []int   // the replicas, best first
+
+	trials     trials
+	background allowance
+	shortage   shortage
+}
+
+// A replica is what is known of one.
+type replica struct {
+	vsr.Sight
+	report
+	Verdict
+	trend    trend
+	trail    average       // how many entries it is behind the end of the log
+	ailingTo time.Duration // until then it is remembered as having been slow
+	showing  showing
+}
+
+// longestTick bounds what one tick counts for, so that a freeze is little evidence of anything.
+const longestTick = 100 * time.Millisecond
+
+// Config says whose a Monitor is.
+type Config struct {
+	Index, Replicas int
+	// Preferred, if set, is the replica that should lead while nothing speaks against it.
+	Preferred *int
+	// LeastRate is the bytes a second that background work gets, however little the primary carries.
+	LeastRate int
+}
+
+// New returns a replica's monitor.
+func New(config Config, now time.Duration) *Monitor {
+	m := &Monitor{self: config.Index, preferred: -1, replicas: make([]replica, config.Replicas), now: now}
+	m.background.rate, m.background.credit = mostRate, mostRate*backgroundWait.Seconds()
+	m.trials.queuedAt = now - calmAfter
+	m.own.firstLaggard, m.leader.firstLaggard = -1, -1
+	m.background.leastRate = float64(config.LeastRate)
+	if config.Preferred != nil {
+		m.preferred = *config.Preferred
+	}
+	for i := range m.replicas {
+		m.replicas[i].Trouble = silent
+		m.order = append(m.order, i)
+	}
+	return m
+}
+
+// Tick forms a new verdict, and may have a primary give way. Call it every few milliseconds.
+func (m *Monitor) Tick(now time.Duration, r *vsr.Replica, local Local) {
+	if now == m.now {
+		return
+	}
+	m.now, m.elapsed = now, min(now-m.now, longestTick)
+	m.observe(r, local)
+	m.judge()
+	m.recordShowings()
+	m.rank()
+	m.pace()
+	m.shortage.profile(m)
+	heir, cause := m.chooseHeir()
+	// A trial that follows another is to learn about its heir, so that very one must lead.
+	if heir >= 0 && r.GiveWay(heir, m.haste(heir) == hurry && m.fallsShortOf(heir)) == nil {
+		m.trials.gaveWay(heir, cause)
+	}
+}
+
+func (m *Monitor) observe(r *vsr.Replica, local Local) {
+	before := m.outlook
+	m.outlook = r.Outlook()
+	m.milestones.note(m.outlook.Commit, m.now)
+	m.cramped = local.Cramped
+	m.own = report{linked: local.Linked, full: local.Full, starved: m.starved(), readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard()}
+	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
+	if m.leading() {
+		m.own.rate = m.measure(before)
+		m.own.wait = max(0, max(local.Waiting, m.outlook.Unanswered)-m.outlook.Quickest)
+	}
+	for i := range m.replicas {
+		p := &m.replicas[i]
+		p.Sight = r.Sight(i)
+		p.report = readNote(p.Note)
+	}
+	m.replicas[m.self].report = m.own
+	if primary := m.outlook.Primary; primary >= 0 && m.replicas[primary].Leading {
+		m.leader = m.replicas[primary].report
+	}
+}
+
+func (m *Monitor) leading() bool { return m.outlook.Primary == m.self }
+
+func (m *Monitor) quorum() int { return len(m.replicas)/2 + 1 }
+
+// A report is what each replica tells the others, in its beats.
+type report struct {
+	linked, full, starved bool
+	readers               int
+
+	// These count only from a primary.
+	rate         float64       // the work that it carries in a second
+	wait         time.Duration // how much longer than its quickest commit writes wait for it
+	succession   uint64        // four bits for each replica's place in the order to lead
+	firstLaggard int           // or -1
+}
+
+// Note implements [vsr.Health].
+func (m *Monitor) Note() vsr.Note {
+	r := &m.own
+	return vsr.Note{
+		Flags:   [...]bool{r.full, r.linked, r.starved},
+		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), r.succession<<8 | uint64(r.firstLaggard+1)},
+	}
+}
+
+func readNote(n vsr.Note) report {
+	return report{
+		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
+		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
+		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&255) - 1,
+	}
+}
+
+// An average follows a quantity, and forgets its past within about a span of time.
+type average float64
+
+func (a *average) add(value float64, elapsed, span time.Duration) {
+	*a += (average(value) - *a) * average(elapsed) / average(elapsed+span)
+}
+
+// Averages have one of two spans.
+const (
+	quickly = 250 * time.Millisecond
+	slowly  = time.Second
+)
+
+// A spell is for how long something has held, less the time in which it has not since.
+type spell time.Duration
+
+func (s *spell) add(holds bool, elapsed time.Duration) {
+	if !holds {
+		elapsed = -elapsed
+	}
+	*s = max(0, *s+spell(elapsed))
+}
+
+func (s spell) lasted(d time.Duration) bool { return time.Duration(s) >= d }

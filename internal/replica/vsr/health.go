@@ -1,0 +1,121 @@
+package vsr
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/balance"
+)
+
+// Health is another package's verdict on the replicas. It steers whom a Replica waits for
+// and asks, and no promise depends on it. Its methods must not call the Replica.
+type Health interface {
+	// InStep reports whether a replica could take a failed one's place at once.
+	InStep(i int) bool
+	// Sound reports whether it can also be relied on to pass entries on.
+	Sound(i int) bool
+	// Place orders replicas whose logs are equally new: the lowest stands first.
+	Place(i int) int
+	// Lateness says how long the entry after op has been committed. Above 1 a replica that lacks it is behind.
+	Lateness(op Op) float64
+	// WritesQueue reports whether more is offered to the primary than it carries.
+	WritesQueue() bool
+
+	// Load says how unwelcome one more fetch is at a replica.
+	Load(i int) balance.Load
+	// Affords reports whether old entries may be fetched from it now, and Spend notes that they are.
+	Affords(source int) bool
+	Spend(source, bytes int)
+
+	// Note returns what this replica's beats should show to the others' Health.
+	Note() Note
+}
+
+// A Note passes from one replica's Health to the others'. It means nothing here.
+// Version 2 of the messages carries only the first of the numbers.
+type Note struct {
+	Flags   [3]bool
+	Numbers [4]uint64
+}
+
+// A Sight is what a replica knows of another, or of itself.
+type Sight struct {
+	Live     bool // it has been heard lately; the rest is as it was then
+	Member   bool
+	Leading  bool
+	Governed bool // it is in this view, and hears its primary
+	Able     bool // it could lead at once
+	Stalled  bool // a write to its disk has hung
+	Head     Op   // its log ends here
+	Done     Op   // it has synced and applied the log through here
+	Unsynced Op   // how many entries wait for its disk
+	Hears    uint64
+	Note     Note
+}
+
+// Sight describes a replica.
+func (r *Replica) Sight(i int) Sight {
+	if i == r.cfg.Index {
+		return Sight{
+			Live: true, Member: r.member(), Leading: r.mode == leading, Governed: !r.complaining(), Able: r.able(),
+			Stalled: r.diskStalled(), Head: r.log.head().Op, Done: r.done(), Unsynced: r.log.head().Op - r.writer.synced,
+		}
+	}
+	p := &r.peers[i]
+	current := p.View == r.meta.View
+	s := Sight{
+		Live: r.live(i), Member: p.Member, Leading: p.Leading && current, Governed: current && !p.Complaining,
+		Able: p.Able, Stalled: p.Stalled, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Note: p.Note,
+	}
+	if p.Acked > 0 {
+		s.Unsynced = p.Head.Op - min(p.Acked, p.Head.Op)
+	}
+	return s
+}
+
+// An Outlook is how far the log has got, as one replica knows.
+type Outlook struct {
+	View    View
+	Primary int // -1 while none is known to work
+	// Head and Commit are the primary's, and Applied is this replica's.
+	Head, Commit, Applied Op
+	// AppliedBytes and AppliedNumbers are the totals of the entries that this run has applied.
+	AppliedBytes, AppliedNumbers int64
+	Mending                      bool // it is fetching entries that it should already hold
+
+	// These are set at a primary. Unanswered is the age of its oldest entry that is not yet
+	// applied, and Quickest the least time that an entry of its view has taken to commit.
+	Unanswered, Quickest time.Duration
+	Elected              bool // and not chosen by its predecessor
+	HandingOver          bool
+}
+
+// Outlook describes the log.
+func (r *Replica) Outlook() Outlook {
+	a := &r.applier
+	o := Outlook{
+		View: r.meta.View, Primary: -1, Head: max(r.log.head().Op, r.backup.head), Commit: max(r.commit, r.backup.commit),
+		Applied: a.finished, AppliedBytes: a.bytes, AppliedNumbers: a.numbers, Mending: r.repair.from != 0,
+	}
+	if r.hasPrimary() {
+		o.Primary = r.cfg.primaryOf(r.meta.View)
+	}
+	if r.mode == leading {
+		o.Elected = r.meta.View != r.inherited
+		o.Unanswered, o.Quickest, o.HandingOver = r.age(a.finished+1), r.primary.quickest, r.primary.heir.chosen
+	}
+	return o
+}
+
+// done returns the op through which this replica has synced and applied the log.
+func (r *Replica) done() Op { return min(r.writer.synced, r.applier.finished) }
+
+// spares returns how many of the other replicas are in step, beyond a quorum.
+func (r *Replica) spares() int {
+	spares := -r.cfg.quorum()
+	for i := range r.cfg.Replicas {
+		if r.live(i) && r.health.InStep(i) {
+			spares++
+		}
+	}
+	return spares
+}
