@@ -75,3 +75,13 @@ func TestSlowPrimaryGivesWay(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusSaysWhatAClusterIsShortOf(t *testing.T) {
+	c := start(t, local.Options{Faults: true, Replicas: 3})
+	l := c.startLoad(bulkyTraffic)
+	l.progress()
+	c.must(c.EachReplica(func(r *local.Replica) error { return r.SlowDisk(bulkyRate / 3) }))
+	c.awaitStatus("short of capacity", "the disks of the replicas")
+	c.must(c.EachReplica(func(r *local.Replica) error { return r.SlowDisk(0) }))
+	l.finish()
+}

@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: "One more replica down would stall writes. Replica {{ $labels.replica }} is down or not in step."
           runbook: Slow or stalled replica
+      - alert: HarrowgateShortOfCapacity
+        expr: max without (instance) (max_over_time(harrowgate_short_of_capacity[30s])) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Writes keep queueing, mostly for the {{ $labels.of }}."
+          runbook: Short of capacity
+      - alert: HarrowgateSecondCopy
+        expr: max without (instance) (harrowgate_replica_copies) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: A second process runs as one of the replicas, and is shut out. harrowgate status says where.
+          runbook: Slow or stalled replica
       - alert: HarrowgateNoEdge
         expr: absent(harrowgate_edge_ready == 1) and on() harrowgate_replica_primary == 1
         for: 20s
@@ -87,8 +101,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. The last line of each run's log says why."
           runbook: Dead disk or machine
+      # A change of primary adds up to five to the view, and a shortage brings a few by design.
       - alert: HarrowgateViewsFlapping
-        expr: max(max_over_time(harrowgate_replica_view[10m]) - min_over_time((harrowgate_replica_view > 0)[10m:])) > 10
+        expr: max(max_over_time(harrowgate_replica_view[10m]) - min_over_time((harrowgate_replica_view > 0)[10m:])) > 25
         labels: {severity: ticket}
         annotations:
           summary: The primary keeps changing. Look for a slow disk, a lossy link or a starved CPU.

@@ -28,6 +28,15 @@ tests:
       - expr: &pages 'count by (alertname) (ALERTS{severity="page", alertstate="firing"})'
         eval_time: 40s
         exp_samples: [{labels: '{alertname="HarrowgateNoEdge"}', value: 1}]
+  - name: writes queue under one primary and then under the next
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready,
+      {series: 'harrowgate_short_of_capacity{instance="r0", of="network"}', values: 1x6 0x23},
+      {series: 'harrowgate_short_of_capacity{instance="r1", of="network"}', values: 0x7 1x22}]
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 150s
+        exp_samples: [{labels: '{alertname="HarrowgateShortOfCapacity"}', value: 1}]
   - name: a backup's sync hangs
     interval: 10s
     input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready, {series: 'harrowgate_replica_writing_seconds{instance="r1"}', values: 0+10x30},
