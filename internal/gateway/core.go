@@ -104,8 +104,9 @@ type Core struct {
 	dirty    bool       // state differs from the last save in a way that matters
 
 	forecast forecast
-	oldEdge  bool // the last greeting was of an edge from before format 2
-	vouched  bool // the last visit was granted, and yielded before it could write
+	format   wire.Format // as in the last greeting
+	oldEdge  bool        // the last greeting was of an edge from before format 2
+	vouched  bool        // the last visit was granted, and yielded before it could write
 
 	commitAt  time.Duration // when state.Commit was last known to be recent
 	emptyDue  int           // registrations still to be made without writes

@@ -98,6 +98,7 @@ func (c *Core) repeat(now time.Duration) {
 
 // tend tells the router what there is to send, and what is overdue.
 func (c *Core) tend(now time.Duration) {
+	c.route.Advance(now)
 	c.route.Update(now, c.need())
 	writesLate := !c.visit.retrying && now >= c.resendAt()
 	if writesLate {
@@ -105,6 +106,7 @@ func (c *Core) tend(now time.Duration) {
 	}
 	if writesLate || now >= c.askAgainAt() || c.goodbye.sends > 0 && now >= c.goodbyeAt() {
 		c.route.Overdue(now)
+		c.route.Update(now, c.need()) // what fits a datagram may have changed
 		c.repeat(now)
 	}
 }
@@ -112,7 +114,7 @@ func (c *Core) tend(now time.Duration) {
 func (c *Core) need() route.Need {
 	a := &c.state.Attempt
 	n := route.Need{Awaiting: c.awaiting() || c.clock.ping.sends > 0 || c.open != 0 && c.goodbye.sends > 0, Bytes: c.visit.bytes}
-	if limit := c.route.MaxFrame(); limit > 0 {
+	if limit := c.route.MaxRequest(); limit > 0 {
 		for i := range min(max(a.Numbered, 1), c.queue.len()) {
 			n.Largest = max(n.Largest, submitOverhead+c.queue.at(i).Size())
 		}
@@ -147,7 +149,10 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 		return
 	}
 	c.setLease(time.Duration(g.Lease) * time.Millisecond)
-	c.oldEdge = g.Format == 0
+	c.format, c.oldEdge = g.Format, g.Format == 0
+	if g.Format >= wire.Format3 {
+		c.route.WantPieces(now)
+	}
 	if g.Cluster != c.state.Cluster {
 		c.changeCluster(g.Cluster)
 		c.clock = clock{}

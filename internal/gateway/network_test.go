@@ -36,6 +36,7 @@ type carrier struct {
 	reports      bool          // the edge reports the progress of an upload
 	uploadedAt   map[int]time.Duration
 	datagramsOut int
+	assemblies   map[[2]uint64]*wire.Assembly // by edge and id
 }
 
 func (d *device) dial(edge int) {
@@ -152,6 +153,11 @@ func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 	case wire.TypeAskTicket:
 		d.answer(edge, conn, sentAt, new(wire.Ticket).Append(nil))
 		return
+	case wire.TypePiece:
+		if whole := d.assemble(edge, frame); whole != nil {
+			d.serve(edge, conn, sentAt, whole)
+		}
+		return
 	case wire.TypePing:
 		d.answer(edge, conn, sentAt, d.cluster.Handle(d.now, d.name, frame))
 		return
@@ -189,6 +195,28 @@ func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 	}
 }
 
+func (d *device) assemble(edge int, frame wire.Frame) wire.Frame {
+	var p wire.Piece
+	if err := p.Decode(frame.Body()); err != nil {
+		d.t.Fatal(err)
+	}
+	if d.assemblies == nil {
+		d.assemblies = map[[2]uint64]*wire.Assembly{}
+	}
+	key := [2]uint64{uint64(edge), p.ID}
+	if d.assemblies[key] == nil {
+		d.assemblies[key] = new(wire.NewAssembly(&p))
+	}
+	if !d.assemblies[key].Add(&p) {
+		return nil
+	}
+	whole, err := d.assemblies[key].Submit()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	return whole
+}
+
 func (d *device) answer(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 	e, core := d.edges[edge], d.core
 	if cost := 2; e.cost > 0 {
@@ -209,7 +237,7 @@ func (d *device) answer(edge, conn int, sentAt time.Duration, frame wire.Frame) 
 			return
 		case frame.Type() == wire.TypeTicket:
 			d.ticket = Ticket{Cluster: d.cluster.ID, Ticket: route.Ticket{
-				Renew: d.now + fakeTicketFor/2, End: d.now + fakeTicketFor, MaxFrame: fakeMaxFrame,
+				Renew: d.now + fakeTicketFor/2, End: d.now + fakeTicketFor, MaxFrame: fakeMaxFrame, Pieces: true,
 			}}
 			d.deadTicket = false
 			d.core.SetTicket(d.now, d.ticket)

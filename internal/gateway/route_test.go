@@ -312,7 +312,7 @@ func TestLargeWritesAndBacklogsGoByStream(t *testing.T) {
 	if w.run(time.Second); len(d.outcomes) != 40 || d.dials != 1 {
 		t.Errorf("%d of a small backlog finished, after %d dials", len(d.outcomes), d.dials)
 	}
-	for dials, payloads := range [][]string{{"small", strings.Repeat("x", 2000), "small too"}, numbered("w", 2000)} {
+	for dials, payloads := range [][]string{{"small", strings.Repeat("x", wire.MaxPiecedFrame), "small too"}, numbered("w", 2000)} {
 		d.datagramsOut, d.outcomes = 0, nil
 		d.write(payloads...)
 		if w.run(time.Minute); len(d.outcomes) != len(payloads) || d.dials != 2+dials || d.datagramsOut > 8 || len(d.conns) > 0 {

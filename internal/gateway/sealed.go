@@ -48,7 +48,7 @@ func (s *Sealed) TakeTicket(clock seal.Clock, edge int, frame wire.Frame, keys *
 	if m.Decode(frame.Body()) != nil || !c.route.Uses(route.Path{Edge: edge}) {
 		return
 	}
-	greeting := wire.Greeting{Cluster: c.state.Cluster, Lease: uint32(c.lease.Milliseconds())}
+	greeting := wire.Greeting{Cluster: c.state.Cluster, Lease: uint32(c.lease.Milliseconds()), Format: c.format}
 	if pass, err := seal.NewPass(clock.Unix, &greeting, &m, keys, s.Random); err == nil {
 		pass.Issued, c.dirty = s.Issued, true
 		s.use(clock, seal.NewSender(pass, c.cfg.Edges, s.Random))
@@ -61,7 +61,7 @@ func (s *Sealed) use(clock seal.Clock, sender *seal.Sender) {
 	s.sender = sender
 	s.Core.SetTicket(clock.Now, Ticket{
 		Cluster: p.Cluster, Lease: time.Duration(p.Lease) * time.Millisecond,
-		Ticket: route.Ticket{Renew: clock.Now + sender.Until(clock, p.Renew), End: clock.Now + sender.Until(clock, p.End), MaxFrame: p.MaxFrame()},
+		Ticket: route.Ticket{Renew: clock.Now + sender.Until(clock, p.Renew), End: clock.Now + sender.Until(clock, p.End), MaxFrame: p.MaxFrame(), Pieces: p.Pieces},
 	})
 }
 

@@ -81,13 +81,19 @@ func (c *Core) number(now time.Duration) {
 			break
 		}
 		size := c.queue.at(a.Numbered).Size()
-		if limit := c.maxFrame(); c.path.Datagram && (submitOverhead+size > limit || v.bytes+size > c.route.Window()*(limit-submitOverhead)) {
+		if c.path.Datagram && !c.fitsDatagrams(size) {
 			break
 		}
 		v.bytes += size
 		a.Numbered++
 		c.dirty = true
 	}
+}
+
+// fitsDatagrams reports whether a write of this size may join those in flight.
+func (c *Core) fitsDatagrams(size int) bool {
+	room := c.route.Window() * (c.route.MaxFrame() - submitOverhead)
+	return submitOverhead+size <= c.route.MaxRequest() && (c.state.Numbered == 0 || c.visit.bytes+size <= room)
 }
 
 func (c *Core) maxFrame() int {
@@ -104,17 +110,19 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	for c.queue.at(end-1).outcome.Status != 0 {
 		end--
 	}
-	size, frames := submitOverhead, 1
+	size, frames := submitOverhead, 0 // of the frame being filled, and how many went before it
 	for i := from; i < end; i++ {
 		e := c.queue.at(i)
-		if size += e.Size(); size > c.maxFrame() {
-			if c.path.Datagram && frames == c.route.Window() && frames < route.MaxDatagrams {
+		if i > from && size+e.Size() > c.maxFrame() {
+			frames += wire.PiecesOf(size, c.maxFrame())
+			if c.path.Datagram && frames >= c.route.Window() && c.route.Window() < route.MaxDatagrams {
 				end = i // the rest are overdue as soon as these are answered
 				break
 			}
 			buf = c.submit(now, buf, from, i)
-			from, size, frames = i, submitOverhead+e.Size(), frames+1
+			from, size = i, submitOverhead
 		}
+		size += e.Size()
 		e.sent(now)
 	}
 	return c.submit(now, buf, from, end)
@@ -153,7 +161,12 @@ func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from
 	if !c.visit.used || end > from && c.queue.at(end-1).sends == 1 {
 		c.visit.used, c.visit.usedAt = true, now
 	}
-	return c.sent(now, buf, m.Append(buf), end-from)
+	frames := c.sent(now, buf, m.Append(buf), end-from)
+	if whole := frames[len(buf):]; len(whole) > c.maxFrame() {
+		pieces := wire.AppendPieces(frames, c.cfg.Random(), whole, c.maxFrame())[len(frames):]
+		return append(buf, pieces...)
+	}
+	return frames
 }
 
 // sent notes the request by which frames is longer than buf, and returns frames.

@@ -24,7 +24,8 @@ type Arrival struct {
 	key      wire.Key
 	asker    *asker
 	request  edge.Request
-	unfit    error // why its frame is refused
+	piece    wire.Piece // in place of the request
+	unfit    error      // why its frame is refused
 }
 
 // Group returns the group, of so many, whose Desk is to receive the arrival. The first takes those that could not be opened.
@@ -51,5 +52,11 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
 	}
 	a.key, a.asker = wire.KeyOf(h.Name), &asker{route: route, back: a.sealed.Return, credit: amplification * a.size}
-	a.unfit = a.request.Parse(&a.identity, a.sealed.Frame)
+	if a.isPiece() {
+		a.unfit = a.piece.Decode(a.sealed.Frame.Body())
+	} else {
+		a.unfit = a.request.Parse(&a.identity, a.sealed.Frame)
+	}
 }
+
+func (a *Arrival) isPiece() bool { return a.sealed.Frame.Type() == wire.TypePiece }

@@ -41,7 +41,9 @@ type Counts struct {
 	Stale       uint64 `json:"stale"`        // were given only the time
 	Duplicates  uint64 `json:"duplicates"`   // were dropped
 	Held        uint64 `json:"held"`
-	Tickets     uint64 `json:"tickets"` // issued
+	Tickets     uint64 `json:"tickets"`    // issued
+	Assembled   uint64 `json:"assembled"`  // submits that came in pieces
+	Unfinished  uint64 `json:"unfinished"` // those that were dropped for lack of a piece
 }
 
 // A Desk stands before an edge's core, and is used under the same lock.
@@ -52,9 +54,10 @@ type Desk struct {
 	guard  *seal.Guard
 	staged func() // is told when the parcel gets its first reply
 
-	young  []*asker // the requests of the last heldAfter that may get an answer, oldest first
-	parcel Parcel
-	keys   []wire.Key // scratch space
+	young      []*asker // the requests of the last heldAfter that may get an answer, oldest first
+	assemblies assemblies
+	parcel     Parcel
+	keys       []wire.Key // scratch space
 }
 
 // NewDesk returns a desk that calls staged whenever Take has come to have replies.
@@ -123,6 +126,12 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 
 func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 	conn, refusal := d.core.Visit(now, a.key, &a.identity, terms)
+	if refusal == nil && a.unfit == nil && a.isPiece() {
+		whole, throttled := d.assemble(now, conn, a)
+		if !whole {
+			return throttled
+		}
+	}
 	switch {
 	case refusal != nil:
 		if refusal.Code != wire.CodeBusy {
@@ -130,7 +139,8 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		}
 		return true
 	case a.unfit != nil:
-		if throttled = d.core.Wasted(now, conn) > 0; !throttled {
+		throttled = d.core.Wasted(now, conn) > 0
+		if !throttled {
 			d.core.Fail(now, conn, a.unfit)
 		}
 		k.Answer(edge.Reason(a.unfit))
@@ -171,6 +181,7 @@ func (d *Desk) hold(now time.Duration, k *asker) {
 // Tick is due every edge.TickInterval.
 func (d *Desk) Tick(now time.Duration, unix uint32) {
 	d.guard.Tick(unix)
+	d.dropAssemblies(now)
 	old := 0
 	for ; old < len(d.young) && now-d.young[old].arrived >= heldAfter; old++ {
 		if k := d.young[old]; !k.answered && k.credit >= heldCredit {

@@ -116,6 +116,8 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_datagrams_total", "Datagrams received.", s.Datagrams.Received),
 		telemetry.Counter("edge_datagrams_forged_total", "Datagrams that no holder of a ticket sealed.", s.Datagrams.Forged),
 		telemetry.Counter("edge_datagrams_dead_ticket_total", "Datagrams whose ticket has ended, or has an unknown key.", s.Datagrams.DeadTickets),
+		telemetry.Counter("edge_datagram_writes_assembled_total", "Requests that came in several datagrams.", s.Datagrams.Assembled),
+		telemetry.Counter("edge_datagram_writes_unfinished_total", "Such requests that were dropped for lack of a piece.", s.Datagrams.Unfinished),
 		telemetry.Counter("edge_datagrams_stale_total", "Datagrams with the wrong time, or meant for another edge.", s.Datagrams.Stale),
 		telemetry.Counter("edge_datagrams_duplicate_total", "Copies of datagrams that were already taken.", s.Datagrams.Duplicates),
 		telemetry.Counter("edge_datagrams_held_total", "Times that a gateway was told that its datagram awaits the primary.", s.Datagrams.Held),

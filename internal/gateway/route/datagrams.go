@@ -1,6 +1,10 @@
 package route
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 const (
 	// leastHeldWait is the least wait before repeating what an edge holds.
@@ -30,7 +34,8 @@ const (
 // A Ticket is what the router needs to know of the host's ticket.
 type Ticket struct {
 	Renew, End time.Duration
-	MaxFrame   int // the largest frame that fits a datagram
+	MaxFrame   int  // the largest frame that fits a datagram
+	Pieces     bool // a larger one may go in several
 }
 
 type datagrams struct {
@@ -47,7 +52,7 @@ type datagrams struct {
 	queued     bool          // it has been heard since nothing was unanswered
 	misses     uint8         // silent timeouts in a row
 	lossyUntil time.Duration // see maxMisses
-	shrunk     uint8         // taken from MaxDatagrams
+	shrunk     uint8         // taken from windowSteps
 	refused    uint8         // steps; see leastRefusedWait
 	confirming bool          // Confirm awaits its pong
 
@@ -58,6 +63,7 @@ type datagrams struct {
 	large       bool  // a frame above safeFrame has been sent in this silence
 	largeMisses uint8 // such silences in a row that ended on a stream
 	narrowUntil time.Duration
+	wholeUntil  time.Duration // no frame goes in pieces before then
 
 	run                  int
 	runBegan             time.Duration
@@ -107,8 +113,23 @@ func (r *Router) MaxFrame() int {
 	return d.ticket.MaxFrame
 }
 
+// MaxRequest returns the size of the largest frame to send by datagram, whole or in pieces.
+func (r *Router) MaxRequest() int {
+	if d := &r.datagrams; d.ticket.Pieces && r.now >= max(d.narrowUntil, d.wholeUntil) {
+		return wire.MaxPiecedFrame
+	}
+	return r.MaxFrame()
+}
+
+// WantPieces notes that the cluster takes pieces, so a ticket that does not say so is renewed.
+func (r *Router) WantPieces(now time.Duration) {
+	if t := &r.datagrams.ticket; !t.Pieces {
+		t.Renew = min(t.Renew, now)
+	}
+}
+
 func (r *Router) fits() bool {
-	return r.need.Largest <= r.MaxFrame() && r.need.Bytes <= MaxDatagrams*r.MaxFrame()
+	return r.need.Largest <= r.MaxRequest() && r.need.Bytes <= max(MaxDatagrams*r.MaxFrame(), r.MaxRequest())
 }
 
 // streamWantedAt returns from when the gateway should have a stream.
@@ -171,7 +192,11 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	d := &r.datagrams
 	switch {
 	case d.waiting && now-d.triedAt >= r.pace.datagramBase():
-		d.misses, d.shrunk = saturate(d.misses), uint8(MaxDatagrams-max(r.Window()/2, 1))
+		d.misses, d.shrunk = saturate(d.misses), uint8(windowSteps-max((windowSteps-d.shrunk)/2, 1))
+		// One lost piece loses them all, so a link that is lossy or slow is better served by a stream.
+		if d.misses >= lossyMisses && r.need.Largest > r.MaxFrame() {
+			d.wholeUntil = now + needlessMemory
+		}
 		if d.hinted { // the silence bears the hint out, however new the ticket is
 			d.ticket.Renew = min(d.ticket.Renew, now)
 		}

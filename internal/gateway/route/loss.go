@@ -4,8 +4,10 @@ import "time"
 
 // Congestion control for datagrams, as RFC 8085 asks.
 const (
-	// MaxDatagrams is about how many datagrams a window may take at most.
-	MaxDatagrams = 4
+	// MaxDatagrams is about how many datagrams a window may take at most, which is a little more than
+	// a new TCP connection sends at once. After a loss it has 1 to windowSteps-1.
+	MaxDatagrams = 16
+	windowSteps  = 4
 	// After maxMisses silent timeouts in a row, a stream is dialled as well. If datagrams
 	// have lately got through after lossyMisses, that takes a silence of lossyPatience:
 	// an edge that drops them because it is busy is not helped by handshakes.
@@ -24,10 +26,15 @@ const (
 	maxSilentWait = 4 * time.Second
 )
 
-// Window returns how many full datagrams may be unanswered. A silent timeout halves it, and an
-// answer that needed none adds one. At 1, new writes wait for an answer and share a datagram,
-// so a fleet sends an overloaded edge fewer than usual, and none that follows a lost one.
-func (r *Router) Window() int { return MaxDatagrams - int(r.datagrams.shrunk) }
+// Window returns how many full datagrams may be unanswered. A silent timeout cuts it to 2, and the
+// next to 1. An answer that needed none adds a step. At 1, new writes wait for an answer and share a
+// datagram, so a fleet sends an overloaded edge fewer than usual, and none that follows a lost one.
+func (r *Router) Window() int {
+	if r.datagrams.shrunk == 0 {
+		return MaxDatagrams
+	}
+	return windowSteps - int(r.datagrams.shrunk)
+}
 
 // Congested reports that requests go by datagram, one at a time.
 func (r *Router) Congested() bool { return r.path.Datagram && r.Window() == 1 }
@@ -44,7 +51,7 @@ func (r *Router) Refused(now time.Duration) time.Duration {
 	}
 	wait := (&pacer{backoff: d.refused}).grown(leastRefusedWait, maxRefusedWait)
 	// One of the steps is what this answer has just taken away.
-	d.refused, d.shrunk, d.lossyUntil = min(d.refused+3, maxRefusedSteps), MaxDatagrams-1, now+needlessMemory
+	d.refused, d.shrunk, d.lossyUntil = min(d.refused+3, maxRefusedSteps), windowSteps-1, now+needlessMemory
 	return wait
 }
 

@@ -77,6 +77,9 @@ func (r *Router) Memory() Memory {
 	return Memory{Trip: r.pace.mean, Edge: r.edges.home + 1, Blocked: r.datagrams.blocked}
 }
 
+// Advance takes the time, on which it depends what fits a datagram.
+func (r *Router) Advance(now time.Duration) { r.now = now }
+
 // Update takes what the gateway now has to send.
 func (r *Router) Update(now time.Duration, need Need) {
 	r.now, r.need = now, need

@@ -194,6 +194,8 @@ func (e *edgeHost) tallyDesk() {
 	e.w.count("datagram: stale", c.Stale)
 	e.w.count("datagram: duplicate", c.Duplicates)
 	e.w.count("datagram: dead ticket", c.DeadTickets)
+	e.w.count("datagram: pieces assembled", c.Assembled)
+	e.w.count("datagram: pieces dropped", c.Unfinished)
 	e.w.count("datagram: held", c.Held)
 }
 

@@ -178,6 +178,9 @@ func (d *device) perform(effects gateway.Effects) {
 		} else {
 			d.conns[path.Edge].send(f)
 		}
+		if f.Type() == wire.TypePiece {
+			continue // it cannot go on a connection
+		}
 		if len(d.old) < 16 {
 			d.old = append(d.old, f)
 		} else {

@@ -121,7 +121,11 @@ func (o *oracle) credential(name string) *credential {
 }
 
 func (o *oracle) newWrite(d *device, topic string) *write {
-	payload := make([]byte, 4+o.w.rand.IntN(24))
+	size := 4 + o.w.rand.IntN(24)
+	if o.w.chance(o.w.plan.Pieced) {
+		size += 1000 + o.w.rand.IntN(2000)
+	}
+	payload := make([]byte, size)
 	binary.LittleEndian.PutUint32(payload, uint32(len(o.writes)))
 	wr := &write{index: len(o.writes), device: d}
 	wr.Write = wire.Write{Checksum: wire.Checksum([]byte(topic), payload), Topic: []byte(topic), Payload: payload}

@@ -42,6 +42,7 @@ type plan struct {
 	WriteEvery time.Duration
 	Silence    float64 // chance that a gateway falls silent just after writing
 	FaultEvery time.Duration
+	Pieced     float64       // the chance that a write does not fit one datagram
 	Waiting    bool          // an edge that does not hear the cluster keeps new gateways waiting, where an older one refuses them
 	Length     time.Duration // of the time with faults
 	Faults     []string
@@ -102,6 +103,9 @@ func drawPlan(r *rand.Rand) plan {
 		if r.Float64() < share {
 			p.Faults = append(p.Faults, f.name)
 		}
+	}
+	if p.ClockRate > 0 && p.DiskBudget >= 1<<30 {
+		p.Pieced = pick(r, 0, 0.05, 0.2)
 	}
 	return p
 }

@@ -83,7 +83,7 @@ func (d *device) restoreTicket(from *edgeHost) {
 	w, identity := d.w, d.identity()
 	var keys seal.Keys
 	w.fill(keys[:])
-	greeting := wire.Greeting{Cluster: clusterID, Lease: from.core.Uplink.Lease()}
+	greeting := wire.Greeting{Cluster: clusterID, Lease: from.core.Uplink.Lease(), Format: wire.LatestFormat}
 	pass, err := seal.NewPass(w.unix(), &greeting, from.ticket(&identity, &keys), &keys, w.fill)
 	if err != nil {
 		w.failf("a gateway got no ticket: %w", err)

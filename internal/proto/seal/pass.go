@@ -7,7 +7,11 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const passVersion = 1
+// The versions of a pass differ only in that the second has Pieces set.
+const (
+	passVersion       = 1
+	passVersionPieces = 2
+)
 
 // A Pass is all that a gateway needs in order to send datagrams. It is as secret
 // as a private key.
@@ -20,6 +24,7 @@ type Pass struct {
 	Renew   uint32 // when to ask for the next, by the edges' clock
 	End     uint32
 	Skew    uint32 // the edges' clock less the gateway's, modulo 2^32
+	Pieces  bool   // the cluster takes a wire.Piece
 	Keys    Keys
 	Ticket  []byte
 }
@@ -35,7 +40,7 @@ func NewPass(now uint32, g *wire.Greeting, t *wire.Ticket, keys *Keys, random Ra
 	life := t.End - t.Time
 	return Pass{
 		Cluster: g.Cluster, Lease: g.Lease, Renew: t.Time + life/2 + le.Uint32(noise[:])%(life/4+1), End: t.End,
-		Skew: t.Time - now, Keys: *keys, Ticket: slices.Clone(t.Sealed),
+		Skew: t.Time - now, Pieces: g.Format >= wire.Format3, Keys: *keys, Ticket: slices.Clone(t.Sealed),
 	}, nil
 }
 
@@ -44,7 +49,11 @@ func (p *Pass) MaxFrame() int { return MaxDatagram - requestOverhead - len(p.Tic
 
 // Append appends the pass's encoding.
 func (p *Pass) Append(b []byte) []byte {
-	b = le.AppendUint64(le.AppendUint32(append(append(b, passVersion), p.Cluster[:]...), p.Lease), p.Issued)
+	version := byte(passVersion)
+	if p.Pieces {
+		version = passVersionPieces
+	}
+	b = le.AppendUint64(le.AppendUint32(append(append(b, version), p.Cluster[:]...), p.Lease), p.Issued)
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, p.Renew), p.End), p.Skew)
 	return append(append(b, p.Keys[:]...), p.Ticket...)
 }
@@ -55,7 +64,8 @@ func DecodePass(b []byte) (Pass, error) {
 	version := c.U8()
 	p := Pass{Cluster: c.ID(), Lease: c.U32(), Issued: c.U64(), Renew: c.U32(), End: c.U32(), Skew: c.U32()}
 	copy(p.Keys[:], c.Bytes(KeysSize))
-	if p.Ticket = slices.Clone(c.Rest()); version != passVersion || len(p.Ticket) < minTicket || len(p.Ticket) > MaxTicket {
+	p.Ticket, p.Pieces = slices.Clone(c.Rest()), version == passVersionPieces
+	if version != passVersion && !p.Pieces || len(p.Ticket) < minTicket || len(p.Ticket) > MaxTicket {
 		return Pass{}, errors.New("the saved ticket is damaged, or of an unknown version")
 	}
 	return p, nil

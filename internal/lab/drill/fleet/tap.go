@@ -20,6 +20,7 @@ type tap struct {
 	lease   time.Duration // as in the latest greeting
 	recent  audit.RecentReplies
 	tenancy audit.Tenancy
+	pieces  *wire.Assembly // the client sends a frame's pieces in a row
 }
 
 func newTap(shard *Shard, d *scenario.Device) *tap {
@@ -57,6 +58,8 @@ func (t *tap) see(frame []byte) {
 		if room.submit.Decode(f.Body()) == nil {
 			t.submitted(&room.submit)
 		}
+	case wire.TypePiece:
+		t.seePiece(f)
 	case wire.TypeClose:
 		var m wire.Close
 		if m.Decode(f.Body()) == nil {
@@ -67,6 +70,21 @@ func (t *tap) see(frame []byte) {
 			t.answered(&room.answer)
 		}
 	default:
+	}
+}
+
+func (t *tap) seePiece(f wire.Frame) {
+	var p wire.Piece
+	if p.Decode(f.Body()) != nil {
+		return
+	}
+	if t.pieces == nil || !t.pieces.Has(&p) {
+		t.pieces = new(wire.NewAssembly(&p))
+	}
+	t.pieces.Add(&p)
+	if whole, _ := t.pieces.Submit(); whole != nil {
+		t.pieces = nil
+		t.see(whole)
 	}
 }
 
