@@ -104,6 +104,7 @@ type Core struct {
 	dirty    bool       // state differs from the last save in a way that matters
 
 	forecast forecast
+	newcomer newcomer
 	format   wire.Format // as in the last greeting
 	oldEdge  bool        // the last greeting was of an edge from before format 2
 	vouched  bool        // the last visit was granted, and yielded before it could write
@@ -262,6 +263,7 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 		c.beginTurn()
 		buf = c.transmit(now, buf)
 		buf = c.askClock(now, buf)
+		buf = c.askCommit(now, buf)
 		buf = c.keepAlive(now, buf)
 		buf = c.sayGoodbye(now, buf)
 	}
@@ -278,7 +280,7 @@ func (c *Core) Deadline() time.Duration {
 	if !c.route.HasPath() {
 		return min(c.route.Deadline(), c.expireAt())
 	}
-	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt(), c.expireAt(), c.askAgainAt())
+	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt(), c.expireAt(), c.askAgainAt(), c.newcomer.dueAt())
 }
 
 // jitter returns a random duration below d.

@@ -155,10 +155,11 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 	}
 	if g.Cluster != c.state.Cluster {
 		c.changeCluster(g.Cluster)
-		c.clock = clock{}
+		c.clock, c.newcomer = clock{}, newcomer{}
 		c.route.DropTicket()
 	}
 	c.sawCommit(now, g.Commit)
+	c.welcome(now)
 }
 
 func (c *Core) setLease(lease time.Duration) {

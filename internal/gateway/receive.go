@@ -63,6 +63,7 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		if err = p.Decode(f.Body()); err == nil && trusted {
 			c.route.Heard(now, from, route.Pong, time.Duration(p.Token))
 			c.sawCommit(now, p.Commit)
+			c.takeCommit(now, &p)
 			c.readClock(now, &p)
 		}
 	case wire.TypeHeld:

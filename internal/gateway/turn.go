@@ -69,7 +69,7 @@ func (c *Core) beginTurn() {
 	} else if a.Since > 0 {
 		c.visit.trustUntil = c.commitAt + c.forecast.sinceAge()
 	}
-	c.vouched = false
+	c.vouched, c.newcomer = false, newcomer{}
 }
 
 // turnOver reports that the session must take no more writes.

@@ -192,7 +192,7 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	d := &r.datagrams
 	switch {
 	case d.waiting && now-d.triedAt >= r.pace.datagramBase():
-		d.misses, d.shrunk = saturate(d.misses), uint8(windowSteps-max((windowSteps-d.shrunk)/2, 1))
+		d.misses, d.shrunk = saturate(d.misses), windowSteps-max((windowSteps-d.shrunk)/2, 1)
 		// One lost piece loses them all, so a link that is lossy or slow is better served by a stream.
 		if d.misses >= lossyMisses && r.need.Largest > r.MaxFrame() {
 			d.wholeUntil = now + needlessMemory
