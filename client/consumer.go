@@ -33,6 +33,8 @@ const stretchBytes = 8 << 20
 var (
 	ErrTruncated    = consumer.ErrTruncated
 	ErrOtherCluster = consumer.ErrOtherCluster
+	ErrFenced       = consumer.ErrFenced
+	ErrGroups       = consumer.ErrGroups
 )
 
 // ErrUnread refuses a commit that would pass unread records: see [ConsumerConfig.Since].
@@ -48,6 +50,14 @@ type ConsumerConfig struct {
 	// Name, if set, is a position kept in the cluster. The cluster retains the
 	// records that a named consumer has yet to commit.
 	Name string
+	// Share, if set, selects one part of the gateways, so that several workers can divide the
+	// prefix. Each share of a Name has its own position, and one reader at a time: a second
+	// one ends the first with [ErrFenced]. The workers use credentials of one name.
+	Share Share
+	// AllGroups says that the program goes by [Batch.Cursor] and [Consumer.CommitCursor], and
+	// not by Through and Commit. Setting Cursor says so too. A cluster of several groups refuses
+	// any other consumer with [ErrGroups], but for a gateway's, which reads only commands.
+	AllGroups bool
 	// Cursor, if set, is a position that the program keeps itself: a [Batch.Cursor], or
 	// the empty one to start at the oldest retained record. The reading starts there,
 	// wherever the named position is.
@@ -96,11 +106,14 @@ type Record struct {
 	Tag uint64
 }
 
-// A Batch is a run of records in commit order. Its slices, payloads included,
+// A Batch is a run of one group's records in commit order. Its slices, payloads included,
 // are valid until the next call of [Consumer.Next].
 type Batch struct {
 	Records []Record
-	// Cursor is the place after this batch. It holds both Through and Cluster.
+	// Group is the group that the records and Through are of, and Groups how many there are.
+	// Commit numbers and offsets count within a group.
+	Group, Groups int
+	// Cursor is the place after this batch. It holds Cluster, and every group's Through.
 	Cursor Cursor
 	// Through is the position after this batch: no matching record at or below
 	// it remains to be read.
@@ -109,7 +122,10 @@ type Batch struct {
 	Cluster string
 	// CaughtUp reports that Through is the end of the log, as a quorum has just
 	// confirmed. Every write acknowledged before the first Next is at or below it.
+	// With several groups it speaks of Cursor: each has confirmed its end since the last
+	// batch that said so. Awaited lists those that have yet to.
 	CaughtUp bool
+	Awaited  []int
 	// Released says that records of the prefix are gone which this consumer was not given.
 	// They were released before it began at the oldest retained record, or an operator has
 	// discarded a part of its prefix, or [ConsumerConfig.SkipReleased] has passed over them.
@@ -122,7 +138,8 @@ type Batch struct {
 	Hint string
 }
 
-// A Consumer follows a topic prefix in commit order. It reads ahead, over
+// A Consumer follows a topic prefix in commit order, in each of the cluster's groups.
+// It reads ahead, over
 // several connections while it is far behind, and reconnects by itself.
 // Calls of Next must not overlap; the other methods may
 // be called at any time.
@@ -131,7 +148,7 @@ type Consumer struct {
 	born time.Time
 
 	mu      sync.Mutex
-	core    *consumer.Core
+	merge   *consumer.Merge
 	changed change // the core may have a batch or a finished operation
 	closed  bool
 	consumerLink
@@ -152,6 +169,8 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		return nil, fmt.Errorf("a position's name has at most %d bytes, not %d", wire.MaxName, len(cfg.Name))
 	case cfg.Replica != nil && (*cfg.Replica < 0 || *cfg.Replica >= math.MaxUint8):
 		return nil, fmt.Errorf("there is no replica %d", *cfg.Replica)
+	case cfg.Share != Share{} && !cfg.Share.valid():
+		return nil, fmt.Errorf("there is no share %v: they count from 0, and a prefix has at most %d", cfg.Share, wire.MaxShares)
 	case cfg.KeepAlive != 0 && (cfg.KeepAlive < MinKeepAlive || cfg.KeepAlive > MaxKeepAlive):
 		return nil, fmt.Errorf("a keep-alive is from %v to %v, not %v", MinKeepAlive, MaxKeepAlive, cfg.KeepAlive)
 	}
@@ -175,11 +194,9 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(start.After) > 1 {
-		return nil, fmt.Errorf("%w: its cursor is of %d groups", ErrOtherCluster, len(start.After))
-	}
-	if len(start.After) == 1 {
-		config.After = start.After[0]
+	config.Claim.Share = wire.Share{Index: uint16(cfg.Share.Index), Count: uint16(cfg.Share.Count)}
+	if cfg.Share.Count != 0 && cfg.Name != "" {
+		config.Claim.Holder = rand.Uint64() | 1
 	}
 	config.Cluster, config.Own, config.SkipUnread = start.Cluster, cfg.Cursor != nil, cfg.SkipUnread
 	if cfg.OnTrouble == nil {
@@ -189,8 +206,9 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 			}
 		}
 	}
-	c := &Consumer{cfg: cfg, born: time.Now(), core: consumer.New(config), hint: wire.WildcardHint(cfg.Prefix)}
-	c.tracks[0], c.bulk = &track{edges: edges}, role == pki.RoleConsumer
+	c := &Consumer{cfg: cfg, born: time.Now(), merge: consumer.NewMerge(config, start.After, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
+	c.groups, c.bulk = []*tracks{{&track{edges: edges}}}, role == pki.RoleConsumer
+	c.addGroups()
 	return c, nil
 }
 
@@ -202,10 +220,16 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if c.frame = nil; c.broken != nil {
 		return Batch{}, c.broken
 	}
+	var batch Batch
 	var taken consumer.Batch
-	err := c.await(ctx, c.core.Start, func() (ok bool, err error) {
-		if taken, ok, err = c.core.Take(c.now()); ok {
-			c.frame = taken.Frame
+	err := c.await(ctx, c.merge.Start, func() (ok bool, err error) {
+		taken, batch.Group, ok, err = c.merge.Take(c.now())
+		if ok {
+			c.frame, batch.Groups = taken.Frame, c.merge.Groups()
+			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, After: c.merge.Place()}.String())
+		}
+		if ok && !taken.CaughtUp && batch.Groups > 1 {
+			batch.Awaited = c.merge.Awaited()
 		}
 		c.drive()
 		return ok, err
@@ -213,11 +237,12 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	if c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery); c.broken != nil {
+	c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery)
+	if c.broken != nil {
 		return Batch{}, c.broken
 	}
-	batch := Batch{Records: c.records, Through: uint64(taken.Through), Cluster: hex.EncodeToString(taken.Cluster[:]), CaughtUp: taken.CaughtUp, Released: taken.Released}
-	batch.Cursor, batch.Rewound = Cursor(cursor.Cursor{Cluster: &taken.Cluster, After: []wire.Commit{taken.Through}}.String()), taken.Rewound
+	batch.Records, batch.Through, batch.Cluster = c.records, uint64(taken.Through), hex.EncodeToString(taken.Cluster[:])
+	batch.CaughtUp, batch.Released, batch.Rewound = taken.CaughtUp, taken.Released, taken.Rewound
 	if len(batch.Records) > 0 {
 		c.hint = ""
 	} else if batch.CaughtUp {
@@ -239,7 +264,7 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 		case c.closed:
 			return ErrClosed
 		case ctx.Err() != nil:
-			return explain(ctx.Err(), c.tracks[0].edges.trouble)
+			return explain(ctx.Err(), cmp.Or(c.trouble(), c.groups[0][0].edges.trouble))
 		}
 		if ok, err := done(); ok || err != nil {
 			return err
@@ -283,9 +308,11 @@ func (c *Consumer) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	for _, l := range c.tracks {
-		if l != nil {
-			l.hangUp()
+	for _, tracks := range c.groups {
+		for _, l := range tracks {
+			if l != nil {
+				l.hangUp()
+			}
 		}
 	}
 	if c.timer != nil {

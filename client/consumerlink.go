@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/spare"
@@ -34,14 +36,17 @@ func recycle(frame []byte) {
 // consumerLink is how a Consumer does what its core asks. It has no goroutine
 // while it is idle, other than its transport's.
 type consumerLink struct {
-	tracks [consumer.Connections]*track // nil until first used
-	bulk   bool                         // it is no gateway, and may read enough to gain by large segments
+	groups []*tracks // as many as the merge has Cores
+	bulk   bool      // it is no gateway, and may read enough to gain by large segments
 	timer  *time.Timer
 	due    time.Duration // when the timer fires
 
 	reportAt time.Duration // when its trouble is next reported; 0 while it has none
 	reported bool
 }
+
+// tracks are one Core's connections. All but the first are nil until they are used.
+type tracks [consumer.Connections]*track
 
 // A track is one of the connections that the core may ask for.
 type track struct {
@@ -53,22 +58,32 @@ type track struct {
 // A stream is one dial of a Consumer, and its [Receiver]. What it reports once it
 // is no longer the current one is ignored.
 type stream struct {
-	consumer *Consumer
-	track    int
-	cancel   context.CancelFunc // of the dial
-	conn     Conn               // nil until that is over
-	unsent   [][]byte
-	sending  bool
+	consumer     *Consumer
+	group, track int
+	cancel       context.CancelFunc // of the dial
+	conn         Conn               // nil until that is over
+	unsent       [][]byte
+	sending      bool
 }
 
 func (c *Consumer) now() time.Duration { return time.Since(c.born) }
 
 // drive is the host's duty after each event. The consumer is locked and open.
 func (c *Consumer) drive() {
-	now := c.now()
-	effects, deadline := c.core.Poll(now)
-	for i := range effects {
-		c.perform(i, &effects[i])
+	now, deadline := c.now(), consumer.Never
+	for again := true; again; {
+		deadline = consumer.Never
+		for group := range c.merge.Groups() {
+			effects, due := c.merge.Core(group).Poll(now)
+			for i := range effects {
+				c.perform(group, i, &effects[i])
+			}
+			deadline = min(deadline, due)
+		}
+		var due time.Duration
+		again, due = c.merge.Step(now)
+		deadline = min(deadline, due)
+		c.addGroups()
 	}
 	if c.watchTrouble(now); c.reportAt != 0 {
 		deadline = min(deadline, c.reportAt)
@@ -82,50 +97,69 @@ func (c *Consumer) drive() {
 	}
 }
 
+// addGroups gives each new Core its first track. They begin at different edges.
+func (c *Consumer) addGroups() {
+	for first := &c.groups[0][0].edges; len(c.groups) < c.merge.Groups(); {
+		first.trouble = nil // it was only told of the groups
+		c.groups = append(c.groups, &tracks{first.beside(len(c.groups))})
+	}
+}
+
+// beside returns a track whose first edge is so many further on than this one's.
+func (e *edges) beside(steps int) *track {
+	if e.order == nil {
+		e.order = rand.Perm(len(e.addrs))
+	}
+	return &track{edges: edges{transport: e.transport, addrs: e.addrs, greeted: e.greeted, order: e.order, current: e.current + steps - 1}}
+}
+
 func (c *Consumer) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.due = consumer.Never; !c.closed {
 		c.drive()
+		c.changed.broadcast()
 	}
 }
 
-func (c *Consumer) perform(i int, effects *consumer.Effects) {
+func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
+	tracks := c.groups[group]
 	if effects.HangUp != nil {
-		c.failed(i, effects.HangUp)
+		c.failed(group, i, effects.HangUp)
 	}
 	if effects.Dial {
-		if c.tracks[i] == nil { // each begins at another edge
-			first := &c.tracks[0].edges
-			c.tracks[i] = &track{edges: edges{transport: first.transport, addrs: first.addrs, greeted: true, order: first.order, current: first.current + i - 1}}
+		if tracks[i] == nil { // each begins at another edge
+			tracks[i] = tracks[0].edges.beside(i)
+			tracks[i].edges.greeted = true
 		}
 		ctx, cancel := context.WithCancel(context.Background())
-		l := c.tracks[i]
+		l := tracks[i]
 		if c.bulk && l.silences < narrowAfter {
 			ctx = context.WithValue(ctx, wideSegments{}, true)
 		}
 		addr := l.edges.next()
-		if i == consumer.Lookout && addr == c.tracks[0].edges.addr() {
+		if i == consumer.Lookout && addr == tracks[0].edges.addr() {
 			addr = l.edges.next()
 		}
-		l.stream = &stream{consumer: c, track: i, cancel: cancel}
+		l.stream = &stream{consumer: c, group: group, track: i, cancel: cancel}
 		go l.stream.dial(ctx, l.edges.transport, addr)
 	}
 	if len(effects.Frames) > 0 {
-		s := c.tracks[i].stream
+		s := tracks[i].stream
 		s.unsent = append(s.unsent, effects.Frames...)
 		s.flush()
 	}
 }
 
 // failed ends a track's connection, and notes why.
-func (c *Consumer) failed(i int, why error) {
-	c.tracks[i].hangUp()
+func (c *Consumer) failed(group, i int, why error) {
+	l := c.groups[group][i]
+	l.hangUp()
 	if errors.Is(why, consumer.ErrSilent) {
-		c.tracks[i].silences++
+		l.silences++
 	}
-	if err := c.tracks[i].edges.failed(why); err != nil {
-		c.core.Fail(err)
+	if err := l.edges.failed(why); err != nil {
+		c.merge.Core(group).Fail(err)
 		c.changed.broadcast()
 	}
 }
@@ -140,11 +174,27 @@ func (l *track) hangUp() {
 }
 
 // current reports whether the stream is still its track's. The consumer is locked.
-func (s *stream) current() bool { return s.consumer.tracks[s.track].stream == s }
+func (s *stream) current() bool { return s.consumer.groups[s.group][s.track].stream == s }
+
+// trouble returns why a group is not being served, or nil if all are.
+func (c *Consumer) trouble() error {
+	for group, tracks := range c.groups {
+		if !c.merge.Core(group).Failing() {
+			continue
+		}
+		why := cmp.Or(tracks[0].edges.trouble, consumer.ErrRefused)
+		if len(c.groups) > 1 {
+			why = fmt.Errorf("group %d: %w", group, why)
+		}
+		return why
+	}
+	return nil
+}
 
 func (c *Consumer) watchTrouble(now time.Duration) {
+	trouble := c.trouble()
 	switch {
-	case !c.core.Failing():
+	case trouble == nil:
 		if c.reported {
 			go c.cfg.OnTrouble(nil)
 		}
@@ -153,7 +203,7 @@ func (c *Consumer) watchTrouble(now time.Duration) {
 		c.reportAt = now + troubleAfter
 	case now >= c.reportAt:
 		c.reportAt, c.reported = now+troubleEvery, true
-		go c.cfg.OnTrouble(cmp.Or(c.tracks[0].edges.trouble, consumer.ErrRefused))
+		go c.cfg.OnTrouble(trouble)
 	}
 }
 
@@ -216,13 +266,14 @@ func (s *stream) Frame(frame []byte) {
 	if !s.current() {
 		return
 	}
-	c.core.Receive(c.now(), s.track, buf)
+	core := c.merge.Core(s.group)
+	core.Receive(c.now(), s.track, buf)
 	if len(frame) > narrowSegment {
-		c.tracks[s.track].silences = 0
+		c.groups[s.group][s.track].silences = 0
 	}
-	if edges := &c.tracks[s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !c.core.Failing() {
+	if edges := &c.groups[s.group][s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !core.Failing() {
 		trouble := edges.trouble
-		if edges.succeeded(); c.core.Failing() {
+		if edges.succeeded(); core.Failing() {
 			edges.trouble = trouble // a greeting does not end it
 		}
 	}
@@ -236,8 +287,8 @@ func (s *stream) Closed(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.current() {
-		c.core.Closed(c.now(), s.track)
-		c.failed(s.track, cmp.Or(err, errors.New("the connection was closed")))
+		c.merge.Core(s.group).Closed(c.now(), s.track)
+		c.failed(s.group, s.track, cmp.Or(err, errors.New("the connection was closed")))
 		c.drive()
 	}
 }

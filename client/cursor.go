@@ -14,6 +14,20 @@ import (
 // a shell. The empty Cursor lies before the oldest retained record.
 type Cursor string
 
+// A Share is one of Count parts of the gateways, by a hash of their credentials' names.
+// Index counts from 0. The zero Share is all of them.
+type Share struct{ Index, Count int }
+
+// ParseShare reads a share that is written "Index/Count".
+func ParseShare(text string) (Share, error) {
+	share, err := wire.ParseShare(text)
+	return Share{int(share.Index), int(share.Count)}, err
+}
+
+func (s Share) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
+
+func (s Share) valid() bool { return s.Index >= 0 && s.Index < s.Count && s.Count <= wire.MaxShares }
+
 // A HistoryError says that a position is from the part of the log that a restore or a salvage
 // has lost. It is an [ErrOtherCluster].
 type HistoryError = consumer.HistoryError
@@ -43,9 +57,9 @@ func (cfg *ConsumerConfig) start() (cursor.Cursor, error) {
 // CursorAt returns the place just after one of the batch's records, for a reader that stops there.
 func (b *Batch) CursorAt(record *Record) Cursor {
 	place, err := cursor.Parse(string(b.Cursor))
-	if err != nil || len(place.After) == 0 {
+	if err != nil || b.Group >= len(place.After) {
 		return b.Cursor // it is not a batch that Next returned
 	}
-	place.After[0] = wire.Commit(record.Commit)
+	place.After[b.Group] = wire.Commit(record.Commit)
 	return Cursor(place.String())
 }

@@ -1,47 +1,103 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+var errNoName = errors.New("the consumer has no named position")
+
 // Commit raises the named position to through, a [Batch.Through] or a
 // [Record.Commit]. It never lowers it. After an error the position may or may
-// not have moved, and repeating the call is safe.
+// not have moved, and repeating the call is safe. A cluster of several groups
+// needs CommitCursor.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
-	return c.operate(ctx, &consumer.Operation{Op: wire.PositionAdvance, Commit: wire.Commit(through)})
+	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance, Commit: wire.Commit(through)}, 1)
+	if err == nil && groups > 1 {
+		return fmt.Errorf("%w: one commit number cannot say where it is in %d, so use CommitCursor", ErrGroups, groups)
+	}
+	return err
 }
 
 // CommitCursor is Commit, for a [Batch.Cursor] or the result of [Batch.CursorAt].
+//
+// One of several groups may have stopped, and must not hold up the reading of the others.
+// So it waits only two seconds for each, and the consumer goes on trying any that has not
+// answered. Until that succeeds, a later run may repeat that group's records. Flush waits for it.
 func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 	place, err := cursor.Parse(string(through))
-	if err != nil || len(place.After) == 0 {
+	switch {
+	case err != nil || len(place.After) == 0:
+		return err
+	case len(place.After) == 1:
+		return c.Commit(ctx, uint64(place.After[0]))
+	}
+	// This finds out how many groups there are, unless it is known that there are several.
+	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, 1)
+	if err != nil {
 		return err
 	}
-	return c.Commit(ctx, uint64(place.After[0]))
-}
-
-// DeletePosition removes the named position, which then holds back retention
-// no more.
-func (c *Consumer) DeletePosition(ctx context.Context) error {
-	return c.operate(ctx, &consumer.Operation{Op: wire.PositionDelete})
-}
-
-func (c *Consumer) operate(ctx context.Context, op *consumer.Operation) error {
-	if c.cfg.Name == "" {
-		return errors.New("the consumer has no named position")
+	if groups != len(place.After) {
+		return fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(place.After), groups)
 	}
-	err := c.await(ctx, func() { c.core.Operate(op) }, func() (bool, error) { return op.Done, op.Err })
-	if err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.core.Abandon(op); !c.closed {
-			c.drive()
+	return c.await(ctx, func() { c.merge.Commit(place.After) }, func() (bool, error) { return c.merge.Committed(c.now(), false) })
+}
+
+// Flush waits until every group has stored the last cursor that was committed.
+func (c *Consumer) Flush(ctx context.Context) error {
+	return c.await(ctx, func() {}, func() (bool, error) { return c.merge.Committed(c.now(), true) })
+}
+
+// DeletePosition removes the named position, with all its shares and from every group.
+// It then holds back retention no more.
+func (c *Consumer) DeletePosition(ctx context.Context) error {
+	_, err := c.operate(ctx, consumer.Operation{Op: wire.PositionDelete}, wire.MaxGroups)
+	return err
+}
+
+// operate runs an operation in every group, unless there are more than most. It returns how many there are.
+func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most int) (groups int, err error) {
+	if c.cfg.Name == "" {
+		return 0, errNoName
+	}
+	var ops []*consumer.Operation
+	begin := func() {
+		groups, ops = c.merge.Groups(), nil
+		for group := 0; group < groups && groups <= most && c.merge.Err() == nil; group++ {
+			ops = append(ops, new(model))
+			c.merge.Core(group).Operate(ops[group])
 		}
 	}
-	return err
+	err = c.await(ctx, begin, func() (done bool, err error) {
+		if c.merge.Groups() != groups { // it has just learned that there are several
+			begin()
+			c.drive()
+		}
+		done, err = true, c.merge.Err()
+		for _, op := range ops {
+			done, err = done && op.Done, cmp.Or(err, op.Err)
+		}
+		return done, err
+	})
+	if err != nil {
+		c.abandon(ops)
+	}
+	return groups, err
+}
+
+func (c *Consumer) abandon(ops []*consumer.Operation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for group, op := range ops {
+		c.merge.Core(group).Abandon(op)
+	}
+	if !c.closed {
+		c.drive()
+	}
 }

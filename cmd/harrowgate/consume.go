@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +26,7 @@ type follower struct {
 	cfg            client.ConsumerConfig
 	credentialFile string
 	after, since   string
+	share          string
 	replica        int
 	limit          uint64
 	follow         bool
@@ -47,9 +51,16 @@ repeats, but never by a gap.
 
 The cluster may drop what a position has passed. So the position stays where it
 is, unless --discard, if the records go to a terminal, which keeps no copy, or
-if --since passes over records that the name has yet to read.`,
+if --since passes over records that the name has yet to read.
+
+With --share, several workers divide the gateways among them. Each share of a
+name has its own position, and a second worker on a share ends the first.
+
+On a cluster of several groups each gateway's records keep their order, and
+--json adds each record's group, and a cursor that --after takes.`,
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
+  harrowgate consume meters/ --dir demo --name billing --share 0/4 --follow >> billing-0.txt
   harrowgate consume alarms/ --dir demo --since 2h
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: arguments(0, 1, "at most one topic prefix"),
@@ -59,7 +70,8 @@ if --since passes over records that the name has yet to read.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.credentialFile, "credential", "", `the PEM file of a consumer, or of a gateway that may follow PREFIX (default: one named "consume", issued from --dir)`)
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
-	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, and print nothing")
+	flags.StringVar(&f.share, "share", "", "read only share `I/N` of the gateways, with I from 0, so that N workers can divide the prefix")
+	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, or --since passes over unread ones")
 	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
@@ -118,7 +130,7 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	return f.print(cmd.Context(), cmd, consumer, cmd.OutOrStdout(), func(client.Cursor) {})
 }
 
-// chooseStart sets where the reading begins. Either flag takes the place of a named position.
+// chooseStart sets what is read, and from where. --after and --since take the place of a named position.
 func (f *follower) chooseStart() (err error) {
 	if f.after != "" || f.since != "" {
 		f.cfg.Cursor = new(client.Cursor(f.after))
@@ -128,7 +140,12 @@ func (f *follower) chooseStart() (err error) {
 			return fmt.Errorf("--since: %w", err)
 		}
 	}
-	f.cfg.SkipUnread = f.discard
+	if f.share != "" {
+		if f.cfg.Share, err = client.ParseShare(f.share); err != nil {
+			return fmt.Errorf("--share: %w", err)
+		}
+	}
+	f.cfg.SkipUnread, f.cfg.AllGroups = f.discard, true
 	return nil
 }
 
@@ -153,7 +170,7 @@ func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer) e
 // print prints batches, and calls printed after each has left the buffer.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to io.Writer, printed func(client.Cursor)) error {
 	out := bufio.NewWriterSize(to, 256<<10)
-	format := chooseFormat(f.json, cmd.OutOrStdout())
+	terminal, heard := isTerminal(cmd.OutOrStdout()), silences{began: time.Now(), last: map[int]time.Time{}}
 	sayReleased := sync.OnceFunc(func() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain")
 	})
@@ -184,6 +201,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			through = batch.CursorAt(&records[len(records)-1])
 		}
 		count += uint64(len(records))
+		format := chooseFormat(f.json, terminal, &batch)
 		for i := range records {
 			_, _ = out.Write(format(out.AvailableBuffer(), &records[i])) // Flush returns the error
 		}
@@ -194,7 +212,24 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if full || batch.CaughtUp && !f.follow {
 			return nil
 		}
+		if heard.note(&batch, f.timeout) && !f.follow {
+			return fmt.Errorf("no answer in %v from group %s, so there may be more records", f.timeout, strings.Trim(fmt.Sprint(batch.Awaited), "[]"))
+		}
 	}
+}
+
+// silences is when each group last gave a batch.
+type silences struct {
+	began time.Time
+	last  map[int]time.Time
+}
+
+// note takes a batch, and reports whether only groups that have been silent for too long are awaited.
+func (s *silences) note(batch *client.Batch, timeout time.Duration) (stopped bool) {
+	s.last[batch.Group] = time.Now()
+	return len(batch.Awaited) > 0 && !slices.ContainsFunc(batch.Awaited, func(group int) bool {
+		return time.Since(cmp.Or(s.last[group], s.began)) < timeout
+	})
 }
 
 // next gives up after the timeout, unless it follows a cluster that it has reached.

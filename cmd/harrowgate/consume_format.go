@@ -1,24 +1,28 @@
 package main
 
 import (
-	"io"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/recordline"
 )
 
 // A recordFormat appends one record as one line.
 type recordFormat func(b []byte, r *client.Record) []byte
 
-func chooseFormat(asJSON bool, out io.Writer) recordFormat {
+// chooseFormat returns the format for the records of one batch.
+func chooseFormat(asJSON, terminal bool, batch *client.Batch) recordFormat {
 	if asJSON {
 		var lines recordline.Writer[string]
+		if place, err := cursor.Parse(string(batch.Cursor)); err == nil && batch.Groups > 1 {
+			lines.Place, lines.Group = &place, batch.Group
+		}
 		return func(b []byte, r *client.Record) []byte { return lines.Append(b, (*recordline.Record[string])(r)) }
 	}
-	if isTerminal(out) {
+	if terminal {
 		return appendPayloadForTerminal
 	}
 	return appendPayload

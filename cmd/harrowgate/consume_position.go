@@ -100,13 +100,26 @@ func (k *positionKeeper) finish(ctx context.Context) error {
 		case readerGone(k.out):
 			return errReaderGone
 		case overdue && ctx.Err() != nil:
-			return k.store(ctx)
+			return k.storeEverywhere(ctx)
 		case overdue && !said:
 			said = true
 			fmt.Fprintln(k.notes, "harrowgate: waiting for the output to be read; the position moves only then")
 		}
 	}
-	return k.store(ctx)
+	return k.storeEverywhere(ctx)
+}
+
+// storeEverywhere also waits for any group that store has left behind.
+func (k *positionKeeper) storeEverywhere(ctx context.Context) error {
+	if err := k.store(ctx); err != nil || k.stuck {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.timeout)
+	defer cancel()
+	if err := k.consumer.Flush(ctx); err != nil {
+		return fmt.Errorf("store position %s: %w", k.stored.cursor, err)
+	}
+	return nil
 }
 
 func (k *positionKeeper) store(ctx context.Context) error {

@@ -82,7 +82,7 @@ func listConsumers(ctx context.Context, op *operator, _ []string) error {
 			if c.Truncated {
 				note = "retention dropped records that it had not read"
 			}
-			tableRow(w, c.row(quote(c.Name), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
+			tableRow(w, c.row(strings.TrimSpace(quote(c.Name)+" "+c.Share), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
 				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)...)
 		}
 	})
@@ -127,6 +127,9 @@ func newDeleteConsumerCommand() *cobra.Command {
 			return op.printf(map[string]any{"deleted": consumers}, "Deleted the %d positions of %s.", len(consumers), quote(*owner))
 		}
 		c := consumers[0]
+		if c.Share != "" {
+			return op.printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, with all its shares.", quote(c.Name), quote(c.Prefix))
+		}
 		if op.severalGroups() {
 			return op.printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, from every group.", quote(c.Name), quote(c.Prefix))
 		}

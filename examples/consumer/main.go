@@ -42,7 +42,8 @@ type ledger struct {
 	Cursor client.Cursor    `json:"cursor"` // empty in a new ledger: before the oldest record
 	Topics map[string]total `json:"topics"`
 
-	// The same place as two fields, which are easier to read and to mend. They count if they are set.
+	// On a cluster of one group, the same place as two fields. They are easier to read and
+	// to mend, and they count if they are set.
 	Cluster  string `json:"cluster,omitempty"`
 	Position uint64 `json:"position,omitempty"`
 }
@@ -93,7 +94,10 @@ func run() error {
 			t := book.Topics[r.Topic]
 			book.Topics[r.Topic] = total{Records: t.Records + 1, Bytes: t.Bytes + len(r.Payload)}
 		}
-		book.Cursor, book.Cluster, book.Position = batch.Cursor, batch.Cluster, batch.Through
+		book.Cursor = batch.Cursor
+		if batch.Groups == 1 {
+			book.Cluster, book.Position = batch.Cluster, batch.Through
+		}
 		if err := book.save(*ledgerFile); err != nil {
 			return err
 		}
@@ -104,7 +108,7 @@ func run() error {
 			fmt.Printf("counted %d records, through commit %d\n", len(batch.Records), batch.Records[len(batch.Records)-1].Commit)
 		}
 		if batch.CaughtUp && !*follow {
-			return nil
+			return consumer.Flush(ctx)
 		}
 	}
 }

@@ -129,7 +129,7 @@ func (c *Core) Greeting(conn *Conn) *wire.Greeting {
 }
 
 func (c *Core) limitConns(now time.Duration, newest *Conn) {
-	limit := newest.terms.OtherConns
+	limit := newest.terms.OtherConns * c.groupCount() // a consumer has a connection for each
 	if newest.identity.Role == Gateway {
 		limit = newest.terms.GatewayConns
 	}

@@ -132,7 +132,11 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		return out
 	}
 	conn.heard = now
-	if c.config.Group.Several() && !c.applyGroupRules(now, conn, r, &out) {
+	if r.needs > c.Uplink.Format() {
+		c.Fail(now, conn, ErrNoShares)
+		return out
+	}
+	if c.config.Group.Several() && !c.applyGroupRules(now, conn, r, asker, &out) {
 		return out
 	}
 	switch r.frameType {
@@ -148,6 +152,8 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		out.Ticket = true
 	case wire.TypeFetch:
 		out.Read = c.read(conn, r, asker)
+	case wire.TypeChoose:
+		out.Chosen = c.choose(now, conn, r.choice, asker)
 	case wire.TypeContinue:
 		out.Continue = r.id
 	default:

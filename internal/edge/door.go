@@ -37,6 +37,8 @@ type Outcome struct {
 	Repeat bool
 	// Elsewhere says that a position is for the Core of Conn.ReadsGroup, and has not been taken.
 	Elsewhere bool
+	// Chosen says that the connection has chosen its Conn.ReadsGroup.
+	Chosen bool
 	// Ticket says that a gateway asks for a ticket, which only TLS can give it.
 	Ticket bool
 	// Read is a read that is permitted, and Continue the ID of a wire.Continue.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -25,6 +26,29 @@ func (conn *Conn) ReadsGroup() int { return conn.readsGroup }
 
 // ReadGroup has a consumer's further reads and positions be of one group.
 func (conn *Conn) ReadGroup(index int) { conn.readsGroup, conn.positioned = index, false }
+
+// choose takes a consumer's choice of a group, and reports whether the door must act on it.
+func (c *Core) choose(now time.Duration, conn *Conn, m wire.Choose, asker Asker) bool {
+	switch {
+	case int(m.Count) != c.groupCount():
+		c.tellGroups(now, conn, asker, fmt.Sprintf("this reader's cursor is of %d", m.Count))
+	case m.Index >= m.Count || conn.readsGroup != Unchosen && conn.readsGroup != int(m.Index):
+		c.Fail(now, conn, fmt.Errorf("%w: this connection cannot choose group %d", wire.ErrMalformed, m.Index))
+	case conn.readsGroup == Unchosen:
+		conn.ReadGroup(int(m.Index))
+		return true
+	}
+	return false
+}
+
+func (c *Core) groupCount() int { return max(1, c.config.Group.Count) }
+
+// tellGroups ends a connection that has not chosen among the cluster's groups. A client that
+// takes cursors learns their number, and connects again. It is not charged for that.
+func (c *Core) tellGroups(now time.Duration, conn *Conn, asker Asker, problem string) {
+	asker.Answer(&wire.Groups{Count: uint8(c.groupCount())})
+	c.disconnect(now, conn, forbidden("this cluster has %d groups, and %s", c.groupCount(), problem))
+}
 
 // OpenGuest is Open on GuestTerms. knew is what the uplink had heard when the client chose this group.
 func (c *Core) OpenGuest(now time.Duration, identity Identity, knew wire.Commit, closer Closer) (*Conn, *wire.Error) {
@@ -64,7 +88,7 @@ func (c *Core) isCommand(prefix []byte) bool {
 
 // applyGroupRules takes from a request the rights that several groups cannot give, and
 // reports whether this Core should go on with it.
-func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, out *Outcome) bool {
+func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, asker Asker, out *Outcome) bool {
 	reads := r.frameType == wire.TypeFetch || r.frameType == wire.TypePosition
 	switch {
 	case conn.terms.Guest && r.frameType != wire.TypePosition:
@@ -77,7 +101,7 @@ func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, out *O
 			}
 		}
 	case reads && conn.readsGroup == Unchosen:
-		c.Fail(now, conn, forbidden("this cluster has %d groups, and this reader would see only one: upgrade it", c.config.Group.Count))
+		c.tellGroups(now, conn, asker, "this reader would see only one: upgrade it, and have it use cursors")
 		return false
 	case r.frameType == wire.TypeFetch && conn.identity.Role == Gateway:
 		r.forbidden = r.forbidden || !c.isCommand(r.read.Prefix) // other groups may hold records of it

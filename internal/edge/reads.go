@@ -11,6 +11,9 @@ import (
 
 // This file is all that package reads, which serves readers, needs of the Core.
 
+// ErrNoShares turns away a reader of a share while the cluster's upgrade is not finished.
+var ErrNoShares = &wire.Error{Code: wire.CodeBusy, Text: "shares need cluster format 3, and the cluster has yet to turn to it"}
+
 // read returns a read that is permitted, or else answers it.
 func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 	switch {

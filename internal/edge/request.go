@@ -44,7 +44,9 @@ type Request struct {
 	body      []byte // of a command, as the log takes it
 	submit    wire.Submit
 	read      reads.Request
-	buffer    *[]byte // holds the body that SetSubmit made
+	choice    wire.Choose
+	needs     wire.Format // of a read or a position
+	buffer    *[]byte     // holds the body that SetSubmit made
 }
 
 // Quiet reports that the request will get no answer.
@@ -80,6 +82,8 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		var m wire.Continue
 		err = m.Decode(r.body)
 		r.id = m.ID
+	case wire.TypeChoose:
+		err = r.choice.Decode(r.body)
 	case wire.TypeFetch:
 		var m wire.Fetch
 		err = m.Decode(r.body)
@@ -134,13 +138,13 @@ func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 
 // begin starts r afresh, and checks that the sender's role allows its type.
 func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
-	r.summary, r.frameType, r.body, r.forbidden = summary{}, t, body, false
+	r.summary, r.frameType, r.body, r.forbidden, r.needs = summary{}, t, body, false, 0
 	switch t {
 	case wire.TypePing:
 		return nil
 	case wire.TypeSubmit, wire.TypeClose, wire.TypeAskTicket:
 		return id.mayWrite()
-	case wire.TypeFetch, wire.TypeContinue, wire.TypePosition:
+	case wire.TypeFetch, wire.TypeContinue, wire.TypePosition, wire.TypeChoose:
 		return id.mayRead()
 	default:
 		return fmt.Errorf("%w: a client cannot send frame type %d", wire.ErrMalformed, t)
@@ -162,6 +166,9 @@ func (r *Request) noteSubmit(id *Identity) {
 
 func (r *Request) noteRead(id *Identity, read reads.Request) {
 	r.read, r.forbidden = read, !id.coversReading(read.Prefix)
+	if read.Share.Count != 0 {
+		r.needs = wire.Format3
+	}
 }
 
 func (r *Request) noteClose(m *wire.Close) {
@@ -170,6 +177,7 @@ func (r *Request) noteClose(m *wire.Close) {
 
 func (r *Request) notePosition(id *Identity, m *wire.Position) {
 	r.summary = summary{kind: wire.KindPosition, id: m.ID, deletes: m.Op == wire.PositionDelete}
+	r.needs = m.Format()
 	// A deletion names no prefix; the cluster allows it only to the owner.
 	r.forbidden = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix)
 }

@@ -10,7 +10,6 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
-	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -22,23 +21,23 @@ type callerKey struct{}
 
 // A caller is an HTTPS connection.
 type caller struct {
-	door     *Door
-	hub      *hub.Hub       // of its home group
-	relay    *reading.Relay // of the group that it reads
-	guest    *groups.Guest  // in that group, unless it is the home
-	tls      *tls.Conn
-	socket   *gatherer
-	identity edge.Identity
-	conn     *edge.Conn // nil if the core refused it
-	refusal  error
-	answers  chan wire.Message
+	door       *Door
+	hub        *hub.Hub        // of its home group
+	guests     []*groups.Guest // in each group that it reads; nil for its home
+	tls        *tls.Conn
+	socket     *gatherer
+	identity   edge.Identity
+	conn       *edge.Conn // nil if the core refused it
+	refusal    error
+	answers    chan wire.Message
+	positioned bool // in several groups, since its last read
 }
 
 // newCaller counts a connection against its credential before its first call.
 func (d *Door) newCaller(conn *tls.Conn) *caller {
 	c := &caller{door: d, tls: conn, answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
-	c.hub, c.relay = d.Groups[d.Groups.Home(&c.identity)].Hub, d.Groups[0].Relay
+	c.hub, c.guests = d.Groups[d.Groups.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
 	socket.Divert(c.socket)
@@ -83,8 +82,10 @@ func (c *caller) open() {
 		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
 		if h.Unlock(); refusal == nil {
 			c.conn = conn
-			if first := c.door.Groups[0]; first.Hub != h && len(c.identity.Follow) > 0 {
-				c.guest = first.Guest(c.identity, c)
+			for i, group := range c.door.Groups[:len(c.guests)] {
+				if group.Hub != h && (c.identity.Role != edge.Gateway || len(c.identity.Follow) > 0) {
+					c.guests[i] = group.Guest(c.identity, c)
+				}
 			}
 			return
 		}
@@ -100,7 +101,9 @@ func (c *caller) dismiss() {
 }
 
 func (c *caller) end() {
-	c.guest.Leave()
+	for _, guest := range c.guests {
+		guest.Leave()
+	}
 	if h := c.hub; c.conn != nil {
 		h.Core.Closed(h.Lock(), c.conn)
 		h.Unlock()
@@ -121,17 +124,18 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	if err := set(&r, &c.identity, m); err != nil {
 		return nil, nil, err
 	}
-	if c.conn.ReadsGroup() == edge.Unchosen {
-		return nil, nil, &wire.Error{Code: wire.CodeForbidden, Text: "this cluster has several groups, and this call would see only one"}
+	h, guest := c.hub, c.guests[c.group]
+	now := h.Lock()
+	if len(c.guests) > 1 {
+		c.conn.ReadGroup(c.group)
 	}
-	h := c.hub
-	out := h.Core.Receive(h.Lock(), c.conn, &r, c.caller)
+	out := h.Core.Receive(now, c.conn, &r, c.caller)
 	h.Unlock()
 	var refusal *wire.Error
 	if out.Elsewhere {
-		out.Pause, refusal = c.guest.Position(&r, c.caller)
-	} else if out.Read != nil && c.guest != nil {
-		refusal = c.guest.Enter()
+		out.Pause, refusal = guest.Position(&r, c.caller)
+	} else if out.Read != nil && guest != nil {
+		refusal = guest.Enter()
 	}
 	r.Release()
 	c.endUpload()

@@ -2,93 +2,114 @@ package httpsdoor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/recordline"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A listing answers GET /v1/records, with as many reads as that takes.
+const (
+	// laggardTime is how long one group's records wait for the other groups' first answers.
+	laggardTime = 500 * time.Millisecond
+	// sourceRetry is the pause before a call that waits tries a group again.
+	sourceRetry = 500 * time.Millisecond
+	// linesPiece is about how many bytes of lines are written at once.
+	linesPiece = 64 << 10
+)
+
+// A listing answers GET /v1/records, from a source for each group. Its headers must name the
+// groups that it lacks, so it begins only when all have been heard, or have had their time.
 type listing struct {
 	*call
-	fetch   wire.Fetch
-	reads   *reads.Client
-	pending chan *reads.Answer
+	sources  []*source
+	arrivals chan arrival // has room for every source's one answer
 
-	after  wire.Commit // as the call gave it
-	wait   uint32      // until it has been used
-	left   uint64      // records still wanted
-	head   wire.Commit // where the log ended when the first read was answered
-	served int         // answers with records
+	place     cursor.Cursor // after the lines so far
+	left      uint64        // records still wanted
+	waitUntil time.Time
+	beginBy   time.Time // zero until some group has records
+	placed    bool      // see reads.Request.Placed
+	released  bool
+	begun     bool
+	served    int // answers with records
+
 	writer recordline.Writer[[]byte]
-	lines  []byte // a buffer; nil until the response has begun
+	lines  []byte // a buffer
 }
 
 func (c *call) records() error {
-	l := listing{
-		call: c, pending: make(chan *reads.Answer, 1), left: c.queryNumber("limit", 1, math.MaxUint64),
-		after: wire.Commit(c.queryNumber("after", 0, math.MaxUint64)),
-		wait:  uint32(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second)) * 1000),
+	l := c.newListing()
+	c.w.Header().Set("Harrowgate-Cluster", c.door.Cluster)
+	if c.err != nil {
+		return c.err
 	}
-	l.fetch = wire.Fetch{Prefix: c.prefix(), After: l.after, Since: c.since(), Made: wire.MadeWhenever, Resumed: true}
+	defer l.close()
+	err := l.run()
+	refusal, refused := errors.AsType[*refusalError](err)
+	switch {
+	case err != nil && l.begun:
+		// Only a broken response tells the client that lines are missing.
+		panic(http.ErrAbortHandler)
+	case refused:
+		l.refuse(refusal)
+		return nil
+	}
+	return err
+}
+
+func (c *call) newListing() *listing {
+	l := &listing{call: c, place: c.place("after"), left: c.queryNumber("limit", 1, math.MaxUint64), placed: c.positioned}
+	l.waitUntil = time.Now().Add(time.Duration(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second))) * time.Second)
+	fetch := wire.Fetch{Prefix: c.prefix(), Since: c.since(), Made: wire.MadeWhenever, Resumed: true, Claim: c.claim()}
 	if l.left == 0 {
-		l.left, l.fetch.Ahead = math.MaxUint64, wire.Unasked
+		l.left, fetch.Ahead = math.MaxUint64, wire.Unasked
 	}
 	if c.query.Has("replica") {
-		l.fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1)
+		fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1)
 	}
 	// Another cluster's position would skip records.
 	if cluster := c.door.Cluster; c.query.Has("cluster") && c.query.Get("cluster") != cluster {
 		c.complain("this is cluster %s, where a position of cluster %.40q has no meaning", cluster, c.query.Get("cluster"))
 	}
-	c.w.Header().Set("Harrowgate-Cluster", c.door.Cluster)
-
-	l.reads = reads.NewClient(&l)
-	defer l.close()
-	for {
-		done, err := l.next()
-		switch {
-		case err != nil && l.lines != nil:
-			// Only a broken response tells the client that lines are missing.
-			panic(http.ErrAbortHandler)
-		case err != nil || done:
-			return err
-		}
+	if c.query.Has("cursor") {
+		l.writer.Place = &l.place
 	}
+	for group, after := range l.place.After {
+		s := &source{listing: l, group: group, relay: c.door.Groups[group].Relay, fetch: fetch, after: after}
+		s.fetch.After, s.reads = after, reads.NewClient(s)
+		l.sources = append(l.sources, s)
+	}
+	l.arrivals, c.positioned = make(chan arrival, len(l.sources)), false
+	return l
 }
 
 func (c *call) since() int64 {
 	if !c.query.Has("since") {
 		return 0
 	}
-	t, err := recordline.ParseSince(c.query.Get("since"), time.Now())
+	t, err := recordline.ParseSince(c.query.Get("since"), c.hub.CertificateTime())
 	if err != nil {
 		c.complain("since: %w", err)
 	}
 	return wire.Since(t)
 }
 
-// Deliver implements reads.Sink.
-func (l *listing) Deliver(a *reads.Answer) { l.pending <- a }
-
-// Drop implements reads.Sink.
-func (l *listing) Drop() {
-	l.hub.Workers.Go(func() {
-		l.hub.Sparse.Warn("closed a connection", "credential", l.identity.Name, "reason", reads.WhyDropped)
-		l.hangUp()
-	})
-}
-
 func (l *listing) close() {
-	l.relay.Close(l.reads)
-	if len(l.pending) > 0 {
-		l.relay.Taken(<-l.pending)
+	for _, s := range l.sources {
+		s.close()
+	}
+	for len(l.arrivals) > 0 {
+		late := <-l.arrivals
+		late.source.relay.Taken(late.answer)
 	}
 	if h := l.hub; l.served > 0 && l.conn != nil {
 		h.Lock()
@@ -97,129 +118,176 @@ func (l *listing) close() {
 	}
 }
 
-// next makes one request, and writes its answers. The first includes every
-// write that was acknowledged before the call.
-func (l *listing) next() (done bool, err error) {
-	if l.fetch.ID += 1 << 32; l.fetch.Ahead == 0 {
-		l.fetch.Limit = uint32(min(l.left, math.MaxUint32))
+// run reads until every source is done, or there are enough lines.
+func (l *listing) run() (err error) {
+	for _, s := range l.sources {
+		if err = s.ask(); err != nil {
+			return err
+		}
 	}
-	refusal, read, err := ask[wire.Delivery](l.call, (*edge.Request).SetFetch, &l.fetch)
-	if err != nil {
-		return false, err
-	}
-	if read == nil {
-		return true, l.refuse(refusal)
-	}
-	read.Fresh = l.head == 0
-	l.relay.Ask(l.reads, read)
-	for more := true; more && !done && err == nil; {
+	for err == nil && l.left > 0 && slices.ContainsFunc(l.sources, func(s *source) bool { return !s.done }) {
 		select {
 		case <-l.r.Context().Done():
-			return false, l.r.Context().Err()
-		case a := <-l.pending:
-			done, err = l.take(a)
-			more = a.More() && l.fetch.Ahead != 0 && l.fetch.Wait <= read.Wait
-			l.relay.Taken(a)
+			return l.r.Context().Err()
+		case next := <-l.arrivals:
+			l.extendWriteDeadline()
+			err = next.source.take(next.answer)
+		case <-l.alarm():
+		}
+		if err == nil {
+			err = l.proceed()
 		}
 	}
-	return done, err
-}
-
-func (l *listing) take(a *reads.Answer) (done bool, err error) {
-	l.extendWriteDeadline()
-	switch {
-	case a.Result != wire.OK:
-		return true, l.refuse(&a.Delivery)
-	case l.after > a.Head:
-		return true, fmt.Errorf("after is %d, and this cluster has reached only %d", l.after, a.Head)
-	case l.head == 0:
-		l.head = a.Head
+	if err != nil || l.left == 0 {
+		return err
 	}
-	if a.Released {
-		l.w.Header().Set("Harrowgate-Released", "true")
-	}
-	l.fetch.After, l.fetch.Onward, l.left = a.Through, a.Onward, l.left-min(l.left, uint64(a.Count))
-	done = l.left == 0 || a.Through >= l.head
-	switch {
-	case a.Count > 0:
-		l.fetch.Wait = 0
-		l.served++
-	case !done || l.lines != nil:
-		return done, nil
-	case l.wait > 0:
-		l.fetch.Wait, l.wait = l.wait, 0
-		return false, nil
-	}
-	if l.lines == nil {
-		l.begin(a)
-	}
-	for _, data := range a.Records() {
-		if err := l.writeLines(data); err != nil {
-			return true, err
+	// An answer without lines says that there are no records, so it needs every group's word.
+	for _, s := range l.sources {
+		if s.failure != nil {
+			return l.inGroup(s.group, s.failure)
 		}
 	}
-	return done, l.sendLines()
+	if !l.begun {
+		l.begin()
+	}
+	return nil
 }
 
-// begin sets the headers. Harrowgate-Through passes no line of the response, so
-// it is a safe place to go on from however little of that arrives.
-func (l *listing) begin(a *reads.Answer) {
-	header, through := l.w.Header(), a.Through
-	if a.Count > 0 {
-		var first wire.Record
-		_, _ = first.NextStamped(a.Records()[0]) // writeLines meets any error
-		through = max(first.Commit, 1) - 1
-	} else if hint := wire.WildcardHint(string(l.fetch.Prefix)); hint != "" {
+func (l *listing) inGroup(group int, err error) error {
+	if reason, ok := errors.AsType[*wire.Error](err); ok && len(l.sources) > 1 {
+		return &wire.Error{Code: reason.Code, Text: fmt.Sprintf("group %d: %s", group, reason.Text)}
+	}
+	return err
+}
+
+// alarm fires when proceed next has something to do.
+func (l *listing) alarm() <-chan time.Time {
+	var due time.Time
+	if !l.begun {
+		due = l.beginBy
+	}
+	for _, s := range l.sources {
+		if !s.done && !s.retryAt.IsZero() && (due.IsZero() || s.retryAt.Before(due)) {
+			due = s.retryAt
+		}
+	}
+	if due.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(due))
+}
+
+// proceed tries failed groups again, and begins the response once there are records and it need wait no longer.
+func (l *listing) proceed() (err error) {
+	if l.begun {
+		return nil
+	}
+	now, records, heard := time.Now(), false, true
+	for _, s := range l.sources {
+		records, heard = records || s.held != nil, heard && (s.heard() || l.isStopped(s.group))
+		if !s.done && !s.retryAt.IsZero() && !now.Before(s.retryAt) {
+			err = cmp.Or(err, s.ask())
+		}
+	}
+	if records && l.beginBy.IsZero() {
+		l.beginBy = now.Add(laggardTime)
+	}
+	if err != nil || !records || !heard && now.Before(l.beginBy) {
+		return err
+	}
+	l.begin()
+	for _, s := range l.sources {
+		if held := s.held; held != nil && err == nil && l.left > 0 {
+			s.held = nil
+			err = s.take(held)
+		}
+	}
+	return err
+}
+
+// begin sets the headers. The place that they give passes no line of the response, so
+// it is safe to go on from however little of that arrives.
+func (l *listing) begin() {
+	header, records := l.w.Header(), false
+	var missing []string
+	for _, s := range l.sources {
+		switch {
+		case s.held != nil:
+			var first wire.Record
+			_, _ = first.NextStamped(s.held.Records()[0]) // write meets any error
+			l.place.After[s.group], records = max(first.Commit, 1)-1, true
+		case s.head == 0 || s.failure != nil:
+			missing, s.failure = append(missing, strconv.Itoa(s.group)), nil
+			s.close()
+		case s.waiting:
+			s.close()
+		}
+	}
+	if hint := wire.WildcardHint(l.query.Get("prefix")); hint != "" && !records {
 		header.Set("Harrowgate-Hint", hint)
 	}
+	if l.released {
+		header.Set("Harrowgate-Released", "true")
+	}
+	if len(missing) > 0 {
+		header.Set("Harrowgate-Missing", strings.Join(missing, ","))
+	}
+	if len(l.sources) == 1 {
+		header.Set("Harrowgate-Through", strconv.FormatUint(uint64(l.place.After[0]), 10))
+	}
+	header.Set("Harrowgate-Cursor", l.place.String())
 	header.Set("Content-Type", "application/x-ndjson")
 	header["X-Content-Type-Options"] = noSniff
-	header.Set("Harrowgate-Through", strconv.FormatUint(uint64(through), 10))
-	l.lines = []byte{}
+	l.begun = true
 }
 
-func (l *listing) refuse(m *wire.Delivery) error {
-	if l.lines != nil {
-		return fmt.Errorf("a later read was answered %v", m.Result)
-	}
+func (l *listing) refuse(m *refusalError) {
 	var r response
 	switch m.Result {
 	case wire.Truncated:
 		r.Floor, r.Error = m.Floor, "records after this position are no longer retained"
 	case wire.Invalid:
 		r.Shared = m.Floor
-		r.Error = fmt.Sprintf("after is from a history that this cluster does not have: it was restored or salvaged from disks that end at commit %d", m.Floor)
+		r.Error = fmt.Sprintf("the position is from a history that this cluster does not have: it was restored or salvaged from disks that end at commit %d", m.Floor)
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
-	case wire.RetryLater:
-		r.Error = "this edge cannot confirm that its records are current; try again, or try another edge"
 	default:
+		r.Error = positionErrors[m.Result]
+	}
+	if len(l.sources) > 1 {
+		r.Group = &m.group
 	}
 	l.answer(m.Result, &r)
-	return nil
 }
 
-// linesPiece is about how many bytes of lines are written at once.
-const linesPiece = 64 << 10
-
-func (l *listing) writeLines(data []byte) (err error) {
+// write sends an answer's records, as far as they are wanted, and moves the place past it.
+func (l *listing) write(group int, a *reads.Answer) (err error) {
 	var r wire.Record
-	for len(data) > 0 && err == nil {
-		if data, err = r.NextStamped(data); err != nil {
-			return err
-		}
-		line := recordline.Record[[]byte]{
-			Commit: uint64(r.Commit), Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
-			Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Tag: r.Tag,
-		}
-		if r.Time != 0 {
-			line.Time = time.Unix(0, r.Time)
-		}
-		if l.lines = l.writer.Append(l.lines, &line); len(l.lines) >= linesPiece {
-			err = l.sendLines()
+	l.writer.Group = group
+	for _, data := range a.Records() {
+		for ; len(data) > 0 && l.left > 0 && err == nil; l.left-- {
+			if data, err = r.NextStamped(data); err != nil {
+				return err
+			}
+			line := recordline.Record[[]byte]{
+				Commit: uint64(r.Commit), Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
+				Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Tag: r.Tag,
+			}
+			if r.Time != 0 {
+				line.Time = time.Unix(0, r.Time)
+			}
+			l.lines = l.writer.Append(l.lines, &line)
+			if len(l.lines) >= linesPiece {
+				err = l.sendLines()
+			}
 		}
 	}
-	return err
+	l.place.After[group] = a.Through // no line follows if the limit has cut this answer short
+	if a.Count == 0 || err != nil {
+		return err
+	}
+	l.served++
+	return l.sendLines()
 }
 
 func (l *listing) sendLines() error {

@@ -20,6 +20,10 @@ type response struct {
 	Expected   wire.RequestNum `json:"expected,omitempty"`
 	Floor      wire.Commit     `json:"floor,omitempty"`
 	Shared     wire.Commit     `json:"shared_through,omitempty"`
+	Cursor     string          `json:"cursor,omitempty"`
+	Holder     string          `json:"holder,omitempty"`
+	Group      *int            `json:"group,omitempty"` // that refused, of several
+	Missing    []int           `json:"missing_groups,omitempty"`
 	RetryAfter uint32          `json:"retry_after_ms,omitempty"`
 	Pressure   bool            `json:"pressure,omitempty"`
 	Late       bool            `json:"late,omitempty"`
@@ -48,7 +52,7 @@ var statusOf = map[wire.Result]int{
 	wire.OK: http.StatusOK, wire.Registered: http.StatusOK, wire.Closed: http.StatusOK,
 	wire.Applied: http.StatusOK, wire.Replayed: http.StatusOK,
 	wire.AlreadyApplied: http.StatusConflict, wire.Conflict: http.StatusConflict,
-	wire.Stale: http.StatusConflict, wire.Gap: http.StatusConflict,
+	wire.Stale: http.StatusConflict, wire.Gap: http.StatusConflict, wire.Fenced: http.StatusConflict,
 	wire.SessionEnded: http.StatusGone, wire.Truncated: http.StatusGone,
 	wire.Refused: http.StatusForbidden, wire.Forbidden: http.StatusForbidden,
 	wire.RetryLater: http.StatusServiceUnavailable,

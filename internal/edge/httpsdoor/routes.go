@@ -21,6 +21,7 @@ type call struct {
 	w      http.ResponseWriter
 	r      *http.Request
 	query  url.Values
+	group  int            // that its next read or position is of
 	upload *upload.Upload // holds a large body
 	// err is the first thing wrong with the request. The methods that read its
 	// parts set it, so that a handler checks once.
@@ -42,9 +43,9 @@ var allRoutes = []route{
 	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic", "tag", "deadline", "timeout"}, (*call).write},
 	{http.MethodPost, "/v1/sessions/{session}/keep-alive", nil, (*call).keepAlive},
 	{http.MethodDelete, "/v1/sessions/{session}", nil, (*call).closeSession},
-	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster"}, (*call).records},
-	{http.MethodPost, "/v1/positions/{name...}", []string{"prefix", "commit"}, (*call).openPosition},
-	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit"}, (*call).advancePosition},
+	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster", "cursor", "share", "holder"}, (*call).records},
+	{http.MethodPost, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).openPosition},
+	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).advancePosition},
 	{http.MethodDelete, "/v1/positions/{name...}", nil, (*call).deletePosition},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},

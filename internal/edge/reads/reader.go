@@ -68,8 +68,9 @@ func (c *Core) stepAll(readers []*reader) {
 	}
 }
 
-// feedable reports whether the feed may serve the reader.
-func (r *reader) feedable() bool { return r.Replica == 0 && r.Until == 0 }
+// feedable reports whether the feed may serve the reader. A share is left to the replicas, which
+// send only its records and know who holds it.
+func (r *reader) feedable() bool { return r.Replica == 0 && r.Until == 0 && r.Share.Count == 0 }
 
 // step does all that can be done for a reader now. It may be called at any time.
 func (c *Core) step(r *reader) {

@@ -101,6 +101,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	}
 	c.lastID++
 	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
+	m.Claim = r.Claim
 	m.Onward, m.Made, m.Resumed, m.Reader = r.Onward, r.Made, r.Resumed, r.Reader
 	p := &piece{reader: r, after: m.After, until: m.Until, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p
@@ -136,8 +137,8 @@ func (c *Core) takePiece(r *reader) {
 		c.dropPieces(r)
 		r.After = 0
 		return
-	case m.Result == wire.Truncated && !r.doubted:
-		// The replica may have yet to apply the making of this reader's named position.
+	case (m.Result == wire.Truncated || m.Result == wire.Fenced) && !r.doubted:
+		// The replica may have yet to apply the opening of this reader's named position.
 		c.dropPieces(r)
 		r.doubted, r.Fresh, r.client.barrier = true, true, c.proof.asked+1
 		return

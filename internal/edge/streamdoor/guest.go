@@ -2,6 +2,7 @@ package streamdoor
 
 import (
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -11,6 +12,21 @@ func (st *stream) readFirstGroup() {
 	st.relay = first.Relay
 	if st.door.home != 0 && len(st.identity.Follow) > 0 {
 		st.guest = first.Guest(st.identity, visitor{st})
+	}
+}
+
+// choose prepares a consumer's stream for the group that it has chosen.
+func (st *stream) choose(index int) {
+	group := st.door.groups[index]
+	var guest *groups.Guest
+	if index != st.door.home {
+		guest = group.Guest(st.identity, visitor{st})
+	}
+	st.door.hub.Lock()
+	st.relay, st.guest = group.Relay, guest
+	st.door.hub.Unlock()
+	if st.ended.Load() {
+		guest.Leave()
 	}
 }
 

@@ -96,11 +96,15 @@ func (in *intake) flush() {
 		if out.Backlog || now-st.backlogAt > backlogMemory {
 			st.backlogged, st.backlogAt = out.Backlog, now
 		}
-		if st.pause = max(st.pause+out.Pause, out.Rest); out.Read != nil || out.Continue != 0 {
+		st.pause = max(st.pause+out.Pause, out.Rest)
+		switch {
+		case out.Read != nil || out.Continue != 0:
 			in.reads = append(in.reads, st.noteRead(&out))
-		} else if out.Elsewhere {
+		case out.Elsewhere:
 			in.reads = append(in.reads, readCall{stream: st, position: &in.requests[i]})
-		} else if out.Ticket {
+		case out.Chosen:
+			in.reads = append(in.reads, readCall{stream: st, chosen: new(st.conn.ReadsGroup())})
+		case out.Ticket:
 			st.Answer(st.door.ticket(&st.identity, st.tls))
 		}
 	}

@@ -11,6 +11,7 @@ type readCall struct {
 	read     *reads.Request
 	upTo     uint64        // if read is nil
 	position *edge.Request // in place of both: one for another group
+	chosen   *int          // in place of all: the group that it reads from now on
 }
 
 // noteRead prepares the call for a request that the core has permitted. The caller holds the core.
@@ -24,6 +25,8 @@ func (st *stream) noteRead(out *edge.Outcome) readCall {
 
 func (c readCall) run() {
 	switch st := c.stream; {
+	case c.chosen != nil:
+		st.choose(*c.chosen)
 	case c.position != nil:
 		st.positionElsewhere(c.position)
 	case !st.enterGroup():

@@ -125,12 +125,12 @@ func (st *stream) end() {
 	if st.conn != nil {
 		h.Core.Closed(now, st.conn)
 	}
-	reader := st.reads
+	reader, relay, guest := st.reads, st.relay, st.guest
 	h.Unlock()
 	if reader != nil {
-		st.relay.Close(reader)
+		relay.Close(reader)
 	}
-	st.guest.Leave()
+	guest.Leave()
 	st.door.poller.remove(st)
 	st.partial.drop()
 	_ = st.accepted.Close()

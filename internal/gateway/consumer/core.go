@@ -2,7 +2,7 @@
 // what to ask for, when an edge has failed it, and what is final. Connection 0
 // carries its reads and the operations on its named position (track.go). The
 // others help while it is far behind (stretch.go), or watch that its edge has not
-// frozen (lookout.go).
+// frozen (lookout.go). A Merge has one such Core for each of a cluster's groups.
 //
 // After each call on a Core the host calls Poll, and does what that returns. A
 // Core is not safe for concurrent use. Times are on the host's monotonic clock.
@@ -44,6 +44,8 @@ var (
 // Config describes a Core.
 type Config struct {
 	Prefix, Name string
+	Claim        wire.Claim  // its Holder is set exactly if it has a share and a Name
+	Group        wire.Choose // zero if the cluster is taken to have one
 	After        wire.Commit
 	Own          bool      // After is the position even if it is 0, whatever the named one is
 	SkipUnread   bool      // the named position may pass records that Since has passed over

@@ -63,6 +63,7 @@ func (l *track) sendOperation() {
 		op.id, op.sentAt = l.newID(), l.now
 		m := wire.Position{
 			ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix), Made: cmp.Or(l.made, wire.MadeWhenever),
+			Claim: l.config.Claim,
 		}
 		if m.Op == wire.PositionOpen && l.opened {
 			m.Op, m.Commit = wire.PositionAdvance, 0 // an open would make it anew if it has been deleted
@@ -106,6 +107,8 @@ func (l *track) positioned(body []byte) error {
 		}
 		l.found(op, &m)
 		l.finish(nil)
+	case wire.Fenced:
+		l.fenced()
 	case wire.RetryLater:
 		op.id = 0
 		l.refused(false)
@@ -122,12 +125,18 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 		l.opened, l.made = false, 0
 	case op.Op == wire.PositionOpen && !l.opened:
 		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0 && l.config.After != m.Commit
-		l.guard.named = m.Commit
+		l.guard.named, l.everywhere = m.Commit, m.Everywhere
 	}
 	if op.places && l.config.byName() {
 		l.position, l.origin = m.Commit, m.Commit
 	}
 	l.placed = l.placed || op.places
+}
+
+// fenced ends all the work of a reader whose share has gone. What it has read ahead is its successor's.
+func (l *track) fenced() {
+	l.batches = nil
+	l.fail(fmt.Errorf("position %q, share %v: %w", l.config.Name, l.config.Claim.Share, ErrFenced))
 }
 
 // finish ends the first operation.
@@ -147,7 +156,7 @@ func (l *track) positionError(result wire.Result, commit wire.Commit) error {
 	case wire.NotFound:
 		return errors.New("it has been deleted")
 	case wire.Conflict:
-		return errors.New("it exists with another prefix")
+		return errors.New("it exists with another prefix, or another number of shares")
 	case wire.Invalid:
 		return fmt.Errorf("%w: this one has not reached commit number %d, or has lost it in a restore or a salvage", ErrOtherCluster, commit)
 	case wire.Truncated:

@@ -107,6 +107,7 @@ func (l *track) sendFetch() {
 	m := wire.Fetch{
 		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.sinceToAsk(), MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
 		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
+		Claim: l.config.Claim,
 	}
 	if l.small = l.timeouts > 0; l.small {
 		m.MaxBytes = slowLinkBytes
@@ -137,6 +138,8 @@ func (l *track) delivered(frame wire.Frame) error {
 		l.refused(m.Elsewhere)
 	case m.Result != wire.OK && l.until != 0:
 		l.spoiled = true
+	case m.Result == wire.Fenced:
+		l.fenced()
 	case m.Foreign:
 		l.lostHistory(&HistoryError{Position: uint64(l.position), Shared: uint64(m.Floor)})
 	case m.Result == wire.Truncated:

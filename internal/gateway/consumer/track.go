@@ -47,6 +47,8 @@ type track struct {
 	reading
 	operations []*Operation // in order; only the first is sent
 	opened     bool         // the named position has been made or found
+	everywhere bool         // see wire.Positioned.Everywhere
+	groups     int          // how many an edge has said there are, if the configuration has it wrong
 	made       wire.Commit  // when that one was made; 0 if a cluster in format 1 did not say
 }
 
@@ -132,6 +134,13 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 		if !l.greeted && l.waitReason == "" {
 			l.waitReason, l.greetingDue = cmp.Or(string(frame.Body()), "no reason"), now+l.drawPause(l.config.KeepAlive/8)
 		}
+	case wire.TypeGroups:
+		var m wire.Groups
+		if err = m.Decode(frame.Body()); err == nil {
+			l.groups = max(1, int(m.Count))
+			err = &groupsError{l.groups}
+			l.fail(err)
+		}
 	case wire.TypeDelivery:
 		err = l.delivered(frame)
 	case wire.TypePositioned:
@@ -167,6 +176,9 @@ func (l *track) greet(body []byte) error {
 	}
 	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.position
 	l.waitReason = ""
+	if l.config.Group.Count != 0 {
+		l.send(&l.config.Group)
+	}
 	return nil
 }
 

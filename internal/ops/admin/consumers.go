@@ -41,6 +41,7 @@ func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Con
 			return all, nil
 		}
 		last := page[len(page)-1]
+		values.Set("after_share", last.Share)
 		if values.Set("after", last.Name); last.Gateway {
 			values.Set("after_gateway", last.Owner)
 		}
@@ -50,7 +51,7 @@ func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Con
 func (s *server) consumers(ctx context.Context, c call[struct{}]) ([]Consumer, error) {
 	query := ConsumerQuery{Name: c.query.Get("name"), Owner: c.query.Get("owner")}
 	if gateway := c.query.Get("after_gateway"); c.query.Has("after") {
-		query.After = &Consumer{Name: c.query.Get("after"), Owner: gateway, Gateway: gateway != ""}
+		query.After = &Consumer{Name: c.query.Get("after"), Share: c.query.Get("after_share"), Owner: gateway, Gateway: gateway != ""}
 	}
 	return s.backend.Consumers(ctx, query)
 }

@@ -68,6 +68,7 @@ type Topic struct {
 // Consumer describes a named position.
 type Consumer struct {
 	Name     string `json:"name"`
+	Share    string `json:"share,omitempty"` // I/N, if the name is divided
 	Prefix   string `json:"prefix"`
 	Position uint64 `json:"position"`
 	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Record is the fields of a line. A zero Time or Tag is left out.
@@ -25,6 +28,10 @@ type Record[Text string | []byte] struct {
 
 // A Writer writes lines. It formats a time once for all the records that share it.
 type Writer[Text string | []byte] struct {
+	// Place, if set, is moved past each record. The line then ends with Group and that cursor.
+	Place *cursor.Cursor
+	Group int // that the next records are of
+
 	time time.Time
 	text []byte
 }
@@ -47,6 +54,11 @@ func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 		b = strconv.AppendUint(append(b, `,"tag":`...), r.Tag, 10)
 	}
 	b = base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload)
+	if w.Place != nil {
+		w.Place.After[w.Group] = wire.Commit(r.Commit)
+		b = strconv.AppendInt(append(b, `","group":`...), int64(w.Group), 10)
+		b = w.Place.Append(append(b, `,"cursor":"`...))
+	}
 	return append(b, "\"}\n"...)
 }
 

@@ -142,7 +142,9 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 		case KindClose:
 			err = new(Close).Decode(cmd.Body)
 		case KindPosition:
-			err = new(Position).Decode(cmd.Body)
+			var p Position
+			err = p.Decode(cmd.Body)
+			s.Format = max(s.Format, p.Format())
 		case KindBarrier:
 			err = new(NewCursor(cmd.Body)).Finish("barrier")
 		default:

@@ -49,6 +49,7 @@ const (
 	PositionOpen    PositionOp = iota + 1 // return it, first making it at Commit if it is new
 	PositionAdvance                       // raise it to Commit
 	PositionDelete
+	PositionSettle // note that every group has it: see Positioned.Everywhere
 )
 
 // A name may be deleted and used again. The commit number at which a position was
@@ -63,19 +64,29 @@ const (
 // A Position operates on a consumer's named position.
 //
 //	| id 8 | op 1 | commit 8 | name length 1 | name | prefix length 1 | prefix | made 8, unless it is 0 |
+//	| claim, if it has a share and made |
 type Position struct {
 	ID           uint64 // echoed in Positioned
 	Op           PositionOp
 	Commit       Commit
 	Name, Prefix []byte
 	// Made asks for Positioned.Made. An advance takes a position that was made after it for deleted.
-	Made Commit `format:"2"`
+	Made  Commit `format:"2"`
+	Claim `format:"3"`
+}
+
+// Format returns the lowest cluster format that understands the operation.
+func (m *Position) Format() Format {
+	if m.Share.Count != 0 || m.Op == PositionSettle {
+		return Format3
+	}
+	return Format1
 }
 
 // Append appends the frame.
 func (m *Position) Append(b []byte) []byte {
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(m.Op)), m.Commit)
-	return End(appendMade(AppendText(AppendText(out, m.Name), m.Prefix), m.Made), len(b))
+	return End(m.append(appendMade(AppendText(AppendText(out, m.Name), m.Prefix), m.Made)), len(b))
 }
 
 func appendMade(b []byte, made Commit) []byte {
@@ -97,11 +108,16 @@ func (c *Cursor) made() Commit {
 func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text(), Made: c.made()}
+	if m.Made != 0 {
+		m.Claim = c.claim()
+	}
 	switch err := c.Finish("position"); {
 	case err != nil:
 		return err
-	case m.Op < PositionOpen || m.Op > PositionDelete:
+	case m.Op < PositionOpen || m.Op > PositionSettle:
 		return fmt.Errorf("%w: unknown position operation %d", ErrMalformed, m.Op)
+	case m.Share.Count != 0 && m.Holder == 0:
+		return fmt.Errorf("%w: an operation on a share names no holder", ErrMalformed)
 	case len(m.Name) == 0 || len(m.Name) > MaxName:
 		return fmt.Errorf("%w: a position's name has 1 to %d bytes, not %d", ErrMalformed, MaxName, len(m.Name))
 	}
@@ -110,26 +126,34 @@ func (m *Position) Decode(body []byte) error {
 
 // Positioned answers a Position.
 //
-//	| id 8 | result 1 | commit 8 | made 8, unless it is 0 |
+//	| id 8 | result 1 | commit 8 | made 8, unless it is 0 | 1, if everywhere |
 type Positioned struct {
 	ID uint64
-	// Result is OK, NotFound, Forbidden, Conflict (the name has another
-	// prefix), Invalid (Commit is not committed), Truncated, Refused (too many
-	// positions) or RetryLater.
+	// Result is OK, NotFound, Forbidden, Conflict (the name has another prefix
+	// or number of shares), Invalid (Commit is not committed), Truncated, Refused
+	// (too many positions), Fenced or RetryLater.
 	Result Result
 	Commit Commit // the position now
 	Made   Commit `format:"2"` // when it was made, if the Position asked
+	// Everywhere comes with Made once a client has said that every group has the position.
+	// Its reader then need not wait for a group that has stopped.
+	Everywhere bool `format:"3"`
 }
 
 // Append appends the frame.
 func (m *Positioned) Append(b []byte) []byte {
 	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
-	return End(appendMade(AppendU64(out, m.Commit), m.Made), len(b))
+	out = appendMade(AppendU64(out, m.Commit), m.Made)
+	if m.Everywhere {
+		out = append(out, 1)
+	}
+	return End(out, len(b))
 }
 
 // Decode reads a body.
 func (m *Positioned) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit(), Made: c.made()}
+	m.Everywhere = m.Made != 0 && c.Len() > 0 && c.U8() != 0
 	return c.Finish("positioned")
 }

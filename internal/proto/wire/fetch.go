@@ -28,7 +28,7 @@ const Unasked = math.MaxUint8
 //
 //	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
 //	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8 | reader 8 and made 8, if flagged |
-//	| prefix length 1 | prefix |
+//	| prefix length 1 | prefix | claim, if it has a share |
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
 	After    Commit // records above this commit number; 0 starts at the oldest retained record
@@ -52,6 +52,7 @@ type Fetch struct {
 	Resumed bool
 	Reader  uint64 // the ReaderOf the credential that asks. Only a replica heeds it
 	Prefix  []byte
+	Claim   `format:"3"`
 }
 
 // Append appends the frame.
@@ -66,7 +67,7 @@ func (m *Fetch) Append(b []byte) []byte {
 	if out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)|Flag(m.Made != 0, 4)|Flag(m.Resumed, 8)); m.Reader != 0 {
 		out = le.AppendUint64(out, m.Reader)
 	}
-	return End(AppendText(appendMade(out, m.Made), m.Prefix), len(b))
+	return End(m.append(AppendText(appendMade(out, m.Made), m.Prefix)), len(b))
 }
 
 // ReaderOf returns a credential's short name in a Fetch.
@@ -86,7 +87,7 @@ func (m *Fetch) Decode(body []byte) error {
 	if m.Resumed = flags&8 != 0; flags&4 != 0 {
 		m.Made = c.Commit()
 	}
-	m.Prefix = c.Text()
+	m.Prefix, m.Claim = c.Text(), c.claim()
 	return c.Finish("fetch")
 }
 
@@ -119,7 +120,7 @@ const DeliveryHeadSize = HeaderSize + 38
 // Record.AppendStamped, and call Seal.
 type Delivery struct {
 	ID     uint64
-	Result Result // OK, Truncated, Forbidden, Invalid or RetryLater
+	Result Result // OK, Truncated, Forbidden, Invalid, Fenced or RetryLater
 	// CaughtUp says that Through is the end of the log, as the edge has proved
 	// it by a barrier. A replica never sets it.
 	CaughtUp bool

@@ -23,13 +23,14 @@ const (
 	Truncated                        // the read starts below the retention floor
 	Forbidden                        // the credential has no right to this
 	NotFound                         // no position has this name
+	Fenced                           // another reader has taken this share
 )
 
 var resultNames = [...]string{
 	OK: "ok", Registered: "registered", Closed: "closed", Applied: "applied", Refused: "refused",
 	Replayed: "replayed", AlreadyApplied: "already_applied", Conflict: "conflict", Stale: "stale",
 	Gap: "gap", SessionEnded: "session_ended", RetryLater: "retry_later", Invalid: "invalid",
-	Truncated: "truncated", Forbidden: "forbidden", NotFound: "not_found",
+	Truncated: "truncated", Forbidden: "forbidden", NotFound: "not_found", Fenced: "fenced",
 }
 
 // String returns the name that the HTTPS interface and the docs use.

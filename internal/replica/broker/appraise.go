@@ -97,6 +97,8 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 		return nil
 	case p.Op == wire.PositionAdvance && p.Made != 0 && c.created > p.Made:
 		return nil
+	case p.Op != wire.PositionDelete && (c.shares != p.Share.Count || c.fences(p)) || p.Op == wire.PositionSettle:
+		return nil
 	}
 	return c
 }
@@ -126,15 +128,13 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 	a := wire.Positioned{ID: p.ID, Result: wire.RetryLater}
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
 		a.Result, a.Commit = wire.OK, c.position
-		if p.Made != 0 {
-			a.Made = max(c.created, wire.MadeInFormat1)
-		}
+		c.describe(&a, p)
 	}
 	return a.Append(dst)
 }
 
 func positionName(cmd *wire.Command, p *wire.Position) consumerName {
-	name := consumerName{name: string(p.Name)}
+	name := consumerName{name: string(p.Name), index: p.Share.Index}
 	if cmd.Gateway {
 		name.gateway = string(cmd.Name)
 	}

@@ -18,10 +18,16 @@ import (
 type consumerName struct {
 	gateway string // empty for a shared name
 	name    string
+	index   uint16 // of its share, or 0: see shares.go
+}
+
+func (a consumerName) withIndex(index uint16) consumerName {
+	a.index = index
+	return a
 }
 
 func (a consumerName) compare(b consumerName) int {
-	return cmp.Or(strings.Compare(a.gateway, b.gateway), strings.Compare(a.name, b.name))
+	return cmp.Or(strings.Compare(a.gateway, b.gateway), strings.Compare(a.name, b.name), cmp.Compare(a.index, b.index))
 }
 
 type consumer struct {
@@ -33,14 +39,17 @@ type consumer struct {
 	created  wire.Commit // a commit number; 0 if it was made in format 1
 	waived   wire.Commit // see waiver
 	opened   wire.Commit // likewise
+	sharing
+	everywhere bool // see wire.Positioned.Everywhere
 }
 
 // consumers holds the named positions. No operation's cost grows faster than the
 // logarithm of their number.
 type consumers struct {
-	pool   flat.Pool[consumer]
-	byName map[consumerName]flat.Ref
-	owned  map[string]int // how many each owner has
+	pool    flat.Pool[consumer]
+	byName  map[consumerName]flat.Ref
+	owned   map[string]int // how many each owner has
+	holders map[uint64]int // how many shares each reader has; written under Broker.mu
 	// ofGateway has the prefixes of each gateway's positions.
 	ofGateway map[string][]string
 
@@ -183,7 +192,7 @@ func (c *consumers) freeze() consumersView { return consumersView{c.pool.Freeze(
 
 // sorted returns a page of the positions in order of name. They are valid until Release.
 func (v *consumersView) sorted(page ConsumerPage) []*consumer {
-	after := consumerName{name: page.After.Name}
+	after := consumerName{name: page.After.Name, index: page.After.Share.Index}
 	if page.After.Gateway {
 		after.gateway = page.After.Owner
 	}
@@ -210,6 +219,9 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 			e.Uints(uint64(c.created), uint64(c.waived), uint64(c.opened))
 			e.Bool(c.gateway != "")
 		}
+		if format >= wire.Format3 {
+			c.encodeFormat3(e)
+		}
 	}
 }
 
@@ -224,16 +236,24 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 				v.gateway = v.owner
 			}
 		}
+		if format >= wire.Format3 {
+			v.decodeFormat3(d)
+		}
+		if v.holder != 0 {
+			c.countHolder(v.holder, +1)
+		}
 		if v.name == "" || c.byName[v.consumerName] != 0 {
 			d.Fail("consumer %q appears twice, or has no name", v.name)
 		}
 		c.add(v)
 	}
+	c.checkShares(d)
 }
 
 // A Consumer describes a named position to an operator.
 type Consumer struct {
 	Name, Prefix string
+	Share        wire.Share
 	Owner        string // the credential that made it
 	Gateway      bool   // the owner is a gateway
 	Position     wire.Commit
@@ -268,7 +288,7 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 		list := make([]Consumer, 0, len(found))
 		for _, c := range found {
 			v := Consumer{
-				Name: c.name, Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
+				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
 				Truncated: truncated(c),
 			}
 			if c.position < h.lastRecord {

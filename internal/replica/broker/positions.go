@@ -18,14 +18,15 @@ const (
 
 func (b *Broker) position(out *[]byte) {
 	var p wire.Position
-	if p.Decode(b.walk.command.Body) != nil || p.Made != 0 && b.format < wire.Format2 {
+	if p.Decode(b.walk.command.Body) != nil || p.Made != 0 && b.format < wire.Format2 || b.format < p.Format() {
 		b.skip(out)
 		return
 	}
 	name := positionName(&b.walk.command, &p)
 	a := wire.Positioned{ID: p.ID}
-	if a.Result, a.Commit = b.movePosition(name, &p); a.Result == wire.OK && p.Made != 0 && p.Op != wire.PositionDelete {
-		a.Made = max(b.consumers.pool.At(b.consumers.byName[name]).created, wire.MadeInFormat1)
+	a.Result, a.Commit = b.movePosition(name, &p)
+	if a.Result == wire.OK && p.Op != wire.PositionDelete {
+		b.consumers.pool.At(b.consumers.byName[name]).describe(&a, &p)
 	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
@@ -33,21 +34,30 @@ func (b *Broker) position(out *[]byte) {
 	}
 }
 
+// describe completes the answer to an operation that has succeeded.
+func (c *consumer) describe(a *wire.Positioned, p *wire.Position) {
+	if p.Made != 0 {
+		a.Made, a.Everywhere = max(c.created, wire.MadeInFormat1), c.everywhere
+	}
+}
+
 func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
-	cmd, ref := &b.walk.command, b.consumers.byName[name]
+	// A name's shares have all in common that is checked here, so the first stands for them.
+	cmd, ref := &b.walk.command, b.consumers.byName[name.withIndex(0)]
 	var c consumer
 	if ref != 0 {
 		c = *b.consumers.pool.At(ref)
 	}
 	switch {
-	case cmd.Denied != 0 || ref != 0 && c.owner != string(cmd.Name):
+	case cmd.Denied != 0 || ref != 0 && c.owner != string(cmd.Name) || cmd.Gateway && p.Share.Count != 0:
 		return wire.Forbidden, 0
 	case p.Op == wire.PositionDelete && p.Commit != 0 && c.created > p.Commit:
 		return wire.OK, c.created // it is spared, and its client learns how to name it
 	case p.Op != wire.PositionOpen && c.created > cmd.Heard:
 		return wire.RetryLater, 0 // it may have been meant for an earlier position of this name
 	case p.Op == wire.PositionDelete:
-		if b.noteDeletion(name); ref != 0 {
+		b.noteDeletion(name)
+		if ref != 0 {
 			b.dropConsumer(ref)
 		}
 		return wire.OK, 0
@@ -55,30 +65,65 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 		return wire.Invalid, 0
 	case ref == 0 && p.Op == wire.PositionOpen:
 		return b.addConsumer(name, p)
-	case ref == 0 || p.Op == wire.PositionAdvance && p.Made != 0 && c.created > p.Made:
+	case ref == 0 || p.Op != wire.PositionOpen && p.Made != 0 && c.created > p.Made:
 		return wire.NotFound, 0
-	case c.prefix != string(p.Prefix):
+	case c.prefix != string(p.Prefix) || c.shares != p.Share.Count:
 		return wire.Conflict, c.position
+	}
+	return b.usePosition(b.consumers.byName[name], p)
+}
+
+// usePosition runs an operation on a position that exists, and is the one that it means.
+func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.Commit) {
+	c := *b.consumers.pool.At(ref)
+	switch {
+	case c.fences(p) && p.Op != wire.PositionOpen:
+		return wire.Fenced, 0
+	case c.fences(p) && c.heldAt > b.walk.command.Heard:
+		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
 	case p.Op == wire.PositionAdvance:
 		b.advanceConsumer(ref, p.Commit)
 		return wire.OK, max(c.position, p.Commit)
+	case p.Op == wire.PositionSettle:
+		for index := range max(c.shares, 1) {
+			b.consumers.pool.Edit(b.consumers.byName[c.withIndex(index)]).everywhere = true
+		}
+		return wire.OK, c.position
+	case c.fences(p):
+		b.takeShare(ref, p.Holder)
 	}
 	b.reopened(ref)
 	return wire.OK, c.position
 }
 
+// addConsumer makes a position, and any other shares of its name. Those start at the oldest record.
 func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
-	cmd := &b.walk.command
+	cmd, count := &b.walk.command, max(p.Share.Count, 1)
 	position, waived, whole := b.place(p.Prefix, p.Commit)
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
 	case !whole:
 		return wire.Truncated, b.gone()
-	case !b.hasPositionRoom(cmd):
+	case !b.hasPositionRoom(cmd, int(count)):
 		return wire.Refused, 0
 	}
-	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(cmd.Name), position: position, updated: b.time}
+	ref := b.makePosition(name, p, position, waived)
+	if p.Share.Count != 0 {
+		b.takeShare(ref, p.Holder)
+		oldest, waived, _ := b.place(p.Prefix, 0)
+		for index := range count {
+			if index != name.index {
+				b.makePosition(name.withIndex(index), p, oldest, waived)
+			}
+		}
+	}
+	return wire.OK, position
+}
+
+func (b *Broker) makePosition(name consumerName, p *wire.Position, position, waived wire.Commit) flat.Ref {
+	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(b.walk.command.Name), position: position, updated: b.time}
+	c.shares = p.Share.Count
 	if b.format >= wire.Format2 {
 		c.created, b.changes.position = b.walk.at, b.walk.at
 	}
@@ -86,20 +131,22 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 		c.opened = position
 	}
 	b.countWaiting(c.gateway, -1)
-	b.waive(b.consumers.add(c), waived)
+	ref := b.consumers.add(c)
+	b.waive(ref, waived)
 	b.countWaiting(c.gateway, +1)
-	return wire.OK, c.position
+	return ref
 }
 
-func (b *Broker) hasPositionRoom(cmd *wire.Command) bool {
-	all, owned, share := b.consumers.len(), b.consumers.owned[string(cmd.Name)], MaxOwnedConsumers
+// hasPositionRoom reports whether the running command's credential may make so many positions.
+func (b *Broker) hasPositionRoom(cmd *wire.Command, count int) bool {
+	all, owned, most := b.consumers.len()+count, b.consumers.owned[string(cmd.Name)]+count, MaxOwnedConsumers
 	if b.format < wire.Format2 {
-		return all < MaxOwnedConsumers
+		return all <= MaxOwnedConsumers
 	}
 	if cmd.Gateway {
-		share = MaxGatewayConsumers
+		most = MaxGatewayConsumers
 	}
-	return owned == 0 && all < MaxConsumers || owned < share && all < MaxConsumers/2
+	return owned == 1 && all <= MaxConsumers || owned <= most && all <= MaxConsumers/2
 }
 
 func (b *Broker) noteDeletion(name consumerName) {
@@ -108,9 +155,11 @@ func (b *Broker) noteDeletion(name consumerName) {
 	}
 }
 
+// dropConsumer deletes the first position of a name, and any other shares.
 func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.pool.At(ref)
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
+	b.dropShares(&gone)
 	b.waive(ref, 0)
 	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)
@@ -127,7 +176,7 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 // dropNamed deletes the position that an operator names: a shared name, or with
 // an owner also a gateway's. It spares one that the operator cannot have seen.
 func (b *Broker) dropNamed(name, owner string) error {
-	ref := b.consumers.byName[consumerName{owner, name}]
+	ref := b.consumers.byName[consumerName{gateway: owner, name: name}]
 	if ref == 0 {
 		ref = b.consumers.byName[consumerName{name: name}]
 	}

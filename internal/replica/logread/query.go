@@ -59,6 +59,9 @@ func (q *Query) begin(v *View) {
 	if !q.done {
 		q.checkHistory(v)
 	}
+	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(q.Holder) {
+		q.refuse(wire.Fenced)
+	}
 }
 
 // checkHistory refuses a query that begins or ends at a number which the log has skipped.
@@ -88,7 +91,7 @@ func (q *Query) refuse(result wire.Result) {
 // take adds a record of a matching topic, if it is one of those asked for.
 func (q *Query) take(r *wire.Record) {
 	a := &q.Answer
-	if q.done || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since ||
+	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since ||
 		r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {
 		return
 	}

@@ -110,6 +110,7 @@ func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admi
 	page := broker.ConsumerPage{Wanted: query.Matches, Limit: admin.ConsumerPage}
 	if c := query.After; c != nil {
 		page.After = broker.Consumer{Name: c.Name, Owner: c.Owner, Gateway: c.Gateway}
+		page.After.Share, _ = wire.ParseShare(c.Share) // none, if it is empty
 	}
 	list, err := served(b, func(state *broker.Broker) func() []broker.Consumer { return state.ConsumersIn(page) })
 	if err != nil {
@@ -119,7 +120,7 @@ func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admi
 	consumers := make([]admin.Consumer, 0, len(found))
 	for _, c := range found {
 		consumers = append(consumers, admin.Consumer{
-			Name: c.Name, Prefix: c.Prefix, Position: uint64(c.Position), Lag: c.Lag,
+			Name: c.Name, Share: c.Share.String(), Prefix: c.Prefix, Position: uint64(c.Position), Lag: c.Lag,
 			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
 		})
 	}

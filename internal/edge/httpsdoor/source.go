@@ -1,0 +1,155 @@
+package httpsdoor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A source reads one group for a listing, with as many fetches as that takes.
+type source struct {
+	listing *listing
+	group   int
+	relay   *reading.Relay
+	reads   *reads.Client
+	fetch   wire.Fetch
+
+	after   wire.Commit   // as the call gave it
+	head    wire.Commit   // where the log ended when the first fetch was answered
+	held    *reads.Answer // its first records, until the response begins
+	waiting bool          // it has reached the end, and waits for a record
+	done    bool
+	failure error     // why it has not reached the end, if the group is at fault
+	retryAt time.Time // when it tries again after that; zero if it does not
+}
+
+// An arrival is an answer for a source.
+type arrival struct {
+	source *source
+	answer *reads.Answer
+}
+
+// Deliver implements reads.Sink.
+func (s *source) Deliver(a *reads.Answer) { s.listing.arrivals <- arrival{s, a} }
+
+// Drop implements reads.Sink.
+func (s *source) Drop() {
+	l := s.listing
+	l.hub.Workers.Go(func() {
+		l.hub.Sparse.Warn("closed a connection", "credential", l.identity.Name, "reason", reads.WhyDropped)
+		l.hangUp()
+	})
+}
+
+// ask makes the next fetch. The first includes every write that was acknowledged before the call.
+func (s *source) ask() error {
+	l := s.listing
+	s.fetch.ID += 1 << 32
+	s.fetch.Wait, s.failure, s.retryAt = 0, nil, time.Time{}
+	if s.fetch.Ahead == 0 {
+		s.fetch.Limit = uint32(min(l.left, math.MaxUint32))
+	}
+	if s.waiting {
+		s.fetch.Wait = uint32(max(0, time.Until(l.waitUntil).Milliseconds()))
+	}
+	l.group = s.group
+	refusal, read, err := ask[wire.Delivery](l.call, (*edge.Request).SetFetch, &s.fetch)
+	busy, _ := errors.AsType[*wire.Error](err)
+	switch {
+	case busy != nil && busy.Code == wire.CodeBusy:
+		s.fail(busy)
+	case err != nil:
+		return err
+	case read == nil:
+		return s.refused(refusal)
+	default:
+		read.Fresh = s.head == 0
+		read.Placed = read.Placed || read.Fresh && l.placed
+		s.relay.Ask(s.reads, read)
+	}
+	return nil
+}
+
+// fail leaves the group out of the response, unless it comes back while the call waits.
+func (s *source) fail(why error) {
+	l, again := s.listing, time.Now().Add(sourceRetry)
+	s.failure, s.done = why, true
+	if len(l.sources) > 1 && !l.begun && again.Before(l.waitUntil) {
+		s.done, s.retryAt = false, again
+	}
+}
+
+var errNotCurrent = &wire.Error{Code: wire.CodeBusy, Text: "this edge cannot confirm that its records are current; try again, or try another edge"}
+
+// A refusalError is a group's final word against a listing.
+type refusalError struct {
+	wire.Delivery
+	group int
+}
+
+func (r *refusalError) Error() string { return fmt.Sprintf("group %d answered %v", r.group, r.Result) }
+
+func (s *source) refused(m *wire.Delivery) error {
+	if m.Result != wire.RetryLater {
+		return &refusalError{*m, s.group}
+	}
+	s.fail(errNotCurrent)
+	return nil
+}
+
+// take acts on an answer, and gives it back unless it holds it.
+func (s *source) take(a *reads.Answer) error {
+	l := s.listing
+	if a.Result == wire.OK && s.after <= a.Head && !s.done {
+		if s.head == 0 {
+			s.head = a.Head
+		}
+		l.released = l.released || a.Released
+		if a.Count > 0 && !l.begun {
+			s.held = a
+			return nil
+		}
+	}
+	defer s.relay.Taken(a)
+	switch {
+	case s.done:
+		return nil
+	case a.Result != wire.OK:
+		return s.refused(&a.Delivery)
+	case s.after > a.Head:
+		return fmt.Errorf("the position is %d, and this cluster has reached only %d", s.after, a.Head)
+	}
+	if err := l.write(s.group, a); err != nil {
+		return err
+	}
+	s.fetch.After, s.fetch.Onward = a.Through, a.Onward
+	atEnd := a.Through >= s.head
+	switch {
+	case atEnd && !l.begun && !s.waiting && time.Now().Before(l.waitUntil):
+		s.waiting = true
+	case atEnd || l.left == 0:
+		s.done = true
+		return nil
+	case a.More() && s.fetch.Ahead != 0:
+		return nil // the next answer comes unasked
+	}
+	return s.ask()
+}
+
+// heard reports whether the group has given its first answer, or has failed to.
+func (s *source) heard() bool { return s.head != 0 || s.failure != nil }
+
+func (s *source) close() {
+	s.done = true
+	s.relay.Close(s.reads)
+	if s.held != nil {
+		s.relay.Taken(s.held)
+		s.held = nil
+	}
+}

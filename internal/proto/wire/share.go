@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// MaxShares bounds the shares of one prefix.
+const MaxShares = 256
+
+// A Share is one of Count equal ranges of the hashes of credentials' names. All that one
+// gateway writes lies in one share, and so keeps its order. The zero Share is no division at all.
+type Share struct{ Index, Count uint16 }
+
+// ParseShare reads "I/N", where I counts from 0.
+func ParseShare(text string) (Share, error) {
+	before, after, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.ParseUint(before, 10, 16)
+	count, countErr := strconv.ParseUint(after, 10, 16)
+	share := Share{uint16(index), uint16(count)}
+	if indexErr != nil || countErr != nil || !share.Valid() {
+		return Share{}, fmt.Errorf("%.40q is not a share: write I/N, with I from 0 to N-1 and N at most %d", text, MaxShares)
+	}
+	return share, nil
+}
+
+// Valid reports whether s is one of a number of shares.
+func (s Share) Valid() bool { return s.Index < s.Count && s.Count <= MaxShares }
+
+// String returns what ParseShare reads, and "" for the zero Share.
+func (s Share) String() string {
+	if s.Count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d", s.Index, s.Count)
+}
+
+// Has reports whether a credential's records are in the share. It must never change,
+// or a position would have passed records that it had left to another.
+func (s Share) Has(credential []byte) bool {
+	return s.Count <= 1 || xxh3.Hash(credential)>>32*uint64(s.Count)>>32 == uint64(s.Index)
+}
+
+// A Claim is the share that a Fetch or a Position is about. It comes last in its frame,
+// and only if its Count is not 0.
+//
+//	| index 2 | count 2 | holder 8 |
+type Claim struct {
+	Share Share
+	// Holder is a random number that names one reader of a named share. An open makes that
+	// reader the share's only one. It is 0 in a Fetch that has no name, which is never fenced.
+	Holder uint64
+}
+
+func (m *Claim) append(b []byte) []byte {
+	if m.Share.Count == 0 {
+		return b
+	}
+	return le.AppendUint64(le.AppendUint16(le.AppendUint16(b, m.Share.Index), m.Share.Count), m.Holder)
+}
+
+const claimSize = 12
+
+// claim reads what Claim.append wrote. It leaves any other bytes for Finish to refuse.
+func (c *Cursor) claim() Claim {
+	if c.Len() != claimSize {
+		return Claim{}
+	}
+	share := Share{le.Uint16(c.b), le.Uint16(c.b[2:])}
+	if !share.Valid() {
+		return Claim{}
+	}
+	c.U32()
+	return Claim{share, c.U64()}
+}

@@ -1,0 +1,107 @@
+package broker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func newPrimaryForShares() *primary {
+	p := newPrimary2(func(l *Limits) { l.KeepBytes = 0 })
+	p.head.Format = uint8(wire.Format3)
+	p.commitEntry(nil)
+	return p
+}
+
+func claimOf(index, count uint16, holder uint64) wire.Claim {
+	return wire.Claim{Share: wire.Share{Index: index, Count: count}, Holder: holder}
+}
+
+// shareNow is positionNow, for a share of the name "billing".
+func (p *primary) shareNow(op wire.PositionOp, claim wire.Claim, commit wire.Commit) *wire.Command {
+	m := wire.Position{Op: op, Name: []byte("billing"), Commit: commit, Made: wire.MadeWhenever, Claim: claim}
+	cmd := command("reader", wire.KindPosition, m.Append(nil))
+	cmd.Heard = p.commit
+	return cmd
+}
+
+func (p *primary) expectPositioned(t *testing.T, cmd *wire.Command, want wire.Result) {
+	t.Helper()
+	if got := p.positioned(t, cmd); got != want {
+		t.Fatalf("it was answered %v, want %v", got, want)
+	}
+}
+
+// sweepAll lets time pass until retention has seen every topic.
+func (p *primary) sweepAll() {
+	for range 20 {
+		p.now += time.Second
+		p.commitEntry(append(p.verdicts(), (&wire.Command{Kind: wire.KindBarrier}).Append(nil)...))
+	}
+}
+
+func TestTheFirstWorkerReleasesNoRecordOfAnotherShare(t *testing.T) {
+	const gateways, shares = 40, 4
+	p := newPrimaryForShares()
+	for i := range gateways {
+		p.answered(t, p.visitNow(fmt.Sprint("gw", i), newWrite("t", "reading")))
+	}
+	// This worker even brings a position of its own, past all the records.
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, shares, 1), p.commit), wire.OK)
+	read := 0
+	for index := range uint16(shares) {
+		p.sweepAll()
+		p.log.trim(p.Floor())
+		p.requireRestartChangesNothing(t)
+		claim := claimOf(index, shares, uint64(index)+1)
+		p.expectPositioned(t, p.shareNow(wire.PositionOpen, claim, 0), wire.OK)
+		records, result := readAll(t, p.NewReader(&p.log), wire.Fetch{Claim: claim})
+		if read += len(records); result != wire.OK || len(records) == 0 {
+			t.Fatalf("share %d has %d records: %v", index, len(records), result)
+		}
+		p.expectPositioned(t, p.shareNow(wire.PositionAdvance, claim, p.commit), wire.OK)
+	}
+	if p.sweepAll(); read != gateways || p.Floor() < p.lastRecord {
+		t.Errorf("the shares read %d of %d records, and then the floor is %d and the last record %d", read, gateways, p.Floor(), p.lastRecord)
+	}
+}
+
+func TestALateOpenDoesNotTakeAShareBack(t *testing.T) {
+	p, first, second := newPrimaryForShares(), claimOf(1, 2, 7), claimOf(1, 2, 8)
+	open := p.shareNow(wire.PositionOpen, first, 0)
+	p.expectPositioned(t, open, wire.OK)
+	p.expectPositioned(t, open, wire.OK)
+	commit := p.shareNow(wire.PositionAdvance, first, p.commit)
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, second, 0), wire.OK)
+	p.requireRestartChangesNothing(t)
+
+	p.expectPositioned(t, open, wire.RetryLater)
+	p.expectPositioned(t, commit, wire.Fenced)
+	for claim, want := range map[wire.Claim]wire.Result{first: wire.Fenced, second: wire.OK, claimOf(1, 2, 0): wire.OK} {
+		if _, got := readAll(t, p.NewReader(&p.log), wire.Fetch{Claim: claim}); got != want {
+			t.Errorf("a read by %+v was answered %v, want %v", claim, got, want)
+		}
+	}
+	p.expectPositioned(t, p.shareNow(wire.PositionAdvance, second, p.commit), wire.OK)
+
+	// An answer without the log must not tell the first reader that it has committed.
+	var a wire.Positioned
+	if err := a.Decode(wire.Frame(p.Peek(nil, p.shareNow(wire.PositionAdvance, first, 2).Append(nil))).Body()); err != nil || a.Result == wire.OK {
+		t.Errorf("a peek was answered %+v: %v", a, err)
+	}
+}
+
+func TestSharesAreMadeOnlyIfThereIsRoomForAll(t *testing.T) {
+	p := newPrimaryForShares()
+	for i := range MaxOwnedConsumers - 3 {
+		p.expectPositioned(t, p.positionNow("reader", wire.PositionOpen, fmt.Sprint(i), 0), wire.OK)
+	}
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 4, 1), 0), wire.Refused)
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 3, 1), 0), wire.OK)
+	p.expectPositioned(t, p.shareNow(wire.PositionDelete, wire.Claim{}, 0), wire.OK)
+	if left := p.Stats().Consumers; left != MaxOwnedConsumers-3 || len(p.consumers.holders) > 0 {
+		t.Errorf("%d positions and %d holders are left", left, len(p.consumers.holders))
+	}
+}

@@ -1,0 +1,105 @@
+package broker
+
+import (
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 3 on a name may be divided into shares, each with a position of its own. They
+// are made together, or the first worker would release the records of those yet to start, and
+// they are deleted together. Each holds the whole prefix, so a record stays until all have passed it.
+//
+// A share has one reader at a time: whoever opened it last. The reads and commits of any
+// other are fenced.
+
+// sharing is a position's part in that. It is zero for a name that is not divided.
+type sharing struct {
+	shares uint16      // how many its name has
+	holder uint64      // see wire.Claim; 0 until it is first opened
+	heldAt wire.Commit // when that reader took it
+}
+
+func (c *consumer) share() wire.Share { return wire.Share{Index: c.index, Count: c.shares} }
+
+// fences reports whether an operation comes from another reader than the share's.
+func (c *consumer) fences(p *wire.Position) bool { return c.holder != p.Holder }
+
+// takeShare gives a share to the reader that is opening it.
+func (b *Broker) takeShare(ref flat.Ref, holder uint64) {
+	c := b.consumers.pool.Edit(ref)
+	b.countHolder(c.holder, -1)
+	b.countHolder(holder, +1)
+	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
+	b.fold(holder, uint64(b.walk.at))
+}
+
+// dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
+func (b *Broker) dropShares(first *consumer) {
+	b.countHolder(first.holder, -1)
+	for index := uint16(1); index < first.shares; index++ {
+		ref := b.consumers.byName[first.withIndex(index)]
+		b.waive(ref, 0)
+		b.countHolder(b.consumers.pool.At(ref).holder, -1)
+		b.consumers.remove(ref)
+	}
+}
+
+func (b *Broker) countHolder(holder uint64, change int) {
+	if holder == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.consumers.countHolder(holder, change)
+}
+
+func (c *consumers) countHolder(holder uint64, change int) {
+	if c.holders == nil {
+		c.holders = map[uint64]int{}
+	}
+	c.holders[holder] += change
+	if c.holders[holder] == 0 {
+		delete(c.holders, holder)
+	}
+}
+
+// holds reports whether a reader has a share. Any goroutine may call it.
+func (b *Broker) holds(holder uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.consumers.holders[holder] > 0
+}
+
+// encodeFormat3 writes what format 3 adds to a position.
+//
+//	| everywhere | shares | index, holder 8 and held at, unless shares is 0 |
+func (c *consumer) encodeFormat3(e *flat.Encoder) {
+	e.Bool(c.everywhere)
+	e.Uint(uint64(c.shares))
+	if c.shares != 0 {
+		e.Uint(uint64(c.index))
+		e.Word(c.holder)
+		e.Uint(uint64(c.heldAt))
+	}
+}
+
+func (c *consumer) decodeFormat3(d *flat.Decoder) {
+	c.everywhere, c.shares = d.Bool(), uint16(d.AtMost("a number of shares", wire.MaxShares))
+	if c.shares != 0 {
+		c.index, c.holder, c.heldAt = uint16(d.AtMost("a share", uint64(c.shares-1))), d.Word(), wire.Commit(d.Uint())
+	}
+}
+
+// checkShares fails unless every name that was loaded has all its shares.
+func (c *consumers) checkShares(d *flat.Decoder) {
+	for _, v := range c.all() {
+		if v.shares == 0 {
+			continue
+		}
+		next := c.byName[v.withIndex((v.index+1)%v.shares)]
+		if next == 0 || c.pool.At(next).shares != v.shares {
+			d.Fail("consumer %q lacks some of its %d shares", v.name, v.shares)
+			return
+		}
+	}
+}
