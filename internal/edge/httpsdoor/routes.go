@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/upload"
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -87,8 +88,9 @@ func serving(handle func(*call) error) http.HandlerFunc {
 		} else if err = handle(c); err != nil {
 			c.charge()
 		}
-		if err != nil && r.Context().Err() != nil {
+		if err != nil && r.Context().Err() != nil && edge.Reason(err).Code != wire.CodeBusy {
 			// Whatever broke the call off is not the caller's mistake, and another edge can serve it.
+			// An upload that was pushed out also ends its context, and already gives its own reason.
 			w.Header().Set("Connection", "close")
 			err = &wire.Error{Code: wire.CodeBusy, Text: "this edge is stopping; the request may still run, so repeat it at another edge"}
 		}
