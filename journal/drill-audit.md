@@ -105,3 +105,13 @@ doubling are checked for them all the same.
   defensible. The format says every message, and taking it at its word is what found that stall.
 - **A position pins the whole log,** not only its prefix, so one left by an earlier drill would fill the disk in the next.
   A drill now moves those along with its own.
+
+## A witness that never finished
+
+On separate machines, a primary that had been killed for 20 s was reported as not read to the end. We no longer had that run's records.
+Two runs of `8c068cd` on one machine, with the same kill beside devices that loop, passed their audits, and the replica served every read once it was back.
+
+The drill had two faults that give that report. The witness of a replica that was away reads its whole log a second time after the run. With gigabytes retained it ends
+minutes after the others, though the docs said "soon". A merge before then printed exactly the message that we had seen, as leaving out that record confirmed. And a witness gave up
+after 20 s without a record, even while its replica was catching up. We think that the first was the cause. A merge now says which record is missing or why it is short, and a witness waits
+while its replica makes progress.

@@ -41,7 +41,7 @@ type Plan struct {
 }
 
 // Drawn names the scenario that is drawn from the seed in the overrides.
-const Drawn = "drawn"
+const Drawn = scenario.Drawn
 
 // drawnRamp gives a whole fleet the seconds that it needs for its first handshakes.
 const drawnRamp = 18

@@ -18,6 +18,9 @@ const (
 	composedDuration = 28
 )
 
+// Drawn stands in place of a file's name for a scenario that Compose draws.
+const Drawn = "drawn"
+
 // fullRate is about the writes a second that five of the machines in docs/performance.md can carry.
 const fullRate = 500_000
 

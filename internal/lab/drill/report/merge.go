@@ -205,6 +205,10 @@ func (r *Report) addNotes(set *record.Set) {
 				i, s[0][0]+1, s[len(s)-1][1])
 		}
 	}
+	limited := slices.ContainsFunc(set.Scenario.Events, func(e scenario.Event) bool { return e.Rate+e.StreamRate > 0 })
+	if scale := r.Overrides.Scale; limited && scale != 0 && r.Scenario != scenario.Drawn {
+		note("The fleet was scaled by %g, and the rates of the scenario's caps were not, so they may have held nothing back, or far too much.", scale)
+	}
 	if late := set.ShardsEnded - set.ObserverEnded; late > 0 {
 		note("A shard ran for %.1f s after the observer had stopped.", late.Seconds())
 	}

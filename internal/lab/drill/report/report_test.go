@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
 )
 
 // The records in testdata are of format 1, and must stay readable. They hold their scenario, and come from
@@ -54,6 +55,17 @@ func TestAGroupsWaitStandsBesideThatOfItsLinksAlone(t *testing.T) {
 		if g.LinksAloneP99 < g.Latency.P50 || g.LinksAloneP99 > g.Latency.P999 || !strings.Contains(r.Summary(), g.LinksAloneP99.String()) {
 			t.Errorf("%s has round trips of %v s and a p99 of %v, and its links alone are given %v", group.Name, group.Link.RTT, g.Latency.P99, g.LinksAloneP99)
 		}
+	}
+}
+
+func TestAScaledRunSaysThatItsCapsWereNotScaled(t *testing.T) {
+	set, warning := golden(t), "the scenario's caps were not"
+	if summary := New(set).Summary(); strings.Contains(summary, warning) {
+		t.Errorf("without a cap: %s", summary)
+	}
+	set.Scenario.Events = append(set.Scenario.Events, scenario.Event{Action: scenario.Cap, On: scenario.OnReplicas, Rate: 50e6})
+	if summary := New(set).Summary(); !strings.Contains(summary, warning) {
+		t.Errorf("with a cap: %s", summary)
 	}
 }
 
