@@ -129,4 +129,4 @@ A fifth lane gave every seed a new path. Seeds 1 to 900,000 then found what the 
 
 A second review found that last excuse still wider than its cause, since any lagging edge brings it on. It excuses only a needless `truncated`, and never a skipped record.
 
-The review of the fix for 612538 found an older flaw, which remains. After a reboot with writes in flight, while slots are scarce, the client gives up its session and forgets that `Register` wants one. That call then waits until its context ends. Writes are not affected.
+The review of the fix for 612538 found an older flaw, since mended. After a reboot with writes in flight, while slots were scarce, the client gave up its session and forgot that `Register` wanted one.
