@@ -20,7 +20,6 @@ func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Me
 		}
 		c.admission.probed(now, waiter.credential, waiter.nonce, answer)
 	case *command:
-		c.commands.returned(waiter)
 		if answer != nil && answer.Result == wire.RetryLater {
 			waiter.body = c.commands.unpack(waiter, body) // it may wait for another try
 		}
@@ -56,7 +55,6 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 	if m != nil && !conn.closed {
 		cmd.asker.Answer(m)
 	}
-	c.commands.crowd.served += cmd.size
 	c.commands.finish(cmd)
 }
 

@@ -18,17 +18,16 @@ type command struct {
 	conn  *Conn
 	asker Asker
 	// body is borrowed unless the command waits, and nil while the uplink has it.
-	body     []byte
-	size     int
-	heard    wire.Commit   // what the uplink had heard when it arrived
-	arrived  time.Duration // when it began to wait
-	waiting  bool          // as an early arrival, or a registration without a credit
-	slots    uint32        // of the credential's inFlight
-	credit   bool          // it uses one of the edge's credits for registrations
-	flowing  bool          // it counts in its credential's flow
-	outsized bool          // and among the outsized light ones
-	next     *command      // in the backlog
-	buffer   *[]byte       // holds the body there
+	body    []byte
+	size    int
+	heard   wire.Commit   // what the uplink had heard when it arrived
+	arrived time.Duration // when it began to wait
+	waiting bool          // as an early arrival, or a registration without a credit
+	slots   uint32        // of the credential's inFlight
+	credit  bool          // it uses one of the edge's credits for registrations
+	queued  bool          // it has waited in the queue
+	next    *command      // there
+	buffer  *[]byte       // holds the body there
 	// lostRaces is how often the table has turned this registration away in spite
 	// of a credit.
 	lostRaces uint8
@@ -47,10 +46,8 @@ type commands struct {
 	waitingBytes                     int
 	spare                            []*command
 
-	backlog  backlog
-	crowd    crowd
-	outsized outsized
-	booked   time.Duration // the latest time at which a bulk request was told to return
+	queue  queue
+	booked time.Duration // the latest time at which a request was told to return
 
 	// Scratch space.
 	trimmed          []byte

@@ -29,7 +29,7 @@ type Conn struct {
 	terms       *Terms
 	closer      Closer // nil for a visit
 	credential  *credential
-	allowance   *allowance
+	fleet       string
 	id          uint64
 	heard       time.Duration
 	knew        wire.Commit   // what the uplink had heard when it opened, or was last answered about a position
@@ -93,7 +93,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 	}
 	c.lastConn++
 	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now, knew: c.Uplink.Heard()}
-	conn.allowance = c.allowanceOf(&identity)
+	conn.fleet = fleetOf(&identity)
 	conn.readsGroup = c.firstReadsGroup(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++

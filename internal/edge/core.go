@@ -9,7 +9,7 @@
 // A door (door.go) makes a Request of what a client sent, and gives it to
 // Receive. A request for the log then passes these stages, one file each:
 //
-//	retries.go -> shed.go -> throttle.go -> order.go -> admission.go -> backlog.go -> uplink
+//	retries.go -> shed.go -> throttle.go -> order.go -> admission.go -> queue.go -> uplink
 //
 // Its answer comes back through answers.go, to the Asker that the door named.
 //
@@ -46,10 +46,10 @@ type Config struct {
 	MaxWaitingBytes int
 	// MaxBatchBytes is the size at which a batch is full.
 	MaxBatchBytes int
-	// LightBytes is what a gateway may send in a second without having a backlog.
-	LightBytes int
-	// BulkBytes, if set, fixes the window for backlogs, which otherwise follows the primary's pace.
-	BulkBytes int
+	// Grant, if set, replaces what the primary grants.
+	Grant int
+	// Sharing is how the queue is shared.
+	Sharing Sharing
 }
 
 // The default limits.
@@ -57,7 +57,6 @@ const (
 	DefaultMaxPendingBytes = 64 << 20
 	DefaultMaxWaitingBytes = 32 << 20
 	DefaultMaxBatchBytes   = 48 << 10
-	DefaultLightBytes      = 2 << 10
 )
 
 // A Core is one edge.
@@ -66,7 +65,6 @@ type Core struct {
 	Uplink *uplink.Uplink
 
 	config Config
-	light  allowance
 	jitter jitter
 	stats  Stats
 
@@ -89,18 +87,17 @@ func New(config Config) *Core {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	c := &Core{
 		config: config, jitter: jitter{random},
-		light:       allowance{class: uplink.LightClass, bytes: cmp.Or(config.LightBytes, DefaultLightBytes), weight: 1},
 		credentials: make(map[wire.Key]*credential),
 		timers:      credentialHeap{which: timerHeap},
 		revoked:     make(map[wire.Key]uint64),
 	}
 	c.Uplink = uplink.New(uplink.Config{
 		Replicas: config.Replicas, FirstID: random.Uint64() >> 1,
-		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes), BulkBytes: config.BulkBytes,
+		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes), Grant: config.Grant,
 	}, downlink{c})
 	c.commands = commands{
 		uplink:          c.Uplink,
-		backlog:         backlog{flows: credentialHeap{which: backlogHeap}},
+		queue:           queue{cohorts: cohorts{sharing: config.Sharing, byKey: make(map[cohortKey]*cohort)}},
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes),
 		maxWaitingBytes: cmp.Or(config.MaxWaitingBytes, DefaultMaxWaitingBytes),
 	}
@@ -203,14 +200,13 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 		return Outcome{Pause: commandCost, Backlog: true}
 	}
 	c.sequencer.take(now, c.commands.accept(conn, r, asker))
-	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.flow.class == uplink.BulkClass}
+	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.pendingBytes > turnBytes}
 }
 
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
-	c.commands.judgeCrowd(now)
-	c.commands.outsized.tick(now)
+	c.commands.queue.cohorts.review(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -22,21 +21,6 @@ func TestManyGatewaysShareOneBatch(t *testing.T) {
 	a.expect("1:applied 2:applied")
 	b.expect("1:applied")
 	w.requireIdle()
-}
-
-func TestOnlyAThinLinkRests(t *testing.T) {
-	w := newWorld(t, 100, Config{})
-	a, b := w.registered("a"), w.registered("b")
-	a.submit(1)
-	w.take()
-	if rest := w.core.Uplink.Rest(w.now+4*uplink.MinRest, 100); rest != 2*uplink.MinRest {
-		t.Fatalf("a thin link rests for %v, want %v", rest, 2*uplink.MinRest)
-	}
-	b.submitWrites(1, writeOf("t", strings.Repeat("x", 4*uplink.AmpleBytes)))
-	w.take()
-	if rest := w.core.Uplink.Rest(w.now+4*uplink.MinRest, 100); rest != 0 {
-		t.Fatalf("a busy link rests for %v", rest)
-	}
 }
 
 func TestFailoverIsOneSlowReply(t *testing.T) {

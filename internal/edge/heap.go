@@ -9,7 +9,7 @@ import (
 const (
 	timerHeap = iota
 	queueHeap
-	backlogHeap
+	flowHeap
 	heapCount
 )
 
@@ -62,7 +62,11 @@ func (h *credentialHeap) remove(cred *credential) {
 func (h *credentialHeap) Len() int { return len(h.members) }
 
 func (h *credentialHeap) Less(i, j int) bool {
-	return h.members[i].heaps[h.which].key < h.members[j].heaps[h.which].key
+	a, b := h.members[i], h.members[j]
+	if a.heaps[h.which].key == b.heaps[h.which].key && h.which == flowHeap {
+		return a.flow.arrival < b.flow.arrival
+	}
+	return a.heaps[h.which].key < b.heaps[h.which].key
 }
 
 func (h *credentialHeap) Swap(i, j int) {

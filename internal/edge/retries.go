@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -27,7 +26,7 @@ type inFlight struct {
 
 const writelessSlot = wire.MaxWindow
 
-// The answer to a backlog's write counts as on its way for as long as the write
+// The answer to a write that was queued counts as on its way for as long as the write
 // waited, if that was minCrossing, and for at most maxCrossing. No client repeats sooner.
 const (
 	minCrossing = 100 * time.Millisecond
@@ -93,7 +92,7 @@ func (cs *commands) trim(conn *Conn, r *Request) {
 func (f *inFlight) answered(now time.Duration, cmd *command, a *wire.Answer) {
 	waited := now - cmd.arrived
 	ran := len(a.Replies) > 0 && a.Replies[len(a.Replies)-1].Result == wire.Applied
-	if ran && waited >= minCrossing && cmd.conn.terms.Pipelined && cmd.conn.credential.flow.class == uplink.BulkClass {
+	if ran && waited >= minCrossing && cmd.conn.terms.Pipelined && cmd.queued {
 		f.expire(now)
 		f.crossing, f.crossed, cmd.slots = f.crossing|cmd.slots, now+min(waited, maxCrossing), 0
 	}
@@ -114,7 +113,7 @@ func (cred *credential) adopt(conn *Conn, r *Request, asker Asker) bool {
 }
 
 // straggles reports whether r has writes of an earlier session than those that wait in the
-// backlog from its connection. Its client has moved on, or will repeat it once those have gone.
+// queue from its connection. Its client has moved on, or will repeat it once those have gone.
 func (cred *credential) straggles(conn *Conn, r *Request) bool {
 	last := cred.flow.last
 	return last != nil && last.conn == conn && conn.terms.Pipelined && r.writes > 0 &&

@@ -16,9 +16,9 @@ type Stats struct {
 
 	Connections       int   `json:"connections"`
 	PendingBytes      int   `json:"pending_bytes"`
-	BacklogBytes      int   `json:"backlog_bytes"` // of those, waiting for their share
-	Backlogs          int   `json:"backlogs"`      // credentials with such bytes
-	BulkWindow        int   `json:"bulk_window_bytes"`
+	BacklogBytes      int   `json:"backlog_bytes"`     // of those, waiting for their share
+	Backlogs          int   `json:"backlogs"`          // credentials with such bytes
+	Grant             int   `json:"bulk_window_bytes"` // what the primary lets it have unanswered
 	WaitingBytes      int   `json:"waiting_bytes"`
 	Waiting           int   `json:"waiting"` // registrations in the queue
 	LongestWaitMillis int64 `json:"longest_wait_ms"`
@@ -50,8 +50,8 @@ func (c *Core) Stats(now time.Duration) Stats {
 	s.Primary, s.View, s.Commit, s.Links = up.Primary, up.View, c.Uplink.Commit(), up.Links
 	s.Batches, s.Resubmitted, s.AnswerTimes = up.Batches, up.Resubmitted, up.AnswerTimes
 	s.PendingBytes, s.WaitingBytes = c.commands.pendingBytes(), c.commands.waitingBytes
-	b := &c.commands.backlog
-	s.BacklogBytes, s.Backlogs, s.Backlogged, s.BulkWindow = b.bytes, b.flows.Len(), b.waited, up.BulkWindow
+	q := &c.commands.queue
+	s.BacklogBytes, s.Backlogs, s.Backlogged, s.Grant = q.bytes, q.flows, q.waited, c.Uplink.Grant()
 	s.Waiting, s.Credits = c.admission.queue.Len(), c.admission.credits
 	if front := c.admission.queue.first(); front != nil {
 		s.LongestWaitMillis = (now - front.applicant.waitingSince).Milliseconds()

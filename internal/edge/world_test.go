@@ -96,13 +96,13 @@ func (w *world) pass(d time.Duration) {
 func (w *world) requireIdle() {
 	w.t.Helper()
 	c := w.core
-	if c.Uplink.PendingBytes() != 0 || c.Uplink.Stats().InFlightBytes != 0 || c.commands.waitingBytes != 0 || c.commands.backlog.bytes != 0 ||
-		c.commands.outsized.bytes != 0 || c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
+	if c.Uplink.PendingBytes() != 0 || !c.Uplink.HasRoom() || c.commands.waitingBytes != 0 || c.commands.queue.bytes != 0 ||
+		c.commands.queue.flows != 0 || c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}
 	for _, cred := range c.credentials {
 		cred.inFlight.expire(w.now + maxCrossing)
-		if cred.pending != 0 || cred.flow.unanswered != 0 || cred.latest != nil || cred.pendingBytes != 0 || cred.inFlight.prints != (inFlight{}).prints {
+		if cred.pending != 0 || cred.latest != nil || cred.pendingBytes != 0 || cred.inFlight.prints != (inFlight{}).prints {
 			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.inFlight.prints)
 		}
 	}

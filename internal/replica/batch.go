@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -74,7 +73,7 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		return nil // the edge sends it again when it hears of the next view
 	case b.Probe:
 		return n.peek(from, b, nil, (*broker.Broker).Probe)
-	case !n.hasQueueRoom(from, b) || r.survey.Format > t.format:
+	case !n.hasQueueRoom(from) || r.survey.Format > t.format:
 		n.counts.Shed++
 		return n.peek(from, b, nil, (*broker.Broker).Peek)
 	case b.Control:
@@ -85,21 +84,15 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 
 // log sends a batch, or the logged part of a division, on its way into the log.
 func (n *Node) log(from *Edge, b *wire.Batch, survey wire.Survey, d *division) {
-	from.waited, from.batched = time.Duration(b.Waited)*time.Millisecond, n.host.Now()
-	n.take(sender{edge: from, id: b.ID, division: d, numbers: survey.Numbers, deadlines: survey.Deadlines}, b)
+	n.enqueue(sender{edge: from, id: b.ID, division: d, batch: n.enter(from, b), numbers: survey.Numbers, deadlines: survey.Deadlines}, b.Commands)
 	n.propose()
 }
 
 // hasQueueRoom always has room for an edge with nothing queued, so that a few
-// busy edges cannot shut out the rest. Bulk cannot use up the others' room.
-func (n *Node) hasQueueRoom(e *Edge, b *wire.Batch) bool {
-	limit, shares := n.config.EdgeQueueBytes, 4
-	if b.Bulk {
-		shares = 3
-	} else if b.Priority || b.Control {
-		shares = 5
-	}
-	return e.queuedBytes == 0 || e.queuedBytes < limit && n.term.queuedBytes < shares*limit
+// busy edges cannot shut out the rest. Edges that keep to their grants never lack it.
+func (n *Node) hasQueueRoom(e *Edge) bool {
+	limit := n.config.EdgeQueueBytes
+	return e.queuedBytes == 0 || e.queuedBytes < limit && n.term.queuedBytes < 4*limit
 }
 
 // Backlogged reports that the host should read no more from the link for now.

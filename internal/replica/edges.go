@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/fetches"
+	"corvale.example/harrowgate/internal/replica/grant"
 )
 
 // stateEvery is the longest that an edge goes without a State frame.
@@ -29,10 +30,9 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
-	bulkServed  uint64 // see intake.takeBulk
-	// waited is the Waited of its last batch, which came at batched.
-	waited, batched time.Duration
-	reads           fetches.Link
+	share       *grant.Share // nil until its first batch of a term
+	granted     wire.Grant   // as it was last told
+	reads       fetches.Link
 }
 
 // edges are the links that are told the node's state.
@@ -78,6 +78,9 @@ func (n *Node) Connect(speaks wire.Format, send func(frame []byte)) (*Edge, erro
 // Disconnect ends a link. Its batches may still be logged.
 func (n *Node) Disconnect(e *Edge) {
 	n.edges.remove(e)
+	if n.term != nil {
+		n.term.grants.Remove(e.share)
+	}
 	if e.send != nil {
 		n.formats.edges[e.speaks]--
 	}
@@ -173,5 +176,6 @@ func (n *Node) answer(e *Edge, frame []byte) {
 	if n.applied.Pressure && e.place >= 0 {
 		n.tell(e)
 	}
+	n.sendGrant(e)
 	e.send(frame)
 }

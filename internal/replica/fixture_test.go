@@ -119,6 +119,7 @@ type link struct {
 	edge    *Edge
 	types   []wire.Type
 	state   wire.State
+	grant   wire.Grant
 	revoked []wire.Revocation
 	answers map[uint64]wire.Frame // the first of each batch
 	records []wire.Delivery
@@ -141,6 +142,8 @@ func (l *link) take(f wire.Frame) (err error) {
 	switch f.Type() {
 	case wire.TypeState:
 		err = l.state.Decode(f.Body())
+	case wire.TypeGrant:
+		err = l.grant.Decode(f.Body())
 	case wire.TypeRevoked:
 		var m wire.Revoked
 		err = m.Decode(f.Body())

@@ -58,12 +58,12 @@ func (n *Node) raiseFormat() {
 	}
 	now := n.host.Now()
 	if n.Format() < wire.OldestFormat && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
-		n.seal(t.newProposal(), now) // no edge is served until the log has left format 1
+		n.seal(t.newProposal(now), now) // no edge is served until the log has left format 1
 	}
 	if replicas, edgeLinks := n.FormatLaggards(); len(replicas)+edgeLinks > 0 {
 		t.heldBack = now
 	} else if now-t.heldBack >= n.config.SwitchAfter && n.vsr.CanPropose() {
 		t.format = n.config.Format
-		n.seal(t.newProposal(), now)
+		n.seal(t.newProposal(now), now)
 	}
 }

@@ -64,9 +64,6 @@ type Config struct {
 	// EdgeQueueBytes from one edge, and four times as much from all, may wait
 	// for the log. Further batches are answered without it. 16 MiB.
 	EdgeQueueBytes int
-	// IntakeBytes, if set, fixes the window of the primary's pipeline, which
-	// otherwise follows its pace.
-	IntakeBytes int
 
 	// Preferred, if set, is the replica that should lead while nothing speaks against it.
 	Preferred *int

@@ -5,15 +5,16 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/grant"
 )
 
 // A proposal is the commands of one entry, and who waits for their answers.
 type proposal struct {
-	buf      []byte // room for the header, then the commands; nil once proposed
-	numbers  int
-	proposed time.Duration
-	senders  []sender
-	parts    []broker.Part // one for each sender
+	buf     []byte // room for the header, then the commands; nil once proposed
+	numbers int
+	begun   time.Duration // when its first command came
+	senders []sender
+	parts   []broker.Part // one for each sender
 }
 
 // A sender is an edge's batch, an operator's change, or neither.
@@ -21,6 +22,7 @@ type sender struct {
 	edge     *Edge
 	id       uint64
 	division *division // if only a part of the batch is logged
+	batch    grant.Batch
 	change   *change
 
 	size, numbers int
@@ -51,7 +53,10 @@ func (n *Node) deliver(p *proposal) {
 		if t.unapplied == p {
 			t.unapplied = nil
 		}
-		t.intake.passed(now, now-p.proposed)
+		for _, s := range p.senders {
+			s.batch.Leave(now)
+		}
+		t.grants.Passed(now, now-p.begun)
 	}
 	for i, s := range p.senders {
 		switch {

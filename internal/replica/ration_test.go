@@ -33,7 +33,7 @@ func submitOf(name string, request wire.RequestNum, size int, topics ...string) 
 func (l *link) command(request wire.RequestNum, valve string) wire.Result {
 	c := submitOf("control", request, 200, valve)
 	c.Priority = true
-	id := l.sendCommands(wire.Batch{Priority: true}, c)
+	id := l.sendCommands(wire.Batch{}, c)
 	l.drain()
 	return l.outcome(id)
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/grant"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -28,8 +29,8 @@ const (
 type term struct {
 	view        vsr.View
 	queue       []*proposal // only the last still takes commands
-	intake      intake
-	queuedBytes int // in the intake too
+	grants      grant.Controller
+	queuedBytes int
 	spare       []byte
 	changes     []*change // unfinished
 
@@ -64,9 +65,6 @@ func (n *Node) followView() {
 		for _, p := range t.queue {
 			t.dequeued(p)
 		}
-		for _, b := range slices.Concat(t.intake.light, t.intake.bulk) {
-			b.edge.queuedBytes -= b.size
-		}
 		for _, c := range t.changes {
 			c.finish(0, ErrNotPrimary)
 		}
@@ -75,10 +73,9 @@ func (n *Node) followView() {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
-		n.term.intake.lightWindow = lightWindow.FixedAt(n.config.IntakeBytes)
-		n.term.intake.bulkWindow = bulkWindow.FixedAt(n.config.IntakeBytes)
+		n.term.grants.Most = n.config.EdgeQueueBytes / 2
 		for _, e := range n.edges.list {
-			e.bulkServed = 0 // as the intake's level is
+			e.share, e.granted = nil, wire.Grant{}
 		}
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
@@ -94,7 +91,7 @@ func (n *Node) followView() {
 func (n *Node) enqueue(s sender, commands []byte) {
 	t := n.term
 	if last := len(t.queue) - 1; last < 0 || len(t.queue[last].buf)+len(commands) > vsr.HeaderSize+min(n.config.EntryBytes, fullBytes) {
-		t.queue = append(t.queue, t.newProposal())
+		t.queue = append(t.queue, t.newProposal(n.host.Now()))
 	}
 	p := t.queue[len(t.queue)-1]
 	s.size = len(commands)
@@ -114,8 +111,8 @@ func (t *term) countQueued(s *sender, bytes int) {
 	}
 }
 
-func (t *term) newProposal() *proposal {
-	p := &proposal{buf: slices.Grow(t.spare[:0], vsr.HeaderSize)[:vsr.HeaderSize]}
+func (t *term) newProposal(now time.Duration) *proposal {
+	p := &proposal{begun: now, buf: slices.Grow(t.spare[:0], vsr.HeaderSize)[:vsr.HeaderSize]}
 	t.spare = nil
 	return p
 }
@@ -133,12 +130,11 @@ func (n *Node) propose() {
 		return
 	}
 	now := n.host.Now()
-	n.admitWaiting(now)
 	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) {
 		p := t.queue[0]
 		if !t.mayStamp(p, now) {
 			if n.vsr.InFlight() == 0 {
-				n.seal(t.newProposal(), now)
+				n.seal(t.newProposal(now), now)
 			}
 			break
 		}
@@ -147,7 +143,7 @@ func (n *Node) propose() {
 		n.seal(p, now)
 	}
 	if (n.wantsIdleEntry(now) || n.leadIsWrong()) && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
-		n.seal(t.newProposal(), now)
+		n.seal(t.newProposal(now), now)
 	}
 }
 
@@ -166,7 +162,7 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		p.numbers++
 	}
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
-	p.proposed, t.unapplied = now, p
+	t.unapplied = p
 	n.counts.Entries++
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

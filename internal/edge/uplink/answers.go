@@ -59,12 +59,11 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message)
 	}
 	u.stats.AnswerTimes.add(now-b.oldest, len(b.items))
-	if i < u.batches.sent {
-		u.timeTrip(now, b)
+	if i < u.batches.sent && b.class == WriteClass {
+		u.trip += (now - b.sent - u.trip) / 8
 	}
 	u.batches.retire(i)
 	u.clients.BatchAnswered(now)
-	u.watchBacklog(now)
 	return nil
 }
 

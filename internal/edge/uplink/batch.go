@@ -17,17 +17,14 @@ const (
 	maxSpareBytes   = 8 << 20
 )
 
-// A Class is a sort of batch. A command is never overtaken by a later one of its
-// own class, or of a class that follows in this list.
+// A Class is a sort of batch. Commands of one class keep their order.
 type Class uint8
 
 // The classes.
 const (
-	PriorityClass Class = iota // passes the others, here and at the primary
-	ControlClass               // as that, and logged even when the disk is nearly full
-	ProbeClass                 // answered without the log
-	LightClass
-	BulkClass // takes what the others leave; see Uplink.HasBulkRoom
+	ControlClass Class = iota // logged even when the disk is nearly full
+	ProbeClass                // answered without the log
+	WriteClass                // see Uplink.HasRoom
 	classCount
 )
 
@@ -46,24 +43,19 @@ type item struct {
 	body, end int32
 }
 
-func (b *batch) size() int { return len(b.frame) + len(b.items)*CommandOverhead }
-
 // batches holds every batch from its first command until its answer. A batch is
-// open, then closed, and then numbered when it is first sent.
+// open until it is full or due, and is then numbered.
 type batches struct {
-	maxBytes int
-	open     [classCount]*batch
-	// urgent holds the closed batches of the classes before LightClass, and ordinary the rest.
-	urgent, ordinary []*batch
-	numbered         []*batch // nil once answered
-	firstID          uint64   // of numbered[0]
-	sent             int      // how many of numbered the present primary has been sent
-	inFlight         int      // how many of those are unanswered
-	// bytes is the size of all batches, inFlightBytes of those in flight, and
-	// bulkBytes of those in BulkClass.
-	bytes, inFlightBytes, bulkBytes int
-	spare                           []*batch
-	spareBytes                      int // the capacity of their frames
+	maxBytes   int
+	open       [classCount]*batch
+	numbered   []*batch // nil once answered
+	firstID    uint64   // of numbered[0]
+	sent       int      // how many of numbered the present primary has been sent
+	inFlight   int      // how many of those are unanswered
+	bytes      int      // the size of all batches
+	writeBytes int      // the commands of those in WriteClass
+	spare      []*batch
+	spareBytes int // the capacity of their frames
 }
 
 // Add copies a command, which reached the edge at the given time, into a batch.
@@ -74,7 +66,7 @@ func (u *Uplink) Add(arrived time.Duration, class Class, cmd *wire.Command, wait
 		if cap(b.frame) > 2*len(b.frame) {
 			b.frame = slices.Clone(b.frame) // it may wait long, and is charged by its length
 		}
-		s.close(class)
+		s.close()
 	}
 	b := s.open[class]
 	if b == nil {
@@ -83,15 +75,16 @@ func (u *Uplink) Add(arrived time.Duration, class Class, cmd *wire.Command, wait
 	b.frame, b.oldest = cmd.Append(b.frame), min(b.oldest, arrived)
 	end := len(b.frame)
 	b.items = append(b.items, item{waiter: waiter, body: int32(end - len(cmd.Body)), end: int32(end)})
-	s.count(class, cmd.Size()+CommandOverhead)
+	s.count(class, cmd.Size(), 1)
 }
 
 // PendingBytes returns the size of the commands that await their answers.
 func (u *Uplink) PendingBytes() int { return u.batches.bytes }
 
-func (s *batches) count(class Class, bytes int) {
-	if s.bytes += bytes; class == BulkClass {
-		s.bulkBytes += bytes
+func (s *batches) count(class Class, bytes, commands int) {
+	s.bytes += bytes + commands*CommandOverhead
+	if class == WriteClass {
+		s.writeBytes += bytes
 	}
 }
 
@@ -105,36 +98,20 @@ func (s *batches) begin(class Class, arrived time.Duration) *batch {
 	}
 	b.class, b.oldest = class, arrived
 	s.open[class] = b
-	s.count(class, b.size())
 	return b
 }
 
-// close closes the open batch of a class, after those that it must not overtake.
-func (s *batches) close(through Class) {
-	for class, b := range s.open[:through+1] {
-		switch s.open[class] = nil; {
-		case b == nil:
-		case b.class < LightClass:
-			s.urgent = append(s.urgent, b)
-		default:
-			s.ordinary = append(s.ordinary, b)
+// close numbers the open batches.
+func (s *batches) close() {
+	for class, b := range s.open {
+		if b != nil {
+			s.open[class], s.numbered = nil, append(s.numbered, b)
 		}
 	}
 }
 
-// isOpen reports whether any of these classes has an open batch.
-func (s *batches) isOpen(from, through Class) bool {
-	return slices.ContainsFunc(s.open[from:through+1], func(b *batch) bool { return b != nil })
-}
-
-// number gives the first batch of a queue its id.
-func (s *batches) number(queue *[]*batch) {
-	s.numbered = append(s.numbered, (*queue)[0])
-	*queue = slices.Delete(*queue, 0, 1)
-}
-
 // rewind has every unanswered batch sent again, in its first order.
-func (s *batches) rewind() { s.sent, s.inFlight, s.inFlightBytes = 0, 0, 0 }
+func (s *batches) rewind() { s.sent, s.inFlight = 0, 0 }
 
 // find returns the index of an unanswered batch that has been sent, or -1.
 func (s *batches) find(id uint64) int {
@@ -149,10 +126,9 @@ func (s *batches) find(id uint64) int {
 func (s *batches) retire(i int) {
 	b := s.numbered[i]
 	s.numbered[i] = nil
-	s.count(b.class, -b.size())
+	s.count(b.class, wire.BatchHeadSize-len(b.frame), -len(b.items))
 	if i < s.sent {
 		s.inFlight--
-		s.inFlightBytes -= b.size()
 	}
 	answered := 0
 	for answered < len(s.numbered) && s.numbered[answered] == nil {
@@ -168,6 +144,3 @@ func (s *batches) retire(i int) {
 		s.spare, s.spareBytes = append(s.spare, b), s.spareBytes+cap(b.frame)
 	}
 }
-
-// UrgentBytes is the part of PendingBytes that is not in BulkClass.
-func (u *Uplink) UrgentBytes() int { return u.batches.bytes - u.batches.bulkBytes }

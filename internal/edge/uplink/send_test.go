@@ -7,28 +7,49 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-func TestBatchSaysHowLongTheBacklogHasStood(t *testing.T) {
-	u := New(Config{Replicas: 1, MaxBatchBytes: 1 << 10, BulkBytes: 1}, nil)
+func following(t *testing.T) (u *Uplink, send func(now time.Duration) wire.Batch) {
+	u = New(Config{Replicas: 2, MaxBatchBytes: 1 << 10}, nil)
 	u.cluster.primary = 0
-	// exchange sends a new command and takes its answer. A backlog has the next one ready by then.
-	exchange := func(now time.Duration, refilled bool) uint32 {
-		var batch wire.Batch
-		u.Add(now, BulkClass, &wire.Command{Kind: wire.KindSubmit}, nil)
-		if refilled {
-			u.watchBacklog(now)
-		}
+	return u, func(now time.Duration) (batch wire.Batch) {
+		u.Add(now, WriteClass, &wire.Command{Kind: wire.KindSubmit, Body: make([]byte, 100)}, nil)
 		if err := batch.Decode(wire.Frame(u.AppendOutbound(now, nil, 0)).Body()); err != nil {
 			t.Fatal(err)
 		}
-		u.batches.retire(0)
-		return batch.Waited
+		return batch
 	}
-	exchange(time.Minute, true)
-	if waited := exchange(time.Minute+300*time.Millisecond, true); waited != 256 {
-		t.Errorf("behind a backlog of 300 ms, a batch says %d", waited)
+}
+
+func TestBatchSaysHowLongTheQueueHasStood(t *testing.T) {
+	u, send := following(t)
+	u.Queued(time.Minute)
+	u.Queued(time.Minute + 200*time.Millisecond)
+	if waited := send(time.Minute + 300*time.Millisecond).Waited; waited != 256 {
+		t.Errorf("behind a queue of 300 ms, a batch says %d", waited)
 	}
-	u.watchBacklog(2 * time.Minute)
-	if waited := exchange(3*time.Minute, false); waited != 0 {
-		t.Errorf("long after the backlog, a batch says %d", waited)
+	u.Drained()
+	u.Queued(2 * time.Minute)
+	u.Drained()
+	if waited := send(2 * time.Minute).Waited; waited != 1 {
+		t.Errorf("after a queue that came and went, a batch says %d", waited)
+	}
+	if waited := send(3 * time.Minute).Waited; waited != 0 {
+		t.Errorf("long after the queue, a batch says %d", waited)
+	}
+}
+
+func TestOnlyThePrimarysGrantCountsAndOnlyABusyLinkRests(t *testing.T) {
+	u, send := following(t)
+	for from, bytes := range []uint32{200, 1 << 20} {
+		if err := u.Frame(0, from, (&wire.Grant{Bytes: bytes, Pace: 2000}).Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	send(0)
+	if !u.HasRoom() || u.Rest(0, 100) != 0 {
+		t.Errorf("after the first batch, room is %t and the rest %v", u.HasRoom(), u.Rest(0, 100))
+	}
+	send(0)
+	if u.HasRoom() || u.Rest(0, 100) != 2*time.Millisecond || u.Rest(0, ampleBytes) != 0 {
+		t.Errorf("after the second, room is %t and the rests %v and %v", u.HasRoom(), u.Rest(0, 100), u.Rest(0, ampleBytes))
 	}
 }

@@ -8,19 +8,16 @@ type Stats struct {
 	View    uint64
 	Links   int // replicas heard from
 
-	BulkWindow    int // bytes
-	InFlightBytes int // sent to the primary, and not answered
-	Batches       uint64
-	Resubmitted   uint64 // batches
-	WentBack      uint64 // times that the replicas proved to have lost what the edge had heard of
-	AnswerTimes   Histogram
+	Batches     uint64
+	Resubmitted uint64 // batches
+	WentBack    uint64 // times that the replicas proved to have lost what the edge had heard of
+	AnswerTimes Histogram
 }
 
 // Stats returns the uplink's state and counts.
 func (u *Uplink) Stats() Stats {
 	s := u.stats
-	s.BulkWindow = u.bulk.Size()
-	s.Primary, s.View, s.InFlightBytes = u.cluster.primary, u.cluster.view, u.batches.inFlightBytes
+	s.Primary, s.View = u.cluster.primary, u.cluster.view
 	for i := range u.cluster.replicas {
 		if u.cluster.replicas[i].up {
 			s.Links++

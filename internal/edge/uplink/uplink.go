@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/window"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -37,8 +36,8 @@ type Config struct {
 	FirstID uint64
 	// MaxBatchBytes is the size at which a batch is full.
 	MaxBatchBytes int
-	// BulkBytes, if set, fixes the size of BulkClass's window.
-	BulkBytes int
+	// Grant, if set, replaces the primary's.
+	Grant int
 }
 
 // An Uplink is one edge's way to the replicas.
@@ -46,10 +45,13 @@ type Uplink struct {
 	clients Clients
 	cluster cluster
 	batches batches
-	bulk    window.Window
 
-	bulkFull   bool          // that window was, after the last answer,
-	bulkFilled time.Duration // and has been since then
+	grant      wire.Grant // the latest
+	fixedGrant int
+	queue      queue
+	trip       time.Duration // the usual time from sending a batch of WriteClass to its answer
+	sentAt     time.Duration // when batches were last sent
+	wasBusy    bool          // batches were unanswered then
 
 	answers []answer // scratch space
 	waiters []any    // likewise
@@ -59,7 +61,7 @@ type Uplink struct {
 // New returns an uplink that has not heard from any replica.
 func New(config Config, clients Clients) *Uplink {
 	return &Uplink{
-		clients: clients, bulk: bulkWindow.FixedAt(config.BulkBytes),
+		clients: clients, fixedGrant: config.Grant,
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
 	}
@@ -84,6 +86,14 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 			return fmt.Errorf("%w: it lists %d, and its cluster has %d", ErrWrongSize, listed, m.Replicas)
 		}
 		u.state(now, from, &m)
+	case wire.TypeGrant:
+		var m wire.Grant
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		if from == u.cluster.primary {
+			u.grant = m // an answer follows, which makes room if this has
+		}
 	case wire.TypeRevoked:
 		var m wire.Revoked
 		if err := m.Decode(frame.Body()); err != nil {

@@ -16,7 +16,7 @@ const BatchHeadSize = HeaderSize + 17
 // a newer view or reconnects.
 //
 //	| id 8 | view 8 | flags 1 | commands |
-//	flags: probe 1, control 2, priority 4, bulk 8, and in the high four bits the length in bits of Waited
+//	flags: probe 1, control 2, two that are ignored, and in the high four bits the length in bits of Waited
 //
 // To build one in place, reserve BatchHeadSize bytes, append each Command, and
 // call Seal.
@@ -27,17 +27,15 @@ type Batch struct {
 	Control  bool // only positions and closes: logged even when the disk is nearly full
 	Commands []byte
 
-	Priority bool `format:"2"` // it may pass other batches
-	Bulk     bool `format:"2"` // it may wait for other batches, and for backups that lag
-	// Waited is how many milliseconds the edge's oldest unanswered command has
-	// waited, or its backlog has stood.
+	// Waited is for how many milliseconds commands have been waiting at the edge for room
+	// in its Grant, or 0 if none has waited since the batch before.
 	// It arrives rounded down to a power of two, and at most as 16,384.
 	Waited uint32 `format:"2"`
 }
 
 func (m *Batch) appendHead(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(Begin(b, TypeBatch), m.ID), m.View)
-	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2)|Flag(m.Priority, 4)|Flag(m.Bulk, 8)|byte(min(bits.Len32(m.Waited), 15))<<4)
+	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2)|byte(min(bits.Len32(m.Waited), 15))<<4)
 }
 
 // Append appends the frame.
@@ -55,7 +53,7 @@ func (m *Batch) Decode(body []byte) error {
 	id, view, flags := c.U64(), c.U64(), c.U8()
 	*m = Batch{
 		ID: id, View: view, Probe: flags&1 != 0, Control: flags&2 != 0, Commands: c.Rest(),
-		Priority: flags&4 != 0, Bulk: flags&8 != 0, Waited: 1 << (flags >> 4) >> 1,
+		Waited: 1 << (flags >> 4) >> 1,
 	}
 	if len(m.Commands) > MaxBatch {
 		return fmt.Errorf("%w: a batch of %d bytes, and the limit is %d", ErrTooLarge, len(m.Commands), MaxBatch)

@@ -70,7 +70,7 @@ func newSlowPrimary(t *testing.T, config Config) *slowPrimary {
 func TestThoseWhoAskLittleDoNotWaitForBacklogs(t *testing.T) {
 	p := newSlowPrimary(t, Config{})
 	urgent := p.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
-	others := []*client{urgent, p.gateway("light"), p.gateway("over its allowance")}
+	others := []*client{urgent, p.gateway("small"), p.gateway("uploader-of-5-kB")}
 	uploaders := p.uploaders(20, 100_000, 16) // 640 ms of the primary's time
 	for range 100 {
 		p.step(uploaders...)
@@ -119,7 +119,7 @@ func TestAWriteNeverOvertakesItsGatewaysBacklog(t *testing.T) {
 			size := wire.MaxPayload
 			if n == 1 || n > 12 {
 				size = 1
-				w.now += time.Minute // its allowance is whole again
+				w.now += time.Minute // it would now belong to another cohort
 			}
 			g.submitWrites(n, writeOf("t", strings.Repeat("x", size)))
 			want = append(want, fmt.Sprint(n, ":applied"))
@@ -127,26 +127,6 @@ func TestAWriteNeverOvertakesItsGatewaysBacklog(t *testing.T) {
 		w.settle()
 		g.expect(strings.Join(want, " "))
 		w.requireIdle()
-	}
-}
-
-func TestPriorityPassesALightOverloadButNotForEver(t *testing.T) {
-	w := newWorld(t, 10000, Config{})
-	for i := range 5000 {
-		w.gateway(fmt.Sprint("g", i)).submitWrites(1, writeOf("t", strings.Repeat("x", 1000)))
-	}
-	for len(w.take()) > 0 { // the link takes all that it may
-	}
-	urgent := w.open(Identity{Name: "urgent", Role: Gateway, Priority: true}, StreamTerms)
-	urgent.submit(1)
-	if batches := w.take(); len(batches) != 1 || !batches[0].Priority {
-		t.Fatalf("%d batches were sent, want one of priority", len(batches))
-	}
-	for n := range wire.RequestNum(10) {
-		urgent.submitWrites(2+n, writeOf("t", strings.Repeat("x", wire.MaxPayload)))
-	}
-	if queued := w.core.Stats(w.now).BacklogBytes; queued < 5*wire.MaxPayload {
-		t.Fatalf("only %d bytes of a priority credential's upload count as a backlog", queued)
 	}
 }
 
@@ -224,9 +204,12 @@ func TestARepeatTakesOverFromACopyWhoseConnectionHasEnded(t *testing.T) {
 }
 
 func TestARepeatThatCrossesItsAnswerStaysOutOfTheLog(t *testing.T) {
-	w := newWorld(t, 100, Config{LightBytes: 1})
+	w := newWorld(t, 100, Config{Grant: 1})
 	g := w.open(Identity{Name: "g", Role: Gateway, Speaks: wire.Format2}, StreamTerms)
+	w.gateway("ahead").submit(1)
+	ahead := w.take()[0]
 	g.submit(1, 2) // both with the registration
+	w.fromReplica(0, w.commit(ahead))
 	first := w.take()[0]
 	g.submit(3, 4)
 	w.now += time.Second

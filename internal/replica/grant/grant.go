@@ -1,0 +1,237 @@
+// Package grant decides, without I/O, how many bytes each edge may have on their way
+// through the primary's pipeline: the log, the quorum and the state machine.
+//
+// Whatever has entered the pipeline delays every later write, so it should hold just
+// enough to stay busy. The rest waits at the edges, which can put it in order.
+//
+// The Controller works in rounds of one trip through the pipeline, and judges each by its
+// quickest trip, since only a standing queue slows them all. It aims for trips that take
+// Slack longer than in an empty pipeline. While they are quicker, it raises the grants of
+// edges that have writes waiting. While they are slower, it lowers all grants in proportion.
+package grant
+
+import (
+	"slices"
+	"time"
+)
+
+// Slack is the queueing that the pipeline may add to a write, beside a quarter of an
+// empty pipeline's trip. Less would let it run dry whenever a machine hesitates.
+const Slack = 12 * time.Millisecond
+
+const (
+	// No grant changes by more than mostChange times in a round.
+	mostChange = 2
+	// An edge that has nothing waiting keeps headroom times what it uses, so that it can absorb
+	// a burst. It loses one part in fadeRounds of any more in each round.
+	headroom   = 3
+	fadeRounds = 32
+	// The edges together have at least leastBytes.
+	leastBytes = 32 << 10
+	// No edge is granted more than its link delivers in longestLoop.
+	longestLoop = 250 * time.Millisecond
+
+	// The trip through an empty pipeline is measured anew after slowRounds in a row that
+	// were too slow, and every remeasureRounds if it matters. Grants are cut to a quarter for
+	// drainRounds, and the quickest trip of those and echoRounds more is taken.
+	slowRounds      = 4
+	remeasureRounds = 64
+	drainRounds     = 2
+	echoRounds = 3
+
+	// The primary takes about one small batch in each batchEvery, from all edges together.
+	batchEvery = 200 * time.Microsecond
+)
+
+// A Share is what the Controller knows of one edge. The zero Share has no grant yet.
+type Share struct {
+	bytes  float64 // its grant
+	inside int     // its bytes in the pipeline
+	most   int     // of those, in this round
+
+	// Of the batches that have passed in this round: their bytes, and the grant under which the last came.
+	passed int
+	under  float64
+
+	waited time.Duration // how long writes had been waiting there, as its last batch said
+	heard  time.Duration // when that came
+	since  time.Duration // when they began to wait, which is more exact
+	moved  time.Duration // when a batch last left the pipeline, or found none of the edge's in it
+}
+
+// A Batch is an edge's bytes in the pipeline.
+type Batch struct {
+	share *Share
+	bytes int
+	under float64
+}
+
+// A Controller serves one term of a primary.
+type Controller struct {
+	// Most bounds a grant.
+	Most int
+
+	shares []*Share
+	empty  time.Duration // a trip through the empty pipeline; 0 at first
+
+	began    time.Duration // this round
+	quickest time.Duration // trip in it; 0 at first
+	rounds   int           // since empty was measured
+	slow     int           // of those, the latest in a row that were too slow
+	// measuring is how many rounds of a new measurement are left, and measured its result so far.
+	measuring int
+	measured  time.Duration
+}
+
+// Add returns the share of a new edge.
+func (c *Controller) Add() *Share {
+	s := new(Share)
+	c.shares = append(c.shares, s)
+	return s
+}
+
+// Remove forgets an edge.
+func (c *Controller) Remove(s *Share) {
+	c.shares = slices.DeleteFunc(c.shares, func(other *Share) bool { return other == s })
+}
+
+// Enter notes a batch's arrival. waited is how long writes have been waiting at its edge.
+func (s *Share) Enter(now time.Duration, bytes int, waited time.Duration) Batch {
+	if s.inside == 0 {
+		s.moved = now
+	}
+	s.inside += bytes
+	s.since = min(max(s.since, now-2*waited), now-waited) // waited has been rounded down
+	s.most, s.waited, s.heard = max(s.most, s.inside), waited, now
+	return Batch{share: s, bytes: bytes, under: s.bytes}
+}
+
+// Leave notes that the batch has been applied. The zero Batch is nobody's.
+func (b Batch) Leave(now time.Duration) {
+	if s := b.share; s != nil {
+		s.inside, s.passed, s.under, s.moved = s.inside-b.bytes, s.passed+b.bytes, b.under, now
+	}
+}
+
+// Passed takes the trip of an entry that has just been applied, after its batches have left.
+func (c *Controller) Passed(now, trip time.Duration) {
+	if c.empty == 0 {
+		c.began, c.empty = now-trip, max(trip, 1)
+	}
+	if c.quickest == 0 || trip < c.quickest {
+		c.quickest = max(trip, 1)
+	}
+	if now-c.began < max(c.quickest, Slack/2) {
+		return
+	}
+	if c.measuring > 0 {
+		c.measure()
+	} else {
+		c.empty = min(c.empty, c.quickest)
+		c.resize(now - c.began)
+	}
+	for _, s := range c.shares {
+		s.most, s.passed = s.inside, 0
+	}
+	c.began, c.quickest = now, 0
+}
+
+func (c *Controller) wanted() time.Duration { return c.empty + c.empty/4 + Slack }
+
+func (c *Controller) measure() {
+	c.measured = min(c.measured, c.quickest)
+	c.measuring--
+	if c.measuring > 0 {
+		return
+	}
+	c.rounds, c.slow = 0, 0
+	if (c.measured - c.empty).Abs() > Slack/2 {
+		c.rounds = remeasureRounds - slowRounds // the pipeline may not have emptied, so look again soon
+	}
+	c.empty = c.measured
+}
+
+// resize ends a round of the given length.
+func (c *Controller) resize(length time.Duration) {
+	wanted, trip := float64(c.wanted()), float64(c.quickest)
+	factor := min(max(wanted/trip, 1.0/mostChange), mostChange)
+	c.rounds, c.slow = c.rounds+1, c.slow+1
+	if trip <= wanted+float64(Slack)/2 {
+		c.slow = 0
+	}
+
+	mean, busy := c.busyMean()
+	for _, s := range c.shares {
+		rate := float64(s.passed) / float64(length)
+		if s.bytes == 0 {
+			s.bytes = float64(s.most) // it has kept to an earlier primary's grant
+		}
+		switch {
+		case s.passed == 0 && s.inside > 0:
+		case s.waited > 0 && s.passed > 0:
+			// The trips tell of the grant that these batches came under, and not of any later one.
+			if s.under == 0 {
+				s.under = s.bytes
+			}
+			// Only a part of a far edge's grant is in the pipeline, and only that part should change.
+			part := min(1, rate*trip/s.under)
+			s.bytes = (s.under + (mean-s.under)/4) * min(max(1+part*(wanted/trip-1), 1.0/mostChange), mostChange)
+			s.bytes = min(s.bytes, max(rate*float64(longestLoop), s.under/mostChange))
+		case factor < 1:
+			s.bytes *= factor
+		default:
+			s.bytes = max(s.bytes-s.bytes/fadeRounds, headroom*rate*wanted)
+		}
+		if s.heard > 0 {
+			s.bytes = min(max(s.bytes, leastBytes/float64(len(c.shares))), float64(c.Most))
+		}
+	}
+	// A queue that stood for good would pass for the length of the empty pipeline.
+	if c.slow >= slowRounds || busy && c.empty > Slack/2 && c.rounds >= remeasureRounds {
+		c.measuring, c.measured = drainRounds+echoRounds, c.quickest
+	}
+}
+
+// busyMean returns the mean grant of the edges that have writes waiting. Each of those is
+// drawn towards it, so that they come to have equal shares.
+func (c *Controller) busyMean() (mean float64, any bool) {
+	count := 0.0
+	for _, s := range c.shares {
+		if s.waited > 0 && s.passed > 0 {
+			mean, count = mean+max(s.under, min(s.bytes, float64(s.most)), 1), count+1
+		}
+	}
+	return mean / max(count, 1), count > 0
+}
+
+// Bytes returns an edge's grant, or 0 if it should keep the one that it has.
+func (c *Controller) Bytes(s *Share) int {
+	if c.measuring > echoRounds {
+		return int(s.bytes / 4)
+	}
+	return int(s.bytes)
+}
+
+// Pace returns how long each edge should leave between small batches. Dozens of edges that
+// sent whatever they had at once would slow the primary with packets more than with writes.
+func (c *Controller) Pace() time.Duration {
+	return min(time.Duration(len(c.shares))*batchEvery, c.wanted()/4)
+}
+
+// Waiting returns how long writes have been waiting at the median edge of those that are sending.
+func (c *Controller) Waiting(now time.Duration) time.Duration {
+	var waits []time.Duration
+	for _, s := range c.shares {
+		switch {
+		case s.inside > 0: // if the pipeline stands still, the edge can send nothing to say so
+			waits = append(waits, max(s.heard-s.since, now-s.moved-c.wanted()))
+		case s.heard > 0 && now-s.heard < longestLoop:
+			waits = append(waits, s.heard-s.since)
+		}
+	}
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
+}

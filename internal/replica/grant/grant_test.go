@@ -1,0 +1,191 @@
+package grant
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	ms   = time.Millisecond
+	step = 100 * time.Microsecond
+)
+
+// A model is edges in front of a pipeline that passes so many bytes a second, and then adds a delay.
+type model struct {
+	Controller
+	now      time.Duration
+	rate     float64
+	delay    time.Duration
+	busy     time.Duration // until when
+	edges    []*modelEdge
+	events   map[time.Duration][]func()
+	trips    []time.Duration
+	batchMax int
+}
+
+type modelEdge struct {
+	*Share
+	offered           float64 // bytes a second
+	distance          time.Duration
+	grant, unanswered int
+	queue             float64
+	carried           int
+}
+
+func newModel(rate float64, delay time.Duration, offered ...float64) *model {
+	m := &model{Controller: Controller{Most: 64 << 20}, rate: rate, delay: delay, events: map[time.Duration][]func(){}, batchMax: int(rate / 4000)}
+	for _, o := range offered {
+		m.edges = append(m.edges, &modelEdge{Share: m.Add(), offered: o, distance: ms / 2, grant: 256 << 10})
+	}
+	return m
+}
+
+func (m *model) at(when time.Duration, do func()) {
+	when = max(when.Round(step), m.now+step)
+	m.events[when] = append(m.events[when], do)
+}
+
+func (m *model) send(e *modelEdge, bytes int) {
+	e.queue, e.unanswered = e.queue-float64(bytes), e.unanswered+bytes
+	var waited time.Duration
+	if e.queue > float64(e.grant-e.unanswered) {
+		waited = ms
+	}
+	m.at(m.now+e.distance, func() {
+		arrived, batch := m.now, e.Enter(m.now, bytes, waited)
+		m.busy = max(m.busy, m.now) + time.Duration(float64(bytes)/m.rate*1e9)
+		m.at(m.busy+m.delay, func() {
+			batch.Leave(m.now)
+			m.Passed(m.now, m.now-arrived)
+			m.trips = append(m.trips, m.now-arrived)
+			grant := m.Bytes(e.Share)
+			m.at(m.now+e.distance, func() {
+				e.unanswered, e.carried = e.unanswered-bytes, e.carried+bytes
+				if grant > 0 {
+					e.grant = grant
+				}
+			})
+		})
+	})
+}
+
+// run returns the share of the pipeline's rate that was carried, and the p99 of the trips.
+func (m *model) run(d time.Duration) (used float64, p99 time.Duration) {
+	m.trips = nil
+	for _, e := range m.edges {
+		e.carried = 0
+	}
+	for end := m.now + d; m.now < end; {
+		m.now += step
+		for _, do := range m.events[m.now] {
+			do()
+		}
+		delete(m.events, m.now)
+		for _, e := range m.edges {
+			e.queue += e.offered * step.Seconds()
+			for m.now%ms == 0 && e.queue >= 1 && e.unanswered < e.grant {
+				m.send(e, min(int(e.queue), m.batchMax, e.grant-e.unanswered+300))
+			}
+		}
+	}
+	for _, e := range m.edges {
+		used += float64(e.carried) / m.rate / d.Seconds()
+	}
+	slices.Sort(m.trips)
+	return used, m.trips[len(m.trips)*99/100]
+}
+
+func (m *model) offer(each float64) {
+	for _, e := range m.edges {
+		e.offered = each
+	}
+}
+
+func (m *model) expectFullAndShort(t *testing.T, d time.Duration) {
+	t.Helper()
+	used, p99 := m.run(d)
+	t.Logf("%.3f %v", used, p99)
+	if limit := m.delay*3/2 + 2*Slack; used < 0.95 || p99 > limit {
+		t.Errorf("%.0f%% of %.0f MB/s were carried, in trips of %v where an empty pipeline takes %v", 100*used, m.rate/1e6, p99, m.delay)
+	}
+}
+
+func TestAnyPipelineIsKeptFullAndShort(t *testing.T) {
+	for _, rate := range []float64{5e6, 100e6, 400e6} {
+		for _, delay := range []time.Duration{ms, 8 * ms, 50 * ms} {
+			for _, edges := range []int{2, 25} {
+				m := newModel(rate, delay, make([]float64, edges)...)
+				m.offer(rate / 3 / float64(edges))
+				m.run(2 * time.Second)
+				m.offer(rate)
+				m.run(500 * ms)
+				m.expectFullAndShort(t, 10*time.Second)
+			}
+		}
+	}
+}
+
+func TestGrantsFollowAChangeOfThePipelineWithinTwoSeconds(t *testing.T) {
+	m := newModel(100e6, 2*ms, 100e6, 100e6, 100e6)
+	m.run(time.Second)
+	for _, next := range []struct {
+		rate  float64
+		delay time.Duration
+	}{{10e6, 2 * ms}, {100e6, 2 * ms}, {100e6, 40 * ms}} {
+		m.rate, m.delay, m.batchMax = next.rate, next.delay, int(next.rate/4000)
+		m.run(2 * time.Second)
+		m.expectFullAndShort(t, 3*time.Second)
+	}
+	m.delay = 2 * ms
+	m.run(5 * time.Second) // a long queue hides that it is needless, until the pipeline is next measured
+	m.expectFullAndShort(t, 3*time.Second)
+}
+
+func TestAnEdgeWithinItsShareIsNotHeldBackAndTheOthersGetEqualShares(t *testing.T) {
+	m := newModel(100e6, 3*ms, 10e6, 200e6, 0)
+	m.run(time.Second)
+	m.edges[2].offered = 200e6
+	m.run(500 * ms)
+	m.expectFullAndShort(t, time.Second)
+	modest, early, late := m.edges[0], float64(m.edges[1].carried), float64(m.edges[2].carried)
+	if modest.queue > 20e3 || math.Abs(early-late) > early/10 {
+		t.Errorf("%.0f bytes wait at the modest edge, and the others carried %.0f and %.0f", modest.queue, early, late)
+	}
+}
+
+func TestAFarEdgeNearlyFillsThePipeline(t *testing.T) {
+	m := newModel(20e6, 2*ms, 40e6)
+	m.edges[0].distance = 40 * ms
+	m.run(3 * time.Second)
+	if used, _ := m.run(5 * time.Second); used < 0.8 {
+		t.Errorf("%.0f%% were carried", 100*used)
+	}
+}
+
+func TestANewPrimaryGoesOnFromTheOldOnesGrants(t *testing.T) {
+	m := newModel(200e6, 3*ms, 300e6, 300e6)
+	for _, e := range m.edges {
+		e.grant, e.queue = 1500e3, 10e6
+	}
+	if used, _ := m.run(100 * ms); used < 0.9 {
+		t.Errorf("%.0f%% were carried", 100*used)
+	}
+}
+
+func TestWaitingCountsQueuesAtEdgesAndAPipelineThatStandsStill(t *testing.T) {
+	var c Controller
+	s, now := c.Add(), time.Hour
+	for _, step := range []struct{ after, said, want time.Duration }{{0, 0, 0}, {10 * ms, 1 * ms, 2 * ms}, {100 * ms, 64 * ms, 102 * ms}, {10 * ms, 0, 0}} {
+		now += step.after
+		s.Enter(now, 100, step.said).Leave(now)
+		if got := c.Waiting(now); got != step.want {
+			t.Errorf("after a batch that said %v, the wait is %v, want %v", step.said, got, step.want)
+		}
+	}
+	s.Enter(now, 100, 0)
+	if got := c.Waiting(now + time.Second); got < 900*ms {
+		t.Errorf("after a second without an answer, the wait is %v", got)
+	}
+}

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/grant"
+)
+
+// enter counts an edge's batch as inside the pipeline.
+func (n *Node) enter(e *Edge, b *wire.Batch) grant.Batch {
+	if e.share == nil {
+		e.share = n.term.grants.Add()
+	}
+	return e.share.Enter(n.host.Now(), len(b.Commands), time.Duration(b.Waited)*time.Millisecond)
+}
+
+// sendGrant tells an edge its grant, if that has changed. It goes with an answer, and so
+// costs no packet: an edge that awaits no answer is not held back by its grant.
+func (n *Node) sendGrant(e *Edge) {
+	t := n.term
+	if t == nil || e.share == nil || e.speaks < wire.Format3 {
+		return
+	}
+	m := wire.Grant{Bytes: uint32(t.grants.Bytes(e.share)), Pace: uint32(t.grants.Pace().Microseconds())}
+	if m.Bytes != 0 && m != e.granted {
+		e.granted = m
+		e.send(m.Append(make([]byte, 0, wire.HeaderSize+8)))
+	}
+}
+
+// waiting returns how long writes have queued for this primary, at the edges or in its
+// pipeline. It is 0 when they wait for something else.
+func (n *Node) waiting() time.Duration {
+	t := n.term
+	if t == nil || t.full || n.applied.Pressure {
+		return 0
+	}
+	return t.grants.Waiting(n.host.Now())
+}
