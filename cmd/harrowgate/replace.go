@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newReplaceCommand) }
@@ -23,6 +24,7 @@ type replacement struct {
 	DiskBudget int64    `json:"disk_budget"`
 	Unasked    []string `json:"settings_unknown"` // nodes that did not report theirs
 
+	older        bool // some nodes may be of an earlier version
 	moved, blind bool // blind: no replica reported a budget, and none was given
 }
 
@@ -55,7 +57,7 @@ it votes or answers.`,
 			return err // replicas that refuse the operator are not dead
 		}
 		if r := status.Replicas[index]; r.Error == "" {
-			return fmt.Errorf("replica %d is running (its status is %s); stop it first", index, r.Status.Status)
+			return fmt.Errorf("replica %d is running (its status is %s); stop it first, or see \"harrowgate move\"", index, r.Status.Status)
 		}
 		running, unasked := op.runningSettings(status, index)
 		if err := op.cluster.Adopt(running); err != nil {
@@ -71,7 +73,7 @@ it votes or answers.`,
 		}
 		done := replacement{
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
-			moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
+			older: status.Format < int(wire.Format3), moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
 		// With no primary, the cluster may be waiting for this very replacement.
 		if status.Primary != nil {
@@ -120,8 +122,10 @@ func (r replacement) write(w io.Writer, c config.Cluster) {
 		fmt.Fprintln(w, "No replica answered, so that is this folder's figure. If the hosts have another, put it in its node.toml.")
 	}
 	if r.moved {
-		fmt.Fprintf(w, "It joins once the others know its address. Copy each one's new node.toml, and restart them one at a time,\n"+
-			"waiting after each with: harrowgate status --wait --except %s --dir %s\n", strings.TrimPrefix(r.Name, "replica-"), shellWords(c.Dir))
+		fmt.Fprintln(w, "It tells the other nodes its address, so none needs a restart.")
+	}
+	if r.moved && r.older {
+		fmt.Fprintln(w, "Nodes of an earlier version cannot be told: give each its new node.toml, and restart them one at a time.")
 		if len(r.Unasked) > 0 {
 			fmt.Fprintf(w, "These did not report their settings, so change only the address in the node.toml on their hosts: %s.\n", strings.Join(r.Unasked, ", "))
 		}

@@ -98,6 +98,8 @@ func (s clusterStatus) unsound(except []string) (err error) {
 		case slices.Contains(except, name):
 		case r.Status.Status != admin.Normal:
 			err = errors.Join(err, fmt.Errorf("not every replica is normal: %s is %s", name, r.Status.Status))
+		case r.Moving != "":
+			err = errors.Join(err, fmt.Errorf("%s has yet to move: %s", name, r.Moving))
 		case r.View != s.View:
 			err = errors.Join(err, fmt.Errorf("%s is in view %d, and the primary in view %d", name, r.View, s.View))
 		case !r.Whole:

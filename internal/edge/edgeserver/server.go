@@ -176,7 +176,11 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		h := hub.New(edge.Config{Cluster: cfg.Cluster, Replicas: len(addresses), Group: group, Commands: cfg.Commands, Seed: rand.Uint64()}, log)
 		hubs = append(hubs, h)
 		h.Uploads = hubs[0].Uploads
-		l := links.New(h, addresses, cfg.Credential, options.Dial)
+		book, err := cfg.OpenBook(index)
+		if err != nil {
+			return nil, err
+		}
+		l := links.New(h, book, cfg.Credential, options.Dial)
 		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)

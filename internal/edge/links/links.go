@@ -3,11 +3,13 @@ package links
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -38,10 +41,11 @@ type Links struct {
 	// Keys, if it is set before Run, is kept in step with the replicas' ticket keys.
 	Keys Keys
 
-	hub       *hub.Hub
-	addresses []string
-	tls       *tls.Config
-	dial      Dialer
+	hub      *hub.Hub
+	book     *config.Book
+	tls      *tls.Config
+	dial     Dialer
+	failures []atomic.Int64 // of dials, by replica
 }
 
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,
@@ -58,21 +62,21 @@ type Keys interface {
 // A Dialer is like net.Dialer's DialContext.
 type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
-// New returns links to the replicas at these addresses. Nothing is dialled yet.
-func New(h *hub.Hub, addresses []string, credential *pki.Credential, dial Dialer) *Links {
-	config := credential.GroupTLS(h.Core.Group())
-	config.DynamicRecordSizingDisabled, config.Time = true, h.CertificateTime
-	return &Links{hub: h, addresses: addresses, tls: config, dial: dial}
+// New returns links to the replicas of a book. Nothing is dialled yet.
+func New(h *hub.Hub, book *config.Book, credential *pki.Credential, dial Dialer) *Links {
+	settings := credential.GroupTLS(h.Core.Group())
+	settings.DynamicRecordSizingDisabled, settings.Time = true, h.CertificateTime
+	return &Links{hub: h, book: book, tls: settings, dial: dial, failures: make([]atomic.Int64, book.Len())}
 }
 
 // Count returns the number of replicas.
-func (s *Links) Count() int { return len(s.addresses) }
+func (s *Links) Count() int { return s.book.Len() }
 
 // Run keeps a link to each replica, for batches and its state, until ctx ends or
 // the edge proves to be configured for another size of cluster.
 func (s *Links) Run(ctx context.Context) error {
 	running, ctx := errgroup.WithContext(ctx)
-	for index := range s.addresses {
+	for index := range s.Count() {
 		running.Go(func() error { return (&link{Links: s, index: index, keysDue: make(chan struct{}, 1)}).run(ctx) })
 	}
 	return running.Wait()
@@ -87,9 +91,16 @@ type link struct {
 
 // Dial connects to a replica and checks that it is that replica.
 func (s *Links) Dial(ctx context.Context, index int) (*tls.Conn, error) {
+	conn, err := s.dialAt(ctx, index, s.book.Address(index, int(s.failures[index].Load())))
+	if err != nil {
+		s.failures[index].Add(1)
+	}
+	return conn, err
+}
+
+func (s *Links) dialAt(ctx context.Context, index int, address string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	address := s.addresses[index]
 	tcp, err := s.dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -113,6 +124,9 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 	}
 	if want := pki.ReplicaNameIn(s.hub.Core.Group(), index); id.Name != want {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
+	}
+	if err := s.book.CheckCertificate(index, id.Issued); err != nil {
+		return err
 	}
 	if id.Speaks < wire.OldestFormat {
 		return fmt.Errorf("%s runs version 0.1.0, which this version does not work with: upgrade it", id.Name)
@@ -179,9 +193,17 @@ func (l *link) read(conn *tls.Conn) error {
 		if frame, err = wire.ReadFrame(reader, frame, wire.MaxFrame); err != nil {
 			break
 		}
+		if frame.Type() == wire.TypeBook {
+			l.learn(frame.Body())
+			continue
+		}
+		var moved error
+		if frame.Type() == wire.TypeState {
+			moved = l.book.CheckCertificate(l.index, id.Issued)
+		}
 		now := l.hub.Lock()
 		if frame.Type() != wire.TypeAnswers {
-			err = l.hub.Core.CheckRevoked(id) // the replica may have been replaced
+			err = cmp.Or(moved, l.hub.Core.CheckRevoked(id)) // the replica may have been replaced
 		}
 		switch {
 		case err != nil:
@@ -196,6 +218,17 @@ func (l *link) read(conn *tls.Conn) error {
 		}
 	}
 	return err
+}
+
+// learn takes a replica's word on where the others are.
+func (l *link) learn(book []byte) {
+	moved, err := l.book.Learn(book)
+	for _, index := range moved {
+		l.hub.Log.Info("a replica has moved", "replica", index, "address", l.book.Residence(index).Link)
+	}
+	if err != nil {
+		l.hub.Log.Warn("cannot keep the replicas' new addresses", "error", err)
+	}
 }
 
 // appendPing also tells the replica which revocations it need not send.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -49,12 +50,14 @@ func NewClient(cluster config.Cluster, credential *pki.Credential) *Client {
 }
 
 func newClient(cluster config.Cluster, group int, credential *pki.Credential) *Client {
-	return &Client{
+	c := &Client{
 		Group:    cluster.Group(group),
 		Timeout:  DefaultTimeout,
 		replicas: newNodes(credential.GroupTLS(cluster.Group(group)), cluster.AdminAddresses(group)),
 		edges:    newNodes(credential.ClientTLS(pki.RoleEdge), cluster.HTTPSAddresses()),
 	}
+	c.replicas.former, c.replicas.unmoved = cluster.FormerAdminAddresses(group), make([]atomic.Bool, cluster.GroupSize())
+	return c
 }
 
 // Close releases the client's connections.
@@ -65,7 +68,7 @@ func (c *Client) Close() {
 
 // ReplicaStatus asks one replica for its status.
 func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
-	status, err := ask[Status](ctx, c.replicas, index, c.Timeout, pathStatus, nil)
+	status, err := c.statusWherever(ctx, index)
 	if err == nil && status.Index != index {
 		return Status{}, fmt.Errorf("%s is replica %d, not replica %d", c.replicas.addresses[index], status.Index, index)
 	}

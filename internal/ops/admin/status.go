@@ -30,6 +30,10 @@ type Status struct {
 	Waiting    string `json:"waiting,omitempty"`
 	// Opening says that it is still checking its data folder, and knows nothing else yet.
 	Opening bool `json:"opening,omitempty"`
+	// Arriving says that this is a replica's new machine, which has yet to take over from the old.
+	Arriving bool `json:"arriving,omitempty"`
+	// Moving is set by the operator's client, if the old machine answered. It says how far the new one is.
+	Moving string `json:"moving,omitempty"`
 	// Run names this run of its process. LastNumber is the highest commit number in its log,
 	// committed or not. SetAside counts the entries that it gave up and saved after a cold start.
 	Run        string `json:"run,omitempty"`

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,7 +39,10 @@ func (e *remoteError) Unwrap() error { return e.is }
 // nodes are the servers of one role.
 type nodes struct {
 	addresses []string
-	http      *http.Client
+	// former has the addresses that some had before a move, and unmoved says which are still asked there.
+	former  []string
+	unmoved []atomic.Bool
+	http    *http.Client
 }
 
 func newNodes(config *tls.Config, addresses []string) nodes {
@@ -48,8 +52,15 @@ func newNodes(config *tls.Config, addresses []string) nodes {
 
 // ask sends one request to one node: a POST if it has a body, and a GET otherwise.
 func ask[T any](ctx context.Context, n nodes, index int, timeout time.Duration, path string, body any) (T, error) {
+	if n.former != nil && n.unmoved[index].Load() {
+		return askAt[T](ctx, n, n.former[index], timeout, path, body)
+	}
+	return askAt[T](ctx, n, n.addresses[index], timeout, path, body)
+}
+
+func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Duration, path string, body any) (T, error) {
 	var value T
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s in %v", n.addresses[index], timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s in %v", address, timeout))
 	defer cancel()
 	method, encoded := http.MethodGet, new(bytes.Buffer)
 	if body != nil {
@@ -58,7 +69,7 @@ func ask[T any](ctx context.Context, n nodes, index int, timeout time.Duration, 
 			return value, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+n.addresses[index]+path, encoded)
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, encoded)
 	if err != nil {
 		return value, err
 	}

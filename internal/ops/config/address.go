@@ -175,11 +175,20 @@ func (c Cluster) addressesOn(host string, place int) ReplicaAddresses {
 	for _, address := range []*string{&next.Peer, &next.Link, &next.Admin} {
 		*address = net.JoinHostPort(host, portOf(*address))
 	}
+	if _, port, err := net.SplitHostPort(next.Metrics); err == nil && net.ParseIP(host).IsLoopback() {
+		next.Metrics = net.JoinHostPort(host, port) // its old run is on the same machine
+	}
 	taken := func(r ReplicaAddresses) bool {
-		return machine(Host(r.Peer)) == machine(host) && portOf(r.Peer) == portOf(next.Peer)
+		return strings.EqualFold(Host(r.Peer), host) && portOf(r.Peer) == portOf(next.Peer)
 	}
 	group, _ := c.Seat(place)
 	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):])
+	for other := range c.Replicas {
+		// One that is leaving that host may still run there.
+		if former, moved := c.Former[c.ReplicaName(other)]; moved && other != place {
+			others = append(others, former)
+		}
+	}
 	for nth := 0; slices.ContainsFunc(others, taken); nth++ {
 		next = replicaAt(host, c.BasePort(), nth)
 	}

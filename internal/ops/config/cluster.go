@@ -15,17 +15,18 @@ import (
 // Its addresses are the ones that others dial. Its methods know a replica by its
 // place in Replicas, which is its index only in the first group.
 type Cluster struct {
-	Format     int                `toml:"format"`
-	ID         ID                 `toml:"id"`
-	Origin     *ID                `toml:"origin,omitempty" comment:"This cluster was salvaged. Its authority was made for this one."`
-	ListenHost string             `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
-	DiskBudget Size               `toml:"disk_budget"`
-	Limits     Limits             `toml:"initial_limits"`
-	Groups     []ID               `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
-	Commands   []string           `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
-	Sites      Sites              `toml:"sites,omitempty"`
-	Replicas   []ReplicaAddresses `toml:"replica"`
-	Edges      []EdgeAddresses    `toml:"edge"`
+	Format     int                         `toml:"format"`
+	ID         ID                          `toml:"id"`
+	Origin     *ID                         `toml:"origin,omitempty" comment:"This cluster was salvaged. Its authority was made for this one."`
+	ListenHost string                      `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
+	DiskBudget Size                        `toml:"disk_budget"`
+	Limits     Limits                      `toml:"initial_limits"`
+	Groups     []ID                        `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
+	Commands   []string                    `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
+	Sites      Sites                       `toml:"sites,omitempty"`
+	Replicas   []ReplicaAddresses          `toml:"replica"`
+	Edges      []EdgeAddresses             `toml:"edge"`
+	Former     map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
 
 	Dir string `toml:"-"`
 }

@@ -68,7 +68,7 @@ func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Cluster{}, err
 	}
-	c.Dir, c.Origin = dir, new(c.AuthorityID())
+	c.Dir, c.Origin, c.Former = dir, new(c.AuthorityID()), nil
 	rand.Read(c.ID[:])
 	return c.create(authority.For(c.ID), register, fill)
 }
@@ -160,6 +160,7 @@ func (c Cluster) replica(place int) Replica {
 		Cluster:    c.ID,
 		Index:      index,
 		Peers:      c.peerAddresses(group.Index),
+		Former:     c.former(c.Place(group.Index, 0), c.Place(group.Index+1, 0), func(r ReplicaAddresses) string { return r.Peer }),
 		DiskBudget: c.DiskBudget,
 		Listen: ReplicaAddresses{
 			Peer:    listenAddress(own.Peer, c.ListenHost),
@@ -181,6 +182,7 @@ func (c Cluster) edge(index int, key TicketKey) Edge {
 		Groups:    c.Groups,
 		Replicas:  c.linkAddresses(),
 		Commands:  c.Commands,
+		Former:    c.formerLinks(),
 		TicketKey: key,
 		Listen: EdgeAddresses{
 			Binary:  listenAddress(own.Binary, c.ListenHost),
@@ -197,6 +199,10 @@ func (c Cluster) peerAddresses(group int) []string {
 
 func (c Cluster) linkAddresses() []string {
 	return collect(c.Replicas, func(r ReplicaAddresses) string { return r.Link })
+}
+
+func (c Cluster) formerLinks() []string {
+	return c.former(0, len(c.Replicas), func(r ReplicaAddresses) string { return r.Link })
 }
 
 func (c Cluster) ticketKey() (TicketKey, error) {

@@ -182,3 +182,25 @@ func (c Cluster) Spread(hosts []string, sites Sites) ([]string, error) {
 	l.even()
 	return collect(l.on, func(host int) string { return hosts[host] }), nil
 }
+
+// CheckSite refuses a move that would let the loss of one site stop a group.
+func (c Cluster) CheckSite(place int, host string) error {
+	if len(c.Sites) == 0 {
+		return nil
+	}
+	site := c.Sites.Of(host)
+	if site == "" {
+		return fmt.Errorf("no site has the host %s: add it to [sites] in %s", host, ClusterFile)
+	}
+	group, index := c.Seat(place)
+	there := 0
+	for i, r := range c.replicasOf(group.Index) {
+		if i != index && c.Sites.Of(Host(r.Peer)) == site {
+			there++
+		}
+	}
+	if there >= c.GroupSize()/2 {
+		return fmt.Errorf("site %s already has %d of the group's %d replicas, and with one more its loss would stop the group", site, there, c.GroupSize())
+	}
+	return nil
+}

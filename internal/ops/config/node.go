@@ -16,9 +16,11 @@ type Replica struct {
 	Cluster    ID               `toml:"cluster"`
 	Index      int              `toml:"index"`
 	Peers      []string         `toml:"peers,multiline" comment:"Every replica's peer address, by index."`
+	Former     []string         `toml:"former,multiline,omitempty" comment:"Where those that were told to move may still be."`
 	DiskBudget Size             `toml:"disk_budget" comment:"Most that data/ may hold. Near it, new writes are told to retry later."`
 	Listen     ReplicaAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
 	Limits     Limits           `toml:"initial_limits" comment:"Read only when the cluster first starts. Afterwards use: harrowgate limits"`
+	Moved      *Moved           `toml:"moved,omitempty" comment:"This replica tells the other nodes that it is now here."`
 
 	Dir        string          `toml:"-"`
 	Credential *pki.Credential `toml:"-"`
@@ -46,6 +48,7 @@ func (r Replica) Validate() error {
 	return errors.Join(
 		checkReplicaCount(len(r.Peers)),
 		checkDial("peers", r.Peers),
+		checkFormer(r.Former, r.Peers),
 		within("index", r.Index, 0, len(r.Peers)-1),
 		checkDiskBudget(r.DiskBudget),
 		r.Listen.validate("listen"),
@@ -60,6 +63,7 @@ type Edge struct {
 	Index     int           `toml:"index"`
 	Groups    []ID          `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
 	Replicas  []string      `toml:"replicas,multiline" comment:"Every replica's link address, by index."`
+	Former    []string      `toml:"former,multiline,omitempty" comment:"Where those that were told to move may still be."`
 	Commands  []string      `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that TLS sessions resume at any of them."`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
@@ -88,7 +92,7 @@ func (e Edge) Validate() error {
 	if e.TicketKey == (TicketKey{}) {
 		noKey = errors.New("ticket_key is missing")
 	}
-	return errors.Join(checkGroups(e.Groups, len(e.Replicas)), checkCommands(e.Commands), checkDial("replicas", e.Replicas),
+	return errors.Join(checkGroups(e.Groups, len(e.Replicas)), checkCommands(e.Commands), checkFormer(e.Former, e.Replicas), checkDial("replicas", e.Replicas),
 		e.Listen.validate("listen"), noKey)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,17 @@ func (c *Cluster) ReplaceReplica(index int, host string) (*pki.Credential, error
 	if err := c.CheckReplica(index); err != nil {
 		return nil, err
 	}
+	next := *c
+	next.Former = maps.Clone(c.Former)
+	delete(next.Former, c.ReplicaName(index))
+	credential, err := next.remakeReplica(index, host, 0)
+	if err == nil {
+		*c = next
+	}
+	return credential, err
+}
+
+func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Credential, error) {
 	authority, err := c.Authority()
 	if err != nil {
 		return nil, err
@@ -46,10 +58,13 @@ func (c *Cluster) ReplaceReplica(index int, host string) (*pki.Credential, error
 	}
 	folder, old := next.replica(index), Replica{}
 	if load(filepath.Join(folder.Dir, NodeFile), &old) == nil {
-		if host == "" {
+		if host == "" && old.Moved == nil {
 			return credential, nil
 		}
 		folder.DiskBudget = old.DiskBudget
+	}
+	if host != "" || old.Moved != nil {
+		folder.Moved = &Moved{Since: credential.Issued, Link: next.Replicas[index].Link, CopyRate: copyRate}
 	}
 	if err := errors.Join(folder.Save(), next.spreadAddresses(), next.Save()); err != nil {
 		return nil, err
@@ -103,11 +118,11 @@ func (c Cluster) spreadAddresses() error {
 	var errs []error
 	for i := range c.Replicas {
 		r := Replica{Dir: c.ReplicaDir(i)}
-		errs = append(errs, rewrite(r.Dir, &r, func() { r.Peers = c.replica(i).Peers }))
+		errs = append(errs, rewrite(r.Dir, &r, func() { r.Peers, r.Former = c.replica(i).Peers, c.replica(i).Former }))
 	}
 	for i := range c.Edges {
 		e := Edge{Dir: c.EdgeDir(i)}
-		errs = append(errs, rewrite(e.Dir, &e, func() { e.Groups, e.Replicas = c.Groups, c.linkAddresses() }))
+		errs = append(errs, rewrite(e.Dir, &e, func() { e.Groups, e.Replicas, e.Former = c.Groups, c.linkAddresses(), c.formerLinks() }))
 	}
 	return errors.Join(errs...)
 }

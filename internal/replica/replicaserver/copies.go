@@ -73,7 +73,7 @@ func (s *server) refuseCopy(ctx context.Context, c *conn, peer int) error {
 		s.peers[peer].second = seen
 	})
 	if !known {
-		s.log.Error("a second process runs as a peer, and is shut out", "peer", peer, "from", seen.from, "address", s.config.Peers[peer])
+		s.log.Error("a second process runs as a peer, and is shut out", "peer", peer, "from", seen.from, "address", s.book.Address(peer, 0))
 	}
 	_ = c.send(binary.LittleEndian.AppendUint64(nil, refusalPulse)) // it is refused whether or not it hears why
 	return errCopy

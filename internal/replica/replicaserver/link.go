@@ -62,6 +62,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 	var frame wire.Frame
 	var request replica.Request
 	var backlogged bool
+	bookSent := -1
 	look := func() { backlogged = edge.Backlogged() }
 	receive := func() {
 		err = s.node.Receive(edge, &request)
@@ -78,6 +79,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			var ping wire.Ping
 			if pinged, err = true, ping.Decode(frame.Body()); err == nil {
 				s.enter(func() { s.node.Ping(edge, wire.Commit(ping.Token)) })
+				s.tellMoves(c, out, &bookSent)
 			}
 			continue
 		}

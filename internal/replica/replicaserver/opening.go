@@ -21,9 +21,13 @@ const progressEvery = 2 * time.Second
 type opening struct {
 	over           atomic.Bool
 	checked, total atomic.Int64
+	moving         atomic.Pointer[string] // what a replica that is moving here is doing
 }
 
 func (o *opening) describe() string {
+	if doing := o.moving.Load(); doing != nil {
+		return *doing
+	}
 	return fmt.Sprintf("checking its log: %v of %v", config.Size(o.checked.Load()).Rounded(), config.Size(o.total.Load()).Rounded())
 }
 
@@ -63,7 +67,8 @@ func (b backend) Opening() bool { return !b.opening.over.Load() }
 func (b backend) openingStatus() admin.Status {
 	return admin.Status{
 		Index: b.config.Index, Status: admin.Recovering, Opening: true, Waiting: b.opening.describe(),
-		Listen: b.config.Listen, Log: admin.Log{Budget: int64(b.config.DiskBudget)},
+		Arriving: b.config.Residence().Since > b.book.Residence(b.config.Index).Since,
+		Listen:   b.config.Listen, Log: admin.Log{Budget: int64(b.config.DiskBudget)},
 	}
 }
 

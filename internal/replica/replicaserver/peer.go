@@ -17,8 +17,8 @@ import (
 // A replica dials each peer once for each of its routes, and sends only on the
 // connections that it dialled:
 //
-//	dialler:  | version 1 | route 1 | process 8 | (length 4 | message)...
-//	listener: | process 8 | (wall clock 8 | [cluster's clock 8])... |
+//	dialler:  | version 1 | route 1 | process 8 | length 4 | book | (length 4 | message)...
+//	listener: | process 8 | length 4 | book | (wall clock 8 | [cluster's clock 8])... |
 //
 // A pulse is the listener's wall clock, in Unix nanoseconds, and from format 3 on its
 // count of the cluster's clock.
@@ -37,18 +37,20 @@ const (
 func (s *server) keepDialling(ctx context.Context, r *route) {
 	config := s.config.Credential.ClientTLS(pki.RoleReplica)
 	config.DynamicRecordSizingDisabled = true
-	pause, reported := firstRedial, false
+	pause, reported, failures := firstRedial, false, 0
 	for {
 		began := time.Now()
+		address := s.book.Address(r.peer, failures)
 		var err error
 		if !r.extra() || s.peers[r.peer].routes[vsr.ChannelControl].out.Load() != nil {
-			err = s.dial(ctx, r, config)
+			err = s.dial(ctx, r, address, config)
+			failures++
 		}
 		if time.Since(began) > handshakeTimeout+pulseTimeout {
 			pause, reported = firstRedial, false
 		}
 		if !reported && r.channel == vsr.ChannelControl && ctx.Err() == nil {
-			s.log.Info("cannot reach a peer", "peer", r.peer, "address", s.config.Peers[r.peer], "error", err)
+			s.log.Info("cannot reach a peer", "peer", r.peer, "address", address, "error", err)
 			reported = true
 		}
 		select {
@@ -62,10 +64,10 @@ func (s *server) keepDialling(ctx context.Context, r *route) {
 }
 
 // dial makes one connection and sends on it until it fails.
-func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
+func (s *server) dial(ctx context.Context, r *route, address string, config *tls.Config) error {
 	dialCtx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
-	raw, err := s.options.Dial(dialCtx, "tcp", s.config.Peers[r.peer])
+	raw, err := s.options.Dial(dialCtx, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -74,10 +76,10 @@ func (s *server) dial(ctx context.Context, r *route, config *tls.Config) error {
 		return err
 	}
 	return s.hold(ctx, c, func(_ context.Context, c *conn) error {
-		if want := pki.ReplicaNameIn(s.config.Group(), r.peer); c.peer.Name != want {
-			return fmt.Errorf("%s answers there, not %s: check peers in node.toml", c.peer.Name, want)
+		if err := s.checkDialled(c.peer, r.peer); err != nil {
+			return err
 		}
-		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c)); err != nil {
+		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tradeBooks(c)); err != nil {
 			return err
 		}
 		out := newSendQueue(c, r.queue())
@@ -120,8 +122,13 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 // servePeer reads the messages of a connection that a peer dialled.
 func (s *server) servePeer(ctx context.Context, c *conn) error {
 	r, err := s.greetPeer(c)
+	if err == nil && r == nil {
+		mover, _ := c.peer.ReplicaIndex()
+		s.source.Serve(ctx, c, mover)
+		return nil
+	}
 	if err == nil {
-		err = s.tradeProcesses(c)
+		err = errors.Join(s.tradeProcesses(c), s.tradeBooks(c))
 	}
 	if err == nil {
 		err = s.refuseCopy(ctx, c, r.peer)
@@ -163,13 +170,18 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 	return err
 }
 
+// greetPeer returns the route that a peer asks for, or nil if it is moving.
 func (s *server) greetPeer(c *conn) (*route, error) {
 	from, ok := c.peer.ReplicaIndex()
 	if ok {
 		s.enter(func() { ok = s.node.Knows(from) })
 	}
-	if !ok || from == s.config.Index {
-		return nil, fmt.Errorf("%q is not one of this replica's peers", c.peer.Name)
+	stranger := fmt.Errorf("%q is not one of this replica's peers", c.peer.Name)
+	if !ok {
+		return nil, stranger
+	}
+	if err := s.book.CheckCertificate(from, c.peer.Issued); err != nil {
+		return nil, err
 	}
 	var hello [2]byte
 	err := c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout))
@@ -181,6 +193,10 @@ func (s *server) greetPeer(c *conn) (*route, error) {
 		return nil, err
 	case hello[0] != peerVersion:
 		return nil, fmt.Errorf("%s speaks peer protocol version %d, and this build version %d", c.peer.Name, hello[0], peerVersion)
+	case hello[1] == moverRoute:
+		return nil, c.socket.SetReadDeadline(time.Time{})
+	case from == s.config.Index:
+		return nil, stranger
 	case int(hello[1]) >= len(routeChannels):
 		return nil, fmt.Errorf("%s asks for unknown channel %d", c.peer.Name, hello[1])
 	}

@@ -30,6 +30,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -69,6 +70,8 @@ type server struct {
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
 	peers       []peer
+	book        *config.Book // where they are
+	source      moving.Source
 	revocations revocations
 	ticketKeys  seal.Ring // guarded by mu
 	links       atomic.Int64
@@ -90,11 +93,16 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
+	book, err := cfg.OpenBook()
+	if err != nil {
+		return err
+	}
 	operators, err := listenEarly(ctx, cfg.Listen, options.FS)
 	if err != nil {
 		return err
 	}
 	s, timings := newServer(cfg, options), newLaneTimings()
+	s.book = book
 	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.halt, s.halted = halt, life.Done()
 	s.running.Go(func() { halt(admin.Serve(life, operators, cfg.Credential, backend{s}, s.log)) })
@@ -112,6 +120,14 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return abandon(errors.Join(err, disk.Close()))
 	}
+	if found, err = s.arrive(ctx, disk, found); err != nil {
+		l.close()
+		if ctx.Err() != nil {
+			err = nil // it was asked to stop
+		}
+		return abandon(errors.Join(err, disk.Close()))
+	}
+	s.source = moving.Source{Index: cfg.Index, Replica: host{s}, Disk: disk}
 	if options.WrapPeer != nil {
 		l.peer = options.WrapPeer(l.peer)
 	}
@@ -141,9 +157,13 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 
 func nodeConfig(cfg config.Replica) replica.Config {
 	l, elapsed := cfg.Limits, steady.New(steady.This())
+	var preferred *int
+	if cfg.Group().Several() {
+		preferred = new(0) // init and spread put these on different hosts
+	}
 	return replica.Config{
 		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers)},
-		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now,
+		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now, Preferred: preferred,
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
 			KeepBytes: int64(cfg.DiskBudget) / 4,

@@ -1,0 +1,151 @@
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// A Residence is where a replica has been since it last moved. The zero Residence
+// is that of a replica that never has.
+type Residence struct {
+	// Since is when the certificate that it moved with was issued, in Unix nanoseconds.
+	// Of two residences the later holds, and an older certificate is the old machine's.
+	Since uint64 `json:"since,omitempty"`
+	Peer  string `json:"peer,omitempty"`
+	Link  string `json:"link,omitempty"`
+}
+
+// A Book tells a node where to dial one group's replicas. A replica that has moved tells
+// its peers so, and they tell each other and the edges. So no node needs a new node.toml or a restart.
+// The book is kept in the node's folder, and is safe for concurrent use.
+type Book struct {
+	file               string
+	configured, former []string // from node.toml
+	address            func(Residence) string
+
+	mu      sync.Mutex
+	kept    keptBook
+	version int
+}
+
+type keptBook struct {
+	History    ID          `json:"history"`
+	Residences []Residence `json:"residences"`
+	// Configured has what node.toml said when each was learnt. A later edit there goes first.
+	Configured []string `json:"configured"`
+}
+
+// OpenBook returns the replica's book of its peers.
+func (r Replica) OpenBook() (*Book, error) {
+	b := &Book{file: filepath.Join(r.Dir, "moved.json"), configured: r.Peers, former: r.Former, address: func(at Residence) string { return at.Peer }}
+	return b, b.load(r.History())
+}
+
+// OpenBook returns the edge's book of one group.
+func (e Edge) OpenBook(group int) (*Book, error) {
+	g, links := e.Group(group)
+	b := &Book{file: filepath.Join(e.Dir, fmt.Sprintf("moved-%d.json", group)), configured: links, address: func(at Residence) string { return at.Link }}
+	if len(e.Former) > 0 {
+		b.former = e.Former[group*len(links):][:len(links)]
+	}
+	if g.Several() {
+		return b, b.load(g.ID)
+	}
+	return b, b.load(e.Cluster)
+}
+
+func (b *Book) load(history ID) error {
+	text, err := os.ReadFile(b.file)
+	if err == nil {
+		err = json.Unmarshal(text, &b.kept)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s: %w; remove it, and the node learns the same from its peers", b.file, err)
+	}
+	if count := len(b.configured); b.kept.History != history || len(b.kept.Residences) != count || len(b.kept.Configured) != count {
+		b.kept = keptBook{History: history, Residences: make([]Residence, count), Configured: make([]string, count)}
+	}
+	return nil
+}
+
+// Len returns the number of replicas.
+func (b *Book) Len() int { return len(b.configured) }
+
+// Residence returns what is known of a replica's last move.
+func (b *Book) Residence(index int) Residence {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.kept.Residences[index]
+}
+
+// Address returns where to dial a replica, after so many failures in a row. There is more
+// than one place to try only while node.toml tells of a move that the node has not heard of.
+func (b *Book) Address(index, failures int) string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	learnt := b.address(b.kept.Residences[index])
+	if learnt != "" && b.kept.Configured[index] == b.configured[index] {
+		return learnt
+	}
+	places := []string{b.configured[index], learnt}
+	if index < len(b.former) {
+		places = append(places, b.former[index])
+	}
+	places = slices.DeleteFunc(places, func(address string) bool { return address == "" })
+	return places[failures%len(places)]
+}
+
+// CheckCertificate refuses a replica's certificate from before its last move.
+func (b *Book) CheckCertificate(index int, issued uint64) error {
+	if at := b.Residence(index); issued < at.Since {
+		return fmt.Errorf("replica %d has moved to %s, and this is its old machine: stop it", index, Host(at.Peer))
+	}
+	return nil
+}
+
+// Encode returns the book as Learn takes it, and a number that rises whenever it changes.
+func (b *Book) Encode() (text []byte, version int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	text, _ = json.Marshal(b.kept.Residences)
+	return text, b.version
+}
+
+// Learn takes what is newer in another node's book, and returns the replicas that have moved.
+// They have even if it also returns an error, which is then that of saving the book.
+func (b *Book) Learn(text []byte) (moved []int, err error) {
+	var theirs []Residence
+	if err := json.Unmarshal(text, &theirs); err != nil || len(theirs) != b.Len() {
+		return nil, errors.Join(errors.New("the list of replicas' addresses is malformed"), err)
+	}
+	return b.merge(theirs)
+}
+
+// Settle records a replica's own move.
+func (b *Book) Settle(index int, at Residence) error {
+	own := make([]Residence, b.Len())
+	own[index] = at
+	_, err := b.merge(own)
+	return err
+}
+
+func (b *Book) merge(theirs []Residence) (moved []int, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i, at := range theirs {
+		if at.Since > b.kept.Residences[i].Since && checkDial("address", []string{at.Peer, at.Link}) == nil {
+			b.kept.Residences[i], b.kept.Configured[i], moved = at, b.configured[i], append(moved, i)
+		}
+	}
+	if len(moved) == 0 {
+		return nil, nil
+	}
+	b.version++
+	text, _ := json.Marshal(b.kept)
+	return moved, WritePrivate(b.file, text)
+}

@@ -1,0 +1,67 @@
+package config
+
+import (
+	"errors"
+	"maps"
+	"slices"
+)
+
+// DefaultCopyRate is how fast a moving replica copies old records, in bytes a second.
+const DefaultCopyRate = 32 * MiB
+
+// Moved is the part of a node.toml by which a replica tells the others of its new machine.
+type Moved struct {
+	Since uint64 `toml:"since"` // see [Residence]
+	Link  string `toml:"link"`  // as edges dial it
+	// CopyRate is set if the old machine still serves. The new one then copies the log before it takes over.
+	CopyRate Size `toml:"copy_rate,omitempty"`
+}
+
+// Residence returns where the replica has moved to, if its node.toml says that it has.
+func (r Replica) Residence() Residence {
+	if r.Moved == nil {
+		return Residence{}
+	}
+	return Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link}
+}
+
+// MoveReplica remakes the folder of a replica that is running, for a new machine that is to take
+// over from the old. If pending, an earlier move has not happened, and this one replaces it.
+func (c *Cluster) MoveReplica(place int, host string, rate Size, pending bool) error {
+	next := *c
+	next.Former = maps.Clone(c.Former)
+	if next.Former == nil {
+		next.Former = map[string]ReplicaAddresses{}
+	}
+	if !pending {
+		next.Former[c.ReplicaName(place)] = c.Replicas[place]
+	}
+	if _, err := next.remakeReplica(place, host, rate); err != nil {
+		return err
+	}
+	*c = next
+	return nil
+}
+
+// former lists an address of each of some replicas from before its last move, or "". It is nil if none has moved.
+func (c Cluster) former(first, end int, address func(ReplicaAddresses) string) (addresses []string) {
+	for place := first; place < end; place++ {
+		addresses = append(addresses, address(c.Former[c.ReplicaName(place)]))
+	}
+	if slices.Max(addresses) == "" {
+		return nil
+	}
+	return addresses
+}
+
+// FormerAdminAddresses goes with AdminAddresses.
+func (c Cluster) FormerAdminAddresses(group int) []string {
+	return c.former(c.Place(group, 0), c.Place(group+1, 0), func(r ReplicaAddresses) string { return r.Admin })
+}
+
+func checkFormer(former, present []string) error {
+	if len(former) > 0 && len(former) != len(present) {
+		return errors.New("former must list every replica, or be left out")
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package moving
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// answerTimeout bounds the wait for one answer, which may need a commit.
+	answerTimeout = 5 * time.Second
+	// retryPause follows a refusal or a failure.
+	retryPause = 200 * time.Millisecond
+)
+
+var errShutOut = errors.New("the old machine is shut out")
+
+// A Mover is a replica's new machine, until it takes over.
+type Mover struct {
+	Index int
+	Since uint64 // of the move: see config.Residence
+	Rate  int64  // bytes a second
+	Book  *config.Book
+	Disk  vsr.Disk
+	// Dial connects to the replica at an address, as one that is moving.
+	Dial func(ctx context.Context, replica int, address string) (net.Conn, error)
+	// Tell is given a phrase whenever there is news, such as "copying the log".
+	Tell func(doing string)
+
+	held    vsr.Recovered
+	peers   []peer
+	source  int
+	primary int
+	renewed time.Time // when the turn was last given
+}
+
+type peer struct {
+	conn     net.Conn // nil while there is none
+	line     line
+	failures int
+}
+
+// A setback is a failure that is not of this machine's disk. The mover tries again.
+type setback struct{ error }
+
+// Run copies the log until the old machine has been shut out, and returns what the disk then holds.
+func (m *Mover) Run(ctx context.Context, found vsr.Recovered) (vsr.Recovered, error) {
+	m.held, m.peers, m.source, m.primary = found, make([]peer, m.Book.Len()), m.Index, -1
+	defer func() {
+		for i := range m.peers {
+			m.hangUp(i)
+		}
+	}()
+	for {
+		err := m.attempt(ctx)
+		if errors.Is(err, errShutOut) {
+			return m.held, nil
+		}
+		if _, passing := errors.AsType[setback](err); !passing {
+			return m.held, err
+		}
+		m.Tell("waiting: " + err.Error())
+		if err := sleep(ctx, retryPause); err != nil {
+			return m.held, err
+		}
+	}
+}
+
+// attempt ends with errShutOut, or with why it has not got so far.
+func (m *Mover) attempt(ctx context.Context) error {
+	state, err := m.chooseSource(ctx)
+	if err == nil {
+		err = m.keepTurn(ctx)
+	}
+	if err == nil {
+		err = m.catchUp(ctx, state)
+	}
+	if err == nil {
+		_, err = m.ask(ctx, m.primary, request{Want: wantTakeOver})
+	}
+	if err == nil {
+		err = setback{errors.New("the primary has yet to shut the old machine out")}
+	}
+	return err
+}
+
+// chooseSource finds a backup that serves, and keeps to the last one while it does.
+// The primary's network is the group's scarcest.
+func (m *Mover) chooseSource(ctx context.Context) (State, error) {
+	why := errors.New("no backup serves")
+	for range m.peers {
+		a, err := m.ask(ctx, m.source, request{})
+		switch {
+		case errors.Is(err, errShutOut):
+			return State{}, err
+		case err != nil:
+			why = fmt.Errorf("no backup serves (%w)", err)
+		case a.Serving && a.Primary >= 0 && a.Primary != m.source:
+			m.primary = a.Primary
+			return a.State, nil
+		}
+		m.source = (m.source + 1) % len(m.peers)
+	}
+	return State{}, setback{why}
+}
+
+// keepTurn asks the primary for the turn, unless it has just given it.
+func (m *Mover) keepTurn(ctx context.Context) error {
+	if time.Since(m.renewed) < turnLife/3 {
+		return nil
+	}
+	_, err := m.ask(ctx, m.primary, request{Want: wantTurn})
+	if err == nil {
+		m.renewed = time.Now()
+	}
+	return err
+}
+
+// ask returns errShutOut as soon as any replica says so, and a setback for any other failure.
+func (m *Mover) ask(ctx context.Context, replica int, r request) (a answer, err error) {
+	p := &m.peers[replica]
+	if p.conn == nil {
+		if p.conn, err = m.Dial(ctx, replica, m.Book.Address(replica, p.failures)); err != nil {
+			p.conn, p.failures = nil, p.failures+1
+			return a, setback{fmt.Errorf("replica %d: %w", replica, err)}
+		}
+		p.line = newLine(p.conn)
+	}
+	r.Since = m.Since
+	err = errors.Join(p.conn.SetDeadline(time.Now().Add(answerTimeout)), p.line.Encode(&r))
+	if err == nil {
+		err = p.line.Decode(&a)
+	}
+	if err != nil {
+		m.hangUp(replica)
+		return a, setback{fmt.Errorf("replica %d: %w", replica, err)}
+	}
+	moved, err := m.Book.Learn(a.Book)
+	for _, i := range moved {
+		m.hangUp(i)
+	}
+	switch {
+	case err != nil:
+		return a, err
+	case a.ShutOut:
+		return a, errShutOut
+	case a.Refusal != "":
+		return a, setback{errors.New(a.Refusal)}
+	}
+	return a, nil
+}
+
+func (m *Mover) hangUp(replica int) {
+	if p := &m.peers[replica]; p.conn != nil {
+		_ = p.conn.Close()
+		p.conn = nil
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}

@@ -1,0 +1,118 @@
+package moving
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// turnLife is how long a turn lasts after it was last asked for. After a take-over, that
+// gives the primary time to see that the replica is away, before another may go.
+const turnLife = 3 * time.Second
+
+// A Replica is the running replica behind a Source.
+type Replica interface {
+	State() State
+	// IsShutOut reports whether a replica's certificates from before a time are refused.
+	IsShutOut(replica int, since uint64) bool
+	// CheckOthers fails unless this is the primary, and all replicas but one are in step.
+	CheckOthers(ctx context.Context, but int) error
+	// ShutOut commits the revocation of a replica's certificates from before a time.
+	ShutOut(ctx context.Context, replica int, since uint64) error
+	// StepDown begins a handover.
+	StepDown() error
+}
+
+// A Source serves the replicas that are moving.
+type Source struct {
+	Index   int // its own
+	Replica Replica
+	Disk    vsr.Disk
+
+	mu        sync.Mutex
+	turn      int // whose it is
+	turnUntil time.Time
+	view      vsr.View  // in which it was last asked for one
+	viewSeen  time.Time // when it first was
+}
+
+// Serve answers the new machine of a replica until the connection fails.
+func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
+	for l := newLine(conn); ; {
+		var r request
+		if l.Decode(&r) != nil {
+			return
+		}
+		a := answer{State: s.Replica.State()}
+		if err := s.grant(ctx, mover, &r, &a); err != nil {
+			a.Refusal = err.Error()
+		}
+		a.ShutOut = s.Replica.IsShutOut(mover, r.Since)
+		if l.Encode(&a) != nil {
+			return
+		}
+	}
+}
+
+func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (err error) {
+	switch {
+	case r.Want == wantState:
+		return nil
+	case !a.Serving:
+		return fmt.Errorf("replica %d is not serving", s.Index)
+	case r.Want == wantEntries:
+		return s.read(r.Op, a)
+	case r.Want == wantCheckpoint:
+		a.Chunk, err = s.Disk.CheckpointChunk(r.Op, r.Offset, pieceBytes)
+		return err
+	case a.Primary != s.Index:
+		return fmt.Errorf("replica %d is not the primary", s.Index)
+	}
+	if err := s.giveTurn(mover, r.Want, a.View); err != nil || r.Want == wantTurn {
+		return err
+	}
+	if err := s.Replica.CheckOthers(ctx, mover); err != nil {
+		return err
+	}
+	if mover == s.Index {
+		return errors.Join(errors.New("its old machine is the primary, and hands over first"), s.Replica.StepDown())
+	}
+	return s.Replica.ShutOut(ctx, mover, r.Since)
+}
+
+// read gives only committed entries, since the copy could not take any back.
+func (s *Source) read(from vsr.Op, a *answer) error {
+	if from > a.Applied {
+		return nil
+	}
+	entries, err := s.Disk.Read(from, pieceBytes)
+	for _, e := range entries {
+		if e.Op <= a.Applied {
+			a.Entries = append(a.Entries, e.Bytes)
+		}
+	}
+	return err
+}
+
+// giveTurn is careful early in a view. The last primary may just have shut a machine out, or
+// have stepped down for its own move, which must not be undone by this one doing the same.
+func (s *Source) giveTurn(mover int, wanted want, view vsr.View) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if view != s.view {
+		s.view, s.viewSeen = view, time.Now()
+	}
+	if time.Since(s.viewSeen) < turnLife && (mover == s.Index || wanted == wantTakeOver) {
+		return errors.New("the primary is new")
+	}
+	if s.turn != mover && time.Now().Before(s.turnUntil) {
+		return fmt.Errorf("replica %d is moving first", s.turn)
+	}
+	s.turn, s.turnUntil = mover, time.Now().Add(turnLife)
+	return nil
+}

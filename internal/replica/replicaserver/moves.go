@@ -1,0 +1,161 @@
+package replicaserver
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/moving"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// moverRoute is the route's number in the hello of a replica that is moving. See package moving.
+const moverRoute = 255
+
+// arrive comes before the node exists. If node.toml says that the replica has moved here, it
+// waits for the old machine to be shut out, and from then on tells the others.
+func (s *server) arrive(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (_ vsr.Recovered, err error) {
+	own := s.config.Residence()
+	if own.Since > s.book.Residence(s.config.Index).Since && s.config.Moved.CopyRate > 0 && !found.Meta.Whole {
+		var told time.Time
+		mover := moving.Mover{
+			Index: s.config.Index, Since: own.Since, Rate: int64(s.config.Moved.CopyRate), Book: s.book, Disk: disk, Dial: s.dialAsMover,
+			Tell: func(doing string) {
+				s.opening.moving.Store(&doing)
+				if time.Since(told) > progressEvery {
+					told = time.Now()
+					s.log.Info("moving here", "doing", doing)
+				}
+			},
+		}
+		if found, err = mover.Run(ctx, found); err != nil {
+			return found, err
+		}
+		s.log.Info("the old machine is shut out, and this one takes over")
+	}
+	return found, s.book.Settle(s.config.Index, own)
+}
+
+func (s *server) dialAsMover(ctx context.Context, peer int, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
+	defer cancel()
+	raw, err := s.options.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, s.config.Credential.ClientTLS(pki.RoleReplica))
+	var id pki.Identity
+	if err = conn.HandshakeContext(ctx); err == nil {
+		id, err = pki.PeerIdentity(conn.ConnectionState())
+	}
+	if err == nil {
+		err = s.checkDialled(id, peer)
+	}
+	if err == nil {
+		_, err = conn.Write([]byte{peerVersion, moverRoute})
+	}
+	if err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	return conn, nil
+}
+
+func (s *server) checkDialled(id pki.Identity, peer int) error {
+	if want := pki.ReplicaNameIn(s.config.Group(), peer); id.Name != want {
+		return fmt.Errorf("%s answers there, not %s: check peers in node.toml", id.Name, want)
+	}
+	return s.book.CheckCertificate(peer, id.Issued)
+}
+
+// tradeBooks tells a peer where the replicas are, and learns the same. It cuts off the old
+// machine of each that has moved.
+func (s *server) tradeBooks(c *conn) error {
+	if c.speaks < wire.Format3 {
+		return nil
+	}
+	own, _ := s.book.Encode()
+	err := errors.Join(c.send(binary.LittleEndian.AppendUint32(nil, uint32(len(own))), own), c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)))
+	if err != nil {
+		return err
+	}
+	theirs, err := readMessage(c)
+	if err != nil {
+		return err
+	}
+	moved, err := s.book.Learn(theirs)
+	if err != nil {
+		s.log.Warn("cannot keep the replicas' new addresses", "error", err)
+	}
+	for _, peer := range moved {
+		s.log.Info("a replica has moved", "replica", peer, "address", s.book.Residence(peer).Peer)
+	}
+	for key := range s.revocations.conns.Range {
+		other := key.(*conn)
+		if peer, ok := other.peer.ReplicaIndex(); ok && peer < s.book.Len() && s.book.CheckCertificate(peer, other.peer.Issued) != nil {
+			other.close()
+		}
+	}
+	return c.socket.SetReadDeadline(time.Time{})
+}
+
+// tellMoves sends an edge the book, unless it has had this version.
+func (s *server) tellMoves(c *conn, out *sendQueue, sent *int) {
+	if c.speaks < wire.Format3 {
+		return
+	}
+	if book, version := s.book.Encode(); version != *sent {
+		*sent = version
+		s.enter(func() { s.post(out, wire.End(append(wire.Begin(nil, wire.TypeBook), book...), 0)) })
+	}
+}
+
+// host is the replica as one that is moving sees it.
+type host struct{ *server }
+
+func (h host) State() moving.State {
+	status := h.status()
+	state := moving.State{
+		Serving: status.Serving && status.Whole, View: status.View, Primary: status.Primary,
+		Applied: status.Applied, Checkpoint: status.Checkpoint, Keep: status.Keep,
+	}
+	state.Book, _ = h.book.Encode()
+	return state
+}
+
+func (h host) name(replica int) string { return pki.ReplicaNameIn(h.config.Group(), replica) }
+
+func (h host) IsShutOut(replica int, since uint64) bool {
+	return h.node.Revoked(h.name(replica), since-1) || h.book.Residence(replica).Since >= since
+}
+
+func (h host) CheckOthers(ctx context.Context, but int) error {
+	status, err := backend(h).Status(ctx)
+	if err != nil || !status.IsPrimary {
+		return errors.Join(admin.ErrNotPrimary, err)
+	}
+	for i, standing := range status.Standings {
+		if i != but && standing.Trouble != "" {
+			return fmt.Errorf("replica %d must be in step first, and %s", i, standing.Describe())
+		}
+	}
+	return nil
+}
+
+func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
+	_, err := backend(h).Commit(ctx, admin.Change{Revoke: []admin.Revocation{{Name: h.name(replica), IssuedBefore: since}}})
+	return err
+}
+
+func (h host) StepDown() error {
+	return backend(h).Handover(context.Background(), admin.AnyReplica)
+}
+
+// Write lets a connection carry package moving's answers.
+func (c *conn) Write(b []byte) (int, error) { return len(b), c.send(b) }
