@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -268,7 +269,7 @@ func (s *stream) Frame(frame []byte) {
 	}
 	core := c.merge.Core(s.group)
 	core.Receive(c.now(), s.track, buf)
-	if len(frame) > narrowSegment {
+	if len(frame) > segment.Narrow {
 		c.groups[s.group][s.track].silences = 0
 	}
 	if edges := &c.groups[s.group][s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !core.Failing() {

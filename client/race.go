@@ -5,7 +5,10 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/segment"
 )
 
 const (
@@ -20,10 +23,6 @@ const (
 	// after slowHandshake, up to maxHandshakes at once.
 	slowHandshake = 2 * time.Second
 	maxHandshakes = 3
-
-	// narrowSegment is the TCP segment that fits a packet of 1,280 bytes, which every
-	// path carries. Some drop larger ones without telling the sender.
-	narrowSegment = 1280 - 40 - 20
 )
 
 // wideSegments is the key of a context value that lets a dial use segments of any size.
@@ -34,6 +33,8 @@ var (
 	wideDialer   = net.Dialer{KeepAlive: -1, Timeout: connectLife}
 	narrowDialer = net.Dialer{KeepAlive: -1, Timeout: connectLife, Control: limitSegments}
 )
+
+func limitSegments(_, _ string, raw syscall.RawConn) error { return segment.Limit(raw) }
 
 // A lap is a try's news: it has connected, finished its handshake, or failed.
 type lap struct {

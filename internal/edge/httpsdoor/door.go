@@ -67,6 +67,9 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		},
 	}
 
+	if err := accept.Narrow(l); err != nil && !errors.Is(err, net.ErrClosed) {
+		return err
+	}
 	config.NextProtos = []string{"http/1.1"}
 	var accepting sync.WaitGroup
 	defer accepting.Wait()

@@ -504,4 +504,8 @@ var bugs = []bug{
 		"a patient backup vouches for a silent primary", "internal/replica/edges.go",
 		" || status.Unheard > vouchFor", "",
 	},
+	{
+		"a gateway that was kept waiting ignores its greeting", "internal/gateway/route/dialer.go",
+		"return i != none && !r.dialer.dials[i].unwanted", "return i != none && !r.dialer.dials[i].unwanted && r.dialer.dials[i].waited < time.Nanosecond",
+	},
 }

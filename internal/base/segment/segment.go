@@ -1,0 +1,6 @@
+// Package segment keeps TCP packets small enough for every path. Some mobile networks drop
+// packets over 1,280 bytes without telling the sender, which stalls a connection for good.
+package segment
+
+// Narrow is the segment that fits such a packet, beside the headers of IPv6 and TCP.
+const Narrow = 1280 - 40 - 20

@@ -1,0 +1,25 @@
+package test
+
+import (
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+)
+
+func TestAnHTTPSClientsPacketsFitEveryPath(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.HTTP()[0], "https://"))
+	c.must(err)
+	defer func() { _ = conn.Close() }()
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	c.must(err)
+	c.must(raw.Control(func(fd uintptr) {
+		const headers = 40 + 20 // of IPv6 and TCP
+		if size, err := syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG); err != nil || size+headers > 1280 {
+			t.Errorf("the client may send segments of %d bytes, %v", size, err)
+		}
+	}))
+}
