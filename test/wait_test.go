@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -44,6 +45,10 @@ type double struct {
 }
 
 func (*double) Revoked(pki.Identity) bool { return false }
+
+func (*double) Opening() bool { return false }
+
+func (*double) Date() time.Time { return time.Now() }
 
 func (d *double) Status(ctx context.Context) (admin.Status, error) {
 	s, err := d.c.Admin.ReplicaStatus(ctx, (d.index+1)%len(d.c.Replicas))
