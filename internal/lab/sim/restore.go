@@ -70,6 +70,7 @@ func (w *World) restoreAll() {
 	for i, m := range w.machines {
 		m.crash(true)
 		m.fs, m.wallError = w.backup[i], 0
+		m.bad, m.rotten = false, false // The copies were made while no disk was bad.
 		w.self.after(time.Second+w.upTo(200*ms), m.start)
 	}
 	for _, e := range w.edges {
