@@ -1,9 +1,9 @@
 """Publish to Harrowgate, exactly once and in order, and read from it."""
 
-from .client import Client, Pending
-from .consumer import (
+from .batches import (
     Batch,
-    Consumer,
+    FencedError,
+    GroupsError,
     HistoryError,
     OtherClusterError,
     ReadError,
@@ -11,6 +11,8 @@ from .consumer import (
     TruncatedError,
     UnreadError,
 )
+from .client import Client, Pending
+from .consumer import Consumer
 from .outcomes import Ack, DidNotRunError, LateError, MayHaveRunError, RefusedError, WriteError
 
 __all__ = [
@@ -19,6 +21,8 @@ __all__ = [
     "Client",
     "Consumer",
     "DidNotRunError",
+    "FencedError",
+    "GroupsError",
     "HistoryError",
     "LateError",
     "MayHaveRunError",

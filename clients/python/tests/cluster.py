@@ -44,17 +44,23 @@ class Cluster:
     def __enter__(self) -> Self:
         self._temporary = tempfile.TemporaryDirectory()
         self.folder = Path(self._temporary.name) / "cluster"
+        self._start()
+        return self
+
+    def _start(self) -> None:
         self._up = subprocess.Popen(
             [_binary(), "up", "--dir", self.folder, "--json", *self._flags], stdout=subprocess.PIPE
         )
         assert self._up.stdout
         self._nodes = json.loads(self._up.stdout.readline())
         self.edges: list[str] = self._nodes["binary"]
-        return self
 
-    def __exit__(self, *_: object) -> None:
+    def _stop(self) -> None:
         self._up.terminate()
         self._up.communicate()
+
+    def __exit__(self, *_: object) -> None:
+        self._stop()
         self._temporary.cleanup()
 
     def run(self, *arguments: str) -> bytes:
@@ -81,6 +87,16 @@ class Cluster:
     def signal(self, kind: str, index: int, number: signal.Signals) -> None:
         """Signal one of the "replicas" or "edges"."""
         os.kill(self._nodes[kind][index]["pid"], number)
+
+    def data(self, index: int) -> Path:
+        """Return a replica's data folder."""
+        return Path(self._nodes["replicas"][index]["data"])
+
+    def restart(self, meanwhile: Callable[[], object]) -> None:
+        """Stop every node, and start them again on the same ports."""
+        self._stop()
+        meanwhile()
+        self._start()
 
     def records(self, prefix: str) -> list[Record]:
         """Read from the primary, which has applied every acknowledged write."""

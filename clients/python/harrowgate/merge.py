@@ -1,0 +1,200 @@
+"""Read all of a cluster's groups through one cursor, with a thread for each wait."""
+
+import math
+import threading
+import time
+from collections.abc import Callable, Sequence
+
+from .batches import Batch, FencedError, OtherClusterError, Place
+from .reader import Reader, Terms
+from .readlink import GroupCountError, InterruptedReadError
+
+_STOPPED_AFTER = 2.0  # Seconds that a commit waits for one group, before it is left to go on alone.
+_LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up.
+
+
+class _Part:
+    """One group's reader, and what the merge knows of it."""
+
+    def __init__(self, reader: Reader, place: int | None) -> None:
+        self.reader = reader
+        self.place = place  # After the last batch that was taken. None stands for the named position.
+        self.batch: Batch | None = None  # Read, and not yet taken.
+        self.error: Exception | None = None  # Ends the reading.
+        self.caught_up = False  # It has said so since the merge last did.
+        self.reading = self.storing = self.settled = False
+        self.wanted = self.stored = 0  # For the named position.
+        self.storing_since = 0.0
+        self.refusal: Exception | None = None  # Of the last commit.
+
+
+class Merge:
+    """One thread at a time may use it. Times are monotonic deadlines."""
+
+    def __init__(self, terms: Terms, after: Sequence[int | None]) -> None:
+        terms = terms._replace(keep_alive=min(terms.keep_alive, _LONGEST_WAIT))
+        self._parts = [_Part(Reader(terms, at, (group, len(after))), at) for group, at in enumerate(after)]
+        self._named = bool(terms.name)
+        self._changed = threading.Condition()
+        self._threads: list[threading.Thread] = []
+        self._turn = 0
+        self._fenced: FencedError | None = None
+
+    def __len__(self) -> int:
+        return len(self._parts)
+
+    def next(self, until: float) -> Batch:
+        with self._changed:
+            while True:
+                for part in self._parts:
+                    if part.error is not None:
+                        raise part.error
+                    self._read(part)
+                if self._is_open() and (batch := self._take()) is not None:
+                    return batch
+                self._wait(until)
+
+    def commit(self, through: Sequence[int], until: float) -> None:
+        """Raise the named position in every group that answers in good time. The others go on trying."""
+        with self._changed:
+            for part, wanted in zip(self._parts, through, strict=True):
+                part.wanted, part.refusal = wanted, self._fenced
+                self._store(part)
+            while awaited := self._awaited(time.monotonic() - _STOPPED_AFTER):
+                self._wait(until, min(part.storing_since for part in awaited) + _STOPPED_AFTER)
+
+    def flush(self, until: float) -> None:
+        with self._changed:
+            for part in self._parts:
+                self._store(part)
+            while self._awaited(-math.inf):
+                self._wait(until)
+
+    def delete_position(self, until: float) -> None:
+        self.close()
+        try:
+            for part in self._parts:
+                part.reader.delete_position(until)
+        except GroupCountError as error:
+            raise self._mismatch(error) from None
+
+    def close(self) -> None:
+        """Stop every thread and disconnect. The next call starts them again."""
+        links = [link for part in self._parts for link in part.reader.links]
+        for link in links:
+            link.interrupt()
+        while running := [thread for thread in self._threads if thread.is_alive()]:
+            running[0].join()
+        for link in links:
+            link.close()
+            link.resume()
+
+    def _is_open(self) -> bool:
+        """Tell whether every group has the named position. One that lacks it could release records."""
+        if not all(part.reader.opened for part in self._parts):
+            return any(part.reader.everywhere for part in self._parts)
+        for part in self._parts:
+            self._store(part)
+        return True
+
+    def _take(self) -> Batch | None:
+        for _ in self._parts:
+            self._turn = (self._turn + 1) % len(self._parts)
+            part = self._parts[self._turn]
+            if (batch := part.batch) is None:
+                continue
+            part.batch, part.place, part.caught_up = None, batch.through, part.caught_up or batch.caught_up
+            self._read(part)
+            caught_up = all(other.caught_up for other in self._parts)
+            for other in self._parts:
+                other.caught_up = other.caught_up and not caught_up
+            after = tuple(other.reader.named if other.place is None else other.place for other in self._parts)
+            cursor = str(Place(batch.cluster, after))
+            return batch._replace(caught_up=caught_up, cursor=cursor, group=self._turn, groups=len(self))
+        return None
+
+    def _awaited(self, since: float) -> list[_Part]:
+        """Return the parts whose commits are under way and began after a time, or raise a refusal."""
+        for part in self._parts:
+            if part.refusal is not None:
+                raise part.refusal
+        return [part for part in self._parts if part.storing and part.storing_since > since]
+
+    def _wait(self, until: float, wake_at: float = math.inf) -> None:
+        now = time.monotonic()
+        if now >= until:
+            troubles = (
+                f"group {group}: {link.trouble}"
+                for group, part in enumerate(self._parts)
+                for link in part.reader.links
+                if link.trouble
+            )
+            raise TimeoutError(f"no answer in time ({next(troubles, 'no group has failed')})")
+        self._changed.wait(min(until, wake_at, now + threading.TIMEOUT_MAX / 2) - now)
+
+    def _read(self, part: _Part) -> None:
+        def work() -> None:
+            part.batch = part.reader.next(math.inf)
+
+        def done(error: Exception | None) -> None:
+            part.reading, part.error = False, part.error or error
+
+        if not part.reading and part.batch is None:
+            part.reading = True
+            self._spawn(work, done)
+
+    def _store(self, part: _Part) -> None:
+        """Begin the part's next change to the named position, unless one is under way."""
+        wanted = part.wanted
+        settles = self._named and not part.settled and all(other.reader.opened for other in self._parts)
+
+        def work() -> None:
+            if settles and not part.reader.everywhere:
+                part.reader.settle(math.inf)
+            part.settled = part.settled or settles
+            if wanted != part.stored:
+                part.reader.commit(wanted, math.inf)
+                part.stored = wanted
+
+        def done(error: Exception | None) -> None:
+            part.storing, part.refusal = False, self._fenced or error
+            if part.stored == wanted != part.wanted:
+                self._store(part)
+
+        if not part.storing and part.refusal is None and (settles or wanted != part.stored):
+            part.storing, part.storing_since = True, time.monotonic()
+            self._spawn(work, done)
+
+    def _spawn(self, work: Callable[[], None], done: Callable[[Exception | None], None]) -> None:
+        """Run work on a thread, and then done with the merge locked. An interruption is no error."""
+
+        def run() -> None:
+            failure: Exception | None = None
+            try:
+                work()
+            except InterruptedReadError:
+                pass
+            except GroupCountError as error:
+                failure = self._mismatch(error)
+            except Exception as error:  # noqa: BLE001 (the caller's thread raises it)
+                failure = error
+            with self._changed:
+                done(failure)
+                if isinstance(failure, FencedError):
+                    self._give_up(failure)
+                self._changed.notify_all()
+
+        thread = threading.Thread(target=run, name="harrowgate consumer", daemon=True)
+        thread.start()
+        self._threads = [*(other for other in self._threads if other.is_alive()), thread]
+
+    def _give_up(self, fenced: FencedError) -> None:
+        """Keep a fenced reader from opening the share in a group that was stopped, after its successor."""
+        self._fenced = fenced
+        for part in self._parts:
+            part.error = part.refusal = fenced
+            for link in part.reader.links:
+                link.interrupt()
+
+    def _mismatch(self, found: GroupCountError) -> OtherClusterError:
+        return OtherClusterError(f"the cursor is of {len(self)} groups, and this cluster has {found.count}")

@@ -1,0 +1,273 @@
+"""Follow a topic prefix in one group, in commit order."""
+
+import itertools
+import logging
+import random
+import ssl
+import struct
+import threading
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+from . import wire
+from .batches import (
+    Batch,
+    FencedError,
+    HistoryError,
+    OtherClusterError,
+    Place,
+    ReadError,
+    Record,
+    TruncatedError,
+    UnreadError,
+)
+from .readlink import PATIENCE, ReadLink, RetryError, frame_of
+
+_POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
+_OPEN, _ADVANCE, _DELETE, _SETTLE = 1, 2, 3, 4
+_CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN = 1, 8, 16, 32
+_SAYS_MADE, _RESUMED = 4, 8
+_MADE_WHENEVER = 2**64 - 1
+_OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
+_TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED = 14, 15, 16, 17
+_POSITIONED_SIZE = 25  # One more byte says that every group has the position.
+_FETCH_BODY = struct.Struct("<QQQQqIIIIBBB")
+_DELIVERY_HEAD = struct.Struct("<QBBQQQI")
+_RECORD_HEAD = struct.Struct("<qQQQQQIB")
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+_log = logging.getLogger("harrowgate")
+
+
+class Terms(NamedTuple):
+    """What a consumer asks of every group alike."""
+
+    edges: Sequence[tuple[str, int]]
+    context: ssl.SSLContext
+    prefix: str
+    name: str
+    cluster: str
+    share: tuple[int, int] | None
+    holder: int  # Names this reader of a named share.
+    since: datetime | None
+    skip_unread: bool
+    skip_released: bool
+    keep_alive: float
+
+
+class Reader:
+    """Reads one group after a position, or with None after the named one. Times are monotonic deadlines.
+
+    With a choice among several groups, one thread may read while another changes the named position.
+    """
+
+    def __init__(self, terms: Terms, after: int | None, choice: tuple[int, int] | None = None) -> None:
+        self._prefix, self._name, self._after = terms.prefix, terms.name, after or 0
+        self._claim = struct.pack("<HHQ", *terms.share, terms.holder) if terms.share else b""
+        self._by_name = bool(terms.name) and after is None  # It has no position but the named one.
+        self._pinned = bool(terms.cluster) or not self._by_name  # Or else it goes on in a salvaged cluster.
+        self._rewound = False  # The next batch says so.
+        self._lost_through = 0  # The highest position that it has had in a history that was lost.
+        self._origin = 0  # The position when this connection began to read.
+        # Above the named position it asks without since, until a record shows whether since passes over it.
+        self._looking = bool(terms.name) and terms.since is not None and not terms.skip_unread
+        self.named = self._passed_over = 0
+        self._since = 0 if terms.since is None else _nanoseconds(terms.since)
+        self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
+        self._position, self.opened = self._after, not terms.name
+        self.everywhere = False  # Every group is known to have the named position.
+        self._made = 0  # When the named position was made, which tells it from a later one of its name.
+        self._resumed = False  # It began at a number of its own, which may be from an earlier position.
+        self._at_end = self._matched = self._onward = False
+        self._ids = itertools.count(1)
+        self._opening, self._changing = threading.Lock(), threading.Lock()
+        self.links = [
+            ReadLink(
+                terms.edges,
+                terms.context,
+                cluster=terms.cluster,
+                pinned=self._pinned,
+                choice=choice,
+                keep_alive=terms.keep_alive,
+                lookout_frame=lambda wait: frame_of(_FETCH, self._fetch_body(self._since, wait, limit=1)),
+            )
+            for _ in range(2 if choice else 1)
+        ]
+        self._reads, self._changes = self.links[0], self.links[-1]
+
+    def next(self, until: float) -> Batch:
+        while True:
+            self._open(until)
+            if (batch := self._reads.insist(self._fetch, until)) is not None:
+                return batch
+
+    def commit(self, through: int, until: float) -> None:
+        if 0 < self._passed_over <= through:
+            raise UnreadError(
+                f"position {self._name!r}: it would pass unread records, which are older than since; "
+                f"the first is commit {self._passed_over}"
+            )
+        self._open(until)
+        try:
+            self._operate(_ADVANCE, through, until)
+        except OtherClusterError:
+            # To commit records that the cluster has lost leaves nothing to do. The reading learns of it.
+            if self._pinned or through > max(self._position, self._lost_through):
+                raise
+
+    def settle(self, until: float) -> None:
+        """Tell the group that every group has the named position."""
+        self._operate(_SETTLE, 0, until)
+
+    def delete_position(self, until: float) -> None:
+        # The first only asks when it was made, so that no late copy can delete one that is made later.
+        if made := self._operate(_DELETE, 1, until)[0]:
+            self._operate(_DELETE, made, until)
+
+    def close(self) -> None:
+        for link in self.links:
+            link.close()
+
+    def _open(self, until: float) -> None:
+        with self._opening:
+            if self.opened:
+                return
+            try:
+                stored, self._made = self._operate(_OPEN, self._after, until)
+            except TruncatedError:
+                if not self._skip_released:
+                    raise
+                stored, self._made = self._operate(_OPEN, 0, until)
+            self._position = self._origin = stored if self._by_name else self._after
+            self.named, self._resumed, self.opened = stored, self._position not in (0, stored), True
+
+    def _operate(self, operation: int, commit: int, until: float) -> tuple[int, int]:
+        """Return the answer's commit, and when the position was made, or 0 if it does not say."""
+
+        def attempt(left: float) -> bytes:
+            body = struct.pack("<QBQ", next(self._ids), operation, commit) + _text(self._name)
+            body += _text(self._prefix) + struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim
+            frame = self._changes.ask(_POSITION, body, _POSITIONED, min(left, PATIENCE))
+            _check(struct.unpack_from("<QBQ", frame)[1], f"position {self._name!r}")
+            return frame
+
+        with self._changing:
+            frame = self._changes.insist(attempt, until)
+        self.everywhere = self.everywhere or len(frame) > _POSITIONED_SIZE
+        return int.from_bytes(frame[9:17], "little"), int.from_bytes(frame[17:25], "little")
+
+    def _fetch_body(self, since: int, wait: float, limit: int = 0) -> bytes:
+        flags = self._onward | (_SAYS_MADE if self._made else 0) | (_RESUMED if self._resumed else 0)
+        body = _FETCH_BODY.pack(
+            next(self._ids), self._position, 0, 0, since, 0, limit, 0, int(wait * 1000), 0, 0, flags
+        )
+        if self._made:
+            body += struct.pack("<Q", self._made)
+        return body + _text(self._prefix) + self._claim
+
+    def _fetch(self, left: float) -> Batch | None:
+        """Return the next batch, or None if it must be asked for in another way."""
+        if self._reads.fresh:
+            self._reads.fresh, self._origin, self._at_end = False, self._position, False
+        since = 0 if self._looking and self._position >= self.named else self._since
+        wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
+        body = self._fetch_body(since, wait)
+        frame = self._reads.ask(_FETCH, body, _DELIVERY, min(left, wait + PATIENCE), self._position)
+        _, result, flags, through, floor, head, count = _DELIVERY_HEAD.unpack_from(frame)
+        caught_up = bool(flags & _CAUGHT_UP)
+        if flags & _FOREIGN:
+            self._rewind(HistoryError(self._position, floor))
+            return None
+        if result == _TRUNCATED and self._skip_released and not self._onward:
+            self._onward, self._at_end = True, False
+            return None
+        _check(result, f"reading {self._prefix!r} after {self._position}")
+        if caught_up and head < self._origin:
+            why = f"the position is {self._origin}, and this cluster has reached only {head}"
+            self._rewind(OtherClusterError(why))
+            return None
+        records = list(_records(frame, _DELIVERY_HEAD.size, count))
+        if (end := self._screen(records, through)) is not None:
+            records, through, caught_up = [r for r in records if r.commit <= end], end, False
+        if records:
+            self._since, self._matched = 0, True
+        elif caught_up and not self._matched:
+            self._matched = True
+            if any(level == "+" or level.endswith(("#", "*")) for level in self._prefix.split("/")):
+                _log.warning("no records: a prefix has no wildcards, so %r is taken literally", self._prefix)
+        self._position, self._at_end = max(self._position, through), caught_up
+        self._onward = bool(flags & _ONWARD)
+        rewound, self._rewound = self._rewound, False
+        cluster, released = self._reads.cluster, bool(flags & _RELEASED)
+        cursor = str(Place(cluster, (self._position,)))
+        return Batch(records, self._position, cluster, caught_up, released, rewound, cursor)
+
+    def _rewind(self, refusal: OtherClusterError) -> None:
+        """Go back to the named position, since the cluster has lost this one. Others must stop."""
+        if not self._by_name:
+            raise refusal
+        self._lost_through = max(self._lost_through, self._position)
+        self.opened, self._made, self._onward, self._at_end, self._rewound = False, 0, False, False, True
+
+    def _screen(self, records: list[Record], through: int) -> int | None:
+        """Return where an answer must end, if what follows has to be asked for with or without since."""
+        if not self._looking:
+            return None
+        if self._position < self.named:
+            self._looking = not records or records[0].commit > self.named
+            return self.named if through >= self.named else None
+        if not records:
+            return None
+        self._looking = False
+        if (first := records[0]).time is not None and _nanoseconds(first.time) >= self._since:
+            return None
+        self._passed_over = first.commit
+        return first.commit - 1
+
+
+def _nanoseconds(when: datetime) -> int:
+    return min(max(0, (when - _EPOCH) // timedelta(microseconds=1)) * 1000, 2**63 - 1)
+
+
+def _text(text: str) -> bytes:
+    encoded = text.encode()
+    return bytes([len(encoded)]) + encoded
+
+
+def _check(result: int, what: str) -> None:
+    if result == _RETRY_LATER:
+        raise RetryError("it cannot show that its records are current, or is too busy")
+    if result == _TRUNCATED:
+        raise TruncatedError(f"{what}: records that were not yet read have been dropped")
+    if result == _FENCED:
+        raise FencedError(f"{what}: another reader has taken this share, or its name has been deleted")
+    if result == _INVALID:
+        raise OtherClusterError(f"{what}: the cluster has not reached that commit number, or has lost it")
+    if result != _OK:
+        raise ReadError(f"{what}: {_REFUSALS.get(result, f'result {result}')}")
+
+
+_REFUSALS: dict[int, str] = {
+    wire.Result.REFUSED: "the cluster, or this credential, holds as many positions as it may",
+    wire.Result.CONFLICT: "it exists with another prefix, or another number of shares",
+    _FORBIDDEN: "the credential has no right to it",
+    _NOT_FOUND: "it has been deleted",
+}
+
+
+def _records(frame: bytes, at: int, count: int) -> Iterator[Record]:
+    stamp, when = 0, None
+    for _ in range(count):
+        nanoseconds, tag, commit, offset, session, request, size, topic_size = _RECORD_HEAD.unpack_from(
+            frame, at
+        )
+        at += _RECORD_HEAD.size + topic_size
+        (name_size,) = struct.unpack_from("B", frame, at)
+        topic, credential = frame[at - topic_size : at].decode(), frame[at + 1 : at + 1 + name_size].decode()
+        at += 1 + name_size + size
+        if at > len(frame):
+            raise wire.ProtocolError("a record that is cut short")
+        if nanoseconds != stamp:
+            stamp, when = nanoseconds, _EPOCH + timedelta(microseconds=nanoseconds // 1000)
+        yield Record(commit, topic, offset, credential, session, request, frame[at - size : at], when, tag)

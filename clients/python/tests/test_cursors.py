@@ -1,0 +1,159 @@
+"""Cursors, shares and restores, on real clusters."""
+
+import shutil
+import signal
+import threading
+import unittest
+from collections.abc import Iterable
+
+from harrowgate import (
+    Batch,
+    Client,
+    Consumer,
+    FencedError,
+    GroupsError,
+    HistoryError,
+    OtherClusterError,
+    ReadError,
+)
+
+from .cluster import Cluster
+
+Ledger = dict[str, list[bytes]]
+
+
+def read(consumer: Consumer, count: int = 0) -> tuple[Ledger, Batch]:
+    """Read until the consumer has caught up, or until it has so many records."""
+    got: Ledger = {}
+    while True:
+        batch = consumer.next(timeout=60)
+        for record in batch.records:
+            got.setdefault(record.credential, []).append(record.payload)
+        if sum(map(len, got.values())) >= count if count else batch.caught_up:
+            return got, batch
+
+
+class GroupsTest(unittest.TestCase):
+    cluster: Cluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(Cluster("--groups", "2", "--replicas", "3", "--edges", "1"))
+        cls.cluster.credential("reader", role="consumer")
+        for name in cls.names(range(2)):
+            cls.cluster.credential(name)
+
+    @staticmethod
+    def names(groups: Iterable[int]) -> list[str]:
+        return [f"meter{i}@group-{group}" for group in groups for i in range(3)]
+
+    def report(self, text: str, groups: Iterable[int] = range(2)) -> Ledger:
+        written = {name: [f"{text}{n}".encode() for n in range(3)] for name in self.names(groups)}
+        for name, payloads in written.items():
+            with Client(self.cluster.edges, self.cluster.folder / f"{name}.pem") as client:
+                for payload in payloads:
+                    client.publish(self.id(), payload)
+        return written
+
+    def consumer(
+        self, name: str = "", cursor: str | None = None, share: tuple[int, int] | None = None
+    ) -> Consumer:
+        edges, reader = self.cluster.edges, self.cluster.folder / "reader.pem"
+        consumer = Consumer(edges, reader, self.id(), name=name, cursor=cursor, share=share, all_groups=True)
+        return self.enterContext(consumer)
+
+    def test_one_cursor_reads_every_group_once(self) -> None:
+        want = self.report("a")
+        got: Ledger = {}
+        cursor = ""
+        while sum(map(len, got.values())) < 18:
+            with self.consumer(cursor=cursor) as consumer:
+                batch = next(batch for batch in consumer if batch.records)
+            for record in batch.records[:4]:
+                got.setdefault(record.credential, []).append(record.payload)
+                cursor = batch.cursor_at(record)
+        self.assertEqual(got, want)
+        self.assertNotIn("harrowgate consumer", [thread.name for thread in threading.enumerate()])
+        later = self.report("b", [1])
+        self.assertEqual(read(self.consumer(cursor=cursor))[0], later)
+        self.assertEqual(len(self.cluster.run("consume", self.id(), "--after", cursor).split()), 9)
+
+        self.consumer("whole").commit(cursor)
+        self.assertEqual(read(self.consumer("whole"))[0], later)
+        self.consumer("whole").delete_position()
+        self.assertNotIn(b"whole", self.cluster.run("consumers"))
+
+    def test_a_reader_without_a_cursor_is_given_no_part(self) -> None:
+        with Consumer(self.cluster.edges, self.cluster.folder / "reader.pem") as consumer:
+            self.assertRaises(GroupsError, consumer.next, 60)
+        self.assertRaises(GroupsError, self.consumer("numbers").commit, 3)
+        for cursor in ("3", "1.1.1", "0" * 32 + ".1.1"):
+            self.assertRaises(OtherClusterError, self.consumer(cursor=cursor).next, 60)
+        for cursor in ("1..1", "x", "1." + "9" * 20):
+            self.assertRaises(ValueError, self.consumer, cursor=cursor)
+
+    def test_shares_divide_the_gateways_and_a_second_reader_fences_the_first(self) -> None:
+        want, first = self.report("a"), self.consumer("shared", share=(0, 2))
+        mine, batch = read(first)
+        self.assertIn(b"1/2", self.cluster.run("consumers"))
+        theirs, _ = read(self.consumer("shared", share=(1, 2)))
+        self.assertEqual((mine | theirs, bool(mine), bool(theirs), mine.keys() & theirs), (want, 1, 1, set()))
+        self.assertEqual(read(self.consumer("shared", share=(0, 2)))[0], mine)
+        self.assertRaises(FencedError, first.commit, batch.cursor)
+        self.assertRaises(FencedError, first.next, 60)
+        with self.assertRaisesRegex(ReadError, "number of shares"):
+            self.consumer("shared", share=(0, 3)).next(60)
+
+    def test_a_stopped_group_holds_up_only_its_own_records(self) -> None:
+        running = self.consumer("steady")
+        running.commit(read(running)[1].cursor)
+        self.report("a", [0])
+        read(running, 9)
+        for index in range(3):
+            self.cluster.signal("replicas", index, signal.SIGSTOP)
+        try:
+            others = self.report("b", [1])
+            self.assertEqual(read(self.consumer("steady"), 9)[0], others)
+            got, batch = read(running, 9)
+            running.commit(batch.cursor)
+            self.assertEqual(got, others)
+            self.assertRaises(TimeoutError, running.flush, 0.2)
+            self.assertRaises(TimeoutError, self.consumer("newcomer").next, 1)
+        finally:
+            for index in range(3):
+                self.cluster.signal("replicas", index, signal.SIGCONT)
+        running.flush()
+        self.assertEqual(read(self.consumer("steady"))[0], {})
+
+
+class RestoreTest(unittest.TestCase):
+    def test_a_lost_position_is_refused_and_a_name_goes_on(self) -> None:
+        cluster = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        meter, reader = cluster.credential("meter"), cluster.credential("reader", role="consumer")
+        folders = [cluster.data(index) for index in range(3)]
+
+        def publish(text: bytes, count: int) -> Ledger:
+            with Client(cluster.edges, meter) as client:
+                for _ in range(count):
+                    client.publish("t", text)
+            return {"meter": [text] * count}
+
+        def restore() -> None:
+            for folder in folders:
+                shutil.rmtree(folder)
+                folder.with_name("copy").rename(folder)
+
+        named = self.enterContext(Consumer(cluster.edges, reader, name="billing"))
+        publish(b"kept", 2)
+        named.commit(read(named)[1].cursor)
+        cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
+        publish(b"lost", 5)
+        _, lost = read(named, 5)
+        cluster.restart(restore)
+        fresh = publish(b"new", 30)
+
+        with Consumer(cluster.edges, reader, cursor=lost.cursor) as own:
+            self.assertRaises(HistoryError, own.next, 60)
+        named.commit(lost.cursor)
+        got, batch = read(named, 30)
+        self.assertEqual((got, batch.rewound), (fresh, True))
