@@ -11,7 +11,7 @@ import (
 func init() {
 	register(func() *cobra.Command {
 		return commandGroup("credential", "Issue, revoke and look into credentials",
-			newIssueCommand(), newRevokeCommand(), newInspectCommand(), newThrottledCommand())
+			newIssueCommand(), newListCommand(), newRevokeCommand(), newInspectCommand(), newThrottledCommand())
 	})
 }
 

@@ -68,7 +68,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 		}
 		var held *pki.Credential
 		if *file != "" {
-			if held, err = pki.Load(*file); err != nil {
+			if held, err = pki.LoadCertificate(*file); err != nil {
 				return err
 			}
 		}

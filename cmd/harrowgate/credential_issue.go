@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,8 @@ type issuer struct {
 	rights    *rights
 	out       string
 	readmit   bool
+	requests  string
+	keys      map[string]crypto.PublicKey // by name, from those requests
 }
 
 func newIssueCommand() *cobra.Command {
@@ -45,7 +48,10 @@ old certificate works until it expires or is revoked. Topics, priority and
 lifetime stay as they were, unless given. The cluster need not be running.
 
 The cluster holds the records of a --follow prefix until that gateway has read
-them under a named position, is revoked, or is issued again without the prefix.`,
+them under a named position, is revoked, or is issued again without the prefix.
+
+For a device whose key never leaves it, give its certificate signing request with
+--csr. Only its key is used, and the file that is written has no private key.`,
 		Example: `  harrowgate credential issue gw-17 --dir grid --role gateway --topics 'meters/{name}/' --out gw-17.pem
   harrowgate credential issue billing --dir grid --role consumer --topics meters/ --out billing.pem
   harrowgate credential issue --list fleet.csv --dir grid --role gateway --topics 'meters/{name}/' --follow 'commands/{name}/' --out fleet`,
@@ -54,6 +60,7 @@ them under a named position, is revoked, or is issued again without the prefix.`
 	is := &issuer{rights: newRights(cmd.Flags())}
 	source := newNameSource(cmd)
 	cmd.Flags().StringVar(&is.out, "out", "", "the file to write or, with --list, a new folder")
+	cmd.Flags().StringVar(&is.requests, "csr", "", "certify the key in this signing request `file` or, with --list, in NAME.csr in this folder")
 	cmd.Flags().BoolVar(&is.readmit, "readmit", false, "with --list, also issue names that have been revoked")
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
 		if err := is.rights.check(); err != nil {
@@ -69,6 +76,9 @@ them under a named position, is revoked, or is issued again without the prefix.`
 		if is.authority, err = op.cluster.Authority(); err != nil {
 			return err
 		}
+		if err := is.loadRequests(list.Names, source.file != ""); err != nil {
+			return err
+		}
 		if source.file == "" {
 			err = is.issueOne(ctx, list)
 		} else {
@@ -81,11 +91,31 @@ them under a named position, is revoked, or is issued again without the prefix.`
 	})
 }
 
-// issue makes the credential of a grant, and fills in the grant's time.
-func (is *issuer) issue(g *config.Grant) (*pki.Credential, error) {
-	c, err := is.authority.IssueFor(g.Lifetime.Duration, identityOf(*g))
+// loadRequests reads all the signing requests, if there are any, before anything is written.
+func (is *issuer) loadRequests(names []string, inFolder bool) (err error) {
+	is.keys = map[string]crypto.PublicKey{}
+	for i := 0; i < len(names) && is.requests != "" && err == nil; i++ {
+		file := is.requests
+		if inFolder {
+			file = filepath.Join(file, strings.TrimSuffix(fileName(names[i]), ".pem")+".csr")
+		}
+		is.keys[names[i]], err = pki.LoadRequest(file)
+	}
+	return err
+}
+
+// issue makes the credential of a grant, and fills in the grant's time and the lifetime that it really has.
+func (is *issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
+	if key := is.keys[g.Name]; key != nil {
+		c, err = is.authority.Certify(key, g.Lifetime.Duration, identityOf(*g))
+	} else {
+		c, err = is.authority.IssueFor(g.Lifetime.Duration, identityOf(*g))
+	}
 	if err == nil {
 		g.Issued = c.Issued
+		if cut := config.GrantOf(c).Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
+			g.Lifetime = cut // by the authority's own end
+		}
 	}
 	return c, err
 }
@@ -158,7 +188,7 @@ func checkReplaceable(file, name string) (*pki.Credential, error) {
 		return nil, err
 	}
 	if info.Mode().IsRegular() {
-		old, err := pki.Load(file)
+		old, err := pki.LoadCertificate(file)
 		if err == nil && (old.Name == name || old.Role == pki.RoleGateway || old.Role == pki.RoleConsumer) {
 			return old, nil
 		}

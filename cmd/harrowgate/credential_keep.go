@@ -107,7 +107,7 @@ func (op *operator) loadKept(revocations []admin.Revocation, paths []string) ([]
 				if info.IsDir() {
 					file = filepath.Join(path, fileName(r.Name))
 				}
-				c, err := pki.Load(file)
+				c, err := pki.LoadCertificate(file)
 				switch {
 				case err != nil:
 					return err

@@ -76,6 +76,21 @@ func (c Cluster) Register(names []string) (Register, error) {
 	return r, err
 }
 
+// Grants reads those of the names that begin with a prefix, and whether the register is complete.
+func (c Cluster) Grants(prefix string) (grants []Grant, complete bool, err error) {
+	err = c.eachRegisterLine(func(line []byte) error {
+		name, text, isGrant := bytes.Cut(line, []byte("\t"))
+		if !isGrant || !bytes.HasPrefix(name, []byte(prefix)) {
+			complete = complete || string(line) == registerStart
+			return nil
+		}
+		g, err := parseGrant(name, text)
+		grants = append(grants, g)
+		return err
+	})
+	return grants, complete, err
+}
+
 // RegisterSize returns the register's length in bytes, or 0 if there is none.
 func (c Cluster) RegisterSize() int64 {
 	info, err := os.Stat(c.authorityFile(registerFile))

@@ -150,6 +150,19 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credential, error) {
 // IssueFor is [Authority.Issue] with a lifetime, which counts from id.Issued
 // and ends no later than the authority's own.
 func (a *Authority) IssueFor(lifetime time.Duration, id Identity, hosts ...string) (*Credential, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	c, err := a.Certify(key.Public(), lifetime, id, hosts...)
+	if err == nil {
+		c.cert.PrivateKey = key
+	}
+	return c, err
+}
+
+// Certify is [Authority.IssueFor] for a key that its holder keeps. The result has none, and cannot connect.
+func (a *Authority) Certify(key crypto.PublicKey, lifetime time.Duration, id Identity, hosts ...string) (*Credential, error) {
 	if err := id.Validate(); err != nil {
 		return nil, err
 	}
@@ -183,18 +196,14 @@ func (a *Authority) IssueFor(lifetime time.Duration, id Identity, hosts ...strin
 			}
 		}
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	der, err := x509.CreateCertificate(rand.Reader, template, a.root.cert, key.Public(), a.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.root.cert, key, a.key)
 	if err != nil {
 		return nil, fmt.Errorf("issue %q: %w", id.Name, err)
 	}
 	return &Credential{
 		Identity: id,
 		Expires:  template.NotAfter,
-		cert:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
+		cert:     tls.Certificate{Certificate: [][]byte{der}},
 		root:     a.root,
 	}, nil
 }

@@ -44,6 +44,10 @@ func Parse(data []byte) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
+	return credentialOf(pair)
+}
+
+func credentialOf(pair tls.Certificate) (*Credential, error) {
 	if len(pair.Certificate) != 2 {
 		return nil, fmt.Errorf("holds %d certificates; want its own and the authority's", len(pair.Certificate))
 	}
@@ -78,8 +82,11 @@ func parseKeyPair(data []byte) (tls.Certificate, error) {
 	return pair, nil
 }
 
-// PEM encodes c as [Parse] reads it. The result holds the private key.
+// PEM encodes c as [Parse] reads it. The result holds the private key, if c has one.
 func (c *Credential) PEM() []byte {
+	if c.cert.PrivateKey == nil {
+		return append(certificatePEM(c.cert.Certificate[0]), certificatePEM(c.root.cert.Raw)...)
+	}
 	return append(keyPairPEM(c.cert.Certificate[0], c.cert.PrivateKey), certificatePEM(c.root.cert.Raw)...)
 }
 
