@@ -44,6 +44,8 @@ linters:
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"
             - "**/internal/edge/reads/*.go"
+            - "**/internal/edge/mqttconn/*.go"
+            - "**/internal/proto/mqtt/*.go"
             - "**/internal/edge/datagrams/*.go"
             - "**/internal/replica/logread/*.go"
             - "**/internal/replica/fetches/*.go"

@@ -180,7 +180,7 @@ func printCluster(out *output, c config.Cluster) error {
 		}
 		for i, node := range result.Edges {
 			e := c.Edges[i]
-			tableRow(w, node.Dir, node.Host, "harrowgate edge --dir "+node.Name, e.Binary+" (binary), https://"+e.HTTPS)
+			tableRow(w, node.Dir, node.Host, "harrowgate edge --dir "+node.Name, e.Binary+" (binary), "+e.MQTTAddress()+" (MQTT), https://"+e.HTTPS)
 		}
 		if c.GroupCount() > 1 {
 			fmt.Fprintf(w, "\nEach replica has its own disk budget of %v, so a host needs that for each of its replicas.\n", c.DiskBudget)

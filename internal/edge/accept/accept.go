@@ -91,7 +91,16 @@ func New(maxSockets, maxHandshakes int, behind func() bool, log *sparselog.Log) 
 
 // Serve accepts from l until it is closed, and hands each authenticated
 // connection to admit. It returns when the last handshake has ended.
-func (a *Acceptor) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config, admit func(*tls.Conn, *Socket)) {
+func (a *Acceptor) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config, admit Admit) {
+	a.ServeEach(ctx, l, config, func() Admit { return admit })
+}
+
+// An Admit takes over a connection whose handshake is done.
+type Admit func(*tls.Conn, *Socket)
+
+// ServeEach is Serve for a door that must act before a handshake is answered. It calls
+// prepare for each socket at that point.
+func (a *Acceptor) ServeEach(ctx context.Context, l *net.TCPListener, config *tls.Config, prepare func() Admit) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for {
@@ -125,6 +134,7 @@ func (a *Acceptor) Serve(ctx context.Context, l *net.TCPListener, config *tls.Co
 				_ = s.Close()
 				return
 			}
+			admit := prepare()
 			conn := a.shake(ended, s, config)
 			if <-turns; conn != nil {
 				admit(conn, s)

@@ -23,6 +23,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
+	"corvale.example/harrowgate/internal/edge/mqttdoor"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -67,6 +68,7 @@ type server struct {
 	acceptor  *accept.Acceptor
 	links     []*links.Links // by group
 	datagrams *datagramdoor.Door
+	mqtt      *mqttdoor.Door
 }
 
 // Run serves until ctx ends.
@@ -87,6 +89,13 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		return err
 	}
 	defer func() { _ = https.Close() }()
+	mqtt, err := s.listenForMQTT(ctx)
+	if err != nil {
+		return err
+	}
+	if mqtt != nil {
+		defer func() { _ = mqtt.Close() }()
+	}
 	streams := make([]*streamdoor.Door, len(s.groups))
 	for home := range streams {
 		streams[home], err = streamdoor.New(ctx, s.groups, home, s.datagrams.Ticket)
@@ -124,6 +133,9 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start(s.datagrams.Run)
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
+	if mqtt != nil {
+		start(func(ctx context.Context) { s.mqtt.Serve(ctx, s.acceptor, mqtt, s.clientTLS()) })
+	}
 	group.Go(func() error { return s.serveMetrics(ctx) })
 	err = group.Wait()
 	for _, door := range streams {
@@ -133,6 +145,24 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		g.Hub.Workers.Wait()
 	}
 	return err
+}
+
+// listenForMQTT returns nil if the edge is to serve none. Another program may have had
+// the default port since before edges used it, and that must not keep the edge from starting.
+func (s *server) listenForMQTT(ctx context.Context) (*net.TCPListener, error) {
+	address := s.config.Listen.MQTTAddress()
+	if address == "" {
+		return nil, nil
+	}
+	l, err := accept.Listen(ctx, "MQTT", address)
+	switch {
+	case err == nil:
+		s.hub.Log.Info("edge is listening for MQTT", "mqtt", l.Addr().String())
+	case s.config.Listen.MQTT == "":
+		s.hub.Log.Error("this edge serves no MQTT; give it another address as listen.mqtt in node.toml", "error", err)
+		return nil, nil
+	}
+	return l, err
 }
 
 // home returns the group that is to greet a connection.
@@ -185,6 +215,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
+	s.mqtt = mqttdoor.New(s.groups)
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
 	return s, nil
 }

@@ -29,6 +29,7 @@ type Status struct {
 	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
+	MQTTConnections int `json:"mqtt_connections"`
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 }
@@ -37,6 +38,7 @@ type Status struct {
 // otherwise a load balancer would drop every edge when one group stops.
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
+	status.MQTTConnections = s.mqtt.Connections()
 	for index := range s.groups {
 		status.add(index, s.groupStatus(index))
 	}
@@ -77,6 +79,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Gauge("edge_view", "The view of the primary that the edge follows.", s.View),
 		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),
 		telemetry.Gauge("edge_connections", "Open client sockets, unfinished handshakes included.", s.Sockets),
+		telemetry.Gauge("edge_mqtt_connections", "Those of the connections that speak MQTT.", s.MQTTConnections),
 		telemetry.Gauge("edge_connections_limit", "Most client sockets that the edge accepts.", s.MaxSockets),
 		telemetry.Gauge("edge_handshakes", "Unfinished TLS handshakes.", s.Handshakes),
 		telemetry.Gauge("edge_pending_bytes", "Requests that await the primary's answer.", s.PendingBytes),

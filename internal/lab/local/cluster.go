@@ -180,6 +180,11 @@ func (c *Cluster) create() (config.Cluster, error) {
 			return config.Cluster{}, err
 		}
 	}
+	for i := range spec.Edges {
+		if err := c.ports.addMQTT(&spec.Edges[i]); err != nil {
+			return config.Cluster{}, err
+		}
+	}
 	return config.Create(c.Dir, spec, datadir.FormatAll)
 }
 
@@ -193,6 +198,11 @@ func (c *Cluster) reclaimPorts() error {
 		}
 		if err := c.ports.reclaim(*addr); err != nil {
 			return fmt.Errorf("the cluster in %s needs a port that is taken, perhaps by one of its own nodes that still runs: %w", c.Dir, err)
+		}
+	}
+	for _, addr := range c.Config.MQTTAddresses() {
+		if addr != "" {
+			_ = c.ports.reclaim(addr) // an edge starts without that port, and says so
 		}
 	}
 	return nil

@@ -139,6 +139,16 @@ func (p *ports) next() (string, error) {
 	return "", fmt.Errorf("no free loopback port in %d tries: %w", portTries, err)
 }
 
+// addMQTT reserves an edge's default MQTT port. It moves the binary port, which that follows from, until it can.
+func (p *ports) addMQTT(edge *config.EdgeAddresses) (err error) {
+	for edge.MQTTAddress() == "" || p.claimNew(edge.MQTTAddress()) != nil {
+		if edge.Binary, err = p.next(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p *ports) release() {
 	for _, lock := range p.locks {
 		_ = lock.Close() // nothing was written to it

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"regexp"
 	"slices"
@@ -24,6 +25,36 @@ type EdgeAddresses struct {
 	Binary  string `toml:"binary" json:"binary"`
 	HTTPS   string `toml:"https" json:"https"`
 	Metrics string `toml:"metrics" json:"metrics"` // as for a replica
+	// MQTT is empty for the default, which [EdgeAddresses.MQTTAddress] gives, or "off".
+	MQTT string `toml:"mqtt,omitempty" json:"mqtt,omitempty"`
+}
+
+// mqttPortOffset is how far above its binary port an edge serves MQTT by default.
+const mqttPortOffset = 2
+
+const mqttOff = "off"
+
+// MQTTAddress returns where the edge serves MQTT, or "" if it does not.
+func (a EdgeAddresses) MQTTAddress() string {
+	if a.MQTT == mqttOff {
+		return ""
+	}
+	if a.MQTT != "" {
+		return a.MQTT
+	}
+	port, _ := strconv.Atoi(portOf(a.Binary))
+	next := strconv.Itoa(port + mqttPortOffset)
+	if port == 0 || port+mqttPortOffset > math.MaxUint16 || next == portOf(a.HTTPS) || next == portOf(a.Metrics) {
+		return ""
+	}
+	return net.JoinHostPort(Host(a.Binary), next)
+}
+
+func checkMQTT(key, address string) error {
+	if address == "" || address == mqttOff {
+		return nil
+	}
+	return checkListen(key, address)
 }
 
 // A host's nodes take ports upwards from a base port: ten replicas the first
@@ -127,7 +158,7 @@ func (a ReplicaAddresses) validate(key string) error {
 
 func (a EdgeAddresses) validate(key string) error {
 	return errors.Join(checkListen(key+".binary", a.Binary), checkListen(key+".https", a.HTTPS),
-		checkMetrics(key+".metrics", a.Metrics))
+		checkMetrics(key+".metrics", a.Metrics), checkMQTT(key+".mqtt", a.MQTT))
 }
 
 // Place gives a spec its addresses: a replica on each of replicaHosts, and

@@ -63,7 +63,7 @@ func (c Cluster) Validate() error {
 	}
 	for i, e := range c.Edges {
 		dialled = append(dialled, e.Binary, e.HTTPS)
-		errs = append(errs, checkMetrics(pki.EdgeName(i)+" metrics", e.Metrics))
+		errs = append(errs, checkMetrics(pki.EdgeName(i)+" metrics", e.Metrics), checkMQTT(pki.EdgeName(i)+" mqtt", e.MQTT))
 	}
 	return errors.Join(append(errs, checkDial("address", dialled))...)
 }
@@ -86,6 +86,9 @@ func (c Cluster) BinaryAddresses() []string {
 func (c Cluster) HTTPSAddresses() []string {
 	return collect(c.Edges, func(e EdgeAddresses) string { return e.HTTPS })
 }
+
+// MQTTAddresses lists where the edges serve MQTT. It has "" for one that does not.
+func (c Cluster) MQTTAddresses() []string { return collect(c.Edges, EdgeAddresses.MQTTAddress) }
 
 // HTTPSURLs lists the edges' base URLs.
 func (c Cluster) HTTPSURLs() []string {

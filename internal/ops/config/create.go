@@ -175,6 +175,9 @@ func (c Cluster) replica(place int) Replica {
 
 func (c Cluster) edge(index int, key TicketKey) Edge {
 	own := c.Edges[index]
+	if own.MQTT != "" && own.MQTT != mqttOff {
+		own.MQTT = listenAddress(own.MQTT, c.ListenHost)
+	}
 	return Edge{
 		Format:    Format,
 		Cluster:   c.ID,
@@ -188,6 +191,7 @@ func (c Cluster) edge(index int, key TicketKey) Edge {
 			Binary:  listenAddress(own.Binary, c.ListenHost),
 			HTTPS:   listenAddress(own.HTTPS, c.ListenHost),
 			Metrics: own.Metrics,
+			MQTT:    own.MQTT,
 		},
 		Dir: c.EdgeDir(index),
 	}

@@ -254,8 +254,8 @@ func (b *Broker) mqttPublish(s *mqttSession, i int) wire.Reply {
 	}
 	b.mqtt.records++
 	if len(ids) > 0 && ids[i] != 0 {
-		others := slices.DeleteFunc(s.Held, func(h wire.MQTTHeld) bool { return h.ID == ids[i] })
-		s.Held = append(others, wire.MQTTHeld{ID: ids[i], Checksum: w.submit.Writes[i].Checksum})
+		s.Held = slices.DeleteFunc(s.Held, func(h wire.MQTTHeld) bool { return h.ID == ids[i] })
+		s.Held = append(s.Held, wire.MQTTHeld{ID: ids[i], Checksum: w.submit.Writes[i].Checksum})
 	}
 	return wire.Reply{Result: wire.Applied, Commit: at, Offset: value}
 }

@@ -1,0 +1,318 @@
+// Package mqttconn is the logic of one MQTT connection at an edge, without I/O. It turns
+// a client's packets into requests for the edge's core, and the answers into packets.
+//
+// Whatever must outlive the connection is in the cluster: the session's held packet ids
+// and subscriptions (package broker), and a named position for each subscription. A
+// connection has one command at a time on its way through the log, and what arrives
+// meanwhile goes into the next.
+//
+// After each call on a Conn the host calls Poll, and does what that returns. A Conn
+// is not safe for concurrent use. Times are on the host's monotonic clock.
+package mqttconn
+
+import (
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Never is the deadline of a Conn that waits for nothing.
+const Never = time.Duration(math.MaxInt64)
+
+// MaxPacket is the size of the largest packet that a client may send.
+const MaxPacket = wire.MaxPayload + 512
+
+const (
+	// connectPatience is how long a client has to send its CONNECT, and the cluster to grant it.
+	connectPatience = 20 * time.Second
+	// answerPatience is how long a request may go unanswered. Then the client is sent away,
+	// since another edge may still reach the cluster.
+	answerPatience = 15 * time.Second
+	// drainPatience is how long a connection that is ending may take to store what it has received.
+	drainPatience = 10 * time.Second
+	// retryPause follows a read or a position that was told to retry later.
+	retryPause = 200 * time.Millisecond
+	// While maxUnsent bytes of answers wait for the host, no more is read.
+	maxUnsent = 16 << 10
+)
+
+// Config describes a Conn.
+type Config struct {
+	// Name is the credential's, and Gateway says that it has that role.
+	Name    string
+	Gateway bool
+	// MayWrite and MayRead tell the credential's rights to a topic and to a prefix.
+	MayWrite, MayRead func([]byte) bool
+	// Since is a commit number from before the edge answered the TLS handshake. Any later
+	// connection of the same client is then logged above it, and so fences this one.
+	Since wire.Commit
+	Nonce wire.Nonce
+	// Refusal, if set, answers the CONNECT.
+	Refusal *mqtt.Error
+	// Room is shared by all of an edge's connections.
+	Room *Room
+}
+
+// Effects is what the host must do, in this order. It may keep all that is in it.
+type Effects struct {
+	// Notes are refusals and losses, for the log.
+	Notes []Note
+	// Submit and Positions go to the edge's core. Each gets one answer.
+	Submit    *wire.Submit
+	Positions []wire.Position
+	// Fetches do too. Those with the same Reader replace one another.
+	Fetches []Fetch
+	// Stopped lists the readers that have ended.
+	Stopped []uint32
+	// Connected is set once, when the session has been granted. The host should end any
+	// other connection of this credential that has the same Client.
+	Connected bool
+	// Write goes to the client.
+	Write []byte
+	// HangUp closes the socket. Requests may follow until Done.
+	HangUp, Done bool
+	// Wake is when Poll must be called again.
+	Wake time.Duration
+}
+
+// A Note says what was done, in words that never vary, and why.
+type Note struct {
+	What string
+	Why  *mqtt.Error
+}
+
+// A Fetch is a read for one subscription.
+type Fetch struct {
+	Reader uint32
+	wire.Fetch
+}
+
+// A Conn is one connection.
+type Conn struct {
+	config Config
+	now    time.Duration
+	out    Effects
+	writer mqtt.Writer
+
+	partial []byte        // the start of a packet
+	counted int           // bytes, in config.Room
+	heard   time.Duration // when the last packet came, or reading went on
+	paused  bool          // the host was last told not to read
+
+	greeting
+	commands
+	inbox
+	subscriptions
+
+	ending    bool
+	farewell  *mqtt.Error   // why it ends, if the client is to be told
+	drainedBy time.Duration // when it ends at the latest
+	hungUp    bool
+	done      bool
+}
+
+// New returns a connection whose TLS handshake has just ended.
+func New(now time.Duration, config Config) *Conn {
+	return &Conn{config: config, now: now, heard: now, greeting: greeting{began: now}}
+}
+
+// Client returns a hash of the client identifier, once the CONNECT has come.
+func (c *Conn) Client() uint64 { return c.client }
+
+// Session returns the commit number of the CONNECT, or 0 until that is granted.
+func (c *Conn) Session() wire.SessionID { return c.session }
+
+// WantsBytes reports whether the host should read from the client. Once the connection
+// is ending, what it reads is ignored.
+func (c *Conn) WantsBytes() bool {
+	return c.ending || len(c.out.Write) < maxUnsent && len(c.changes) < maxChanges && c.inboxHasRoom()
+}
+
+// Receive takes bytes from the client, and keeps none of them.
+func (c *Conn) Receive(now time.Duration, data []byte) {
+	c.now, c.heard = now, now
+	if c.ending {
+		return
+	}
+	joined := len(c.partial) > 0
+	if joined {
+		c.partial = append(c.partial, data...)
+		data = c.partial
+	}
+	rest, err := c.takePackets(data)
+	if !joined || len(rest) < len(data) {
+		c.partial = append([]byte(nil), rest...)
+	}
+	if err == nil {
+		err = c.countBytes()
+	}
+	if err != nil {
+		c.end(err)
+	}
+}
+
+func (c *Conn) takePackets(data []byte) (rest []byte, err *mqtt.Error) {
+	for !c.ending {
+		size, err := mqtt.Size(data, MaxPacket)
+		if err != nil || size == 0 || size > len(data) {
+			return data, err
+		}
+		var p mqtt.Packet
+		err = p.Decode(data[:size], c.writer.Version)
+		if c.writer.Version == 0 {
+			c.writer.Version = p.Version
+		}
+		if err == nil {
+			err = c.takePacket(&p)
+		}
+		if err != nil {
+			return nil, err
+		}
+		data = data[size:]
+	}
+	return nil, nil
+}
+
+func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
+	if c.greeted == (p.Type == mqtt.Connect) {
+		return mqtt.Errorf(mqtt.ProtocolError, "a connection begins with its only CONNECT")
+	}
+	switch p.Type {
+	case mqtt.Connect:
+		return c.connect(p)
+	case mqtt.Publish:
+		return c.publish(p)
+	case mqtt.PubRel:
+		c.releases = append(c.releases, p.ID)
+	case mqtt.PubAck:
+		c.acknowledged(p)
+	case mqtt.Subscribe, mqtt.Unsubscribe:
+		return c.queueChange(p)
+	case mqtt.PingReq:
+		c.pinged = true
+	case mqtt.Disconnect:
+		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
+		c.end(nil)
+	default:
+		return mqtt.Errorf(mqtt.ProtocolError, "a packet of type %d answers a message at QoS 2, and this server sends none", p.Type)
+	}
+	return nil
+}
+
+// Closed reports that the socket has ended. Messages at QoS 0 are still stored. The client
+// sends any others again, unless it has said goodbye.
+func (c *Conn) Closed(now time.Duration) {
+	c.now, c.hungUp = now, true
+	if !c.ending {
+		c.dropUnacknowledged()
+		c.end(nil)
+	}
+}
+
+// Abort ends the connection at once, and makes no more requests.
+func (c *Conn) Abort(now time.Duration, why *mqtt.Error) {
+	c.now = now
+	c.abort(why)
+}
+
+func (c *Conn) abort(why *mqtt.Error) {
+	c.end(why)
+	c.drainedBy = c.now
+}
+
+// end stops reading. The connection stores what it has taken, and then says why, if that is set.
+func (c *Conn) end(why *mqtt.Error) {
+	if c.ending {
+		return
+	}
+	c.ending, c.farewell, c.drainedBy, c.partial, c.changes = true, why, c.now+drainPatience, nil, nil
+	if why != nil {
+		c.note("closed a connection", why)
+	}
+}
+
+func (c *Conn) note(what string, why *mqtt.Error) { c.out.Notes = append(c.out.Notes, Note{what, why}) }
+
+// wakeAt reports whether a time has come, and otherwise has the host call Poll then.
+func (c *Conn) wakeAt(at time.Duration) bool {
+	if at > c.now {
+		c.out.Wake = min(c.out.Wake, at)
+	}
+	return at <= c.now
+}
+
+// Poll returns what is due.
+func (c *Conn) Poll(now time.Duration) Effects {
+	c.now, c.out.Wake = now, Never
+	if c.done {
+		return Effects{Done: true, Wake: Never}
+	}
+	c.watchClient()
+	if !c.ending || c.now < c.drainedBy {
+		c.changeSubscriptions()
+		c.runSubscriptions()
+		c.sendCommand()
+	}
+	if c.pinged && c.session != 0 {
+		c.pinged, c.out.Write = false, c.writer.PingResp(c.out.Write)
+	}
+	if c.ending {
+		c.finish()
+	}
+	_ = c.countBytes() // only Receive adds to them
+	out := c.out
+	c.out = Effects{}
+	c.paused = !c.WantsBytes()
+	return out
+}
+
+// watchClient ends a connection that is silent for longer than it has promised.
+func (c *Conn) watchClient() {
+	if c.paused {
+		c.heard = c.now
+	}
+	switch {
+	case c.ending:
+	case c.session == 0 && c.wakeAt(c.began+connectPatience):
+		c.abort(mqtt.Errorf(mqtt.Unavailable, "no session was made in %v", connectPatience))
+	case c.session != 0 && c.keepAlive > 0 && c.wakeAt(c.heard+c.keepAlive*3/2):
+		c.dropUnacknowledged()
+		c.end(mqtt.Errorf(mqtt.Silent, "nothing came for one and a half times the keep-alive of %v", c.keepAlive))
+	}
+}
+
+// finish hangs up once all is stored, and is done once a session that does not last has been dropped.
+func (c *Conn) finish() {
+	late := c.wakeAt(c.drainedBy)
+	stored := c.command == nil && !c.storingPositions()
+	if !late && !stored && !c.dropsSession {
+		return
+	}
+	if !c.hungUp {
+		c.hungUp, c.out.HangUp = true, true
+		c.sayFarewell()
+	}
+	if !late && stored && c.session != 0 && !c.persistent && !c.dropsSession {
+		c.dropsSession = true
+		c.begin(&wire.MQTTCommand{Ends: true}, nil)
+		c.sendCommand()
+	}
+	if late || c.command == nil {
+		for len(c.list) > 0 {
+			c.stop(c.list[0])
+		}
+		c.inbox, c.done, c.out.Done = inbox{}, true, true
+	}
+}
+
+func (c *Conn) sayFarewell() {
+	switch {
+	case c.farewell == nil:
+	case c.session == 0:
+		c.out.Write = c.writer.Refuse(c.out.Write, c.farewell)
+	default:
+		c.out.Write = c.writer.Disconnect(c.out.Write, c.farewell)
+	}
+}

@@ -1,0 +1,368 @@
+package mqttconn
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A rig is a connection whose requests the test answers.
+type rig struct {
+	*Conn
+	mqttclient.Codec
+	t         testing.TB
+	now       time.Duration
+	got       []mqttclient.Packet
+	notes     []Note
+	submit    *wire.Submit
+	positions []wire.Position
+	fetches   []Fetch
+	last      Effects
+	hungUp    bool
+}
+
+func newRig(t testing.TB, version mqtt.Version) *rig {
+	own := func(topic []byte) bool { return bytes.HasPrefix(topic, []byte("own/")) }
+	conn := New(0, Config{Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: new(Room)})
+	return &rig{Conn: conn, Codec: mqttclient.Codec{Version: version}, t: t}
+}
+
+func connectedRig(t testing.TB, version mqtt.Version, found wire.MQTTSession) *rig {
+	r := newRig(t, version)
+	r.send(r.Connect("c", true, 10))
+	r.grant(found)
+	r.expect("connack")
+	return r
+}
+
+func (r *rig) poll() {
+	r.last = r.Poll(r.now)
+	for p, rest, whole := r.Next(r.last.Write); whole; p, rest, whole = r.Next(rest) {
+		r.got = append(r.got, p)
+	}
+	if r.last.Submit != nil {
+		if r.submit != nil {
+			r.t.Fatal("two commands are under way")
+		}
+		r.submit = r.last.Submit
+	}
+	r.positions, r.fetches = append(r.positions, r.last.Positions...), append(r.fetches, r.last.Fetches...)
+	r.notes, r.hungUp = append(r.notes, r.last.Notes...), r.hungUp || r.last.HangUp
+}
+
+func (r *rig) send(packets ...[]byte) {
+	r.Receive(r.now, slices.Concat(packets...))
+	r.poll()
+}
+
+func (r *rig) answer(a *wire.Answer) {
+	r.submit = nil
+	r.Answered(r.now, a)
+	r.poll()
+}
+
+func (r *rig) grant(found wire.MQTTSession) {
+	r.answer(&wire.Answer{Result: wire.Registered, Session: 5, MQTT: found.Append(nil)})
+}
+
+// commit answers the command that is under way, and returns its MQTT part.
+func (r *rig) commit() (part wire.MQTTCommand, writes int) {
+	r.t.Helper()
+	if r.submit == nil || part.Decode(r.submit) != nil {
+		r.t.Fatalf("the command under way is %+v", r.submit)
+	}
+	writes = len(r.submit.Writes)
+	r.answer(&wire.Answer{Result: wire.OK, Commit: 9, Replies: slices.Repeat([]wire.Reply{{Result: wire.Applied}}, writes)})
+	return part, writes
+}
+
+var packetNames = strings.Fields("- - connack publish puback pubrec pubrel pubcomp - suback - unsuback - pingresp disconnect")
+
+// expect compares the packets since the last call, each as its name, any id, and any reasons other than 0.
+func (r *rig) expect(want string) {
+	r.t.Helper()
+	var got []string
+	for _, p := range r.got {
+		text := packetNames[p.Type]
+		if p.ID != 0 {
+			text += fmt.Sprint(" ", p.ID)
+		}
+		if slices.ContainsFunc(p.Reasons, func(reason byte) bool { return reason != 0 }) {
+			text += fmt.Sprintf(" (%x)", p.Reasons)
+		}
+		got = append(got, text)
+	}
+	if r.got = nil; strings.Join(got, ", ") != want {
+		r.t.Fatalf("the client got %q, not %q", strings.Join(got, ", "), want)
+	}
+}
+
+func (r *rig) message(qos uint8, id uint16) []byte {
+	return r.Publish(nil, qos, id, "own/t", []byte("same"))
+}
+
+var sameChecksum = wire.Checksum([]byte("own/t"), []byte("same"))
+
+func TestNothingIsAcknowledgedBeforeItIsCommitted(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.message(1, 1), r.message(2, 2), r.message(0, 0), r.message(2, 2))
+	first := r.submit
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 50})
+	r.expect("")
+	r.now = r.last.Wake
+	if r.poll(); r.submit != first || r.now != 50*time.Millisecond {
+		t.Fatalf("at %v the command is %+v", r.now, r.submit)
+	}
+	if part, writes := r.commit(); writes != 3 || !slices.Equal(part.IDs, []uint16{0, 2, 0}) {
+		t.Errorf("%d writes hold %v", writes, part.IDs)
+	}
+	r.expect("puback 1, pubrec 2")
+	r.send(r.Ack(nil, mqtt.PubRel, 2))
+	r.expect("")
+	r.commit()
+	r.expect("pubcomp 2")
+}
+
+func TestOnlyAHeldIDWithItsOwnMessageIsARepeat(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.send(r.Connect("c", true, 0), r.message(2, 1))
+	r.grant(wire.MQTTSession{Present: true, Held: []wire.MQTTHeld{{ID: 1, Checksum: sameChecksum}, {ID: 2, Checksum: sameChecksum}, {ID: 3}}})
+	r.send(r.message(2, 2))
+	r.expect("connack, pubrec 1, pubrec 2")
+	r.send(r.message(2, 3), r.Ack(nil, mqtt.PubRel, 1))
+	if part, _ := r.commit(); !slices.Equal(part.IDs, []uint16{3}) || !slices.Equal(part.Released, []uint16{1}) {
+		t.Errorf("the command is %+v", part)
+	}
+	r.send(r.message(2, 1))
+	if _, writes := r.commit(); writes != 1 {
+		t.Error("a message with a released id was not stored")
+	}
+}
+
+func TestReleasesAndRepeatsOvertakeMessagesThatWaitForAnID(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	for id := range uint16(2000) {
+		r.send(r.message(2, id+1))
+	}
+	for r.submit != nil {
+		r.commit()
+	}
+	if len(r.got) != wire.MaxMQTTHeld || !r.WantsBytes() {
+		t.Fatalf("%d messages are stored, and the connection reads on: %t", len(r.got), r.WantsBytes())
+	}
+	r.got = nil
+	r.send(r.message(2, 3), r.Ack(nil, mqtt.PubRel, 3))
+	if r.WantsBytes() {
+		t.Error("it reads on while a command is under way")
+	}
+	r.commit()
+	r.expect("pubrec 3, pubcomp 3, pubrec 17")
+}
+
+func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	for id := uint16(1); !r.hungUp && id < 200; id++ {
+		r.send(r.Publish(nil, 2, id, "own/t", make([]byte, wire.MaxPayload)))
+		for r.submit != nil {
+			r.commit()
+		}
+	}
+	r.got = r.got[wire.MaxMQTTHeld:]
+	r.expect("disconnect (93)")
+	if used := r.config.Room.used.Load(); used != 0 || !r.last.Done {
+		t.Errorf("%d bytes are still counted", used)
+	}
+}
+
+func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
+	with := func(r *rig, properties ...byte) mqttclient.Codec {
+		return mqttclient.Codec{Version: r.Version, Properties: properties}
+	}
+	connect := func(r *rig, flags byte, more ...byte) []byte {
+		packet := append(r.Connect("c", false, 0), more...)
+		packet[1], packet[9] = byte(len(packet)-2), 2|flags
+		return packet
+	}
+	for _, c := range []struct {
+		name      string
+		connects  bool
+		packet    func(*rig) []byte
+		old, five string // what each version gets; "-" if it cannot ask, and "." if it is also closed
+	}{
+		{"password", true, func(r *rig) []byte { return connect(r, 0xc0, 0, 2, 'g', 'w', 0, 1, 'p') }, "connack (04).", "connack (86)."},
+		{"another's name", true, func(r *rig) []byte { return connect(r, 0x80, 0, 1, 'x') }, "connack (04).", "connack (86)."},
+		{"will", true, func(r *rig) []byte { return connect(r, 4, []byte{0, 0, 1, 't', 0, 0}[5-r.Version:]...) }, "connack (05).", "connack (83)."},
+		{"authentication", true, func(r *rig) []byte { return with(r, 0x15, 0, 1, 'm').Connect("c", false, 0) }, "-", "connack (8c)."},
+		{"no identifier", true, func(r *rig) []byte { return r.Connect("", true, 0) }, "connack (02).", "-"},
+		{"retain", false, func(r *rig) []byte { return append([]byte{0x33}, r.message(1, 1)[1:]...) }, ".", "disconnect (9a)."},
+		{"alias", false, func(r *rig) []byte { return with(r, 0x23, 0, 1).Publish(nil, 1, 1, "own/t", nil) }, "-", "disconnect (94)."},
+		{"expiry", false, func(r *rig) []byte { return with(r, 2, 0, 0, 0, 9).Publish(nil, 2, 1, "own/t", nil) }, "-", "pubrec 1 (83)"},
+		{"another's topic", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "t", nil) }, ".", "puback 1 (87)"},
+		{"another's topic at QoS 0", false, func(r *rig) []byte { return r.Publish(nil, 0, 0, "t", nil) }, ".", "disconnect (87)."},
+		{"wildcard topic", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/#", nil) }, ".", "puback 1 (90)"},
+		{"large", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/t", make([]byte, wire.MaxPayload+1)) }, ".", "disconnect (95)."},
+		{"filters", false, func(r *rig) []byte { return r.Subscribe(1, 1, "$share/g/own/#", "#", "own/a#") }, "suback 1 (808080)", "suback 1 (9e878f)"},
+		{"identifier", false, func(r *rig) []byte { return with(r, 0x0b, 1).Subscribe(1, 1, "own/#") }, "-", "disconnect (a1)."},
+		{"second connect", false, func(r *rig) []byte { return r.Connect("c", false, 0) }, ".", "disconnect (82)."},
+	} {
+		for version, want := range map[mqtt.Version]string{mqtt.V311: c.old, mqtt.V5: c.five} {
+			if want == "-" {
+				continue
+			}
+			t.Run(fmt.Sprint(c.name, " in ", version), func(t *testing.T) {
+				r := newRig(t, version)
+				if !c.connects {
+					r = connectedRig(t, version, wire.MQTTSession{})
+				}
+				r.send(c.packet(r))
+				if r.submit != nil && len(r.submit.Writes) == 0 {
+					r.commit()
+				}
+				packets, closed := strings.CutSuffix(want, ".")
+				r.expect(packets)
+				if r.hungUp != closed || len(r.notes) == 0 || r.submit != nil {
+					t.Errorf("it is closed: %t, with the notes %v and the command %+v", r.hungUp, r.notes, r.submit)
+				}
+			})
+		}
+	}
+}
+
+func TestMessagesBeforeAGoodbyeAreStored(t *testing.T) {
+	r := newRig(t, mqtt.V311)
+	r.send(r.Connect("c", false, 0), r.message(0, 0), mqttclient.Goodbye)
+	r.Closed(r.now)
+	r.grant(wire.MQTTSession{})
+	if _, writes := r.commit(); writes != 1 {
+		t.Error("the message was dropped")
+	}
+	if part, _ := r.commit(); !part.Ends || !r.last.Done {
+		t.Errorf("the last command is %+v", part)
+	}
+}
+
+func TestSilenceEndsAConnection(t *testing.T) {
+	client := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	client.now = 14 * time.Second
+	client.send(mqttclient.Ping)
+	client.now = client.last.Wake
+	client.poll()
+	client.expect("pingresp, disconnect (8d)")
+
+	cluster := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	cluster.send(cluster.message(1, 1))
+	cluster.now = time.Second
+	cluster.send(mqttclient.Ping)
+	cluster.now = cluster.last.Wake
+	cluster.poll()
+	cluster.expect("pingresp, disconnect (89)")
+	if client.now != 29*time.Second || cluster.now != answerPatience {
+		t.Errorf("they ended at %v and %v", client.now, cluster.now)
+	}
+}
+
+func (r *rig) positioned(op wire.PositionOp, commit wire.Commit) {
+	r.t.Helper()
+	if len(r.positions) != 1 || r.positions[0].Op != op || op == wire.PositionAdvance && r.positions[0].Commit != commit {
+		r.t.Fatalf("the operations are %+v, not %d at %d", r.positions, op, commit)
+	}
+	id := r.positions[0].ID
+	r.positions = nil
+	r.Positioned(r.now, &wire.Positioned{ID: id, Result: wire.OK, Commit: commit, Made: 3})
+	r.poll()
+}
+
+// deliver answers the last read with records that are numbered from its After + 1.
+func (r *rig) deliver(m wire.Delivery, topics ...string) {
+	fetch := r.fetches[len(r.fetches)-1]
+	var data []byte
+	for i, topic := range topics {
+		data = (&wire.Record{Commit: fetch.After + wire.Commit(1+i), Topic: []byte(topic)}).AppendStamped(data)
+	}
+	m.ID, m.Through = fetch.ID, fetch.After+wire.Commit(len(topics))
+	r.Delivered(r.now, &m, data)
+	r.poll()
+}
+
+func TestAPositionPassesOnlyWhatTheClientHasAcknowledged(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.send(mqttclient.Codec{Version: mqtt.V5, Properties: []byte{0x21, 0, 2}}.Connect("c", true, 0), r.Subscribe(9, 2, "own/+/v"))
+	r.grant(wire.MQTTSession{})
+	r.positioned(wire.PositionOpen, 10)
+	if part, _ := r.commit(); !slices.Equal(part.Subscriptions, []wire.MQTTSubscription{{Filter: "own/+/v", Options: 1}}) {
+		t.Errorf("the session stores %+v", part)
+	}
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/1/v", "own/other", "own/2/v", "own/3/v")
+	r.expect("connack, suback 9 (01), publish 1, publish 2")
+	r.send(r.Ack(nil, mqtt.PubAck, 2))
+	if r.expect("publish 3"); len(r.positions) > 0 {
+		t.Fatalf("the position passes the first record: %+v", r.positions)
+	}
+	r.send(r.Ack(nil, mqtt.PubAck, 1), mqttclient.Goodbye)
+	r.positioned(wire.PositionAdvance, 13)
+	if !r.last.Done || len(r.last.Stopped) != 1 {
+		t.Errorf("it ends with %+v", r.last)
+	}
+}
+
+func TestASubscriptionGoesOnPastALossAndSaysSo(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#"}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.deliver(wire.Delivery{Result: wire.Truncated})
+	if !r.fetches[1].Onward {
+		t.Fatal("it asks the same again")
+	}
+	r.deliver(wire.Delivery{Result: wire.OK, Released: true}, "own/1", "own/2")
+	told := func(i int) bool { return bytes.Contains(r.got[i].Properties, []byte(releasedProperty)) }
+	if len(r.got) != 2 || !told(0) || told(1) || len(r.notes) != 1 {
+		t.Errorf("the client got %+v, and the log %v", r.got, r.notes)
+	}
+}
+
+// Whatever a client sends, in whatever pieces, the cluster gets only commands that it can run.
+func FuzzConnection(f *testing.F) {
+	for _, version := range []mqtt.Version{mqtt.V311, mqtt.V5} {
+		r := newRig(f, version)
+		f.Add(slices.Concat(r.Connect("c", true, 1), r.message(2, 1), r.Ack(nil, mqtt.PubRel, 1), r.Subscribe(2, 1, "own/#"), r.message(1, 3),
+			mqttclient.Ping, r.Ack(nil, mqtt.PubAck, 1), r.Unsubscribe(3, "own/#"), mqttclient.Goodbye), uint8(7))
+	}
+	f.Fuzz(func(t *testing.T, data []byte, piece uint8) {
+		r := newRig(t, mqtt.V311)
+		settle := func() {
+			for r.submit != nil || len(r.positions) > 0 {
+				var decoded wire.Submit
+				switch {
+				case r.submit == nil:
+					id := r.positions[0].ID
+					r.positions = r.positions[1:]
+					r.Positioned(r.now, &wire.Positioned{ID: id, Result: wire.OK, Commit: 1})
+					r.poll()
+				case decoded.Decode(r.submit.AppendBody(nil)) != nil || (&wire.Submit{Writes: decoded.Writes}).Verify() != nil:
+					t.Fatalf("the cluster would refuse %+v", r.submit)
+				case r.submit.Session == 0:
+					r.grant(wire.MQTTSession{})
+				default:
+					r.commit()
+				}
+			}
+		}
+		for part := range slices.Chunk(data, 1+int(piece)) {
+			r.Receive(r.now, part)
+			r.Version = max(mqtt.V311, r.writer.Version)
+			r.poll()
+			settle()
+		}
+		r.Closed(r.now)
+		r.poll()
+		if settle(); !r.last.Done || len(r.held) > wire.MaxMQTTHeld || r.config.Room.used.Load() != 0 {
+			t.Errorf("it ends with %+v", r.last)
+		}
+	})
+}

@@ -1,0 +1,242 @@
+package mqttconn
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// No more is read while readAhead bytes of messages wait, unless they wait for a PUBREL.
+	readAhead = 32 << 10
+	// messageOverhead is about the memory that a waiting message takes beside its topic and payload.
+	messageOverhead = 128
+)
+
+// inbox is what the client has published and released.
+type inbox struct {
+	waiting      []message // for a command, in the order that they came
+	waitingBytes int
+	releases     []uint16 // likewise
+	// held is as the cluster has it. Only this connection can change that, until it is fenced.
+	held []wire.MQTTHeld
+	// unstored has the checksums of the QoS 2 messages that wait or are under way, by packet id.
+	unstored map[uint16]uint64
+}
+
+type message struct {
+	wire.Write
+	id      uint16
+	qos     uint8
+	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
+}
+
+// heldID returns the packet id that the cluster must hold with the message, or 0.
+func (m *message) heldID() uint16 {
+	if m.qos == 2 && m.refusal == nil {
+		return m.id
+	}
+	return 0
+}
+
+func (m *message) size() int { return messageOverhead + len(m.Topic) + len(m.Payload) }
+
+func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
+	switch {
+	case p.Retain:
+		return mqtt.Errorf(mqtt.NoRetain, "retained messages are not supported")
+	case p.Other == mqtt.TopicAlias:
+		return mqtt.Errorf(mqtt.BadAlias, "topic aliases are not supported")
+	case len(p.Payload) > wire.MaxPayload:
+		return mqtt.Errorf(mqtt.TooLarge, "a payload of %d bytes, and the limit is %d", len(p.Payload), wire.MaxPayload)
+	}
+	m := message{id: p.ID, qos: p.QoS, refusal: c.checkMessage(p)}
+	if m.refusal != nil && !c.canRefuse(&m) {
+		return m.refusal
+	}
+	if m.refusal == nil {
+		text := slices.Concat(p.Topic, p.Payload)
+		m.Topic, m.Payload = text[:len(p.Topic)], text[len(p.Topic):]
+		m.Checksum = wire.Checksum(m.Topic, m.Payload)
+	}
+	if m.heldID() != 0 {
+		// A repeat must never wait: its PUBREL could overtake it, and it would then be stored again.
+		if _, known := c.unstored[m.id]; known {
+			return c.checkUnstoredRepeat(&m)
+		}
+		if c.isRepeat(&m) {
+			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
+			return nil
+		}
+		if c.unstored == nil {
+			c.unstored = map[uint16]uint64{}
+		}
+		c.unstored[m.id] = m.Checksum
+	}
+	c.waiting, c.waitingBytes = append(c.waiting, m), c.waitingBytes+m.size()
+	return nil
+}
+
+func (c *Conn) checkMessage(p *mqtt.Packet) *mqtt.Error {
+	switch err := wire.CheckTopic(p.Topic); {
+	case err != nil:
+		return mqtt.Errorf(mqtt.BadTopic, "%v", err)
+	case mqtt.HasWildcard(p.Topic):
+		return mqtt.Errorf(mqtt.BadTopic, "topic %q has a wildcard", p.Topic)
+	case !c.config.MayWrite(p.Topic):
+		return c.forbidden(p.Topic)
+	case p.Other != 0:
+		return mqtt.Errorf(mqtt.Unsupported, "a record is a topic and a payload, so the property %q could not be kept", p.Other)
+	}
+	return nil
+}
+
+func (c *Conn) forbidden(topic []byte) *mqtt.Error {
+	return mqtt.Errorf(mqtt.NotAuthorized, "%q may not write to topic %q", c.config.Name, topic)
+}
+
+// canRefuse reports whether an acknowledgement can refuse a message. Otherwise only closing can.
+func (c *Conn) canRefuse(m *message) bool { return m.qos > 0 && c.writer.Version == mqtt.V5 }
+
+func (c *Conn) checkUnstoredRepeat(m *message) *mqtt.Error {
+	if c.unstored[m.id] != m.Checksum {
+		return mqtt.Errorf(mqtt.ProtocolError, "packet id %d is used for two messages at once", m.id)
+	}
+	return nil // the first copy's PUBREC answers it
+}
+
+// isRepeat reports whether the cluster holds this very message, and it is not being released.
+func (c *Conn) isRepeat(m *message) bool {
+	return slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) &&
+		!slices.Contains(c.releases, m.id) && (c.command == nil || !slices.Contains(c.command.released, m.id))
+}
+
+// answerEarlyRepeats is for the messages that came before the CONNACK, when the held ids were not known.
+func (c *Conn) answerEarlyRepeats() {
+	c.waiting = slices.DeleteFunc(c.waiting, func(m message) bool {
+		repeat := m.heldID() != 0 && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
+		if repeat {
+			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
+			c.waitingBytes -= m.size()
+			delete(c.unstored, m.id)
+		}
+		return repeat
+	})
+}
+
+// inboxHasRoom is true however much waits if no command can take any of it, because
+// the PUBRELs that would make room for it are further on in the stream.
+func (c *Conn) inboxHasRoom() bool {
+	return c.waitingBytes < readAhead && len(c.releases) < 4*wire.MaxMQTTReleases || c.awaitsRelease()
+}
+
+func (c *Conn) awaitsRelease() bool {
+	return c.command == nil && len(c.releases) == 0 && len(c.held) == wire.MaxMQTTHeld && len(c.waiting) > 0 && c.waiting[0].heldID() != 0
+}
+
+func (c *Conn) takeReleases() []uint16 {
+	n := min(len(c.releases), wire.MaxMQTTReleases)
+	taken := c.releases[:n:n]
+	if c.releases = c.releases[n:]; len(c.releases) == 0 {
+		c.releases = nil
+	}
+	return taken
+}
+
+// takeMessages returns the first of the waiting messages, as far as they fit a command with these releases.
+func (c *Conn) takeMessages(released []uint16) []message {
+	if len(c.releases) > 0 {
+		return nil // one of those that are left may be for an earlier use of a message's id
+	}
+	held := 0
+	for _, h := range c.held {
+		if !slices.Contains(released, h.ID) {
+			held++
+		}
+	}
+	n, bytes := 0, 0
+	for ; n < min(len(c.waiting), wire.MaxWindow); n++ {
+		m := &c.waiting[n]
+		if id := m.heldID(); id != 0 && (!c.holds(id) || slices.Contains(released, id)) {
+			held++
+		}
+		if held > wire.MaxMQTTHeld || n > 0 && bytes+m.size() > wire.MaxPayload {
+			break
+		}
+		bytes += m.size()
+	}
+	taken := c.waiting[:n:n]
+	c.waiting, c.waitingBytes = c.waiting[n:], c.waitingBytes-bytes
+	if len(c.waiting) == 0 {
+		c.waiting = nil
+	}
+	return taken
+}
+
+func (c *Conn) holds(id uint16) bool {
+	return slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id })
+}
+
+func (c *Conn) release(id uint16) {
+	c.held = slices.DeleteFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id })
+}
+
+// stored acknowledges all that a committed command has done.
+func (c *Conn) stored(cmd *command, replies []wire.Reply) {
+	for _, id := range cmd.released {
+		c.release(id)
+		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, nil)
+	}
+	for i := range cmd.messages {
+		m := &cmd.messages[i]
+		if m.heldID() != 0 {
+			delete(c.unstored, m.id)
+		}
+		if m.refusal == nil {
+			m.refusal, replies = c.refusalOf(m, &replies[0]), replies[1:]
+		}
+		c.acknowledge(m)
+	}
+	clear(cmd.messages) // those that still wait share their array
+	if len(c.waiting) == 0 {
+		c.unstored = nil
+	}
+}
+
+func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
+	switch {
+	case reply.Result != wire.Refused:
+		return nil
+	case reply.Offset == wire.RefusedForbidden:
+		return c.forbidden(m.Topic)
+	}
+	return mqtt.Errorf(mqtt.OverQuota, "topic %q is new, and the cluster or %q has as many topics as it may", m.Topic, c.config.Name)
+}
+
+func (c *Conn) acknowledge(m *message) {
+	switch {
+	case m.refusal != nil && !c.canRefuse(m):
+		c.dropUnacknowledged()
+		c.end(m.refusal)
+		return
+	case m.refusal != nil:
+		c.note("refused a message", m.refusal)
+	case m.qos == 2:
+		c.release(m.id)
+		c.held = append(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
+	}
+	if m.qos > 0 {
+		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubAck+mqtt.Type(m.qos-1), m.id, m.refusal)
+	}
+}
+
+// dropUnacknowledged forgets the waiting messages that the client will send again.
+func (c *Conn) dropUnacknowledged() {
+	c.waiting = slices.DeleteFunc(c.waiting, func(m message) bool {
+		if m.qos > 0 {
+			c.waitingBytes -= m.size()
+		}
+		return m.qos > 0
+	})
+}

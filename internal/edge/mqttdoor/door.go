@@ -1,0 +1,166 @@
+// Package mqttdoor is the edge's door for MQTT over TLS. It runs package mqttconn on
+// real sockets: a goroutine reads each connection, and another works for it while there is work.
+package mqttdoor
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/mqttconn"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Door serves MQTT clients.
+type Door struct {
+	groups   groups.Set
+	samplers []sampler // by group
+	room     mqttconn.Room
+	began    time.Time
+	workers  sync.WaitGroup
+
+	mu       sync.Mutex
+	clients  map[*client]struct{}
+	sessions map[sessionKey]*client
+}
+
+type sessionKey struct {
+	credential string
+	client     uint64
+}
+
+// New returns a door to an edge's groups.
+func New(set groups.Set) *Door {
+	d := &Door{groups: set, samplers: make([]sampler, len(set)), began: time.Now(), clients: map[*client]struct{}{}, sessions: map[sessionKey]*client{}}
+	for i := range set {
+		d.samplers[i].hub = set[i].Hub
+	}
+	return d
+}
+
+func (d *Door) now() time.Duration { return time.Since(d.began) }
+
+// Connections returns how many clients the door has.
+func (d *Door) Connections() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.clients)
+}
+
+// Serve takes clients from a listener until that is closed, and then ends their connections.
+// It changes config so that TLS 1.2 is enough, as many devices' libraries need.
+func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPListener, config *tls.Config) {
+	config.MinVersion, config.NextProtos = tls.VersionTLS12, []string{"mqtt"}
+	config.CipherSuites = []uint16{
+		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+	}
+	acceptor.ServeEach(ctx, l, config, func() accept.Admit {
+		since := d.sample()
+		return func(conn *tls.Conn, socket *accept.Socket) { d.admit(conn, socket, since) }
+	})
+	d.mu.Lock()
+	clients := slices.Collect(maps.Keys(d.clients))
+	d.mu.Unlock()
+	for _, c := range clients {
+		_ = c.socket.SetDeadline(time.Now().Add(lingerTime))
+		c.stopping.Store(true)
+		c.abort(mqtt.Errorf(mqtt.ShuttingDown, "this edge is stopping"))
+	}
+	d.workers.Wait()
+}
+
+// admit takes over a connection whose handshake is done. since is by group.
+func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit) {
+	identity, err := hub.Identify(conn)
+	if err != nil {
+		d.groups[0].Hub.Sparse.Warn("cannot take a connection", "error", err)
+		_ = socket.Close()
+		return
+	}
+	home := d.groups.Home(&identity)
+	c := &client{door: d, home: d.groups[home].Hub, identity: identity, tls: conn, socket: socket}
+	c.mayRead.L = &c.mu
+	if home != 0 && len(identity.Follow) > 0 {
+		c.guest = d.groups[0].Guest(identity, c)
+	}
+	core := c.home.Core
+	config := mqttconn.Config{
+		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Since: since[home], Room: &d.room,
+		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
+		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
+	}
+	rand.Read(config.Nonce[:])
+	socket.Charge(identity.Name, func() { _ = socket.Close() })
+	d.mu.Lock()
+	d.clients[c] = struct{}{}
+	d.mu.Unlock()
+	d.workers.Add(1) // until its logic is done
+
+	now := c.home.Lock()
+	if config.Refusal = c.open(now); config.Refusal != nil {
+		socket.Dismiss()
+	}
+	c.logic = mqttconn.New(d.now(), config) // before the core can close it
+	c.home.Unlock()
+	d.workers.Go(c.read)
+}
+
+// open has the core admit the client, or returns why its CONNECT must be refused. The hub is locked.
+func (c *client) open(now time.Duration) *mqtt.Error {
+	core := c.home.Core
+	switch {
+	case core.Uplink.Commit() != 0 && core.Uplink.Format() < wire.Format3:
+		return mqtt.Errorf(mqtt.Unavailable, "MQTT needs cluster format 3, and the cluster's upgrade is not finished")
+	case c.identity.Role != edge.Gateway && len(c.door.groups) > 1:
+		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups))
+	}
+	conn, refusal := core.Open(now, c.identity, edge.MQTTTerms, c)
+	if refusal != nil {
+		return reasonOf(refusal, mqtt.Unavailable)
+	}
+	c.conn = conn
+	return nil
+}
+
+// reasonOf translates the core's reason for refusing or ending a connection.
+func reasonOf(err *wire.Error, busy mqtt.Reason) *mqtt.Error {
+	if err.Code == wire.CodeBusy {
+		return &mqtt.Error{Reason: busy, Text: err.Text}
+	}
+	return &mqtt.Error{Reason: mqtt.NotAuthorized, Text: err.Text}
+}
+
+// takeOver ends whichever of two connections of one client the cluster has fenced. One
+// at another edge learns of that only from its next command.
+func (d *Door) takeOver(c *client) {
+	d.mu.Lock()
+	fenced := d.sessions[c.key]
+	if fenced != nil && fenced.session > c.session {
+		fenced = c
+	} else {
+		d.sessions[c.key] = c
+	}
+	d.mu.Unlock()
+	if fenced != nil {
+		fenced.abort(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session"))
+	}
+}
+
+func (d *Door) forget(c *client) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.clients, c)
+	if d.sessions[c.key] == c {
+		delete(d.sessions, c.key)
+	}
+}

@@ -1,0 +1,187 @@
+package mqtt
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// A Reason is a reason code of MQTT 5. For MQTT 3.1.1 the nearest thing that it has is sent.
+type Reason uint8
+
+// The reasons that a server gives.
+const (
+	Success         Reason = 0x00
+	NoSubscription  Reason = 0x11
+	Malformed       Reason = 0x81
+	ProtocolError   Reason = 0x82
+	Unsupported     Reason = 0x83
+	BadVersion      Reason = 0x84
+	BadClient       Reason = 0x85
+	BadPassword     Reason = 0x86
+	NotAuthorized   Reason = 0x87
+	Unavailable     Reason = 0x88
+	Busy            Reason = 0x89
+	ShuttingDown    Reason = 0x8b
+	BadAuthMethod   Reason = 0x8c
+	Silent          Reason = 0x8d
+	TakenOver       Reason = 0x8e
+	BadFilter       Reason = 0x8f
+	BadTopic        Reason = 0x90
+	TooManyInFlight Reason = 0x93
+	BadAlias        Reason = 0x94
+	TooLarge        Reason = 0x95
+	OverQuota       Reason = 0x97
+	NoRetain        Reason = 0x9a
+	NoShared        Reason = 0x9e
+	NoIdentifiers   Reason = 0xa1
+)
+
+// Failed reports whether the reason refuses something.
+func (r Reason) Failed() bool { return r >= 0x80 }
+
+// A Writer appends a server's packets, as one client can take them.
+type Writer struct {
+	Version Version
+	MaxSize uint32 // of a packet; 0 for no limit
+	Terse   bool   // see Properties.Terse
+}
+
+var be = binary.BigEndian
+
+func appendText[T string | []byte](b []byte, text T) []byte {
+	return append(be.AppendUint16(b, uint16(len(text))), text...)
+}
+
+// AppendPacket appends a packet with this first byte, whose body is the parts.
+func AppendPacket(b []byte, first byte, parts ...[]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	b = binary.AppendUvarint(append(b, first), uint64(size))
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
+}
+
+// appendProperties appends them after their length, in MQTT 5.
+func (w *Writer) appendProperties(b, properties []byte) []byte {
+	if w.Version != V5 {
+		return b
+	}
+	return append(binary.AppendUvarint(b, uint64(len(properties))), properties...)
+}
+
+// explain returns the property with an error's words, if the client has room for it.
+func (w *Writer) explain(text string) []byte {
+	const otherFields = 80
+	if text == "" || len(text) > math.MaxUint16 || w.MaxSize != 0 && len(text)+otherFields > int(w.MaxSize) {
+		return nil
+	}
+	return appendText([]byte{byte(reasonString)}, text)
+}
+
+// A Welcome is what a CONNACK tells a client that is accepted.
+type Welcome struct {
+	Present        bool
+	Persistent     bool   // the session never expires
+	Assigned       string // the client identifier, if the client gave none
+	ReceiveMaximum uint16
+	MaxPacketSize  uint32
+}
+
+// Welcome appends a CONNACK that accepts.
+func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
+	properties := []byte{byte(retainAvailable), 0, byte(idsAvailable), 0, byte(sharesAvailable), 0}
+	properties = be.AppendUint16(append(properties, byte(receiveMaximum)), m.ReceiveMaximum)
+	properties = be.AppendUint32(append(properties, byte(maxPacketSize)), m.MaxPacketSize)
+	if m.Persistent {
+		properties = be.AppendUint32(append(properties, byte(sessionExpiry)), math.MaxUint32)
+	}
+	if m.Assigned != "" {
+		properties = appendText(append(properties, byte(assignedClient)), m.Assigned)
+	}
+	body := []byte{0, byte(Success)}
+	if m.Present {
+		body[0] = 1
+	}
+	return AppendPacket(b, byte(ConnAck<<4), w.appendProperties(body, properties))
+}
+
+// returnCodes are the refusals of a CONNECT in MQTT 3.1.1. It has none for a malformed packet.
+var returnCodes = map[Reason]byte{BadVersion: 1, BadClient: 2, Unavailable: 3, Busy: 3, OverQuota: 3, BadPassword: 4, NotAuthorized: 5, Unsupported: 5}
+
+// Refuse appends a CONNACK that refuses, if the version has one for the reason.
+func (w *Writer) Refuse(b []byte, err *Error) []byte {
+	code := byte(err.Reason)
+	if w.Version != V5 {
+		code = returnCodes[err.Reason]
+	}
+	if code == 0 {
+		return b
+	}
+	return AppendPacket(b, byte(ConnAck<<4), w.appendProperties([]byte{0, code}, w.explain(err.Text)))
+}
+
+// Ack appends a PUBACK, a PUBREC or a PUBCOMP. Only MQTT 5 can refuse with one.
+func (w *Writer) Ack(b []byte, t Type, id uint16, err *Error) []byte {
+	if err == nil {
+		return be.AppendUint16(append(b, byte(t<<4), 2), id)
+	}
+	body := append(be.AppendUint16(nil, id), byte(err.Reason))
+	if !w.Terse {
+		body = w.appendProperties(body, w.explain(err.Text))
+	}
+	return AppendPacket(b, byte(t<<4), body)
+}
+
+// SubAck appends a SUBACK or an UNSUBACK. A granted subscription's reason is its QoS.
+func (w *Writer) SubAck(b []byte, t Type, id uint16, reasons []Reason, text string) []byte {
+	if w.Terse {
+		text = ""
+	}
+	body := w.appendProperties(be.AppendUint16(nil, id), w.explain(text))
+	for _, reason := range reasons {
+		if w.Version == V5 {
+			body = append(body, byte(reason))
+		} else if t == SubAck {
+			body = append(body, byte(min(reason, 0x80)))
+		}
+	}
+	return AppendPacket(b, byte(t<<4), body)
+}
+
+// Publish appends a message, at QoS 1 unless its id is 0. In MQTT 5 it has user properties, given
+// as names and values in turn. It appends nothing, and reports false, if the client cannot take its size.
+func (w *Writer) Publish(b []byte, id uint16, topic, payload []byte, user ...string) ([]byte, bool) {
+	var headRoom [320]byte
+	var propertyRoom [96]byte
+	first, head, properties := byte(Publish<<4), appendText(headRoom[:0], topic), propertyRoom[:0]
+	if id != 0 {
+		first, head = first|2, be.AppendUint16(head, id)
+	}
+	for i := 0; i < len(user); i += 2 {
+		properties = appendText(appendText(append(properties, byte(userProperty)), user[i]), user[i+1])
+	}
+	longer := AppendPacket(b, first, w.appendProperties(head, properties), payload)
+	if w.MaxSize != 0 && len(longer)-len(b) > int(w.MaxSize) {
+		return b, false
+	}
+	return longer, true
+}
+
+// PingResp appends the answer to a PINGREQ.
+func (w *Writer) PingResp(b []byte) []byte { return append(b, byte(PingResp<<4), 0) }
+
+// Disconnect appends a DISCONNECT, which a server can send only in MQTT 5.
+func (w *Writer) Disconnect(b []byte, err *Error) []byte {
+	if w.Version != V5 {
+		return b
+	}
+	reason := err.Reason
+	if reason == Unavailable {
+		reason = Busy // a DISCONNECT may not have the other
+	}
+	return AppendPacket(b, byte(Disconnect<<4), w.appendProperties([]byte{byte(reason)}, w.explain(err.Text)))
+}
