@@ -28,6 +28,7 @@ type Request struct {
 	read   fetches.Request
 	batch  wire.Batch
 	survey wire.Survey
+	copy   copyRequest
 }
 
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
@@ -35,6 +36,9 @@ type Request struct {
 func (r *Request) Parse(frame wire.Frame) (err error) {
 	err = r.read.Parse(frame)
 	if r.read.Reads() {
+		return err
+	}
+	if err = r.copy.parse(frame); r.copy.kind != 0 {
 		return err
 	}
 	switch frame.Type() {
@@ -67,6 +71,10 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		n.edges.remove(from)
 		return n.reads.Begin(&from.reads, &r.read)
 	}
+	if r.copy.kind != 0 {
+		n.takeCopy(from, &r.copy)
+		return nil
+	}
 	b, t := &r.batch, n.term
 	switch {
 	case t == nil || vsr.View(b.View) != t.view:
@@ -84,7 +92,11 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 
 // log sends a batch, or the logged part of a division, on its way into the log.
 func (n *Node) log(from *Edge, b *wire.Batch, survey wire.Survey, d *division) {
-	n.enqueue(sender{edge: from, id: b.ID, division: d, batch: n.enter(from, b), numbers: survey.Numbers, deadlines: survey.Deadlines}, b.Commands)
+	s := sender{edge: from, id: b.ID, division: d, batch: n.enter(from, b), numbers: survey.Numbers, deadlines: survey.Deadlines}
+	if d == nil {
+		s.copiedTo = from.copiedTo(b)
+	}
+	n.enqueue(s, b.Commands)
 	n.propose()
 }
 

@@ -33,6 +33,7 @@ type Edge struct {
 	share       *grant.Share // nil until its first batch of a term
 	granted     wire.Grant   // as it was last told
 	reads       fetches.Link
+	copies      linkCopies
 }
 
 // edges are the links that are told the node's state.
@@ -123,6 +124,7 @@ func (n *Node) announce() {
 	}
 	for _, e := range s.list {
 		n.tell(e)
+		n.tellCopyCount(e)
 	}
 }
 

@@ -26,7 +26,8 @@ type sender struct {
 	change   *change
 
 	size, numbers int
-	deadlines     bool // some of its writes have one
+	copiedTo      uint8 // bit i: the edge sent replica i a copy
+	deadlines     bool  // some of its writes have one
 }
 
 // answerBytes is about what one commit number adds to a batch's answers.

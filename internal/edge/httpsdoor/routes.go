@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 

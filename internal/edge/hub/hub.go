@@ -74,7 +74,10 @@ func (h *Hub) Unlock() {
 	if origin := h.Core.Uplink.Date(0); origin != h.dateOrigin.Load() {
 		h.dateOrigin.Store(origin)
 	}
-	primary, due := h.Core.Uplink.Due()
+	due := h.Core.Uplink.CopiesDue()
+	if primary, ok := h.Core.Uplink.Due(); ok {
+		due |= 1 << primary
+	}
 	sends := make([]func(), 0, 4)
 	for _, o := range h.outlets {
 		sends = append(sends, o.HandOver())
@@ -82,8 +85,10 @@ func (h *Hub) Unlock() {
 	h.outlets = h.outlets[:0]
 	h.mu.Unlock()
 
-	if due {
-		nowait.Send(h.due[primary])
+	for replica, signal := range h.due {
+		if due&(1<<replica) != 0 {
+			nowait.Send(signal)
+		}
 	}
 	for _, send := range sends {
 		send()

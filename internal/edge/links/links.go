@@ -260,7 +260,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
 			frames = l.hub.Core.Uplink.AppendOutbound(now, frames[:0], l.index)
-			rest = l.hub.Core.Uplink.Rest(now, len(frames))
+			rest = l.hub.Core.Uplink.Rest(now, l.index, len(frames))
 			l.hub.Unlock()
 		}
 	}

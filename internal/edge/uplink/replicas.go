@@ -31,6 +31,7 @@ type replica struct {
 	// leaderless is when it last had no working primary, or else was first heard.
 	leaderless time.Duration
 	up         bool
+	copier     copier
 }
 
 func (r *replica) serves(now time.Duration) bool { return r.Serving && now-r.heard < SilentAfter }

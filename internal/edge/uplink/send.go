@@ -62,9 +62,10 @@ func (u *Uplink) Due() (replica int, ok bool) {
 	return u.cluster.primary, due && u.cluster.primary != NoReplica
 }
 
-// AppendOutbound appends the Batch frames that are due on a replica's link. The
+// AppendOutbound appends the batches or copies that are due on a replica's link. The
 // host calls it when that link can take more, so batches grow while it is busy.
 func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) []byte {
+	frames = u.appendCopies(frames, replica)
 	if replica != u.cluster.primary {
 		return frames
 	}
@@ -78,6 +79,9 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		head := wire.Batch{
 			ID: s.firstID + uint64(s.sent), View: u.cluster.view, Probe: b.class == ProbeClass, Control: b.class == ControlClass, Waited: waited,
 		}
+		if b.class == WriteClass {
+			frames = u.copyToBackups(now, frames, head.ID, b.frame[wire.BatchHeadSize:])
+		}
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
 		s.inFlight++
 		u.stats.Batches++
@@ -86,11 +90,11 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 	return frames
 }
 
-// Rest returns how long a host should leave the primary's link alone after
+// Rest returns how long a host should leave a replica's link alone after
 // AppendOutbound has given it so many bytes. A link that was idle need not rest.
-func (u *Uplink) Rest(now time.Duration, sent int) time.Duration {
+func (u *Uplink) Rest(now time.Duration, replica, sent int) time.Duration {
 	pace := time.Duration(u.grant.Pace) * time.Microsecond
-	if sent == 0 || sent >= ampleBytes || !u.wasBusy || pace < time.Millisecond { // timers are no finer
+	if replica != u.cluster.primary || sent == 0 || sent >= ampleBytes || !u.wasBusy || pace < time.Millisecond { // timers are no finer
 		return 0
 	}
 	return max(0, u.sentAt+pace-now)

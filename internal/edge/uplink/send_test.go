@@ -45,11 +45,11 @@ func TestOnlyThePrimarysGrantCountsAndOnlyABusyLinkRests(t *testing.T) {
 		}
 	}
 	send(0)
-	if !u.HasRoom() || u.Rest(0, 100) != 0 {
-		t.Errorf("after the first batch, room is %t and the rest %v", u.HasRoom(), u.Rest(0, 100))
+	if !u.HasRoom() || u.Rest(0, u.cluster.primary, 100) != 0 {
+		t.Errorf("after the first batch, room is %t and the rest %v", u.HasRoom(), u.Rest(0, u.cluster.primary, 100))
 	}
 	send(0)
-	if u.HasRoom() || u.Rest(0, 100) != 2*time.Millisecond || u.Rest(0, ampleBytes) != 0 {
-		t.Errorf("after the second, room is %t and the rests %v and %v", u.HasRoom(), u.Rest(0, 100), u.Rest(0, ampleBytes))
+	if u.HasRoom() || u.Rest(0, u.cluster.primary, 100) != 2*time.Millisecond || u.Rest(0, u.cluster.primary, ampleBytes) != 0 {
+		t.Errorf("after the second, room is %t and the rests %v and %v", u.HasRoom(), u.Rest(0, u.cluster.primary, 100), u.Rest(0, u.cluster.primary, ampleBytes))
 	}
 }

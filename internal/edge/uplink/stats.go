@@ -9,6 +9,7 @@ type Stats struct {
 	Links   int // replicas heard from
 
 	Batches     uint64
+	Copied      uint64 // of those, the ones that backups were sent too
 	Resubmitted uint64 // batches
 	WentBack    uint64 // times that the replicas proved to have lost what the edge had heard of
 	AnswerTimes Histogram

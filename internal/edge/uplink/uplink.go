@@ -94,6 +94,12 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 		if from == u.cluster.primary {
 			u.grant = m // an answer follows, which makes room if this has
 		}
+	case wire.TypeCopyCount:
+		var m wire.CopyCount
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		u.cluster.replicas[from].copier.count(now, &m)
 	case wire.TypeRevoked:
 		var m wire.Revoked
 		if err := m.Decode(frame.Body()); err != nil {

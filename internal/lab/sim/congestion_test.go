@@ -18,7 +18,7 @@ func TestLateEntriesAreNotFetchedForEver(t *testing.T) {
 			if _, ok := m.(*vsr.Fetch); ok && from == late.index {
 				fetches++
 			}
-			if _, ok := m.(*vsr.Prepare); !ok || to != late.index {
+			if m.Channel() != vsr.ChannelLog || to != late.index {
 				return false
 			}
 			w.self.after(100*ms, func() { late.deliver(from, m) })

@@ -36,7 +36,7 @@ func (e *edgeHost) start() {
 	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
 	e.core = edge.New(edge.Config{
 		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(),
-		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
+		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, w.plan.batchBytes()...),
 	})
 	e.openDesk()
 	e.reads = newReadSide(e)
@@ -70,6 +70,7 @@ func (e *edgeHost) flush() {
 	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
 		e.w.eachFrame(e.core.Uplink.AppendOutbound(e.proc.Now(), nil, i), e.links[i].send)
 	}
+	e.sendCopies()
 }
 
 func (e *edgeHost) crash() {

@@ -281,6 +281,7 @@ func TestStalledPrimaryDiskEndsNoSession(t *testing.T) {
 
 func TestOutageAgesTheLogByOneSecond(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.runFor(100 * ms) // an entry that is on its way would seem to take the hour, and start a trial
 		before := w.oracle.reference.Stats().Time
 		for _, m := range cast {
 			m.skew += time.Hour

@@ -132,24 +132,23 @@ func TestLaggardThatAQuorumNeedsTakesACheckpointFirst(t *testing.T) {
 	})
 }
 
-// Entries are striped, and one backup stops passing them on while it still acknowledges.
+// One backup stops passing entries on while it still acknowledges.
 func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
-	p := busyPlan()
-	p.VSR.StripeBytes = 1
-	script(t, p, func(w *World, cast []*machine) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
 		f, dropped := w.feed(4), 0
 		w.network.intercept = func(from, _ int, m vsr.Message) bool {
 			_, drop := m.(*vsr.Prepare)
-			if drop = drop && from == cast[2].index; drop {
+			if drop = drop && from == cast[1].index; drop {
 				dropped++
 			}
 			return drop
 		}
 		w.runFor(time.Second)
-		w.expect(f.longest < 60*ms, fmt.Sprintf("no write waited %v", f.longest))
-		dropped = 0
-		w.runFor(time.Second)
-		w.expect(dropped < 3*250/4/3, fmt.Sprintf("the backup lost most of its turns, and was not given %d", dropped/3))
+		w.expect(dropped > 100 && f.longest < 30*ms, fmt.Sprintf("no write waited %v for the %d entries that were lost", f.longest, dropped))
+		for _, m := range cast {
+			behind := cast[0].node.Status().Commit - m.node.Status().Commit
+			w.expect(behind < 50, fmt.Sprintf("replica %d fetched what it lacked, and was not %d entries behind", m.index, behind))
+		}
 		w.network.intercept = nil
 	})
 }

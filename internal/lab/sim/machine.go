@@ -185,6 +185,10 @@ func (m *machine) Send(to int, message vsr.Message) {
 	if prepare, ok := message.(*vsr.Prepare); ok {
 		w.oracle.noteProposed(prepare.Entries)
 	}
+	if outline, ok := message.(*vsr.Outline); ok {
+		header, _ := vsr.DecodeHeader(outline.Rest) // no gap comes before it
+		w.oracle.noteProposed([]vsr.Entry{{Header: header}})
+	}
 	if to >= len(w.machines) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
@@ -269,7 +273,9 @@ func (m *machine) tally() {
 	w.count("primary resigned", s.Resignations)
 	w.count("primary gave way", s.Health.GaveWay)
 	w.count("late entry asked for", s.Resends)
-	w.count("slow backup passed over", s.Detours)
+	w.count("entry sent through another backup", s.Detours)
+	w.count("entry put together from copies", s.Outlines)
+	w.count("wrong copy refused", s.WrongCopies)
 	w.count("handover", s.Handovers)
 	w.count("vote of an old run discarded", s.VotesDiscarded)
 	w.count("rejoin", s.Rejoins)

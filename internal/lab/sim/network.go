@@ -16,6 +16,8 @@ type network struct {
 	out, in [vsr.MaxReplicas]time.Duration // when all that is queued will have passed
 	// intercept, if set, sees each message between replicas, and may keep it back.
 	intercept func(from, to int, m vsr.Message) (keep bool)
+	// withholdCopy, if set, may keep back an edge's copy of a batch from a backup.
+	withholdCopy func(from *edgeHost, to int) bool
 }
 
 // queue returns how long a message waits for narrow links, and whether they have room for it.

@@ -31,6 +31,8 @@ func (m *machine) checkMessage(message vsr.Message) {
 		}
 	case *vsr.Ack:
 		m.requireSaved(message.View, "acknowledged")
+	case *vsr.Outline:
+		m.checkMessage(&vsr.Prepare{View: message.View, Commit: message.Commit})
 	case *vsr.Prepare:
 		v := views[message.View]
 		if v.opening.Op == 0 && len(message.Entries) > 0 {

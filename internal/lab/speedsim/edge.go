@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	fullEdges = 10 // at scale 1
 	pingEvery = 250 * ms
 	// An edge has processors to spare, so a client's request costs it only requestCost.
 	requestCost = time.Microsecond
@@ -32,7 +33,12 @@ type edgeHost struct {
 	parcel  datagrams.Parcel
 }
 
-func newEdgeHost(w *world) *edgeHost { return &edgeHost{machine: newMachine(w)} }
+// newEdgeHost gives so many edges together the links of fullEdges machines, however few they are.
+func newEdgeHost(w *world, edges int) *edgeHost {
+	e := &edgeHost{machine: newMachine(w)}
+	e.link *= max(1, fullEdges/float64(edges))
+	return e
+}
 
 func (e *edgeHost) start() {
 	w, p := e.w, e.spawn()
@@ -96,11 +102,16 @@ func (e *edgeHost) flush() {
 		l := e.links[i]
 		if l.up.backlog() > 0 {
 			e.rest(ms)
-			return
+			break
 		}
 		frames := uplink.AppendOutbound(w.now, nil, i)
 		l.send(frames)
-		e.rest(max(writeTime, uplink.Rest(w.now, len(frames))))
+		e.rest(max(writeTime, uplink.Rest(w.now, i, len(frames))))
+	}
+	for i, l := range e.links {
+		if uplink.CopiesDue()&(1<<i) != 0 && l != nil && l.up.backlog() == 0 {
+			l.send(uplink.AppendOutbound(w.now, nil, i))
+		}
 	}
 }
 

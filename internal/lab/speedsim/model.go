@@ -65,12 +65,12 @@ func (s speeds) asBackup(a work) float64 {
 	return max(a.bytes/s.link, a.bytes/s.disk, a.applyCost()/s.processor)
 }
 
-// asPrimary adds that the machine sends one copy of the log, and the answers.
+// asPrimary adds that the machine sends the answers. The edges send the log.
 func (s speeds) asPrimary(a work) float64 {
 	if s == (speeds{}) {
 		return math.Inf(1)
 	}
-	return max(s.asBackup(a), (a.bytes+a.answers)/s.link)
+	return max(s.asBackup(a), a.answers/s.link)
 }
 
 // need returns the seconds that the best quorum, under its best primary, needs for some

@@ -120,7 +120,7 @@ func TestOnlyGroupsThatDidNotGrowAreBystanders(t *testing.T) {
 
 func TestTheModelChoosesTheBestQuorumAndPrimary(t *testing.T) {
 	fast, thin, down := speeds{100, 1000, 1e9}, speeds{40, 1000, 1e9}, speeds{}
-	load := work{bytes: 80, answers: 20}
+	load := work{bytes: 80, answers: 100}
 	for _, c := range []struct {
 		replicas []speeds
 		want     float64

@@ -94,7 +94,7 @@ func (o Options) withDefaults(s *scenario.Scenario) (Options, error) {
 		o.Replicas = 5
 	}
 	if o.Edges == 0 {
-		o.Edges = max(3, int(10*o.Scale+0.5), s.EdgesNeeded())
+		o.Edges = max(3, int(fullEdges*o.Scale+0.5), s.EdgesNeeded())
 	}
 	switch {
 	case o.Replicas != 3 && o.Replicas != 5:
@@ -111,7 +111,7 @@ func (w *world) start(o Options) {
 		w.replicas = append(w.replicas, newReplicaHost(w, i, o.Replicas))
 	}
 	for range o.Edges {
-		w.edges = append(w.edges, newEdgeHost(w))
+		w.edges = append(w.edges, newEdgeHost(w, o.Edges))
 	}
 	w.meter = newMeter(w)
 	for _, r := range w.replicas {

@@ -37,7 +37,7 @@ const (
 	slowRounds      = 4
 	remeasureRounds = 64
 	drainRounds     = 2
-	echoRounds = 3
+	echoRounds      = 3
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
 	batchEvery = 200 * time.Microsecond

@@ -105,7 +105,7 @@ func (t *trials) gaveWay(heir int, cause string) {
 	t.queued, t.falling, t.unfit, t.standIn = 0, 0, 0, 0
 }
 
-// WritesQueue implements [vsr.Health].
+// WritesQueue reports whether more is offered to the primary than it carries.
 func (m *Monitor) WritesQueue() bool { return m.leader.wait > queuedAfter }
 
 // recordShowings runs on every replica, so that a new primary knows what its predecessor knew.

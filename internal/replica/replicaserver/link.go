@@ -91,7 +91,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			err = s.tradeKeys(c, out, frame)
 			continue
 		}
-		if frame.Type() == wire.TypeBatch {
+		if frame.Type() == wire.TypeBatch || frame.Type() == wire.TypeCopy {
 			c.socket.readAhead()
 		}
 		err = request.Parse(frame)

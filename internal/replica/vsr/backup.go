@@ -18,6 +18,7 @@ type backup struct {
 	awaited   Op            // the head at the first of the beats since one did, or since all had come,
 	awaitedAt time.Duration // and when that was
 
+	outlines []waitingOutline
 	window   window[Entry] // holds new entries that came early, too
 	overdue  Op            // no entry through here is still on its way
 	far      bool          // Beat.Far

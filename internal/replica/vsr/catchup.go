@@ -59,7 +59,7 @@ func (r *Replica) due(gap span, waited time.Duration) uint64 {
 	if waited >= patience {
 		return gap.end
 	}
-	return uint64(b.overdue) + 1
+	return uint64(max(b.overdue, r.lateOutline(patience))) + 1
 }
 
 func (r *Replica) reach(i int, p *peer) uint64 {

@@ -122,6 +122,7 @@ var makers = [...]func() Message{
 	9:  func() Message { return new(Fetched) },
 	10: func() Message { return new(FetchChunk) },
 	11: func() Message { return new(FetchedChunk) },
+	12: func() Message { return new(Outline) },
 }
 
 func (*Beat) kind() byte         { return 1 }
@@ -135,6 +136,7 @@ func (*Fetch) kind() byte        { return 8 }
 func (*Fetched) kind() byte      { return 9 }
 func (*FetchChunk) kind() byte   { return 10 }
 func (*FetchedChunk) kind() byte { return 11 }
+func (*Outline) kind() byte      { return 12 }
 
 func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)
@@ -187,6 +189,33 @@ func (m *Prepare) fields(c *codec) {
 	number(c, &m.Relay)
 	c.entries(&m.Entries)
 }
+
+func (m *Outline) fields(c *codec) {
+	number(c, &m.View)
+	number(c, &m.Commit)
+	number(c, &m.Relay)
+	number(c, &m.Op)
+	for i := range m.Proof.Key {
+		number(c, &m.Proof.Key[i])
+		number(c, &m.Proof.Tag[i])
+	}
+	gaps := int64(len(m.Gaps))
+	number(c, &gaps)
+	if c.parts == nil && gaps != 0 {
+		if gaps < 0 || gaps > int64(c.in.Len()/gapSize) {
+			c.err = fmt.Errorf("an outline claims %d gaps in %d bytes", gaps, c.in.Len())
+			return
+		}
+		m.Gaps = make([]Gap, gaps)
+	}
+	for i := range m.Gaps {
+		number(c, &m.Gaps[i].ID)
+		number(c, &m.Gaps[i].Before)
+	}
+	c.rest(&m.Rest)
+}
+
+const gapSize = 16
 
 func (m *Ack) fields(c *codec) {
 	number(c, &m.View)

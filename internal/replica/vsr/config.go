@@ -23,10 +23,8 @@ type Config struct {
 	// takes no more until it has room. 32 MiB and 256.
 	PipelineBytes   int64
 	PipelineEntries int
-	// An entry of RelayBytes or more reaches some backups through others; 16 KiB.
+	// A backup that lacks RelayBytes or more of a new entry may get it through another; 16 KiB.
 	RelayBytes int
-	// With more than StripeBytes uncommitted, the primary sends only one copy; 1 MiB.
-	StripeBytes int64
 	// TailBytes of finished entries stay in memory for peers; 16 MiB.
 	TailBytes int64
 	// ChunkBytes is how much one fetch or read moves; 2 MiB, which is the most.
@@ -51,7 +49,6 @@ func (c Config) withDefaults() Config {
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
 	c.RelayBytes = cmp.Or(c.RelayBytes, 16<<10)
-	c.StripeBytes = cmp.Or(c.StripeBytes, 1<<20)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
 	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, MaxChunkBytes), MaxChunkBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 256<<20)

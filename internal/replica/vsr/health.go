@@ -17,8 +17,6 @@ type Health interface {
 	Place(i int) int
 	// Lateness says how long the entry after op has been committed. Above 1 a replica that lacks it is behind.
 	Lateness(op Op) float64
-	// WritesQueue reports whether more is offered to the primary than it carries.
-	WritesQueue() bool
 
 	// Load says how unwelcome one more fetch is at a replica.
 	Load(i int) balance.Load

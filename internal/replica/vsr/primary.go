@@ -32,7 +32,7 @@ type primary struct {
 	quickest time.Duration // from a proposal to its commit
 
 	order, slow [MaxReplicas]int // room for audience
-	stripes     stripes
+	spreading   spreading
 
 	heir heir
 }

@@ -56,6 +56,8 @@ type Replica struct {
 	election election
 	primary  primary
 	backup   backup
+	copies   copies
+	prover   prover
 	writer   writer
 	applier  applier
 	saver    saver
@@ -101,10 +103,8 @@ func (r *Replica) stop(err error) {
 // Tick moves the timers. Call it every few milliseconds.
 func (r *Replica) Tick() {
 	if r.enter() {
-		elapsed := r.now - r.pulse.ticked
 		r.watchClock()
 		r.watchQuorum()
-		r.primary.stripes.forgive(elapsed)
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()
@@ -132,6 +132,8 @@ func (r *Replica) Step(from int, m Message) {
 		r.onRejoin(from, m)
 	case *Prepare:
 		r.onPrepare(m)
+	case *Outline:
+		r.onOutline(m)
 	case *Ack:
 		r.onAck(from, m.View, m.Boot, m.Op)
 	case *Fetch:
@@ -172,7 +174,7 @@ var proceedSteps []func(*Replica)
 func init() {
 	proceedSteps = []func(*Replica){
 		(*Replica).checkMembership, (*Replica).considerStanding, (*Replica).campaign,
-		(*Replica).advanceCommit, (*Replica).handOver, (*Replica).catchUp, (*Replica).advanceTransfer,
+		(*Replica).advanceCommit, (*Replica).handOver, (*Replica).fillOutlines, (*Replica).catchUp, (*Replica).advanceTransfer,
 		(*Replica).acknowledge, (*Replica).flush, (*Replica).apply, (*Replica).saveCheckpoint,
 		(*Replica).evict, (*Replica).beat, (*Replica).checkInvariants,
 	}

@@ -19,7 +19,6 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 		through = r.log.head().Op
 	}
 	if r.mode == leading && !m.Repair {
-		r.blameFor(m.From)
 	}
 	if m.Through != 0 {
 		through = min(through, m.Through)

@@ -26,8 +26,10 @@ type Counts struct {
 	SetAside uint64
 	// DamageRepairs are the Repairs that did not follow a received checkpoint.
 	DamageRepairs uint64
-	// Resends are requests for entries that were late, and Detours the times that a backup lost turns for that.
+	// Resends are requests for entries that were late, and Detours the times that an entry went to one backup through another.
 	Resends, Detours uint64
+	// Outlines are entries that it put together from edges' copies, and WrongCopies those that came out wrong.
+	Outlines, WrongCopies uint64
 }
 
 // Status describes a replica for operators and for its host.

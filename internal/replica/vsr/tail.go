@@ -18,9 +18,6 @@ type slot struct {
 
 	// What the primary did with an entry of its own.
 	proposed time.Duration
-	striped  bool // it sent one copy, to via
-	via      int
-	asked    int // times that a backup has asked for it
 }
 
 func (t *tail) holds(op Op) bool { return op > t.base.Op && op <= t.head().Op }

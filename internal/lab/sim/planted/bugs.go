@@ -98,6 +98,23 @@ var bugs = []bug{
 		" || peer.Far && peer.View == r.meta.View:", ":",
 	},
 	{
+		"a copy is not checked against the primary's entry", "internal/replica/vsr/outline.go",
+		"if !proved || proof != m.Proof || err != nil {",
+		"if e.Header, err = DecodeHeader(whole); err == nil {\ne.Bytes, proof = whole, m.Proof\n}\nif !proved || proof != m.Proof || err != nil {",
+	},
+	{
+		"a backup that waits for a copy never fetches its entry", "internal/replica/vsr/catchup.go",
+		"r.lateOutline(patience)", "r.lateOutline(patience+time.Hour)",
+	},
+	{
+		"a backup acknowledges an outline that it has yet to fill", "internal/replica/vsr/outline.go",
+		"b.head = max(b.head, m.Op)", "b.head = max(b.head, m.Op)\nr.host.Send(r.cfg.primaryOf(m.View), &Ack{View: m.View, Boot: r.boot, Op: m.Op})",
+	},
+	{
+		"an edge goes on sending copies that do not arrive", "internal/edge/uplink/copies.go",
+		"return c.wanted && !c.late && !c.overdue(now) &&", "return c.wanted &&",
+	},
+	{
 		"catching up uses one peer", "internal/replica/vsr/window.go",
 		"w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat", "w.wide = false",
 	},

@@ -1,0 +1,103 @@
+package uplink
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An edge sends each batch of writes to the backups as well as to the primary, which then
+// only puts the batches in order. A commit waits for those copies, and so for every edge. So an
+// edge sends a backup none while they arrive late, and the replicas pass its batches on instead.
+const (
+	// A batch below leastCopyBytes costs less inside the primary's message than in a packet of its own.
+	leastCopyBytes = 512
+	// A copy is late if its backup has not counted it within copyPatience.
+	copyPatience = 100 * time.Millisecond
+	// Copies resume a pause after the late ones have arrived. The pause doubles whenever
+	// they are late again within relapseTime.
+	leastCopyPause = 250 * time.Millisecond
+	maxCopyPause   = 16 * time.Second
+	relapseTime    = time.Second
+	// A backup is sent no more while maxUncounted copies are on their way.
+	maxUncounted = 1024
+)
+
+// A copier sends copies to one replica.
+type copier struct {
+	wanted  bool
+	unsent  []wire.Frame
+	made    []time.Duration // when each copy was, that the replica has yet to count
+	counted uint64
+
+	late    bool
+	pause   time.Duration
+	resumes time.Duration
+}
+
+func (c *copier) overdue(now time.Duration) bool {
+	return len(c.made) > 0 && now-c.made[0] > copyPatience
+}
+
+func (c *copier) takes(now time.Duration) bool {
+	return c.wanted && !c.late && !c.overdue(now) && now >= c.resumes && len(c.made) < maxUncounted
+}
+
+// count takes the replica's word on what has arrived.
+func (c *copier) count(now time.Duration, m *wire.CopyCount) {
+	if c.overdue(now) && !c.late {
+		if c.late, c.pause = true, min(2*c.pause, maxCopyPause); c.pause == 0 || c.made[0] > c.resumes+relapseTime {
+			c.pause = leastCopyPause
+		}
+	}
+	arrived := min(m.Received-c.counted, uint64(len(c.made)))
+	c.wanted, c.counted, c.made = m.Wanted, m.Received, c.made[arrived:]
+	if c.late && len(c.made) == 0 {
+		c.late, c.resumes = false, now+c.pause
+	}
+}
+
+// copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
+func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, commands []byte) []byte {
+	if len(commands) < min(leastCopyBytes, u.batches.maxBytes/4) || u.Format() < wire.Format3 {
+		return frames
+	}
+	var frame wire.Frame
+	copied := wire.Copied{ID: id}
+	for i := range u.cluster.replicas {
+		c := &u.cluster.replicas[i].copier
+		if i == u.cluster.primary || !c.takes(now) {
+			continue
+		}
+		if frame == nil {
+			frame = (&wire.Copy{ID: id, Commands: commands}).Append(make([]byte, 0, wire.BatchHeadSize+len(commands)))
+		}
+		c.unsent, c.made = append(c.unsent, frame), append(c.made, now)
+		copied.Replicas |= 1 << i
+	}
+	if frame == nil {
+		return frames
+	}
+	u.stats.Copied++
+	return copied.Append(frames)
+}
+
+// CopiesDue returns the replicas that AppendOutbound has copies for: bit i for replica i.
+func (u *Uplink) CopiesDue() (replicas uint64) {
+	for i := range u.cluster.replicas {
+		if len(u.cluster.replicas[i].copier.unsent) > 0 {
+			replicas |= 1 << i
+		}
+	}
+	return replicas
+}
+
+func (u *Uplink) appendCopies(frames []byte, replica int) []byte {
+	c := &u.cluster.replicas[replica].copier
+	for _, frame := range c.unsent {
+		frames = append(frames, frame...)
+	}
+	clear(c.unsent)
+	c.unsent = c.unsent[:0]
+	return frames
+}

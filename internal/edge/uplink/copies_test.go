@@ -1,0 +1,46 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// copiedShare offers a copy every millisecond for a minute, over a link whose delay is given,
+// and returns the share that were sent.
+func copiedShare(delay func(now time.Duration) time.Duration) float64 {
+	const length = time.Minute
+	var c copier
+	var arrivals []time.Duration
+	var received uint64
+	sent := 0
+	for now := time.Duration(0); now < length; now += time.Millisecond {
+		for ; len(arrivals) > 0 && arrivals[0] <= now; received++ {
+			arrivals = arrivals[1:]
+		}
+		if now%(20*time.Millisecond) == 0 {
+			c.count(now, &wire.CopyCount{Received: received, Wanted: true})
+		}
+		if c.takes(now) {
+			c.made, arrivals, sent = append(c.made, now), append(arrivals, now+delay(now)), sent+1
+		}
+	}
+	return float64(sent) / float64(length/time.Millisecond)
+}
+
+func TestCopiesAreSentWhileTheyArriveInTime(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		delay       func(time.Duration) time.Duration
+		least, most float64
+	}{
+		{"a near backup", func(time.Duration) time.Duration { return 30 * time.Millisecond }, 1, 1},
+		{"a far one", func(time.Duration) time.Duration { return time.Second }, 0.001, 0.02},
+		{"one that stalls now and then", func(now time.Duration) time.Duration { return max(0, 300*time.Millisecond-now%(5*time.Second)) }, 0.85, 0.95},
+	} {
+		if share := copiedShare(c.delay); share < c.least || share > c.most {
+			t.Errorf("%s was sent %.3f of the copies", c.name, share)
+		}
+	}
+}

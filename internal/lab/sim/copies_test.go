@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// copyingPlan has busy gateways, and edges whose batches are small enough to count as worth copying.
+func copyingPlan() plan {
+	p := calmPlan()
+	p.WriteEvery, p.BatchBytes, p.VSR.TailBytes = 5*ms, []int{128}, 1<<20
+	return p
+}
+
+// A spreadCount is what replicas have sent each other.
+type spreadCount struct{ outlines, whole, fetches int }
+
+func (w *World) countSpread() *spreadCount {
+	c := new(spreadCount)
+	w.network.intercept = func(_, _ int, m vsr.Message) bool {
+		switch m := m.(type) {
+		case *vsr.Outline:
+			c.outlines++
+		case *vsr.Prepare:
+			c.whole += len(m.Entries)
+		case *vsr.Fetch:
+			c.fetches++
+		}
+		return false
+	}
+	return c
+}
+
+func TestBackupsPutEntriesTogetherFromTheEdgesCopies(t *testing.T) {
+	script(t, copyingPlan(), func(w *World, _ []*machine) {
+		w.runFor(time.Second)
+		c := w.countSpread()
+		w.runFor(time.Second)
+		w.expect(c.outlines > 100 && c.whole < c.outlines/4 && c.fetches == 0, fmt.Sprintf("nearly every entry went as an outline, not %+v", *c))
+		w.network.intercept = nil
+	})
+}
+
+func TestAnEdgeWhoseCopiesDoNotArriveStopsSendingThem(t *testing.T) {
+	script(t, copyingPlan(), func(w *World, cast []*machine) {
+		w.runFor(time.Second)
+		withheld := 0
+		w.network.withholdCopy = func(*edgeHost, int) bool {
+			withheld++
+			return true
+		}
+		for range 4 {
+			before := cast[0].node.Status().Commit
+			w.runFor(35 * ms)
+			w.expect(cast[0].node.Status().Commit > before, "commits went on while the backups waited for copies")
+		}
+		w.expect(withheld > 0, "there were copies to withhold")
+		w.runFor(100 * ms)
+		c := w.countSpread()
+		w.runFor(time.Second)
+		w.expect(c.outlines == 0 && c.whole > 100 && c.fetches == 0, fmt.Sprintf("entries went whole, not %+v", *c))
+		w.network.intercept, w.network.withholdCopy = nil, nil
+	})
+}
+
+func TestABackupThatNoEdgeReachesGetsEntriesFromAnother(t *testing.T) {
+	p := copyingPlan()
+	p.VSR.RelayBytes = 1
+	script(t, p, func(w *World, cast []*machine) {
+		apart := cast[3]
+		w.network.withholdCopy = func(_ *edgeHost, to int) bool { return to == apart.index }
+		w.runFor(time.Second)
+		var direct, relayed int
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			if p, ok := m.(*vsr.Prepare); ok && to == apart.index && from == cast[0].index {
+				direct += len(p.Entries)
+			} else if ok && to == apart.index {
+				relayed += len(p.Entries)
+			}
+			return false
+		}
+		w.runFor(time.Second)
+		w.expect(relayed > 50 && direct == 0, fmt.Sprintf("other backups sent it all, not %d beside the primary's %d", relayed, direct))
+		w.network.intercept, w.network.withholdCopy = nil, nil
+	})
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"bytes"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Edges send copies of their batches to the backups. Package vsr says what becomes of them.
+
+// linkCopies is what one link has said about copies.
+type linkCopies struct {
+	received uint64      // at a backup
+	next     wire.Copied // at the primary: about the batch that follows
+}
+
+// A copyRequest is a checked Copy or Copied frame.
+type copyRequest struct {
+	kind   wire.Type // 0 if the frame is of another sort
+	copy   wire.Copy // which has bytes of its own
+	copied wire.Copied
+}
+
+func (r *copyRequest) parse(frame wire.Frame) (err error) {
+	switch r.kind = frame.Type(); r.kind {
+	case wire.TypeCopy:
+		err = r.copy.Decode(frame.Body())
+		r.copy.Commands = bytes.Clone(r.copy.Commands)
+	case wire.TypeCopied:
+		err = r.copied.Decode(frame.Body())
+	default:
+		r.kind = 0
+	}
+	return err
+}
+
+func (n *Node) takeCopy(from *Edge, r *copyRequest) {
+	if r.kind == wire.TypeCopied {
+		from.copies.next = r.copied
+		return
+	}
+	from.copies.received++
+	n.vsr.OfferCopy(r.copy.ID, r.copy.Commands)
+	n.proceed()
+}
+
+// copiedTo returns the backups that were sent a copy of the link's batch: bit i for replica i.
+func (e *Edge) copiedTo(b *wire.Batch) uint8 {
+	if e.copies.next.ID != b.ID {
+		return 0
+	}
+	return e.copies.next.Replicas
+}
+
+// tellCopyCount goes with each regular State.
+func (n *Node) tellCopyCount(e *Edge) {
+	if e.speaks >= wire.Format3 && n.Format() >= wire.Format3 {
+		e.send((&wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}).Append(nil))
+	}
+}
+
+// AppendCopied implements vsr.CopyLister.
+func (p *proposal) AppendCopied(list []vsr.Copied) []vsr.Copied {
+	at := vsr.HeaderSize
+	for i := range p.senders {
+		s := &p.senders[i]
+		if s.copiedTo != 0 {
+			list = append(list, vsr.Copied{ID: s.id, At: at, Size: s.size, Replicas: uint64(s.copiedTo)})
+		}
+		at += s.size
+	}
+	return list
+}
