@@ -104,6 +104,7 @@ type Conn struct {
 	greeting
 	commands
 	inbox
+	orphans
 	subscriptions
 
 	ending    bool
@@ -185,6 +186,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Publish:
 		return c.publish(p)
 	case mqtt.PubRel:
+		c.named(p.ID)
 		c.releases = append(c.releases, p.ID)
 	case mqtt.PubAck:
 		c.acknowledged(p)
@@ -192,6 +194,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		return c.queueChange(p)
 	case mqtt.PingReq:
 		c.pinged = true
+		c.dropOrphans()
 	case mqtt.Disconnect:
 		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
 		c.end(nil)
@@ -254,6 +257,7 @@ func (c *Conn) Poll(now time.Duration) Effects {
 		c.changeSubscriptions()
 		c.runSubscriptions()
 		c.sendCommand()
+		c.watchOrphans()
 	}
 	if c.pinged && c.session != 0 {
 		c.pinged, c.out.Write = false, c.writer.PingResp(c.out.Write)

@@ -166,6 +166,32 @@ func TestReleasesAndRepeatsOvertakeMessagesThatWaitForAnID(t *testing.T) {
 	r.expect("pubrec 3, pubcomp 3, pubrec 17")
 }
 
+func TestIDsThatAClientHasForgottenAreReleasedOnlyAfterItsPing(t *testing.T) {
+	var found wire.MQTTSession
+	for id := range uint16(wire.MaxMQTTHeld) {
+		found.Held = append(found.Held, wire.MQTTHeld{ID: 100 + id, Checksum: sameChecksum})
+	}
+	r := connectedRig(t, mqtt.V5, found)
+	r.send(r.message(2, 1), r.message(2, 100), mqttclient.Ping)
+	r.now = 12 * time.Second
+	r.poll()
+	if r.expect("pubrec 100, pingresp"); r.submit != nil {
+		t.Fatalf("without a sign that the client has sent everything, the command is %+v", r.submit)
+	}
+	r.send(mqttclient.Ping)
+	if part, _ := r.commit(); len(part.Released) != wire.MaxMQTTHeld-1 || slices.Contains(part.Released, 100) {
+		t.Errorf("it releases %v", part.Released)
+	}
+	r.expect("pingresp, pubrec 1")
+
+	r = newRig(t, mqtt.V5)
+	r.send(r.Connect("c", true, 0), r.message(2, 1))
+	r.grant(found)
+	r.now = r.last.Wake
+	r.poll()
+	r.expect("connack, disconnect (97)")
+}
+
 func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	for id := uint16(1); !r.hungUp && id < 200; id++ {

@@ -71,7 +71,8 @@ func (c *Conn) connected(a *wire.Answer) {
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "another connection of this client may be newer; connect again"))
 		return
 	}
-	c.session, c.held, c.out.Connected = a.Session, found.Held, true
+	c.session, c.out.Connected = a.Session, true
+	c.inherit(found.Held)
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present, Persistent: c.persistent, Assigned: c.assigned, ReceiveMaximum: wire.MaxMQTTHeld, MaxPacketSize: MaxPacket,
 	})

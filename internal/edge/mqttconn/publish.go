@@ -61,6 +61,7 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		m.Checksum = wire.Checksum(m.Topic, m.Payload)
 	}
 	if m.heldID() != 0 {
+		c.named(m.id)
 		// A repeat must never wait: its PUBREL could overtake it, and it would then be stored again.
 		if _, known := c.unstored[m.id]; known {
 			return c.checkUnstoredRepeat(&m)
@@ -186,7 +187,9 @@ func (c *Conn) release(id uint16) {
 func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 	for _, id := range cmd.released {
 		c.release(id)
-		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, nil)
+		if !c.wasDropped(id) {
+			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, nil)
+		}
 	}
 	for i := range cmd.messages {
 		m := &cmd.messages[i]
