@@ -23,7 +23,8 @@ func TestColdStartCompletesWithABackupThatHasOnlyACheckpoint(t *testing.T) {
 		w.until("the source had a checkpoint of its last entry", func() bool {
 			w.put()
 			w.runFor(30 * ms)
-			return source.node.Status().Checkpoint == source.node.Status().Head && holder.node.Status().Checkpoint < source.node.Status().Head
+			s := source.node.Status()
+			return s.Checkpoint == s.Head && holder.node.Status().Checkpoint < s.Head
 		})
 		last := holder.node.Status().Head
 		w.network.cut[holder.index][behind.index] = true

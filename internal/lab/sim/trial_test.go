@@ -205,12 +205,14 @@ func TestCatchingUpYieldsToCommits(t *testing.T) {
 // While it reads from its disk, the part of the log that memory holds moves on.
 func TestReplayReachesTheEndOfAGrowingLog(t *testing.T) {
 	p := busyPlan()
-	p.VSR.TailBytes, p.Disk = feedRate, 20*ms
+	p.VSR.TailBytes = feedRate
 	script(t, p, func(w *World, cast []*machine) {
 		w.feed(4)
+		w.runFor(10 * time.Second)
 		cast[4].crash(false)
 		cast[4].start()
-		w.runFor(3 * time.Second)
+		w.self.every(ms, func() { cast[4].slowTil = w.now + 20*ms }) // several entries come during each read
+		w.runFor(12 * time.Second)
 		s := w.standing(cast[4])
 		w.expect(s.Trouble == "", fmt.Sprintf("it was in step, not %+v", s))
 	})

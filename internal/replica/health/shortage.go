@@ -66,10 +66,11 @@ func (m *Monitor) shortOf() string {
 	return OfNetwork
 }
 
-// describeShortage returns nil until writes have queued for longer than a failover or a handover makes them.
+// describeShortage returns nil until writes have queued for longer than a failover or a handover makes them,
+// and until this primary has seen enough of its pipeline to say why.
 func (m *Monitor) describeShortage() *Shortage {
 	t := &m.trials
-	if !m.leading() || t.queuedAt-t.calm < slowly {
+	if !m.leading() || t.queuedAt-t.calm < slowly || m.now-t.began < quickly {
 		return nil
 	}
 	return &Shortage{Since: m.now - t.calm, Wait: m.own.wait, Of: m.shortOf()}

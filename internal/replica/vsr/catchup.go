@@ -20,7 +20,8 @@ func (r *Replica) catchUp() {
 	for it := b.window.first(); it != nil && r.accept(it.value); it = b.window.first() {
 		b.window.dropFirst()
 	}
-	if r.learnCommit(0); b.match >= b.head {
+	r.learnCommit(0)
+	if b.match >= b.head {
 		b.far, b.window = false, window[Entry]{}
 		return
 	}
@@ -33,10 +34,14 @@ func (r *Replica) catchUp() {
 	}
 	needed := b.overdue > b.match && r.spares() < 0
 	switch {
+	case r.transfer.active && r.transfer.optional && r.transfer.op == 0 && !needed:
+		// A replica that was cut off takes a beat or two to hear who else is in step.
+		r.transfer.abandon()
+		b.skipped = false
 	case r.transfer.active || r.backlogged():
 	case r.log.head().Op == 0 && r.peers[r.cfg.primaryOf(r.meta.View)].Checkpoint > 0:
 		r.startTransfer(2 * r.cfg.Heartbeat) // it has just started, and has yet to hear from every peer
-	case needed && r.member() && lacks > r.cfg.CheckpointBytes && !b.skipped:
+	case needed && r.member() && lacks > r.cfg.CheckpointBytes && !b.skipped && r.offersCheckpoint(r.cfg.primaryOf(r.meta.View)):
 		// A checkpoint ends the wait sooner. The entries before it are fetched afterwards.
 		r.startTransfer(0)
 		b.skipped, r.transfer.optional = true, true
@@ -46,6 +51,11 @@ func (r *Replica) catchUp() {
 			due: r.due, reach: r.reach, request: r.requestEntries,
 		})
 	}
+}
+
+// offersCheckpoint reports whether a peer could send a checkpoint that this replica has yet to reach.
+func (r *Replica) offersCheckpoint(i int) bool {
+	return r.live(i) && r.peers[i].Member && r.peers[i].Checkpoint > r.commit
 }
 
 // due returns how much of a gap is worth fetching. The rest is probably on its way,

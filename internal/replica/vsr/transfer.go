@@ -98,7 +98,7 @@ func (r *Replica) askForCheckpoint() {
 	}
 	pick := func() int {
 		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) {
-			return r.health.Load(i), 0, r.live(i) && !t.tried[i] && r.peers[i].Member && r.peers[i].Checkpoint > r.commit
+			return r.health.Load(i), 0, !t.tried[i] && r.offersCheckpoint(i)
 		})
 	}
 	if t.source < 0 {
