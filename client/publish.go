@@ -259,8 +259,6 @@ func refusal(reason uint64) error {
 		return fmt.Errorf("%w: the topic is new, and the cluster or this credential has as many as it may", ErrRefused)
 	case wire.RefusedLate:
 		return ErrLate
-	case gateway.RefusedByFormat:
-		return fmt.Errorf("%w: %w", ErrRefused, ErrOldCluster)
 	}
 	return fmt.Errorf("%w by the broker, for a reason that is no longer held", ErrRefused)
 }

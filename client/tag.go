@@ -28,8 +28,6 @@ func (c *Client) LastAppliedTag(ctx context.Context) (uint64, error) {
 	switch last, _ := c.core.LastTag(); {
 	case err != nil:
 		return 0, err
-	case last == nil:
-		return 0, ErrOldCluster
 	case last.Forgotten:
 		return 0, fmt.Errorf("the last tag: %w", ErrUnknown)
 	default:

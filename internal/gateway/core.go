@@ -106,7 +106,6 @@ type Core struct {
 	forecast forecast
 	newcomer newcomer
 	format   wire.Format // as in the last greeting
-	oldEdge  bool        // the last greeting was of an edge from before format 2
 	vouched  bool        // the last visit was granted, and yielded before it could write
 
 	commitAt  time.Duration // when state.Commit was last known to be recent

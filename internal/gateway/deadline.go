@@ -19,13 +19,9 @@ const (
 	Expired = 1
 )
 
-// RefusedByFormat is the Outcome.Reason for a write that had a deadline, when the
-// cluster was too old to keep to one.
-const RefusedByFormat = 1 << 32
-
 type clock struct {
 	known  bool
-	origin time.Duration // the cluster's time since 1970 when the host's was 0; 0 in format 1
+	origin time.Duration // the cluster's time since 1970 when the host's was 0; 0 before the first reading
 	// doubt is how much too low origin may be. It is at most the reading's round trip.
 	doubt  time.Duration
 	readAt time.Duration
@@ -33,9 +29,6 @@ type clock struct {
 }
 
 func (k *clock) fresh(now time.Duration) bool {
-	if k.origin == 0 {
-		return k.known && now-k.readAt < time.Second // the cluster may be about to change format
-	}
 	return k.known && now-k.readAt < readingLife
 }
 
@@ -46,12 +39,11 @@ func (k *clock) originAt(now time.Duration) time.Duration {
 // read takes a reading that was made at some time between askedAt and now.
 func (k *clock) read(askedAt, now time.Duration, millis uint64) {
 	if millis == 0 {
-		*k = clock{known: true, readAt: now}
-		return
+		return // the transport did not offer wire.ALPN
 	}
 	reading := time.Duration(millis) * time.Millisecond
 	lowest, highest := reading-now, reading-min(askedAt, now)+time.Millisecond
-	if earlier := k.originAt(now); k.origin != 0 && k.fresh(now) && earlier <= highest {
+	if earlier := k.originAt(now); k.fresh(now) && earlier <= highest {
 		lowest = max(lowest, earlier) // both may be right, and this one was delayed for longer
 	}
 	*k = clock{known: true, origin: lowest, doubt: highest - lowest, readAt: now}
@@ -87,7 +79,7 @@ func (c *Core) fixDeadline(now time.Duration, w *Write) bool {
 	if !w.timed() {
 		return true
 	}
-	if !c.clock.serves(now, w) || c.clock.origin == 0 {
+	if !c.clock.serves(now, w) {
 		return false
 	}
 	if w.Deadline == 0 {
@@ -112,25 +104,16 @@ func (c *Core) expireAt() time.Duration {
 
 // expire refuses the oldest writes while they cannot have run and never may.
 func (c *Core) expire(now time.Duration) {
-	for c.state.Numbered == 0 && c.queue.len() > 0 && c.queue.at(0).timed() {
+	for now >= c.expireAt() {
 		outcome := Outcome{Status: Refused, Reason: wire.RefusedLate}
-		if now < c.expireAt() {
-			if outcome.Reason = RefusedByFormat; !c.inFormat1(now) {
-				return
-			}
-		}
 		c.finished, c.dirty = append(c.finished, Finished{Write: c.queue.at(0).Write, Outcome: outcome}), true
 		c.queue.pop()
 	}
 }
 
-func (c *Core) inFormat1(now time.Duration) bool { return c.clock.origin == 0 && c.clock.fresh(now) }
-
 func (c *Core) wantsClock(now time.Duration) bool {
-	if next := c.state.Numbered; next < c.queue.len() && c.queue.at(next).timed() {
-		return !c.clock.serves(now, &c.queue.at(next).Write)
-	}
-	return c.askingTag && !c.clock.fresh(now)
+	next := c.state.Numbered
+	return next < c.queue.len() && c.queue.at(next).timed() && !c.clock.serves(now, &c.queue.at(next).Write)
 }
 
 // askAgainAt returns when the ping for a reading is overdue.

@@ -149,7 +149,7 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 		return
 	}
 	c.setLease(time.Duration(g.Lease) * time.Millisecond)
-	c.format, c.oldEdge = g.Format, g.Format == 0
+	c.format = g.Format
 	if g.Format >= wire.Format3 {
 		c.route.WantPieces(now)
 	}

@@ -10,7 +10,7 @@ import (
 // to be numbered in the next session, only on proof that it did not run.
 func (c *Core) ended(m *wire.Answer) {
 	a := &c.state.Attempt
-	yielded := a.Yielded || a.Session == 0 && c.tenure() != wire.Lease
+	yielded := a.Yielded || a.Session == 0 && c.visit.tenure != wire.Lease
 	if !yielded && (a.Session != 0 || m.Known && m.Receipt.Through > 0) {
 		c.stats.SessionsLost++
 	}

@@ -230,7 +230,7 @@ func (c *Core) pause(now time.Duration, m *wire.Answer) {
 		return
 	}
 	own := min(minPause<<min(v.refusals, 10), maxOwnPause)
-	if awaitsSlot := c.state.Session == 0 && (m.Taken || c.tenure() == wire.Lease); !awaitsSlot {
+	if awaitsSlot := c.state.Session == 0 && (m.Taken || c.visit.tenure == wire.Lease); !awaitsSlot {
 		own = max(own, c.route.Refused(now))
 	}
 	wait := min(max(time.Duration(m.RetryAfter)*time.Millisecond, own), maxPause)

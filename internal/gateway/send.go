@@ -145,14 +145,12 @@ func (c *Core) submitSeveral(now time.Duration, buf []byte, from, end int) []byt
 
 func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from, end int) []byte {
 	for i := from; i < end; i++ {
-		if writes[i-from] = c.queue.at(i).Write.Write; c.oldEdge {
-			writes[i-from].Tag = 0
-		}
+		writes[i-from] = c.queue.at(i).Write.Write
 	}
 	s := &c.state
 	m := wire.Submit{
-		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Tenure: c.tenure(), Finished: s.Finished,
-		AsksTag: c.askingTag && c.visit.asksTag && !c.oldEdge, Writes: writes[:end-from],
+		Session: s.Session, Nonce: s.Nonce, Since: s.Since, Window: s.Window, Tenure: c.visit.tenure, Finished: s.Finished,
+		AsksTag: c.askingTag && c.visit.asksTag, Writes: writes[:end-from],
 	}
 	if end > from {
 		m.First = s.Done + 1 + wire.RequestNum(from)

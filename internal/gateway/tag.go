@@ -12,8 +12,7 @@ import (
 // it, so a host first lets those finish that its caller expects to be counted.
 func (c *Core) AskTag() { c.askingTag, c.lastTag, c.visit.asksTag = true, nil, false }
 
-// LastTag returns the answer to AskTag, once it is done. It is then nil if the
-// cluster is too old to keep tags.
+// LastTag returns the answer to AskTag, once it is done.
 func (c *Core) LastTag() (tag *wire.LastTag, done bool) { return c.lastTag, !c.askingTag }
 
 func (c *Core) takeTag(m *wire.Answer) {
@@ -25,5 +24,4 @@ func (c *Core) takeTag(m *wire.Answer) {
 func (c *Core) readClock(now time.Duration, p *wire.Pong) {
 	c.dirty = c.dirty || c.clock.ping.sends > 0 // a host saves its Timetable for the writes that wait for it
 	c.clock.read(time.Duration(p.Token), now, p.Clock)
-	c.askingTag = c.askingTag && !c.inFormat1(now)
 }

@@ -37,7 +37,7 @@ type Outcome struct {
 	Request wire.RequestNum
 	Commit  wire.Commit
 	Offset  uint64
-	Reason  uint64 // with Refused: one of wire's reasons, RefusedByFormat, or 0 if only a receipt told
+	Reason  uint64 // with Refused: one of wire's reasons, or 0 if only a receipt told
 }
 
 // Finished is a write with its outcome.

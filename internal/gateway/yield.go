@@ -46,15 +46,6 @@ func (c *Core) chooseTenure() wire.Tenure {
 	}
 }
 
-// tenure returns what the current registration asks on the current path. An edge
-// from before format 2 takes only leases.
-func (c *Core) tenure() wire.Tenure {
-	if !c.path.Datagram && c.oldEdge {
-		return wire.Lease
-	}
-	return c.visit.tenure
-}
-
 // mayHaveYielded reports that the session may well have lost its slot by the time
 // another write reaches it. That write would then cost a second round trip.
 //
@@ -64,7 +55,7 @@ func (c *Core) tenure() wire.Tenure {
 // too when those in flight are queued at an edge, since the next wait may be longer.
 func (c *Core) mayHaveYielded(now time.Duration) bool {
 	v, a := &c.visit, &c.state.Attempt
-	if !v.used || !a.Yielded && (a.Session != 0 || c.tenure() == wire.Lease) {
+	if !v.used || !a.Yielded && (a.Session != 0 || c.visit.tenure == wire.Lease) {
 		return false
 	}
 	if a.Yielded && v.bare.sends > 0 && a.Done == 0 && a.Numbered == 0 && c.queue.len() > 1 {

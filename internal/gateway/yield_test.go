@@ -148,11 +148,6 @@ func TestWhatARegistrationAsksFor(t *testing.T) {
 		"a reading":   {func(d *device) { d.write("1") }, wire.Yield},
 		"a backlog":   {func(d *device) { d.write(numbered("w", 17)...) }, wire.LeaseOrYield},
 		"to hold one": {func(d *device) { d.core.Register(); d.step() }, wire.Lease},
-		"of an old edge": {func(d *device) {
-			d.greeting = (&wire.Greeting{Cluster: d.cluster.ID, Commit: 1}).Append(nil)
-			d.linkUp()
-			d.write("1")
-		}, wire.Lease},
 	} {
 		w := newWorld(t, 1, nil)
 		d := w.connected("gw")

@@ -14,7 +14,7 @@ from .clock import real_time
 from .connection import load_credential
 from .driver import Driver
 from .outcomes import Ack, DidNotRunError, MayHaveRunError, WriteError
-from .publisher import FORMAT_1, Entry
+from .publisher import Entry
 
 MAX_UNFINISHED = 256
 _HASTY_SECONDS = 2.0
@@ -157,7 +157,7 @@ class Client:
             if publisher.asking_tag and not driver.stopped:
                 raise TimeoutError(f"the last tag: {driver.obstacle()}")
             if publisher.last_tag is None:
-                raise LookupError(driver.stopped or FORMAT_1)
+                raise LookupError(driver.stopped)
             if publisher.last_tag.forgotten:
                 raise LookupError("the cluster no longer remembers this credential's last tag")
             return publisher.last_tag.tag

@@ -46,7 +46,7 @@ class ClusterClock:
     def __init__(self) -> None:
         self.asked_at: float | None = None  # When a ping for a reading was last sent.
         self._first_asked_at = -math.inf
-        self._origin: float | None = None  # The cluster's time at 0. None in format 1.
+        self._origin: float | None = None  # The cluster's time at 0.
         self._doubt = 0.0  # How much too low the origin may be.
         self._read_at = -math.inf
 
@@ -56,9 +56,7 @@ class ClusterClock:
         self.asked_at = now
 
     def read(self, millis: int, now: float) -> None:
-        if not millis:
-            self._origin, self._read_at = None, now
-        elif self.asked_at is not None:  # Nothing says how old any other pong is.
+        if self.asked_at is not None:  # Nothing says how old any other pong is.
             lowest, highest = millis / 1000 - now, (millis + 1) / 1000 - self._first_asked_at
             earlier = self._origin_at(now)
             if earlier is not None and earlier <= highest:
@@ -84,6 +82,3 @@ class ClusterClock:
         if origin is None or now < moment <= now + self._doubt:
             return None
         return max(1, math.floor((origin + moment) * 1000))
-
-    def in_format_1(self, now: float) -> bool:
-        return self._origin is None and now - self._read_at < 1

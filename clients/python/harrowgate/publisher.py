@@ -23,7 +23,6 @@ _FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSE
 _REFUSALS = {1: "the credential has no right to the topic", 2: "there is no room for a new topic"}
 _REFUSED_LATE = 3
 _LATE = "its deadline has passed"
-FORMAT_1 = "deadlines and tags need cluster format 2, and the cluster is in format 1"
 
 
 @dataclass(slots=True, eq=False)
@@ -69,7 +68,7 @@ class Publisher:
         self.unreported = 0  # Writes that failed without their caller being told.
         self.last_error: WriteError | None = None
         self.asking_tag = False  # The next registration is to bring last_tag.
-        self.last_tag: wire.LastTag | None = None  # It stays None in format 1.
+        self.last_tag: wire.LastTag | None = None
         self._clock = ClusterClock()
         self._window = window
         self._cluster = b""
@@ -79,7 +78,6 @@ class Publisher:
         self._unknown_at = -math.inf
         self._first = True  # No registration has been made with this cluster, and a greeting may lag.
         self._vouched = False  # The last session was granted, and yielded before it could write.
-        self._may_yield = False  # The edge knows of tenures.
         self._stay = math.inf  # How long an idle session that has yielded will last.
         self._finished = wire.NO_NONCE
         self._unconfirmed_close = 0
@@ -128,7 +126,7 @@ class Publisher:
             self._cluster, self._seen, self._first = greeting.cluster, 0, True
             self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
             self._clock = ClusterClock()
-        self._lease, self._may_yield = greeting.lease / 1000, greeting.format > 0
+        self._lease = greeting.lease / 1000
         self.round_trip = RoundTrip(round_trip)
         self.saw(greeting.commit, now)
         if not self._holding:
@@ -141,13 +139,12 @@ class Publisher:
     def ponged(self, pong: wire.Pong, now: float) -> None:
         self.saw(pong.commit, now)
         self._clock.read(pong.clock, now)
-        self.asking_tag &= not self._clock.in_format_1(now)
 
     def asks_clock(self, now: float) -> bool:
         """Tell whether to send a ping now, for the cluster's time."""
         clock = self._clock
         due = self.waiting[0].due if self.waiting else math.inf
-        if (due == math.inf and not self.asking_tag) or clock.at(due if due < math.inf else now, now):
+        if due == math.inf or clock.at(due, now):
             clock.asked_at = None
         elif clock.asked_at is None or now >= clock.asked_at + self.round_trip.timeout():
             clock.ask(now)
@@ -160,10 +157,9 @@ class Publisher:
 
     def expire(self, now: float) -> None:
         """Refuse the writes that cannot have run, and never may."""
-        old = self._clock.in_format_1(now)
-        for entry in [e for e in self.waiting if now >= e.due or (old and e.due < math.inf)]:
+        for entry in [e for e in self.waiting if now >= e.due]:
             self.waiting.remove(entry)
-            self._finish(entry, LateError(_LATE) if now >= entry.due else RefusedError(FORMAT_1))
+            self._finish(entry, LateError(_LATE))
 
     def give_up(self, entry: Entry, cause: str) -> bool:
         """Withdraw a write, unless a copy of it may run."""
@@ -218,7 +214,7 @@ class Publisher:
 
     def _may_have_yielded(self, session: _Session, now: float) -> bool:
         """Tell whether another write might find the slot gone, and so need a second round trip."""
-        if session.used_at is None or not (session.yielded or (self._may_yield and not session.number)):
+        if session.used_at is None or (session.number and not session.yielded):
             return False
         return now - session.used_at >= self._stay * (0.9 if session.in_flight else 0.5)
 
@@ -250,7 +246,7 @@ class Publisher:
             entry.sent_once_at = now
             session.in_flight.append(self.waiting.popleft())
         unsent = [
-            wire.marked(entry.write, entry.tag if self._may_yield else 0, entry.deadline)
+            wire.marked(entry.write, entry.tag, entry.deadline)
             for entry in list(session.in_flight)[session.sent :]
         ]
         if not unsent and (session.number or self.awaits_answer()):
@@ -258,8 +254,6 @@ class Publisher:
         first = session.done + session.sent + 1
         session.sent, session.used_at = len(session.in_flight), now
         asked = session.registration._replace(asks_tag=self.asking_tag and session.asks_tag)
-        if not self._may_yield:
-            asked = asked._replace(tenure=Tenure.LEASE, asks_tag=False)
         return list(wire.submit(session.number or asked, first, unsent))
 
     def _goodbye(self) -> list[bytes]:
@@ -387,7 +381,7 @@ class Publisher:
     ) -> None:
         if receipt is None:
             self._unknown_at = now
-        elif receipt.through and self._may_yield:
+        elif receipt.through:
             session.number = self._unconfirmed_close = (
                 receipt.session
             )  # Its receipt holds off the next client.

@@ -241,7 +241,7 @@ class Router:
         return max(self._next_dial, self._doubt_at(self._stream)) if self._stream else self._next_dial
 
     def _upload_time(self, stream: _Stream) -> float:
-        """An edge of the first release reports no progress, so a second try gets time for every byte."""
+        """An edge's reports of progress may not get through, so a second try gets time for every byte."""
         if self._slow_uploads:
             return _doubled(stream.upload * _SLOWEST_BYTE, self._slow_uploads - 1)
         return min(stream.upload, _RECORD) * _SLOWEST_BYTE

@@ -88,7 +88,8 @@ class PublisherTest(unittest.TestCase):
         self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
         sent = self.publisher.poll(0)
         self.assertNotEqual(sent[0][NONCE], self.nonce)
-        self.assertEqual(sent, list(wire.submit(wire.Registration(sent[0][NONCE], 110, 2, bytes(16)), 0, [])))
+        registration = wire.Registration(sent[0][NONCE], 110, 2, bytes(16), wire.Tenure.YIELD)
+        self.assertEqual(sent, list(wire.submit(registration, 0, [])))
 
     def test_no_write_rides_on_a_first_greeting(self) -> None:
         self.publisher = Publisher(window=2)
@@ -106,7 +107,7 @@ class PublisherTest(unittest.TestCase):
     def test_another_cluster_gets_no_write_that_was_sent(self) -> None:
         self.publisher.connected(wire.Greeting(b"b" * 16, 5, 30_000), 0.01, now=0)
         sent = self.publisher.poll(0)
-        registration = wire.Registration(sent[0][NONCE], 5, 2, bytes(16))
+        registration = wire.Registration(sent[0][NONCE], 5, 2, bytes(16), wire.Tenure.YIELD)
         self.assertEqual(sent, list(wire.submit(registration, 0, [])))
         self.answer(Result.REGISTERED, 0, nonce=registration.nonce)
         self.assertEqual(self.publisher.poll(0), list(wire.submit(SESSION, 1, self.writes[2:])))
@@ -116,7 +117,7 @@ class PublisherTest(unittest.TestCase):
         self.answer(Result.REGISTERED, 1, applied(1), applied(2), pressure=True)
         close, again = self.publisher.poll(0.3)
         self.assertEqual(close, wire.close(SESSION, quiet=True))
-        registration = wire.Registration(again[NONCE], 110, 2, finished=self.nonce)
+        registration = wire.Registration(again[NONCE], 110, 2, self.nonce, wire.Tenure.YIELD)
         self.assertEqual([again], list(wire.submit(registration, 1, self.writes[2:])))
 
     def test_stopping_tells_sent_from_unsent(self) -> None:

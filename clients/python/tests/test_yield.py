@@ -89,7 +89,3 @@ class YieldTest(unittest.TestCase):
         self.publisher.leaving = True
         self.assertTrue(self.publisher.has_work())
         self.assertEqual(self.poll(0), [wire.close(105, quiet=False)])
-
-    def test_an_older_edge_is_asked_for_a_lease(self) -> None:
-        self.publisher.connected(GREETING._replace(format=0), 0.01, now=0)
-        self.assertEqual(self.poll(0)[0][38], 4)

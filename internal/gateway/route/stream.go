@@ -101,8 +101,8 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	}
 }
 
-// uploadTime is how long the window may keep an edge silent on a slow link. An
-// edge of the first release reports no progress, so after one upload has been
+// uploadTime is how long the window may keep an edge silent on a slow link. The
+// edge's reports of progress may not get through, so after one upload has been
 // given up, the next is allowed time for all of its bytes.
 func (r *Router) uploadTime() time.Duration {
 	s, slow := &r.stream, r.dialer.slowUploads
