@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"syscall"
@@ -30,11 +31,15 @@ type wideSegments struct{}
 
 // The protocol's own pings take the place of TCP keep-alives.
 var (
-	wideDialer   = net.Dialer{KeepAlive: -1, Timeout: connectLife}
+	wideDialer   = net.Dialer{KeepAlive: -1, Timeout: connectLife, Control: delayAcks}
 	narrowDialer = net.Dialer{KeepAlive: -1, Timeout: connectLife, Control: limitSegments}
 )
 
-func limitSegments(_, _ string, raw syscall.RawConn) error { return segment.Limit(raw) }
+func delayAcks(_, _ string, raw syscall.RawConn) error { return segment.DelayAcks(raw) }
+
+func limitSegments(_, _ string, raw syscall.RawConn) error {
+	return errors.Join(segment.Limit(raw), segment.DelayAcks(raw))
+}
 
 // A lap is a try's news: it has connected, finished its handshake, or failed.
 type lap struct {

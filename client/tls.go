@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -57,6 +58,9 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 	config := t.Config.Clone()
 	config.DynamicRecordSizingDisabled = true // a frame is of use only whole: one record, one write
 	config.NextProtos = wire.Protocols()
+	if certificate := ownCertificate(config); certificate != nil {
+		config.NextProtos = append(config.NextProtos, wire.Device(certificate, time.Now()))
+	}
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = &t.ticket
 	}
@@ -67,6 +71,14 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 		return nil, err
 	}
 	return &conn, nil
+}
+
+// ownCertificate returns the certificate that config presents, or nil.
+func ownCertificate(config *tls.Config) []byte {
+	if len(config.Certificates) > 0 && len(config.Certificates[0].Certificate) > 0 {
+		return config.Certificates[0].Certificate[0]
+	}
+	return nil
 }
 
 type tlsConn struct {

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import hashlib
 import os
 import random
 import re
@@ -54,14 +55,21 @@ def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
         raise ValueError(f"{path} is not a credential: it must hold a certificate, a key and an authority")
     context = Context(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.set_alpn_protocols(wire.PROTOCOLS)
     try:
         context.load_cert_chain(path)
         context.load_verify_locations(cadata=certificates[1].decode("ascii"))
-        context.take_dates(ssl.PEM_cert_to_DER_cert(certificates[0].decode("ascii")))
+        own = ssl.PEM_cert_to_DER_cert(certificates[0].decode("ascii"))
+        context.take_dates(own)
+        context.set_alpn_protocols([*wire.PROTOCOLS, _device(own)])
     except ssl.SSLError as error:
         raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
     return context
+
+
+def _device(certificate: bytes) -> str:
+    """Make the label by which a busy edge tells this device from others at its address."""
+    day = int(time.time() // 86_400).to_bytes(8, "little", signed=True)
+    return "harrowgate-device/" + hashlib.sha256(certificate + day).hexdigest()[:16]
 
 
 def parse_address(edge: str) -> tuple[str, int]:

@@ -101,6 +101,7 @@ type Admit func(*tls.Conn, *Socket)
 // ServeEach is Serve for a door that must act before a handshake is answered. It calls
 // prepare for each socket at that point.
 func (a *Acceptor) ServeEach(ctx context.Context, l *net.TCPListener, config *tls.Config, prepare func() Admit) {
+	config = paced(config)
 	var running sync.WaitGroup
 	defer running.Wait()
 	for {

@@ -2,6 +2,7 @@ package accept
 
 import (
 	"container/list"
+	"math/bits"
 	"sync"
 	"time"
 )
@@ -18,7 +19,9 @@ const (
 	oldestEvery = 4
 )
 
-// A gate lets new handshakes through one at a time.
+// A gate lets new handshakes through one at a time. Each waits in the line for its device's rank,
+// and the lines share the turns: the first that has waiters gets half, the next a quarter, and so
+// on. So devices that dial again and again wait for each other, and newcomers pass them.
 type gate struct {
 	behind   func() bool
 	interval time.Duration
@@ -26,8 +29,15 @@ type gate struct {
 
 	mu      sync.Mutex
 	held    bool
-	waiting list.List // of *waiter, oldest first
-	turns   int
+	callers callers
+	lines   [ranks]line
+	turns   uint
+}
+
+// A line is the waiters of one rank.
+type line struct {
+	list.List // of *waiter, oldest first
+	turns     int
 }
 
 type waiter struct {
@@ -36,15 +46,16 @@ type waiter struct {
 }
 
 // enter reports whether the caller now holds the gate. If so it must call leave.
-func (g *gate) enter() bool {
+func (g *gate) enter(device string) bool {
 	g.mu.Lock()
+	rank := g.callers.rank(device)
 	if !g.held {
 		g.held = true
 		g.mu.Unlock()
 		return true
 	}
 	w := &waiter{time.Now(), make(chan bool, 1)}
-	g.waiting.PushBack(w)
+	g.lines[rank].PushBack(w)
 	g.mu.Unlock()
 	return <-w.turn
 }
@@ -60,27 +71,42 @@ func (g *gate) pace() {
 func (g *gate) leave() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	next := g.waiting.Front()
-	if g.turns++; g.long() && g.turns%oldestEvery != 0 {
-		next = g.waiting.Back()
+	g.turns++
+	var next *line
+	for rank, passOver := 0, bits.TrailingZeros(g.turns); rank < ranks && passOver >= 0; rank++ {
+		if l := &g.lines[rank]; l.Len() > 0 {
+			next = l
+			passOver--
+		}
 	}
-	if g.held = next != nil; g.held {
-		g.waiting.Remove(next).(*waiter).turn <- true
+	g.held = next != nil
+	if g.held {
+		next.take().turn <- true
 	}
 }
 
-func (g *gate) long() bool {
-	oldest := g.waiting.Front()
+func (l *line) take() *waiter {
+	l.turns++
+	if l.long() && l.turns%oldestEvery != 0 {
+		return l.Remove(l.Back()).(*waiter)
+	}
+	return l.Remove(l.Front()).(*waiter)
+}
+
+func (l *line) long() bool {
+	oldest := l.Front()
 	return oldest != nil && time.Since(oldest.Value.(*waiter).since) >= longWait
 }
 
-// shed turns away the oldest, if it has waited long.
+// shed turns away the oldest of the last line that is long, if any is.
 func (g *gate) shed() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.long() {
-		return false
+	for rank := ranks - 1; rank >= 0; rank-- {
+		if l := &g.lines[rank]; l.long() {
+			l.Remove(l.Front()).(*waiter).turn <- false
+			return true
+		}
 	}
-	g.waiting.Remove(g.waiting.Front()).(*waiter).turn <- false
-	return true
+	return false
 }

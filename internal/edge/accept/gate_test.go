@@ -1,6 +1,7 @@
 package accept
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,7 @@ func queueAt(g *gate, count int) (passed *[]int) {
 	passed = new([]int)
 	for i := range count {
 		go func() {
-			if g.enter() {
+			if g.enter(fmt.Sprint("device ", i)) {
 				g.pace()
 				*passed = append(*passed, i)
 				g.leave()
@@ -44,7 +45,7 @@ func TestFewHandshakesBeginWhileTheEdgeIsBehind(t *testing.T) {
 func TestALongQueueOfHandshakesIsServedNewestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gate{behind: func() bool { return false }}
-		g.enter()
+		g.enter("first")
 		passed := queueAt(g, 8)
 		if g.shed() {
 			t.Error("one was turned away before it had waited")
@@ -55,6 +56,60 @@ func TestALongQueueOfHandshakesIsServedNewestFirst(t *testing.T) {
 		g.leave()
 		if synctest.Wait(); !slices.Equal(*passed, []int{7, 6, 5, 1, 4, 3, 2}) {
 			t.Errorf("the order was %v", *passed)
+		}
+	})
+}
+
+func TestANewcomerPassesDevicesThatDialAgainAndAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{behind: func() bool { return true }, interval: 10 * time.Millisecond}
+		var looped atomic.Int64
+		dial := func(device string) {
+			if g.enter(device) {
+				g.pace()
+				looped.Add(1)
+				g.leave()
+			}
+		}
+		// 100 devices dial four times as often as the gate lets anybody through.
+		var longest time.Duration
+		for i := range 4000 {
+			go dial(fmt.Sprint("faulty ", i%100))
+			if i >= 1000 && i%10 == 0 {
+				go func() {
+					began := time.Now()
+					if g.enter(fmt.Sprint("new ", i)) {
+						g.pace()
+						longest = max(longest, time.Since(began))
+						g.leave()
+					}
+				}()
+			}
+			time.Sleep(2500 * time.Microsecond)
+		}
+		if served := looped.Load(); served < 600 {
+			t.Errorf("only %d of the faulty devices' dials got through, and there was room for 700", served)
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if longest > 100*time.Millisecond {
+			t.Errorf("a newcomer waited %v", longest)
+		}
+	})
+}
+
+func TestADeviceThatHasStoppedDiallingIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c callers
+		for range 1000 {
+			c.rank("faulty")
+		}
+		if rank := c.rank("faulty"); rank != ranks-1 || c.rank("other") != 0 {
+			t.Errorf("its rank is %d", rank)
+		}
+		time.Sleep(2 * countFor)
+		if rank := c.rank("faulty"); rank != 0 {
+			t.Errorf("its rank is still %d", rank)
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package accept
 
 import (
+	"cmp"
 	"container/list"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/base/segment"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // The stages at which a handshake waits for its peer.
@@ -34,33 +39,48 @@ var (
 
 // A handshake holds a processor except while it is blocked on its socket.
 type handshake struct {
-	acceptor     *Acceptor
-	socket       *Socket
-	computing    bool
-	stage        int
-	received     int
-	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
-	waitingSince time.Time
+	acceptor       *Acceptor
+	socket         *Socket
+	computing      bool
+	awaitsGreeting bool // its client does, so the edge writes again as soon as the handshake is over
+	stage          int
+	received       int
+	waited         time.Duration // for the peer, in all; trickling bytes does not reset it
+	waitingSince   time.Time
 }
 
-// claim waits for a processor. Only one new handshake at a time stands in line with those that
-// are finishing: a client that has sent its last message expects its greeting within a round
-// trip, and would otherwise hang up on work that is nearly done.
-func (h *handshake) claim() error {
-	if g := &h.acceptor.gate; h.stage != awaitingFinished {
-		if !g.enter() {
-			return errShed
-		}
-		defer g.leave()
-		// In a storm many clients have tried another edge by the time their turn comes.
-		if h.socket != nil && hungUp(h.socket.TCPConn) {
-			return io.EOF
-		}
-		g.pace()
+// paced returns config for handshakes that wait at the gate, between the hello and any work on it.
+func paced(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
+		h.awaitsGreeting = device != ""
+		return nil, h.begin(cmp.Or(device, hostOf(h.socket.TCPConn).host.String()))
 	}
+	return config
+}
+
+// begin lets only one new handshake at a time stand in line with those that are finishing: a client that has sent
+// its last message expects its greeting within a round trip, and would otherwise hang up on work that is nearly done.
+func (h *handshake) begin(device string) error {
+	g := &h.acceptor.gate
+	if !g.enter(device) {
+		return errShed
+	}
+	defer g.leave()
+	// In a storm many clients have tried another edge by the time their turn comes.
+	if h.socket != nil && hungUp(h.socket.TCPConn) {
+		return io.EOF
+	}
+	g.pace()
+	h.claim()
+	return nil
+}
+
+// claim waits for a processor.
+func (h *handshake) claim() {
 	h.acceptor.processors <- struct{}{}
 	h.computing = true
-	return nil
 }
 
 func (h *handshake) yield() {
@@ -73,6 +93,11 @@ func (h *handshake) yield() {
 func (h *handshake) Write(p []byte) (int, error) {
 	h.yield()
 	h.stage = awaitingFinished
+	// The only write that is encrypted from its start and is no alert is the session ticket.
+	const encrypted, alertSize = 23, 24
+	if h.awaitsGreeting && len(p) > alertSize && p[0] == encrypted {
+		return segment.WriteAhead(h.socket.TCPConn, p)
+	}
 	return h.socket.TCPConn.Write(p)
 }
 
@@ -99,11 +124,11 @@ func (h *handshake) Read(p []byte) (int, error) {
 	a.waiting[h.stage].Remove(place)
 	h.waited = time.Since(h.waitingSince)
 	a.mu.Unlock()
-	if err == nil {
-		err = h.claim()
-	}
 	if err != nil {
 		return 0, err
+	}
+	if h.stage == awaitingFinished {
+		h.claim()
 	}
 	return n, nil
 }

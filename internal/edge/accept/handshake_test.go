@@ -2,6 +2,7 @@ package accept
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -14,12 +15,16 @@ func TestAFinishingHandshakeDoesNotWaitBehindAStorm(t *testing.T) {
 		d := New(100, 100, func() bool { return false }, nil)
 		d.processors = make(chan struct{}, 1)
 		busy := &handshake{acceptor: d}
-		_ = busy.claim()
+		busy.claim()
 		var served []int
-		for _, stage := range append(make([]int, 50), awaitingFinished) {
+		for i, stage := range append(make([]int, 50), awaitingFinished) {
 			go func() {
 				h := &handshake{acceptor: d, stage: stage}
-				_ = h.claim()
+				if stage == awaitingFinished {
+					h.claim()
+				} else {
+					_ = h.begin(fmt.Sprint(i))
+				}
 				served = append(served, stage)
 				h.yield()
 			}()
@@ -51,8 +56,9 @@ func TestAHelloWhoseClientHasGoneIsNotWorkedOn(t *testing.T) {
 			err = errors.Join(err, client.(*net.TCPConn).SetLinger(5), client.Close()) // it returns once the close has arrived
 		}
 		h := &handshake{acceptor: New(100, 100, func() bool { return false }, nil), socket: &Socket{TCPConn: tcp}}
-		if n, readErr := h.Read(make([]byte, 100)); err != nil || (n == 0) != gone || (readErr != nil) != gone {
-			t.Errorf("gone %v: read %d bytes, %v, %v", gone, n, readErr, err)
+		_, readErr := h.Read(make([]byte, 100))
+		if beginErr := h.begin("device"); err != nil || readErr != nil || (beginErr != nil) != gone {
+			t.Errorf("gone %v: %v, %v, %v", gone, err, readErr, beginErr)
 		}
 		_, _ = client.Close(), tcp.Close()
 	}

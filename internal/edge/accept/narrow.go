@@ -15,3 +15,13 @@ func Narrow(l *net.TCPListener) error {
 	}
 	return segment.Limit(raw)
 }
+
+// DelayAcks spares a listener's connections the packets that would only acknowledge. It is for
+// a port at which the edge answers everything that a new connection sends.
+func DelayAcks(l *net.TCPListener) error {
+	raw, err := l.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return segment.DelayAcks(raw)
+}

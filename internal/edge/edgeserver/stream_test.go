@@ -93,7 +93,7 @@ func TestOnlyClientRolesOfThisClusterAreServed(t *testing.T) {
 		nil, stranger.ClientTLS(pki.RoleEdge).GetClientCertificate,
 	} {
 		config := e.credential("g", pki.RoleGateway).ClientTLS(pki.RoleEdge)
-		config.GetClientCertificate = certificate
+		config.GetClientCertificate, config.Certificates = certificate, nil
 		if _, err := e.dial(config).Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "certificate") {
 			t.Errorf("got %v, want an alert about the certificate", err)
 		}

@@ -132,6 +132,7 @@ func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
 // It works with a wrong clock: see verifyServer. Set its Time to give it a better one.
 func (c *Credential) ClientTLS(server Role) *tls.Config {
 	config := c.baseTLS([]Role{server})
+	config.Certificates = []tls.Certificate{c.cert} // for callers to see; the next line presents it to any server
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil }
 	config.RootCAs = c.root.pool
 	config.ServerName = server.ServerName()

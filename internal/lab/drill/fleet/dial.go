@@ -36,14 +36,16 @@ func turnsFor(edges []string) map[string]*turns {
 
 // pacedTransport makes a shard's handshakes take turns. Real gateways each have a processor of
 // their own; thousands that shared one would all crawl, and time out together. The wait for a
-// turn is the drill's own delay, and is reported as such.
+// turn is the drill's own delay, and is reported as such. Each group has its own turns, so that
+// one whose devices dial without end holds up another only if the edges let it.
 type pacedTransport struct {
 	client.UDPTransport
 	shard *Shard
+	group string
 }
 
 func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
-	asked, dials := time.Now(), t.shard.dials[addr]
+	asked, dials := time.Now(), t.shard.dials[t.group][addr]
 	err := dials.await(ctx)
 	if t.shard.meter.behind(time.Since(asked)); err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ package fleet
 
 import (
 	"context"
-	"crypto/tls"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -27,7 +26,7 @@ type Shard struct {
 	gateways []*gateway
 	audience *audience
 	meter    meter
-	dials    map[string]*turns // see pacedTransport
+	dials    map[string]map[string]*turns // by group, or "" for listeners, and by edge; see pacedTransport
 
 	clock      link.Clock
 	sockets    *link.Sockets
@@ -40,7 +39,10 @@ type Shard struct {
 
 // New issues the shard's credentials, in memory. Gateways of kind "command" get priority.
 func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of), dials: turnsFor(edges)}
+	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
+	for i := range s.Groups {
+		shard.dials[s.Groups[i].Name] = turnsFor(edges)
+	}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
 	for d := range s.Devices(index, of) {
@@ -65,16 +67,16 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 	return shard, err
 }
 
-func (shard *Shard) attach(l *link.Link, credential *tls.Config) {
-	l.Attach(&pacedTransport{shard: shard, UDPTransport: client.UDPTransport{
-		TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
+func (shard *Shard) attach(l *link.Link, g *gateway) {
+	l.Attach(&pacedTransport{shard: shard, group: g.group.Name, UDPTransport: client.UDPTransport{
+		TLSTransport: client.TLSTransport{Config: g.tls, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
 	}})
 }
 
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.
 func (g *gateway) connect(l *link.Link, config client.Config) *client.Client {
 	shard := g.shard
-	shard.attach(l, g.tls)
+	shard.attach(l, g)
 	config.Edges, config.Transport = shard.edges, l
 	if g.group.TLSOnly {
 		config.Transport = struct{ client.Transport }{l} // without datagrams

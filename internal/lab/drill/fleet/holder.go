@@ -31,7 +31,7 @@ type holder struct {
 // hold runs a holder until the function that it returns is called.
 func (g *gateway) hold() (stop func()) {
 	ctx, cancel := context.WithCancel(g.shard.ctx)
-	g.shard.attach(g.link, g.tls)
+	g.shard.attach(g.link, g)
 	g.shard.throwaways.Go(func() {
 		for h := (&holder{g: g}); ctx.Err() == nil; _ = link.Sleep(ctx, holderRetry) {
 			h.visit(ctx, g.shard.edges[mathrand.IntN(len(g.shard.edges))])

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
@@ -79,13 +80,14 @@ func (s *Sockets) poll() {
 // to one edge each further one would take milliseconds.
 func dialerFor(addr string) *net.Dialer {
 	d := dialer
+	d.Control = func(_, _ string, raw syscall.RawConn) error { return segment.DelayAcks(raw) } // as the client's own dialer does
 	if source := sourceFor(addr); source != nil {
 		d.LocalAddr = &net.TCPAddr{IP: source}
 		d.Control = func(_, _ string, raw syscall.RawConn) error {
 			var err error
 			// Binding would otherwise claim a port for all destinations.
 			controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
-			return errors.Join(controlErr, err)
+			return errors.Join(controlErr, err, segment.DelayAcks(raw))
 		}
 	}
 	return &d
