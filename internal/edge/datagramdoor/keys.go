@@ -34,16 +34,34 @@ func (c *counter) unix() uint32 {
 func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
 
 // AppendKeys implements links.Keys.
-func (d *Door) AppendKeys(frames []byte) []byte { return d.ring.Load().Append(frames) }
+func (d *Door) AppendKeys(frames []byte, speaks wire.Format) []byte {
+	ring := d.ring.Load()
+	frames = ring.Append(frames)
+	if speaks < wire.Format3 || ring.Len() == 0 {
+		return frames
+	}
+	return d.Locker.Append(frames, ring, random)
+}
+
+// unlock keeps the keys that a replica had stored, until the replicas have agreed on the epoch.
+func (d *Door) unlock(replica int, frame wire.Frame) {
+	stored, err := d.Locker.Open(frame.Body())
+	if err != nil {
+		d.hub.Log.Info("a replica's stored ticket keys are of no use", "replica", replica, "error", err)
+		return
+	}
+	d.stored[replica] = stored
+}
 
 // TakeKeys implements links.Keys.
 func (d *Door) TakeKeys(now time.Duration, replica int, frame wire.Frame) error {
+	if frame.Type() == wire.TypeLockedKeys {
+		d.unlock(replica, frame)
+		return nil
+	}
 	theirs, err := seal.DecodeRing(frame.Body())
 	if err != nil {
 		return err
-	}
-	if d.epochs == nil {
-		d.epochs = make(map[int]uint64)
 	}
 	d.epochs[replica] = theirs.Epoch
 	// A replica that does not serve may not yet have applied the last revocation.
@@ -52,8 +70,15 @@ func (d *Door) TakeKeys(now time.Duration, replica int, frame wire.Frame) error 
 		_, serves := uplink.Serving(now, replica)
 		return !serves
 	})
-	d.ring.Store(d.ring.Load().InAgreedEpoch(slices.Collect(maps.Values(d.epochs)), uplink.Size()))
-	d.merge(theirs)
+	ring := d.ring.Load().InAgreedEpoch(slices.Collect(maps.Values(d.epochs)), uplink.Size())
+	if len(d.epochs) == 0 {
+		return nil // an edge with some keys tells the holders of the others to get new tickets
+	}
+	for _, stored := range d.stored {
+		ring = ring.Merge(d.unix(), stored)
+	}
+	maps.DeleteFunc(d.stored, func(_ int, stored *seal.Ring) bool { return stored.Epoch <= ring.Epoch })
+	d.ring.Store(ring.Merge(d.unix(), theirs))
 	return nil
 }
 

@@ -28,6 +28,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 const (
@@ -84,6 +85,9 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		return err
 	}
 	defer func() { _ = binary.Close() }()
+	if err := accept.DelayAcks(binary); err != nil {
+		return err
+	}
 	https, err := accept.Listen(ctx, "HTTPS", cfg.Listen.HTTPS)
 	if err != nil {
 		return err
@@ -216,6 +220,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
 	s.mqtt = mqttdoor.New(s.groups)
+	s.datagrams.Locker = seal.NewLocker(cfg.TicketKey, cfg.Cluster)
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
 	return s, nil
 }

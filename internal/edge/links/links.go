@@ -51,9 +51,9 @@ type Links struct {
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,
 // which answers with its own.
 type Keys interface {
-	// AppendKeys appends a TicketKeys frame.
-	AppendKeys(frames []byte) []byte
-	// TakeKeys takes a replica's TicketKeys frame, with the hub locked.
+	// AppendKeys appends a TicketKeys frame, and a LockedKeys frame if the replica speaks of those.
+	AppendKeys(frames []byte, speaks wire.Format) []byte
+	// TakeKeys takes either frame from a replica, with the hub locked.
 	TakeKeys(now time.Duration, replica int, frame wire.Frame) error
 	// HasKeys reports whether there are any.
 	HasKeys() bool
@@ -207,7 +207,7 @@ func (l *link) read(conn *tls.Conn) error {
 		}
 		switch {
 		case err != nil:
-		case frame.Type() == wire.TypeTicketKeys && l.Keys != nil:
+		case (frame.Type() == wire.TypeTicketKeys || frame.Type() == wire.TypeLockedKeys) && l.Keys != nil:
 			err = l.Keys.TakeKeys(now, l.index, frame)
 		default:
 			err = l.hub.Core.Uplink.Frame(now, l.index, frame)
@@ -254,9 +254,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = l.appendKeys(l.appendPing(frames[:0])), 0
+			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
 		case <-l.keysDue:
-			frames, rest = l.appendKeys(frames[:0]), 0
+			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
 			frames = l.hub.Core.Uplink.AppendOutbound(now, frames[:0], l.index)
@@ -266,9 +266,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	}
 }
 
-func (l *link) appendKeys(frames []byte) []byte {
+func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
 	if l.Keys == nil {
 		return frames
 	}
-	return l.Keys.AppendKeys(frames)
+	return l.Keys.AppendKeys(frames, wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol))
 }

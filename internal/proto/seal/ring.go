@@ -23,9 +23,9 @@ const (
 	secretSize = 32
 )
 
-// A Ring is the keys that seal and open tickets. It lives only in the memory of
-// replicas and edges, which keep merging theirs, so a key outlasts any restart
-// that one of them outlasts. A Ring never changes: its methods return another.
+// A Ring is the keys that seal and open tickets. Replicas and edges keep
+// merging theirs, so a key outlasts any restart that one of them outlasts, and a
+// Locker's copy outlasts them all. A Ring never changes: its methods return another.
 type Ring struct {
 	Cluster [16]byte
 	// Epoch rises when an edge is revoked. No key passes from one epoch to another.

@@ -13,6 +13,8 @@ const (
 	TypeCutOff Type = 35
 	// TypeTicketKeys passes both ways on a link. Its body is a seal.Ring.
 	TypeTicketKeys Type = 96
+	// TypeLockedKeys goes both ways on a link that speaks format 3: see seal.Locker.
+	TypeLockedKeys Type = 97
 )
 
 // AppendEmpty appends a frame that has no body.

@@ -68,7 +68,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		err = s.node.Receive(edge, &request)
 		look()
 	}
-	for pinged := false; err == nil; {
+	for pinged, traded := false, false; err == nil; {
 		if pinged {
 			_ = c.socket.SetReadDeadline(time.Now().Add(linkSilence)) // if it fails, so does the read
 		}
@@ -88,7 +88,14 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			continue
 		}
 		if frame.Type() == wire.TypeTicketKeys {
-			err = s.tradeKeys(c, out, frame)
+			if !traded {
+				s.offerLockedKeys(c, out)
+			}
+			traded, err = true, s.tradeKeys(c, out, frame)
+			continue
+		}
+		if frame.Type() == wire.TypeLockedKeys {
+			err = s.takeLockedKeys(frame)
 			continue
 		}
 		if frame.Type() == wire.TypeBatch || frame.Type() == wire.TypeCopy {

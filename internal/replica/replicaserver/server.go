@@ -74,6 +74,7 @@ type server struct {
 	source      moving.Source
 	revocations revocations
 	ticketKeys  seal.Ring // guarded by mu
+	lockedKeys  lockedKeys
 	links       atomic.Int64
 	dropped     atomic.Uint64 // messages that found a peer's queue full
 	warnings    *rate.Limiter
@@ -202,6 +203,8 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.tick(ctx) })
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
+	s.loadLockedKeys()
+	s.running.Go(func() { s.saveLockedKeys(ctx) })
 	s.running.Go(func() { s.eraseKeys(ctx) })
 	s.running.Go(func() { s.watchClocks(ctx) })
 	s.running.Go(func() { s.watchRegister(ctx) })

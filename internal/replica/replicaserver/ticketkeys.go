@@ -9,7 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// Ticket keys never touch the log or the disk. The first group's primary draws them, and each
+// Ticket keys never touch the log, and a disk only when locked. The first group's primary draws them, and each
 // edge keeps sending every replica the keys that it has, and takes that replica's
 // in return. So they outlast a failover, and a restart of either sort of node.
 
