@@ -11,7 +11,6 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -69,81 +68,33 @@ func (f *fleet) awaitWrites(more int64) {
 	})
 }
 
-func (f *fleet) dials() (total int) {
-	for _, network := range f.networks {
-		total += int(network.dials.Load())
-	}
-	return total
-}
-
-func TestAClusterWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
+// How often they dial meanwhile depends on the machine's load, so the simulator counts that.
+func TestGatewaysAreServedAgainAfterALongTimeWithoutAPrimary(t *testing.T) {
 	const size, outage = 300, 15 * time.Second
-	for name, test := range map[string]struct {
-		begin func(c *cluster) (end func())
-		// The most dials, by the fleet on TLS and by that on datagrams.
-		most [2]int
-	}{
-		"replicas cannot hear each other": {most: [2]int{size / 10, size / 10}, begin: func(c *cluster) func() {
+	for name, begin := range map[string]func(c *cluster) (end func()){
+		"replicas cannot hear each other": func(c *cluster) func() {
 			first, second := c.cut(c.Partition, c.Replicas[0]), c.cut(c.Partition, c.Replicas[1])
 			return func() { first(); second() }
-		}},
-		// No edge can tell this from being cut off, so each has scouts ask the others.
-		"a majority is dead": {most: [2]int{size, size / 10}, begin: func(c *cluster) func() {
+		},
+		"a majority is dead": func(c *cluster) func() {
 			c.must(c.Replicas[0].Kill(), c.Replicas[1].Kill())
 			return func() { c.must(c.Replicas[0].Start(), c.Replicas[1].Start()) }
-		}},
+		},
 	} {
-		// Gateways rightly dial when their edge stands still. So too many dials prove nothing if the
-		// machine was seen to stall, and another cluster is tried. One must keep to the limit.
-		try := func(t *testing.T, last bool) (spoilt bool) {
-			c := &cluster{localtest.Start(t, local.Options{Replicas: 3, Edges: 2, Faults: true}), t}
-			fleets := [2]*fleet{c.startFleet("streams", size, false), c.startFleet("datagrams", size, true)}
+		t.Run(name, func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Edges: 2, Faults: true})
+			fleets := []*fleet{c.startFleet("streams", size, false), c.startFleet("datagrams", size, true)}
 			for _, f := range fleets {
 				f.awaitWrites(4)
 			}
-			longestStall := watchForStalls(t)
-			before := [2]int{fleets[0].dials(), fleets[1].dials()}
-			end := test.begin(c)
+			end := begin(c)
 			time.Sleep(outage)
 			end()
-			for i, f := range fleets {
+			for _, f := range fleets {
 				f.awaitWrites(2)
-				dials := f.dials() - before[i]
-				if t.Logf("%d gateways dialled %d times; datagrams: %t", size, dials, i == 1); dials > test.most[i] {
-					stall := longestStall()
-					if t.Logf("that is more than %d, and the longest stall was %v", test.most[i], stall); last || stall < leastPingWait {
-						t.Fail()
-					}
-					return !t.Failed()
-				}
-			}
-			return false
-		}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for n, again := 1, true; again; n++ {
-				again = false
-				t.Run(fmt.Sprint(n), func(t *testing.T) { again = try(t, n == 3) })
 			}
 		})
 	}
-}
-
-// leastPingWait is the least that a gateway waits for a pong before it dials.
-const leastPingWait = 150 * time.Millisecond
-
-// watchForStalls returns how long, at most, the machine has kept this process from running. It
-// does not look at the nodes, so an edge that stands still by its own fault has no excuse.
-func watchForStalls(t *testing.T) (longest func() time.Duration) {
-	var gap atomic.Int64
-	go func() {
-		for last := time.Now(); t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-			now := time.Now()
-			gap.Store(max(gap.Load(), int64(now.Sub(last))))
-			last = now
-		}
-	}()
-	return func() time.Duration { return time.Duration(gap.Load()) }
 }
 
 func TestGatewaysLeaveAnEdgeThatIsCutOffAlone(t *testing.T) {

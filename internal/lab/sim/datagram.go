@@ -21,6 +21,7 @@ const firstSecond = 20_000*seal.Period - 2
 type air struct {
 	ring     *seal.Ring
 	blocked  bool
+	calm     bool       // no trouble is made
 	requests []*request // some of those sent
 	replies  []func()   // each delivers one again
 }
@@ -57,7 +58,7 @@ func (w *World) startAir() {
 	w.self.every(50*ms, func() {
 		a.blocked = a.blocked && !w.healed
 		switch {
-		case w.healed:
+		case w.healed, a.calm:
 		case w.chance(0.004):
 			w.count("datagram: keys replaced", 1)
 			a.ring = a.ring.InEpoch(a.ring.Epoch + 1)

@@ -22,6 +22,7 @@ type device struct {
 	window int
 	leases bool // it never yields
 	gone   bool
+	dials  int
 	jumped bool   // its monotonic clock has
 	issued uint64 // its certificate
 
@@ -190,6 +191,7 @@ func (d *device) perform(effects gateway.Effects) {
 }
 
 func (d *device) dial(to int) {
+	d.dials++
 	if slices.ContainsFunc(d.conns, func(c *connection) bool { return c != nil }) {
 		d.w.count("client: tried another edge", 1)
 	}
