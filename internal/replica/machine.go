@@ -33,6 +33,7 @@ type applied struct {
 	foreign           wire.Commit
 	answered          []*proposal // by that job
 	unreleased        []broker.Sample
+	pinOwner          string
 	passes            uint64
 	sweeping, expired bool
 	// digest is of the state when it first reached commit, since idle entries
@@ -48,7 +49,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(),
 	}
-	a.lead = m.broker.Lead()
+	a.lead, a.pinOwner = m.broker.Lead(), m.broker.PinOwner()
 	m.answered = nil
 	return a
 }

@@ -99,8 +99,9 @@ func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
 	t.holders.count(n.applied.unreleased)
 	shed := false
 	err := n.divide(from, b, func(_ int, cmd *wire.Command) bool {
-		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare || s.overdraft < positionsShare && opensMQTT(cmd)
+		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare
 		refused := !room || cmd.Kind != wire.KindClose && t.holders.holdsTooMuch(t.holders.byName[string(cmd.Name)], s)
+		refused = refused && !n.mayOpenMQTT(cmd, s.overdraft)
 		shed = shed || refused
 		return !refused
 	})
@@ -110,9 +111,13 @@ func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
 	return err
 }
 
-// opensMQTT reports whether a command connects or subscribes an MQTT client. It is worth
-// as much as a position, since that client can read nothing without it.
-func opensMQTT(cmd *wire.Command) bool {
+// mayOpenMQTT reports whether a command connects or subscribes an MQTT client, and has room. It is
+// worth as much as a position, since that client can read nothing without it. That of the
+// reader who holds the log is a remedy.
+func (n *Node) mayOpenMQTT(cmd *wire.Command, overdraft float64) bool {
+	if overdraft >= positionsShare && string(cmd.Name) != n.applied.pinOwner {
+		return false
+	}
 	var s wire.Submit
 	return cmd.Kind == wire.KindSubmit && cmd.DecodeSubmit(&s) == nil && s.MQTT != nil && len(s.Writes) == 0
 }

@@ -21,6 +21,7 @@ type command struct {
 	messages []message // those that it acknowledges: its writes, and any refused among them
 	change   *change
 	sent     bool
+	putOff   bool          // it has been told to retry later
 	at       time.Duration // when it was sent, or else when it may be
 }
 
@@ -80,7 +81,7 @@ func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
 		return
 	}
 	if a.Result == wire.RetryLater {
-		cmd.sent, cmd.at = false, now+time.Duration(a.RetryAfter)*time.Millisecond
+		cmd.sent, cmd.putOff, cmd.at = false, true, now+time.Duration(a.RetryAfter)*time.Millisecond
 		return
 	}
 	c.command = nil

@@ -137,9 +137,10 @@ func TestOnlyAHeldIDWithItsOwnMessageIsARepeat(t *testing.T) {
 	r.send(r.message(2, 2))
 	r.expect("connack, pubrec 1, pubrec 2")
 	r.send(r.message(2, 3), r.Ack(nil, mqtt.PubRel, 1))
-	if part, _ := r.commit(); !slices.Equal(part.IDs, []uint16{3}) || !slices.Equal(part.Released, []uint16{1}) {
+	if part, _ := r.commit(); !slices.Equal(part.IDs, []uint16{3}) || !slices.Equal(part.Released, []uint16{3, 1}) {
 		t.Errorf("the command is %+v", part)
 	}
+	r.expect("pubcomp 1, pubrec 3")
 	r.send(r.message(2, 1))
 	if _, writes := r.commit(); writes != 1 {
 		t.Error("a message with a released id was not stored")
@@ -336,6 +337,15 @@ func TestAPositionPassesOnlyWhatTheClientHasAcknowledged(t *testing.T) {
 	if !r.last.Done || len(r.last.Stopped) != 1 {
 		t.Errorf("it ends with %+v", r.last)
 	}
+}
+
+func TestRecordsDoNotWaitForASubscriptionThatAFullDiskCannotStore(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	r.send(r.message(1, 1), r.Subscribe(2, 1, "own/#"))
+	r.positioned(wire.PositionOpen, 10)
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 100})
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/1")
+	r.expect("publish 1")
 }
 
 func TestASubscriptionGoesOnPastALossAndSaysSo(t *testing.T) {

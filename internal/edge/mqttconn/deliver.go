@@ -84,8 +84,10 @@ func (c *Conn) storingPositions() bool {
 }
 
 func (c *Conn) runSubscriptions() {
+	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
+	putOff := c.command != nil && c.command.putOff
 	for _, s := range c.list {
-		if s.granted && s.opened && !c.ending {
+		if (s.granted || putOff && s.name != "") && s.opened && !c.ending {
 			c.sendRecords(s)
 			c.fetch(s)
 		}

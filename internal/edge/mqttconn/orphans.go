@@ -27,10 +27,20 @@ type orphans struct {
 func (c *Conn) inherit(held []wire.MQTTHeld) {
 	c.held = held
 	for _, h := range held {
-		if _, named := c.unstored[h.ID]; !named && !slices.Contains(c.releases, h.ID) {
+		checksum, sent := c.unstored[h.ID]
+		switch {
+		case slices.Contains(c.releases, h.ID):
+		case !sent:
 			c.unnamed = append(c.unnamed, h.ID)
+		case checksum != h.Checksum:
+			c.drop(h.ID)
 		}
 	}
+}
+
+// drop releases an id that the client has forgotten. It is sure to have, if it uses the id for another message.
+func (c *Conn) drop(ids ...uint16) {
+	c.releases, c.dropped = append(c.releases, ids...), append(c.dropped, ids...)
 }
 
 func (c *Conn) named(id uint16) {
@@ -43,7 +53,8 @@ func (c *Conn) dropOrphans() {
 		return
 	}
 	c.note("released packet ids that a client has forgotten", mqtt.Errorf(mqtt.Success, "they are %v", c.unnamed))
-	c.releases, c.dropped, c.unnamed = slices.Clone(c.unnamed), c.unnamed, nil
+	c.drop(c.unnamed...)
+	c.unnamed = nil
 }
 
 // wasDropped reports, once, that a release was not the client's.

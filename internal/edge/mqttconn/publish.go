@@ -66,9 +66,12 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		if _, known := c.unstored[m.id]; known {
 			return c.checkUnstoredRepeat(&m)
 		}
-		if c.isRepeat(&m) {
+		if c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {
 			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
 			return nil
+		}
+		if c.holds(m.id) {
+			c.drop(m.id)
 		}
 		if c.unstored == nil {
 			c.unstored = map[uint16]uint64{}
@@ -107,10 +110,10 @@ func (c *Conn) checkUnstoredRepeat(m *message) *mqtt.Error {
 	return nil // the first copy's PUBREC answers it
 }
 
-// isRepeat reports whether the cluster holds this very message, and it is not being released.
-func (c *Conn) isRepeat(m *message) bool {
-	return slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) &&
-		!slices.Contains(c.releases, m.id) && (c.command == nil || !slices.Contains(c.command.released, m.id))
+// holds reports whether the cluster holds an id, and it is not being released.
+func (c *Conn) holds(id uint16) bool {
+	return slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id }) &&
+		!slices.Contains(c.releases, id) && (c.command == nil || !slices.Contains(c.command.released, id))
 }
 
 // answerEarlyRepeats is for the messages that came before the CONNACK, when the held ids were not known.
@@ -159,7 +162,7 @@ func (c *Conn) takeMessages(released []uint16) []message {
 	n, bytes := 0, 0
 	for ; n < min(len(c.waiting), wire.MaxWindow); n++ {
 		m := &c.waiting[n]
-		if id := m.heldID(); id != 0 && (!c.holds(id) || slices.Contains(released, id)) {
+		if m.heldID() != 0 {
 			held++
 		}
 		if held > wire.MaxMQTTHeld || n > 0 && bytes+m.size() > wire.MaxPayload {
@@ -173,10 +176,6 @@ func (c *Conn) takeMessages(released []uint16) []message {
 		c.waiting = nil
 	}
 	return taken
-}
-
-func (c *Conn) holds(id uint16) bool {
-	return slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id })
 }
 
 func (c *Conn) release(id uint16) {
@@ -226,7 +225,6 @@ func (c *Conn) acknowledge(m *message) {
 	case m.refusal != nil:
 		c.note("refused a message", m.refusal)
 	case m.qos == 2:
-		c.release(m.id)
 		c.held = append(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
 	}
 	if m.qos > 0 {

@@ -71,6 +71,16 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 	return SomeUse
 }
 
+// PinOwner returns the credential whose position holds the log of a full disk, or "".
+func (b *Broker) PinOwner() string {
+	if f := b.retention.sweep.done; f.topic != 0 && b.table.Frozen() {
+		if c := b.consumers.slowestOf(b.topics.names.of(f.topic)); c != nil {
+			return c.owner
+		}
+	}
+	return ""
+}
+
 // namesPin reports whether an operation is on the position that holds the log, or would
 // make one for the topic that does. Its sender must learn its outcome in order to go on.
 func (b *Broker) namesPin(p *wire.Position) bool {

@@ -241,9 +241,8 @@ func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand) (left []wire
 	return left, count <= wire.MaxMQTTHeld
 }
 
-// mqttPublish stores write i, and with it the packet id if it has one. The edge answers
-// a repeat by itself, from the ids that its CONNECT was told of. So an id that is held
-// already belongs to a message that its client has forgotten.
+// mqttPublish stores write i, and with it the packet id if it has one. It is never a repeat:
+// the edge answers those by itself, from the ids that its CONNECT was told of.
 func (b *Broker) mqttPublish(s *mqttSession, i int) wire.Reply {
 	w, ids := b.walk, b.mqtt.command.IDs
 	at := w.firstWrite() + wire.Commit(i)
