@@ -28,7 +28,9 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var closing wire.Close
 		var answer wire.Answer
 		switch {
-		case cred == nil || cmd.Kind >= wire.KindBroker:
+		case cmd.Kind >= wire.KindBroker:
+		case cred == nil:
+			o.learnMQTT(e, &cmd, frame)
 		case cmd.Kind == wire.KindClose && closing.Decode(cmd.Body) == nil:
 			gaveUp[cred] = gaveUp[cred] || cred.live != nil && cred.live.number == closing.Session
 			if cred.owed != nil && cred.owed.number == closing.Session {

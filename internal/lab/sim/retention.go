@@ -23,7 +23,9 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	known := map[string]wire.Commit{}
 	for _, c := range positions {
 		known[c.Name] = c.Position
-		if o.positions[c.Name] == 0 {
+		if c.Name == mqttPosition {
+			o.checkSubscriber(&c)
+		} else if o.positions[c.Name] == 0 {
 			o.w.follower(c.Name).guarded = wire.Format(e.Format) >= wire.Format2
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
@@ -43,7 +45,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	// and in format 1 one of another prefix. Either truncates that position.
 	for _, c := range positions {
 		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
-		if next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
+		if c.Name != mqttPosition && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
 			o.w.follower(c.Name).expose(e.Last)
 		}
 	}

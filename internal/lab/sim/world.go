@@ -35,24 +35,30 @@ type World struct {
 	self  *process // runs what no fault can stop
 	Result
 
-	strays    int // writes so far that nobody may read
-	healed    bool
-	jumped    bool // a replica's or an edge's monotonic clock has
-	network   network
-	air       air
-	machines  []*machine
-	edges     []*edgeHost
-	devices   []*device
-	consumers []*follower
-	prober    *prober // nil if there is no consumer
-	oracle    *oracle
-	backup    []*vfs.Mem // of every disk: see restore.go
+	strays       int // writes so far that nobody may read
+	healed       bool
+	mqttClients  int // how many to start
+	mqttFinished bool
+	jumped       bool // a replica's or an edge's monotonic clock has
+	network      network
+	air          air
+	machines     []*machine
+	edges        []*edgeHost
+	devices      []*device
+	consumers    []*follower
+	mqtt         []*mqttClient
+	prober       *prober // nil if there is no consumer
+	oracle       *oracle
+	backup       []*vfs.Mem // of every disk: see restore.go
 }
 
 // Run simulates one seed. If trace is not nil, the run tells its story there.
 func Run(seed uint64, trace io.Writer) Result {
 	r := rand.New(rand.NewPCG(seed, 0x4861_7272_6f77))
 	w := newWorld(r, drawPlan(r), trace)
+	if seed%5 == 0 {
+		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
+	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
@@ -91,6 +97,7 @@ func (w *World) start() {
 	for i := range w.plan.Consumers {
 		w.consumers = append(w.consumers, newFollower(w, i))
 	}
+	w.startMQTT()
 	if w.plan.Consumers > 0 {
 		w.prober = newProber(w)
 	}
@@ -179,11 +186,17 @@ func (w *World) finish() {
 				return what
 			}
 		}
+		for _, c := range w.mqtt {
+			if what := c.lacking(); what != "" {
+				return what
+			}
+		}
 		if w.prober != nil && w.prober.lacking() != "" {
 			return w.prober.lacking()
 		}
 		return ""
 	})
+	w.finishMQTT()
 	w.await(w.readLimit(), func() string {
 		for _, c := range w.consumers {
 			if what := c.lacking(); what != "" {

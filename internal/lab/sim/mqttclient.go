@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An mqttClient has a persistent session, and behaves as real ones do: it ignores Session
+// Present and the receive maximum, uses a packet id again as soon as it may, and gives up
+// on a connection that is slow.
+type mqttClient struct {
+	w *World
+	mqttclient.Codec
+	identity edge.Identity
+	device   *device // stands for it in the oracle's records
+	template *write  // its payloads begin with that write's index
+
+	qos       uint8
+	identical bool // so are all its payloads
+	shuffles  bool // what it sends again
+	eager     bool // it sends before the CONNACK
+	window    int
+
+	messages    []*mqttMessage // all that it has published
+	outstanding []*mqttMessage
+	stored      int // records
+	received    int // messages that have been acknowledged
+	lastStored  int
+
+	link    *mqttLink
+	open    bool // it may send
+	granted bool
+	heard   time.Duration
+	pinged  time.Duration
+	got     map[wire.Commit]bool // by its subscription, if it has one
+}
+
+type mqttMessage struct {
+	number       int
+	id           uint16
+	received     bool // it has had its PUBACK or PUBREC
+	sent, stored int
+}
+
+const mqttFilter, mqttPosition = "a/+", "mqtt a/+"
+
+// startMQTT adds the MQTT clients. The second also subscribes.
+func (w *World) startMQTT() {
+	for i := range w.mqttClients {
+		c := &mqttClient{
+			w: w, Codec: mqttclient.Codec{Version: pick(w.rand, mqtt.V311, mqtt.V5)}, identity: edge.Identity{Name: fmt.Sprint("mqtt", i), Role: edge.Gateway},
+			qos: pick[uint8](w.rand, 2, 2, 2, 1), shuffles: w.chance(0.3), eager: w.chance(0.5), window: pick(w.rand, 1, 4, 20, 40),
+		}
+		c.identical = c.qos == 2 && w.chance(0.5)
+		c.device = &device{cred: &credential{name: c.identity.Name}}
+		c.template = w.oracle.newWrite(c.device, "a/0")
+		if i == 1 {
+			c.Version, c.identity.Follow, c.got = mqtt.V5, []string{"a/"}, map[wire.Commit]bool{}
+		}
+		w.mqtt = append(w.mqtt, c)
+		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
+	}
+}
+
+func (c *mqttClient) tick() {
+	w := c.w
+	awaits := !c.granted || len(c.outstanding) > 0
+	switch {
+	case w.mqttFinished:
+	case c.link == nil:
+		c.link, c.heard = w.dialMQTT(c), w.now
+	case c.link.server.dead, !w.healed && (awaits && w.now-c.heard > 500*ms || w.chance(0.05)):
+		c.closed()
+	case c.granted && w.now-c.pinged > time.Second:
+		c.pinged = w.now
+		c.link.send(mqttclient.Ping)
+	}
+	if w.healed {
+		return
+	}
+	if !c.identical && w.chance(0.01) {
+		w.count("mqtt: client lost its state", 1)
+		c.closed()
+		c.outstanding = nil
+	}
+	count := min(c.window-len(c.outstanding), pick(w.rand, 0, 1, 1, 3, 30))
+	if w.plan.DiskBudget > 1<<20 && w.chance(0.003) {
+		w.count("mqtt: burst beyond what is read ahead", 1)
+		count = 400
+	}
+	for ; count > 0 && (w.plan.DiskBudget > 1<<20 || len(c.messages) < 100); count-- {
+		c.publish()
+	}
+}
+
+func (c *mqttClient) publish() {
+	m := &mqttMessage{number: len(c.messages), id: 1}
+	for slices.ContainsFunc(c.outstanding, func(other *mqttMessage) bool { return other.id == m.id }) {
+		m.id++
+	}
+	c.messages, c.outstanding = append(c.messages, m), append(c.outstanding, m)
+	if c.open {
+		c.send(m)
+	}
+}
+
+func (c *mqttClient) send(m *mqttMessage) {
+	if m.received {
+		c.link.send(c.Ack(nil, mqtt.PubRel, m.id))
+		return
+	}
+	payload := slices.Clone(c.template.Payload[:4])
+	if !c.identical {
+		payload = binary.LittleEndian.AppendUint32(payload, uint32(m.number))
+	}
+	m.sent++
+	c.link.send(c.Publish(nil, c.qos, m.id, "a/0", payload))
+}
+
+func (c *mqttClient) opened() {
+	c.link.send(c.Connect("device", true, 60))
+	if c.eager {
+		c.resume()
+	}
+}
+
+func (c *mqttClient) resume() {
+	c.open = true
+	again := slices.Clone(c.outstanding)
+	if c.shuffles {
+		c.w.rand.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
+	}
+	for _, m := range again {
+		c.send(m)
+	}
+	if c.got != nil {
+		c.link.send(c.Subscribe(60000, 1, mqttFilter))
+	}
+}
+
+func (c *mqttClient) closed() {
+	if c.link != nil {
+		c.link.leave()
+	}
+	c.link, c.open, c.granted = nil, false, false
+}
+
+func (c *mqttClient) receive(packets []byte) {
+	c.heard = c.w.now
+	for p, rest, whole := c.Next(packets); whole && c.link != nil; p, rest, whole = c.Next(rest) {
+		switch {
+		case p.Failed():
+			c.closed()
+		case p.Type == mqtt.ConnAck:
+			c.granted = true
+			if !c.open {
+				c.resume()
+			}
+		case p.Type == mqtt.Publish:
+			c.take(&p)
+		case p.Type == mqtt.PubAck || p.Type == mqtt.PubRec || p.Type == mqtt.PubComp:
+			c.acknowledged(&p)
+		}
+	}
+}
+
+func (c *mqttClient) acknowledged(p *mqttclient.Packet) {
+	i := slices.IndexFunc(c.outstanding, func(m *mqttMessage) bool { return m.id == p.ID })
+	if i < 0 || c.outstanding[i].received != (p.Type == mqtt.PubComp) {
+		c.w.failf("%s got a packet of type %d for id %d, which it was not owed", c.identity.Name, p.Type, p.ID)
+	}
+	m := c.outstanding[i]
+	if !m.received {
+		m.received = true
+		c.received++
+	}
+	if c.received > c.stored || !c.identical && m.stored == 0 {
+		c.w.failf("%s was told that message %d is stored, and it is not", c.identity.Name, m.number)
+	}
+	if p.Type == mqtt.PubRec {
+		c.send(m)
+	} else {
+		c.w.count("mqtt: message finished", 1)
+		c.outstanding = slices.Delete(c.outstanding, i, i+1)
+	}
+}
+
+// take notes a record by the first of its user properties, which is its commit number.
+func (c *mqttClient) take(p *mqttclient.Packet) {
+	_, value, _ := bytes.Cut(p.Properties, []byte("harrowgate-commit"))
+	commit, _ := strconv.ParseUint(string(value[2:2+value[1]]), 10, 64)
+	found := c.w.oracle.between([]byte(p.Topic), wire.Commit(commit-1), wire.Commit(commit))
+	if len(found) != 1 || !bytes.Equal(found[0].Payload, p.Payload) {
+		c.w.failf("%s was sent a record %d that did not take effect", c.identity.Name, commit)
+	}
+	c.w.count("mqtt: record delivered", 1)
+	c.got[wire.Commit(commit)] = true
+	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
+}
+
+func (c *mqttClient) lacking() string {
+	switch {
+	case len(c.outstanding) > 0:
+		return fmt.Sprintf("%s has %d messages unfinished", c.identity.Name, len(c.outstanding))
+	case c.identical && c.stored != len(c.messages):
+		c.w.failf("%s published %d messages, and %d are stored", c.identity.Name, len(c.messages), c.stored)
+	}
+	return ""
+}
+
+// finishMQTT requires that the subscriber has every record that it was owed, and then ends the clients.
+func (w *World) finishMQTT() {
+	w.await(w.readLimit(), func() string {
+		for _, c := range w.mqtt {
+			if wr := c.missed(0, w.oracle.lastRecord()); wr != nil {
+				return fmt.Sprintf("%s has not been sent record %d", c.identity.Name, wr.commit)
+			}
+		}
+		return ""
+	})
+	w.mqttFinished = true
+	for _, c := range w.mqtt {
+		c.closed()
+	}
+}
+
+// missed returns a record that a subscriber lacks and the cluster had no right to release, if there is one.
+func (c *mqttClient) missed(after, through wire.Commit) *write {
+	for _, wr := range c.w.oracle.between([]byte("a/"), after, through) {
+		if c.got != nil && !c.got[wr.commit] && !wr.read {
+			return wr
+		}
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/mqttconn"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An mqttLink is a TCP connection to an edge's MQTT door, with the door's side of it. Its
+// bytes keep their order. They may stall for long, and still arrive after the client has gone.
+type mqttLink struct {
+	w        *World
+	edge     *edgeHost
+	server   *process
+	client   *mqttClient
+	up, down pipe
+	left     bool // the client has
+
+	logic   *mqttconn.Conn
+	conn    *edge.Conn
+	unread  [][]byte // has arrived, and the logic wants no more yet; nil stands for the end
+	readers map[uint32]*reads.Client
+	wake    time.Duration
+	done    bool
+}
+
+// dialMQTT calls the client's opened once the handshake has been answered, or its closed.
+func (w *World) dialMQTT(client *mqttClient) *mqttLink {
+	e := pick(w.rand, w.edges...)
+	l := &mqttLink{w: w, edge: e, server: e.proc, client: client, readers: map[uint32]*reads.Client{}, wake: mqttconn.Never}
+	l.toEdge(func() {
+		since := e.core.Uplink.Commit()
+		l.toClient(func() {
+			l.toEdge(func() { l.admit(since) })
+			client.opened()
+		})
+	})
+	return l
+}
+
+func (l *mqttLink) delay() time.Duration {
+	wx := &l.w.plan.Clients
+	if !l.w.healed && l.w.chance(0.01+wx.Late) {
+		return l.w.while()
+	}
+	return l.w.upTo(wx.Delay)
+}
+
+func (l *mqttLink) toEdge(f func()) { l.up.put(l.server, l.delay(), f) }
+
+func (l *mqttLink) toClient(f func()) {
+	l.down.put(l.w.self, l.delay(), func() {
+		if !l.left {
+			f()
+		}
+	})
+}
+
+func (l *mqttLink) admit(since wire.Commit) {
+	core, id, now := l.edge.core, &l.client.identity, l.server.Now()
+	config := mqttconn.Config{
+		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: new(mqttconn.Room),
+		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
+		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
+	}
+	wire.AppendU64(config.Nonce[:1], l.w.rand.Uint64())
+	if core.Uplink.Format() >= wire.Format3 {
+		l.conn, _ = core.Open(now, *id, edge.MQTTTerms, l)
+	}
+	if l.conn == nil {
+		config.Refusal = mqtt.Errorf(mqtt.Unavailable, "the edge is not ready")
+	}
+	l.logic = mqttconn.New(now, config)
+	l.drive()
+}
+
+// send passes bytes to the edge, or with nil the news that the socket has closed.
+func (l *mqttLink) send(data []byte) {
+	l.toEdge(func() {
+		l.unread = append(l.unread, data)
+		l.drive()
+	})
+}
+
+// leave ends the connection at the client. The edge learns of it late, or not at all.
+func (l *mqttLink) leave() {
+	l.left = true
+	if l.w.healed || l.w.chance(0.5) {
+		l.send(nil)
+	}
+}
+
+func (l *mqttLink) drive() {
+	for first := true; l.logic != nil && !l.done && (first || len(l.unread) > 0 && l.logic.WantsBytes()); first = false {
+		now := l.server.Now()
+		switch {
+		case len(l.unread) == 0 || !l.logic.WantsBytes():
+		case l.unread[0] == nil:
+			l.logic.Closed(now)
+			l.unread = nil
+		default:
+			l.logic.Receive(now, l.unread[0])
+			l.unread = l.unread[1:]
+		}
+		l.perform(now, new(l.logic.Poll(now)))
+	}
+	l.edge.flush()
+}
+
+func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
+	core, side, id := l.edge.core, l.edge.reads.core, &l.client.identity
+	for _, note := range effects.Notes {
+		l.w.logf("MQTT of %s: %s: %v", id.Name, note.What, note.Why)
+		l.w.count("mqtt: "+note.What, 1)
+		if strings.HasPrefix(note.What, "refused") || note.Why.Reason == mqtt.ProtocolError || note.Why.Reason == mqtt.Malformed {
+			l.w.failf("an edge told %s: %v", id.Name, note.Why)
+		}
+	}
+	var r edge.Request
+	if effects.Submit != nil {
+		r.SetMQTT(id, effects.Submit)
+		core.Receive(now, l.conn, &r, l)
+	}
+	for i := range effects.Positions {
+		_ = r.SetPosition(id, &effects.Positions[i]) // the logic has checked its rights
+		core.Receive(now, l.conn, &r, l)
+	}
+	for i := range effects.Fetches {
+		m := &effects.Fetches[i]
+		_ = r.SetFetch(id, &m.Fetch)
+		if l.readers[m.Reader] == nil {
+			l.readers[m.Reader] = reads.NewClient(l)
+		}
+		if read := core.Receive(now, l.conn, &r, l).Read; read != nil {
+			read.Bookmarked = false
+			side.Ask(now, l.readers[m.Reader], read)
+		}
+	}
+	for _, reader := range effects.Stopped {
+		if client := l.readers[reader]; client != nil {
+			side.Close(now, client)
+		}
+	}
+	if packets := effects.Write; len(packets) > 0 {
+		l.toClient(func() { l.client.receive(packets) })
+	}
+	if effects.HangUp {
+		l.toClient(l.client.closed)
+	}
+	l.done = effects.Done
+	if l.done && l.conn != nil {
+		core.Closed(now, l.conn)
+	}
+	if wake := effects.Wake; wake < l.wake {
+		l.wake = wake
+		l.server.after(wake-now, func() {
+			l.wake = mqttconn.Never
+			l.drive()
+		})
+	}
+}
+
+// Answer implements edge.Asker.
+func (l *mqttLink) Answer(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Answer:
+		l.logic.Answered(l.server.Now(), m)
+	case *wire.Positioned:
+		l.logic.Positioned(l.server.Now(), m)
+	}
+	l.server.after(0, l.drive)
+}
+
+// Close implements edge.Closer.
+func (l *mqttLink) Close(reason *wire.Error) {
+	l.logic.Abort(l.server.Now(), mqtt.Errorf(mqtt.Busy, "%s", reason.Text))
+	l.server.after(0, l.drive)
+}
+
+// Deliver implements reads.Sink.
+func (l *mqttLink) Deliver(a *reads.Answer) {
+	l.server.after(0, func() {
+		l.logic.Delivered(l.server.Now(), &a.Delivery, slices.Concat(a.Records()...))
+		l.edge.reads.core.Taken(l.server.Now(), a)
+		l.drive()
+	})
+}
+
+// Drop implements reads.Sink.
+func (l *mqttLink) Drop() { l.Close(&wire.Error{Text: reads.WhyDropped}) }

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// learnMQTT adds the records of an MQTT client's command to the history.
+func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
+	i := slices.IndexFunc(o.w.mqtt, func(c *mqttClient) bool { return c.identity.Name == string(cmd.Name) })
+	var submit wire.Submit
+	var answer wire.Answer
+	if i < 0 || cmd.Kind != wire.KindSubmit {
+		return
+	}
+	if cmd.DecodeSubmit(&submit) != nil || frame == nil || answer.Decode(frame.Body()) != nil {
+		o.w.failf("op %d holds an MQTT command or gives an answer that is malformed", e.Op)
+	}
+	o.w.count("mqtt: command answered "+answer.Result.String(), 1)
+	for j, reply := range answer.Replies {
+		if reply.Result != wire.Applied {
+			o.w.count("mqtt: write "+reply.Result.String(), 1)
+			continue
+		}
+		logged, c := submit.Writes[j], o.w.mqtt[i]
+		wr := &write{
+			Write: wire.Write{Topic: slices.Clone(logged.Topic), Payload: slices.Clone(logged.Payload)}, device: c.device,
+			commit: reply.Commit, offset: reply.Offset, session: submit.Session, request: submit.First + wire.RequestNum(j), at: o.w.now, logTime: e.Time,
+		}
+		if reply.Commit <= o.lastRecord() || reply.Offset != o.nextOffset(string(wr.Topic), reply.Offset) {
+			o.w.failf("a message of %s has commit %d and offset %d, out of sequence", cmd.Name, reply.Commit, reply.Offset)
+		}
+		o.records = append(o.records, wr)
+		o.offsets[string(wr.Topic)]++
+		c.checkStored(wr)
+	}
+}
+
+// checkStored requires that QoS 2 stores a message once and in order, and QoS 1 once for each time that it was sent.
+func (c *mqttClient) checkStored(wr *write) {
+	c.stored++
+	if c.identical {
+		if c.stored > len(c.messages) {
+			c.w.failf("%s has published %d messages, and record %d is one more", c.identity.Name, len(c.messages), wr.commit)
+		}
+		return
+	}
+	m := c.messages[binary.LittleEndian.Uint32(wr.Payload[4:])]
+	m.stored++
+	if m.stored > m.sent || c.qos == 2 && m.stored > 1 {
+		c.w.failf("message %d of %s is stored again as record %d", m.number, c.identity.Name, wr.commit)
+	}
+	if c.qos == 2 && !c.shuffles && m.number < c.lastStored {
+		c.w.failf("message %d of %s is stored after its message %d", m.number, c.identity.Name, c.lastStored)
+	}
+	c.lastStored = m.number
+}
+
+// checkSubscriber follows an entry, and requires that a subscription's position has passed only what its client has.
+func (o *oracle) checkSubscriber(position *broker.Consumer) {
+	if wr := o.w.mqtt[1].missed(o.positions[mqttPosition], position.Position); wr != nil {
+		o.w.failf("the position of an MQTT subscription passed record %d, which its client has not had", wr.commit)
+	}
+}

@@ -1,0 +1,39 @@
+package main
+
+const (
+	mqttState   = "internal/replica/broker/mqtt.go"
+	mqttPublish = "internal/edge/mqttconn/publish.go"
+)
+
+// mqttBugs loosen each of the rules that make QoS 2 exactly once, and those of subscriptions.
+var mqttBugs = []bug{
+	{"mqtt: a late CONNECT displaces a newer connection", mqttState, "case since < old.connection:", "case false:"},
+	{
+		"mqtt: a CONNECT leaves the earlier connection its commands", mqttState,
+		"\ta.Session, a.MQTT = s.connection, s.Append(nil)\n",
+		"\tif old.connection != 0 {\n\t\ts.connection, s.number = old.connection, 0\n\t}\n\ta.Session, a.MQTT = s.connection, s.Append(nil)\n",
+	},
+	{"mqtt: a repeated command runs again", mqttState, "\tif cmd.Number == s.number {\n", "\tif cmd.Number == s.number {\n\t\ts.number--\n\t}\n\tif false {\n"},
+	{"mqtt: an older command runs", mqttState, "cmd.Number != s.number+1 || !fits", "!fits"},
+	{"mqtt: a message is stored without its packet id", mqttState, "if len(ids) > 0 && ids[i] != 0 {", "if len(ids) > 16 {"},
+	{
+		"mqtt: any message with a held id is a repeat", mqttPublish,
+		"if c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {", "if c.holds(m.id) {",
+	},
+	{"mqtt: a repeat that comes before the CONNACK is stored", "internal/edge/mqttconn/connect.go", "\tc.answerEarlyRepeats()\n", ""},
+	{
+		"mqtt: an acknowledgement comes before the commit", "internal/edge/mqttconn/command.go",
+		"\tcmd.MQTT, c.command = part.Append(nil), cmd\n",
+		"\tcmd.MQTT, c.command = part.Append(nil), cmd\n\tc.stored(&command{messages: messages}, make([]wire.Reply, 16))\n\tcmd.messages = nil\n",
+	},
+	{
+		"mqtt: a PUBCOMP comes before the commit", "internal/edge/mqttconn/conn.go",
+		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.dropped = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID)\n",
+	},
+	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, " || c.awaitsRelease()\n", "\n"},
+	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held)+len(s.Subscriptions) > 0", "return false"},
+	{"mqtt: forgetting a session does not raise the horizon", mqttState, "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
+	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/conn.go", "\t\tc.dropOrphans()\n", ""},
+	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", " && string(cmd.Name) != n.applied.pinOwner {", " {"},
+	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/deliver.go", "return s.unacknowledged[0].commit - 1", "return s.taken"},
+}
