@@ -20,8 +20,6 @@ import (
 const (
 	// batchSize is the most datagrams in one system call, and in one turn at the core.
 	batchSize = 64
-	// inlineReplies is how many are not worth a goroutine.
-	inlineReplies = 4
 )
 
 // A Door is an edge's UDP port.
@@ -45,9 +43,10 @@ type Door struct {
 
 // A counter is the part of a door that serves one group, by that group's clock.
 type counter struct {
-	door *Door
-	hub  *hub.Hub
-	desk *datagrams.Desk // guarded by the hub
+	door    *Door
+	hub     *hub.Hub
+	desk    *datagrams.Desk // guarded by the hub
+	clients atomic.Int64    // of its core
 }
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
@@ -107,14 +106,14 @@ func (d *Door) Run(ctx context.Context) {
 }
 
 // HandOver implements hub.Outlet. The caller is mostly a link's reader, which
-// should go on at once, so all but a few replies are sent by other goroutines.
+// should go on at once, so replies beyond one system call's are sent by other goroutines.
 func (c *counter) HandOver() (send func()) {
 	d := c.door
 	p := d.parcels.Get().(*datagrams.Parcel)
 	c.desk.Take(p)
 	return func() {
 		count := p.Len()
-		if count <= inlineReplies {
+		if count <= batchSize {
 			c.send(p, 0, count)
 			d.parcels.Put(p)
 			return

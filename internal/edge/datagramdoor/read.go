@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// A busy reader rests until about gatherCount datagrams should have come, since
-	// waking it costs more than several of them do. It does so only if at least a
-	// quarter as many come within maxGather, so a few gateways never wait for it.
-	gatherCount = 12
-	maxGather   = 150 * time.Microsecond
-	// shareCount is how many datagrams are worth another goroutine.
-	shareCount = 24
-	minRest    = 30 * time.Microsecond
+	// A busy reader rests until about gatherCount datagrams should have come, since waking
+	// it costs more than several of them do, and so does each batch, here and at the replicas.
+	// It rests for at most gatherPerGateway for each gateway that the edge knows, since a few
+	// would only be waiting for it, and for at most maxGather.
+	gatherCount      = 48
+	gatherPerGateway = 500 * time.Nanosecond
+	maxGather        = time.Millisecond
+	minRest          = 30 * time.Microsecond
 	// stopCheck is how often an idle reader looks whether the edge is stopping.
 	stopCheck = 100 * time.Millisecond
 	// readBackoff is the pause after a read itself fails.
@@ -65,33 +65,55 @@ func (d *Door) read(ctx context.Context) {
 		}
 	}
 	lag := hub.Lag{Hub: d.hub}
-	for pace := (pace{began: time.Now()}); ctx.Err() == nil; {
-		if ready, _ := unix.Poll(polled, int(stopCheck/time.Millisecond)); ready <= 0 {
+	for pace, expecting := (pace{began: time.Now()}), false; ctx.Err() == nil; {
+		if !expecting && !awaitInput(polled) {
 			continue
 		}
 		began, total, drained := time.Now(), 0, true
 		for i, s := range d.sockets {
-			if polled[i].Revents == 0 {
+			if !expecting && polled[i].Revents == 0 {
 				continue
 			}
-			if in.count >= shareCount {
+			total += d.fill(in, s)
+			if in.count == batchSize {
+				drained = false
 				share()
 			}
-			total += d.fill(in, s)
-			drained = drained && in.count < batchSize
-		}
-		if in.count >= shareCount {
-			share()
 		}
 		d.serve(in)
 		lag.Turn(began, drained)
-		if rest := pace.turn(began, total) - time.Since(began); drained && rest >= minRest {
-			nap := unix.NsecToTimeval(rest.Nanoseconds()) // time.Sleep would round up to a millisecond
-			_, _ = unix.Select(0, nil, nil, nil, &nap)
+		gather := min(pace.turn(began, total), time.Duration(d.gateways())*gatherPerGateway)
+		rest := gather - time.Since(began)
+		expecting = total > 0 && drained && rest >= minRest
+		if expecting {
+			nap(rest)
 		} else if total == 1 {
 			runtime.Gosched() // the link's writer runs here at once, rather than wait for a thread to wake
 		}
 	}
+}
+
+func awaitInput(sockets []unix.PollFd) bool {
+	ready, _ := unix.Poll(sockets, int(stopCheck/time.Millisecond))
+	return ready > 0
+}
+
+// nap prefers Go's timers, which cost less than a system call that blocks, but round up to a millisecond.
+func nap(d time.Duration) {
+	if d >= time.Millisecond/2 {
+		time.Sleep(d)
+		return
+	}
+	timeout := unix.NsecToTimeval(d.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &timeout)
+}
+
+// gateways returns how many clients the edge has lately heard from.
+func (d *Door) gateways() (count int64) {
+	for _, c := range d.counters {
+		count += c.clients.Load()
+	}
+	return count
 }
 
 // A pace is the recent rate of arrivals.
@@ -101,10 +123,11 @@ type pace struct {
 }
 
 // turn takes a turn's count, and returns how long after its start the next should begin.
+// That is 0 unless a few more datagrams are to be expected within maxGather.
 func (p *pace) turn(began time.Time, count int) time.Duration {
 	const fading = 7.0 / 8
 	p.time, p.number, p.began = p.time*fading+float64(began.Sub(p.began)), p.number*fading+float64(count), began
-	if gather := p.time / p.number * float64(gatherCount); gather < 4*float64(maxGather) {
+	if gather := p.time / p.number * float64(gatherCount); gather < gatherCount/4*float64(maxGather) {
 		return min(time.Duration(gather), maxGather)
 	}
 	return 0
@@ -156,6 +179,7 @@ func (c *counter) serve(arrivals []*datagrams.Arrival) {
 	if unix == 0 && c.hub.Core.Group().Several() {
 		return // this edge has never heard the group, so the gateways should try another
 	}
+	c.clients.Store(int64(c.hub.Core.Connections()))
 	c.desk.Prefetch(arrivals)
 	for _, a := range arrivals {
 		c.desk.Receive(now, unix, a)
