@@ -3,6 +3,7 @@ package examples_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // counted returns how many records the consumer's ledger has, in all its topics.
@@ -38,5 +40,24 @@ func TestALostLedgerIsCountedAgainFromTheOldestRecord(t *testing.T) {
 	}
 	if records := b.counted(); records != 1010 {
 		t.Errorf("the new ledger has %d of 1010 records", records)
+	}
+}
+
+func TestTheLedgerCountsEveryGroupOnce(t *testing.T) {
+	const groups = 3
+	b := &bench{Cluster: localtest.Start(t, local.Options{Replicas: 3, Edges: 1, Groups: groups}), t: t, dir: t.TempDir()}
+	b.build("./consumer")
+	reader := b.credential("reader", pki.RoleConsumer)
+	for round := 1; round <= 2; round++ {
+		for group := range groups {
+			meter := b.credential(fmt.Sprint("meter", round, wire.GroupSuffix, group), pki.RoleGateway)
+			publish := b.harrowgate("publish", "meters/1", "--credential", meter)
+			publish.Stdin, publish.Stderr = strings.NewReader(strings.Repeat("reading\n", 10)), t.Output()
+			check(t, publish.Run())
+		}
+		check(t, b.command("consumer", "-credential", reader).Run())
+		if records := b.counted(); records != round*groups*10 {
+			t.Fatalf("after round %d the ledger has %d records", round, records)
+		}
 	}
 }

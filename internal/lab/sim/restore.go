@@ -49,6 +49,7 @@ func (w *World) restoreAll() {
 	if w.backup == nil || w.plan.DiskBudget < 1<<20 {
 		return // no consumer will be left to make room on a small disk
 	}
+	w.runFor(6 * time.Second) // by when every fault has been undone, and revoked gateways replaced
 	head, old := w.newestEntry(w.backup), w.oracle
 	// Copies whose last entries were never committed hold numbers that both histories use.
 	if wire.Format(head.Format) < wire.Format3 || int(head.Op) >= len(old.log) || old.log[head.Op-1].sum != head.Sum ||
@@ -57,7 +58,7 @@ func (w *World) restoreAll() {
 	}
 	w.logf("every disk goes back to commit %d", head.Last)
 	w.count("restored every disk", 1)
-	w.self.dead = true // with what is left of the faults, and the prober
+	w.self.dead = true // with the prober
 	w.self = &process{w: w}
 	for _, f := range w.consumers {
 		for ; f != nil; f = f.twin {
