@@ -99,6 +99,25 @@ func TestBestOfThreeSurvivorsLeadsWithinTwoSeconds(t *testing.T) {
 	})
 }
 
+// Everything that the primary sends waits in one long queue.
+func TestPrimaryBehindALongQueueGivesWayThoughEveryBackupLags(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.feed(4)
+		slowed := w.now
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			if from == cast[0].index {
+				w.self.after(min((w.now-slowed)/2, 400*ms), func() { w.machines[to].deliver(from, m) })
+			}
+			return from == cast[0].index
+		}
+		w.withoutLinks(2*time.Second, cast[1:]...) // so that it has no chance before the queue is long
+		w.expect(cast[0].leads() && w.standing(cast[1]).Degraded, "the backups lagged")
+		w.runFor(5 * time.Second)
+		w.expect(w.primary() != nil && w.primary() != cast[0], "another replica led")
+		w.network.intercept = nil
+	})
+}
+
 func TestReplicaThatWasLatelySlowStandsLast(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.starve(cast[1].process, time.Second)

@@ -31,8 +31,8 @@ type allowance struct {
 }
 
 func (m *Monitor) pace() {
-	a, wait := &m.background, float64(m.leader.wait)
-	least := max(leastShare*m.leader.rate, a.leastRate)
+	a, wait := &m.background, float64(m.ofPrimary.wait)
+	least := max(leastShare*m.ofPrimary.rate, a.leastRate)
 	a.used.add(a.spent/m.elapsed.Seconds(), m.elapsed, quickly)
 	if float64(a.used) <= least || a.rate <= least {
 		a.usual.add(min(wait, float64(queuedAfter-backgroundWait)), m.elapsed, slowly)
@@ -43,7 +43,7 @@ func (m *Monitor) pace() {
 	}
 	a.rate *= math.Exp(slack * float64(m.elapsed) / float64(adaptTime))
 	// Laggards return one at a time. Meanwhile the others wait, and readers may keep up with the log.
-	if first := m.leader.firstLaggard; first >= 0 && first != m.self {
+	if first := m.ofPrimary.firstLaggard; first >= 0 && first != m.self {
 		a.rate = min(a.rate, float64(m.logRate))
 		if !m.InStep(m.self) {
 			a.rate = 0

@@ -3,6 +3,7 @@
 // whatever it says.
 //
 //   - verdict.go: which replicas are in step, and in what order they should lead.
+//   - showing.go: what each has carried as the primary.
 //   - trial.go: when the primary gives way, and to whom.
 //   - background.go: how much a replica may fetch or read while writes wait.
 //   - shortage.go: what a cluster that is short of capacity is waiting for.
@@ -34,19 +35,21 @@ type Monitor struct {
 	preferred int // or -1
 	replicas  []replica
 
-	now     time.Duration
-	elapsed time.Duration // since the tick before, but at most longestTick
-	outlook vsr.Outlook
-	cramped bool
-	own     report
-	leader  report // the latest from any primary, which may be this replica
+	now       time.Duration
+	elapsed   time.Duration // since the tick before, but at most longestTick
+	outlook   vsr.Outlook
+	cramped   bool
+	own       report
+	ofPrimary report // the latest from any primary, which may be this replica
 
 	milestones milestones
 	lateTicks  average // the share of the time in which this process did not run
 	logRate    average // the bytes that it applies in a second
 	order      []int   // the replicas, best first
 
-	trials     trials
+	history    history
+	term       term // of this replica as the primary
+	handovers  Handovers
 	background allowance
 	shortage   shortage
 }
@@ -78,8 +81,8 @@ type Config struct {
 func New(config Config, now time.Duration) *Monitor {
 	m := &Monitor{self: config.Index, preferred: -1, replicas: make([]replica, config.Replicas), now: now}
 	m.background.rate, m.background.credit = mostRate, mostRate*backgroundWait.Seconds()
-	m.trials.queuedAt = now - calmAfter
-	m.own.firstLaggard, m.leader.firstLaggard = -1, -1
+	m.history.queuedAt = now - calmAfter
+	m.own.firstLaggard, m.ofPrimary.firstLaggard = -1, -1
 	m.background.leastRate = float64(config.LeastRate)
 	if config.Preferred != nil {
 		m.preferred = *config.Preferred
@@ -99,15 +102,11 @@ func (m *Monitor) Tick(now time.Duration, r *vsr.Replica, local Local) {
 	m.now, m.elapsed = now, min(now-m.now, longestTick)
 	m.observe(r, local)
 	m.judge()
-	m.recordShowings()
+	m.recordHistory()
 	m.rank()
 	m.pace()
 	m.shortage.profile(m)
-	heir, cause := m.chooseHeir()
-	// A trial that follows another is to learn about its heir, so that very one must lead.
-	if heir >= 0 && r.GiveWay(heir, m.haste(heir) == hurry && m.fallsShortOf(heir)) == nil {
-		m.trials.gaveWay(heir, cause)
-	}
+	m.considerGivingWay(r)
 }
 
 func (m *Monitor) observe(r *vsr.Replica, local Local) {
@@ -115,7 +114,10 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.outlook = r.Outlook()
 	m.milestones.note(m.outlook.Commit, m.now)
 	m.cramped = local.Cramped
-	m.own = report{linked: local.Linked, full: local.Full, starved: m.starved(), readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard()}
+	m.own = report{
+		linked: local.Linked, full: local.Full, starved: m.starved(), keepsUp: m.InStep(m.self),
+		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
+	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	if m.leading() {
 		m.own.rate = m.measure(before)
@@ -128,7 +130,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	}
 	m.replicas[m.self].report = m.own
 	if primary := m.outlook.Primary; primary >= 0 && m.replicas[primary].Leading {
-		m.leader = m.replicas[primary].report
+		m.ofPrimary = m.replicas[primary].report
 	}
 }
 
@@ -139,6 +141,7 @@ func (m *Monitor) quorum() int { return len(m.replicas)/2 + 1 }
 // A report is what each replica tells the others, in its beats.
 type report struct {
 	linked, full, starved bool
+	keepsUp               bool // by its own verdict
 	readers               int
 
 	// These count only from a primary.
@@ -151,9 +154,13 @@ type report struct {
 // Note implements [vsr.Health].
 func (m *Monitor) Note() vsr.Note {
 	r := &m.own
+	packed := r.succession<<8 | uint64(r.firstLaggard+1)
+	if r.keepsUp {
+		packed |= 1 << 7
+	}
 	return vsr.Note{
 		Flags:   [...]bool{r.full, r.linked, r.starved},
-		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), r.succession<<8 | uint64(r.firstLaggard+1)},
+		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), packed},
 	}
 }
 
@@ -161,7 +168,7 @@ func readNote(n vsr.Note) report {
 	return report{
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
-		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&255) - 1,
+		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
 	}
 }
 

@@ -69,9 +69,9 @@ func (m *Monitor) shortOf() string {
 // describeShortage returns nil until writes have queued for longer than a failover or a handover makes them,
 // and until this primary has seen enough of its pipeline to say why.
 func (m *Monitor) describeShortage() *Shortage {
-	t := &m.trials
-	if !m.leading() || t.queuedAt-t.calm < slowly || m.now-t.began < quickly {
+	h := &m.history
+	if !m.leading() || h.queuedAt-h.calmAt < slowly || m.now-m.term.began < quickly {
 		return nil
 	}
-	return &Shortage{Since: m.now - t.calm, Wait: m.own.wait, Of: m.shortOf()}
+	return &Shortage{Since: m.now - h.calmAt, Wait: m.own.wait, Of: m.shortOf()}
 }

@@ -12,17 +12,13 @@ import (
 // successor follows the same rule, and so hands back if it does worse.
 
 const (
-	// queuedAfter is how long writes wait when they count as queueing.
-	queuedAfter = 100 * time.Millisecond
-	// A shortage is over, and with it every back-off, when none has queued for calmAfter. A new
-	// primary starts with an empty pipeline, so a shorter lull shows nothing.
-	calmAfter = 2 * time.Second
-
 	// A primary that falls short of a backup's promise gives way after hurry, and any other after
 	// leisure. Each trial while the same writes queue makes these longer: see patience.
 	hurry         = 100 * time.Millisecond
 	leisure       = 800 * time.Millisecond
 	mostDoublings = 8
+	// standInFor is how long a primary keeps the place of a preferred replica that could lead.
+	standInFor = 10 * time.Second
 	// unfitFor is how long a primary has a trouble before it gives way. It lets the peers' beats
 	// show a trouble that they share.
 	unfitFor = 250 * time.Millisecond
@@ -31,10 +27,6 @@ const (
 	// known to be better if it has carried betterFactor times as much.
 	fallShare    = 0.8
 	betterFactor = 1.1
-
-	// A promise fades over promiseMemory. A record is forgotten after recordMemory.
-	promiseMemory = 10 * time.Second
-	recordMemory  = 5 * time.Minute
 
 	// numberWork is the bytes that cost as much to apply as one commit number. Counting both
 	// keeps a change in the size of writes from looking like a change of speed.
@@ -53,116 +45,50 @@ const (
 	Lagging  = lagging
 )
 
-// A showing is what a replica has shown of the work that it could carry as the primary.
-type showing struct {
-	// record is what it last carried while writes queued for it, which is all that it could.
-	record     float64
-	recordedAt time.Duration
-	// promise is its record, or any higher rate that it has since kept up with as a backup.
-	promise average
-}
-
-// trials is the evidence on which a primary gives way.
-type trials struct {
-	steady   average       // the primary's rate
-	pressure spell         // of queueing writes, under any primary
-	queuedAt time.Duration // when they last queued
-	calm     time.Duration // when they had last been free of that for calmAfter
-	// successors counts the primaries that have taken over since then. The last did at changed.
-	successors int
-	primary    int
-	changed    time.Duration
-
-	// Of this replica's present term as the primary.
+// A term is a primary's evidence against itself.
+type term struct {
 	view         vsr.View
 	began        time.Duration
 	work, weight average // their ratio is its rate, even while the term is young
-	queued       spell
-	falling      spell // short of a backup's promise
-	unfit        spell
-	standIn      spell // in the place of a preferred replica that could lead
+	evidence
+}
 
-	count uint64
-	heir  int
-	cause string
+// evidence is for how long each reason to give way has held.
+type evidence struct {
+	queued  spell
+	falling spell // short of a backup's promise, while writes queue
+	unfit   spell
+	standIn spell
 }
 
 // measure returns the work that this primary carries in a second.
 func (m *Monitor) measure(before vsr.Outlook) float64 {
-	t, now, elapsed := &m.trials, &m.outlook, m.elapsed
+	t, now := &m.term, &m.outlook
 	if t.view != now.View {
-		t.began = m.now
-		t.view, t.work, t.weight, t.queued, t.falling, t.unfit, t.standIn = now.View, 0, 0, 0, 0, 0, 0
+		*t = term{view: now.View, began: m.now}
 	}
 	work := now.AppliedBytes - before.AppliedBytes + numberWork*(now.AppliedNumbers-before.AppliedNumbers)
-	t.work.add(float64(work)/elapsed.Seconds(), elapsed, quickly)
-	t.weight.add(1, elapsed, quickly)
+	t.work.add(float64(work)/m.elapsed.Seconds(), m.elapsed, quickly)
+	t.weight.add(1, m.elapsed, quickly)
 	return float64(t.work / t.weight)
 }
 
-func (t *trials) gaveWay(heir int, cause string) {
-	t.count, t.heir, t.cause = t.count+1, heir, cause
-	t.queued, t.falling, t.unfit, t.standIn = 0, 0, 0, 0
-}
-
-// WritesQueue reports whether more is offered to the primary than it carries.
-func (m *Monitor) WritesQueue() bool { return m.leader.wait > queuedAfter }
-
-// recordShowings runs on every replica, so that a new primary knows what its predecessor knew.
-func (m *Monitor) recordShowings() {
-	t, rate, primary := &m.trials, m.leader.rate, m.outlook.Primary
-	if primary < 0 || !m.replicas[primary].Leading {
+// considerGivingWay begins a handover, if there is a reason for one.
+func (m *Monitor) considerGivingWay(r *vsr.Replica) {
+	heir, cause := m.chooseHeir()
+	if heir < 0 {
 		return
 	}
-	t.steady.add(rate, m.elapsed, slowly)
-	t.pressure.add(m.WritesQueue(), m.elapsed)
-	t.pressure = min(t.pressure, spell(slowly))
-	if primary != t.primary {
-		t.primary, t.changed, t.successors = primary, m.now, t.successors+1
+	// A trial that follows another is to learn about its heir, so that very one must lead.
+	first := m.haste(heir) == hurry && m.fallsShortOf(heir)
+	if r.GiveWay(heir, first) == nil {
+		m.handovers, m.term.evidence = Handovers{m.handovers.GaveWay + 1, heir, cause}, evidence{}
 	}
-	if t.pressure.lasted(hurry / 2) {
-		t.queuedAt = m.now
-	}
-	if m.now-t.queuedAt >= calmAfter {
-		t.calm, t.successors = m.now, 0
-	}
-	// What is carried with ease is less than could be.
-	shown := min(t.steady, average(rate))
-	if t.calm == m.now && m.leader.wait < backgroundWait {
-		shown /= fallShare
-	}
-	for i := range m.replicas {
-		s := &m.replicas[i].showing
-		// The promise of one that has yet to be tried in this shortage stands until it is.
-		if t.calm == m.now || s.recordedAt > t.calm {
-			s.promise.add(0, m.elapsed, promiseMemory)
-		}
-		switch {
-		case i == primary && m.WritesQueue() && t.pressure.lasted(hurry/2) && m.now-t.changed >= hurry:
-			*s = showing{record: rate, recordedAt: m.now, promise: average(rate)}
-		case m.replicas[i].inStep():
-			s.promise = max(s.promise, shown)
-		}
-	}
-}
-
-func (m *Monitor) recorded(i int) bool {
-	at := m.replicas[i].showing.recordedAt
-	return at > 0 && m.now-at < recordMemory
-}
-
-// worth orders the backups by what they would carry. One that has yet to lead gets the
-// benefit of the doubt, unless another has done better than the present primary.
-func (m *Monitor) worth(i int) float64 {
-	if m.recorded(i) {
-		return m.replicas[i].showing.record
-	}
-	return max(float64(m.trials.steady), m.leader.rate)
 }
 
 // chooseHeir returns the backup to which this replica should now give way, or -1.
 func (m *Monitor) chooseHeir() (heir int, cause string) {
-	t := &m.trials
+	t := &m.term
 	if !m.leading() || m.outlook.HandingOver {
 		return -1, ""
 	}
@@ -174,45 +100,63 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 
 	// An election goes to the newest log. A winner that has shown itself slow passes its part on at once,
 	// while its pipeline is still short.
-	for _, i := range m.order {
-		own, other := m.replicas[m.self].showing.promise, m.replicas[i].showing.promise
-		if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) && m.candidate(i) && own < fallShare*other {
-			return i, Outshown
+	if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) {
+		own := m.replicas[m.self].showing.promise
+		heir = m.firstCandidate(func(i int) bool { return own < fallShare*m.replicas[i].showing.promise })
+		if heir >= 0 {
+			return heir, Outshown
 		}
 	}
 
-	// It is first in the order unless it has lately been slow, or writes have queued for it.
-	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.recorded(m.preferred) && t.calm == m.now, m.elapsed)
-	if t.standIn.lasted(promiseMemory) {
+	// The preferred replica is first in the order unless it has lately been slow.
+	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.recorded(m.preferred) && m.calm(), m.elapsed)
+	if t.standIn.lasted(standInFor) {
 		return m.preferred, StandIn
 	}
+	return m.backupToTry(), Queued
+}
 
-	candidates, falling := 0, false
-	for _, i := range m.order {
+// backupToTry returns the backup that should be tried because writes queue, or -1.
+func (m *Monitor) backupToTry() int {
+	t, candidates := &m.term, 0
+	for i := range m.replicas {
 		if m.candidate(i) {
-			candidates, falling = candidates+1, falling || m.fallsShortOf(i)
+			candidates++
 		}
 	}
-	// While the quorum waits for its disks, or for a backup that is not in step, another primary would wait too.
-	queued := m.WritesQueue() && candidates >= m.quorum()-1 && m.shortOf() != OfDisk
+	// While the quorum waits for its disks, or for a backup that is behind, another primary would wait too.
+	queued := m.writesQueue() && candidates >= m.quorum()-1 && m.shortOf() != OfDisk
 	// Nor is one tried on the off chance while this one has time to spare.
 	t.queued.add(queued && m.shortOf() != OfEdges, m.elapsed)
-	t.falling.add(queued && falling, m.elapsed)
-	if t.pressure == 0 {
+	t.falling.add(queued && m.firstCandidate(m.fallsShortOf) >= 0, m.elapsed)
+	if m.history.pressure == 0 {
 		t.queued, t.falling = 0, 0
 	}
+	if !queued {
+		return -1
+	}
+	return m.firstCandidate(func(i int) bool {
+		return m.fallsShortOf(i) && t.falling.lasted(m.haste(i)) || t.queued.lasted(m.patience(i))
+	})
+}
+
+// firstCandidate returns the best candidate of which something is true, or -1.
+func (m *Monitor) firstCandidate(ok func(i int) bool) int {
 	for _, i := range m.order {
-		if queued && m.candidate(i) && (m.fallsShortOf(i) && t.falling.lasted(m.haste(i)) || t.queued.lasted(m.patience(i))) {
-			return i, Queued
+		if m.candidate(i) && ok(i) {
+			return i
 		}
 	}
-	return -1, ""
+	return -1
 }
 
 // candidate reports whether a backup could take writes at least as well as this primary.
+// News of a commit crosses the primary's link as entries do, so a slow link makes every backup
+// seem to lag. The backups themselves know better.
 func (m *Monitor) candidate(i int) bool {
 	p := &m.replicas[i]
-	return i != m.self && p.inStep() && p.Able &&
+	current := p.inStep() || p.Degraded && p.keepsUp && p.Lag < slowly
+	return i != m.self && current && p.Able &&
 		(!p.starved || m.own.starved) && (p.linked || !m.own.linked) && (!p.full || m.own.full)
 }
 
@@ -224,23 +168,22 @@ func (m *Monitor) fallsShortOf(i int) bool {
 // which all replicas share causes few handovers. One that has settled in and then loses half of its rate
 // has a new trouble, and starts afresh.
 func (m *Monitor) haste(i int) time.Duration {
-	t := &m.trials
-	if m.now-t.changed > promiseMemory && m.own.rate < float64(m.replicas[i].showing.promise)/2 {
+	if m.now-m.history.changedAt > promiseMemory && m.own.rate < float64(m.replicas[i].showing.promise)/2 {
 		return hurry
 	}
-	return hurry << min(t.successors, mostDoublings)
+	return hurry << min(m.history.successors, mostDoublings)
 }
 
 // patience returns for how long writes must queue before a backup is tried, if the primary carries
 // about as much as was ever shown. It grows fourfold with each trial, and is sixteen times as long
 // for a backup that is known to be no better. A backup that is known to be better is not kept waiting.
 func (m *Monitor) patience(i int) time.Duration {
-	doublings := 2 * m.trials.successors
+	doublings := 2 * m.history.successors
 	if m.recorded(i) {
 		doublings += 4
 	}
 	if m.recorded(i) && m.replicas[i].showing.record > betterFactor*m.own.rate {
-		doublings = m.trials.successors / 2
+		doublings = m.history.successors / 2
 	}
 	return leisure << min(doublings, mostDoublings)
 }

@@ -161,7 +161,7 @@ func (m *Monitor) succession() (places uint64) {
 }
 
 // Place implements [vsr.Health]. It is by the last primary's word, so that all agree on it.
-func (m *Monitor) Place(i int) int { return int(m.leader.succession >> (4 * i) & 15) }
+func (m *Monitor) Place(i int) int { return int(m.ofPrimary.succession >> (4 * i) & 15) }
 
 // InStep implements [vsr.Health].
 func (m *Monitor) InStep(i int) bool { return m.replicas[i].inStep() }
@@ -236,18 +236,21 @@ type Status struct {
 	Verdicts []Verdict
 	// Shortage is set at a primary for which writes are queueing.
 	Shortage *Shortage
-	// GaveWay counts the times that it has begun to hand over unasked. The last was to Heir, for Cause.
-	GaveWay uint64
-	Heir    int
-	Cause   string
+	Handovers
 	// Yielded is for how long its background work has waited for commits.
 	Yielded time.Duration
 }
 
+// Handovers are those that a primary began unasked. The last was to Heir, for Cause.
+type Handovers struct {
+	GaveWay uint64
+	Heir    int
+	Cause   string
+}
+
 // Status returns the verdict of the last tick.
 func (m *Monitor) Status() Status {
-	t := &m.trials
-	s := Status{Margin: m.margin(), Shortage: m.describeShortage(), GaveWay: t.count, Heir: t.heir, Cause: t.cause, Yielded: m.background.yielded}
+	s := Status{Margin: m.margin(), Shortage: m.describeShortage(), Handovers: m.handovers, Yielded: m.background.yielded}
 	for i := range m.replicas {
 		s.Verdicts = append(s.Verdicts, m.replicas[i].Verdict)
 	}

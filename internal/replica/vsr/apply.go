@@ -93,7 +93,8 @@ func (r *Replica) replay(from Op) {
 		entries, err = r.read(from, through, r.cfg.ChunkBytes)
 		return err
 	}, func() {
-		if a.reading = false; !a.loading && from == a.started+1 {
+		a.reading = false
+		if !a.loading && from == a.started+1 {
 			r.applyEntries(entries, make([]any, len(entries)))
 		}
 	}, func() { a.reading, a.retry = false, r.now+r.cfg.Heartbeat })
@@ -118,7 +119,8 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		for i, e := range entries {
 			r.machine.Apply(e, tags[i])
 			var digest uint64
-			if digest, floor = r.machine.Summary(); e.Op%r.cfg.DigestEvery == 0 {
+			digest, floor = r.machine.Summary()
+			if e.Op%r.cfg.DigestEvery == 0 {
 				marks = append(marks, mark{e.Op, digest})
 			}
 		}

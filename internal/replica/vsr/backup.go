@@ -76,7 +76,8 @@ func (r *Replica) onPrepare(m *Prepare) {
 		b.streaming = true
 		b.lateness = max(0, b.lateness-(r.cfg.Heartbeat/2+b.lateness)/(patienceStep*resendOneIn))
 		r.entryBytes += (int64(e.Size()) - r.entryBytes) / 16
-		if b.head = max(b.head, e.Op); b.far {
+		b.head = max(b.head, e.Op)
+		if b.far {
 			r.accept(e) // kept for later, it would take the room of what is fetched
 		} else {
 			r.receive(e)
@@ -131,7 +132,8 @@ func (r *Replica) backlogged() bool { return r.log.bytesAfter(r.writer.synced) >
 // receive accepts an entry of the primary's log, or keeps it until it can.
 func (r *Replica) receive(e Entry) {
 	b := &r.backup
-	if b.head = max(b.head, e.Op); !r.accept(e) {
+	b.head = max(b.head, e.Op)
+	if !r.accept(e) {
 		b.window.add(item[Entry]{opSpan(e.Op, e.Op), e.Size(), e}, r.now)
 		b.window.shrink(r.cfg.PipelineBytes)
 	}

@@ -86,7 +86,8 @@ func (r *Replica) saveCheckpoint() {
 		}, nil)
 	case s.busy || a.loading || r.transfer.active || r.transfer.busy:
 	case a.started == s.current:
-		if s.wanted = false; s.urgent {
+		s.wanted = false
+		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
 	case s.urgent || s.wanted || s.owed >= limit:

@@ -30,14 +30,16 @@ func Encode(m Message, version uint8) [][]byte {
 func Decode(b []byte) (Message, error) {
 	c := newDecoder(b)
 	version, kind := c.in.U8(), int(c.in.U8())
-	if c.version = version; version < uint8(wire.OldestFormat) || version > MessageVersion {
+	c.version = version
+	if version < uint8(wire.OldestFormat) || version > MessageVersion {
 		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks versions %d to %d", version, wire.OldestFormat, MessageVersion)
 	}
 	if kind == 0 || kind >= len(makers) {
 		return nil, fmt.Errorf("replica message kind %d is unknown", kind)
 	}
 	m := makers[kind]()
-	if m.fields(c); c.err != nil {
+	m.fields(c)
+	if c.err != nil {
 		return nil, c.err
 	}
 	if err := c.in.Finish("replica message"); err != nil {

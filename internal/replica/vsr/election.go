@@ -182,7 +182,8 @@ func (r *Replica) campaign() {
 	if !e.owed {
 		return
 	}
-	if e.owed = false; !e.invite.Cold && !r.member() {
+	e.owed = false
+	if !e.invite.Cold && !r.member() {
 		return // a checkpoint installed since the invitation has made it rejoin
 	}
 	candidate := r.cfg.primaryOf(r.meta.View)

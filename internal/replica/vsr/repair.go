@@ -108,7 +108,8 @@ func (r *Replica) fillFrom(first Op) {
 	m.filling = Op(end)
 	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries, piece) }, func() {
 		r.counts.Repairs++
-		if m.filling = 0; !m.history {
+		m.filling = 0
+		if !m.history {
 			r.counts.DamageRepairs++
 		}
 		r.mendHistory()

@@ -64,7 +64,8 @@ func (s *stash[T]) dropFirst() {
 	r := &s.runs[0]
 	s.bytes, s.overflowed = s.bytes-int64(r.items[0].size), false
 	r.items[0] = item[T]{}
-	if r.items = r.items[1:]; len(r.items) == 0 {
+	r.items = r.items[1:]
+	if len(r.items) == 0 {
 		s.runs = slices.Delete(s.runs, 0, 1)
 	}
 }
@@ -87,7 +88,8 @@ func (s *stash[T]) shrink(limit int64) {
 		r := &s.runs[len(s.runs)-1]
 		last := len(r.items) - 1
 		s.bytes, s.overflowed = s.bytes-int64(r.items[last].size), true
-		if r.items = slices.Delete(r.items, last, last+1); last == 0 {
+		r.items = slices.Delete(r.items, last, last+1)
+		if last == 0 {
 			s.runs = s.runs[:len(s.runs)-1]
 		}
 	}

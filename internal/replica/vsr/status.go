@@ -77,7 +77,8 @@ func (r *Replica) Status() Status {
 		s.Writing = r.now - r.writer.started
 	}
 	if r.hasPrimary() {
-		if s.Primary = r.cfg.primaryOf(r.meta.View); s.Primary != r.cfg.Index {
+		s.Primary = r.cfg.primaryOf(r.meta.View)
+		if s.Primary != r.cfg.Index {
 			s.Unheard = r.now - r.peers[s.Primary].heard
 		}
 	}

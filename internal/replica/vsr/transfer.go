@@ -53,7 +53,8 @@ func (t *transfer) abandon() { t.active, t.window = t.installing, window[Chunk]{
 func (r *Replica) restartTransfer() {
 	t := &r.transfer
 	t.op, t.offset, t.size, t.window = 0, 0, 0, window[Chunk]{}
-	if t.source, t.askAt = -1, r.now+r.cfg.Heartbeat; t.optional {
+	t.source, t.askAt = -1, r.now+r.cfg.Heartbeat
+	if t.optional {
 		t.abandon()
 	}
 }
@@ -105,7 +106,8 @@ func (r *Replica) askForCheckpoint() {
 		if pick() < 0 {
 			t.tried = [MaxReplicas]bool{}
 		}
-		if t.source = pick(); t.source < 0 {
+		t.source = pick()
+		if t.source < 0 {
 			t.abandon() // nobody has a checkpoint that would help
 			return
 		}
@@ -167,7 +169,8 @@ func (r *Replica) loadReceived() {
 		})
 		return err
 	}, func() {
-		if t.busy = false; t.active {
+		t.busy = false
+		if t.active {
 			r.moveTo(at, install)
 		}
 	}, r.rejectReceived)
@@ -194,7 +197,8 @@ func (r *Replica) moveTo(at Header, install func()) {
 	r.truncate(r.commit)
 	r.log = tail{base: at}
 	r.commit, r.backup.match = at.Op, at.Op
-	if r.roster.merge(&t.roster); t.roster == (Roster{}) {
+	r.roster.merge(&t.roster)
+	if t.roster == (Roster{}) {
 		// The source has just started cold, and cannot say who joined in the
 		// skipped entries. This replica may vote again once the log tells it.
 		r.roster, r.since = Roster{}, Stamp{}

@@ -83,7 +83,7 @@ var bugs = []bug{
 	},
 	{
 		"a replica that must rejoin sends a vote that it owed", "internal/replica/vsr/election.go",
-		"if e.owed = false; !e.invite.Cold && !r.member() {", "if e.owed = false; false {",
+		"if !e.invite.Cold && !r.member() {", "if false {",
 	},
 	{
 		"a replica takes the cluster's size from its configuration", "internal/replica/vsr/size.go",
@@ -123,7 +123,7 @@ var bugs = []bug{
 		"r.health.Lateness(b.match))", "0)",
 	},
 	{
-		"health: a slow primary stays", "internal/replica/health/trial.go",
+		"health: a slow primary stays", "internal/replica/health/showing.go",
 		"queuedAfter = 100 * time.Millisecond", "queuedAfter = time.Hour",
 	},
 	{
@@ -131,7 +131,7 @@ var bugs = []bug{
 		"mostDoublings = 8", "mostDoublings = 0",
 	},
 	{
-		"health: a back-off outlives its cause", "internal/replica/health/trial.go",
+		"health: a back-off outlives its cause", "internal/replica/health/showing.go",
 		"calmAfter = 2 * time.Second", "calmAfter = time.Hour",
 	},
 	{
@@ -141,6 +141,10 @@ var bugs = []bug{
 	{
 		"health: a handover has no bound", "internal/replica/vsr/handover.go",
 		") && r.othersCanElect():", ") && false:",
+	},
+	{
+		"health: backups that a slow link makes lag are not tried", "internal/replica/health/trial.go",
+		" || p.Degraded && p.keepsUp && p.Lag < slowly", "",
 	},
 	{
 		"health: elections ignore it", "internal/replica/vsr/election.go",
