@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -40,10 +41,11 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 	flags.StringVar(&options.Records, "records", "", "keep the shards' and the observer's records in this `folder`")
 	flags.IntVar(&options.Shards, "shards", 0, "processes that run gateways (default: as many as the fleet needs)")
 	flags.IntVar(&options.Edges, "edges", 0, "edges of a new cluster (default: as many as the fleet needs)")
-	flags.IntVar(&options.Replicas, "replicas", 5, "replicas of a new cluster: 5 or 3")
+	flags.IntVar(&options.Replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")
+	flags.IntVar(&options.ReplicationGroups, "groups", 1, "replication groups of a new cluster; an event on replicas happens in each")
 	flags.DurationVar(&options.Lease, "lease", 0, "session lease of a new cluster (default 30s)")
 	show := flags.Bool("show", false, "print the scenario's file, and do not run it")
-	for _, name := range []string{"edges", "replicas", "lease"} {
+	for _, name := range []string{"edges", "replicas", "groups", "lease"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -62,7 +64,7 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 		case options.OutsideFaults && options.Dir == "":
 			return errors.New("--outside-faults needs --dir: the drill performs the faults on a cluster of its own")
 		}
-		if err := checkOutputs(outputs.json, outputs.html); err != nil {
+		if err := cmp.Or(checkGroupCount(options.ReplicationGroups), checkOutputs(outputs.json, outputs.html)); err != nil {
 			return err
 		}
 		if options.Binary, err = os.Executable(); err != nil {

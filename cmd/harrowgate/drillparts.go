@@ -83,6 +83,8 @@ func newDrillObserveCommand() *cobra.Command {
 		Example: "  harrowgate drill observe steady --dir prod --start 1900000000 --out observer" + record.Extension,
 	}
 	witnesses := cmd.Flags().Bool("witnesses", false, `read the log once, and leave each replica to a "drill witness"`)
+	group := cmd.Flags().Int("group", drill.AllGroups, "watch only this replication `group`, and leave each other to an observer of its own")
+	cmd.Flags().Lookup("group").DefValue = "0"
 	var outsideFaults bool
 	addOutsideFaultsFlag(cmd, &outsideFaults)
 	return asDrillPart(cmd, func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error) {
@@ -90,7 +92,7 @@ func newDrillObserveCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return drill.Observe(cmd.Context(), p, cluster, at, outsideFaults, *witnesses, cmd.ErrOrStderr())
+		return drill.Observe(cmd.Context(), p, cluster, *group, at, outsideFaults, *witnesses, cmd.ErrOrStderr())
 	})
 }
 
@@ -100,14 +102,18 @@ func newDrillWitnessCommand() *cobra.Command {
 		Short:   `Read one replica, for an observer that was given --witnesses`,
 		Example: "  harrowgate drill witness steady --dir prod --replica 2 --start 1900000000 --out witness-2" + record.Extension,
 	}
-	replica := cmd.Flags().Int("replica", 0, "the `index` of the replica to read")
+	replica := cmd.Flags().String("replica", "", "the `index` of the replica to read, such as 2, or 1-2 in one of several groups")
 	cobra.CheckErr(cmd.MarkFlagRequired("replica"))
 	return asDrillPart(cmd, func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error) {
 		at, err := drill.ParseStart(start)
 		if err != nil {
 			return nil, err
 		}
-		return drill.Witness(cmd.Context(), p, cluster, *replica, at, cmd.ErrOrStderr())
+		place, err := (&operator{cluster: cluster}).replicaPlace(*replica)
+		if err != nil {
+			return nil, err
+		}
+		return drill.Witness(cmd.Context(), p, cluster, place, at, cmd.ErrOrStderr())
 	})
 }
 
@@ -135,7 +141,7 @@ func newDrillMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			set.Observer.Faults = append(set.Observer.Faults, fault)
+			set.AddFault(fault)
 		}
 		return outputs.write(cmd, report.New(set))
 	}

@@ -37,10 +37,11 @@ func (p *Plan) needsInjection() bool {
 	})
 }
 
-// saboteur performs a plan's events on a local cluster.
+// saboteur performs a plan's events on one replication group of a local cluster. That of the first has the edges too.
 type saboteur struct {
 	plan    *Plan
 	cluster *local.Cluster
+	group   int
 	start   time.Time
 	victims map[scenario.TargetKind][]*victim
 
@@ -48,9 +49,9 @@ type saboteur struct {
 	gone   []int // replicas under an action that is never undone
 }
 
-func newSaboteur(p *Plan, cluster *local.Cluster, start time.Time) *saboteur {
-	s := &saboteur{plan: p, cluster: cluster, start: start, victims: map[scenario.TargetKind][]*victim{}}
-	for _, r := range cluster.Replicas {
+func newSaboteur(p *Plan, cluster *local.Cluster, group int, start time.Time) *saboteur {
+	s := &saboteur{plan: p, cluster: cluster, group: group, start: start, victims: map[scenario.TargetKind][]*victim{}}
+	for _, r := range cluster.Group(group) {
 		s.victims[scenario.OnReplicas] = append(s.victims[scenario.OnReplicas], &victim{node: r.Node, replica: r})
 	}
 	for _, n := range cluster.Edges {
@@ -66,7 +67,7 @@ func (s *saboteur) until(ctx context.Context, t float64) error {
 
 // run returns when every event has been performed and undone.
 func (s *saboteur) run(ctx context.Context, recentPrimary func() int) error {
-	events := s.plan.clusterEvents()
+	events := slices.DeleteFunc(s.plan.clusterEvents(), func(e scenario.Event) bool { return e.On == scenario.OnEdges && s.group > 0 })
 	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -91,8 +92,8 @@ func (s *saboteur) run(ctx context.Context, recentPrimary func() int) error {
 func (s *saboteur) primary(ctx context.Context, recent func() int) int {
 	ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
 	defer cancel()
-	if primary, err := s.cluster.Primary(ctx); err == nil {
-		return primary
+	if primary, err := s.cluster.Groups[s.group].Primary(ctx); err == nil {
+		return primary.Index
 	}
 	return recent()
 }
@@ -117,6 +118,9 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 		names = append(names, name)
 	}
 	fault := s.plan.fault(e, strings.Join(names, ", "))
+	if e.On == scenario.OnReplicas && len(s.cluster.Groups) > 1 {
+		fault.What += fmt.Sprint(" in group ", s.group)
+	}
 	fault.At = time.Since(s.start).Round(time.Millisecond).Seconds()
 	s.faults = append(s.faults, fault)
 	if slowed := e.Action == scenario.Slow || e.Rate+e.StreamRate > 0; fault.Forever && e.On == scenario.OnReplicas && !slowed {
@@ -137,7 +141,11 @@ func (s *saboteur) perform(ctx context.Context, e *scenario.Event, targets []int
 		if e.Action == scenario.Deafen {
 			cut = s.cluster.Deafen
 		}
-		heal, err := cut(targets...)
+		var places []int
+		for _, i := range targets {
+			places = append(places, s.cluster.Config.Place(s.group, i))
+		}
+		heal, err := cut(places...)
 		if err != nil {
 			return err
 		}

@@ -141,7 +141,7 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 	if err != nil {
 		return nil, err
 	}
-	shard, err := fleet.New(p.Scenario, index, of, authority, cluster.BinaryAddresses())
+	shard, err := fleet.New(p.Scenario, index, of, authority, cluster.BinaryAddresses(), cluster.Group(0))
 	if err != nil {
 		return nil, err
 	}
@@ -164,43 +164,50 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 }
 
 // Observe watches a run whose shards are elsewhere. It ends soon after every write of the
-// scenario has a record, or else after the drain.
-func Observe(ctx context.Context, p *Plan, cluster config.Cluster, start time.Time, outsideFaults, witnesses bool, progress io.Writer) (*record.Record, error) {
+// scenario has a record, or else after the drain. It watches one replication group, or AllGroups.
+func Observe(ctx context.Context, p *Plan, cluster config.Cluster, group int, start time.Time, outsideFaults, witnesses bool, progress io.Writer) (*record.Record, error) {
 	faults, err := p.outsideFaults(outsideFaults)
 	if err != nil {
 		return nil, err
 	}
 	start = steady(start)
-	observer, err := observe.New(ctx, p.Scenario, cluster)
+	watching, err := newObservers(ctx, p, cluster, group)
 	if err != nil {
 		return nil, err
 	}
-	defer observer.Close()
-	if witnesses {
-		if err := observer.LeaveToWitnesses(ctx, start); err != nil {
+	defer watching.close()
+	for i := 0; witnesses && i < len(watching); i++ {
+		if err := watching[i].LeaveToWitnesses(ctx, start); err != nil {
 			return nil, err
 		}
 	}
 	if late := time.Since(start); late > 0 {
 		return nil, fmt.Errorf("the start time passed %v ago, and the observer has to be ready before it", late.Round(time.Millisecond))
 	}
-	observer.Start(ctx, start)
-	defer showProgress(progress, p, observer, start)()
+	for _, o := range watching {
+		o.Start(ctx, start)
+	}
+	defer showProgress(progress, p, watching, start)()
 	var writes uint64
 	for d := range p.Devices(0, 1) {
-		writes += d.Writes()
+		if logs := cluster.GroupCount(); group == AllGroups || group == wire.GroupOf(fleet.CredentialName(p.Scenario, d.ID, logs), logs) {
+			writes += d.Writes()
+		}
 	}
 	err = link.Sleep(ctx, scenario.Seconds(p.Duration)-time.Since(start))
-	for err == nil && observer.Progress().Records < writes && time.Since(start) < scenario.Seconds(p.Duration+p.Drain) {
+	for err == nil && watching.progress().Records < writes && time.Since(start) < scenario.Seconds(p.Duration+p.Drain) {
 		err = link.Sleep(ctx, 100*time.Millisecond)
 	}
 	if err := link.Sleep(ctx, linger); err != nil {
 		return nil, err
 	}
 	r := p.record(cluster, start)
-	r.Observer = observer.Finish(ctx, observer.Unreachable())
-	r.Observer.Faults, r.Observer.CPU = faults, cpuTime()
-	audit.Thin(r.Observer, p.Scenario, audit.MarkBudget)
+	watching.finish(r, func(_ int, o *observe.Observer) *record.Observer {
+		result := o.Finish(ctx, o.Unreachable())
+		result.Faults = faults
+		audit.Thin(result, p.Scenario, audit.MarkBudget)
+		return result
+	})
 	return r, ctx.Err()
 }
 

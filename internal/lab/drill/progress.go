@@ -12,12 +12,11 @@ import (
 	"golang.org/x/text/message"
 
 	"corvale.example/harrowgate/internal/lab/drill/link"
-	"corvale.example/harrowgate/internal/lab/drill/observe"
 	"corvale.example/harrowgate/internal/lab/scenario"
 )
 
 // showProgress keeps one line up to date on a terminal, and elsewhere prints about twenty at most.
-func showProgress(w io.Writer, p *Plan, observer *observe.Observer, start time.Time) (stop func()) {
+func showProgress(w io.Writer, p *Plan, watching observers, start time.Time) (stop func()) {
 	interval, before, after := max(2*time.Second, scenario.Seconds(p.Duration/20).Round(time.Second)), "", "\n"
 	if file, ok := w.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
@@ -30,7 +29,7 @@ func showProgress(w io.Writer, p *Plan, observer *observe.Observer, start time.T
 		english := message.NewPrinter(language.English)
 		var last uint64
 		for at := interval; link.Sleep(ctx, at-time.Since(start)) == nil; at += interval {
-			now, phase := observer.Progress(), fmt.Sprintf("of %g s", p.Duration)
+			now, phase := watching.progress(), fmt.Sprintf("of %g s", p.Duration)
 			if at.Seconds() > p.Duration {
 				phase = "s, draining"
 			}

@@ -37,8 +37,8 @@ type Options struct {
 	Progress      io.Writer
 
 	// These shape a new cluster.
-	Replicas, Edges int
-	Lease           time.Duration
+	ReplicationGroups, Replicas, Edges int
+	Lease                              time.Duration
 }
 
 // Run plays a whole drill on this machine. If it goes wrong, it keeps the cluster's logs and says where.
@@ -92,13 +92,13 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 		}
 		return r.playParts(ctx)
 	}
-	edges := cmp.Or(r.Edges, r.edges())
-	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", cmp.Or(r.Replicas, 5), edges, r.Gateways())
+	edges, replicas := cmp.Or(r.Edges, r.edges()), max(1, r.ReplicationGroups)*cmp.Or(r.Replicas, 5)
+	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", replicas, edges, r.Gateways())
 	r.wholeLog = r.budgetForWholeLog(r.work, cmp.Or(r.Replicas, 5))
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	r.own, err = local.Start(starting, local.Options{
-		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Replicas: r.Replicas, Edges: edges,
+		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Groups: r.ReplicationGroups, Commands: r.commands(), Replicas: r.Replicas, Edges: edges,
 		DiskBudget: r.wholeLog, Sessions: r.TableCap, Lease: r.Lease, Faults: r.needsInjection(), Seed: r.Seed,
 	})
 	if err != nil {
@@ -117,11 +117,11 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 }
 
 func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
-	observer, err := observe.New(ctx, r.Scenario, r.cluster)
+	watching, err := newObservers(ctx, r.Plan, r.cluster, AllGroups)
 	if err != nil {
 		return nil, err
 	}
-	defer observer.Close()
+	defer watching.close()
 	parts, running := errgroup.WithContext(ctx)
 	records := make([]*record.Record, r.Shards)
 	start, err := r.startShards(running, parts, records)
@@ -129,30 +129,37 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 		cause := parts.Wait()
 		return nil, cmp.Or(ctx.Err(), cause, err)
 	}
-	if r.wholeLog > 0 {
-		observer.Postpone()
+	var saboteurs []*saboteur
+	for group, o := range watching {
+		if r.wholeLog > 0 {
+			o.Postpone()
+		}
+		o.Start(ctx, start)
+		if r.own != nil {
+			s := newSaboteur(r.Plan, r.own, group, start)
+			saboteurs = append(saboteurs, s)
+			parts.Go(func() error { return s.run(running, func() int { return o.Progress().Primary }) })
+		}
 	}
-	observer.Start(ctx, start)
-	defer showProgress(r.Progress, r.Plan, observer, start)()
-	var saboteur *saboteur
-	if r.own != nil {
-		saboteur = newSaboteur(r.Plan, r.own, start)
-		parts.Go(func() error { return saboteur.run(running, func() int { return observer.Progress().Primary }) })
-	}
+	defer showProgress(r.Progress, r.Plan, watching, start)()
 	if err := parts.Wait(); err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 
 	last := r.record(r.cluster, start)
-	if r.own == nil {
-		last.Observer = observer.Finish(ctx, observer.Unreachable())
-		last.Observer.Faults = r.outside
-	} else {
-		last.Observer = observer.Finish(ctx, append(saboteur.gone, r.crashedReplicas()...))
-		last.Observer.Faults = saboteur.faults
-		r.describeProcesses(last.Observer)
+	watching.finish(last, func(group int, o *observe.Observer) (result *record.Observer) {
+		if r.own == nil {
+			result = o.Finish(ctx, o.Unreachable())
+			result.Faults = r.outside
+		} else {
+			result = o.Finish(ctx, append(saboteurs[group].gone, r.crashedReplicas(group)...))
+			result.Faults = saboteurs[group].faults
+		}
+		return result
+	})
+	if r.own != nil {
+		r.describeProcesses(slices.Concat([]*record.Observer{last.Observer}, last.Others))
 	}
-	last.Observer.CPU = cpuTime()
 	if r.Records != r.work {
 		err = last.Save(filepath.Join(r.Records, "observer"+record.Extension))
 	}
@@ -193,23 +200,24 @@ func (r *runner) startShards(ctx context.Context, parts *errgroup.Group, records
 	return common, nil
 }
 
-func (r *runner) crashedReplicas() []int {
+func (r *runner) crashedReplicas(group int) []int {
 	var down []int
-	for _, replica := range r.own.Replicas {
+	for index, replica := range r.own.Group(group) {
 		if !replica.Running() {
-			down = append(down, replica.Index)
+			down = append(down, index)
 		}
 	}
 	return down
 }
 
-func (r *runner) describeProcesses(o *record.Observer) {
+func (r *runner) describeProcesses(logs []*record.Observer) {
 	for _, crash := range r.own.Crashes() {
-		o.Findings.Add(audit.Crashed, "%v", crash)
+		logs[0].Findings.Add(audit.Crashed, "%v", crash)
 	}
 	for i, u := range r.own.Usage() {
 		// The observer has seen the peaks of a replica's earlier runs.
-		p := record.Grow(&o.Usage, i)
+		log := min(i/r.cluster.GroupSize(), len(logs)-1) // the edges follow the last group
+		p := record.Grow(&logs[log].Usage, i-r.cluster.Place(log, 0))
 		*p = record.Process{Name: u.Name, CPU: u.CPU.Seconds(), PeakBytes: max(p.PeakBytes, u.PeakMemory)}
 	}
 }

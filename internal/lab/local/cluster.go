@@ -36,9 +36,10 @@ type Options struct {
 	Dir string
 
 	// These shape a new cluster only.
-	Groups     int // 1 by default
-	Replicas   int // in each group: 5, the default, or 3
-	Edges      int // 2 by default
+	Groups     int      // 1 by default
+	Replicas   int      // in each group: 5, the default, or 3
+	Commands   []string // see config.Spec
+	Edges      int      // 2 by default
 	Sessions   int
 	Lease      time.Duration
 	DiskBudget config.Size
@@ -165,6 +166,7 @@ func (c *Cluster) create() (config.Cluster, error) {
 		Groups:     o.Groups,
 		Replicas:   make([]config.ReplicaAddresses, max(1, o.Groups)*cmp.Or(o.Replicas, 5)),
 		Edges:      make([]config.EdgeAddresses, cmp.Or(o.Edges, 2)),
+		Commands:   o.Commands,
 		Limits:     config.DefaultLimits(),
 		DiskBudget: o.DiskBudget,
 		DrillOnly:  o.Faults,

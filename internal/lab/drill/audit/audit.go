@@ -8,6 +8,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 
 	"corvale.example/harrowgate/internal/lab/drill/record"
@@ -21,6 +22,7 @@ const (
 	RejectedRan      = "rejected write took effect"
 	WrongReply       = "reply differs from the record"
 	RepliesDiffer    = "replies to one write differ"
+	Split            = "gateway wrote in two groups"
 	Reordered        = "writes out of order"
 	Phantom          = "record that nobody wrote"
 	Damaged          = "record damaged"
@@ -37,16 +39,19 @@ const (
 // Check returns every violation in a run.
 func Check(set *record.Set) record.Findings {
 	found := record.Findings{}
-	found.Merge(set.Observer.Findings)
-	stored := make(map[scenario.ID]record.Stored, len(set.Observer.Stored))
-	for _, s := range set.Observer.Stored {
-		stored[s.ID] = s
+	stored := make(map[scenario.ID]storedIn, len(set.Observer.Stored))
+	for _, o := range set.Observers() {
+		checkLog(&found, set.Scenario, o)
+		for _, s := range o.Stored {
+			// Its writes would have no one order, and a retry could run in both.
+			if other := stored[s.ID].log; other != nil {
+				found.Add(Split, "%s has records in groups %d and %d", set.Scenario.Name(s.ID), other.Index, o.Index)
+			}
+			stored[s.ID] = storedIn{s, o}
+		}
 	}
 	for _, i := range set.Missing {
 		found.Add(Unfinished, "there is no record of shard %d", i)
-	}
-	if o := set.Observer; o.Unread > 0 {
-		found.Add(Unfinished, "the records of commits %d to %d were not read", o.End-o.Unread+1, o.End)
 	}
 	for _, shard := range set.Shards {
 		found.Merge(shard.Findings)
@@ -61,13 +66,32 @@ func Check(set *record.Set) record.Findings {
 			found.Add(Phantom, "%s has records, but never ran", set.Scenario.Name(s.ID))
 		}
 	}
-	checkReplicas(&found, set.Observer)
-	checkConsumers(&found, set.Scenario, set.Observer)
 	checkListeners(&found, set)
-	if peak := set.Observer.Table.Peak; peak > set.Scenario.TableCap {
-		found.Add(OverCap, "%d sessions, with a cap of %d", peak, set.Scenario.TableCap)
-	}
 	return found
+}
+
+// storedIn is a device's records, and the log that has them. It is zero if there are none.
+type storedIn struct {
+	record.Stored
+	log *record.Observer
+}
+
+// checkLog checks what concerns one log alone.
+func checkLog(all *record.Findings, s *scenario.Scenario, o *record.Observer) {
+	found := record.Findings{}
+	found.Merge(o.Findings)
+	if o.Unread > 0 {
+		found.Add(Unfinished, "the records of commits %d to %d were not read", o.End-o.Unread+1, o.End)
+	}
+	checkReplicas(&found, o)
+	checkConsumers(&found, s, o)
+	if o.Table.Peak > s.TableCap {
+		found.Add(OverCap, "%d sessions, with a cap of %d", o.Table.Peak, s.TableCap)
+	}
+	if o.Of > 1 {
+		found.Label(fmt.Sprintf("group %d: ", o.Index))
+	}
+	all.Merge(found)
 }
 
 // checkSchedule checks the drill itself: a shard that skipped writes would pass too easily.
@@ -85,14 +109,15 @@ func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.S
 
 // outOfReach reports whether a write that has no record may have one beyond those that were read.
 // It cannot if a later write of its device was read, or if the device's replies name only commits that were.
-func outOfReach(set *record.Set, d *record.Device, stored *record.Stored, n uint64, replied bool) bool {
-	o := set.Observer
-	cutShort := o.Unread > 0 || o.NoPrimary || set.ShardsEnded > set.ObserverEnded
-	return cutShort && n >= extent(stored) && (!replied || d.LastCommit > o.End-o.Unread)
+func outOfReach(set *record.Set, d *record.Device, stored *storedIn, n uint64, replied bool) bool {
+	return slices.ContainsFunc(set.Observers(), func(o *record.Observer) bool {
+		cutShort := o.Unread > 0 || o.NoPrimary || set.ShardsEnded > set.ObserverEnded
+		return (stored.log == nil || stored.log == o) && cutShort && n >= extent(&stored.Stored) && (!replied || d.LastCommit > o.End-o.Unread)
+	})
 }
 
-func checkDevice(found *record.Findings, set *record.Set, d record.Device, stored record.Stored) {
-	s := set.Scenario
+func checkDevice(found *record.Findings, set *record.Set, d record.Device, in storedIn) {
+	s, stored := set.Scenario, in.Stored
 	var marks uint64
 	complete, onlyReplied := true, true
 	exceptions := d.Exceptions
@@ -108,7 +133,7 @@ func checkDevice(found *record.Findings, set *record.Set, d record.Device, store
 		replied := outcome == "" && n < d.Writes
 		switch {
 		case mark == 0 && (replied || outcome == record.ReplyLost):
-			if outOfReach(set, &d, &stored, n, replied) {
+			if outOfReach(set, &d, &in, n, replied) {
 				found.Add(Unfinished, "write %d of %s was acknowledged, and the observer stopped short of it", n, s.Name(d.ID))
 			} else {
 				found.Add(Lost, "write %d of %s", n, s.Name(d.ID))

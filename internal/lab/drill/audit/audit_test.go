@@ -73,6 +73,17 @@ func (w *world) down(replicas ...int) { w.edit = func(s *record.Set) { s.Observe
 
 func (w *world) thin() { w.edit = func(s *record.Set) { Thin(s.Observer, w.s, 0) } }
 
+// twoLogs puts the last gateway's records in a second log, which a test may then spoil.
+func (w *world) twoLogs(spoil func(first, second *record.Observer)) {
+	w.edit = func(s *record.Set) {
+		first, second := s.Observer, *s.Observer
+		first.Of, second.Of, second.Index = 2, 2, 1
+		first.Stored, second.Stored, second.Replicas = first.Stored[:3:3], first.Stored[3:], slices.Clone(first.Replicas)
+		spoil(first, &second)
+		s.Logs = []*record.Observer{first, &second}
+	}
+}
+
 func outside(t *testing.T, text string) []record.Fault {
 	t.Helper()
 	f, err := record.ParseFault(text)
@@ -252,6 +263,16 @@ func TestPlantedViolations(t *testing.T) {
 		}},
 		{"the consumer saw one twice and missed one", ConsumerWrong, func(w *world) { w.consumed = slices.Concat(w.log[:1], w.log[:39]) }},
 		{"the consumer got other bytes", ConsumerWrong, func(w *world) { w.consumed = spoil(w.log) }},
+		{"nothing wrong in two logs", "", func(w *world) { w.twoLogs(func(_, _ *record.Observer) {}) }},
+		{"a gateway has records in two logs", Split, func(w *world) {
+			w.twoLogs(func(first, second *record.Observer) { first.Stored = append(first.Stored, second.Stored...) })
+		}},
+		{"the second log lost a write", Lost, func(w *world) { w.dropLast(); w.twoLogs(func(_, _ *record.Observer) {}) }},
+		{"an unread log excuses no loss in another", Unfinished + "; " + Lost, func(w *world) {
+			w.dropLast()
+			w.twoLogs(func(first, _ *record.Observer) { first.Unread = first.End - 39_999 })
+		}},
+		{"the second log's table is over its cap", OverCap, func(w *world) { w.twoLogs(func(_, second *record.Observer) { second.Table.Peak++ }) }},
 		{"a shard's record is missing", Unfinished, func(w *world) { w.edit = func(s *record.Set) { s.Shards, s.Missing = s.Shards[:1], []int{1} } }},
 		{"a shard skipped a write", Unfinished, func(w *world) {
 			w.outcomes[last] = record.Pending

@@ -132,7 +132,7 @@ func (l *Ledger) damage(r *Record, id scenario.ID, n uint64, topic int) (part st
 	if r.Topic != l.s.Groups[id.Group()].Topics[topic] {
 		return "topic"
 	}
-	if l.scratch = AppendCredential(l.scratch[:0], l.s, id); string(l.scratch) != r.Credential {
+	if l.scratch = AppendCredential(l.scratch[:0], l.s, id); string(l.scratch) != strings.TrimSuffix(r.Credential, FirstGroup) {
 		return "credential"
 	}
 	if l.scratch = l.s.Payload(l.scratch, id, n); !bytes.Equal(l.scratch, r.Payload) {

@@ -152,3 +152,13 @@ func (s *States) Close(o *record.Observer) {
 	}
 	o.Findings.Merge(s.found)
 }
+
+// AllUnread is Unread for every log, whose replicas it numbers through.
+func AllUnread(set *record.Set) (unread []int) {
+	for log, o := range set.Observers() {
+		for _, i := range Unread(o) {
+			unread = append(unread, log*len(o.Replicas)+i)
+		}
+	}
+	return unread
+}

@@ -52,6 +52,9 @@ func (t *Tally) Ended(n uint64, outcome record.Outcome) {
 	t.Exceptions = append(t.Exceptions, record.Exception{From: n, Count: 1, Outcome: outcome})
 }
 
+// FirstGroup ends the name of a device that has listeners, in a cluster of several replication groups.
+const FirstGroup = "@group-0"
+
 // AppendCredential appends the name of the credential that a device writes under.
 func AppendCredential(b []byte, s *scenario.Scenario, id scenario.ID) []byte {
 	b = append(append(b, s.Groups[id.Group()].Name...), '-')

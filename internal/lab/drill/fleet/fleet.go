@@ -17,12 +17,14 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Shard is the gateways whose number, modulo the number of shards, is its index.
 type Shard struct {
 	s        *scenario.Scenario
 	edges    []string
+	first    wire.Group // of the cluster
 	gateways []*gateway
 	audience *audience
 	meter    meter
@@ -38,20 +40,24 @@ type Shard struct {
 }
 
 // New issues the shard's credentials, in memory. Gateways of kind "command" get priority.
-func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
+func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string, first wire.Group) (*Shard, error) {
+	shard := &Shard{s: s, edges: edges, first: first, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
 	for i := range s.Groups {
 		shard.dials[s.Groups[i].Name] = turnsFor(edges)
+	}
+	if first.Several() {
+		shard.meter.result.Frontiers = make([]record.Frontier, first.Count)
 	}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
 	for d := range s.Devices(index, of) {
 		g := newGateway(shard, d)
+		name := CredentialName(s, d.ID, first.Count)
 		shard.gateways = append(shard.gateways, g)
 		issuing.Go(func() error {
 			group := &s.Groups[d.ID.Group()]
 			credential, err := authority.Issue(pki.Identity{
-				Name: string(audit.AppendCredential(nil, s, d.ID)), Role: pki.RoleGateway,
+				Name: name, Role: pki.RoleGateway,
 				Topics: []string{group.Prefix()}, Follow: follows(s, d.ID), Priority: group.Command,
 			})
 			if err == nil {
@@ -65,6 +71,15 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 		shard.audience, err = newAudience(shard, index, of, authority)
 	}
 	return shard, err
+}
+
+// CredentialName returns a device's name in a cluster of so many replication groups.
+func CredentialName(s *scenario.Scenario, id scenario.ID, logs int) string {
+	name := string(audit.AppendCredential(nil, s, id))
+	if logs > 1 && s.Groups[id.Group()].Listeners > 0 {
+		name += audit.FirstGroup
+	}
+	return name
 }
 
 func (shard *Shard) attach(l *link.Link, g *gateway) {

@@ -92,18 +92,21 @@ func newAudience(shard *Shard, index, of int, authority *pki.Authority) (*audien
 	return a, err
 }
 
-func (a *audience) connect(credential *tls.Config, config client.ConsumerConfig) (*client.Consumer, error) {
+func (a *audience) connect(credential *tls.Config, gateway bool, config client.ConsumerConfig) (*client.Consumer, error) {
 	// The wrapper hides the datagrams, which a consumer does not use.
 	config.Edges, config.OnTrouble = a.shard.edges, func(error) {}
 	config.Transport = struct{ client.Transport }{&pacedTransport{shard: a.shard, UDPTransport: client.UDPTransport{
 		TLSTransport: client.TLSTransport{Config: credential, DialContext: a.shard.sockets.Dial},
 	}}}
+	if !gateway {
+		config.Transport = link.OneGroup(config.Transport, a.shard.first)
+	}
 	return client.NewConsumer(config)
 }
 
 // positionAt returns the position before the first record that is not older than a time.
 func (a *audience) positionAt(ctx context.Context, at time.Time) (uint64, error) {
-	scout, err := a.connect(a.scout, client.ConsumerConfig{Since: at})
+	scout, err := a.connect(a.scout, false, client.ConsumerConfig{Since: at})
 	if err != nil {
 		return 0, err
 	}
@@ -132,7 +135,7 @@ func (a *audience) start(ctx context.Context) error {
 		if spec.Gateways >= 0 {
 			config.KeepAlive = client.DefaultGatewayKeepAlive
 		}
-		if l.consumer, err = a.connect(l.tls, config); err == nil {
+		if l.consumer, err = a.connect(l.tls, spec.Gateways >= 0, config); err == nil {
 			a.running.Go(func() { a.listen(ctx, l, spec) })
 		}
 	}

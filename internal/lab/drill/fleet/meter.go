@@ -34,11 +34,15 @@ func (m *meter) write(group int, due, acked, ready, waitingSince time.Duration) 
 }
 
 // committed notes the commit number of an answer, as it comes from the socket.
-func (m *meter) committed(clock *link.Clock, commit uint64) {
+func (m *meter) committed(clock *link.Clock, log int, commit uint64) {
 	if m.result.Index < record.FrontierShards {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.result.Frontier.Add(clock.Now(), commit)
+		frontier := &m.result.Frontier
+		if m.result.Frontiers != nil {
+			frontier = &m.result.Frontiers[log]
+		}
+		frontier.Add(clock.Now(), commit)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 type tap struct {
 	shard   *Shard
 	id      scenario.ID
+	log     int           // its replication group
 	rivalAt time.Duration // from then on another client has its credential, and may take its slot
 	lease   time.Duration // as in the latest greeting
 	recent  audit.RecentReplies
@@ -25,6 +26,7 @@ type tap struct {
 
 func newTap(shard *Shard, d *scenario.Device) *tap {
 	t := &tap{shard: shard, id: d.ID, rivalAt: record.Forever}
+	t.log = wire.GroupOf(CredentialName(shard.s, d.ID, shard.first.Count), shard.first.Count)
 	rival := slices.IndexFunc(d.Occurrences, func(o scenario.Occurrence) bool {
 		return o.Action == scenario.Clone || o.Action == scenario.Reregister
 	})
@@ -121,7 +123,7 @@ func (t *tap) answered(a *wire.Answer) {
 			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
 		}
 	}
-	t.shard.meter.committed(&t.shard.clock, newest)
+	t.shard.meter.committed(&t.shard.clock, t.log, newest)
 }
 
 func (t *tap) ended(a *wire.Answer) {

@@ -44,10 +44,10 @@ func (o *Observer) newConsumer(index int) *consumer {
 	spec := &o.s.Consumers[index]
 	c := &consumer{o: o, spec: spec, sources: make([]source, len(spec.Sources)), limiter: rate.NewLimiter(rate.Inf, chunk)}
 	c.result.Sources = make([]record.Sequence, len(spec.Sources))
-	if !math.IsInf(spec.Speed, 1) {
+	if speed := spec.Speed / float64(max(1, o.admin.Group.Count)); !math.IsInf(speed, 1) { // each replication group has its part
 		// A second may hold a full burst as well as the steady rate.
-		burst := min(chunk, max(1, int(spec.Speed/100)))
-		c.limiter = rate.NewLimiter(rate.Limit(spec.Speed-float64(burst-1)), burst)
+		burst := min(chunk, max(1, int(speed/100)))
+		c.limiter = rate.NewLimiter(rate.Limit(speed-float64(burst-1)), burst)
 	}
 	for i := range c.sources {
 		c.sources[i].through.Store(o.after)

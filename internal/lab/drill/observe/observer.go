@@ -34,7 +34,7 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-// Observer watches one run.
+// Observer watches one replication group through one run.
 type Observer struct {
 	s     *scenario.Scenario
 	edges []string
@@ -66,19 +66,19 @@ type Observer struct {
 }
 
 // New makes ready to watch a running cluster. It must return before the first write.
-func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster) (*Observer, error) {
-	o, err := connect(s, cluster)
+func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, group int) (*Observer, error) {
+	o, err := connect(s, cluster, group)
 	if err != nil {
 		return nil, err
 	}
-	if err := o.setUp(ctx, len(cluster.Replicas)); err != nil {
+	if err := o.setUp(ctx, cluster.GroupSize()); err != nil {
 		o.Close()
 		return nil, err
 	}
 	return o, nil
 }
 
-func connect(s *scenario.Scenario, cluster config.Cluster) (*Observer, error) {
+func connect(s *scenario.Scenario, cluster config.Cluster, group int) (*Observer, error) {
 	authority, err := cluster.Authority()
 	if err != nil {
 		return nil, err
@@ -88,8 +88,12 @@ func connect(s *scenario.Scenario, cluster config.Cluster) (*Observer, error) {
 		return nil, err
 	}
 	o := &Observer{s: s, edges: cluster.BinaryAddresses(), tls: credential.ClientTLS(pki.RoleEdge), end: open, stop: func() {}}
-	o.admin, err = admin.Open(cluster)
-	return o, err
+	groups, err := admin.OpenGroups(cluster)
+	if err != nil {
+		return nil, err
+	}
+	o.admin = groups[group]
+	return o, nil
 }
 
 func (o *Observer) setUp(ctx context.Context, replicas int) error {
@@ -104,7 +108,7 @@ func (o *Observer) setUp(ctx context.Context, replicas int) error {
 	}
 	o.after, o.freed = primary.Commit, primary.Commit
 	o.log = merged{ledger: audit.NewLedger(o.s), through: o.after}
-	o.status.begin(primary, replicas)
+	o.status.begin(primary, o.admin.Group, replicas)
 	for i := range replicas {
 		o.replicas = append(o.replicas, o.newFollower(i))
 	}
@@ -186,7 +190,7 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 			await(ctx, func() bool { return c.sources[i].through.Load() >= o.end })
 		}
 	}
-	result := &record.Observer{After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
+	result := &record.Observer{Index: o.admin.Group.Index, Of: o.admin.Group.Count, After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
 	agreeing, cancelAgreeing := context.WithTimeout(ctx, agreeTimeout)
 	defer cancelAgreeing()
 	await(agreeing, func() bool { return o.status.atOneCommit(gone) })
@@ -238,7 +242,7 @@ func (o *Observer) take(records []client.Record, through uint64, position *atomi
 }
 
 func (o *Observer) reader(c client.ConsumerConfig) (*client.Consumer, error) {
-	c.Edges, c.Transport = o.edges, &client.TLSTransport{Config: o.tls}
+	c.Edges, c.Transport = o.edges, link.OneGroup(&client.TLSTransport{Config: o.tls}, o.admin.Group)
 	return client.NewConsumer(c)
 }
 

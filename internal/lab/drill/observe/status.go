@@ -11,6 +11,8 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -34,11 +36,11 @@ type monitor struct {
 	sightings []sighting
 }
 
-func (m *monitor) begin(primary admin.Status, replicas int) {
+func (m *monitor) begin(primary admin.Status, group wire.Group, replicas int) {
 	m.before, m.primary = primary.Counters, primary
 	m.latest, m.away = slices.Repeat([]admin.Status{{Status: admin.Normal}}, replicas), make([]bool, replicas)
 	for i := range replicas {
-		m.usage = append(m.usage, record.Process{Name: fmt.Sprintf("replica-%d", i)})
+		m.usage = append(m.usage, record.Process{Name: pki.ReplicaNameIn(group, i)})
 	}
 }
 

@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestOnlyReplicasThatAreThereHoldTheLog(t *testing.T) {
 	var m monitor
-	m.begin(admin.Status{}, 3)
+	m.begin(admin.Status{}, wire.Group{}, 3)
 	m.add(0, admin.Status{Status: admin.Normal, Commit: 900}, 0)
 	m.add(1, admin.Status{Status: admin.Unreachable}, 0)
 	for _, lagging := range []admin.Status{{Status: admin.Normal, Commit: 400}, {Status: admin.ViewChange, Commit: 450}} {

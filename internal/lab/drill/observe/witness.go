@@ -27,13 +27,14 @@ func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, 
 	if replica < 0 || replica >= len(cluster.Replicas) {
 		return nil, fmt.Errorf("there is no replica %d; they are 0 to %d", replica, len(cluster.Replicas)-1)
 	}
-	o, err := connect(s, cluster)
+	group, replica := cluster.Seat(replica)
+	o, err := connect(s, cluster, group.Index)
 	if err != nil {
 		return nil, err
 	}
 	defer o.Close()
 	o.start = start
-	o.status.begin(admin.Status{}, len(cluster.Replicas))
+	o.status.begin(admin.Status{}, group, cluster.GroupSize())
 	ctx, o.stop = context.WithCancel(ctx)
 	waiting, cancel := context.WithTimeout(ctx, max(0, scenario.Seconds(s.Duration+s.Drain)-o.now())+overtime)
 	defer cancel()
@@ -57,7 +58,7 @@ func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, 
 	if f.last > o.end { // somebody wrote after the run
 		f.through.Store(audit.Rewind(&f.result, o.after, o.end))
 	}
-	result := &record.Witness{After: o.after, End: o.end, Replica: f.finish(ctx)}
+	result := &record.Witness{Log: group.Index, After: o.after, End: o.end, Replica: f.finish(ctx)}
 	if result.Replica.Through >= o.end && o.status.wasAway(replica) {
 		fmt.Fprintf(progress, "Replica %d was away during the run, so its %d MB of log are read once more.\n", replica, o.status.status(replica).Log.Bytes/1e6)
 		result.Rereads = []record.Replica{o.newFollower(replica).finish(ctx)}

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestAWitnessWaitsWhileItsReplicaCatchesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const catchingUp = 90 // seconds
 		o := &Observer{end: catchingUp}
-		o.status.begin(admin.Status{}, 3)
+		o.status.begin(admin.Status{}, wire.Group{}, 3)
 		go func() {
 			// Commits after the run's end are no progress.
 			for commit := range uint64(10 * catchingUp) {

@@ -42,3 +42,12 @@ func (f *Findings) Merge(o Findings) {
 		to.Examples = to.Examples[:min(len(to.Examples), maxExamples)]
 	}
 }
+
+// Label begins every example with a text.
+func (f *Findings) Label(text string) {
+	for _, finding := range *f {
+		for i := range finding.Examples {
+			finding.Examples[i] = text + finding.Examples[i]
+		}
+	}
+}

@@ -18,6 +18,7 @@ type Record struct {
 	Ended    time.Duration // all times count from Run.Start
 	Shard    *Shard        `json:",omitempty"`
 	Observer *Observer     `json:",omitempty"`
+	Others   []*Observer   `json:",omitempty"` // of further logs, if one process watched several
 	Witness  *Witness      `json:",omitempty"`
 }
 
@@ -46,7 +47,8 @@ type Shard struct {
 	Devices   []Device
 	Listeners []Listeners `json:",omitempty"`
 	Frontier  Frontier
-	Acked     Instants `json:",omitempty"` // when acknowledgements arrived, in a record that has no Frontier
+	Frontiers []Frontier `json:",omitempty"` // in its place, by log, if there are several
+	Acked     Instants   `json:",omitempty"` // when acknowledgements arrived, in a record that has no Frontier
 	Seconds   []Second
 	Traffic   Traffic
 	Behind    Histogram // how late the shard's own timers ran
@@ -126,8 +128,10 @@ type Exception struct {
 	Outcome     Outcome
 }
 
-// Observer is what the replicas and consumers held.
+// Observer is what the replicas and consumers held of one log. A cluster has a log for each
+// of its replication groups; in this package a group is always one of the scenario's.
 type Observer struct {
+	Index, Of  int    `json:",omitempty"` // which log, if there are several
 	After, End uint64 // the commit numbers that the run lies between
 	Unread     uint64 // how many of the last of them no replica was read for
 	NoPrimary  bool   // none answered at the end, so the run may have gone on past End
@@ -154,6 +158,7 @@ type Observer struct {
 
 // Witness is what one replica held, when the observer did not read it.
 type Witness struct {
+	Log        int    `json:",omitempty"` // the Index of its observer
 	After, End uint64 // as the observer's
 	Replica    Replica
 	Rereads    []Replica `json:",omitempty"`

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -13,9 +14,10 @@ import (
 type Set struct {
 	Run      Run
 	Scenario *scenario.Scenario
-	Observer *Observer
-	Shards   []*Shard // those that are present
-	Missing  []int    // the indexes of those that are not
+	Observer *Observer   // of several logs, it is their sum, and serves only the report
+	Logs     []*Observer // by log, if there are several
+	Shards   []*Shard    // those that are present
+	Missing  []int       // the indexes of those that are not
 
 	ObserverEnded, ShardsEnded time.Duration
 }
@@ -23,10 +25,11 @@ type Set struct {
 // maxShards bounds what a record may claim.
 const maxShards = 1 << 16
 
-// Gather checks that the records are of one run, with one observer and no shard twice.
+// Gather checks that the records are of one run, with one observer of each log and no shard twice.
 func Gather(records []*Record) (*Set, error) {
 	var set Set
 	var witnesses []*Witness
+	var observers []*Observer
 	present := map[int]bool{}
 	for _, r := range records {
 		first, run := records[0].Run, r.Run
@@ -41,10 +44,10 @@ func Gather(records []*Record) (*Set, error) {
 			continue
 		}
 		if r.Observer != nil {
-			if set.Observer != nil {
-				return nil, errors.New("there are two observers' records")
+			if observers == nil || r.Ended < set.ObserverEnded {
+				set.Run, set.ObserverEnded = run, r.Ended
 			}
-			set.Run, set.Observer, set.ObserverEnded = run, r.Observer, r.Ended
+			observers = slices.Concat(observers, []*Observer{r.Observer}, r.Others)
 			continue
 		}
 		set.Shards, set.ShardsEnded = append(set.Shards, r.Shard), max(set.ShardsEnded, r.Ended)
@@ -58,7 +61,7 @@ func Gather(records []*Record) (*Set, error) {
 		}
 		present[r.Shard.Index] = true
 	}
-	if set.Observer == nil || len(set.Shards) == 0 {
+	if len(observers) == 0 || len(set.Shards) == 0 {
 		return nil, errors.New("a run needs the observer's record and the shards' records")
 	}
 	for i := range set.Shards[0].Of {
@@ -66,14 +69,22 @@ func Gather(records []*Record) (*Set, error) {
 			set.Missing = append(set.Missing, i)
 		}
 	}
-	err := set.Observer.AddWitnesses(witnesses)
+	err := set.arrange(observers, witnesses)
 	if err != nil {
 		return nil, err
 	}
 	if set.Scenario, err = set.Run.Scenario(); err != nil {
 		return nil, fmt.Errorf("the records' scenario: %w", err)
 	}
-	return &set, set.checkShape()
+	for _, o := range set.Observers() {
+		if err := set.checkShape(o); err != nil {
+			return nil, err
+		}
+	}
+	if len(set.Logs) > 0 {
+		set.Observer = sum(set.Logs)
+	}
+	return &set, nil
 }
 
 // AddWitnesses puts the witnesses' readings in place. A replica that has none stays unread.
@@ -98,8 +109,8 @@ func (o *Observer) AddWitnesses(witnesses []*Witness) error {
 }
 
 // checkShape makes sure that what is indexed by the scenario fits it.
-func (set *Set) checkShape() error {
-	s, o := set.Scenario, set.Observer
+func (set *Set) checkShape(o *Observer) error {
+	s := set.Scenario
 	fits := len(o.Groups) == len(s.Groups) && len(o.Consumers) == len(s.Consumers)
 	for i, c := range o.Consumers {
 		fits = fits && len(c.Sources) == len(s.Consumers[i].Sources)

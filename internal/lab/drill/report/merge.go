@@ -20,7 +20,7 @@ func New(set *record.Set) *Report {
 	r := &Report{
 		Scenario: set.Run.Name, Overrides: set.Run.Overrides, Seed: s.Seed, Start: set.Run.Start,
 		Duration: s.Duration, Warmup: s.Warmup, Gateways: s.Gateways(), Replicas: len(o.Replicas), Edges: o.Edges,
-		Violations: audit.Check(set), OutOfOrder: o.OutOfOrder, Unread: audit.Unread(o),
+		Violations: audit.Check(set), OutOfOrder: o.OutOfOrder, Unread: audit.AllUnread(set), ReplicationGroups: len(set.Logs),
 		Table:  Table{Cap: s.TableCap, Peak: o.Table.Peak, Registrations: o.Table.Registrations, Evictions: o.Table.Evictions, Compared: o.Table.Compared},
 		Groups: map[string]*Group{}, Consumers: map[string]Consumer{},
 		Faults: append([]record.Fault{}, o.Faults...), Observed: append([]record.Change{}, o.Changes...), Processes: o.Usage,
@@ -133,12 +133,22 @@ func (r *Report) mergeTraffic(set *record.Set) {
 	}
 }
 
+// addGaps finds the longest times for which any one log did not grow.
 func (r *Report) addGaps(set *record.Set) {
+	for log := range set.Observers() {
+		r.addGapsOf(set, log)
+	}
+}
+
+func (r *Report) addGapsOf(set *record.Set, log int) {
 	var acked record.Instants
 	var frontiers []record.Frontier
 	for _, shard := range set.Shards {
 		acked.Merge(shard.Acked)
 		frontiers = append(frontiers, shard.Frontier)
+		if log < len(shard.Frontiers) {
+			frontiers = append(frontiers, shard.Frontiers[log])
+		}
 	}
 	duration := scenario.Seconds(r.Duration)
 	end := duration
@@ -147,7 +157,9 @@ func (r *Report) addGaps(set *record.Set) {
 	}
 	acked.Merge(record.Progress(frontiers, set.ShardsEnded))
 	at, gap := acked.LongestGap(scenario.Seconds(r.Warmup), duration, end)
-	r.LongestGap, r.LongestGapAt = millis(gap), at.Seconds()
+	if millis(gap) >= r.LongestGap {
+		r.LongestGap, r.LongestGapAt = millis(gap), at.Seconds()
+	}
 	for at, gap := range acked.Gaps(scenario.Seconds(r.Warmup), duration, end) {
 		if i := int(at / time.Second); i < len(r.Timeline) {
 			r.Timeline[i].Gap = max(r.Timeline[i].Gap, millis(gap))

@@ -12,15 +12,16 @@ import (
 
 // Report is the result of a drill. docs/reference/drill.md describes its fields.
 type Report struct {
-	Scenario  string             `json:"scenario"`
-	Overrides scenario.Overrides `json:"overrides"`
-	Seed      uint64             `json:"seed"`
-	Start     time.Time          `json:"start"`
-	Duration  float64            `json:"duration_s"`
-	Warmup    float64            `json:"warmup_s"`
-	Gateways  int                `json:"gateways"`
-	Replicas  int                `json:"replicas"`
-	Edges     int                `json:"edges"`
+	Scenario          string             `json:"scenario"`
+	Overrides         scenario.Overrides `json:"overrides"`
+	Seed              uint64             `json:"seed"`
+	Start             time.Time          `json:"start"`
+	Duration          float64            `json:"duration_s"`
+	Warmup            float64            `json:"warmup_s"`
+	Gateways          int                `json:"gateways"`
+	ReplicationGroups int                `json:"replication_groups,omitempty"` // if there are several; Replicas counts those of all
+	Replicas          int                `json:"replicas"`
+	Edges             int                `json:"edges"`
 
 	Violations record.Findings `json:"violations"`
 	Notes      []string        `json:"notes,omitempty"`
