@@ -115,7 +115,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.milestones.note(m.outlook.Commit, m.now)
 	m.cramped = local.Cramped
 	m.own = report{
-		linked: local.Linked, full: local.Full, starved: m.starved(), keepsUp: m.InStep(m.self),
+		linked: local.Linked, full: local.Full, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -141,7 +141,7 @@ func (m *Monitor) quorum() int { return len(m.replicas)/2 + 1 }
 // A report is what each replica tells the others, in its beats.
 type report struct {
 	linked, full, starved bool
-	keepsUp               bool // by its own verdict
+	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
 
 	// These count only from a primary.
