@@ -29,6 +29,7 @@ type Stats struct {
 	Logged         uint64 `json:"logged"`   // writes, whatever became of them
 	Reads          uint64 `json:"reads"`
 	Batches        uint64 `json:"batches"`
+	Copied         uint64 `json:"copied"`      // batches that backups were sent too
 	Resubmitted    uint64 `json:"resubmitted"` // batches
 	RetriesDropped uint64 `json:"retries_dropped"`
 	Held           uint64 `json:"held"`
@@ -48,7 +49,7 @@ type Stats struct {
 func (c *Core) Stats(now time.Duration) Stats {
 	s, up := c.stats, c.Uplink.Stats()
 	s.Primary, s.View, s.Commit, s.Links = up.Primary, up.View, c.Uplink.Commit(), up.Links
-	s.Batches, s.Resubmitted, s.AnswerTimes = up.Batches, up.Resubmitted, up.AnswerTimes
+	s.Batches, s.Copied, s.Resubmitted, s.AnswerTimes = up.Batches, up.Copied, up.Resubmitted, up.AnswerTimes
 	s.PendingBytes, s.WaitingBytes = c.commands.pendingBytes(), c.commands.waitingBytes
 	q := &c.commands.queue
 	s.BacklogBytes, s.Backlogs, s.Backlogged, s.Grant = q.bytes, q.flows, q.waited, c.Uplink.Grant()

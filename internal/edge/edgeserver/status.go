@@ -103,6 +103,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_barriers_total", "Barriers passed through the log to show that readers have caught up.", s.Reading.Barriers),
 		telemetry.Counter("edge_readers_dropped_total", "Connections closed for not taking their records while others needed the memory.", s.Reading.Dropped),
 		telemetry.Counter("edge_batches_total", "Batches sent to a primary.", s.Batches),
+		telemetry.Counter("edge_batches_copied_total", "Batches of which backups were sent copies.", s.Copied),
 		telemetry.Counter("edge_batches_resubmitted_total", "Batches left unanswered by a lost primary or link.", s.Resubmitted),
 		telemetry.Counter("edge_retries_dropped_total", "Retries of requests that were still in flight.", s.RetriesDropped),
 		telemetry.Counter("edge_early_arrivals_total", "Requests held for an earlier one.", s.Held),

@@ -83,7 +83,9 @@ func marginMetrics(s Status) (metrics []telemetry.Metric) {
 	}
 	return append(metrics,
 		telemetry.Counter("late_entries_total", "Requests for entries that were late.", s.Counters.LateEntries),
-		telemetry.Counter("detours_total", "Times that the primary passed over a backup that relayed slowly.", s.Counters.Detours),
+		telemetry.Counter("detours_total", "Times that the primary had one backup pass an entry to another.", s.Counters.Detours),
+		telemetry.Counter("outlines_total", "Entries that the backup put together from the edges' copies.", s.Counters.Outlines),
+		telemetry.Counter("wrong_copies_total", "Entries for which an edge's copy differed from what the primary was sent.", s.Counters.WrongCopies),
 		telemetry.Counter("gave_way_total", "Times that the replica, as the primary, began to hand over unasked.", s.Counters.GaveWay),
 		telemetry.Counter("background_yielded_milliseconds_total", "Time for which catching up and old reads waited for commits.", s.Counters.YieldedMS))
 }

@@ -198,8 +198,11 @@ type Counters struct {
 	Transfers       uint64 `json:"transfers"`         // checkpoints fetched from peers
 	KeptCopied      uint64 `json:"kept_copied_bytes"` // of kept records that it put in the log as the primary
 
-	LateEntries uint64 `json:"late_entries"`          // requests for entries that were late
-	Detours     uint64 `json:"detours"`               // times that it passed over a backup that relayed slowly
+	LateEntries uint64 `json:"late_entries"` // requests for entries that were late
+	Detours     uint64 `json:"detours"`      // times that it had one backup pass an entry to another
+	// Outlines are the entries that it put together from edges' copies, and WrongCopies those that then differed from the primary's.
+	Outlines    uint64 `json:"outlines"`
+	WrongCopies uint64 `json:"wrong_copies"`
 	GaveWay     uint64 `json:"gave_way"`              // times that it began to hand over unasked
 	YieldedMS   uint64 `json:"background_yielded_ms"` // for which its catching up and old reads waited for commits
 	BulkHeldMS  uint64 `json:"bulk_held_ms"`          // always 0, since no write waits for a backup outside the quorum

@@ -181,22 +181,3 @@ func (r *Replica) watchQuorum() {
 		p.quorate = r.now
 	}
 }
-
-// entriesAwaited reports whether the next entry to commit has yet to reach a
-// quorum, although the backups could make one without this replica.
-func (r *Replica) entriesAwaited() bool {
-	if r.InFlight() == 0 {
-		return false
-	}
-	next := r.log.header(max(r.commit+1, r.primary.opening)).Stamp()
-	ready, holders := 0, 1
-	for i := range r.cfg.Replicas {
-		if p := &r.peers[i]; r.live(i) && p.Member && p.Able {
-			ready++
-			if !p.Head.Before(next) {
-				holders++
-			}
-		}
-	}
-	return ready >= r.cfg.quorum() && holders < r.cfg.quorum()
-}

@@ -18,8 +18,6 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 	if r.mode == leading {
 		through = r.log.head().Op
 	}
-	if r.mode == leading && !m.Repair {
-	}
 	if m.Through != 0 {
 		through = min(through, m.Through)
 	}
