@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/internal/replica/fetches"
 )
 
@@ -30,9 +31,16 @@ func TestRetryAfterHandoverIsReplayed(t *testing.T) {
 }
 
 func TestBatchesShareAnEntry(t *testing.T) {
-	c := newCluster(t, nil)
+	withWrites := map[vsr.Op]bool{} // a submit uses two numbers, and an idle entry at most one
+	c := newCluster(t, func(c *Config) {
+		c.Witness = func(e vsr.Entry, _ uint64) {
+			if e.Numbers > 1 {
+				withWrites[e.Op] = true
+			}
+		}
+	})
 	l := c.connect(c.primary())
-	before := l.node.Status().Head
+	clear(withWrites)
 	for i := range 100 {
 		l.submit(strconv.Itoa(i), 1, 10)
 	}
@@ -40,7 +48,7 @@ func TestBatchesShareAnEntry(t *testing.T) {
 	for id := range uint64(100) {
 		expect(t, "write", l.outcome(id+1), wire.Applied)
 	}
-	expect(t, "entries", int(l.node.Status().Head-before), eagerEntries+1)
+	expect(t, "entries", len(withWrites), 2) // the first batch, and then all the others
 }
 
 func TestFullQueueShedsOnlyTheBusyEdge(t *testing.T) {

@@ -11,18 +11,9 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-const (
-	// An entry that is not full is proposed while fewer than eagerEntries are
-	// uncommitted, or fewer than largeEntries if it has largeBytes, or else once
-	// gatherTime has passed since the last one.
-	eagerEntries = 2
-	largeEntries = 8
-	largeBytes   = 16 << 10
-	gatherTime   = time.Millisecond
-	// An entry takes no further batch beyond fullBytes. It crosses each hop whole and on
-	// one connection, so only many small ones keep all the connections busy.
-	fullBytes = 96 << 10
-)
+// An entry takes no further batch beyond fullBytes. Each stage of the pipeline takes
+// an entry whole, so only many small ones keep all the stages busy.
+const fullBytes = 96 << 10
 
 // A term is what a primary holds for the length of its view. What is queued
 // when the view ends is dropped, and the edges send it to the next primary.
@@ -147,10 +138,10 @@ func (n *Node) propose() {
 	}
 }
 
-// ripe reports whether the first proposal has waited enough for more commands.
+// ripe reports whether the first proposal has waited enough for more commands. An entry costs each
+// replica packets and a sync, however small it is, so a busy primary keeps to the pace that it gives the edges.
 func (t *term) ripe(uncommitted int, now time.Duration) bool {
-	return len(t.queue) > 1 || uncommitted < eagerEntries || uncommitted < largeEntries && len(t.queue[0].buf) >= largeBytes ||
-		now-t.proposed >= gatherTime
+	return len(t.queue) > 1 || uncommitted == 0 || now-t.proposed >= t.grants.Pace()
 }
 
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.
