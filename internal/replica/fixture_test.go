@@ -144,6 +144,7 @@ func (l *link) take(f wire.Frame) (err error) {
 		err = l.state.Decode(f.Body())
 	case wire.TypeGrant:
 		err = l.grant.Decode(f.Body())
+	case wire.TypeCopyCount:
 	case wire.TypeRevoked:
 		var m wire.Revoked
 		err = m.Decode(f.Body())

@@ -10,7 +10,8 @@ import (
 // only puts the batches in order. A commit waits for those copies, and so for every edge. So an
 // edge sends a backup none while they arrive late, and the replicas pass its batches on instead.
 const (
-	// A batch below leastCopyBytes costs less inside the primary's message than in a packet of its own.
+	// A batch below leastCopyBytes costs less inside the primary's message than in packets of its own.
+	// It is copied all the same while others are in flight, since a thin link makes every batch small.
 	leastCopyBytes = 512
 	// A copy is late if its backup has not counted it within copyPatience.
 	copyPatience = 100 * time.Millisecond
@@ -59,7 +60,7 @@ func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 
 // copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
 func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, commands []byte) []byte {
-	if len(commands) < min(leastCopyBytes, u.batches.maxBytes/4) || u.Format() < wire.Format3 {
+	if len(commands) < leastCopyBytes && !u.wasBusy || u.Format() < wire.Format3 {
 		return frames
 	}
 	var frame wire.Frame

@@ -8,10 +8,10 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// copyingPlan has busy gateways, and edges whose batches are small enough to count as worth copying.
+// copyingPlan has busy gateways, so that an edge nearly always has a batch in flight.
 func copyingPlan() plan {
 	p := calmPlan()
-	p.WriteEvery, p.BatchBytes, p.VSR.TailBytes = 5*ms, []int{128}, 1<<20
+	p.WriteEvery, p.VSR.TailBytes = 5*ms, 1<<20
 	return p
 }
 
@@ -68,7 +68,7 @@ func TestAnEdgeWhoseCopiesDoNotArriveStopsSendingThem(t *testing.T) {
 
 func TestABackupThatNoEdgeReachesGetsEntriesFromAnother(t *testing.T) {
 	p := copyingPlan()
-	p.VSR.RelayBytes = 1
+	p.Disk = 10 * ms // so that several entries are in flight
 	script(t, p, func(w *World, cast []*machine) {
 		apart := cast[3]
 		w.network.withholdCopy = func(_ *edgeHost, to int) bool { return to == apart.index }
@@ -83,7 +83,7 @@ func TestABackupThatNoEdgeReachesGetsEntriesFromAnother(t *testing.T) {
 			return false
 		}
 		w.runFor(time.Second)
-		w.expect(relayed > 50 && direct == 0, fmt.Sprintf("other backups sent it all, not %d beside the primary's %d", relayed, direct))
+		w.expect(relayed > 50 && direct < relayed/4, fmt.Sprintf("other backups sent it nearly all, not %d beside the primary's %d", relayed, direct))
 		w.network.intercept, w.network.withholdCopy = nil, nil
 	})
 }

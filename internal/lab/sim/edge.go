@@ -36,7 +36,7 @@ func (e *edgeHost) start() {
 	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
 	e.core = edge.New(edge.Config{
 		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(),
-		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, w.plan.batchBytes()...),
+		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
 	})
 	e.openDesk()
 	e.reads = newReadSide(e)

@@ -16,7 +16,7 @@ import (
 
 func busyPlan() plan {
 	p := calmPlan()
-	p.VSR = vsr.Config{PipelineBytes: 32 << 10, ChunkBytes: 4 << 10, TailBytes: 8 << 10, RelayBytes: 1, CheckpointBytes: 1 << 30}
+	p.VSR = vsr.Config{PipelineBytes: 32 << 10, ChunkBytes: 4 << 10, TailBytes: 8 << 10, CheckpointBytes: 1 << 30}
 	p.SegmentSize, p.EntryBytes = 1<<16, 1<<10
 	return p
 }
@@ -134,7 +134,9 @@ func TestLaggardThatAQuorumNeedsTakesACheckpointFirst(t *testing.T) {
 
 // One backup stops passing entries on while it still acknowledges.
 func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
-	script(t, busyPlan(), func(w *World, cast []*machine) {
+	p := busyPlan()
+	p.Disk = 10 * ms // so that several entries are in flight
+	script(t, p, func(w *World, cast []*machine) {
 		f, dropped := w.feed(4), 0
 		w.network.intercept = func(from, _ int, m vsr.Message) bool {
 			_, drop := m.(*vsr.Prepare)
@@ -144,7 +146,7 @@ func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
 			return drop
 		}
 		w.runFor(time.Second)
-		w.expect(dropped > 100 && f.longest < 30*ms, fmt.Sprintf("no write waited %v for the %d entries that were lost", f.longest, dropped))
+		w.expect(dropped > 100 && f.longest < 60*ms, fmt.Sprintf("no write waited %v for the %d entries that were lost", f.longest, dropped))
 		for _, m := range cast {
 			behind := cast[0].node.Status().Commit - m.node.Status().Commit
 			w.expect(behind < 50, fmt.Sprintf("replica %d fetched what it lacked, and was not %d entries behind", m.index, behind))

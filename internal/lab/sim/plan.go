@@ -21,7 +21,6 @@ type plan struct {
 	CacheSize   int
 	DiskBudget  int64
 	EntryBytes  int
-	BatchBytes  []int // each edge draws its size of batch from these, if any are given
 
 	// UpgradeBy, if set, is when every replica has been upgraded from the oldest format that nodes work in.
 	UpgradeBy time.Duration
@@ -75,8 +74,7 @@ func drawPlan(r *rand.Rand) plan {
 		VSR: vsr.Config{
 			Heartbeat: 40 * ms, Suspect: 150 * ms, Scrub: pick(r, 50*ms, time.Second), DigestEvery: 1,
 			PipelineBytes: pick[int64](r, 1024, 1<<20), PipelineEntries: pick(r, 2, 8, 64),
-			RelayBytes: pick(r, 0, 1, 200),
-			TailBytes:  pick[int64](r, 1, 2048, 1<<20), ChunkBytes: pick(r, 512, 2048, 16384),
+			TailBytes: pick[int64](r, 1, 2048, 1<<20), ChunkBytes: pick(r, 512, 2048, 16384),
 			CheckpointBytes: pick[int64](r, 1024, 4096, 16384, 1<<20),
 		},
 		SegmentSize: pick[int64](r, 1024, 4096, 32768), CacheSize: pick(r, -1, 2048),
@@ -109,11 +107,4 @@ func drawPlan(r *rand.Rand) plan {
 		p.Pieced = pick(r, 0, 0.05, 0.2)
 	}
 	return p
-}
-
-func (p *plan) batchBytes() []int {
-	if p.BatchBytes != nil {
-		return p.BatchBytes
-	}
-	return []int{0, 256}
 }

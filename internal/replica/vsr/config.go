@@ -23,8 +23,6 @@ type Config struct {
 	// takes no more until it has room. 32 MiB and 256.
 	PipelineBytes   int64
 	PipelineEntries int
-	// A backup that lacks RelayBytes or more of a new entry may get it through another; 16 KiB.
-	RelayBytes int
 	// TailBytes of finished entries stay in memory for peers; 16 MiB.
 	TailBytes int64
 	// ChunkBytes is how much one fetch or read moves; 2 MiB, which is the most.
@@ -48,7 +46,6 @@ func (c Config) withDefaults() Config {
 	c.Suspect = cmp.Or(c.Suspect, 150*time.Millisecond)
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
-	c.RelayBytes = cmp.Or(c.RelayBytes, 16<<10)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
 	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, MaxChunkBytes), MaxChunkBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 256<<20)

@@ -2,6 +2,9 @@ package vsr
 
 import "slices"
 
+// An entry below smallEntry bytes goes straight to every backup if no other is in flight.
+const smallEntry = 16 << 10
+
 // spreading is a primary's state for sending entries to the backups.
 type spreading struct {
 	key    [2]uint64 // of its proofs; drawn when first needed
@@ -12,7 +15,7 @@ type spreading struct {
 // long before its disk or its processor if it sent each of them every byte.
 //
 // Usually a backup has copies of most of the entry from the edges, and gets a small outline.
-// One that lacks much of it gets it whole from another backup. But a quorum always hears
+// One that lacks most of it gets it whole from another backup. But a quorum always hears
 // from the primary itself, so that no commit waits for that second hop.
 func (r *Replica) spread(s *slot) {
 	if s.Kind == KindRoster {
@@ -21,7 +24,8 @@ func (r *Replica) spread(s *slot) {
 	}
 	copied, proof := r.listCopied(s)
 	order, prompt := r.audience()
-	cheap := func(i int) bool { return uncopied(&s.Entry, copied, i) < max(r.cfg.RelayBytes, s.Size()/2) }
+	alone := r.InFlight() == 1 && s.Size() < smallEntry
+	cheap := func(i int) bool { return alone || uncopied(&s.Entry, copied, i) <= HeaderSize+int(s.Length)/2 }
 
 	var room [MaxReplicas]int
 	relays := room[:0]
