@@ -9,8 +9,8 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/internal/replica/fetches"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 func TestRetryAfterHandoverIsReplayed(t *testing.T) {
