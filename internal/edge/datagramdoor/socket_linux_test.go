@@ -13,17 +13,32 @@ import (
 // A connected socket, like a firewall, takes replies only from the address that it
 // dialled. All of 127.0.0.0/8 is this machine, and the kernel would choose 127.0.0.1.
 func TestReplyLeavesFromTheAddressThatWasDialled(t *testing.T) {
+	other := net.IPv4(127, 0, 0, 7)
+	t.Run("both families", func(t *testing.T) { exchange(t, "udp", nil, other) })
+	t.Run("IPv4 alone", func(t *testing.T) { exchange(t, "udp4", nil, other) })
+	t.Run("one address", func(t *testing.T) { exchange(t, "udp", other, other) })
+	t.Run("IPv6", func(t *testing.T) {
+		probe, err := net.ListenUDP("udp6", &net.UDPAddr{IP: net.IPv6loopback})
+		if err != nil {
+			t.Skip(err)
+		}
+		_ = probe.Close()
+		exchange(t, "udp", nil, net.IPv6loopback)
+	})
+}
+
+func exchange(t *testing.T, network string, own, dialled net.IP) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
 	}
 	d := New([16]byte{}, hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)))
-	conn, err := net.ListenUDP("udp", nil)
+	conn, err := net.ListenUDP(network, &net.UDPAddr{IP: own})
 	must(err)
 	must(d.adopt(conn))
 	defer d.Close()
-	gateway, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 7), Port: conn.LocalAddr().(*net.UDPAddr).Port})
+	gateway, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: dialled, Port: conn.LocalAddr().(*net.UDPAddr).Port})
 	must(err)
 	defer func() { must(gateway.Close()) }()
 	_, err = gateway.Write([]byte("request"))
