@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -40,8 +41,12 @@ func (c *cluster) spawn(files map[string]string, args ...string) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(self, args...)
-	cmd.Env = append(os.Environ(), c.env...)
+	return c.run(files, exec.Command(self, args...))
+}
+
+// run is spawn for any program. cmd.Env is added to the environment.
+func (c *cluster) run(files map[string]string, cmd *exec.Cmd) error {
+	cmd.Env = slices.Concat(os.Environ(), cmd.Env, c.env)
 	cmd.Dir = filepath.Join(c.dir, strconv.Itoa(len(c.procs)))
 	if err := os.Mkdir(cmd.Dir, 0o700); err != nil {
 		return err

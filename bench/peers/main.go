@@ -24,6 +24,10 @@ type peer interface {
 var peers = map[string]peer{
 	"harrowgate":             harrowgate,
 	"harrowgate-https":       httpsPeer{harrowgate},
+	"harrowgate-qos1":        mqttPeer{harrowgate, 1},
+	"harrowgate-qos2":        mqttPeer{harrowgate, 2},
+	"rabbitmq":               &rabbitPeer{queues: 1},
+	"rabbitmq10":             &rabbitPeer{queues: 10},
 	"nats-always":            &natsPeer{streams: 1, syncAlways: true},
 	"nats-default":           &natsPeer{streams: 1},
 	"nats8-always":           &natsPeer{streams: 8, syncAlways: true},

@@ -28,5 +28,11 @@ for _ in $(seq "${ROUNDS:-3}"); do
 	runs dragonboat-session-tls '' W1 W2 W3-150k
 	runs dragonboat-noop-tls '' W1 W2 W3-150k
 	runs nats8-default '' W1 W2 W3-150k
+	runs harrowgate-qos1 '' W1 W2
+	runs harrowgate-qos2 '' W1 W2
+	if command -v rabbitmq-server >/dev/null; then
+		runs rabbitmq '' W1 W2
+		runs rabbitmq10 '' W1 W2
+	fi
 	runs harrowgate '' leader-killed leader-frozen handover backup-killed backup-frozen backup-rebuilt catch-up overload lone
 done
