@@ -23,8 +23,8 @@ import (
 const (
 	positionsShare = 0.3
 	priorityShare  = 0.6
-	// Beyond priorityShare one barrier is logged in each barrierPause, and beyond positionsShare ten.
-	barrierPause = 10 * time.Second
+	// Beyond priorityShare one barrier and one new position are logged in each turnPause, and beyond positionsShare ten.
+	turnPause = 10 * time.Second
 )
 
 // A Holder is a credential whose writes are refused, because its commands take
@@ -153,12 +153,18 @@ func (n *Node) isWorthLogging(use broker.Use, overdraft float64) bool {
 	case use == broker.Acknowledges:
 		return overdraft < priorityShare
 	case use == broker.Confirms && overdraft >= positionsShare:
-		// Readers ask for barriers without end, so here they have to take turns.
-		due := now-t.confirmed >= barrierPause || overdraft < priorityShare && now-t.confirmed >= barrierPause/10
-		if due {
-			t.confirmed = now
-		}
-		return due
+		return takeTurn(&t.confirmed, now, overdraft)
+	case use == broker.Begins && overdraft >= positionsShare:
+		return takeTurn(&t.begun, now, overdraft)
 	}
 	return overdraft < positionsShare
+}
+
+// takeTurn paces a kind of command that readers cannot do without, and may send without end.
+func takeTurn(last *time.Duration, now time.Duration, overdraft float64) bool {
+	due := now-*last >= turnPause || overdraft < priorityShare && now-*last >= turnPause/10
+	if due {
+		*last = now
+	}
+	return due
 }

@@ -265,3 +265,20 @@ func TestALimitClearsAFullDiskOfManyTopicsAtOnce(t *testing.T) {
 	l.pass(1500 * time.Millisecond)
 	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
 }
+
+func TestAReaderWithoutAPositionCanBeginOnAFullDisk(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.fill()
+	for request := wire.RequestNum(1); l.command(request, "t/valve") == wire.Applied; request++ {
+		l.pass(TickInterval)
+	}
+	if overdraft := l.node.space(0).overdraft; overdraft < positionsShare {
+		t.Fatalf("only %.2f of the reserve is used", overdraft)
+	}
+	late := follower{name: "late", prefix: "kept/"}
+	l.pass(turnPause)
+	expect(t, "deleting a position that is gone", late.do(l, wire.PositionDelete, 1), wire.OK)
+	expect(t, "opening it at once", late.do(l, wire.PositionOpen, 0), wire.RetryLater)
+	l.pass(turnPause)
+	expect(t, "opening it in its turn", late.do(l, wire.PositionOpen, 0), wire.OK)
+}

@@ -39,6 +39,7 @@ type term struct {
 	refusing     bool  // it is full, or refuses the largest holders
 	holders      holders
 	confirmed    time.Duration // when a barrier last got its turn on a full disk
+	begun        time.Duration // and a command on a position that does not exist
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied

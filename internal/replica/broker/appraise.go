@@ -16,6 +16,9 @@ const (
 	NoUse Use = iota + 1
 	// SomeUse means that the command may change something.
 	SomeUse
+	// Begins means that the command is on a position that does not exist. Its reader can
+	// read nothing until it has the answer, and may be the one that would free kept records.
+	Begins
 	// Confirms is the use of a barrier.
 	Confirms
 	// Acknowledges means that a gateway says that it has read a record.
@@ -53,6 +56,8 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 		return Frees // any position holds the whole log
 	case c == nil && b.namesPin(p):
 		return Frees
+	case c == nil && b.consumers.byName[positionName(&b.walk.command, p)] == 0 && !b.walk.command.Gateway:
+		return Begins
 	case c == nil:
 		return SomeUse
 	case p.Op == wire.PositionAdvance && p.Commit != 0 && b.isSettled(c, p):
