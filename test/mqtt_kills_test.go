@@ -1,0 +1,106 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+var (
+	mqttClients = flag.Int("mqtt-clients", 12, "how many Paho clients publish through the kills")
+	mqttKills   = flag.Int("mqtt-kills", 6, "how often an edge or the primary is killed under them")
+)
+
+// A pahoFleet is one process of Paho clients. Its select takes fewer than 1,024 files, and each client has three.
+type pahoFleet struct {
+	cmd *exec.Cmd
+	in  io.Closer
+	out *bufio.Scanner
+}
+
+const pahoFleetSize = 250
+
+func TestPahoClientsStoreEachMessageOnceThroughKills(t *testing.T) {
+	python := pahoInterpreter()
+	if _, err := exec.LookPath(python); err != nil {
+		t.Skip("Paho for Python is not installed; .ci/run installs it")
+	}
+	c, dir := start(t, local.Options{Edges: 3}), t.TempDir()
+	var files []string
+	for i := range *mqttClients {
+		files = append(files, filepath.Join(dir, fmt.Sprint("gw-", i, ".pem")))
+		c.must(os.WriteFile(files[i], c.issue(fmt.Sprint("gw-", i), pki.RoleGateway).PEM(), 0o600))
+	}
+	var fleets []pahoFleet
+	for some := range slices.Chunk(files, pahoFleetSize) {
+		cmd := exec.CommandContext(t.Context(), python, append([]string{"testdata/paho_fleet.py", strings.Join(c.Config.MQTTAddresses(), ",")}, some...)...)
+		cmd.Stderr = t.Output()
+		in, inErr := cmd.StdinPipe()
+		out, outErr := cmd.StdoutPipe()
+		c.must(inErr, outErr, cmd.Start())
+		fleets = append(fleets, pahoFleet{cmd, in, bufio.NewScanner(out)})
+	}
+	for _, f := range fleets {
+		f.out.Scan()
+	}
+
+	for i := range *mqttKills {
+		primary, _ := c.roles()
+		victim := primary.Node
+		if i%2 == 0 {
+			victim = c.Edges[rand.IntN(len(c.Edges))]
+		}
+		c.must(victim.Kill())
+		time.Sleep(rand.N(400 * time.Millisecond))
+		c.must(victim.Start())
+		c.ready()
+		time.Sleep(rand.N(600 * time.Millisecond))
+	}
+
+	published, total, connections := map[string]int{}, 0, 0
+	for _, f := range fleets {
+		c.must(f.in.Close())
+		stuck := context.AfterFunc(c.ctx(), func() { _ = f.cmd.Process.Kill() })
+		for f.out.Scan() {
+			var name string
+			var count, connected int
+			_, err := fmt.Sscan(f.out.Text(), &name, &count, &connected)
+			c.must(err)
+			published[name], total, connections = count, total+count, connections+connected
+		}
+		stuck()
+		c.must(f.cmd.Wait())
+	}
+	stored, consumer := map[string]int{}, c.consumer(client.ConsumerConfig{Prefix: "fleet/"})
+	for batch := (client.Batch{}); !batch.CaughtUp; {
+		var err error
+		batch, err = consumer.Next(c.ctx())
+		c.must(err)
+		for _, r := range batch.Records {
+			if want := strconv.Itoa(stored[r.Credential] / 4); string(r.Payload) != want {
+				t.Fatalf("message %d of %s is %q, not %q", stored[r.Credential], r.Credential, r.Payload, want)
+			}
+			stored[r.Credential]++
+		}
+	}
+	if len(published) != *mqttClients || !maps.Equal(stored, published) {
+		t.Errorf("the clients published %v, and the cluster has %v", published, stored)
+	}
+	t.Logf("%d messages of %d clients, on %d connections, through %d kills", total, len(published), connections, *mqttKills)
+}

@@ -1,0 +1,67 @@
+"""Paho clients that publish at QoS 2 until standard input ends, and then print how much each has.
+
+Arguments: the edges as host:port,host:port, and then one credential file for each client.
+Each payload is a number, which rises after every fourth message.
+"""
+
+import random
+import sys
+import threading
+import time
+from pathlib import Path
+
+from paho.mqtt import client as mqtt
+
+WINDOW = 20  # Paho's own limit on messages in flight
+
+
+class Device(threading.Thread):
+    def __init__(self, edges: list[str], pem: Path, stop: threading.Event) -> None:
+        super().__init__(name=pem.stem, daemon=True)
+        self.edges, self.stop = edges, stop
+        self.published = self.finished = self.connections = 0
+        self.online = False
+        self.client = mqtt.Client("device", clean_session=False)
+        self.client.tls_set(str(pem), str(pem))
+        self.client.on_connect, self.client.on_publish = self.connected, self.completed
+
+    def connected(self, _client: object, _data: object, _flags: object, code: int) -> None:
+        self.online = code == 0
+        self.connections += self.online
+
+    def completed(self, *_: object) -> None:
+        self.finished += 1
+
+    def run(self) -> None:
+        due = 0.0
+        while not self.stop.is_set() or self.finished < self.published:
+            if self.client.socket() is None or self.client.loop(0.2) != mqtt.MQTT_ERR_SUCCESS:
+                self.reconnect()
+            elif self.online and not self.stop.is_set() and time.monotonic() >= due:
+                due = time.monotonic() + random.uniform(0, 2)
+                for _ in range(min(random.randint(1, 6), WINDOW - self.published + self.finished)):
+                    self.client.publish(f"fleet/{self.name}", str(self.published // 4), qos=2)
+                    self.published += 1
+
+    def reconnect(self) -> None:
+        self.online = False
+        time.sleep(random.uniform(0.05, 0.5))
+        host, port = random.choice(self.edges).rsplit(":", 1)
+        try:
+            self.client.connect(host, int(port))
+        except OSError:
+            pass
+
+
+ended = threading.Event()
+devices = [Device(sys.argv[1].split(","), Path(pem), ended) for pem in sys.argv[2:]]
+for device in devices:
+    device.start()
+while not all(device.published for device in devices):
+    time.sleep(0.1)
+print("publishing", flush=True)
+sys.stdin.read()
+ended.set()
+for device in devices:
+    device.join()
+    print(device.name, device.published, device.connections)
