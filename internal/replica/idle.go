@@ -2,8 +2,8 @@ package replica
 
 import "time"
 
-// Log time and the sweep that releases records move only with entries, so a primary
-// that has no commands proposes empty ones for as long as either has work to do.
+// Log time, the sweep that releases records, and deletions of topics move only with entries. So
+// a primary that has no commands proposes empty ones for as long as any of them has work to do.
 const (
 	// idleEvery is the usual distance between them.
 	idleEvery = 250 * time.Millisecond
@@ -42,7 +42,7 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	}
 	ageing := a.Limits.MaxAge > 0 && a.floor < a.commit
 	switch {
-	case a.passes < s.hurry && a.sweeping:
+	case a.passes < s.hurry && a.sweeping || a.deleting:
 		return t.unapplied == nil
 	case a.passes < max(s.until, s.hurry):
 		return waited >= idleEvery

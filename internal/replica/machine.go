@@ -36,6 +36,7 @@ type applied struct {
 	pinOwner          string
 	passes            uint64
 	sweeping, expired bool
+	deleting          bool
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
 	digest uint64
@@ -47,7 +48,7 @@ func (m *machine) report() applied {
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
 		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
-		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(),
+		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.pinOwner = m.broker.Lead(), m.broker.PinOwner()
 	m.answered = nil

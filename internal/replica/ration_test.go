@@ -244,9 +244,7 @@ func TestPriorityWritesHaveRoomOfTheirOwn(t *testing.T) {
 	expect(t, "the status says so", l.node.Status().PriorityRefused, true)
 }
 
-func TestALimitClearsAFullDiskOfManyTopicsAtOnce(t *testing.T) {
-	const topics = 200_000
-	l, _ := stoppedConsumer(t, 64<<20, 0)
+func (l *link) makeTopics(topics int) {
 	for i := 0; i < topics; l.pass(TickInterval) {
 		var commands []wire.Command
 		for range 100 {
@@ -258,7 +256,15 @@ func TestALimitClearsAFullDiskOfManyTopicsAtOnce(t *testing.T) {
 		}
 		l.sendCommands(wire.Batch{}, commands...)
 	}
-	expect(t, "topics", l.node.machine.broker.Stats().Topics, topics)
+	if made := l.node.machine.broker.Stats().Topics; made != topics {
+		l.t.Fatalf("%d topics were made", made)
+	}
+}
+
+func TestALimitClearsAFullDiskOfManyTopicsAtOnce(t *testing.T) {
+	const topics = 200_000
+	l, _ := stoppedConsumer(t, 64<<20, 0)
+	l.makeTopics(topics)
 	l.fill()
 	l.pass(2 * time.Minute)
 	expect(t, "the limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 1 << 20}, broker.FieldMaxBytes)), nil)
@@ -281,4 +287,11 @@ func TestAReaderWithoutAPositionCanBeginOnAFullDisk(t *testing.T) {
 	expect(t, "opening it at once", late.do(l, wire.PositionOpen, 0), wire.RetryLater)
 	l.pass(turnPause)
 	expect(t, "opening it in its turn", late.do(l, wire.PositionOpen, 0), wire.OK)
+}
+
+func TestAnIdlePrimaryFinishesADeletionOfManyTopics(t *testing.T) {
+	l, _ := stoppedConsumer(t, 64<<20, 0)
+	l.makeTopics(16_000)
+	expect(t, "the command", l.operate(broker.AppendDropTopics(nil, "t/", true)), nil)
+	expect(t, "topics left", l.node.machine.broker.Stats().Topics, 0)
 }

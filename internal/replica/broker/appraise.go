@@ -79,7 +79,7 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 // PinOwner returns the credential whose position holds the log of a full disk, or "".
 func (b *Broker) PinOwner() string {
 	if f := b.retention.sweep.done; f.topic != 0 && b.table.Frozen() {
-		if c := b.consumers.slowestOf(b.topics.names.of(f.topic)); c != nil {
+		if c := b.consumers.slowestOf(b.topics.name(f.topic)); c != nil {
 			return c.owner
 		}
 	}

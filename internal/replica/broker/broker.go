@@ -61,6 +61,7 @@ type state struct {
 	follows     follows
 	mqtt        mqttSessions
 	discards    logread.Discards
+	deletions   []deletion
 	writers     writers
 }
 
@@ -152,7 +153,13 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 
 	b.commit = e.Last
 	b.bytes += uint64(e.Size())
-	b.retain(elapsed, e.Size(), len(e.Body()) == 0)
+	empty := len(e.Body()) == 0
+	if empty {
+		b.continueDeletions(deletionStep)
+	} else {
+		b.continueDeletions(deletionStep / 8)
+	}
+	b.retain(elapsed, e.Size(), empty)
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 
 	b.mu.Lock()

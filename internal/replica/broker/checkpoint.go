@@ -39,6 +39,7 @@ type Snapshot struct {
 	table       *session.Snapshot
 	names       names
 	topics      flat.View[topic]
+	topicSlots  int
 	consumers   consumersView
 	revocations revocations
 	retention   retention
@@ -49,7 +50,7 @@ type Snapshot struct {
 // Snapshot captures the state without copying the client table or the topics.
 func (b *Broker) Snapshot() *Snapshot {
 	s := &Snapshot{
-		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(),
+		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(), topicSlots: b.topics.slots,
 		consumers: b.consumers.freeze(), revocations: b.revocations, retention: b.retention,
 		pending: pending{items: slices.Clone(b.pending.items), logged: b.pending.logged, voided: b.pending.voided},
 	}
@@ -85,7 +86,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.Uint(uint64(s.format))
 	s.encode(e)
 
-	encodeTopics(e, s.format, &s.names, &s.topics)
+	encodeTopics(e, s.format, &s.names, &s.topics, s.topicSlots)
 	s.consumers.encode(e, s.format)
 	s.revocations.encode(e, s.format)
 	s.retention.encode(e)
@@ -137,7 +138,7 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	b.topics.decode(d, b.format)
 	b.consumers.decode(d, b.format)
 	b.revocations.decode(d, b.format)
-	b.retention.decode(d, uint64(b.topics.len()))
+	b.retention.decode(d, uint64(b.topics.slots))
 	b.pending.decode(d, b.op)
 	if d.Err() != nil {
 		return d.Err()

@@ -102,7 +102,7 @@ func (c *consumers) remove(ref flat.Ref) {
 	c.pool.Free(ref)
 }
 
-func uncount(counts map[string]int, key string) {
+func uncount[K comparable](counts map[K]int, key K) {
 	if counts[key]--; counts[key] == 0 {
 		delete(counts, key)
 	}

@@ -145,10 +145,8 @@ func (b *Broker) control() error {
 		return b.dropNamed(string(cmd.Name), string(cmd.Body))
 	case cmd.Kind == kindDropTopics && b.format >= wire.Format2 && c.Len() > 0:
 		prefix, discard := string(cmd.Body[1:]), cmd.Body[0] != 0
-		if discard && b.format >= wire.Format3 {
-			if err := b.discard(prefix); err != nil {
-				return err
-			}
+		if b.format >= wire.Format3 {
+			return b.beginDeletion(prefix, discard)
 		}
 		b.dropTopics(prefix, discard)
 		return nil

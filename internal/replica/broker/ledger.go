@@ -28,7 +28,7 @@ type ledger struct {
 
 	swept     wire.Commit // the horizon of the last whole pass of the sweep
 	cut       wire.Commit // the age and size limits have released every record up to here
-	forgotten []forgotten
+	forgotten forgottenList
 	waivers   map[waiverKey][]waiver
 }
 
@@ -39,7 +39,7 @@ const leafLink link = 1 << 31
 
 type node struct {
 	extent
-	topic    flat.Ref // its own, or any beneath it; 0 in a leaf that has not been entered
+	name     nameRef // its own, or any beneath it; 0 in a leaf that has not been entered
 	parent   link
 	children [2]link
 	bit      int32 // the first in which the names beneath a fork differ: see bitOf
@@ -115,7 +115,7 @@ func (l *ledger) descend(name []byte, bit int32) link {
 // beneath returns the node that has just the topics of a prefix, or 0.
 func (l *ledger) beneath(prefix []byte) link {
 	to := l.descend(prefix, int32(len(prefix))*bitsPerByte)
-	if to == 0 || !hasPrefix(l.names.of(l.at(to).topic), string(prefix)) {
+	if to == 0 || !hasPrefix(l.names.of(l.at(to).name), string(prefix)) {
 		return 0
 	}
 	return to
@@ -123,14 +123,14 @@ func (l *ledger) beneath(prefix []byte) link {
 
 // topic returns a topic's extent. It is for the goroutine that applies.
 func (l *ledger) topic(ref flat.Ref) (e extent, entered bool) {
-	if int(ref) > l.count || l.leaves.At(ref).topic == 0 {
+	if int(ref) > l.count || l.leaves.At(ref).name == 0 {
 		return noRecords, false
 	}
 	return l.leaves.At(ref).extent, true
 }
 
 // set records a topic's extent.
-func (l *ledger) set(names *names, ref flat.Ref, e extent) {
+func (l *ledger) set(topics *topics, ref flat.Ref, e extent) {
 	old, entered := l.topic(ref)
 	if entered && e == old {
 		return
@@ -138,8 +138,8 @@ func (l *ledger) set(names *names, ref flat.Ref, e extent) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !entered {
-		l.names = *names
-		l.enter(ref)
+		l.names = topics.names
+		l.enter(ref, topics.pool.At(ref).name)
 	}
 	for n := l.leaves.Edit(ref); ; {
 		if n.extent = e; n.parent == 0 {
@@ -152,16 +152,21 @@ func (l *ledger) set(names *names, ref flat.Ref, e extent) {
 	}
 }
 
-func (l *ledger) enter(ref flat.Ref) {
-	for ; l.count < int(ref); l.count++ {
+// grow adds leaves that are not entered, until there are so many.
+func (l *ledger) grow(count int) {
+	for ; l.count < count; l.count++ {
 		*l.leaves.Edit(l.leaves.Alloc()) = node{}
 	}
-	leaf, name := link(ref)|leafLink, l.names.of(ref)
-	if *l.edit(leaf) = (node{extent: noRecords, topic: ref}); l.root == 0 {
+}
+
+func (l *ledger) enter(ref flat.Ref, text nameRef) {
+	l.grow(int(ref))
+	leaf, name := link(ref)|leafLink, l.names.of(text)
+	if *l.edit(leaf) = (node{extent: noRecords, name: text}); l.root == 0 {
 		l.root = leaf
 		return
 	}
-	nearest, i := l.names.of(l.at(l.descend(name, math.MaxInt32)).topic), 0
+	nearest, i := l.names.of(l.at(l.descend(name, math.MaxInt32)).name), 0
 	for symbol(name, i) == symbol(nearest, i) {
 		i++
 	}
@@ -169,7 +174,7 @@ func (l *ledger) enter(ref flat.Ref) {
 
 	fork, sibling := link(l.forks.Alloc()), l.descend(name, bit)
 	parent := l.at(sibling).parent
-	n := node{extent: l.at(sibling).extent, topic: ref, parent: parent, children: [2]link{sibling, sibling}, bit: bit}
+	n := node{extent: l.at(sibling).extent, name: text, parent: parent, children: [2]link{sibling, sibling}, bit: bit}
 	n.children[bitOf(name, bit)] = leaf
 	*l.edit(fork), l.edit(leaf).parent, l.edit(sibling).parent = n, fork, fork
 	if parent == 0 {
@@ -177,6 +182,39 @@ func (l *ledger) enter(ref flat.Ref) {
 	} else {
 		p := l.edit(parent)
 		p.children[bitOf(name, p.bit)] = fork
+	}
+}
+
+// remove takes a topic out, if it has been entered. It is for one whose prefix is forgotten.
+func (l *ledger) remove(ref flat.Ref) {
+	if _, entered := l.topic(ref); !entered {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	leaf := *l.leaves.At(ref)
+	*l.leaves.Edit(ref) = node{}
+	if leaf.parent == 0 {
+		l.root = 0
+		return
+	}
+	// Its sibling takes the place of their fork.
+	fork := *l.at(leaf.parent)
+	sibling := fork.children[0] ^ fork.children[1] ^ (link(ref) | leafLink)
+	l.forks.Free(flat.Ref(leaf.parent))
+	l.edit(sibling).parent = fork.parent
+	if fork.parent == 0 {
+		l.root = sibling
+		return
+	}
+	above := l.edit(fork.parent)
+	above.children[slices.Index(above.children[:], leaf.parent)] = sibling
+	for to := fork.parent; to != 0; {
+		n := l.edit(to)
+		if n.name == leaf.name {
+			n.name = l.at(sibling).name
+		}
+		n.extent, to = l.at(n.children[0]).join(l.at(n.children[1]).extent), n.parent
 	}
 }
 
@@ -195,17 +233,35 @@ func (l *ledger) setCut(cut wire.Commit) {
 
 // forget is for a ledger that no other goroutine has seen.
 func (l *ledger) forget(prefix string, released wire.Commit) {
+	l.forgotten = l.forgotten.with(prefix, released)
+}
+
+// A forgottenList is never changed.
+type forgottenList []forgotten
+
+func (list forgottenList) with(prefix string, released wire.Commit) forgottenList {
 	if released == 0 {
-		return
+		return list
 	}
-	l.forgotten = append(slices.Clone(l.forgotten), forgotten{prefix, released})
-	if len(l.forgotten) > maxForgotten {
-		a, b := l.forgotten[0], &l.forgotten[1]
+	list = append(slices.Clone(list), forgotten{prefix, released})
+	if len(list) > maxForgotten {
+		a, b := list[0], &list[1]
 		for b.released = max(a.released, b.released); !strings.HasPrefix(a.prefix, b.prefix); {
 			b.prefix = b.prefix[:len(b.prefix)-1]
 		}
-		l.forgotten = l.forgotten[1:]
+		list = list[1:]
 	}
+	return list
+}
+
+// widen adds to a prefix's extent what may have been released of topics that are forgotten.
+func (list forgottenList) widen(e extent, prefix []byte) extent {
+	for _, f := range list {
+		if n := min(len(prefix), len(f.prefix)); string(prefix[:n]) == f.prefix[:n] {
+			e.began, e.released = 1, max(e.released, f.released)
+		}
+	}
+	return e
 }
 
 // prefix returns the extent of a prefix. Any record that oldest and newest miss
@@ -215,12 +271,7 @@ func (l *ledger) prefix(prefix []byte) extent {
 	if to := l.beneath(prefix); to != 0 {
 		e = l.at(to).extent
 	}
-	for _, f := range l.forgotten {
-		if n := min(len(prefix), len(f.prefix)); string(prefix[:n]) == f.prefix[:n] {
-			e.began, e.released = 1, max(e.released, f.released)
-		}
-	}
-	return e
+	return l.forgotten.widen(e, prefix)
 }
 
 // Account implements logread.Ledger.
@@ -241,7 +292,7 @@ func (l *ledger) Account(read *wire.Fetch) logread.Account {
 func (l *ledger) Released(topic []byte) wire.Commit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if to := l.descend(topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).topic)) == string(topic) {
+	if to := l.descend(topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).name)) == string(topic) {
 		n := l.at(to)
 		if n.oldest == none {
 			return n.released
@@ -260,7 +311,7 @@ func (l *ledger) Topics(prefix []byte, most int) (topics [][]byte) {
 		case len(topics)+len(open) > most:
 			return nil
 		case open[0]&leafLink != 0:
-			topics = append(topics, l.names.of(n.topic))
+			topics = append(topics, l.names.of(n.name))
 		default:
 			open = append(open, n.children[:]...)
 		}

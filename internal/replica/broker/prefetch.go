@@ -97,13 +97,13 @@ func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 	for _, hash := range hashes {
 		ref := t.index.Guess(hash)
 		if guesses = append(guesses, ref); ref != 0 {
-			flat.Fetch(&t.names.spans[ref-1])
 			flat.Fetch(t.pool.At(ref))
+			flat.Fetch(&t.pool.At(ref).last) // it may lie in the next cache line
 		}
 	}
 	for _, ref := range guesses {
 		if ref != 0 {
-			flat.FetchBytes(t.names.of(ref))
+			flat.FetchBytes(t.name(ref))
 		}
 	}
 	return guesses

@@ -61,7 +61,7 @@ func (b *Broker) releaseTopics(n int) {
 		s.current = finding{through: b.commit}
 		b.aim()
 	}
-	for ; n > 0 && s.visited < b.topics.len(); n-- {
+	for ; n > 0 && s.visited < b.topics.slots; n-- {
 		if s.visited%sweepBatch == 0 {
 			r.ledger.prefetch(flat.Ref(s.visited + 1))
 		}
@@ -72,7 +72,7 @@ func (b *Broker) releaseTopics(n int) {
 			}
 		}
 	}
-	if s.visited == b.topics.len() {
+	if s.visited == b.topics.slots {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.horizon.commit)
 		r.silences.ease(b.time)
@@ -118,7 +118,7 @@ func (b *Broker) aim() {
 // commit number at or before its oldest unread record that is not a kept one.
 func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 	r, t := &b.release, *b.topics.pool.At(ref)
-	read := b.readThrough(b.topics.names.of(ref))
+	read := b.readThrough(b.topics.name(ref))
 	if t.first <= r.horizon.commit {
 		e, _ := r.ledger.topic(ref)
 		if through := max(min(read, r.horizon.commit), r.cut.commit); through >= t.first {
@@ -137,7 +137,7 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 		if e.oldest, e.newest = t.first, t.last; t.empty() {
 			e.oldest = none
 		}
-		r.ledger.set(&b.topics.names, ref, e)
+		r.ledger.set(&b.topics, ref, e)
 	}
 	unread = max(t.first, read+1)
 	if t.first <= r.kept.through {
@@ -194,16 +194,16 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 	l := &ledger{swept: old.swept, cut: old.cut, forgotten: old.forgotten}
 	silent := silences{shift: r.silences.shift, eased: r.silences.eased}
 	var released wire.Commit
-	for ref, next := flat.Ref(1), 0; int(ref) <= b.topics.len(); ref++ {
+	for ref, next := flat.Ref(1), 0; int(ref) <= b.topics.slots; ref++ {
 		e, entered := old.topic(ref)
 		if next == len(was) || was[next] != ref {
 			last := b.topics.pool.At(ref).last
-			old.set(&b.topics.names, ref, extent{began: 1, released: last, oldest: none})
+			old.set(&b.topics, ref, extent{began: 1, released: last, oldest: none})
 			released = max(released, last)
 			continue
 		}
 		if next++; entered {
-			l.set(&left.names, flat.Ref(next), e)
+			l.set(left, flat.Ref(next), e)
 		}
 		for _, v := range r.silences.byTopic[ref] {
 			silent.add(flat.Ref(next), v, 0)
@@ -245,7 +245,7 @@ func captureRelease(b *Broker) image {
 		e.Uint(uint64(count))
 		for i := range count {
 			n := leaves.At(flat.Ref(i + 1))
-			if e.Bool(n.topic != 0); n.topic != 0 {
+			if e.Bool(n.name != 0); n.name != 0 {
 				e.Uints(uint64(n.released), uint64(n.began+1), uint64(n.oldest+1))
 			}
 		}
@@ -261,13 +261,14 @@ func loadRelease(b *Broker, d *flat.Decoder) {
 	for range d.List("forgotten prefixes", maxForgotten) {
 		l.forget(string(text(d)), wire.Commit(d.Uint()))
 	}
-	for i := range d.List("leaves", uint64(b.topics.len())) {
-		if ref := flat.Ref(i + 1); d.Bool() {
-			l.set(&b.topics.names, ref, extent{released: wire.Commit(d.Uint()), began: wire.Commit(d.Uint() - 1), oldest: wire.Commit(d.Uint() - 1), newest: b.topics.pool.At(ref).last})
+	for i := range d.List("leaves", uint64(b.topics.slots)) {
+		l.grow(i + 1)
+		if ref := flat.Ref(i + 1); d.Bool() && b.topics.pool.At(ref).name != 0 {
+			l.set(&b.topics, ref, extent{released: wire.Commit(d.Uint()), began: wire.Commit(d.Uint() - 1), oldest: wire.Commit(d.Uint() - 1), newest: b.topics.pool.At(ref).last})
 		}
 	}
 	r.ledger = l
-	r.silences.decode(d, uint64(b.topics.len()))
+	r.silences.decode(d, uint64(b.topics.slots))
 	r.kept.decode(d)
 	for ref, c := range b.consumers.all() {
 		b.waive(ref, c.waived)

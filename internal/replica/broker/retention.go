@@ -78,8 +78,8 @@ func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
 	}
 	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+elapsed/every)) }
 	if b.format >= wire.Format2 {
-		n := share(max(sweepEvery, sweepPass/time.Duration(b.topics.len()+1)))
-		if needed := int64(b.topics.len()) * int64(size) * sweepsPerKeep / max(1, b.limits.KeepBytes); !b.table.Frozen() {
+		n := share(max(sweepEvery, sweepPass/time.Duration(b.topics.slots+1)))
+		if needed := int64(b.topics.slots) * int64(size) * sweepsPerKeep / max(1, b.limits.KeepBytes); !b.table.Frozen() {
 			n = min(n, share(sweepAtEase)+int(min(needed, sweepMost)))
 		}
 		if b.format >= wire.Format3 && (empty || n > sweepStep) {
@@ -116,15 +116,15 @@ func (b *Broker) sweepTopics(n int) {
 	if s.visited == 0 {
 		s.current = finding{through: b.commit}
 	}
-	for ; n > 0 && s.visited < b.topics.len(); n-- {
+	for ; n > 0 && s.visited < b.topics.slots; n-- {
 		s.visited++
 		ref := flat.Ref(s.visited)
 		t := b.topics.pool.At(ref)
-		if t.last > floor && t.first <= s.current.through && b.consumers.slowestOf(b.topics.names.of(ref)) == nil {
+		if t.last > floor && t.first <= s.current.through && b.consumers.slowestOf(b.topics.name(ref)) == nil {
 			s.current = finding{through: t.first - 1, topic: ref}
 		}
 	}
-	if s.visited == b.topics.len() {
+	if s.visited == b.topics.slots {
 		s.done, s.visited = s.current, 0
 	}
 }
@@ -152,7 +152,7 @@ type Pin struct {
 func (b *Broker) pin() Pin {
 	pin := Pin{Commit: b.commit}
 	if f := b.retention.sweep.done; f.topic != 0 {
-		topic := b.topics.names.of(f.topic)
+		topic := b.topics.name(f.topic)
 		pin = Pin{Commit: f.through, Topic: string(topic)}
 		if c := b.consumers.slowestOf(topic); c != nil && b.format >= wire.Format2 {
 			pin = Pin{Commit: f.through, Consumer: c.name}

@@ -42,6 +42,7 @@ var sections = []section{
 	mqttSection,
 	discardsSection,
 	writersSection,
+	deletionsSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

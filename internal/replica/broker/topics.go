@@ -22,50 +22,50 @@ var topicSeed = maphash.MakeSeed()
 
 func topicHash(name []byte) uint64 { return maphash.Bytes(topicSeed, name) }
 
-// topics numbers topics from 1 in order of first use.
+// topics numbers topics from 1 in order of first use. The number of a deleted one is used again.
 type topics struct {
 	names names
 	pool  flat.Pool[topic]
 	index flat.Index
+	count int
+	slots int      // the highest number so far
+	free  flat.Ref // the last to be deleted; its records is the number of the one before
 
-	made    map[uint64]uint32 // how many each maker has
-	further int               // topics beyond their maker's FirstTopics
+	made    map[uint64]int // how many each maker has
+	further int            // topics beyond their maker's FirstTopics
 }
 
 type topic struct {
+	name    nameRef     // 0 once it is deleted
 	records uint64      // ever written, and so the next offset
 	first   wire.Commit // it has no retained record below this commit number
 	last    wire.Commit // the commit number of its latest record
 	maker   uint64      // a hash of the credential that first wrote to it; 0 in format 1
 }
 
-// names only grows, so a copy of it can be read while the original is added to.
-type names struct {
-	text  []byte
-	spans []uint64 // start<<8 | length, for topic i+1
-}
+func (t *topics) name(ref flat.Ref) []byte { return t.names.of(t.pool.At(ref).name) }
 
-func (n *names) of(ref flat.Ref) []byte {
-	span := n.spans[ref-1]
-	return n.text[span>>8:][:span&0xff]
-}
-
-func (t *topics) len() int { return len(t.names.spans) }
+func (t *topics) len() int { return t.count }
 
 // find returns the topic with this name, or 0.
 func (t *topics) find(name []byte) flat.Ref {
-	return t.index.Find(topicHash(name), func(ref flat.Ref) bool { return bytes.Equal(t.names.of(ref), name) })
+	return t.index.Find(topicHash(name), func(ref flat.Ref) bool { return bytes.Equal(t.name(ref), name) })
 }
 
 func (t *topics) add(name []byte, v topic) flat.Ref {
-	ref := t.pool.Alloc()
+	ref := t.free
+	if ref != 0 {
+		t.free = flat.Ref(t.pool.At(ref).records)
+	} else {
+		ref = t.addSlot()
+	}
+	v.name = t.names.add(name)
 	*t.pool.Edit(ref) = v
-	t.names.spans = append(t.names.spans, uint64(len(t.names.text))<<8|uint64(len(name)))
-	t.names.text = append(t.names.text, name...)
+	t.count++
 	t.index.Add(topicHash(name), ref)
 	if v.maker != 0 {
 		if t.made == nil {
-			t.made = make(map[uint64]uint32)
+			t.made = make(map[uint64]int)
 		}
 		if t.made[v.maker]++; t.made[v.maker] > FirstTopics {
 			t.further++
@@ -74,11 +74,30 @@ func (t *topics) add(name []byte, v topic) flat.Ref {
 	return ref
 }
 
+func (t *topics) addSlot() flat.Ref {
+	t.slots++
+	return t.pool.Alloc()
+}
+
+func (t *topics) remove(ref flat.Ref) {
+	v := *t.pool.At(ref)
+	t.index.Remove(topicHash(t.name(ref)), ref)
+	t.names.remove(v.name)
+	*t.pool.Edit(ref), t.free = topic{records: uint64(t.free)}, ref
+	t.count--
+	if t.made[v.maker] > FirstTopics {
+		t.further--
+	}
+	if v.maker != 0 {
+		uncount(t.made, v.maker)
+	}
+}
+
 // topicFor returns the topic of the running command's write, or 0 if it is new
 // and there is no room for it. It tries guess first, which may be any number.
 func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 	t := &b.topics
-	if guess != 0 && int(guess) <= t.len() && bytes.Equal(t.names.of(guess), name) {
+	if guess != 0 && int(guess) <= t.slots && len(name) > 0 && bytes.Equal(t.name(guess), name) {
 		return guess
 	}
 	if ref := t.find(name); ref != 0 || t.len() >= b.limits.Topics {
@@ -88,7 +107,7 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 		return t.add(name, topic{})
 	}
 	maker := flat.Hash(&b.walk.command.Key) | 1
-	if further := int(t.made[maker]) - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further {
+	if further := t.made[maker] - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further {
 		return 0
 	}
 	return t.add(name, topic{maker: maker})
@@ -102,14 +121,13 @@ func (b *Broker) topicMark(ref flat.Ref, name []byte) uint64 {
 	return uint64(ref) << 40
 }
 
-// dropTopics forgets the topics that begin with prefix, but for those written to
-// since the operator looked and, unless discard is set, those with retained
-// records. It numbers the others afresh, so it takes time in proportion to them.
+// dropTopics is beginDeletion for entries of format 2. It numbers the other topics
+// afresh, so it takes time in proportion to them.
 func (b *Broker) dropTopics(prefix string, discard bool) {
 	var left topics
 	var was []flat.Ref
 	for i := range b.topics.len() {
-		name, t := b.topics.names.of(flat.Ref(i+1)), b.topics.pool.At(flat.Ref(i+1))
+		name, t := b.topics.name(flat.Ref(i+1)), b.topics.pool.At(flat.Ref(i+1))
 		if !hasPrefix(name, prefix) || b.unseen(t.last) || !discard && (t.last > b.Floor() || !t.empty()) {
 			left.add(name, *t)
 			was = append(was, flat.Ref(i+1))
@@ -121,14 +139,14 @@ func (b *Broker) dropTopics(prefix string, discard bool) {
 }
 
 func (t *topics) bytes() int64 {
-	return int64(cap(t.names.text)+8*cap(t.names.spans)+24*len(t.made)) + t.pool.Bytes() + t.index.Bytes()
+	return t.names.bytes() + int64(24*len(t.made)) + t.pool.Bytes() + t.index.Bytes()
 }
 
-func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.View[topic]) {
-	e.Uint(uint64(len(names.spans)))
-	for i := range names.spans {
+func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.View[topic], slots int) {
+	e.Uint(uint64(slots))
+	for i := range slots {
 		t := view.At(flat.Ref(i + 1))
-		e.Bytes(names.of(flat.Ref(i + 1)))
+		e.Bytes(names.of(t.name))
 		if e.Uints(t.records, uint64(t.first), uint64(t.last)); format >= wire.Format2 {
 			e.Word(t.maker)
 		}
@@ -145,6 +163,10 @@ func (t *topics) decode(d *flat.Decoder, format wire.Format) {
 		if format >= wire.Format2 {
 			v.maker = d.Word()
 		}
+		if len(name) == 0 && v.last == 0 && format >= wire.Format3 {
+			*t.pool.Edit(t.addSlot()) = v
+			continue
+		}
 		t.add(name, v)
 	}
 }
@@ -156,15 +178,15 @@ type Topic struct {
 	Last    wire.Commit // the commit number of the latest record
 }
 
-// Topics captures the topics that begin with prefix, in order of first use.
+// Topics captures the topics that begin with prefix.
 // The capture is cheap, and any goroutine may range over it, once.
 func (b *Broker) Topics(prefix string) iter.Seq[Topic] {
-	names, view := b.topics.names, b.topics.pool.Freeze()
+	names, view, slots := b.topics.names, b.topics.pool.Freeze(), b.topics.slots
 	return func(yield func(Topic) bool) {
 		defer view.Release()
-		for i := range names.spans {
-			ref := flat.Ref(i + 1)
-			if name, t := names.of(ref), view.At(ref); hasPrefix(name, prefix) && !yield(Topic{string(name), t.records, t.last}) {
+		for i := range slots {
+			t := view.At(flat.Ref(i + 1))
+			if name := names.of(t.name); t.name != 0 && hasPrefix(name, prefix) && !yield(Topic{string(name), t.records, t.last}) {
 				return
 			}
 		}

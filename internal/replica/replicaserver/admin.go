@@ -146,9 +146,24 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 	})
 	select {
 	case err := <-outcome:
+		if err == nil && change.DeleteTopics != nil {
+			return admin.Changed{Commit: uint64(commit)}, b.awaitDeletions(ctx)
+		}
 		return admin.Changed{Commit: uint64(commit)}, operatorError(err)
 	case <-ctx.Done():
 		return admin.Changed{}, fmt.Errorf("%w: the change may yet be committed: %w", admin.ErrNotServing, ctx.Err())
+	}
+}
+
+// awaitDeletions waits until the topics that operators have deleted are gone.
+func (b backend) awaitDeletions(ctx context.Context) error {
+	for deleting := true; ; time.Sleep(replica.TickInterval) {
+		if _, err := b.query(func(state *broker.Broker) { deleting = state.Deleting() }); err != nil || !deleting {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("%w: the topics are still being deleted: %w", admin.ErrNotServing, err)
+		}
 	}
 }
 

@@ -1,0 +1,169 @@
+package broker
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 3 on, the topics of a prefix are deleted a few with each entry, so that no
+// write waits for it. A deletion goes over all topics twice. The first pass releases those
+// that are to go, and finds their last record. The ledger then remembers that for the
+// prefix as a whole, and the second pass removes them. One that is written to meanwhile stays.
+type deletion struct {
+	prefix   string
+	discard  bool        // topics with retained records go too
+	through  wire.Commit // no topic goes that has a later record
+	released wire.Commit // the last record of those found so far
+	removing bool        // it is in its second pass
+	visited  int         // topics, in this pass
+}
+
+const (
+	// One step looks at deletionStep topics, and one that is to go counts as deletedTopicCost of them.
+	// An entry that has commands takes an eighth of a step.
+	deletionStep     = 1 << 15
+	deletedTopicCost = 64
+	maxDeletions     = 64
+)
+
+// ErrTooManyDeletions is why a deletion of topics did not begin.
+var ErrTooManyDeletions = errors.New("too many deletions of topics are under way; try again in a few seconds")
+
+// Deleting reports whether a deletion of topics is under way. It goes on only with further entries.
+func (b *Broker) Deleting() bool { return len(b.deletions) > 0 }
+
+// beginDeletion deletes the topics that begin with prefix, but for those written to since
+// the operator looked and, unless discard is set, those with retained records.
+func (b *Broker) beginDeletion(prefix string, discard bool) error {
+	if len(b.deletions) == maxDeletions {
+		return ErrTooManyDeletions
+	}
+	d := deletion{prefix: prefix, discard: discard, through: b.Floor()}
+	if discard {
+		if err := b.discard(prefix); err != nil {
+			return err
+		}
+		d.through = b.walk.at
+	}
+	if b.unseen(d.through) {
+		d.through = b.walk.command.Heard
+	}
+	b.deletions = append(b.deletions, d)
+	b.continueDeletions(deletionStep)
+	return nil
+}
+
+// continueDeletions does about so much work on the oldest deletions.
+func (b *Broker) continueDeletions(work int) {
+	for ; work > 0 && len(b.deletions) > 0; work-- {
+		d := &b.deletions[0]
+		switch {
+		case d.visited < b.topics.slots:
+			d.visited++
+			if b.visitToDelete(d, flat.Ref(d.visited)) {
+				work -= deletedTopicCost
+			}
+		case !d.removing && d.released != 0:
+			b.forgetPrefix(d.prefix, d.released)
+			d.through, d.removing, d.visited = d.released, true, 0
+		default:
+			b.fold(uint64(b.topics.len()), uint64(d.released))
+			b.deletions = slices.Delete(b.deletions, 0, 1)
+		}
+	}
+}
+
+// visitToDelete reports whether the topic is one of those that go.
+func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
+	r, t := &b.release, *b.topics.pool.At(ref)
+	if t.name == 0 || t.last > d.through || !t.empty() && (d.removing || !d.discard) || !hasPrefix(b.topics.name(ref), d.prefix) {
+		return false
+	}
+	if d.removing {
+		r.ledger.remove(ref)
+		b.topics.remove(ref)
+		b.retention.sweep.forget(ref)
+		return true
+	}
+	if t.first <= r.kept.through {
+		r.kept.releases++
+	}
+	r.silences.forget(ref, t.last)
+	b.topics.pool.Edit(ref).first, d.released = t.last+1, max(d.released, t.last)
+	r.ledger.set(&b.topics, ref, extent{began: 1, released: t.last, oldest: none, newest: t.last})
+	return true
+}
+
+func (s *sweep) forget(ref flat.Ref) {
+	for _, f := range []*finding{&s.done, &s.current} {
+		if f.topic == ref {
+			f.topic = 0
+		}
+	}
+}
+
+// forgetPrefix has the ledger remember only that some topics of a prefix were released up to a
+// commit number. That is vaguer for a narrower prefix, and a position that has missed nothing must
+// not suffer for it. This looks at every named position, unless none of them can be narrower.
+func (b *Broker) forgetPrefix(prefix string, released wire.Commit) {
+	l := b.release.ledger
+	vaguer := l.forgotten.with(prefix, released)
+	merged := len(vaguer) == len(l.forgotten)
+	if merged || slices.ContainsFunc(b.consumers.lengths[min(len(prefix), wire.MaxTopic)+1:], func(count int32) bool { return count > 0 }) {
+		for ref, c := range b.consumers.all() {
+			if !merged && (c.position >= released || !strings.HasPrefix(c.prefix, prefix)) {
+				continue
+			}
+			exact := l.prefix([]byte(c.prefix))
+			if vague := vaguer.widen(exact, []byte(c.prefix)).released; vague > c.position && !l.misses(exact, c.position, c.waived) {
+				b.waive(ref, max(c.waived, vague))
+			}
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.forgotten = vaguer
+}
+
+// A deleted topic stays in the checkpoint's list, without a name. Its count of records is the number of the next free one.
+//
+//	| the first free topic | (prefix | discard | through | released | removing | visited)... |
+var deletionsSection = section{
+	name: "deletions", since: wire.Format3,
+	capture: func(b *Broker) image {
+		free, list := b.topics.free, slices.Clone(b.deletions)
+		if free == 0 && len(list) == 0 {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) {
+			e.Uints(uint64(free), uint64(len(list)))
+			for _, d := range list {
+				e.Bytes([]byte(d.prefix))
+				e.Bool(d.discard)
+				e.Uints(uint64(d.through), uint64(d.released))
+				e.Bool(d.removing)
+				e.Uint(uint64(d.visited))
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		t := &b.topics
+		t.free = flat.Ref(d.AtMost("a topic number", uint64(t.slots)))
+		for ref, left := uint64(t.free), t.slots-t.count; ref != 0; ref, left = t.pool.At(flat.Ref(ref)).records, left-1 {
+			if left == 0 || ref > uint64(t.slots) || t.pool.At(flat.Ref(ref)).name != 0 {
+				d.Fail("topic %d is not free", ref)
+				return
+			}
+		}
+		for range d.List("deletions", maxDeletions) {
+			b.deletions = append(b.deletions, deletion{
+				prefix: string(text(d)), discard: d.Bool(), through: wire.Commit(d.Uint()), released: wire.Commit(d.Uint()),
+				removing: d.Bool(), visited: int(d.AtMost("a topic number", uint64(t.slots))),
+			})
+		}
+	},
+}

@@ -1,0 +1,107 @@
+package broker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// manyTopics returns a primary in whose ledger are so many topics under each prefix, each with one unread record.
+func manyTopics(count int, prefixes ...string) *primary {
+	p := newPrimary2(func(l *Limits) { l.KeepBytes, l.Topics = 0, MaxTopics })
+	p.head.Format = uint8(wire.Format3)
+	for i := 0; i < count; i += wire.MaxWindow {
+		for _, prefix := range prefixes {
+			var writes []wire.Write
+			for j := range wire.MaxWindow {
+				writes = append(writes, newWrite(fmt.Sprint(prefix, (i+j)*7919%10_000_019), "x"))
+			}
+			p.commitEntry(p.visitNow(fmt.Sprint("gw", i%1000), writes...).Append(p.verdicts()))
+		}
+	}
+	for passes := 0; passes < 2; p.now += time.Second {
+		if p.commitEntry(nil); !p.Sweeping() {
+			passes++
+		}
+	}
+	return p
+}
+
+func (p *primary) topicNames(prefix string) (names []string) {
+	for topic := range p.Topics(prefix) {
+		names = append(names, topic.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func TestTopicsAreDeletedAFewWithEachEntry(t *testing.T) {
+	const count = 8000
+	p := manyTopics(count, "junk/", "good/")
+	good, before := p.topicNames("good/"), p.Topics("junk/")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
+	p.put(t, "junk/7919") // it stays, since it is written to meanwhile
+	for left := 2 * count; p.Deleting(); left = p.topics.len() {
+		if p.commitEntry(nil); left-p.topics.len() > deletionStep/deletedTopicCost {
+			t.Fatalf("one entry deleted %d topics", left-p.topics.len())
+		}
+		p.requireRestartChangesNothing(t)
+	}
+	if junk := p.topicNames("junk/"); !slices.Equal(junk, []string{"junk/7919"}) || !slices.Equal(p.topicNames("good/"), good) {
+		t.Fatalf("%d junk topics are left, of %d topics", len(junk), p.topics.len())
+	}
+	if listed := len(slices.Collect(before)); listed != count {
+		t.Errorf("a list that was begun before has %d topics", listed)
+	}
+	ledger := p.release.ledger
+	if in := len(ledger.Topics([]byte("good/"), 2*count)); in != count || len(ledger.Topics([]byte("junk/"), 2*count)) != 1 {
+		t.Errorf("the ledger has %d good topics, or junk ones", in)
+	}
+
+	for i := range 100 {
+		p.put(t, fmt.Sprint("junk/", i*7919))
+	}
+	p.pass(time.Second)
+	p.requireRestartChangesNothing(t)
+	for topic := range p.Topics("junk/") {
+		if want := 1 + 2*uint64(wire.Flag(topic.Name == "junk/7919", 1)); topic.Records != want {
+			t.Errorf("%+v, want %d records", topic, want)
+		}
+	}
+	if p.topics.slots != 2*count {
+		t.Errorf("%d topic numbers are in use", p.topics.slots)
+	}
+}
+
+func TestDeletedTopicsGiveBackTheMemoryOfTheirNames(t *testing.T) {
+	p := manyTopics(20_000, "junk/")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
+	for p.Deleting() {
+		p.commitEntry(nil)
+	}
+	if left := p.topics.names.bytes(); left > nameChunk || p.topics.len() != 0 || len(p.topics.made) != 0 || p.topics.further != 0 {
+		t.Errorf("%d bytes of names are left, for %d topics of %d makers", left, p.topics.len(), len(p.topics.made))
+	}
+}
+
+func BenchmarkLongestEntryOfADeletion(b *testing.B) {
+	for _, prefix := range []string{"junk/7919", "junk/"} {
+		b.Run(prefix, func(b *testing.B) {
+			var longest time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				p := manyTopics(1_000_000, "junk/")
+				b.StartTimer()
+				for commands := p.operatorNow(AppendDropTopics(nil, prefix, true)); commands != nil || p.Deleting(); commands = nil {
+					began := time.Now()
+					p.commitEntry(commands)
+					longest = max(longest, time.Since(began))
+				}
+			}
+			b.ReportMetric(longest.Seconds()*1000, "ms/entry")
+		})
+	}
+}
