@@ -25,6 +25,9 @@ const (
 
 // A Conn is one client's connection, or what stands for one at a door that has none.
 type Conn struct {
+	// HeldUntil belongs to a door that tells its client that requests are held: it has done so for those that arrive before then.
+	HeldUntil time.Duration
+
 	identity    Identity
 	terms       *Terms
 	closer      Closer // nil for a visit

@@ -73,3 +73,16 @@ func TestRefusedGatewaysSendLittle(t *testing.T) {
 	}
 	f.measure(0)
 }
+
+func TestAWindowIsNotRepeatedWhileItIsHeldAsLongAsTheLast(t *testing.T) {
+	f := newFleet(t, true, 3, 100, 30*time.Second, nil)
+	f.run(time.Minute)
+	f.commitTime = 5 * time.Second
+	f.run(2 * time.Minute)
+	submits, made := f.submits, f.made
+	f.run(5 * time.Minute)
+	if each := float64(f.submits-submits) / float64(f.made-made); each > 1.3 {
+		t.Errorf("each write took %.1f datagrams", each)
+	}
+	f.measure(0)
+}

@@ -68,6 +68,7 @@ func NewDesk(core *edge.Core, random seal.Random, staged func()) *Desk {
 // An asker is one request's way back.
 type asker struct {
 	desk     *Desk
+	conn     *edge.Conn
 	route    Route
 	back     seal.Return
 	arrived  time.Duration
@@ -151,6 +152,7 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		d.stage(k, word(wire.TypeCutOff))
 		return d.core.Wasted(now, conn) > 0
 	}
+	k.conn = conn
 	out := d.core.Receive(now, conn, &a.request, k)
 	switch {
 	case k.answered || a.request.Quiet() || out.Ticket || a.sealed.Frame.Type() == wire.TypePing:
@@ -168,8 +170,13 @@ type word wire.Type
 
 func (w word) Append(b []byte) []byte { return wire.AppendEmpty(b, wire.Type(w)) }
 
-// hold asks a gateway to stay, unless another edge might serve it better.
+// hold asks a gateway to stay, unless another edge might serve it better. One word serves
+// for all its requests that had come by then, or were just about to.
 func (d *Desk) hold(now time.Duration, k *asker) {
+	if k.arrived < k.conn.HeldUntil {
+		return
+	}
+	k.conn.HeldUntil = now + edge.TickInterval
 	if d.core.Uplink.InTouch(now) {
 		d.Held++
 		d.stage(k, word(wire.TypeHeld))

@@ -180,6 +180,17 @@ func TestNoWasteFillsTheGuard(t *testing.T) {
 	}
 }
 
+func TestOneHeldServesAWholeWindow(t *testing.T) {
+	g := newBench(t).gateway("meter")
+	for _, what := range []string{"the window", "its repeat"} {
+		for request := range wire.RequestNum(3) {
+			g.arrive(g.seal(write("meter", request+1)))
+		}
+		g.pass(2 * heldAfter)
+		g.expect(what, "held")
+	}
+}
+
 func TestHeldLeavesCreditForTheLargestAnswer(t *testing.T) {
 	for _, m := range []*wire.Submit{{Session: 5}, {Nonce: wire.Nonce{1}, Since: 1, Window: 1}} {
 		g := newBench(t).gateway("g")

@@ -9,6 +9,9 @@ import (
 const (
 	// leastHeldWait is the least wait before repeating what an edge holds.
 	leastHeldWait = 750 * time.Millisecond
+	// A window that is held is expected to be held as long as the one before. It is not repeated
+	// for half as long again, up to mostHeldWait, since an edge with a long queue has enough to do.
+	mostHeldWait = 10 * time.Second
 	// leastRenewal is how old a ticket must be before an unsealed hint can have it replaced.
 	leastRenewal = 10 * time.Second
 
@@ -48,6 +51,8 @@ type datagrams struct {
 	quietSince time.Duration // the first such request
 	triedAt    time.Duration // the first to the present edge
 	heldAt     time.Duration // when an edge last said Held
+	heldSince  time.Duration // when it first said so of the present window; 0 if it has not
+	lastHeld   time.Duration // how long the window before was held
 	held       bool          // that is the last thing heard
 	queued     bool          // it has been heard since nothing was unanswered
 	misses     uint8         // silent timeouts in a row
@@ -228,6 +233,25 @@ func (r *Router) Unreachable(now time.Duration, edge int) bool {
 	return true
 }
 
+func (d *datagrams) timeHold(now time.Duration, reply Reply, sentAt time.Duration) {
+	switch {
+	case reply == Held && d.heldSince == 0:
+		d.heldSince = now
+	case reply == Answer && d.heldSince != 0:
+		d.lastHeld, d.heldSince = now-d.heldSince, 0
+	case reply == Answer && sentAt > d.heldAt:
+		d.lastHeld = 0
+	}
+}
+
+// expectedUntil returns until when a held window is waited for without a repeat, or 0.
+func (d *datagrams) expectedUntil() time.Duration {
+	if d.heldSince == 0 {
+		return 0
+	}
+	return d.heldSince + min(d.lastHeld*3/2, mostHeldWait)
+}
+
 func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt time.Duration) {
 	d, trip := &r.datagrams, now-sentAt
 	r.edges.answered(edge)
@@ -246,6 +270,7 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 			r.pace.backoff, d.heldAt, d.queued = backoff, now, true
 		}
 	}
+	d.timeHold(now, reply, sentAt)
 	if reply == Answer {
 		if d.answers, r.pace.backoff = d.answers+1, 0; d.large {
 			d.largeMisses = 0

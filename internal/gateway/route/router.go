@@ -153,7 +153,7 @@ func (r *Router) RepeatAt(sentAt time.Duration) time.Duration {
 	case r.path.Edge == none:
 		return Never
 	case r.path.Datagram && d.held && sentAt <= d.heldAt:
-		return d.heldAt + max(2*r.pace.timeout(true), r.pace.grown(leastHeldWait, maxBackedOff))
+		return max(d.heldAt+max(2*r.pace.timeout(true), r.pace.grown(leastHeldWait, maxBackedOff)), d.expectedUntil())
 	case r.path.Datagram:
 		return sentAt + max(r.pace.timeout(true), d.silentWait())
 	case r.need.Bytes > smallWindow && s.uploading():
