@@ -57,8 +57,7 @@ func fleetOf(id *Identity) string {
 
 // A habit is how much a credential usually sends.
 type habit struct {
-	bytes  float32 // within about usualSpan
-	tokens float32 // what it may send now within its usual rate
+	bytes float32 // within about usualSpan
 	// pace is 0 for up to 8 KiB of those, and one more for each four times as much. It
 	// moves by one step a second at most, so that a single burst makes no habit.
 	pace         uint8
@@ -76,21 +75,10 @@ func (h *habit) add(now time.Duration, size int) {
 	h.bytes += float32(size)
 }
 
-// A Sharing is a way to form cohorts.
-type Sharing uint8
-
-// The ways.
-const (
-	ByFleetAndPace Sharing = iota // each fleet and pace has a share by what it usually sends
-	ByFleet                       // fleets have equal shares
-	ByOwnRate                     // what is within its credential's usual rate goes before all the rest
-)
-
 // cohorts are those that have had traffic lately.
 type cohorts struct {
-	sharing Sharing
-	byKey   map[cohortKey]*cohort
-	list    []*cohort
+	byKey map[cohortKey]*cohort
+	list  []*cohort
 	// whole is what they usually send together, or half of what they have just sent if that is more.
 	whole    float64
 	reviewed time.Duration
@@ -106,20 +94,8 @@ func (cs *cohorts) place(now time.Duration, conn *Conn, size int) {
 	} else {
 		h.add(now, size)
 	}
-	rate := 1.5 * h.bytes / float32(usualSpan.Seconds())
-	h.tokens = min(h.tokens+rate*float32((now-h.noted).Seconds()), rate+placeBytes)
 	h.noted = now
 	key := cohortKey{fleet: conn.fleet, pace: h.pace, priority: conn.identity.Priority}
-	switch cs.sharing {
-	case ByFleet:
-		key.pace = 0
-	case ByOwnRate:
-		key.fleet, key.pace = "", 0
-		if h.tokens >= float32(size) {
-			key.pace, h.tokens = 1, h.tokens-float32(size)
-		}
-	default:
-	}
 	if f.first == nil && (f.cohort == nil || f.cohort.retired || f.cohort.cohortKey != key) {
 		if co := cs.find(key); co != f.cohort {
 			f.cohort, f.served = co, 0
@@ -157,13 +133,8 @@ func (cs *cohorts) find(key cohortKey) *cohort {
 // others over a third of the capacity whatever it sends.
 func (cs *cohorts) weight(co *cohort, waiting int) float64 {
 	usual := co.usual / (cs.whole + 1)
-	switch {
-	case co.priority:
+	if co.priority {
 		return usual + 1
-	case cs.sharing == ByFleet:
-		return 0.5
-	case cs.sharing == ByOwnRate:
-		return 0.1 + float64(co.pace)
 	}
 	return usual + 0.5/float64(max(waiting, 2))
 }

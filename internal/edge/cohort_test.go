@@ -68,8 +68,8 @@ func (c *crew) p99() time.Duration {
 }
 
 // overload runs crews against a primary that applies capacity writes a second, until so long after the surge began.
-func overload(t *testing.T, config Config, length time.Duration, crews ...*crew) {
-	config.Grant = capacity * 250 / 100 // about 10 ms
+func overload(t *testing.T, length time.Duration, crews ...*crew) {
+	config := Config{Grant: capacity * 250 / 100} // about 10 ms
 	w, random, named := newWorld(t, 100_000, config), rand.New(rand.NewPCG(1, 2)), 0
 	w.primary.Forget = true
 	var pipeline []wire.Batch
@@ -145,15 +145,10 @@ func TestThoseWhoseRateHasNotGrownDoNotWaitForASurge(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			const length = 8 * time.Second
-			for _, sharing := range []Sharing{ByFleet, ByOwnRate} {
-				other := crews()
-				overload(t, Config{Sharing: sharing}, length, other...)
-				t.Logf("%s, sharing %d: %v", name, sharing, other[0].p99())
-			}
 			all, applied := crews(), 0
-			overload(t, Config{}, length, all...)
-			t.Log(all[0].p99())
+			overload(t, length, all...)
 			if p99 := all[0].p99(); p99 > 50*time.Millisecond {
 				t.Errorf("their p99 was %v", p99)
 			}
@@ -169,7 +164,7 @@ func TestThoseWhoseRateHasNotGrownDoNotWaitForASurge(t *testing.T) {
 
 func TestALongSurgeEarnsNoRight(t *testing.T) {
 	meters := &crew{prefix: "meters/", count: 4000, rate: 0.5}
-	overload(t, Config{}, 4*usualSpan, meters, &crew{prefix: "video/", count: 100, rate: 1, surge: 40})
+	overload(t, 4*usualSpan, meters, &crew{prefix: "video/", count: 100, rate: 1, surge: 40})
 	if p99 := meters.p99(); p99 > 50*time.Millisecond {
 		t.Errorf("the meters' p99 was %v", p99)
 	}

@@ -48,8 +48,6 @@ type Config struct {
 	MaxBatchBytes int
 	// Grant, if set, replaces what the primary grants.
 	Grant int
-	// Sharing is how the queue is shared.
-	Sharing Sharing
 }
 
 // The default limits.
@@ -97,7 +95,7 @@ func New(config Config) *Core {
 	}, downlink{c})
 	c.commands = commands{
 		uplink:          c.Uplink,
-		queue:           queue{cohorts: cohorts{sharing: config.Sharing, byKey: make(map[cohortKey]*cohort)}},
+		queue:           queue{cohorts: cohorts{byKey: make(map[cohortKey]*cohort)}},
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes),
 		maxWaitingBytes: cmp.Or(config.MaxWaitingBytes, DefaultMaxWaitingBytes),
 	}

@@ -106,7 +106,6 @@ func (m *model) offer(each float64) {
 func (m *model) expectFullAndShort(t *testing.T, d time.Duration) {
 	t.Helper()
 	used, p99 := m.run(d)
-	t.Logf("%.3f %v", used, p99)
 	if limit := m.delay*3/2 + 2*Slack; used < 0.95 || p99 > limit {
 		t.Errorf("%.0f%% of %.0f MB/s were carried, in trips of %v where an empty pipeline takes %v", 100*used, m.rate/1e6, p99, m.delay)
 	}
