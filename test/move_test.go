@@ -40,6 +40,10 @@ func startRemoval(t *testing.T, options local.Options) *removal {
 func (m *removal) arrive(r *local.Replica) {
 	dir := m.t.TempDir()
 	m.must(os.CopyFS(dir, os.DirFS(filepath.Join(m.operator.Dir, r.Name))))
+	m.startArrival(r, dir)
+}
+
+func (m *removal) startArrival(r *local.Replica, dir string) {
 	cmd := exec.Command(localtest.Binary(m.t), "replica", "--dir", dir)
 	cmd.Stderr = m.t.Output()
 	m.must(cmd.Start())
@@ -112,6 +116,44 @@ func TestThePrimaryMovesUnderLoadWithItsWholeLog(t *testing.T) {
 	m.must(m.EachReplica((*local.Replica).Kill), local.Each(m.Edges, (*local.Node).Kill))
 	m.must(m.EachReplica((*local.Replica).Start), local.Each(m.Edges, (*local.Node).Start))
 	m.expectRecords("history", history...)
+}
+
+func TestAMoveIsCalledOffByMovingBack(t *testing.T) {
+	m := startRemoval(t, local.Options{Replicas: 3, Edges: 1})
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.operator.command(argv("status"), "has yet to move")
+	m.operator.command(argv("move 2 --host 127.0.0.1"))
+	m.operator.command(argv("status --wait"))
+	m.operator.command(argv("handover --to 2"))
+}
+
+func TestAMoveOutlivesItsOwnCrashAndTheLossOfWhatItWasCopying(t *testing.T) {
+	m := startRemoval(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 128 * config.MiB})
+	bulk, payload := m.client("bulk", 1), strings.Repeat("x", 100_000)
+	for range 400 {
+		m.publish(bulk, "history", payload)
+	}
+	_, backups := m.roles()
+	old := backups[0]
+	m.operator.command([]string{"move", old.Name, "--host", "127.0.0.2", "--copy-rate", "1MiB"})
+	m.arrive(old)
+	m.operator.awaitStatus("copying old records")
+	first := m.arrivals[old]
+	_, _ = first.Process.Kill(), first.Wait()
+
+	m.operator.command(argv("retention --max-size 4MiB"))
+	for m.status(backups[1]).Log.Floor == 0 {
+		m.publish(bulk, "history", payload)
+	}
+	m.operator.command(argv("retention --max-size 0"))
+	m.publish(bulk, "latest", "kept")
+	m.startArrival(old, first.Args[len(first.Args)-1])
+	m.settle()
+	m.operator.command([]string{"handover", "--to", old.Name})
+	m.must(backups[1].Kill())
+	m.publish(bulk, "latest", "after")
+	m.must(backups[1].Start())
+	m.expectRecords("latest", "kept", "after")
 }
 
 func TestAReplacementOnAnotherHostNeedsNoRestart(t *testing.T) {
