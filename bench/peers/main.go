@@ -52,11 +52,11 @@ type record struct {
 
 func main() {
 	commands := map[string]func([]string) error{
-		"run": run, "churn": churn, "disk": disk, "report": report,
+		"run": run, "churn": churn, "disk": disk, "report": report, "crowd": crowd, "generate-crowd": generateCrowd,
 		"serve-nats": serveNATS, "serve-dragonboat": serveDragonboat, "serve-etcd": serveEtcd,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: peers run -peer P -workload W | peers churn | peers disk | peers report <results.jsonl")
+		log.Fatal("usage: peers run -peer P -workload W | peers churn | peers crowd | peers disk | peers report <results.jsonl")
 	}
 	if err := commands[os.Args[1]](os.Args[2:]); err != nil {
 		log.Fatal(err)

@@ -23,17 +23,20 @@ func (p mqttPeer) prepare(w workload, _ []int) (func() (result, error), error) {
 	edges := p.cluster.Config.MQTTAddresses()
 	w.ClientRetries = true // the edge does, through a failover
 	return remoteLoad(w, func(conn int) (writer, error) {
-		name := "gateway-" + strconv.Itoa(conn)
-		credential, err := p.cluster.Authority.Issue(pki.Identity{Name: name, Role: pki.RoleGateway})
+		credential, err := p.cluster.Authority.Issue(pki.Identity{Name: "gateway-" + strconv.Itoa(conn), Role: pki.RoleGateway})
 		if err != nil {
 			return nil, err
 		}
-		stream, err := mqttclient.Dial(context.Background(), nil, edges[conn%len(edges)], credential.ClientTLS(pki.RoleEdge), mqtt.V311)
-		if err != nil {
-			return nil, err
-		}
-		return startPublisher(stream, name, true, "bench/"+strconv.Itoa(conn%p.topics), p.qos, w.Depth)
+		return dialMQTTGateway(edges[conn%len(edges)], credential, "bench/"+strconv.Itoa(conn%p.topics), p.qos, w.Depth)
 	})
+}
+
+func dialMQTTGateway(edge string, credential *pki.Credential, topic string, qos uint8, depth int) (writer, error) {
+	stream, err := mqttclient.Dial(context.Background(), nil, edge, credential.ClientTLS(pki.RoleEdge), mqtt.V311)
+	if err != nil {
+		return nil, err
+	}
+	return startPublisher(stream, credential.Name, true, topic, qos, depth)
 }
 
 // A publisher has a message in flight for each of its packet ids. Packets that are ready together share a write.
