@@ -56,19 +56,23 @@ const mqttFilter, mqttPosition = "a/+", "mqtt a/+"
 // startMQTT adds the MQTT clients. The second also subscribes.
 func (w *World) startMQTT() {
 	for i := range w.mqttClients {
-		c := &mqttClient{
-			w: w, Codec: mqttclient.Codec{Version: pick(w.rand, mqtt.V311, mqtt.V5)}, identity: edge.Identity{Name: fmt.Sprint("mqtt", i), Role: edge.Gateway},
-			qos: pick[uint8](w.rand, 2, 2, 2, 1), shuffles: w.chance(0.3), eager: w.chance(0.5), window: pick(w.rand, 1, 4, 20, 40),
-		}
-		c.identical = c.qos == 2 && w.chance(0.5)
-		c.device = &device{cred: &credential{name: c.identity.Name}}
-		c.template = w.oracle.newWrite(c.device, "a/0")
+		c := w.addMQTTClient()
+		c.Version, c.qos, c.window = pick(w.rand, mqtt.V311, mqtt.V5), pick[uint8](w.rand, 2, 2, 2, 1), pick(w.rand, 1, 4, 20, 40)
+		c.shuffles, c.eager, c.identical = w.chance(0.3), w.chance(0.5), c.qos == 2 && w.chance(0.5)
 		if i == 1 {
 			c.Version, c.identity.Follow, c.got = mqtt.V5, []string{"a/"}, map[wire.Commit]bool{}
 		}
-		w.mqtt = append(w.mqtt, c)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
 	}
+}
+
+// addMQTTClient returns one that does nothing by itself.
+func (w *World) addMQTTClient() *mqttClient {
+	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: fmt.Sprint("mqtt", len(w.mqtt)), Role: edge.Gateway}, qos: 2}
+	c.device = &device{cred: &credential{name: c.identity.Name}}
+	c.template = w.oracle.newWrite(c.device, "a/0")
+	w.mqtt = append(w.mqtt, c)
+	return c
 }
 
 func (c *mqttClient) tick() {

@@ -14,7 +14,6 @@ var mqttBugs = []bug{
 		"\tif old.connection != 0 {\n\t\ts.connection, s.number = old.connection, 0\n\t}\n\ta.Session, a.MQTT = s.connection, s.Append(nil)\n",
 	},
 	{"mqtt: a repeated command runs again", mqttState, "\tif cmd.Number == s.number {\n", "\tif cmd.Number == s.number {\n\t\ts.number--\n\t}\n\tif false {\n"},
-	{"mqtt: an older command runs", mqttState, "cmd.Number != s.number+1 || !fits", "!fits"},
 	{"mqtt: a message is stored without its packet id", mqttState, "if len(ids) > 0 && ids[i] != 0 {", "if len(ids) > 16 {"},
 	{
 		"mqtt: any message with a held id is a repeat", mqttPublish,

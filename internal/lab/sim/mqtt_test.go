@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// A CONNECT and a message stall on their way. The client sends the message again on another
+// connection and finishes it, and its session is forgotten. Then the first two arrive.
+func TestAStalledMQTTMessageOutlastsItsSession(t *testing.T) {
+	p := calmPlan()
+	p.Limits.Receipts = 1
+	script(t, p, func(w *World, _ []*machine) {
+		c, other := w.addMQTTClient(), w.addMQTTClient()
+		c.eager = true
+		c.publish()
+		stalled := w.dialMQTT(c)
+		c.link, stalled.up.free = stalled, w.now+10*time.Second
+		w.until("the message was sent", func() bool { return c.open })
+		stalled.left, c.open = true, false // and the edge never learns of that
+
+		for _, client := range []*mqttClient{c, other} {
+			client.link = w.dialMQTT(client)
+			w.until("a client was served", func() bool { return client.granted && len(client.outstanding) == 0 })
+		}
+		w.expect(w.oracle.reference.Stats().MQTTSessions == 1, "the first session is forgotten")
+		w.runFor(11 * time.Second)
+		w.expect(stalled.done && c.stored == 1, "the stalled connection was refused")
+	})
+}
