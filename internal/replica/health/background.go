@@ -42,6 +42,10 @@ func (m *Monitor) pace() {
 		a.rate = min(a.rate, float64(a.used)/fallShare)
 	}
 	a.rate *= math.Exp(slack * float64(m.elapsed) / float64(adaptTime))
+	// Beside writes it grows only as it is used, or work that began would flood the links before any wait showed.
+	if m.ofPrimary.rate > a.leastRate {
+		a.rate = min(a.rate, max(2*float64(a.used), m.ofPrimary.rate))
+	}
 	// Laggards return one at a time. Meanwhile the others wait, and readers may keep up with the log.
 	if first := m.ofPrimary.firstLaggard; first >= 0 && first != m.self {
 		a.rate = min(a.rate, float64(m.logRate))

@@ -21,7 +21,7 @@ type heir struct {
 
 // handoverTimeouts bounds a handover whose heir keeps getting nearer, if there is another way.
 // That way is dear: the whole pipeline is sent again, and the heir may lose the election.
-const handoverTimeouts = 16
+const handoverTimeouts = 4
 
 // Handover begins to pass the primary's part to a replica, or with -1 to the
 // best one. If that has not happened within a timeout, this one carries on.
