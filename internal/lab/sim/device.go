@@ -19,6 +19,7 @@ type device struct {
 	w      *World
 	id     int
 	cred   *credential
+	rights []string
 	window int
 	leases bool // it never yields
 	gone   bool
@@ -50,7 +51,7 @@ type device struct {
 }
 
 func (w *World) addDevice(cred *credential) *device {
-	d := &device{w: w, id: len(w.devices), cred: cred, window: pick(w.rand, 1, 2, 4, 16), leases: w.chance(w.plan.Leasing)}
+	d := &device{w: w, id: len(w.devices), cred: cred, rights: []string{"a/", "b/"}, window: pick(w.rand, 1, 2, 4, 16), leases: w.chance(w.plan.Leasing)}
 	d.issued = uint64(w.wall().UnixNano())
 	w.devices = append(w.devices, d)
 	d.boot()
@@ -195,7 +196,7 @@ func (d *device) dial(to int) {
 	if slices.ContainsFunc(d.conns, func(c *connection) bool { return c != nil }) {
 		d.w.count("client: tried another edge", 1)
 	}
-	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: []string{"a/", "b/"}, Priority: d.cred.priority, Speaks: wire.LatestFormat, Issued: d.issued}
+	id := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: d.rights, Priority: d.cred.priority, Speaks: wire.LatestFormat, Issued: d.issued}
 	d.conns[to] = d.w.connectTo(d.w.edges[to], d.proc, id, func(f wire.Frame) {
 		if err := d.core.Receive(d.now(), to, f); err != nil {
 			d.w.failf("device %d refused a frame: %v", d.id, err)

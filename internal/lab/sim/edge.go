@@ -17,6 +17,7 @@ type edgeHost struct {
 	w     *World
 	proc  *process
 	core  *edge.Core
+	group wire.Group // that it takes the replicas to be
 	links []*link
 	conns []*connection
 	reads *readSide
@@ -26,7 +27,7 @@ type edgeHost struct {
 }
 
 func newEdge(w *World) *edgeHost {
-	e := &edgeHost{w: w}
+	e := &edgeHost{w: w, group: w.plan.Group}
 	e.start()
 	return e
 }
@@ -35,7 +36,7 @@ func (e *edgeHost) start() {
 	w := e.w
 	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
 	e.core = edge.New(edge.Config{
-		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(),
+		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
 	})
 	e.openDesk()

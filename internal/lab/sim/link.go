@@ -48,7 +48,17 @@ func (l *link) send(f wire.Frame) {
 		return
 	}
 	l.up.put(l.server, l.w.upTo(l.w.plan.Peers.Delay), func() {
-		if err := l.node.Frame(l.edge, f); err != nil {
+		var r replica.Request
+		err := r.Parse(f)
+		if err == nil && r.CheckGroup(l.w.plan.Group) != nil {
+			l.w.count("replica: refused another group's gateway", 1)
+			l.sever()
+			return
+		}
+		if err == nil {
+			err = l.node.Receive(l.edge, &r)
+		}
+		if err != nil {
 			l.w.failf("a replica refused a frame: %v", err)
 		}
 	})

@@ -107,6 +107,9 @@ func newOracle(w *World) *oracle {
 
 func (o *oracle) addCredential(i int) *credential {
 	c := &credential{name: fmt.Sprint("gw", i), priority: i == 0, byNonce: map[wire.Nonce]*sessionHistory{}}
+	if g := o.w.plan.Group; g.Several() {
+		c.name += fmt.Sprint(wire.GroupSuffix, g.Index)
+	}
 	o.credentials = append(o.credentials, c)
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -14,6 +15,9 @@ const ms = time.Millisecond
 // some kinds of fault out, since one kind can hide another.
 type plan struct {
 	Replicas, Edges, Gateways, Consumers int
+
+	// Group, if set, makes the world one group of several. They share nothing but their edges.
+	Group wire.Group
 
 	Limits      broker.Limits
 	VSR         vsr.Config
