@@ -52,6 +52,9 @@ func (s *server) narrateHealth(last, now *health.Status, primary bool) {
 	if now.Shortage != nil && last.Shortage == nil {
 		s.warn("the cluster is short of capacity", "of", now.Shortage.Of, "wait", now.Shortage.Wait)
 	}
+	if primary && now.Margin > last.Margin && s.warnings.Allow() {
+		s.log.Info("the margin has risen", "margin", now.Margin)
+	}
 	for i := range min(len(now.Verdicts), len(last.Verdicts)) {
 		if primary && now.Verdicts[i].Degraded && !last.Verdicts[i].Degraded {
 			s.warn("a replica is degraded: it lags", "replica", i, "margin", now.Margin)
