@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"bytes"
-
+	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -17,16 +16,22 @@ type linkCopies struct {
 
 // A copyRequest is a checked Copy or Copied frame.
 type copyRequest struct {
-	kind   wire.Type // 0 if the frame is of another sort
-	copy   wire.Copy // which has bytes of its own
-	copied wire.Copied
+	kind     wire.Type // 0 if the frame is of another sort
+	id       uint64
+	commands *[]byte // from spare.Sized
+	copied   wire.Copied
 }
 
 func (r *copyRequest) parse(frame wire.Frame) (err error) {
 	switch r.kind = frame.Type(); r.kind {
 	case wire.TypeCopy:
-		err = r.copy.Decode(frame.Body())
-		r.copy.Commands = bytes.Clone(r.copy.Commands)
+		var m wire.Copy
+		err = m.Decode(frame.Body())
+		r.id, r.commands = m.ID, nil
+		if err == nil && len(m.Commands) <= spare.MaxSized {
+			r.commands = spare.Sized(len(m.Commands))
+			*r.commands = append(*r.commands, m.Commands...)
+		}
 	case wire.TypeCopied:
 		err = r.copied.Decode(frame.Body())
 	default:
@@ -41,8 +46,10 @@ func (n *Node) takeCopy(from *Edge, r *copyRequest) {
 		return
 	}
 	from.copies.received++
-	n.vsr.OfferCopy(r.copy.ID, r.copy.Commands)
-	n.proceed()
+	if r.commands != nil { // no edge of this version makes a batch that is too large to keep
+		n.vsr.OfferCopy(r.id, r.commands)
+		n.proceed()
+	}
 }
 
 // copiedTo returns the backups that were sent a copy of the link's batch: bit i for replica i.

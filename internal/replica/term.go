@@ -122,7 +122,7 @@ func (n *Node) propose() {
 		return
 	}
 	now := n.host.Now()
-	for len(t.queue) > 0 && n.vsr.CanPropose() && t.ripe(n.vsr.InFlight(), now) {
+	for len(t.queue) > 0 && n.vsr.CanPropose() && n.ripe(now) {
 		p := t.queue[0]
 		if !t.mayStamp(p, now) {
 			if n.vsr.InFlight() == 0 {
@@ -141,8 +141,10 @@ func (n *Node) propose() {
 
 // ripe reports whether the first proposal has waited enough for more commands. An entry costs each
 // replica packets and a sync, however small it is, so a busy primary keeps to the pace that it gives the edges.
-func (t *term) ripe(uncommitted int, now time.Duration) bool {
-	return len(t.queue) > 1 || uncommitted == 0 || now-t.proposed >= t.grants.Pace()
+// Where commits are quick that would be much of a write's wait, so it never waits for over half of one.
+func (n *Node) ripe(now time.Duration) bool {
+	t := n.term
+	return len(t.queue) > 1 || n.vsr.InFlight() == 0 || now-t.proposed >= min(t.grants.Pace(), n.vsr.Quickest()/2)
 }
 
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.

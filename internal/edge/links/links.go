@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/base/congestion"
+	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
@@ -106,7 +107,7 @@ func (s *Links) dialAt(ctx context.Context, index int, address string) (*tls.Con
 		return nil, err
 	}
 	congestion.Unpace(tcp)
-	conn := tls.Client(tcp, s.tls)
+	conn := tls.Client(&gather.Socket{Conn: tcp}, s.tls)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = s.checkReplica(conn, index)
 	}
@@ -240,12 +241,16 @@ func (l *link) appendPing(frames []byte) []byte {
 }
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {
+	socket := conn.NetConn().(*gather.Socket)
+	if err := socket.Gather(); err != nil {
+		return err
+	}
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
 	var rest time.Duration
 	for frames := l.appendPing(nil); ; {
 		if len(frames) > 0 {
-			if _, err := conn.Write(frames); err != nil {
+			if err := socket.Send(conn, frames); err != nil {
 				return err
 			}
 			time.Sleep(rest)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/congestion"
+	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -26,7 +27,7 @@ const (
 // A conn is an authenticated connection. It has one reader and one sender.
 type conn struct {
 	tls    *tls.Conn
-	socket *socket
+	socket *gather.Socket
 	peer   pki.Identity
 	speaks wire.Format   // the newest format that the peer understands
 	plain  *bufio.Writer // gathers small parts into one record
@@ -42,7 +43,7 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	congestion.Unpace(raw)
-	c := &conn{socket: &socket{Conn: raw}}
+	c := &conn{socket: &gather.Socket{Conn: raw}}
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
@@ -53,7 +54,7 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 		err = fmt.Errorf("%s runs version 0.1.0, which this version does not work with: upgrade it", c.peer.Name)
 	}
 	if err == nil {
-		err = c.socket.gather()
+		err = c.socket.Gather()
 	}
 	if err != nil {
 		c.close()
@@ -72,8 +73,8 @@ func (c *conn) send(parts ...[]byte) error {
 		return err
 	}
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, socketSize/4) {
-			if err := c.socket.flush(socketSize); err != nil {
+		for piece := range slices.Chunk(part, gather.Size/4) {
+			if err := c.socket.Flush(gather.Size); err != nil {
 				return err
 			}
 			if _, err := c.plain.Write(piece); err != nil {
@@ -84,19 +85,19 @@ func (c *conn) send(parts ...[]byte) error {
 	if err := c.plain.Flush(); err != nil {
 		return err
 	}
-	if err := c.socket.flush(1); err != nil {
+	if err := c.socket.Flush(1); err != nil {
 		return err
 	}
 	return c.socket.SetWriteDeadline(time.Time{}) // or it would fail a later trySend
 }
 
-// trySend takes up to socketSize bytes, and never waits. If it returns false,
+// trySend takes up to gather.Size bytes, and never waits. If it returns false,
 // send must follow, to finish its work or say why it cannot.
 func (c *conn) trySend(parts [][]byte) bool {
 	for _, part := range parts {
 		_, _ = c.plain.Write(part) // Flush repeats the error
 	}
-	return c.plain.Flush() == nil && c.socket.tryFlush()
+	return c.plain.Flush() == nil && c.socket.TryFlush()
 }
 
 // close closes the socket itself, since TLS's goodbye could wait for a stalled peer.

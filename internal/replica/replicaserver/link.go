@@ -99,7 +99,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			continue
 		}
 		if frame.Type() == wire.TypeBatch || frame.Type() == wire.TypeCopy {
-			c.socket.readAhead()
+			c.socket.ReadAhead()
 		}
 		err = request.Parse(frame)
 		if err == nil {

@@ -206,7 +206,7 @@ func (s *server) greetPeer(c *conn) (*route, error) {
 // receive steps the node with c's messages. The end of the stream is no error.
 func (s *server) receive(c *conn, r *route) error {
 	if r.channel != vsr.ChannelControl {
-		c.socket.readAhead()
+		c.socket.ReadAhead()
 	}
 	var m vsr.Message
 	step := func() { s.node.Step(r.peer, m) }

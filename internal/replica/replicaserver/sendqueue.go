@@ -1,12 +1,16 @@
 package replicaserver
 
-import "sync"
+import (
+	"sync"
+
+	"corvale.example/harrowgate/internal/base/gather"
+)
 
 // The goroutine that ran an event sends that event's messages itself, up to these
 // limits, because waking a connection's writer costs more than a small send.
 const (
 	inlineSends = 4
-	inlineBytes = socketSize
+	inlineBytes = gather.Size
 )
 
 // A sendQueue holds the bytes that wait for one connection, so that no event ever

@@ -6,6 +6,8 @@ import (
 	"crypto/cipher"
 	"slices"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/spare"
 )
 
 // Edges send copies of their batches to the backups, so the primary need not send those bytes
@@ -112,22 +114,25 @@ func (r *Replica) outline(e *Entry, copied []Copied, backup int, proof Proof) *O
 
 // copies are what edges have sent, and no entry has used yet.
 type copies struct {
-	byID  map[uint64][]byte
-	order []uint64 // oldest first; some have been used since
+	byID  map[uint64]*[]byte // from spare.Sized
+	order []uint64           // oldest first; some have been used since
 	bytes int64
 }
 
 func (c *copies) remove(id uint64) {
-	c.bytes -= int64(len(c.byID[id]))
-	delete(c.byID, id)
+	if commands := c.byID[id]; commands != nil {
+		c.bytes -= int64(len(*commands))
+		delete(c.byID, id)
+		spare.Return(commands)
+	}
 }
 
-func (c *copies) add(id uint64, commands []byte, maxBytes int64) {
+func (c *copies) add(id uint64, commands *[]byte, maxBytes int64) {
 	if c.byID == nil {
-		c.byID = map[uint64][]byte{}
+		c.byID = map[uint64]*[]byte{}
 	}
 	c.remove(id)
-	c.byID[id], c.order, c.bytes = commands, append(c.order, id), c.bytes+int64(len(commands))
+	c.byID[id], c.order, c.bytes = commands, append(c.order, id), c.bytes+int64(len(*commands))
 	for len(c.order) > 1 && (c.byID[c.order[0]] == nil || c.bytes > maxBytes || len(c.order) > maxCopies) {
 		c.remove(c.order[0])
 		c.order = c.order[1:]
@@ -143,9 +148,9 @@ type waitingOutline struct {
 // WantsCopies reports whether this is a backup that can use new entries.
 func (r *Replica) WantsCopies() bool { return r.mode != leading && r.member() && !r.backup.far }
 
-// OfferCopy gives the replica an edge's copy of a batch. It keeps the bytes, which must not change.
-func (r *Replica) OfferCopy(id uint64, commands []byte) {
-	if !r.enter() || r.mode == leading || len(commands) == 0 {
+// OfferCopy gives the replica an edge's copy of a batch. It takes over the buffer, which is from spare.Sized.
+func (r *Replica) OfferCopy(id uint64, commands *[]byte) {
+	if !r.enter() || r.mode == leading {
 		return
 	}
 	r.copies.add(id, commands, r.cfg.PipelineBytes)
@@ -202,10 +207,12 @@ func (r *Replica) fillOutline(m *Outline) {
 func (c *copies) join(m *Outline) []byte {
 	parts, rest, size := make([][]byte, 0, 2*len(m.Gaps)+1), m.Rest, len(m.Rest)
 	for _, g := range m.Gaps {
-		if size += len(c.byID[g.ID]); g.Before < 0 || g.Before > int64(len(rest)) || size > HeaderSize+MaxBody {
+		commands := *c.byID[g.ID]
+		size += len(commands)
+		if g.Before < 0 || g.Before > int64(len(rest)) || size > HeaderSize+MaxBody {
 			return nil
 		}
-		parts, rest = append(parts, rest[:g.Before], c.byID[g.ID]), rest[g.Before:]
+		parts, rest = append(parts, rest[:g.Before], commands), rest[g.Before:]
 	}
 	return bytes.Join(append(parts, rest), nil)
 }

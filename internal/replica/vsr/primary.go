@@ -78,6 +78,9 @@ func (r *Replica) CanPropose() bool {
 // InFlight returns how many entries are not yet committed.
 func (r *Replica) InFlight() int { return int(r.log.head().Op - r.commit) }
 
+// Quickest returns the least time that an entry of this primary has taken to commit.
+func (r *Replica) Quickest() time.Duration { return r.primary.quickest }
+
 // Propose adds an entry that uses so many commit numbers. The replica keeps
 // buf, which is HeaderSize spare bytes and then the body. The tag comes back in
 // Machine.Apply, unless the view ends first. CanPropose must be true.
