@@ -144,7 +144,7 @@ func (n *Node) propose() {
 // Where commits are quick that would be much of a write's wait, so it never waits for over half of one.
 func (n *Node) ripe(now time.Duration) bool {
 	t := n.term
-	return len(t.queue) > 1 || n.vsr.InFlight() == 0 || now-t.proposed >= min(t.grants.Pace(), n.vsr.Quickest()/2)
+	return len(t.queue) > 1 || n.vsr.InFlight() == 0 || now-t.proposed > min(t.grants.Pace(), n.vsr.Quickest()/2)
 }
 
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.
