@@ -15,13 +15,26 @@ from paho.mqtt import client as mqtt
 WINDOW = 20  # Paho's own limit on messages in flight
 
 
+class Client(mqtt.Client):
+    """Paho 1.6.1 forgets that it has sent a PUBREL if it needs two tries to reconnect, and publishes the message again.
+
+    The standard forbids that, and requires a server to take it for a new message.
+    """
+
+    def reconnect(self) -> int:
+        for message in self._out_messages.values():
+            if message.state == mqtt.mqtt_ms_resend_pubrel:
+                message.state = mqtt.mqtt_ms_wait_for_pubcomp
+        return super().reconnect()
+
+
 class Device(threading.Thread):
     def __init__(self, edges: list[str], pem: Path, stop: threading.Event) -> None:
         super().__init__(name=pem.stem, daemon=True)
         self.edges, self.stop = edges, stop
         self.published = self.finished = self.connections = 0
-        self.online = False
-        self.client = mqtt.Client("device", clean_session=False)
+        self.online, self.due = False, 0.0
+        self.client = Client("device", clean_session=False)
         self.client.tls_set(str(pem), str(pem))
         self.client.on_connect, self.client.on_publish = self.connected, self.completed
 
@@ -33,15 +46,22 @@ class Device(threading.Thread):
         self.finished += 1
 
     def run(self) -> None:
-        due = 0.0
         while not self.stop.is_set() or self.finished < self.published:
-            if self.client.socket() is None or self.client.loop(0.2) != mqtt.MQTT_ERR_SUCCESS:
+            try:
+                if self.client.socket() is None or self.client.loop(0.2) != mqtt.MQTT_ERR_SUCCESS:
+                    self.reconnect()
+                elif self.online and not self.stop.is_set() and time.monotonic() >= self.due:
+                    self.publish()
+            except OSError:  # Paho lets some errors of TLS through
                 self.reconnect()
-            elif self.online and not self.stop.is_set() and time.monotonic() >= due:
-                due = time.monotonic() + random.uniform(0, 2)
-                for _ in range(min(random.randint(1, 6), WINDOW - self.published + self.finished)):
-                    self.client.publish(f"fleet/{self.name}", str(self.published // 4), qos=2)
-                    self.published += 1
+
+    def publish(self) -> None:
+        self.due = time.monotonic() + random.uniform(0, 2)
+        for _ in range(min(random.randint(1, 6), WINDOW - self.published + self.finished)):
+            payload = str(self.published // 4)
+            self.published += 1  # Paho keeps the message even if sending it fails
+            if self.client.publish(f"fleet/{self.name}", payload, qos=2).rc != mqtt.MQTT_ERR_SUCCESS:
+                return
 
     def reconnect(self) -> None:
         self.online = False
