@@ -113,3 +113,12 @@ func (p *Prefetcher) Bytes(b []byte) {
 	}
 	p.Keep(uint64(sum))
 }
+
+// FetchAll asks for every cache line of b, and does not wait for them.
+func FetchAll(b []byte) {
+	const line = 64
+	for ; len(b) > 2*line; b = b[min(3*line, len(b)):] {
+		fetch(unsafe.Pointer(&b[0]), unsafe.Pointer(&b[line]), unsafe.Pointer(&b[2*line]))
+	}
+	FetchBytes(b)
+}

@@ -78,11 +78,12 @@ func (b *Broker) prefetchGroup() {
 		case s.wellFormed:
 			table.Expect(tablehook.WillRequest, key)
 		}
-		if writes += len(s.submit.Writes); len(s.submit.Writes) > 0 {
-			flat.FetchBytes(s.submit.Writes[0].Topic)
-			if s.submit.Writes[0].Tag != 0 {
-				a.tags.Add(key)
-			}
+		writes += len(s.submit.Writes)
+		for i := range s.submit.Writes {
+			flat.FetchBytes(s.submit.Writes[i].Topic)
+		}
+		if len(s.submit.Writes) > 0 && s.submit.Writes[0].Tag != 0 {
+			a.tags.Add(key)
 		}
 	}
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -51,6 +52,9 @@ func (w *walker) read(s *step) bool {
 		return false
 	}
 	s.at, s.numbers = w.used+1, 1
+	if size := len(s.command.Body); size > loneWriteBytes && size <= smallWindowBytes {
+		flat.FetchAll(s.command.Body)
+	}
 	s.wellFormed = s.command.Kind == wire.KindSubmit && s.command.DecodeSubmit(&s.submit) == nil
 	if s.wellFormed {
 		s.numbers = uint64(s.submit.Numbers())
@@ -69,3 +73,10 @@ func (s *step) end() wire.Commit { return s.at + wire.Commit(s.numbers) - 1 }
 func (s *step) firstWrite() wire.Commit {
 	return s.at + wire.Commit(s.numbers) - wire.Commit(len(s.submit.Writes))
 }
+
+// Each write of a submit is found from the one before, so decoding would wait for one cache
+// miss after another. Between these sizes it is cheaper to ask for the whole submit at once.
+const (
+	loneWriteBytes   = 512
+	smallWindowBytes = 8 << 10
+)
