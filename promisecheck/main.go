@@ -40,6 +40,7 @@ type options struct {
 	binary string
 	dir    string // of a running cluster; otherwise one is started, with the following
 	faults []string
+	groups int
 	slots  int
 	lease  time.Duration
 }
@@ -86,6 +87,7 @@ func command() *cobra.Command {
 		flags.DurationVar(&o.Settle, "settle", 2*time.Minute, "how long to wait afterwards for writes, and for each replica")
 	}
 	root.Flags().StringSliceVar(&o.faults, "faults", rig.FaultNames(), "the faults, each applied at least once")
+	root.Flags().IntVar(&o.groups, "groups", 1, "replication groups, of which the last has the load and the faults")
 	root.Flags().IntVar(&o.slots, "sessions", 16, "slots in the session table")
 	root.Flags().DurationVar(&o.lease, "lease", time.Second, "the lease")
 	record.Flags().StringVar(&o.dir, "dir", "", "the cluster's folder, with its authority")
@@ -131,7 +133,7 @@ func (o *options) recordLocal(ctx context.Context) error {
 	// The budget is small so that replicas take checkpoints, and yet the log never fills it.
 	budget := config.Size(128+o.Gateways*max(120, int(o.Duration.Seconds()))/40) << 20
 	cluster, err := rig.Up(ctx, local.Options{
-		Binary: o.binary, Dir: filepath.Join(o.Scratch, "cluster"), Sessions: o.slots, Lease: o.lease, DiskBudget: budget, Seed: o.Seed,
+		Binary: o.binary, Dir: filepath.Join(o.Scratch, "cluster"), Groups: o.groups, Sessions: o.slots, Lease: o.lease, DiskBudget: budget, Seed: o.Seed,
 	})
 	if err != nil {
 		return err

@@ -46,6 +46,13 @@ func TestRealClusters(t *testing.T) {
 		}
 	})
 
+	t.Run("they hold in one group of two, read by cursors", func(t *testing.T) {
+		report, err := run(t, "--groups", "2", "--sessions", "8", "--duration", "8s", "--faults", "kill-two,kill-edge,handover,strand")
+		if err != nil || report.Checked[verify.Kept] == 0 {
+			t.Error(err, report.Checked)
+		}
+	})
+
 	t.Run("five old disks lose writes, and that is noticed", func(t *testing.T) {
 		report, err := run(t, "--duration", "1ms", "--settle", "10s", "--faults", rig.TooMuch)
 		if err == nil || len(report.Violations[verify.Kept]) == 0 {

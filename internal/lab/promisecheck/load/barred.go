@@ -19,7 +19,7 @@ const (
 	standing = 3 * time.Second
 )
 
-func (r *run) spare(i int) string { return fmt.Sprint(r.name, "-spare-", i) }
+func (r *run) spare(i int) string { return r.gatewayName("spare-", i) }
 
 // barSpares spreads revocations and expiries over the load, and returns the names whose revocation was acknowledged.
 func (r *run) barSpares(ctx, load context.Context) (revoked []string) {

@@ -23,7 +23,7 @@ func (r *run) movePosition(ctx, load context.Context, reader *raw.HTTPS) error {
 		}
 		to := r.newest.Load()
 		highest = max(highest, to)
-		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPut, fmt.Sprint(target, "&commit=", to)); err == nil {
+		if commit, err := reader.Position(ctx, r.anHTTPS(), http.MethodPut, target+"&"+reader.Groups.At("commit", to)); err == nil {
 			r.log.Add(history.Event{Position: &history.Position{Raised: to, Commit: commit, Highest: highest}})
 		}
 	}
@@ -40,7 +40,7 @@ func (r *run) reopenPositions(ctx, load context.Context, reader *raw.HTTPS, stem
 	call := func(ctx context.Context, method, name string) error {
 		ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 		defer cancel()
-		query := map[string]string{http.MethodPost: "?prefix=%snone/", http.MethodPut: "?prefix=%snone/&commit=1"}[method]
+		query := map[string]string{http.MethodPost: "?prefix=%snone/", http.MethodPut: "?prefix=%snone/&" + reader.Groups.At("commit", 1)}[method]
 		if query != "" {
 			name += fmt.Sprintf(query, r.header.Prefix)
 		}

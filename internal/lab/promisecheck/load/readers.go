@@ -25,14 +25,18 @@ func (r *run) recent() uint64 {
 }
 
 func (r *run) consumer(after uint64, edges ...string) (*client.Consumer, error) {
-	return r.newConsumer(client.ConsumerConfig{Edges: edges, Prefix: r.header.Prefix, After: after})
+	config := client.ConsumerConfig{Edges: edges, Prefix: r.header.Prefix, After: after}
+	if groups := r.cluster.Groups; groups > 1 {
+		config.After, config.Cursor = 0, new(client.Cursor(groups.Cursor(after)))
+	}
+	return r.newConsumer(config)
 }
 
 func (r *run) newConsumer(config client.ConsumerConfig) (_ *client.Consumer, err error) {
 	if config.Credential, err = client.LoadCredential(r.pem("consumer", r.name)); err != nil {
 		return nil, err
 	}
-	config.OnTrouble = func(error) {}
+	config.OnTrouble, config.AllGroups = func(error) {}, r.cluster.Groups > 1
 	return client.NewConsumer(config)
 }
 
@@ -41,7 +45,9 @@ func (r *run) extend(reading *history.Reading, batch client.Batch) {
 		record := history.Record{Commit: got.Commit, Offset: got.Offset, Session: got.Session, Request: got.Request, Credential: got.Credential, Topic: got.Topic, Tag: got.Tag}
 		reading.Records = append(reading.Records, r.log.Intern((&raw.Line{Record: record, Time: got.Time, Payload: got.Payload}).Sighting()))
 	}
-	reading.Through = batch.Through
+	if batch.Group == max(0, batch.Groups-1) {
+		reading.Through = batch.Through
+	}
 }
 
 // catchUp keeps starting consumers that know one edge, and records them until they say that they have caught up.
@@ -80,7 +86,7 @@ func (r *run) readByLibrary(ctx context.Context, edge string, reading *history.R
 }
 
 func (r *run) readByCommand(ctx context.Context, edge string, reading *history.Reading) error {
-	out, err := r.cluster.Output(ctx, "consume", r.header.Prefix, "--edges", edge, "--credential", r.pem("consumer", r.name), "--after", fmt.Sprint(reading.After))
+	out, err := r.cluster.Output(ctx, "consume", r.header.Prefix, "--edges", edge, "--credential", r.pem("consumer", r.name), "--after", r.cluster.Groups.Cursor(reading.After))
 	if reading.CaughtUp = err == nil; !reading.CaughtUp {
 		return nil // as it may during a fault
 	}

@@ -55,7 +55,7 @@ func (r *run) release(ctx context.Context, reader *raw.HTTPS) error {
 			target := fmt.Sprintf("%s-read-%d?prefix=%s", r.name, i, url.QueryEscape(prefix+read))
 			// The next round makes up for one that fails.
 			_, _ = reader.Position(limited, r.anHTTPS(), http.MethodPost, target)
-			_, _ = reader.Position(limited, r.anHTTPS(), http.MethodPut, fmt.Sprint(target, "&commit=", last.Commit))
+			_, _ = reader.Position(limited, r.anHTTPS(), http.MethodPut, target+"&"+reader.Groups.At("commit", last.Commit))
 		}
 		reading, _ := reader.Read(limited, r.anHTTPS(), prefix, -1, history.Reading{Prefix: sharedTopics, After: end - min(end-1, 1000)})
 		gone = reading.Truncated

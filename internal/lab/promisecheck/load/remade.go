@@ -54,7 +54,7 @@ func (s *sleeper) readTo(ctx context.Context, consumer *client.Consumer, reading
 			return fmt.Errorf("%s: %w", reading.Reader, err)
 		}
 		s.extend(reading, batch)
-		if reading.Gone = reading.Gone || batch.Released; batch.Through >= to {
+		if reading.Gone = reading.Gone || batch.Released; reading.Through >= to {
 			return nil
 		}
 	}
@@ -113,8 +113,15 @@ func (s *sleeper) commit(ctx context.Context, opened, end uint64) (err error) {
 	limited, cancel := context.WithTimeout(ctx, s.Settle)
 	defer cancel()
 	c := history.StaleCommit{Before: opened}
-	if err := s.consumer.Commit(limited, max(opened+1, end)); err != nil {
-		c.Error = err.Error()
+	to := max(opened+1, end)
+	var refusal error
+	if groups := s.cluster.Groups; groups > 1 {
+		refusal = errors.Join(s.consumer.CommitCursor(limited, client.Cursor(groups.Cursor(to))), s.consumer.Flush(limited))
+	} else {
+		refusal = s.consumer.Commit(limited, to)
+	}
+	if refusal != nil {
+		c.Error = refusal.Error()
 	}
 	if c.After, err = s.call(ctx, http.MethodPost); err == nil {
 		s.log.Add(history.Event{StaleCommit: &c})

@@ -87,6 +87,7 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 		return err
 	}
 	reader := raw.NewHTTPS(config, r.log)
+	reader.Groups = cluster.Groups
 	defer reader.Close()
 	if o.Rebuild != nil {
 		r.sleeper = &sleeper{run: r, https: reader}
@@ -126,7 +127,7 @@ type gateway struct {
 // cast returns Options.Gateways gateways, and about a third as many that use what the first release lacked.
 func (r *run) cast() (gateways []gateway) {
 	next := func() *author {
-		return r.author(fmt.Sprint(r.name, "-", len(gateways)), fmt.Sprint("g", len(gateways)))
+		return r.author(r.gatewayName("", len(gateways)), fmt.Sprint("g", len(gateways)))
 	}
 	add := func(a *author, run func(context.Context, *author) error) {
 		gateways = append(gateways, gateway{a, func(_, load context.Context) error { return run(load, a) }})
@@ -163,7 +164,7 @@ func (r *run) issue(ctx context.Context, gateways []gateway) error {
 		names = append(names, r.spare(i))
 	}
 	for i := 0; r.Faults != nil && i < r.header.Slots-r.header.Slots/64; i++ { // a 64th is for priority credentials
-		hog := r.author(fmt.Sprint(r.name, "-hog-", i), fmt.Sprint("h", i))
+		hog := r.author(r.gatewayName("hog-", i), fmt.Sprint("h", i))
 		hog.released, r.hogs, names = true, append(r.hogs, hog), append(names, hog.name)
 	}
 	return errors.Join(
@@ -221,6 +222,10 @@ func (r *run) problem(who string, err error) {
 		defer r.mu.Unlock()
 		r.problems = append(r.problems, fmt.Sprint(who, ": ", err))
 	}
+}
+
+func (r *run) gatewayName(kind string, i int) string {
+	return r.cluster.Groups.Name(fmt.Sprint(r.name, "-", kind, i))
 }
 
 func (r *run) pem(role, name string) string {

@@ -37,6 +37,7 @@ func LoadTLS(path string) (*tls.Config, error) {
 
 // HTTPS calls edges' HTTPS interface under one credential.
 type HTTPS struct {
+	Groups Groups // needed only for reads and positions
 	client http.Client
 	log    *history.Writer
 }
@@ -67,7 +68,7 @@ type httpAnswer struct {
 	Offset          uint64
 	AppliedThrough  *uint64  `json:"applied_through"`
 	RefusedRequests []uint64 `json:"refused_requests"`
-	Digest          string
+	Digest, Cursor  string
 	Late            bool
 	LastTag         *uint64 `json:"last_tag"`
 	LastTagCommit   uint64  `json:"last_tag_commit"`
@@ -209,6 +210,9 @@ func (r Refusal) Error() string { return string(r) }
 
 // Position makes a call on a named position, and returns where it then stands.
 func (h *HTTPS) Position(ctx context.Context, addr, method, nameAndQuery string) (uint64, error) {
+	if method == http.MethodPost {
+		nameAndQuery += h.Groups.Opening()
+	}
 	return h.commit(ctx, method, addr+"/v1/positions/"+nameAndQuery)
 }
 
@@ -216,6 +220,9 @@ func (h *HTTPS) commit(ctx context.Context, method, target string) (uint64, erro
 	got, err := h.call(ctx, method, target, nil)
 	if err == nil && got.Result != "ok" {
 		err = Refusal(got.Result)
+	}
+	if err == nil && got.Cursor != "" {
+		return CommitIn(got.Cursor)
 	}
 	return got.Commit, err
 }
@@ -245,7 +252,7 @@ func (l *Line) Sighting() history.Record {
 // says what to ask for. With an error, it holds the whole lines that came.
 func (h *HTTPS) Read(ctx context.Context, addr, prefix string, replica int, reading history.Reading) (history.Reading, error) {
 	reading.Reader, reading.Asked, reading.Through = "any replica", h.log.Now(), reading.After
-	target := fmt.Sprintf("%s/v1/records?prefix=%s&after=%d", addr, url.QueryEscape(prefix+reading.Prefix), reading.After)
+	target := fmt.Sprintf("%s/v1/records?prefix=%s&%s", addr, url.QueryEscape(prefix+reading.Prefix), h.Groups.At("after", reading.After))
 	if reading.Since != 0 {
 		target += "&since=" + time.UnixMilli(reading.Since).UTC().Format(time.RFC3339Nano)
 	}
@@ -261,9 +268,13 @@ func (h *HTTPS) Read(ctx context.Context, addr, prefix string, replica int, read
 	if reading.Truncated = response.StatusCode == http.StatusGone; reading.Truncated {
 		return reading, nil
 	}
-	reading.Header, err = strconv.ParseUint(response.Header.Get("Harrowgate-Through"), 10, 64)
+	through := response.Header.Get("Harrowgate-Through")
+	if h.Groups > 1 {
+		through = response.Header.Get("Harrowgate-Cursor")
+	}
+	reading.Header, err = CommitIn(through)
 	if response.StatusCode != http.StatusOK || err != nil {
-		return reading, fmt.Errorf("reading %s: %s, through %q", reading.Reader, response.Status, response.Header.Get("Harrowgate-Through"))
+		return reading, fmt.Errorf("reading %s: %s, through %q", reading.Reader, response.Status, through)
 	}
 	reading.Through, reading.Gone = reading.Header, response.Header.Get("Harrowgate-Released") == "true"
 	for decoder := json.NewDecoder(response.Body); ; {

@@ -16,13 +16,16 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"corvale.example/harrowgate/internal/lab/promisecheck/raw"
 )
 
 // A Cluster is a running cluster's folder.
 type Cluster struct {
 	Binary   string // the harrowgate command
 	Dir      string
-	Replicas int
+	Groups   raw.Groups
+	Replicas int      // in each
 	Edges    []string // binary listeners
 	HTTPS    []string
 }
@@ -43,6 +46,7 @@ func Open(binary, dir string) (*Cluster, error) {
 		return nil, err
 	}
 	var file struct {
+		Groups  []string
 		Replica []struct{}
 		Edge    []struct{ Binary, HTTPS string }
 	}
@@ -52,7 +56,7 @@ func Open(binary, dir string) (*Cluster, error) {
 	if len(file.Edge) == 0 {
 		return nil, errors.New("cluster.toml names no edge")
 	}
-	c := &Cluster{Binary: binary, Dir: dir, Replicas: len(file.Replica)}
+	c := &Cluster{Binary: binary, Dir: dir, Groups: raw.Groups(len(file.Groups)), Replicas: len(file.Replica) / max(1, len(file.Groups))}
 	for _, edge := range file.Edge {
 		c.Edges, c.HTTPS = append(c.Edges, edge.Binary), append(c.HTTPS, edge.HTTPS)
 	}
@@ -73,6 +77,9 @@ func (c *Cluster) Output(ctx context.Context, args ...string) ([]byte, error) {
 
 // Command runs an operator's command, and decodes what it prints into result, unless that is nil.
 func (c *Cluster) Command(ctx context.Context, result any, args ...string) error {
+	if c.Groups > 1 && (args[0] == "status" || args[0] == "handover") {
+		args = append(args, "--group", fmt.Sprint(c.Groups-1))
+	}
 	out, err := c.Output(ctx, append(args, "--dir", c.Dir)...)
 	if result != nil {
 		return cmp.Or(err, json.Unmarshal(out, result))

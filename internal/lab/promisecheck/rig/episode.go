@@ -30,7 +30,7 @@ func (e *episode) run() error {
 	if err != nil {
 		return err
 	}
-	e.order = slices.Clone(e.nodes.Replicas)
+	e.order = slices.Clone(e.replicas)
 	e.order[0], e.order[status.Primary] = e.order[status.Primary], e.order[0]
 	backups := e.order[1:]
 	e.Random.Shuffle(len(backups), func(i, j int) { backups[i], backups[j] = backups[j], backups[i] })
@@ -110,7 +110,7 @@ func (e *episode) partition(replicas []*local.Replica, meanwhile ...step) []step
 	e.note("partition", replicas)
 	var indexes []int
 	for _, r := range replicas {
-		indexes = append(indexes, r.Index)
+		indexes = append(indexes, slices.Index(e.nodes.Replicas, r))
 	}
 	var heal func() error
 	cut := func() (err error) { heal, err = e.nodes.Partition(indexes...); return err }

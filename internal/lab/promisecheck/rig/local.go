@@ -18,8 +18,9 @@ import (
 // Package local only starts and breaks them. All that is judged comes from outside.
 type Local struct {
 	*Cluster
-	nodes  *local.Cluster
-	relays []*relay // between edge 0 and each replica
+	nodes    *local.Cluster
+	replicas []*local.Replica // of the run's group
+	relays   []*relay         // between edge 0 and each replica
 }
 
 // Up starts a new cluster.
@@ -29,7 +30,7 @@ func Up(ctx context.Context, options local.Options) (*Local, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Local{nodes: nodes}
+	l := &Local{nodes: nodes, replicas: nodes.Group(len(nodes.Groups) - 1)}
 	if err = l.reroute(); err == nil {
 		l.Cluster, err = Open(options.Binary, nodes.Dir)
 	}
@@ -52,7 +53,7 @@ func (l *Local) Stop() error {
 
 // Rebuild empties every replica's disk in turn, so that all it then holds came from a peer.
 func (l *Local) Rebuild(ctx context.Context) error {
-	for _, r := range l.nodes.Replicas {
+	for _, r := range l.replicas {
 		if err := errors.Join(r.Kill(), r.EmptyDisk(), r.Start()); err != nil {
 			return err
 		}
@@ -72,7 +73,7 @@ func (l *Local) reroute() error {
 		return err
 	}
 	text := string(stored)
-	for _, replica := range l.nodes.Config.Replicas {
+	for _, replica := range l.nodes.Config.Replicas[len(l.nodes.Replicas)-len(l.replicas):] {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
