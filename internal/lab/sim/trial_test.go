@@ -187,7 +187,7 @@ func TestLaggardsReturnOneAtATime(t *testing.T) {
 			}
 			free = max(free, w.now)
 			for _, e := range answer.Entries {
-				free += time.Duration(e.Size()) * time.Second / (3 * feedRate)
+				free += time.Duration(e.Size()) * time.Second / (5 * feedRate / 2)
 				fetched[w.machines[to]] += e.Size()
 			}
 			w.self.after(free-w.now, func() { w.machines[to].deliver(from, m) })

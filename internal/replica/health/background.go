@@ -13,6 +13,9 @@ import (
 const (
 	// The target is backgroundWait longer than writes wait without this replica's work, and at most queuedAfter.
 	backgroundWait = 30 * time.Millisecond
+	// A laggard that gains ampleGain seconds of lag in a second has no want of sources. One replica
+	// cannot take all that several can send, so holding the others back would then only waste that.
+	ampleGain = 1.5
 	// An allowance changes by at most a factor of e in adaptTime.
 	adaptTime = 100 * time.Millisecond
 	// It is at least leastShare of the work that the primary carries.
@@ -63,8 +66,8 @@ func (m *Monitor) pace() {
 }
 
 // firstLaggard returns the replica whose fetching goes first, or -1. It is the nearest to being in
-// step, of those that are gaining and have little left to apply of what they have fetched. Only
-// the primary can tell, since a new run does not know its own lag.
+// step, of those that are gaining and have little left to apply of what they have fetched, unless
+// that one gains amply. Only the primary can tell, since a new run does not know its own lag.
 func (m *Monitor) firstLaggard() int {
 	first := -1
 	for i := range m.replicas {
@@ -74,6 +77,9 @@ func (m *Monitor) firstLaggard() int {
 		if p.Live && hungry && p.trend.slope < 0 && (first < 0 || p.Done > m.replicas[first].Done) {
 			first = i
 		}
+	}
+	if first >= 0 && m.replicas[first].trend.slope < -ampleGain {
+		return -1
 	}
 	return first
 }

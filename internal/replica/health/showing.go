@@ -65,7 +65,7 @@ func (m *Monitor) recordShowings() {
 	h, rate := &m.history, m.ofPrimary.rate
 	shown := min(h.rate, average(rate))
 	if m.calm() && m.ofPrimary.wait < backgroundWait {
-		shown /= fallShare // what is carried with ease is less than could be
+		shown *= betterFactor // what is carried with ease is less than could be
 	}
 	tested := m.writesQueue() && h.queuedAt == m.now && m.now-h.changedAt >= hurry
 	for i := range m.replicas {
