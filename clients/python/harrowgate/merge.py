@@ -9,7 +9,7 @@ from .batches import Batch, FencedError, OtherClusterError, Place
 from .reader import Reader, Terms
 from .readlink import GroupCountError, InterruptedReadError
 
-_STOPPED_AFTER = 2.0  # Seconds that a commit waits for one group, before it is left to go on alone.
+_STOPPED_AFTER = 2.0  # Seconds that a commit, or the first batch, waits for one group before it goes on without it.
 _LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up.
 
 
@@ -38,6 +38,7 @@ class Merge:
         self._changed = threading.Condition()
         self._threads: list[threading.Thread] = []
         self._turn = 0
+        self._open_by = math.inf  # When the reading may begin, though a group has not answered.
         self._fenced: FencedError | None = None
 
     def __len__(self) -> int:
@@ -52,7 +53,7 @@ class Merge:
                     self._read(part)
                 if self._is_open() and (batch := self._take()) is not None:
                     return batch
-                self._wait(until)
+                self._wait(until, self._open_by if time.monotonic() < self._open_by else math.inf)
 
     def commit(self, through: Sequence[int], until: float) -> None:
         """Raise the named position in every group that answers in good time. The others go on trying."""
@@ -90,9 +91,15 @@ class Merge:
             link.resume()
 
     def _is_open(self) -> bool:
-        """Tell whether every group has the named position. One that lacks it could release records."""
+        """Tell whether every group has the named position. One that lacks it could release records.
+
+        A reader that goes by its name also waits a little for each group, to say in its cursors where that stands.
+        """
         if not all(part.reader.opened for part in self._parts):
-            return any(part.reader.everywhere for part in self._parts)
+            if any(part.reader.everywhere for part in self._parts):
+                by_name = any(part.place is None for part in self._parts)
+                self._open_by = min(self._open_by, time.monotonic() + _STOPPED_AFTER * by_name)
+            return time.monotonic() >= self._open_by
         for part in self._parts:
             self._store(part)
         return True

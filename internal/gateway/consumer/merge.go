@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// stoppedAfter is how long a commit waits for one group, before it is left to go on alone.
+	// stoppedAfter is how long a commit, or the first batch, waits for one group before it goes on without it.
 	stoppedAfter = 2 * time.Second
 	// From manyGroups on, their connections carry enough without stretches.
 	manyGroups = 4
@@ -36,7 +36,8 @@ type Merge struct {
 	takesCursor bool
 	parts       []*part
 	started     bool
-	open        bool // every group is known to have the named position
+	open        bool          // the reading may begin
+	openBy      time.Duration // when it may, though a group has not answered; 0 until one has
 	turn        int
 	err         error
 }
@@ -109,7 +110,10 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 	if len(m.parts) == 1 {
 		return false, deadline
 	}
-	again = m.watchOpening()
+	again = m.watchOpening(now)
+	if !m.open && m.openBy != 0 {
+		deadline = m.openBy
+	}
 	for _, p := range m.parts {
 		again = p.store(now) || again
 		if due := p.commitAt + stoppedAfter; p.commit != nil && due > now {
@@ -154,12 +158,17 @@ func (m *Merge) Err() error { return m.err }
 
 // watchOpening lets the reading begin once every group has the named position. Until then a group
 // that lacks it could release the records that its owner takes to be held. The groups are then
-// told, so that a later run need not wait for one that has stopped.
-func (m *Merge) watchOpening() (again bool) {
+// told, so that a later run need not wait for one that has stopped. Such a run still waits
+// a little for the others, since its cursors must say where the name stands in each.
+func (m *Merge) watchOpening(now time.Duration) (again bool) {
 	all := true
 	for _, p := range m.parts {
-		all, m.open = all && p.tracks[0].opened, m.open || p.tracks[0].everywhere
+		all = all && p.tracks[0].opened
+		if p.tracks[0].everywhere && m.openBy == 0 {
+			m.openBy = now + stoppedAfter
+		}
 	}
+	m.open = m.open || m.openBy != 0 && (now >= m.openBy || !m.config.byName())
 	if !all || m.err != nil {
 		return false
 	}
