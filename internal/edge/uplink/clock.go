@@ -6,30 +6,43 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A reading that is more than lateReading behind may have waited in a socket while
-// the edge was frozen. It is believed only once readings have been so for setBackAfter.
+// Delay only lowers a reading, and one may have waited in a socket while the edge was frozen.
+// Replicas that have all restarted take the clock from the edges, so time that an edge's count
+// loses would be added to every deadline.
 const (
+	// The count falls by at most a driftShare of the time that passes.
+	driftShare = 1000
+	// Readings that are more than lateReading behind are believed once they have kept coming for setBackAfter.
 	lateReading  = 100 * time.Millisecond
 	setBackAfter = 3 * time.Second
+	// Readings that have waited are all taken at once. So the count is passed on only after they have come for vouchAfter.
+	vouchAfter = 20 * time.Millisecond
 )
 
 // A clock follows the cluster's time.
 type clock struct {
 	origin    time.Time // the cluster's time when the host's clock was 0
+	readAt    time.Duration
 	late      bool
 	lateSince time.Duration
 
-	lead      int64 // of the clock over the date, in milliseconds
-	confirmed bool  // by a primary, and not only guessed by a backup
+	lead        int64 // of the clock over the date, in milliseconds
+	confirmed   bool  // by a primary, and not only guessed by a backup
+	confirmedAt time.Duration
 }
 
 func (c *clock) read(now time.Duration, reading time.Time) {
-	origin := reading.Add(-now)
-	switch {
-	case c.origin.Sub(origin) <= lateReading || c.late && now-c.lateSince >= setBackAfter:
+	origin, gap := reading.Add(-now), now-c.readAt
+	c.readAt = now
+	switch behind := c.origin.Sub(origin); {
+	case behind <= 0:
 		c.origin, c.late = origin, false
-	case !c.late:
+	case behind <= lateReading:
+		c.origin, c.late = c.origin.Add(-min(behind, gap/driftShare)), false
+	case !c.late || gap >= SilentAfter:
 		c.late, c.lateSince = true, now
+	case now-c.lateSince >= setBackAfter:
+		c.origin, c.late = origin, false
 	}
 }
 
@@ -39,11 +52,13 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 		return
 	}
 	if !c.confirmed {
-		c.origin = time.Time{}
+		c.origin, c.confirmedAt = time.Time{}, now
 	}
 	c.read(now, time.UnixMilli(int64(m.Clock)))
 	c.lead, c.confirmed = m.Lead, fromPrimary
 }
+
+func (c *clock) isVouchedFor() bool { return c.confirmed && c.readAt-c.confirmedAt >= vouchAfter }
 
 // Date returns the cluster's date in Unix milliseconds, by which certificates and
 // tickets end. It is 0 until a serving replica has been heard.
@@ -58,7 +73,7 @@ func (u *Uplink) Date(now time.Duration) uint64 {
 // AppendClock appends the edge's own count of the clock, if a replica can use it.
 // It goes first on every link.
 func (u *Uplink) AppendClock(now time.Duration, frames []byte) []byte {
-	if u.cluster.format < wire.Format3 || !u.cluster.clock.confirmed {
+	if u.cluster.format < wire.Format3 || !u.cluster.clock.isVouchedFor() {
 		return frames
 	}
 	return (&wire.Clock{Millis: u.Clock(now)}).Append(frames)
