@@ -163,10 +163,16 @@ func (ad *admission) bePatient(now time.Duration, cred *credential) {
 	ad.timers.wake(cred, a.due)
 }
 
-// heardFromApplicant notes a retry that was dropped as a duplicate.
-func (ad *admission) heardFromApplicant(now time.Duration, cred *credential, r *Request) {
-	if a := &cred.applicant; a.told && a.waitsWith(r.nonce) {
-		ad.bePatient(now, cred)
+// heardFromApplicant notes a retry that was dropped as a duplicate. Its asker, unless that is nil,
+// gets the next answers: a datagram pays for only a few, and the wait may need any number.
+func (ad *admission) heardFromApplicant(now time.Duration, conn *Conn, r *Request, asker Asker) {
+	a := &conn.credential.applicant
+	if !a.told || !a.waitsWith(r.nonce) {
+		return
+	}
+	ad.bePatient(now, conn.credential)
+	if latest := a.waiters[len(a.waiters)-1]; latest.conn == conn && asker != nil {
+		latest.asker = asker
 	}
 }
 

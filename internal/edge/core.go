@@ -167,8 +167,12 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})
 	case cred.inFlight.covers(now, conn, r):
 		c.stats.RetriesDropped++
-		c.admission.heardFromApplicant(now, cred, r)
-		out.Repeat = true
+		out.Repeat, out.Pause = true, cred.account.chargeChatter(now)
+		if out.Pause > 0 {
+			asker = nil // a door does not guard what it throttles against copies from elsewhere
+		}
+		c.admission.heardFromApplicant(now, conn, r, asker)
+		return out
 	case cred.adopt(conn, r, asker), cred.straggles(conn, r):
 		c.stats.RetriesDropped++
 	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):

@@ -7,6 +7,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+// longestTrip is the most that one batch counts for in the usual trip. A longer one has waited
+// out a stall, which says nothing of how fast the queue will move afterwards.
+const longestTrip = time.Second
+
 // An answer is room for any answer to one command.
 type answer struct {
 	frameType  wire.Type // 0 if the command has no answer
@@ -60,7 +64,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 	}
 	u.stats.AnswerTimes.add(now-b.oldest, len(b.items))
 	if i < u.batches.sent && b.class == WriteClass {
-		u.trip += (now - b.sent - u.trip) / 8
+		u.trip += (min(now-b.sent, longestTrip) - u.trip) / 8
 	}
 	u.batches.retire(i)
 	u.clients.BatchAnswered(now)
