@@ -52,12 +52,23 @@ type keeper struct {
 	releases  uint64      // broker.Keeping.Releases when the last round began
 }
 
+// makeWayFor notes that a position may not advance for lack of room, since it is not the oldest.
+// The records that it would release could make a survey fail for good. So the keeper takes the log
+// as far as that position without one, after which the position is the oldest.
+func (n *Node) makeWayFor(position wire.Commit) {
+	t, through := n.term, n.applied.keeping.Through
+	if position > through && (t.heldUp <= through || position < t.heldUp) {
+		t.heldUp = position
+	}
+}
+
 // A keepStep works off the node's goroutine, on a state that may be a little old.
 type keepStep struct {
 	broker.Keeping
 	reader       *logread.Reader
 	size, parcel int // bytes to copy in all, and for each parcel
 	room         int // for more kept bytes
+	heldUp       wire.Commit
 	random       uint64
 
 	keeper  // as it is to be after the step
@@ -98,7 +109,7 @@ func (n *Node) keep() {
 
 func (n *Node) runKeepStep(work func(*keepStep) error) {
 	t, b, limit := n.term, &n.budget, n.config.DiskBudget
-	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), random: n.host.Random()}
+	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), heldUp: t.heldUp, random: n.host.Random()}
 	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
 	if b.used >= limit { // then they wait their turn, as positions do
 		s.size = min(s.size, overdraftBytes)
@@ -154,7 +165,8 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 		after, examined = r.Through, examined+r.Examined
 	}
 	s.blocked = after == s.Through
-	if 2*s.copied > examined && after > s.surveyed {
+	makesWay := s.heldUp > s.Through && s.Behind(s.Through)-s.Behind(s.heldUp) <= 2*int64(s.room)
+	if 2*s.copied > examined && after > s.surveyed && !makesWay {
 		fits, err := s.survey()
 		if err != nil {
 			return err

@@ -130,12 +130,16 @@ func (n *Node) takeControl(from *Edge, b *wire.Batch) error {
 	}
 	kept.Commands = bytes.Clone(b.Commands)
 	var uses []broker.Use
-	n.host.Run(vsr.LaneApply, func() { uses = n.machine.broker.Appraise(nil, kept.Commands, reach) }, func() {
+	var behind wire.Commit
+	n.host.Run(vsr.LaneApply, func() { uses, behind = n.machine.broker.Appraise(nil, kept.Commands, reach) }, func() {
 		from.endPeek(&kept)
 		if n.term != t {
 			return // the edge sends it again when it hears of the next view
 		}
 		overdraft := n.space(n.budget.unwritten).overdraft
+		if behind != 0 && overdraft >= positionsShare {
+			n.makeWayFor(behind)
+		}
 		// That cannot flood the link, since as many bytes have just left it.
 		_ = n.divide(from, &kept, func(i int, _ *wire.Command) bool { return n.isWorthLogging(uses[i], overdraft) })
 	})

@@ -29,6 +29,7 @@ type term struct {
 	heldBack time.Duration // when somebody last lacked a newer one
 
 	keeper keeper
+	heldUp wire.Commit // see makeWayFor
 
 	verdicts  vsr.Op // the log carries those of entries through here
 	sweep     sweeping

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"sort"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -29,7 +30,8 @@ const (
 
 // Appraise appends the use of each command, and changes nothing. A position frees
 // space only if it lies within about reach bytes of the oldest record that holds the log.
-func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) []Use {
+// behind is the lowest of the other positions that would pass a record, or 0.
+func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) (_ []Use, behind wire.Commit) {
 	numbers := float64(b.commit-b.Floor()) * min(1, float64(reach)/float64(b.retained()+1))
 	oldest := b.heldFrom() + wire.Commit(numbers)
 	for b.ahead.over(commands); b.next(); {
@@ -41,12 +43,20 @@ func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) []Use {
 			use = Confirms
 		case cmd.Kind == wire.KindPosition && p.Decode(cmd.Body) == nil:
 			use = b.appraisePosition(&p, oldest)
+			if c := b.ownPosition(&p); use != Frees && c != nil && b.passesRecord(c, &p) {
+				behind = min(cmp.Or(behind, c.position), c.position)
+			}
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
 			use = NoUse
 		}
 		uses = append(uses, use)
 	}
-	return uses
+	return uses, behind
+}
+
+// passesRecord reports whether an operation may move a position past a record that the sweep has seen.
+func (b *Broker) passesRecord(c *consumer, p *wire.Position) bool {
+	return p.Op == wire.PositionAdvance && p.Commit > c.position && b.release.ledger.prefix([]byte(c.prefix)).newest > c.position
 }
 
 func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
