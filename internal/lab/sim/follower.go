@@ -324,13 +324,3 @@ func (f *follower) lacking() string {
 	}
 	return ""
 }
-
-// readLimit returns how long the readers may take once all is written. An idle one learns
-// where the log ends after its keep-alive, and one with small answers needs a round trip for each record.
-func (w *World) readLimit() time.Duration {
-	var keepAlive time.Duration
-	for _, f := range w.consumers {
-		keepAlive = max(keepAlive, f.config.KeepAlive)
-	}
-	return 10*time.Second + keepAlive + time.Duration(len(w.oracle.records))*2*w.plan.Clients.Delay
-}

@@ -197,14 +197,7 @@ func (w *World) finish() {
 		return ""
 	})
 	w.finishMQTT()
-	w.await(w.readLimit(), func() string {
-		for _, c := range w.consumers {
-			if what := c.lacking(); what != "" {
-				return what
-			}
-		}
-		return ""
-	})
+	w.finishReading()
 	for _, m := range w.machines {
 		w.auditReplica(m)
 		m.tally()

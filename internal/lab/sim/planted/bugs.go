@@ -224,7 +224,27 @@ var bugs = []bug{
 	},
 	{
 		"an edge does not carry the clock for deadlines through a power cut", "internal/edge/uplink/clock.go",
-		" || !u.cluster.clock.confirmed {", " || true {",
+		" || !u.cluster.clock.isVouchedFor() {", " || true {",
+	},
+	{
+		"an edge's count of the clock falls with a reading that has waited", "internal/edge/uplink/clock.go",
+		"min(behind, gap/driftShare)", "behind",
+	},
+	{
+		"an edge passes on its first reading of the clock", "internal/edge/uplink/clock.go",
+		" && c.readAt-c.confirmedAt >= vouchAfter", "",
+	},
+	{
+		"a waiting registration is answered only on its first datagram", "internal/edge/admission.go",
+		"		latest.asker = asker\n", "",
+	},
+	{
+		"one stalled batch lengthens every later wait", "internal/edge/uplink/answers.go",
+		"min(now-b.sent, longestTrip)", "now - b.sent",
+	},
+	{
+		"the keeper and a reader wait for each other on a full disk", "internal/replica/ration.go",
+		"			n.makeWayFor(behind)\n", "",
 	},
 	{
 		"an outage of unknown length stretches a deadline", "internal/replica/clock.go",

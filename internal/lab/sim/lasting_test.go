@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// These stories are of brief faults whose effects must not last.
+
+// restartAll cuts the power of every replica, and waits until all are back.
+func (w *World) restartAll() {
+	for _, m := range w.machines {
+		m.crash(true)
+	}
+	for _, m := range w.machines {
+		m.start()
+	}
+	w.settle()
+	w.put()
+}
+
+// Gateways keep their readings of the clock, so each of their deadlines would gain the time that it loses.
+func TestClockLosesNoTimeThroughAnEdgeThatWasFrozen(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts bool
+		frozen   time.Duration
+	}{"briefly": {false, 70 * ms}, "as it starts": {true, 2 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			script(t, calmPlan(), func(w *World, cast []*machine) {
+				edge := w.edges[0]
+				w.runFor(time.Second)
+				if c.restarts {
+					edge.crash()
+					edge.start()
+					for _, m := range cast {
+						edge.dial(m.index)
+					}
+				}
+				edge.proc.paused = true
+				w.runFor(25 * ms) // so that the last word of the replicas waits for it
+				for _, m := range cast {
+					m.paused = true
+				}
+				w.runFor(c.frozen)
+				edge.proc.resume()
+				w.restartAll()
+				lost := epoch + w.now - time.Duration(w.primary().node.Counted())
+				w.expect(lost < 5*ms, "the clock had lost no more than a few messages' delays, and not "+lost.String())
+			})
+		})
+	}
+}
+
+// The replies to one datagram may be only three times its size, and a long wait takes many.
+func TestGatewayThatWaitsLongForASlotHearsOfItAtOnce(t *testing.T) {
+	p := calmPlan()
+	p.Gateways, p.ClockRate, p.Limits.Sessions = 2, 1, 1
+	script(t, p, func(w *World, _ []*machine) {
+		holder, waiter := w.devices[0], w.devices[1]
+		w.air.calm = true
+		w.runFor(time.Second)
+		held := holder.write(topics[0])
+		w.until("the slot was taken", func() bool { return held.commit != 0 })
+		holder.proc.paused = true
+		w.runFor(time.Second)
+		wr, registered := waiter.write(topics[0]), w.oracle.reference.Stats().Table.Counts.Registered
+		for range 2 {
+			before := waiter.core.Stats().Refusals
+			w.runFor(comebackLimit)
+			w.expect(waiter.core.Stats().Refusals > before, "the gateway was told that it still waited")
+		}
+		w.until("the slot had changed hands", func() bool { return w.oracle.reference.Stats().Table.Counts.Registered > registered })
+		w.runFor(50 * ms)
+		w.expect(wr.told, "the gateway had its answer")
+		holder.proc.resume()
+	})
+}
+
+func TestStalledBatchDoesNotLengthenLaterWaits(t *testing.T) {
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		edge := w.edges[0]
+		wr := w.devices[0].write(topics[0])
+		w.until("the edge had sent the write on", func() bool { return edge.core.Uplink.PendingBytes() > 0 })
+		edge.proc.skew += 10 * time.Minute // as if its machine had been frozen
+		w.until("the write was acknowledged", func() bool { return wr.told })
+		w.expect(edge.core.Uplink.Takes(edge.core.Uplink.Grant()) < 200*ms, "the edge did not expect the next batch to stall too")
+	})
+}
+
+// The oldest records have no reader, and could be kept. Those behind them could not, and their
+// reader's position is refused, since it does not hold the oldest.
+func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
+	p := calmPlan()
+	p.Gateways, p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 8, 1, 1, 96<<10, 1024
+	script(t, p, func(w *World, cast []*machine) {
+		for range 12 {
+			for _, d := range w.devices {
+				d.write("b/1")
+			}
+		}
+		w.runFor(time.Second)
+		w.put()
+		w.runFor(time.Second)
+		reader := w.consumers[0].proc
+		reader.paused = true
+		for range 150 {
+			for _, d := range w.devices {
+				d.write("a/0")
+			}
+		}
+		w.until("the disk was full", func() bool { return cast[0].node.Status().PriorityRefused })
+		w.runFor(time.Second)
+		reader.resume()
+	})
+}
