@@ -8,7 +8,7 @@ import (
 // The classes of streams, in the order in which they are read.
 const (
 	priorityClass = iota
-	lightClass
+	ordinaryClass
 	backlogClass
 	classCount
 )
@@ -28,7 +28,7 @@ func (r *ready) len() int { return int(r.count.Load()) }
 
 // add takes a claimed stream. The caller holds r.mu.
 func (r *ready) add(st *stream) {
-	class := lightClass
+	class := ordinaryClass
 	if st.backlogged || st.partial.missing > 0 && !st.identity.Priority {
 		class = backlogClass
 	} else if st.identity.Priority {
