@@ -11,24 +11,27 @@
 package grant
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 // Slack is the queueing that the pipeline may add to a write, beside a quarter of an
 // empty pipeline's trip. Less would let it run dry whenever a machine hesitates.
-const Slack = 12 * time.Millisecond
+const Slack = 6 * time.Millisecond
 
 const (
 	// No grant changes by more than mostChange times in a round.
 	mostChange = 2
+	// While nothing queues in the pipeline, the grant of an edge with writes waiting grows by at least this.
+	leastGrowth = 1.25
 	// An edge that has nothing waiting keeps headroom times what it uses, so that it can absorb
 	// a burst. It loses one part in fadeRounds of any more in each round.
 	headroom   = 3
 	fadeRounds = 32
 	// The edges together have at least leastBytes.
 	leastBytes = 32 << 10
-	// No edge is granted more than its link delivers in longestLoop.
+	// No grant grows beyond what its edge delivers in longestLoop.
 	longestLoop = 250 * time.Millisecond
 
 	// The trip through an empty pipeline is measured anew after slowRounds in a row that
@@ -52,6 +55,7 @@ type Share struct {
 	// Of the batches that have passed in this round: their bytes, and the grant under which the last came.
 	passed int
 	under  float64
+	recent float64 // the bytes that have passed within about longestLoop
 
 	waited time.Duration // how long writes had been waiting there, as its last batch said
 	heard  time.Duration // when that came
@@ -116,19 +120,19 @@ func (b Batch) Leave(now time.Duration) {
 // Passed takes the trip of an entry that has just been applied, after its batches have left.
 func (c *Controller) Passed(now, trip time.Duration) {
 	if c.empty == 0 {
-		c.began, c.empty = now-trip, max(trip, 1)
+		c.began, c.empty = now-trip, min(max(trip, 1), Slack) // a term begins with all that has waited for it
 	}
 	if c.quickest == 0 || trip < c.quickest {
 		c.quickest = max(trip, 1)
 	}
-	if now-c.began < max(c.quickest, Slack/2) {
+	if now-c.began < max(c.quickest, Slack) {
 		return
 	}
 	if c.measuring > 0 {
 		c.measure()
 	} else {
 		c.empty = min(c.empty, c.quickest)
-		c.resize(now - c.began)
+		c.resize(now)
 	}
 	for _, s := range c.shares {
 		s.most, s.passed = s.inside, 0
@@ -145,38 +149,33 @@ func (c *Controller) measure() {
 		return
 	}
 	c.rounds, c.slow = 0, 0
-	if (c.measured - c.empty).Abs() > Slack/2 {
+	if (c.measured - c.empty).Abs() > Slack {
 		c.rounds = remeasureRounds - slowRounds // the pipeline may not have emptied, so look again soon
 	}
 	c.empty = c.measured
 }
 
-// resize ends a round of the given length.
-func (c *Controller) resize(length time.Duration) {
+// resize ends a round.
+func (c *Controller) resize(now time.Duration) {
+	length := now - c.began
 	wanted, trip := float64(c.wanted()), float64(c.quickest)
 	factor := min(max(wanted/trip, 1.0/mostChange), mostChange)
 	c.rounds, c.slow = c.rounds+1, c.slow+1
-	if trip <= wanted+float64(Slack)/2 {
+	if trip <= wanted+float64(Slack) {
 		c.slow = 0
 	}
 
 	mean, busy := c.busyMean()
 	for _, s := range c.shares {
 		rate := float64(s.passed) / float64(length)
+		s.recent = s.recent*float64(longestLoop)/float64(longestLoop+length) + float64(s.passed)
 		if s.bytes == 0 {
 			s.bytes = float64(s.most) // it has kept to an earlier primary's grant
 		}
 		switch {
-		case s.passed == 0 && s.inside > 0:
+		case s.passed == 0 && (s.inside > 0 || s.waited > 0 && now-s.heard < longestLoop):
 		case s.waited > 0 && s.passed > 0:
-			// The trips tell of the grant that these batches came under, and not of any later one.
-			if s.under == 0 {
-				s.under = s.bytes
-			}
-			// Only a part of a far edge's grant is in the pipeline, and only that part should change.
-			part := min(1, rate*trip/s.under)
-			s.bytes = (s.under + (mean-s.under)/4) * min(max(1+part*(wanted/trip-1), 1.0/mostChange), mostChange)
-			s.bytes = min(s.bytes, max(rate*float64(longestLoop), s.under/mostChange))
+			c.resizeBusy(s, rate, mean)
 		case factor < 1:
 			s.bytes *= factor
 		default:
@@ -187,9 +186,21 @@ func (c *Controller) resize(length time.Duration) {
 		}
 	}
 	// A queue that stood for good would pass for the length of the empty pipeline.
-	if c.slow >= slowRounds || busy && c.empty > Slack/2 && c.rounds >= remeasureRounds {
+	if c.slow >= slowRounds || busy && c.empty > Slack && c.rounds >= remeasureRounds {
 		c.measuring, c.measured = drainRounds+echoRounds, c.quickest
 	}
+}
+
+// resizeBusy sets the grant of an edge that has writes waiting. The round's trips tell of
+// the grant that its batches came under, and not of any later one.
+func (c *Controller) resizeBusy(s *Share, rate, mean float64) {
+	wanted, trip, under := float64(c.wanted()), float64(c.quickest), cmp.Or(s.under, s.bytes)
+	// Only a part of a far edge's grant is in the pipeline, and only that part should change.
+	factor := 1 + min(1, rate*trip/under)*(wanted/trip-1)
+	if c.quickest < c.empty+Slack/2 {
+		factor = max(factor, leastGrowth)
+	}
+	s.bytes = min((under+(mean-under)/4)*min(max(factor, 1.0/mostChange), mostChange), max(s.recent, under))
 }
 
 // busyMean returns the mean grant of the edges that have writes waiting. Each of those is

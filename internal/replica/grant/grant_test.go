@@ -106,7 +106,7 @@ func (m *model) offer(each float64) {
 func (m *model) expectFullAndShort(t *testing.T, d time.Duration) {
 	t.Helper()
 	used, p99 := m.run(d)
-	if limit := m.delay*3/2 + 2*Slack; used < 0.95 || p99 > limit {
+	if limit := m.delay*3/2 + 3*Slack; used < 0.95 || p99 > limit {
 		t.Errorf("%.0f%% of %.0f MB/s were carried, in trips of %v where an empty pipeline takes %v", 100*used, m.rate/1e6, p99, m.delay)
 	}
 }
@@ -119,7 +119,7 @@ func TestAnyPipelineIsKeptFullAndShort(t *testing.T) {
 				m.offer(rate / 3 / float64(edges))
 				m.run(2 * time.Second)
 				m.offer(rate)
-				m.run(500 * ms)
+				m.run(500*ms + 40*delay)
 				m.expectFullAndShort(t, 10*time.Second)
 			}
 		}
