@@ -18,7 +18,7 @@ import (
 
 // Slack is the queueing that the pipeline may add to a write, beside a quarter of an
 // empty pipeline's trip. Less would let it run dry whenever a machine hesitates.
-const Slack = 6 * time.Millisecond
+const Slack = 10 * time.Millisecond
 
 const (
 	// No grant changes by more than mostChange times in a round.
@@ -120,12 +120,12 @@ func (b Batch) Leave(now time.Duration) {
 // Passed takes the trip of an entry that has just been applied, after its batches have left.
 func (c *Controller) Passed(now, trip time.Duration) {
 	if c.empty == 0 {
-		c.began, c.empty = now-trip, min(max(trip, 1), Slack) // a term begins with all that has waited for it
+		c.began, c.empty = now-trip, min(max(trip, 1), Slack/2) // a term begins with all that has waited for it
 	}
 	if c.quickest == 0 || trip < c.quickest {
 		c.quickest = max(trip, 1)
 	}
-	if now-c.began < max(c.quickest, Slack) {
+	if now-c.began < max(c.quickest, Slack/2) {
 		return
 	}
 	if c.measuring > 0 {
@@ -149,7 +149,7 @@ func (c *Controller) measure() {
 		return
 	}
 	c.rounds, c.slow = 0, 0
-	if (c.measured - c.empty).Abs() > Slack {
+	if (c.measured - c.empty).Abs() > Slack/2 {
 		c.rounds = remeasureRounds - slowRounds // the pipeline may not have emptied, so look again soon
 	}
 	c.empty = c.measured
@@ -161,7 +161,7 @@ func (c *Controller) resize(now time.Duration) {
 	wanted, trip := float64(c.wanted()), float64(c.quickest)
 	factor := min(max(wanted/trip, 1.0/mostChange), mostChange)
 	c.rounds, c.slow = c.rounds+1, c.slow+1
-	if trip <= wanted+float64(Slack) {
+	if trip <= wanted+float64(Slack/2) {
 		c.slow = 0
 	}
 
@@ -186,7 +186,7 @@ func (c *Controller) resize(now time.Duration) {
 		}
 	}
 	// A queue that stood for good would pass for the length of the empty pipeline.
-	if c.slow >= slowRounds || busy && c.empty > Slack && c.rounds >= remeasureRounds {
+	if c.slow >= slowRounds || busy && c.empty > Slack/2 && c.rounds >= remeasureRounds {
 		c.measuring, c.measured = drainRounds+echoRounds, c.quickest
 	}
 }
