@@ -9,9 +9,14 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
-func TestAnHTTPSClientsPacketsFitEveryPath(t *testing.T) {
+func TestAStockClientsPacketsFitEveryPath(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	conn, err := net.Dial("tcp", strings.TrimPrefix(c.HTTP()[0], "https://"))
+	c.checkSegmentSize(t, strings.TrimPrefix(c.HTTP()[0], "https://"))
+	c.checkSegmentSize(t, c.Config.MQTTAddresses()[0])
+}
+
+func (c *cluster) checkSegmentSize(t *testing.T, address string) {
+	conn, err := net.Dial("tcp", address)
 	c.must(err)
 	defer func() { _ = conn.Close() }()
 	raw, err := conn.(*net.TCPConn).SyscallConn()
@@ -19,7 +24,7 @@ func TestAnHTTPSClientsPacketsFitEveryPath(t *testing.T) {
 	c.must(raw.Control(func(fd uintptr) {
 		const headers = 40 + 20 // of IPv6 and TCP
 		if size, err := syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG); err != nil || size+headers > 1280 {
-			t.Errorf("the client may send segments of %d bytes, %v", size, err)
+			t.Errorf("a client of %s may send segments of %d bytes, %v", address, size, err)
 		}
 	}))
 }

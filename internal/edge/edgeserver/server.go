@@ -162,6 +162,9 @@ func (s *server) listenForMQTT(ctx context.Context) (*net.TCPListener, error) {
 	switch {
 	case err == nil:
 		s.hub.Log.Info("edge is listening for MQTT", "mqtt", l.Addr().String())
+		if err = accept.Narrow(l); err != nil {
+			_ = l.Close()
+		}
 	case s.config.Listen.MQTT == "":
 		s.hub.Log.Error("this edge serves no MQTT; give it another address as listen.mqtt in node.toml", "error", err)
 		return nil, nil
