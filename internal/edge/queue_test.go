@@ -223,3 +223,18 @@ func TestARepeatThatCrossesItsAnswerStaysOutOfTheLog(t *testing.T) {
 	g.expect("3:applied 4:applied 2:already_applied")
 	w.requireIdle()
 }
+
+// After a failover, those that have waited longest must not wait for smaller requests that came later.
+func TestRequestsOfAboutTheSameSizeGoInTheOrderOfTheirArrival(t *testing.T) {
+	w := newWorld(t, 100, Config{Grant: 1})
+	var gateways []*client
+	for i := range 20 {
+		g := w.gateway(fmt.Sprint("g", i))
+		g.submitWrites(1, writeOf("t", strings.Repeat("x", 500-20*i)))
+		gateways = append(gateways, g)
+	}
+	for _, g := range gateways {
+		w.fromReplica(0, w.commit(w.take()[0]))
+		g.expect("1:applied")
+	}
+}

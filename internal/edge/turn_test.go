@@ -21,14 +21,14 @@ func TestTheRestOfAWindowFollowsItsRegistration(t *testing.T) {
 		w.current(fmt.Sprint("g", i)).submit(1)
 	}
 	for n := range wire.RequestNum(3) {
-		w.now += turnTime / 4
+		w.now += 25 * time.Millisecond
 		g.submitWrites(2+n, write)
 	}
 	answerOne := func() { w.fromReplica(0, w.commit(w.take()[0])) }
 	answerOne()
 	answerOne()
 	g.expect("1:applied 2:applied 3:applied 4:applied")
-	w.now += turnTime / 4
+	w.now += 25 * time.Millisecond
 	g.submitWrites(5, write) // too late
 	answerOne()
 	answerOne()

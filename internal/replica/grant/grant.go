@@ -23,8 +23,6 @@ const Slack = 10 * time.Millisecond
 const (
 	// No grant changes by more than mostChange times in a round.
 	mostChange = 2
-	// While nothing queues in the pipeline, the grant of an edge with writes waiting grows by at least this.
-	leastGrowth = 1.25
 	// An edge that has nothing waiting keeps headroom times what it uses, so that it can absorb
 	// a burst. It loses one part in fadeRounds of any more in each round.
 	headroom   = 3
@@ -197,9 +195,6 @@ func (c *Controller) resizeBusy(s *Share, rate, mean float64) {
 	wanted, trip, under := float64(c.wanted()), float64(c.quickest), cmp.Or(s.under, s.bytes)
 	// Only a part of a far edge's grant is in the pipeline, and only that part should change.
 	factor := 1 + min(1, rate*trip/under)*(wanted/trip-1)
-	if c.quickest < c.empty+Slack/2 {
-		factor = max(factor, leastGrowth)
-	}
 	s.bytes = min((under+(mean-under)/4)*min(max(factor, 1.0/mostChange), mostChange), max(s.recent, under))
 }
 

@@ -29,6 +29,8 @@ type modelEdge struct {
 	*Share
 	offered           float64 // bytes a second
 	distance          time.Duration
+	link              float64       // bytes a second, if it is thin
+	linkBusy          time.Duration // until when
 	grant, unanswered int
 	queue             float64
 	carried           int
@@ -53,7 +55,11 @@ func (m *model) send(e *modelEdge, bytes int) {
 	if e.queue > float64(e.grant-e.unanswered) {
 		waited = ms
 	}
-	m.at(m.now+e.distance, func() {
+	e.linkBusy = max(e.linkBusy, m.now)
+	if e.link > 0 {
+		e.linkBusy += time.Duration(float64(bytes) / e.link * 1e9)
+	}
+	m.at(e.linkBusy+e.distance, func() {
 		arrived, batch := m.now, e.Enter(m.now, bytes, waited)
 		m.busy = max(m.busy, m.now) + time.Duration(float64(bytes)/m.rate*1e9)
 		m.at(m.busy+m.delay, func() {
@@ -71,12 +77,7 @@ func (m *model) send(e *modelEdge, bytes int) {
 	})
 }
 
-// run returns the share of the pipeline's rate that was carried, and the p99 of the trips.
-func (m *model) run(d time.Duration) (used float64, p99 time.Duration) {
-	m.trips = nil
-	for _, e := range m.edges {
-		e.carried = 0
-	}
+func (m *model) advance(d time.Duration) {
 	for end := m.now + d; m.now < end; {
 		m.now += step
 		for _, do := range m.events[m.now] {
@@ -90,6 +91,15 @@ func (m *model) run(d time.Duration) (used float64, p99 time.Duration) {
 			}
 		}
 	}
+}
+
+// run returns the share of the pipeline's rate that was carried, and the p99 of the trips.
+func (m *model) run(d time.Duration) (used float64, p99 time.Duration) {
+	m.trips = nil
+	for _, e := range m.edges {
+		e.carried = 0
+	}
+	m.advance(d)
 	for _, e := range m.edges {
 		used += float64(e.carried) / m.rate / d.Seconds()
 	}
@@ -186,5 +196,67 @@ func TestWaitingCountsQueuesAtEdgesAndAPipelineThatStandsStill(t *testing.T) {
 	s.Enter(now, 100, 0)
 	if got := c.Waiting(now + time.Second); got < 900*ms {
 		t.Errorf("after a second without an answer, the wait is %v", got)
+	}
+}
+
+func TestAnEdgeAtEaseKeepsRoomForABurstButNoMore(t *testing.T) {
+	m := newModel(100e6, 2*ms, 200e6, 0)
+	m.run(time.Second)
+	m.edges[0].queue, m.edges[0].offered, m.edges[1].offered = 0, 5e6, 100
+	m.run(3 * time.Second)
+	used := 5e6 * m.wanted().Seconds()
+	if grant := float64(m.edges[0].grant); grant < 2*used || grant > 5*used {
+		t.Errorf("an edge that uses %.0f bytes has a grant of %.0f", used, grant)
+	}
+	if grant := m.edges[1].grant; grant < 8<<10 {
+		t.Errorf("a quiet edge has a grant of %d", grant)
+	}
+}
+
+func TestAGrantDoesNotOutgrowAThinLink(t *testing.T) {
+	const thin = 1e6
+	m := newModel(100e6, 2*ms, 10e6)
+	m.edges[0].link, m.edges[0].grant = thin, 10e3
+	m.run(5 * time.Second)
+	if grant := m.edges[0].grant; grant > thin/2 {
+		t.Errorf("a link of 1 MB/s has a grant of %d", grant)
+	}
+}
+
+func TestPaceKeepsThePrimarysPacketsLevelAsEdgesAreAdded(t *testing.T) {
+	for _, edges := range []int{5, 10} {
+		m := newModel(100e6, 2*ms, make([]float64, edges)...)
+		if batches := float64(edges) / m.Pace().Seconds(); batches > 6000 {
+			t.Errorf("%d edges may send %.0f batches a second", edges, batches)
+		}
+	}
+	if pace := newModel(100e6, 2*ms, make([]float64, 500)...).Pace(); pace > Slack/2 {
+		t.Errorf("500 edges wait %v between batches", pace)
+	}
+}
+
+func TestOneStallDoesNotUndoTheGrants(t *testing.T) {
+	m := newModel(100e6, 2*ms, 100e6, 100e6, 100e6)
+	m.run(time.Second)
+	before := m.edges[0].grant
+	m.busy += 500 * ms
+	for range 100 {
+		m.advance(10 * ms)
+		if grant := m.edges[0].grant; grant < before/5 {
+			t.Fatalf("the grant fell from %d to %d", before, grant)
+		}
+	}
+}
+
+func TestAQueueDoesNotHideThatThePipelineHasBecomeShorter(t *testing.T) {
+	m := newModel(100e6, 40*ms, 100e6, 100e6, 100e6)
+	m.run(5 * time.Second)
+	for ; m.delay > 8*ms; m.delay -= ms {
+		m.run(100 * ms)
+	}
+	m.run(5 * time.Second)
+	m.expectFullAndShort(t, 10*time.Second)
+	if longest := slices.Max(m.trips); longest > 3*m.wanted()/2 {
+		t.Errorf("measuring made a trip take %v", longest)
 	}
 }

@@ -549,4 +549,8 @@ var bugs = []bug{
 		"a gateway that was kept waiting ignores its greeting", "internal/gateway/route/dialer.go",
 		"return i != none && !r.dialer.dials[i].unwanted", "return i != none && !r.dialer.dials[i].unwanted && r.dialer.dials[i].waited < time.Nanosecond",
 	},
+	{
+		"a full disk refuses the commit that would free it", "internal/replica/ration.go",
+		"n.hurrySweep(t.refusing)\n\t\treturn true", "return overdraft < positionsShare",
+	},
 }
