@@ -87,6 +87,7 @@ func (d *Door) read(ctx context.Context) {
 		expecting = total > 0 && drained && rest >= minRest
 		if expecting {
 			nap(rest)
+			lag.Rested(began.Add(gather), time.Now())
 		} else if total == 1 {
 			runtime.Gosched() // the link's writer runs here at once, rather than wait for a thread to wake
 		}

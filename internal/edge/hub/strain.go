@@ -23,9 +23,19 @@ func (l *Lag) Turn(began time.Time, drained bool) {
 	case l.since.IsZero():
 		l.since = began
 	case began.Sub(l.since) >= behindAfter:
-		l.Hub.behindUntil.Store(int64(began.Sub(started) + behindFor))
+		l.behindAt(began)
 	}
 }
+
+// Rested takes the end of a rest that was to last until due. Input waits for as long as
+// the reader is kept from a processor, though it may then be read in a single turn.
+func (l *Lag) Rested(due, now time.Time) {
+	if now.Sub(due) >= behindAfter {
+		l.behindAt(now)
+	}
+}
+
+func (l *Lag) behindAt(now time.Time) { l.Hub.behindUntil.Store(int64(now.Sub(started) + behindFor)) }
 
 // Behind reports that requests are waiting for the edge's processors. It needs no lock.
 func (h *Hub) Behind() bool { return int64(time.Since(started)) < h.behindUntil.Load() }

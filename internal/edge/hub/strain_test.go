@@ -18,3 +18,15 @@ func TestADoorIsBehindOnlyAfterInputHasWaitedWithoutABreak(t *testing.T) {
 		t.Fatal("it is not behind")
 	}
 }
+
+func TestAReaderThatWakesLateIsBehind(t *testing.T) {
+	lag, now := Lag{Hub: new(Hub)}, time.Now().Add(time.Hour) // so that no stall of the test lets it lapse
+	lag.Rested(now.Add(-behindAfter/2), now)
+	if lag.Hub.Behind() {
+		t.Error("a short delay counts")
+	}
+	lag.Rested(now.Add(-behindAfter), now)
+	if !lag.Hub.Behind() {
+		t.Error("a long delay does not count")
+	}
+}
