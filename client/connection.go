@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/route"
@@ -125,8 +127,19 @@ func (c *Client) connectionFailed(n *connection, err error) {
 		err = errors.New("the connection was closed")
 	}
 	c.hangUp(n)
-	c.core.Disconnected(c.now(), n.edge)
+	if turnedAway(err) {
+		c.core.TurnedAway(c.now(), n.edge)
+		err = fmt.Errorf("it has more handshakes than time for them: %w", err)
+	} else {
+		c.core.Disconnected(c.now(), n.edge)
+	}
 	c.edgeFailed(n.edge, err)
+}
+
+// turnedAway reports whether a handshake ended with the alert by which a busy edge refuses a hello.
+func turnedAway(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err) // how crypto/tls reports the peer's alert
+	return ok && op.Op == "remote error" && strings.HasSuffix(op.Err.Error(), "internal error")
 }
 
 // edgeFailed stops the client only if an edge has barred its credential. While

@@ -46,7 +46,11 @@ type waiter struct {
 }
 
 // enter reports whether the caller now holds the gate. If so it must call leave.
-func (g *gate) enter(device string) bool {
+//
+// A device that obeys, by dialling nobody for some seconds, is turned away after longWait unless this
+// is its first dial. It would otherwise dial other edges too, and each dial
+// costs an edge its packets, served or not.
+func (g *gate) enter(device string, obeys bool) bool {
 	g.mu.Lock()
 	rank := g.callers.rank(device)
 	if !g.held {
@@ -55,9 +59,20 @@ func (g *gate) enter(device string) bool {
 		return true
 	}
 	w := &waiter{time.Now(), make(chan bool, 1)}
-	g.lines[rank].PushBack(w)
+	place := g.lines[rank].PushBack(w)
 	g.mu.Unlock()
-	return <-w.turn
+	if rank == 0 || !obeys {
+		return <-w.turn
+	}
+	select {
+	case passes := <-w.turn:
+		return passes
+	case <-time.After(longWait):
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lines[rank].Remove(place) // unless it has just been taken out, and told
+	return len(w.turn) > 0 && <-w.turn
 }
 
 // pace delays the holder for as long as the edge's other work should go first.

@@ -14,7 +14,7 @@ func queueAt(g *gate, count int) (passed *[]int) {
 	passed = new([]int)
 	for i := range count {
 		go func() {
-			if g.enter(fmt.Sprint("device ", i)) {
+			if g.enter(fmt.Sprint("device ", i), true) {
 				g.pace()
 				*passed = append(*passed, i)
 				g.leave()
@@ -45,7 +45,7 @@ func TestFewHandshakesBeginWhileTheEdgeIsBehind(t *testing.T) {
 func TestALongQueueOfHandshakesIsServedNewestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gate{behind: func() bool { return false }}
-		g.enter("first")
+		g.enter("first", true)
 		passed := queueAt(g, 8)
 		if g.shed() {
 			t.Error("one was turned away before it had waited")
@@ -65,7 +65,7 @@ func TestANewcomerPassesDevicesThatDialAgainAndAgain(t *testing.T) {
 		g := &gate{behind: func() bool { return true }, interval: 10 * time.Millisecond}
 		var looped atomic.Int64
 		dial := func(device string) {
-			if g.enter(device) {
+			if g.enter(device, false) {
 				g.pace()
 				looped.Add(1)
 				g.leave()
@@ -78,7 +78,7 @@ func TestANewcomerPassesDevicesThatDialAgainAndAgain(t *testing.T) {
 			if i >= 1000 && i%10 == 0 {
 				go func() {
 					began := time.Now()
-					if g.enter(fmt.Sprint("new ", i)) {
+					if g.enter(fmt.Sprint("new ", i), true) {
 						g.pace()
 						longest = max(longest, time.Since(began))
 						g.leave()
@@ -110,6 +110,33 @@ func TestADeviceThatHasStoppedDiallingIsForgotten(t *testing.T) {
 		time.Sleep(2 * countFor)
 		if rank := c.rank("faulty"); rank != 0 {
 			t.Errorf("its rank is still %d", rank)
+		}
+	})
+}
+
+func TestOnlyADeviceThatHasDialledBeforeAndObeysIsTurnedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{behind: func() bool { return false }}
+		g.enter("known", true)
+		var passed, refused atomic.Int64
+		for _, c := range []struct {
+			device string
+			obeys  bool
+		}{{"known", true}, {"known", false}, {"new", true}} {
+			go func() {
+				if !g.enter(c.device, c.obeys) {
+					refused.Add(1)
+					return
+				}
+				passed.Add(1)
+				g.leave()
+			}()
+		}
+		time.Sleep(2 * longWait)
+		g.leave()
+		synctest.Wait()
+		if passed.Load() != 2 || refused.Load() != 1 || g.held {
+			t.Errorf("%d passed and %d were turned away; the gate is held: %v", passed.Load(), refused.Load(), g.held)
 		}
 	})
 }

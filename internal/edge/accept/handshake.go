@@ -39,14 +39,14 @@ var (
 
 // A handshake holds a processor except while it is blocked on its socket.
 type handshake struct {
-	acceptor       *Acceptor
-	socket         *Socket
-	computing      bool
-	awaitsGreeting bool // its client does, so the edge writes again as soon as the handshake is over
-	stage          int
-	received       int
-	waited         time.Duration // for the peer, in all; trickling bytes does not reset it
-	waitingSince   time.Time
+	acceptor     *Acceptor
+	socket       *Socket
+	computing    bool
+	labelled     bool // its hello is, so its client awaits a greeting, and backs off if it is turned away
+	stage        int
+	received     int
+	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
+	waitingSince time.Time
 }
 
 // paced returns config for handshakes that wait at the gate, between the hello and any work on it.
@@ -54,7 +54,7 @@ func paced(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
-		h.awaitsGreeting = device != ""
+		h.labelled = device != ""
 		return nil, h.begin(cmp.Or(device, hostOf(h.socket.TCPConn).host.String()))
 	}
 	return config
@@ -64,7 +64,7 @@ func paced(config *tls.Config) *tls.Config {
 // its last message expects its greeting within a round trip, and would otherwise hang up on work that is nearly done.
 func (h *handshake) begin(device string) error {
 	g := &h.acceptor.gate
-	if !g.enter(device) {
+	if !g.enter(device, h.labelled) {
 		return errShed
 	}
 	defer g.leave()
@@ -95,7 +95,7 @@ func (h *handshake) Write(p []byte) (int, error) {
 	h.stage = awaitingFinished
 	// The only write that is encrypted from its start and is no alert is the session ticket.
 	const encrypted, alertSize = 23, 24
-	if h.awaitsGreeting && len(p) > alertSize && p[0] == encrypted {
+	if h.labelled && len(p) > alertSize && p[0] == encrypted {
 		return segment.WriteAhead(h.socket.TCPConn, p)
 	}
 	return h.socket.TCPConn.Write(p)
