@@ -9,7 +9,7 @@ from .batches import Batch, FencedError, OtherClusterError, Place
 from .reader import Reader, Terms
 from .readlink import GroupCountError, InterruptedReadError
 
-_STOPPED_AFTER = 2.0  # Seconds that a commit, or the first batch, waits for one group before it goes on without it.
+_STOPPED_AFTER = 2.0  # Seconds that a commit, or the first batch, waits for one group.
 _LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up.
 
 
@@ -93,7 +93,7 @@ class Merge:
     def _is_open(self) -> bool:
         """Tell whether every group has the named position. One that lacks it could release records.
 
-        A reader that goes by its name also waits a little for each group, to say in its cursors where that stands.
+        A reader that goes by its name also waits a little for each group, since its cursors need them all.
         """
         if not all(part.reader.opened for part in self._parts):
             if any(part.reader.everywhere for part in self._parts):
