@@ -90,26 +90,35 @@ func TestStalledBatchDoesNotLengthenLaterWaits(t *testing.T) {
 // The oldest records have no reader, and could be kept. Those behind them could not, and their
 // reader's position is refused, since it does not hold the oldest.
 func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
-	p := calmPlan()
-	p.Gateways, p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 8, 1, 1, 96<<10, 1024
-	script(t, p, func(w *World, cast []*machine) {
-		for range 12 {
-			for _, d := range w.devices {
-				d.write("b/1")
-			}
-		}
-		w.runFor(time.Second)
-		w.put()
-		w.runFor(time.Second)
-		reader := w.consumers[0].proc
-		reader.paused = true
-		for range 150 {
-			for _, d := range w.devices {
-				d.write("a/0")
-			}
-		}
-		w.until("the disk was full", func() bool { return cast[0].node.Status().PriorityRefused })
-		w.runFor(time.Second)
-		reader.resume()
-	})
+	for name, meanwhile := range map[string]func(*follower){
+		"its position stays":        func(*follower) {},
+		"its position is made anew": (*follower).startTwin,
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := calmPlan()
+			p.Gateways, p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 8, 1, 1, 96<<10, 1024
+			script(t, p, func(w *World, cast []*machine) {
+				flood := func(topic string, each int) {
+					for range each {
+						for _, d := range w.devices {
+							d.write(topic)
+						}
+					}
+					w.runFor(time.Second)
+				}
+				flood("b/1", 12)
+				w.put()
+				w.runFor(time.Second)
+				reader := w.consumers[0]
+				reader.proc.paused = true
+				meanwhile(reader)
+				w.runFor(3 * time.Second)
+				flood("a/0", 150)
+				w.expect(cast[0].node.Status().PriorityRefused, "the disk was full")
+				reader.proc.resume()
+				w.runFor(2 * time.Second)
+				w.expect(reader.twin == nil || reader.started > reader.twin.ended, "the reader had learnt that its position was another")
+			})
+		})
+	}
 }

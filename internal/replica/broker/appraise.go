@@ -17,8 +17,8 @@ const (
 	NoUse Use = iota + 1
 	// SomeUse means that the command may change something.
 	SomeUse
-	// Begins means that the command is on a position that does not exist. Its reader can
-	// read nothing until it has the answer, and may be the one that would free kept records.
+	// Begins means that the command is on a position that does not exist, or is not its sender's at present.
+	// Its reader cannot go on until it has the answer, and may be the one that would free kept records.
 	Begins
 	// Confirms is the use of a barrier.
 	Confirms
@@ -30,7 +30,7 @@ const (
 
 // Appraise appends the use of each command, and changes nothing. A position frees
 // space only if it lies within about reach bytes of the oldest record that holds the log.
-// behind is the lowest of the other positions that would pass a record, or 0.
+// behind is the lowest of the other positions that hold a record, or 0.
 func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) (_ []Use, behind wire.Commit) {
 	numbers := float64(b.commit-b.Floor()) * min(1, float64(reach)/float64(b.retained()+1))
 	oldest := b.heldFrom() + wire.Commit(numbers)
@@ -43,7 +43,7 @@ func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) (_ []Use, be
 			use = Confirms
 		case cmd.Kind == wire.KindPosition && p.Decode(cmd.Body) == nil:
 			use = b.appraisePosition(&p, oldest)
-			if c := b.ownPosition(&p); use != Frees && c != nil && b.passesRecord(c, &p) {
+			if c := b.ownPosition(&p); use != Frees && use != NoUse && c != nil && b.holdsRecord(c) {
 				behind = min(cmp.Or(behind, c.position), c.position)
 			}
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
@@ -54,9 +54,9 @@ func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) (_ []Use, be
 	return uses, behind
 }
 
-// passesRecord reports whether an operation may move a position past a record that the sweep has seen.
-func (b *Broker) passesRecord(c *consumer, p *wire.Position) bool {
-	return p.Op == wire.PositionAdvance && p.Commit > c.position && b.release.ledger.prefix([]byte(c.prefix)).newest > c.position
+// holdsRecord reports whether a position has yet to pass a record that the sweep has seen.
+func (b *Broker) holdsRecord(c *consumer) bool {
+	return b.release.ledger.prefix([]byte(c.prefix)).newest > c.position
 }
 
 func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
@@ -66,7 +66,7 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 		return Frees // any position holds the whole log
 	case c == nil && b.namesPin(p):
 		return Frees
-	case c == nil && b.consumers.byName[positionName(&b.walk.command, p)] == 0 && !b.walk.command.Gateway:
+	case c == nil && !b.walk.command.Gateway:
 		return Begins
 	case c == nil:
 		return SomeUse
@@ -76,8 +76,8 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 		return Frees // its consumer cannot begin otherwise
 	case p.Op == wire.PositionOpen || p.Op == wire.PositionAdvance && p.Commit <= c.position:
 		return SomeUse // it asks where the position is, which only the log can say for certain
-	case b.release.ledger.prefix([]byte(c.prefix)).newest <= c.position:
-		return SomeUse // it passes no record that the sweep has seen
+	case !b.holdsRecord(c):
+		return SomeUse
 	case c.position <= oldest:
 		return Frees
 	case c.gateway != "":
