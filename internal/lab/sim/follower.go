@@ -47,7 +47,6 @@ type follower struct {
 	caughtUp  bool
 	from      wire.Commit   // it reads after here, or further on
 	placed    bool          // it began after a position of its own, or has taken a batch
-	undated   bool          // it began at its named position, in format 1
 	firstRead time.Duration // when it took its first batch, or 0
 }
 
@@ -87,7 +86,7 @@ func (f *follower) start() {
 	f.from = cmp.Or(config.After, f.named)
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
-	f.undated, f.firstRead = config.Name != "" && config.After == 0 && w.plan.UpgradeBy > 0 && w.inFormat1(), 0
+	f.firstRead = 0
 	if f.placed = config.After > 0; f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
 		f.core.Operate(f.commit)
@@ -145,13 +144,6 @@ func (f *follower) deletedLate(err error) bool {
 		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started) || f.w.plan.UpgradeBy > 0 && f.exposed != 0 && !f.guarded)
 }
 
-// inFormat1 is also true while an edge has yet to hear of the switch, since that edge leaves an open undated.
-func (w *World) inFormat1() bool {
-	_, commit := w.oracle.reference.Applied()
-	return commit <= w.oracle.format1End ||
-		slices.ContainsFunc(w.edges, func(e *edgeHost) bool { return e.core != nil && e.core.Uplink.Format() < wire.Format2 })
-}
-
 func (w *World) follower(name string) *follower {
 	return w.consumers[slices.IndexFunc(w.consumers, func(f *follower) bool { return f.config.Name == name })]
 }
@@ -196,8 +188,7 @@ func (f *follower) drive() {
 			f.restart()
 			return
 		}
-		// Format 1 cannot show that it is an earlier run's Commit which has moved the position.
-		if f.deletedLate(err) || errors.Is(err, consumer.ErrTruncated) && f.undated {
+		if f.deletedLate(err) {
 			f.robbed, f.named = false, 0
 			f.restart()
 			return

@@ -26,7 +26,6 @@ type oracle struct {
 	positions    map[string]wire.Commit // the named ones
 	deletions    []deletion             // that an operator has asked for
 	deletable    map[string]bool        // topics whose next record may have offset 0
-	format1End   wire.Commit            // the last commit number of format 1
 	oldestParcel wire.Commit
 	offsets      map[string]uint64
 	bytes        int64                    // of the log

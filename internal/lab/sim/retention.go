@@ -16,9 +16,6 @@ import (
 // learnPositions follows an entry, before which there were so many records.
 func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	o.unread = append(o.unread, o.records[records:]...)
-	if wire.Format(e.Format) < wire.Format2 {
-		o.format1End = e.Last
-	}
 	positions := o.reference.Consumers()()
 	known := map[string]wire.Commit{}
 	for _, c := range positions {
@@ -95,9 +92,6 @@ func (o *oracle) requireRead(what, prefix string, after, through wire.Commit) {
 
 // truncated checks that a reader who is told so has missed something.
 func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
-	if after < min(floor, o.format1End) {
-		return // format 1 does not look at the prefix
-	}
 	for _, wr := range o.between(prefix, after, floor) {
 		if wr.read {
 			return
@@ -133,9 +127,8 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 		if found {
 			data = rest
 		}
-		unsaid := request.After == 0 && wr.commit <= o.format1End // format 1 does not say "released"
 		switch {
-		case !found && (fromOldest || unsaid) && wr.read && (wr.commit <= m.Floor || wr.discarded != 0):
+		case !found && fromOldest && wr.read && (wr.commit <= m.Floor || wr.discarded != 0):
 			lacked = append(lacked, wr)
 		case !found:
 			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
