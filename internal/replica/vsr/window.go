@@ -12,6 +12,9 @@ import (
 // give a channel as many connections, since one seldom fills a machine's network.
 const Streams = 4
 
+// firstPiece is the bytes that a window first asks for, unless one entry is larger.
+const firstPiece = 4 << 10
+
 // A window fetches a span in pieces, several at a time and from several peers, and
 // stashes them until their turn. Catching up, repair and checkpoint transfer each have one.
 //
@@ -59,7 +62,8 @@ type want struct {
 // pull asks for the earliest parts of what is wanted, as far as there is room.
 func (w *window[T]) pull(r *Replica, want *want) {
 	w.expire(r, want.from)
-	w.pieceBytes = cmp.Or(w.pieceBytes, max(1, r.cfg.ChunkBytes/16))
+	// Pieces grow quickly, and a slow link may not have room for a window of large ones.
+	w.pieceBytes = cmp.Or(w.pieceBytes, max(1, min(r.cfg.ChunkBytes/16, max(int(want.unit), firstPiece))))
 	for rest := want.span; ; {
 		gap, waited := w.gap(rest, r.now)
 		if gap.from >= gap.end {
@@ -168,5 +172,5 @@ func (w *window[T]) resize(r *Replica, grow bool) {
 	if !grow {
 		step = -step
 	}
-	w.pieceBytes = max(1, r.cfg.ChunkBytes/128, min(w.pieceBytes+step, r.cfg.ChunkBytes/2))
+	w.pieceBytes = max(1, r.cfg.ChunkBytes/1024, min(w.pieceBytes+step, r.cfg.ChunkBytes/2))
 }
