@@ -16,6 +16,7 @@ import (
 // effect, and holds everything that anyone is told against that history.
 type oracle struct {
 	clockFaults
+	crewHistory
 
 	w            *World
 	reference    *broker.Broker

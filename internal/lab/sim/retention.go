@@ -17,12 +17,13 @@ import (
 func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	o.unread = append(o.unread, o.records[records:]...)
 	positions := o.reference.Consumers()()
+	o.checkCrew(positions)
 	known := map[string]wire.Commit{}
 	for _, c := range positions {
 		known[c.Name] = c.Position
 		if c.Name == mqttPosition {
 			o.checkSubscriber(&c)
-		} else if o.positions[c.Name] == 0 {
+		} else if o.positions[c.Name] == 0 && c.Name != crewName {
 			o.w.follower(c.Name).guarded = wire.Format(e.Format) >= wire.Format2
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
@@ -42,7 +43,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	// and in format 1 one of another prefix. Either truncates that position.
 	for _, c := range positions {
 		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
-		if c.Name != mqttPosition && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
+		if c.Name != mqttPosition && c.Name != crewName && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
 			o.w.follower(c.Name).expose(e.Last)
 		}
 	}
@@ -116,6 +117,9 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 	}
 	data := m.Data
 	for _, wr := range o.between(request.Prefix, request.After, m.Through) {
+		if !request.Share.Has([]byte(wr.device.cred.name)) {
+			continue
+		}
 		want := wire.Record{
 			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,
 			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload,

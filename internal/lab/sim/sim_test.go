@@ -26,6 +26,7 @@ func TestSeeds(t *testing.T) {
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
 		"table: replies from a protected receipt",
 		"restored every disk", "mqtt: message finished", "mqtt: record delivered", "mqtt: write replayed", "mqtt: command answered stale", "mqtt: command answered session_ended",
+		"crew: record taken", "crew: share taken over", "crew: fenced", "crew: caught up in several groups",
 		"topics: record discarded", "topics: begun anew", "revoked", "position deleted", "retention limit reached", "format raised under faults",
 		"write: in time", "write: refused as late", "client: learned its last tag",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",

@@ -25,12 +25,17 @@ type Result struct {
 	Err   error          // the broken promise, if any
 }
 
-// A World is one simulated deployment.
-type World struct {
-	plan  plan
-	rand  *rand.Rand
+// A timeline is the present, and all that is to happen.
+type timeline struct {
 	now   time.Duration
 	queue queue
+}
+
+// A World is one simulated deployment, or one of its groups.
+type World struct {
+	*timeline
+	plan  plan
+	rand  *rand.Rand
 	trace io.Writer
 	self  *process // runs what no fault can stop
 	Result
@@ -47,7 +52,10 @@ type World struct {
 	devices      []*device
 	consumers    []*follower
 	mqtt         []*mqttClient
-	prober       *prober // nil if there is no consumer
+	prober       *prober  // nil if there is no consumer
+	crew         *crew    // nil in most runs
+	others       []*World // the other groups, if this is the first
+	index        int      // among the groups
 	oracle       *oracle
 	backup       []*vfs.Mem // of every disk: see restore.go
 }
@@ -59,9 +67,24 @@ func Run(seed uint64, trace io.Writer) Result {
 	if seed%5 == 0 {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
 	}
+	shared, grouped := seed%7 == 3, seed%7 == 5
+	if shared || grouped {
+		w.plan.UpgradeBy = 0
+	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		if shared {
+			w.addCrew(pick(r, 2, 3)).work()
+		}
+		if grouped {
+			p := drawPlan(r)
+			p.UpgradeBy, p.Length = 0, w.plan.Length
+			w.logf("plan of group 1 %+v", p)
+			g := w.addGroup(p)
+			g.self.after(300*ms, g.misbehave)
+			w.addCrew(pick(r, 0, 2)).work()
+		}
 		w.self.after(300*ms, w.misbehave)
 		w.runFor(w.plan.Length)
 		w.finish()
@@ -71,7 +94,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func newWorld(r *rand.Rand, p plan, trace io.Writer) *World {
-	w := &World{plan: p, rand: r, trace: trace, Result: Result{Paths: map[string]int{}}}
+	w := &World{timeline: new(timeline), plan: p, rand: r, trace: trace, Result: Result{Paths: map[string]int{}}}
 	w.self = &process{w: w}
 	w.oracle = newOracle(w)
 	return w
@@ -107,7 +130,7 @@ type violation struct{ error }
 
 // failf ends the run with a broken promise.
 func (w *World) failf(format string, args ...any) {
-	panic(violation{fmt.Errorf("at %v: "+format, append([]any{w.now}, args...)...)})
+	panic(violation{fmt.Errorf("at %v: "+w.label()+format, append([]any{w.now}, args...)...)})
 }
 
 // guard turns a violation, or a failed assertion in the product, into Err.
@@ -126,8 +149,16 @@ func (w *World) guard(f func()) {
 
 func (w *World) logf(format string, args ...any) {
 	if w.trace != nil {
-		_, _ = fmt.Fprintf(w.trace, "%10.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+		_, _ = fmt.Fprintf(w.trace, "%10.4f %s%s\n", w.now.Seconds(), w.label(), fmt.Sprintf(format, args...))
 	}
+}
+
+// label names any group but the first.
+func (w *World) label() string {
+	if w.index == 0 {
+		return ""
+	}
+	return fmt.Sprintf("group %d: ", w.index)
 }
 
 func (w *World) count(path string, n uint64) {
@@ -173,6 +204,19 @@ func (w *World) await(limit time.Duration, lacking func() string) {
 // finish heals everything, and requires that every write, consumer and replica finishes.
 func (w *World) finish() {
 	w.heal()
+	for _, g := range w.others {
+		g.heal()
+	}
+	w.finishGroup()
+	for _, g := range w.others {
+		g.finishGroup()
+	}
+	if w.crew != nil {
+		w.crew.finish()
+	}
+}
+
+func (w *World) finishGroup() {
 	checkComebacks := w.watchComebacks()
 	w.await(healLimit, func() string {
 		checkComebacks()

@@ -28,12 +28,12 @@ var (
 func main() {
 	flag.Parse()
 	caught, missed := 0, 0
-	for i, b := range slices.Concat(bugs, mqttBugs, groupBugs, tableBugs) {
+	for i, b := range slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, tableBugs) {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
 		}
 		test, find := []string{"./internal/lab/sim", "-run", *run, "-seeds", *seeds}, brokenPromise
-		if i >= len(bugs)+len(mqttBugs)+len(groupBugs) {
+		if i >= len(bugs)+len(mqttBugs)+len(groupBugs)+len(crewBugs) {
 			test, find = modelTest("TestAgainstModel"), modelDiffers
 		}
 		evidence, err := try(b, test, find)

@@ -1,0 +1,27 @@
+package main
+
+const (
+	merge     = "internal/gateway/consumer/merge.go"
+	positions = "internal/replica/broker/positions.go"
+)
+
+// crewBugs loosen each of the rules of shares, and of reading several groups through one cursor.
+var crewBugs = []bug{
+	{"shares: an open makes only its own position", positions, "if index != name.index {", "if index == 0 && name.index != 0 {"},
+	{
+		"shares: the other positions start where the first worker's does", positions,
+		"oldest, waived, _ := b.place(p.Prefix, 0)", "oldest, waived := b.walk.at-1, wire.Commit(0)",
+	},
+	{"shares: a replaced worker may commit", positions, "case c.fences(p) && p.Op != wire.PositionOpen:", "case false:"},
+	{"shares: a replaced worker may read", "internal/replica/logread/query.go", "q.Holder != 0 && !v.Holds(q.Holder)", "false"},
+	{"shares: a worker is given every share's records", "internal/replica/logread/query.go", " || !q.Share.Has(r.Credential)", ""},
+	{"shares: an edge serves a share from its feed", "internal/edge/reads/reader.go", " && r.Share.Count == 0 }", " }"},
+	{
+		"shares: a replica that lags fences the new worker", "internal/edge/reads/scan.go",
+		"(m.Result == wire.Truncated || m.Result == wire.Fenced) && !r.doubted", "m.Result == wire.Truncated && !r.doubted",
+	},
+	{"cursors: records come before every group has the position", merge, `m.open = len(after) == 1 || m.config.Name == ""`, "m.open = true"},
+	{"cursors: one group's word that it has caught up stands for all", merge, "			batch.CaughtUp = m.allCaughtUp()\n", ""},
+	{"cursors: a stopped group holds up a reader that restarts", merge, "if p.tracks[0].everywhere && m.openBy == 0 {", "if false {"},
+	{"cursors: one group's commit number is stored in another", merge, "p.wanted, p.refusal = through[group], nil", "p.wanted, p.refusal = through[min(group, 0)], nil"},
+}
