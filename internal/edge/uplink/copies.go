@@ -10,9 +10,9 @@ import (
 // only puts the batches in order. A commit waits for those copies, and so for every edge. So an
 // edge sends a backup none while they arrive late, and the replicas pass its batches on instead.
 const (
-	// A batch below leastCopyBytes costs less inside the primary's message than in packets of its own.
-	// It is copied all the same while others are in flight, since a thin link makes every batch small.
-	leastCopyBytes = 512
+	// The cluster counts as short of capacity for shortFor after writes have waited here for shortAfter.
+	shortAfter = 20 * time.Millisecond
+	shortFor   = 10 * time.Second
 	// A copy is late if its backup has not counted it within copyPatience.
 	copyPatience = 100 * time.Millisecond
 	// Copies resume a pause after the late ones have arrived. The pause doubles whenever
@@ -58,9 +58,16 @@ func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 	}
 }
 
+// worthCopying weighs a copy's packets against the bytes that it spares the primary: a packet costs
+// about as much as a third of a full batch. Smaller batches are copied too if the primary's pace
+// keeps them few, or if capacity is short, since a thin link makes every batch small.
+func (u *Uplink) worthCopying(now time.Duration, bytes int) bool {
+	return bytes >= u.batches.maxBytes/3 || u.paced() || now < u.shortUntil
+}
+
 // copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
 func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, commands []byte) []byte {
-	if len(commands) < leastCopyBytes && !u.wasBusy || u.Format() < wire.Format3 {
+	if !u.worthCopying(now, len(commands)) || u.Format() < wire.Format3 {
 		return frames
 	}
 	var frame wire.Frame

@@ -44,3 +44,29 @@ func TestCopiesAreSentWhileTheyArriveInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallBatchesAreCopiedOnlyWhenPacedOrWhenCapacityIsShort(t *testing.T) {
+	u := New(Config{Replicas: 3, MaxBatchBytes: 3000}, nil)
+	u.cluster.primary, u.cluster.format = 0, wire.Format3
+	copied := func(now time.Duration, bytes int) bool {
+		u.cluster.replicas[1].copier = copier{wanted: true}
+		u.Add(now, WriteClass, &wire.Command{Kind: wire.KindSubmit, Body: make([]byte, bytes)}, nil)
+		u.AppendOutbound(now, nil, 0)
+		return u.CopiesDue() == 1<<1
+	}
+	if !copied(0, 1000) || copied(0, 100) {
+		t.Error("at ease, only the large batch should be copied")
+	}
+	u.Queued(0)
+	if copied(shortAfter/2, 100) || !copied(shortAfter, 100) {
+		t.Error("a small batch should be copied once a queue has stood for a while")
+	}
+	u.Drained()
+	if !copied(shortFor, 100) || copied(2*shortFor, 100) {
+		t.Error("small batches should be copied for a time after the queue has gone")
+	}
+	u.grant.Pace = 2000
+	if !copied(3*shortFor, 100) {
+		t.Error("a small batch should be copied while the link is paced")
+	}
+}

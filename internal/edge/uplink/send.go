@@ -71,6 +71,9 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 	}
 	s, start, waited := &u.batches, len(frames), u.queue.waited(now)
 	u.wasBusy, u.sentAt = s.inFlight > 0, now
+	if u.queue.stands && now-u.queue.since >= shortAfter {
+		u.shortUntil = now + shortFor
+	}
 	for s.close(); s.sent < len(s.numbered) && len(frames)-start < maxOutbound; s.sent++ {
 		b := s.numbered[s.sent]
 		if b == nil {
@@ -93,9 +96,13 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 // Rest returns how long a host should leave a replica's link alone after
 // AppendOutbound has given it so many bytes. A link that was idle need not rest.
 func (u *Uplink) Rest(now time.Duration, replica, sent int) time.Duration {
-	pace := time.Duration(u.grant.Pace) * time.Microsecond
-	if replica != u.cluster.primary || sent == 0 || sent >= ampleBytes || !u.wasBusy || pace < time.Millisecond { // timers are no finer
+	if replica != u.cluster.primary || sent == 0 || sent >= ampleBytes || !u.paced() {
 		return 0
 	}
-	return max(0, u.sentAt+pace-now)
+	return max(0, u.sentAt+u.pace()-now)
 }
+
+func (u *Uplink) pace() time.Duration { return time.Duration(u.grant.Pace) * time.Microsecond }
+
+// paced reports whether the link is busy, and the primary's pace is one that timers are fine enough to keep.
+func (u *Uplink) paced() bool { return u.wasBusy && u.pace() >= time.Millisecond }

@@ -51,6 +51,7 @@ type Uplink struct {
 	queue      queue
 	trip       time.Duration // the usual time from sending a batch of WriteClass to its answer
 	sentAt     time.Duration // when batches were last sent
+	shortUntil time.Duration // see worthCopying
 	wasBusy    bool          // batches were unanswered then
 
 	answers []answer // scratch space

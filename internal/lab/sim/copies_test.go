@@ -8,10 +8,11 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// copyingPlan has busy gateways, so that an edge nearly always has a batch in flight.
+// copyingPlan has busy gateways, and batches so small that one write makes them worth copying.
 func copyingPlan() plan {
 	p := calmPlan()
 	p.WriteEvery, p.VSR.TailBytes = 5*ms, 1<<20
+	p.BatchBytes = 96
 	return p
 }
 

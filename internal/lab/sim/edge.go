@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (e *edgeHost) start() {
 	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
 	e.core = edge.New(edge.Config{
 		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
-		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: pick(w.rand, 0, 256),
+		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: cmp.Or(w.plan.BatchBytes, pick(w.rand, 0, 256)),
 	})
 	e.openDesk()
 	e.reads = newReadSide(e)

@@ -25,6 +25,7 @@ type plan struct {
 	CacheSize   int
 	DiskBudget  int64
 	EntryBytes  int
+	BatchBytes  int // if it is 0, each edge draws its own
 
 	// UpgradeBy, if set, is when every replica has been upgraded from the oldest format that nodes work in.
 	UpgradeBy time.Duration
