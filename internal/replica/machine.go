@@ -33,7 +33,6 @@ type applied struct {
 	foreign           wire.Commit
 	answered          []*proposal // by that job
 	unreleased        []broker.Sample
-	pinOwner          string
 	passes            uint64
 	sweeping, expired bool
 	deleting          bool
@@ -50,7 +49,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
-	a.lead, a.pinOwner = m.broker.Lead(), m.broker.PinOwner()
+	a.lead = m.broker.Lead()
 	m.answered = nil
 	return a
 }

@@ -98,33 +98,67 @@ func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
 	}
 	t.holders.count(n.applied.unreleased)
 	shed := false
+	var subscribers []string
 	err := n.divide(from, b, func(_ int, cmd *wire.Command) bool {
 		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare
 		refused := !room || cmd.Kind != wire.KindClose && t.holders.holdsTooMuch(t.holders.byName[string(cmd.Name)], s)
-		refused = refused && !n.mayOpenMQTT(cmd, s.overdraft)
+		if refused && opensMQTT(cmd) {
+			refused = s.overdraft >= positionsShare && string(cmd.Name) != t.subscriber
+			if refused {
+				subscribers = append(subscribers, string(cmd.Name))
+			}
+		}
 		shed = shed || refused
 		return !refused
 	})
 	if shed {
 		n.counts.Shed++
 	}
+	if len(subscribers) > 0 {
+		n.appraiseSubscribers(subscribers)
+	}
 	return err
 }
 
-// mayOpenMQTT reports whether a command connects or subscribes an MQTT client, and has room. It is
-// worth as much as a position, since that client can read nothing without it. That of the
-// reader who holds the log is a remedy.
-func (n *Node) mayOpenMQTT(cmd *wire.Command, overdraft float64) bool {
-	if overdraft >= positionsShare && string(cmd.Name) != n.applied.pinOwner {
-		return false
-	}
+// opensMQTT reports whether a command connects or subscribes an MQTT client. That is
+// worth as much as a position, since the client can read nothing without it.
+func opensMQTT(cmd *wire.Command) bool {
 	var s wire.Submit
 	return cmd.Kind == wire.KindSubmit && cmd.DecodeSubmit(&s) == nil && s.MQTT != nil && len(s.Writes) == 0
 }
 
+// appraiseSubscribers looks among MQTT clients that have been refused for one whose reading
+// would free space. That one is let in when it asks again, and keeps the right for a turn.
+func (n *Node) appraiseSubscribers(names []string) {
+	t, reach := n.term, n.reach()
+	var remedy string
+	var behind wire.Commit
+	n.host.Run(vsr.LaneApply, func() {
+		for _, name := range names {
+			switch position, frees := n.machine.broker.AppraiseReader(name, reach); {
+			case frees:
+				remedy = name
+			case position != 0:
+				behind = min(cmp.Or(behind, position), position)
+			}
+		}
+	}, func() {
+		if n.term != t {
+			return
+		}
+		n.makeWayFor(behind)
+		if now := n.host.Now(); remedy != "" && (t.subscriber == "" || now-t.subscriberSince >= turnPause/10) {
+			t.subscriber, t.subscriberSince = remedy, now
+		}
+	})
+}
+
+// reach returns how near to the oldest record that holds the log a position must be, to count as freeing space.
+func (n *Node) reach() int64 { return reserve(n.config.DiskBudget) / 8 }
+
 // takeControl logs those positions, closes and barriers of a batch that are worth their room.
 func (n *Node) takeControl(from *Edge, b *wire.Batch) error {
-	t, kept, reach := n.term, *b, reserve(n.config.DiskBudget)/8
+	t, kept, reach := n.term, *b, n.reach()
 	if err := from.addPeek(b); err != nil {
 		return err
 	}
@@ -137,7 +171,7 @@ func (n *Node) takeControl(from *Edge, b *wire.Batch) error {
 			return // the edge sends it again when it hears of the next view
 		}
 		overdraft := n.space(n.budget.unwritten).overdraft
-		if behind != 0 && overdraft >= positionsShare {
+		if overdraft >= positionsShare {
 			n.makeWayFor(behind)
 		}
 		// That cannot flood the link, since as many bytes have just left it.

@@ -42,6 +42,9 @@ type term struct {
 	confirmed    time.Duration // when a barrier last got its turn on a full disk
 	begun        time.Duration // and a command on a position that does not exist
 
+	subscriber      string // see appraiseSubscribers
+	subscriberSince time.Duration
+
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
 }

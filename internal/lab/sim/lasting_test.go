@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // These stories are of brief faults whose effects must not last.
@@ -87,6 +89,16 @@ func TestStalledBatchDoesNotLengthenLaterWaits(t *testing.T) {
 	})
 }
 
+// flood has every device write to a topic so many times, and gives them a second for it.
+func (w *World) flood(topic string, each int) {
+	for range each {
+		for _, d := range w.devices {
+			d.write(topic)
+		}
+	}
+	w.runFor(time.Second)
+}
+
 // The oldest records have no reader, and could be kept. Those behind them could not, and their
 // reader's position is refused, since it does not hold the oldest.
 func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
@@ -98,22 +110,14 @@ func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 			p := calmPlan()
 			p.Gateways, p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 8, 1, 1, 96<<10, 1024
 			script(t, p, func(w *World, cast []*machine) {
-				flood := func(topic string, each int) {
-					for range each {
-						for _, d := range w.devices {
-							d.write(topic)
-						}
-					}
-					w.runFor(time.Second)
-				}
-				flood("b/1", 12)
+				w.flood("b/1", 12)
 				w.put()
 				w.runFor(time.Second)
 				reader := w.consumers[0]
 				reader.proc.paused = true
 				meanwhile(reader)
 				w.runFor(3 * time.Second)
-				flood("a/0", 150)
+				w.flood("a/0", 150)
 				w.expect(cast[0].node.Status().PriorityRefused, "the disk was full")
 				reader.proc.resume()
 				w.runFor(2 * time.Second)
@@ -121,4 +125,24 @@ func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It can read nothing until its CONNECT has been logged.
+func TestMQTTSubscriberFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
+	p := calmPlan()
+	p.Gateways, p.DiskBudget, p.SegmentSize = 8, 96<<10, 1024
+	script(t, p, func(w *World, cast []*machine) {
+		w.addMQTTClient()
+		c := w.addMQTTClient()
+		c.identity.Follow, c.got = []string{"a/"}, map[wire.Commit]bool{}
+		c.link = w.dialMQTT(c)
+		w.flood("b/1", 12)
+		w.put()
+		w.runFor(3 * time.Second)
+		c.closed()
+		w.flood("a/0", 150)
+		w.expect(cast[0].node.Status().PriorityRefused, "the disk was full")
+		w.heal()
+		w.self.every(100*ms, c.tick)
+	})
 }

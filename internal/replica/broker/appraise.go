@@ -32,8 +32,7 @@ const (
 // space only if it lies within about reach bytes of the oldest record that holds the log.
 // behind is the lowest of the other positions that hold a record, or 0.
 func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) (_ []Use, behind wire.Commit) {
-	numbers := float64(b.commit-b.Floor()) * min(1, float64(reach)/float64(b.retained()+1))
-	oldest := b.heldFrom() + wire.Commit(numbers)
+	oldest := b.reached(reach)
 	for b.ahead.over(commands); b.next(); {
 		cmd, use := &b.walk.command, SomeUse
 		var p wire.Position
@@ -86,14 +85,20 @@ func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
 	return SomeUse
 }
 
-// PinOwner returns the credential whose position holds the log of a full disk, or "".
-func (b *Broker) PinOwner() string {
-	if f := b.retention.sweep.done; f.topic != 0 && b.table.Frozen() {
-		if c := b.consumers.slowestOf(b.topics.name(f.topic)); c != nil {
-			return c.owner
+// AppraiseReader returns a gateway's lowest position that holds a record and is the slowest of its
+// prefix, or 0. frees says that Appraise would find an advance of it to free space.
+func (b *Broker) AppraiseReader(gateway string, reach int64) (position wire.Commit, frees bool) {
+	for _, prefix := range b.consumers.ofGateway[gateway] {
+		if c := b.consumers.pool.At(b.consumers.followers[prefix][0]); c.gateway == gateway && b.holdsRecord(c) {
+			position = min(cmp.Or(position, c.position), c.position)
 		}
 	}
-	return ""
+	return position, position != 0 && position <= b.reached(reach)
+}
+
+// reached returns the commit number that lies about so many bytes beyond the oldest record that holds the log.
+func (b *Broker) reached(bytes int64) wire.Commit {
+	return b.heldFrom() + wire.Commit(float64(b.commit-b.Floor())*min(1, float64(bytes)/float64(b.retained()+1)))
 }
 
 // namesPin reports whether an operation is on the position that holds the log, or would

@@ -244,7 +244,7 @@ var bugs = []bug{
 	},
 	{
 		"the keeper and a reader wait for each other on a full disk", "internal/replica/ration.go",
-		"			n.makeWayFor(behind)\n", "",
+		"			n.makeWayFor(behind)\n		}\n", "		}\n",
 	},
 	{
 		"an outage of unknown length stretches a deadline", "internal/replica/clock.go",

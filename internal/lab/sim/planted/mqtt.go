@@ -33,6 +33,6 @@ var mqttBugs = []bug{
 	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held)+len(s.Subscriptions) > 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", mqttState, "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/conn.go", "\t\tc.dropOrphans()\n", ""},
-	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", " && string(cmd.Name) != n.applied.pinOwner {", " {"},
+	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", " && string(cmd.Name) != t.subscriber", ""},
 	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/deliver.go", "return s.unacknowledged[0].commit - 1", "return s.taken"},
 }
