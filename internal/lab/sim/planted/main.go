@@ -16,8 +16,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -27,24 +31,39 @@ var (
 
 func main() {
 	flag.Parse()
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	caught, missed := 0, 0
-	for i, b := range slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, tableBugs) {
+	all := slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, tableBugs)
+	for i, b := range all {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
 		}
-		test, find := []string{"./internal/lab/sim", "-run", *run, "-seeds", *seeds}, brokenPromise
-		if i >= len(bugs)+len(mqttBugs)+len(groupBugs)+len(crewBugs) {
-			test, find = modelTest("TestAgainstModel"), modelDiffers
+		// The stories go first, since the seeds take minutes to miss a bug.
+		sim := []string{"./internal/lab/sim", "-seeds", *seeds}
+		tests, find := [][]string{slices.Concat(sim, []string{"-skip", "TestSeeds"}), slices.Concat(sim, []string{"-run", "TestSeeds"})}, brokenPromise
+		if *run != "" {
+			tests = [][]string{slices.Concat(sim, []string{"-run", *run})}
 		}
-		evidence, err := try(b, test, find)
-		if err != nil {
-			missed++
-			fmt.Printf("MISSED %s: %v\n", b.name, err)
-			continue
+		if i >= len(all)-len(tableBugs) {
+			tests, find = [][]string{modelTest("TestAgainstModel")}, modelDiffers
 		}
-		caught++
-		fmt.Printf("caught %s\n       %s\n", b.name, evidence)
+		group.Go(func() error {
+			evidence, err := try(b, tests, find)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				missed++
+				fmt.Printf("MISSED %s: %v\n", b.name, err)
+			} else {
+				caught++
+				fmt.Printf("caught %s\n       %s\n", b.name, evidence)
+			}
+			return nil
+		})
 	}
+	_ = group.Wait() // misses are counted, not returned
 	fmt.Printf("%d caught, %d missed\n", caught, missed)
 	if missed > 0 || caught == 0 {
 		os.Exit(1)
@@ -102,7 +121,7 @@ func modelTest(name string) []string {
 	return []string{"./session", "-run", name, "-rapid.nofailfile", "-rapid.shrinktime=0"}
 }
 
-func try(b bug, test []string, find func(out string) (catch, bool)) (evidence string, err error) {
+func try(b bug, tests [][]string, find func(out string) (catch, bool)) (evidence string, err error) {
 	source, err := plant(".", b)
 	if err != nil {
 		return "", err
@@ -117,8 +136,13 @@ func try(b bug, test []string, find func(out string) (catch, bool)) (evidence st
 	if err = errors.Join(err, os.WriteFile(buggy, []byte(source), 0o600), os.WriteFile(overlay, mapping, 0o600)); err != nil {
 		return "", err
 	}
-	out, _ := goCommand(append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, test...))
-	c, ok := find(out)
+	var out string
+	var c catch
+	ok := false
+	for i := 0; i < len(tests) && !ok; i++ {
+		out, _ = goCommand(append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, tests[i]...))
+		c, ok = find(out)
+	}
 	if !ok {
 		return "", fmt.Errorf("no promise was seen to break:\n%.600s", out)
 	}
