@@ -48,3 +48,9 @@ Applying costs a SHA-256 of the name more. Five runs of that benchmark on a busy
   where bytes begin to matter.
 - An edge keeps no copy of a command but the packed one, and may have to queue a registration again. Unpacked, it has only part of the finished nonce. The edge's probe for such a registration was not packed, so
   the table would have compared that part with a whole nonce, and said that the credential was in use. Probes are now packed too.
+
+## Nothing more was taken out
+
+We looked again when the log's bytes into each replica had become the limit. A 256-byte write with its registration has 69 bytes beside its payload. The nonce takes 16, the checksum 8,
+and the name and topic about 24. Giving `Heard` once for a batch, and the length as a varint, would save about 6 bytes, or 2%, at the price of a third layout that every reader must keep for ever.
+A shorter nonce would have the edge fill in the rest of each answer, and a promise would then depend on an edge. Neither was built.

@@ -1,5 +1,7 @@
 # How an entry reaches four backups
 
+Striping has since been replaced by [copies from the edges](edges-send-copies.md).
+
 ## The problem
 
 The first run of `steady.toml` on separate machines (5 replicas, 8 edge and 8 load machines, 8 cores each,

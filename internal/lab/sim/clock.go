@@ -19,7 +19,7 @@ func (w *World) spawn() *process {
 func (p *process) Now() time.Duration { return p.w.now + p.skew }
 
 // after runs f in the process, unless it dies first.
-func (p *process) after(d time.Duration, f func()) { p.w.queue.push(event{p.w.now + d, 0, p, f}) }
+func (p *process) after(d time.Duration, f func()) { p.w.queue.Push(p.w.now+d, event{p, f}) }
 
 // every runs f in the process again and again.
 func (p *process) every(d time.Duration, f func()) {
@@ -50,48 +50,8 @@ func (p *process) run(f func()) {
 	}
 }
 
+// An event is something that is due to run in a process.
 type event struct {
-	at  time.Duration
-	seq uint64
-	in  *process
-	f   func()
-}
-
-func (e *event) before(o *event) bool { return e.at < o.at || e.at == o.at && e.seq < o.seq }
-
-// A queue is a heap of events. container/heap would allocate for each one,
-// which is most of what a simulation does.
-type queue struct {
-	events []event
-	pushed uint64
-}
-
-func (q *queue) push(e event) {
-	q.pushed++
-	e.seq = q.pushed
-	q.events = append(q.events, e)
-	i := len(q.events) - 1
-	for ; i > 0 && e.before(&q.events[(i-1)/2]); i = (i - 1) / 2 {
-		q.events[i] = q.events[(i-1)/2]
-	}
-	q.events[i] = e
-}
-
-func (q *queue) pop() event {
-	n := len(q.events) - 1
-	first, last := q.events[0], q.events[n]
-	i := 0
-	for child := 1; child < n; child = 2*i + 1 {
-		if child+1 < n && q.events[child+1].before(&q.events[child]) {
-			child++
-		}
-		if !q.events[child].before(&last) {
-			break
-		}
-		q.events[i], i = q.events[child], child
-	}
-	q.events[i] = last
-	q.events[n] = event{}
-	q.events = q.events[:n]
-	return first
+	in *process
+	f  func()
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/lab/eventqueue"
 )
 
 // healLimit is how long a healed cluster may take to finish all work.
@@ -28,7 +29,7 @@ type Result struct {
 // A timeline is the present, and all that is to happen.
 type timeline struct {
 	now   time.Duration
-	queue queue
+	queue eventqueue.Queue[event]
 }
 
 // A World is one simulated deployment, or one of its groups.
@@ -175,9 +176,9 @@ func (w *World) upTo(d time.Duration) time.Duration {
 
 func (w *World) runFor(d time.Duration) {
 	end := w.now + d
-	for len(w.queue.events) > 0 && w.queue.events[0].at <= end {
-		e := w.queue.pop()
-		w.now = e.at
+	for w.queue.Due(end) {
+		var e event
+		w.now, e = w.queue.Pop()
 		w.Steps++
 		e.in.run(e.f)
 	}

@@ -17,8 +17,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/eventqueue"
 	"corvale.example/harrowgate/internal/lab/scenario"
-	"corvale.example/harrowgate/internal/lab/timeline"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
@@ -49,7 +49,7 @@ type world struct {
 	rand     *rand.Rand
 	// now counts from the cluster's start, which is bootTime before the scenario's.
 	now   time.Duration
-	queue timeline.Queue[func()]
+	queue eventqueue.Queue[func()]
 
 	replicas  []*replicaHost
 	edges     []*edgeHost

@@ -1,5 +1,5 @@
-// Package timeline orders the events of a simulation.
-package timeline
+// Package eventqueue orders the events of a simulation.
+package eventqueue
 
 import "time"
 
