@@ -54,7 +54,7 @@ type run struct {
 func main() {
 	flag.Float64Var(&options.Scale, "scale", 0, fmt.Sprintf("the size of the fleet and the speed of the machines; %v for a case, and %v for a seed", caseScale, seedScale))
 	flag.IntVar(&options.Replicas, "replicas", 5, "3 or 5")
-	flag.IntVar(&options.Edges, "edges", 0, "how many edges; 10 at scale 1, and at least 3")
+	flag.IntVar(&options.Edges, "edges", 0, "how many edges; 10 at scale 1, and at least 5")
 	flag.Parse()
 	debug.SetGCPercent(200)
 	violated, err := simulate()

@@ -139,7 +139,9 @@ func (m *meter) followLaggards(backlogged []bool) (catchUps []CatchUp) {
 				mayGain = false
 			}
 			behind := !m.inStep(replica, i)
-			if behind && l.owed.writes == 0 && (!l.behind || backlogged[i]) {
+			// Nothing is required of a machine that new writes alone nearly fill.
+			full := s.speeds[replica].asBackup(s.carried) > workShare*sampleEvery.Seconds()
+			if behind && l.owed.writes == 0 && (!l.behind || backlogged[i] || full) {
 				l.gaining, l.caughtUp = now, now // it has fallen behind where the model's did not
 			}
 			if ends := l.behind && !behind || behind && running && i == len(backlogged)-1; ends && now-l.gaining >= 1 {

@@ -31,8 +31,12 @@ type Options struct {
 	// The default is 1.
 	Scale    float64
 	Replicas int // 5
-	Edges    int // 10 at scale 1, and fewer in proportion, but at least 3
+	Edges    int // 10 at scale 1, and fewer in proportion, but at least leastEdges
 }
+
+// leastEdges are enough for the primary to pace them, as it does a whole fleet's. Fewer
+// would send batches that a small scale makes smaller than any real ones.
+const leastEdges = 5
 
 // bootTime is how long the cluster has to find its first primary, before the scenario begins.
 const bootTime = time.Second
@@ -94,7 +98,7 @@ func (o Options) withDefaults(s *scenario.Scenario) (Options, error) {
 		o.Replicas = 5
 	}
 	if o.Edges == 0 {
-		o.Edges = max(3, int(fullEdges*o.Scale+0.5), s.EdgesNeeded())
+		o.Edges = max(leastEdges, int(fullEdges*o.Scale+0.5), s.EdgesNeeded())
 	}
 	switch {
 	case o.Replicas != 3 && o.Replicas != 5:
