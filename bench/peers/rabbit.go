@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 )
@@ -113,6 +114,7 @@ func (p *rabbitPeer) prepare(w workload, _ []int) (func() (result, error), error
 
 // stored also requires that every queue is a quorum queue on all the nodes.
 func (p *rabbitPeer) stored(server int) (n int64, err error) {
+	time.Sleep(11 * time.Second) // the counts are published only every 5 s
 	out, err := p.control(server, "list_queues", "messages", "type", "members")
 	for line := range strings.Lines(out) {
 		count, rest, _ := strings.Cut(line, "\t")
