@@ -82,3 +82,36 @@ func TestAGatewayThatRunsBrieflyReplacesADeadTicket(t *testing.T) {
 		t.Errorf("after %d handshakes, its ticket is dead: %t", w.handshakes, d.deadTicket)
 	}
 }
+
+func TestAFleetWithTicketsReturnsFromAPowerCutWithFewHandshakes(t *testing.T) {
+	for _, blocked := range []bool{false, true} {
+		const gateways = 200
+		f := newFleet(t, true, 6, gateways, 2*time.Second, func(*device) {})
+		f.run(time.Minute)
+		for i := range f.edges {
+			f.edges[i].dead = true
+		}
+		f.run(5 * time.Minute)
+		dials := 0
+		for _, d := range f.devices {
+			dials -= d.dials
+		}
+		f.run(time.Minute)
+		for _, d := range f.devices {
+			dials += d.dials
+			d.blocksUDP = blocked
+		}
+		if dials > 2*gateways {
+			t.Errorf("%d gateways dialled %d times in a minute of the outage", gateways, dials)
+		}
+		f.stopped = true
+		clear(f.edges)
+		// A link that began to block datagrams during the outage is found out at the next dial.
+		f.run(map[bool]time.Duration{false: 10 * time.Second, true: 2 * time.Minute}[blocked])
+		for _, d := range f.devices {
+			if d.core.Pending() > 0 {
+				t.Fatalf("%s has not written; its datagrams are blocked: %v", d.name, blocked)
+			}
+		}
+	}
+}

@@ -52,6 +52,8 @@ func (x *dial) handshake(now time.Duration) time.Duration {
 type dialer struct {
 	dials []dial        // oldest first; nil nearly always
 	next  time.Duration // no dial starts before this
+	// outageNext takes its place, if it is later, during an outage.
+	outageNext time.Duration
 
 	// Each sort of failure lengthens only its own next wait.
 	failures      uint8 // connections in a row that were of no use
@@ -146,7 +148,10 @@ func (r *Router) startDial(now time.Duration) int {
 	}
 	handshake := 2*r.pace.base() + r.pace.mean
 	timeout := min(max(doubled(dialTimeout, d.slowDials), 2*handshake), doubled(dialTimeout, maxDoublings))
-	if r.hasSpareEdge() {
+	if r.outage() {
+		timeout = max(dialTimeout, min(timeout, 2*handshake))
+		d.outageNext = now + timeout
+	} else if r.hasSpareEdge() {
 		timeout = max(timeout, patientDial)
 	}
 	d.dials = append(d.dials, dial{edge: edge, began: now, opened: Never, until: now + timeout})
@@ -157,6 +162,12 @@ func (r *Router) startDial(now time.Duration) int {
 	race <<= min(d.raced, 5)
 	d.next = now + race + r.jitter(race/4)
 	return edge
+}
+
+// outage reports that dials fail as datagrams do, which are therefore not merely blocked. Datagrams will
+// find the edges when they return, and a fleet's handshakes would then be in the way. So dials are rare and brief.
+func (r *Router) outage() bool {
+	return r.dialer.failures >= maxDials && r.triesByDatagram() && r.datagramsFailing()
 }
 
 // hasSpareEdge reports whether one more dial would still leave an edge without a connection.
@@ -176,6 +187,9 @@ func (r *Router) dialAt() time.Duration {
 		return Never
 	}
 	at := max(r.dialer.next, r.streamWantedAt())
+	if r.outage() {
+		at = max(at, r.dialer.outageNext)
+	}
 	if r.stream.up() {
 		at = max(at, r.doubtAt())
 	}
@@ -303,6 +317,7 @@ func (r *Router) redial(now time.Duration, edge int) {
 	wait := min(minRedial<<min(d.failures, 10), maxRedial)
 	at := now + wait/4 + r.jitter(wait*3/4)
 	d.failures = saturate(d.failures)
+	d.outageNext = now + maxRefusalWait/4 + r.jitter(maxRefusalWait)
 	if len(d.dials) > 0 {
 		at = min(at, max(d.next, now+wait/4))
 	}

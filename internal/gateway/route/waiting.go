@@ -63,6 +63,7 @@ func (d *dialer) waiting() (count, oldest int) {
 
 // served ends the back-off of an outage, now that the cluster is known to be back.
 func (d *dialer) served(now time.Duration) {
+	d.outageNext, d.failures = 0, 0
 	if d.refusals == 0 {
 		return
 	}
