@@ -227,11 +227,11 @@ func (c *Core) fail(link Link) {
 func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	defer c.begin(now)()
 	wasCutOff := c.replicas.CutOff
-	if cluster.Commit < c.replicas.Commit { // the log has gone back, so what was proved of its end is void
-		c.proof.number, c.proof.commit = 0, 0
-		c.restartFeed()
-	}
+	wentBack := cluster.Commit < c.replicas.Commit
 	c.replicas.observe(now, cluster)
+	if wentBack {
+		c.forgetHistory()
+	}
 	c.watchFeed()
 	c.watchScans()
 	if c.replicas.CutOff && !wasCutOff {
@@ -241,6 +241,17 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 		c.step(c.timers[0]) // which sets a later time, or ends it
 	}
 	c.dropStalled()
+}
+
+// forgetHistory follows a log that has gone back. All that the edge knew of its end is void.
+func (c *Core) forgetHistory() {
+	c.proof.number, c.proof.commit, c.proof.knew = 0, 0, 0
+	c.restartFeed()
+	for _, r := range c.timers {
+		c.dropPieces(r)
+		r.After, r.head, r.sourced = r.told, 0, false
+	}
+	c.stepAll(slices.Clone(c.timers))
 }
 
 // Stats describes the core.

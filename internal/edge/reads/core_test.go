@@ -21,6 +21,8 @@ type world struct {
 	cluster Cluster
 	log     []wire.Record // by commit number, from 1; a barrier has no topic
 
+	remembered wire.Commit // the edge takes the log to reach at least this far
+
 	links         []*link
 	barrier       bool // one is under way
 	noQuorum      bool
@@ -105,7 +107,7 @@ func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
 func (w *world) pass(d time.Duration) {
 	for end := w.now + d; w.now < end; {
 		w.now += tick
-		w.cluster.Commit = w.head()
+		w.cluster.Commit = max(w.head(), w.remembered)
 		for i := range w.cluster.Replicas {
 			w.cluster.Replicas[i].Commit = w.head()
 		}
@@ -349,5 +351,24 @@ func TestWithoutAQuorumRecordsComeButNobodyHasCaughtUp(t *testing.T) {
 	w.cluster.CutOff = true
 	if w.pass(cutOffTime + 2*tick); listener.last.Result != wire.RetryLater || !listener.last.Elsewhere {
 		t.Fatalf("an edge that is cut off told its listener %+v", listener.last)
+	}
+}
+
+// An edge takes a second to believe that the replicas have started from old copies of their disks.
+func TestNobodyCatchesUpWithAHistoryThatWasLost(t *testing.T) {
+	w := newWorld(t)
+	for range 1000 {
+		w.write("t", 1)
+	}
+	w.follow("t", w.head())
+	w.pass(time.Second)
+	w.remembered, w.log = w.head(), w.log[:10]
+	c := w.follow("t", w.remembered)
+	if w.pass(time.Second); c.last.CaughtUp && c.last.Head > w.head() {
+		t.Fatalf("before the edge knew, a reader was told %+v", c.last)
+	}
+	w.remembered = 0
+	if w.pass(time.Second); !c.last.CaughtUp || c.last.Head > w.head() {
+		t.Fatalf("the log ends at %d, and a reader was told %+v", w.head(), c.last)
 	}
 }

@@ -24,6 +24,7 @@ const (
 type proof struct {
 	asked    uint64 // barriers so far
 	askedAt  time.Duration
+	knew     wire.Commit // the highest number that the edge had heard of then
 	inFlight bool
 	wanted   bool
 	resume   time.Duration
@@ -39,7 +40,10 @@ type proof struct {
 func (c *Core) Confirmed(now time.Duration, commit wire.Commit) {
 	defer c.begin(now)()
 	p := &c.proof
-	if p.inFlight = false; commit == 0 {
+	p.inFlight = false
+	// A number below one that the edge knew is of a log that has gone back. It says nothing
+	// of what the edge holds, which Tick will soon have it forget.
+	if commit == 0 || commit < p.knew {
 		p.resume = now + barrierPause
 	} else {
 		p.number, p.sentAt, p.commit = p.asked, p.askedAt, commit
@@ -51,6 +55,7 @@ func (c *Core) Confirmed(now time.Duration, commit wire.Commit) {
 func (c *Core) askBarrier() {
 	if p := &c.proof; p.wanted && !p.inFlight && c.now >= p.resume {
 		p.asked, p.askedAt, p.inFlight = p.asked+1, c.now, true
+		p.knew = c.replicas.Commit
 		c.host.Barrier()
 	}
 }
