@@ -67,10 +67,14 @@ func (c *Core) Memory() route.Memory { return c.route.Memory() }
 // SetTicket reports that the host can send datagrams. A ticket of another
 // cluster than the state's is ignored.
 func (c *Core) SetTicket(now time.Duration, t Ticket) {
-	if t.Cluster == c.state.Cluster {
-		c.setLease(t.Lease)
-		c.route.SetTicket(now, t.Ticket)
+	if t.Cluster != c.state.Cluster {
+		return
 	}
+	if c.route.SentInVain() && !c.visit.paused {
+		c.repeat(now)
+	}
+	c.setLease(t.Lease)
+	c.route.SetTicket(now, t.Ticket)
 }
 
 // DoubtTicket reports an unsealed hint that the ticket is dead.

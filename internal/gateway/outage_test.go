@@ -83,6 +83,27 @@ func TestAGatewayThatRunsBrieflyReplacesADeadTicket(t *testing.T) {
 	}
 }
 
+func TestAWriteIsRepeatedAsSoonAsItsDeadTicketIsReplaced(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	least, most := d.rttMin, d.rttMax
+	d.rttMin, d.rttMax = 2*time.Second, 2*time.Second // which leaves it with a long timeout
+	for range 5 {
+		d.timed("slow")
+	}
+	d.rttMin, d.rttMax = least, most
+	w.run(time.Minute)
+	d.deadTicket, d.edgeDelay = true, time.Second
+	d.write("last")
+	w.run(100 * ms)
+	d.deadTicket = false
+	d.core.SetTicket(w.now, d.ticket)
+	d.step()
+	if w.run(45 * ms); len(d.outcomes) != 6 {
+		t.Error("a round trip after the new ticket came, the write is unanswered")
+	}
+}
+
 func TestAFleetWithTicketsReturnsFromAPowerCutWithFewHandshakes(t *testing.T) {
 	for _, blocked := range []bool{false, true} {
 		const gateways = 200

@@ -95,6 +95,11 @@ func (r *Router) SetTicket(now time.Duration, t Ticket) {
 	r.stream.asks, r.stream.askAt = 0, now+time.Second
 }
 
+// SentInVain reports that the window went by datagram, under a ticket that an edge has said is dead.
+func (r *Router) SentInVain() bool {
+	return r.path.Datagram && r.datagrams.waiting && r.datagrams.hinted
+}
+
 // DropTicket notes that the ticket is of no more use.
 func (r *Router) DropTicket() { r.datagrams.ticket = Ticket{} }
 
