@@ -17,7 +17,8 @@ func (w *World) readLimit() time.Duration {
 	return comebackLimit + keepAlive + time.Duration(len(w.oracle.records))*trip
 }
 
-// finishReading requires that every reader gets to the end, and that none stands still on the way.
+// finishReading requires that every reader gets to the end, and that none stands still on the way
+// while the disk has room.
 func (w *World) finishReading() {
 	type progress struct {
 		position wire.Commit
@@ -31,7 +32,7 @@ func (w *World) finishReading() {
 			case what == "":
 				delete(seen, f)
 				continue
-			case !known || position != last.position:
+			case !known || position != last.position || w.oracle.reference.Stats().Full:
 				seen[f] = progress{position, w.now}
 			case w.now-last.at > comebackLimit+f.config.KeepAlive:
 				w.failf("a reader has stood still for %v: %s", w.now-last.at, what)
