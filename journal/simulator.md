@@ -130,3 +130,29 @@ A fifth lane gave every seed a new path. Seeds 1 to 900,000 then found what the 
 A second review found that last excuse still wider than its cause, since any lagging edge brings it on. It excuses only a needless `truncated`, and never a skipped record.
 
 The review of the fix for 612538 found an older flaw, since mended. After a reboot with writes in flight, while slots were scarce, the client gave up its session and forgot that `Register` wanted one.
+
+## After format 3
+
+With new flow control, clocks, copies, MQTT and a rationed disk, about one seed in 1,300 failed. Every commit gives the seeds new paths, so each cause
+was traced, and its fix checked, at the commit where the seed failed. That mattered: 104975 passed on the commit that mended its neighbour, and was another fault.
+
+| seed, at | failure | cause |
+|---|---|---|
+| 2969, `c9363b7` | A write ran 82 ms after its deadline. | An edge that had been frozen believed a reading of the clock that was 100 ms old. All replicas then restarted and took the edge's count, so the clock lost that time for good, and a gateway still had its earlier reading. An edge's count now falls by a thousandth at most, and it passes on none until readings have come for 20 ms. |
+| 1024458, `ca42307` | After a restore, a reader with a lost position was told that it had caught up. | A wrong clock had put the old numbers above the new. The edge proved the old end of its feed with a barrier from the new log, and its readers kept that end after it had noticed. |
+| 9331 and 11696, `9def6de` | A disk stayed full. | The oldest record had no reader. The keeper would not copy it, since the records behind it seemed unread, and their reader's commit was refused, since it did not hold the oldest. The keeper now makes way for a position that has been refused. |
+| 4364, `9a50885` | The same. | A reader's position had been made anew. Its commit could only fail, so it was never worth logging, and the reader never learnt that it must start again. |
+| 104975, `9b862ce` | The same. | An MQTT subscriber could connect only if it held the very oldest record. Now any may whose reading would free space. |
+| 161 and 3019, `9def6de` | A gateway heard only "held" while it waited for a slot. | Every answer went back on its first datagram, and the limit against amplification ran out after four. The grant of the slot would have been dropped too. |
+| 6522 and 11979, `9def6de` | A gateway was told to wait up to 15 s by an idle edge. | One batch that spanned a jump of the edge's clock made its usual trip minutes long. A batch now counts for a second at most. |
+| 1096233, `ca42307` | A gateway waited 4 s with a new ticket. | It repeated its window only at the timeout, which one very late reply had made long. |
+| 3445, 8040 and 10425, `9def6de` | A reader did not finish in time. | The oracle's. These readers took one record at a time, steadily, and the bound left out the trip from the edge to a replica. It now has that, and a new check fails any reader that stands still for 10 s. |
+
+The late write was first put down to the oracle, because the entry's own stamp was before the deadline. The stamp was what was wrong.
+
+For the full disk we also weighed letting every position near the oldest advance, and giving such positions turns. The first lets a reader that commits each record use up the reserve
+before anything is freed. The second takes ten seconds for each batch. Skipping the survey whenever the disk is full would copy an eighth of it for nothing in the usual case, a consumer that is down.
+
+One slow path remains. A reader that a limit has truncated needs a barrier before it is told so, and the last of the reserve gives one in ten seconds to any edge. If that reader holds the log, the disk stays full until its edge has the turn.
+
+Shares and the reading of two groups were then added to the seeds, with eleven planted bugs.

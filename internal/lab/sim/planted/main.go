@@ -42,7 +42,7 @@ func main() {
 		}
 		// The stories go first, since the seeds take minutes to miss a bug.
 		sim := []string{"./internal/lab/sim", "-seeds", *seeds}
-		tests, find := [][]string{slices.Concat(sim, []string{"-skip", "TestSeeds"}), slices.Concat(sim, []string{"-run", "TestSeeds"})}, brokenPromise
+		tests, find := [][]string{slices.Concat(sim, []string{"-skip", "TestSeeds|AlwaysRunsTheSame"}), slices.Concat(sim, []string{"-run", "TestSeeds"})}, brokenPromise
 		if *run != "" {
 			tests = [][]string{slices.Concat(sim, []string{"-run", *run})}
 		}
