@@ -185,6 +185,7 @@ func TestGroupsSpreadOverMoreMachinesOneReplicaAtATime(t *testing.T) {
 	if moves := commandJSON[struct{ Moves []any }](m.operator, "spread", "--replicas", hosts).Moves; len(moves) != 6 {
 		t.Fatalf("the moves are %v", moves)
 	}
+	m.operator.command(argv("status"), " 127.0.0.1 ") // where the primaries still are
 	for _, r := range m.Replicas {
 		m.arrive(r)
 	}

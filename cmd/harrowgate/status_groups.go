@@ -27,7 +27,12 @@ func (op *operator) joinStatuses(groups []clusterStatus) groupsStatus {
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d has NO PRIMARY, so its gateways wait: %s", index, s.Problem))
 		} else {
 			primaries = append(primaries, s.mostAdvanced().Status)
-			all.hosts[index] = config.Host(op.cluster.Replicas[op.cluster.Place(index, *s.Primary)].Peer)
+			place := op.cluster.Place(index, *s.Primary)
+			addresses := op.cluster.Replicas[place]
+			if s.Replicas[*s.Primary].Moving != "" {
+				addresses = op.cluster.Former[op.cluster.ReplicaName(place)]
+			}
+			all.hosts[index] = config.Host(addresses.Peer)
 		}
 		for _, warning := range s.Warnings {
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d: %s", index, warning))

@@ -130,14 +130,15 @@ func (l *layout) best(place int) int {
 	return best
 }
 
-// even moves replicas, one at a time, for as long as that evens the hosts out.
+// even moves replicas, one at a time, for as long as that evens the hosts out. It shares the
+// moves among the groups, since those of one group must wait for each other.
 func (l *layout) even() {
-	for {
+	for moves := make([]int, len(l.on)/l.size); ; {
 		replicas, primaries := l.loads()
-		best, bestTo, bestGain := nowhere, nowhere, [2]int{}
+		best, bestTo, bestGain := nowhere, nowhere, [3]int{}
 		for place, from := range l.on {
 			for to := range l.hosts {
-				gain := [2]int{0, replicas[from] - replicas[to] - 1}
+				gain := [3]int{0, replicas[from] - replicas[to] - 1, -moves[place/l.size]}
 				if place%l.size == 0 {
 					gain[0] = primaries[from] - primaries[to] - 1
 				}
@@ -150,6 +151,7 @@ func (l *layout) even() {
 			return
 		}
 		l.on[best] = bestTo
+		moves[best/l.size]++
 	}
 }
 

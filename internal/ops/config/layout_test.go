@@ -98,13 +98,14 @@ func TestSpreadingMovesNoMoreThanItMust(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		moves := 0
+		moves, byGroup := 0, make([]int, 4)
 		for i := range spread {
 			if spread[i] != dealt[i] {
 				moves++
+				byGroup[i/5]++
 			}
 		}
-		if replicas, primaries := checkLayout(t, spread, step.hosts, nil, 5); replicas > 0 || primaries > 1 || moves != step.moves {
+		if replicas, primaries := checkLayout(t, spread, step.hosts, nil, 5); replicas > 0 || primaries > 1 || moves != step.moves || slices.Max(byGroup) > slices.Min(byGroup)+1 {
 			t.Errorf("%d moves lead from %v to %v", moves, dealt, spread)
 		}
 	}
