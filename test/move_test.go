@@ -8,9 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -116,6 +118,32 @@ func TestThePrimaryMovesUnderLoadWithItsWholeLog(t *testing.T) {
 	m.must(m.EachReplica((*local.Replica).Kill), local.Each(m.Edges, (*local.Node).Kill))
 	m.must(m.EachReplica((*local.Replica).Start), local.Each(m.Edges, (*local.Node).Start))
 	m.expectRecords("history", history...)
+}
+
+func TestReadsFollowAReplicaWhoseOldMachineStillRuns(t *testing.T) {
+	m := startRemoval(t, local.Options{Replicas: 3, Edges: 1})
+	l := m.startLoad(lightTraffic)
+	_, backups := m.roles()
+	old := backups[0]
+	pinned, ctx := m.consumer(client.ConsumerConfig{Replica: &old.Index}), t.Context()
+	var through atomic.Uint64
+	go func() {
+		for batch, err := pinned.Next(ctx); err == nil; batch, err = pinned.Next(ctx) {
+			through.Store(batch.Through)
+		}
+	}()
+	m.operator.command([]string{"move", old.Name, "--host", "127.0.0.2"})
+	m.arrive(old)
+	m.operator.command(argv("status --wait --timeout 50s"))
+	moved := m.status(backups[1]).Commit
+	m.eventually("the new machine is read", func() error {
+		if through.Load() <= moved {
+			return fmt.Errorf("the reader is at commit %d of %d", through.Load(), moved)
+		}
+		return nil
+	})
+	m.settle()
+	l.finish()
 }
 
 func TestAMoveIsCalledOffByMovingBack(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/base/congestion"
 	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -126,11 +127,16 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 	if want := pki.ReplicaNameIn(s.hub.Core.Group(), index); id.Name != want {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
 	}
-	if err := s.book.CheckCertificate(index, id.Issued); err != nil {
-		return err
-	}
 	if id.Speaks < wire.OldestFormat {
 		return fmt.Errorf("%s runs version 0.1.0, which this version does not work with: upgrade it", id.Name)
+	}
+	return s.CheckCurrent(index, id)
+}
+
+// CheckCurrent refuses a machine that a replica has left, or whose certificate is revoked.
+func (s *Links) CheckCurrent(index int, id edge.Identity) error {
+	if err := s.book.CheckCertificate(index, id.Issued); err != nil {
+		return err
 	}
 	s.hub.Lock()
 	defer s.hub.Unlock()

@@ -5,14 +5,19 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // largeFrame is the size from which a scan's memory is used again.
 const largeFrame = 512 << 10
+
+// checkEvery is how often a link that is in use checks that its machine is still the replica.
+const checkEvery = 100 * time.Millisecond
 
 // A link is a connection to a replica that carries only reads, so that records
 // never queue in front of a write's answer.
@@ -58,8 +63,15 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) {
 
 func (l *link) read(conn *tls.Conn) error {
 	r, in := l.relay, bufio.NewReader(conn)
-	for {
+	id, err := hub.Identify(conn)
+	if err != nil {
+		return err
+	}
+	for checked := time.Now(); ; {
 		header, err := in.Peek(wire.HeaderSize)
+		if err == nil && time.Since(checked) > checkEvery {
+			checked, err = time.Now(), r.dialer.CheckCurrent(l.id.Replica, id)
+		}
 		if err != nil {
 			return err
 		}
