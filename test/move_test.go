@@ -34,6 +34,7 @@ func startRemoval(t *testing.T, options local.Options) *removal {
 		t.Skip("this system has only one loopback address:", err)
 	}
 	_ = probe.Close()
+	t.TempDir() // so that the new machines' folders are removed only after the cluster has stopped
 	c := start(t, options)
 	return &removal{c, c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key"), map[*local.Replica]*exec.Cmd{}}
 }

@@ -61,7 +61,7 @@ func newSpreadCommand() *cobra.Command {
 		Long: `Spread the replicas evenly over a new list of machines.
 
 List every machine that is to have replicas, the present ones included. One that
-is left out is emptied. Few replicas move, and those of a group go one at a time.
+is left out is emptied. Few replicas move, and those of a group take over one at a time.
 
 ` + howAMoveGoes,
 		Example: `  harrowgate spread --replicas r0,r1,r2,r3,r4,r5,r6,r7,r8,r9 --dir wide
@@ -98,7 +98,7 @@ is left out is emptied. Few replicas move, and those of a group go one at a time
 
 func addCopyRateFlag(cmd *cobra.Command) *config.Size {
 	rate := config.DefaultCopyRate
-	cmd.Flags().Var(&rate, "copy-rate", "how much of the old log a new machine copies each second")
+	cmd.Flags().Var(&rate, "copy-rate", "how much of the old log is copied from each machine in a second")
 	return &rate
 }
 
@@ -164,6 +164,12 @@ func (op *operator) remakeFolders(ctx context.Context, hosts []string, rate conf
 	if err != nil {
 		return err
 	}
+	leaving := map[string]config.Size{} // the replicas that leave each machine, which share its rate
+	for place, host := range hosts {
+		if host != "" {
+			leaving[config.Host(op.cluster.Replicas[place].Peer)]++
+		}
+	}
 	for place, host := range hosts {
 		if host == "" {
 			continue
@@ -171,7 +177,8 @@ func (op *operator) remakeFolders(ctx context.Context, hosts []string, rate conf
 		group, index := op.cluster.Seat(place)
 		status := statuses[group.Index]
 		running, _ := op.in(op.groups[group.Index]).runningSettings(status, index)
-		err := op.cluster.MoveReplica(place, host, rate, status.Replicas[index].Moving != "")
+		share := max(config.MiB, rate/leaving[config.Host(op.cluster.Replicas[place].Peer)])
+		err := op.cluster.MoveReplica(place, host, share, status.Replicas[index].Moving != "")
 		if err == nil {
 			_, err = op.cluster.FitReplacement(place, running.Budget(), running)
 		}

@@ -168,9 +168,6 @@ func (m *Mover) timeFor(bytes int) time.Duration {
 
 // fetch asks the source, and turns to another if that cannot give it.
 func (m *Mover) fetch(ctx context.Context, r request) (answer, error) {
-	if err := m.keepTurn(ctx); err != nil {
-		return answer{}, err
-	}
 	a, err := m.ask(ctx, m.source, r)
 	if err != nil {
 		m.source = (m.source + 1) % len(m.peers)

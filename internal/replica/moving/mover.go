@@ -36,7 +36,6 @@ type Mover struct {
 	peers   []peer
 	source  int
 	primary int
-	renewed time.Time // when the turn was last given
 }
 
 type peer struct {
@@ -75,9 +74,6 @@ func (m *Mover) Run(ctx context.Context, found vsr.Recovered) (vsr.Recovered, er
 func (m *Mover) attempt(ctx context.Context) error {
 	state, err := m.chooseSource(ctx)
 	if err == nil {
-		err = m.keepTurn(ctx)
-	}
-	if err == nil {
 		err = m.catchUp(ctx, state)
 	}
 	if err == nil {
@@ -107,18 +103,6 @@ func (m *Mover) chooseSource(ctx context.Context) (State, error) {
 		m.source = (m.source + 1) % len(m.peers)
 	}
 	return State{}, setback{why}
-}
-
-// keepTurn asks the primary for the turn, unless it has just given it.
-func (m *Mover) keepTurn(ctx context.Context) error {
-	if time.Since(m.renewed) < turnLife/3 {
-		return nil
-	}
-	_, err := m.ask(ctx, m.primary, request{Want: wantTurn})
-	if err == nil {
-		m.renewed = time.Now()
-	}
-	return err
 }
 
 // ask returns errShutOut as soon as any replica says so, and a setback for any other failure.

@@ -6,7 +6,8 @@
 // only the last moments. Its disk is not whole until then, since the old machine may have
 // acknowledged entries that it has not copied.
 //
-// Only one replica of a group moves at a time, and the primary gives the turns.
+// Several replicas of a group may copy at once, each from its own old machine if it can.
+// They take over one at a time, and the primary gives the turns.
 package moving
 
 import (
@@ -17,7 +18,7 @@ import (
 )
 
 // pieceBytes is about the most that one answer carries.
-const pieceBytes = 512 << 10
+const pieceBytes = 2 << 20
 
 // A want is what a request asks for, beside the State that every answer has.
 type want uint8
@@ -26,7 +27,6 @@ const (
 	wantState      want = iota
 	wantEntries         // from Op
 	wantCheckpoint      // that of Op, or the newest for 0, from Offset
-	wantTurn            // of the primary
 	wantTakeOver        // of the primary
 )
 

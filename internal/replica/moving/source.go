@@ -73,7 +73,7 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 	case a.Primary != s.Index:
 		return fmt.Errorf("replica %d is not the primary", s.Index)
 	}
-	if err := s.giveTurn(mover, r.Want, a.View); err != nil || r.Want == wantTurn {
+	if err := s.giveTurn(mover, a.View); err != nil {
 		return err
 	}
 	if err := s.Replica.CheckOthers(ctx, mover); err != nil {
@@ -101,17 +101,17 @@ func (s *Source) read(from vsr.Op, a *answer) error {
 
 // giveTurn is careful early in a view. The last primary may just have shut a machine out, or
 // have stepped down for its own move, which must not be undone by this one doing the same.
-func (s *Source) giveTurn(mover int, wanted want, view vsr.View) error {
+func (s *Source) giveTurn(mover int, view vsr.View) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if view != s.view {
 		s.view, s.viewSeen = view, time.Now()
 	}
-	if time.Since(s.viewSeen) < turnLife && (mover == s.Index || wanted == wantTakeOver) {
+	if time.Since(s.viewSeen) < turnLife {
 		return errors.New("the primary is new")
 	}
 	if s.turn != mover && time.Now().Before(s.turnUntil) {
-		return fmt.Errorf("replica %d is moving first", s.turn)
+		return fmt.Errorf("replica %d takes over first", s.turn)
 	}
 	s.turn, s.turnUntil = mover, time.Now().Add(turnLife)
 	return nil

@@ -117,15 +117,15 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return abandon(err)
 	}
-	l, err := listen(ctx, cfg.Listen, options.WrapLink)
-	if err != nil {
-		return abandon(errors.Join(err, disk.Close()))
-	}
+	// The ports stay closed while it moves here, so that others turn at once to its old machine.
 	if found, err = s.arrive(ctx, disk, found); err != nil {
-		l.close()
 		if ctx.Err() != nil {
 			err = nil // it was asked to stop
 		}
+		return abandon(errors.Join(err, disk.Close()))
+	}
+	l, err := listen(ctx, cfg.Listen, options.WrapLink)
+	if err != nil {
 		return abandon(errors.Join(err, disk.Close()))
 	}
 	s.source = moving.Source{Index: cfg.Index, Replica: host{s}, Disk: disk}
