@@ -28,6 +28,11 @@ One run each. Waits are the p99 in ms before the surge, and in its 10 s windows.
 |---|---|---|---|---|
 | 12 ms | 783 | 24-37, 39-109 | 139; 252, 256 | 98; 299, 274 |
 | 6 ms | 655 | 14-18, 28-43 | 137; 244, 178, 182 | 97; 205, 172, 172 |
+| **10 ms**, with a surge of 20 s (`ed822fd`) | 669 | not taken | 143; 227, 221, 205, 211 | 114; 231, 223, 207, 225 |
+
+No setting meets both aims: commands within 25% of their usual p99, and 95% of the peak rate. We chose 10 ms, between the two, because a lower rate lengthens every other gateway's wait.
+Commands were then up to 59% slower, and telemetry 117 ms, against an aim of 100. The runs differ in more than the slack: in each, one or two backups fell 15 to 43 s behind, and the rate depends on which three machines remain.
+The audit passed at 6 ms. In the other two the observer did not reach the end of the log, so their audits are incomplete.
 
 In the simulator of speed the same choice costs little rate: `priority` carried 509,000, 515,000 and 499,000 writes/s at 12, 9 and 6 ms, and its commands had a p99 of 158, 145 and 136 ms, from 119.
 
