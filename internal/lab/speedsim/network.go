@@ -65,6 +65,13 @@ func newStream(from, to *process) *stream {
 
 func (w *world) socketBytes() int { return max(64<<10, int(socketBytes*w.scale)) }
 
+// onWire returns the bytes that a message is charged. A small cluster sends about as many messages
+// as a large one, so their heads shrink with the links, or they alone would fill a thin one.
+func (w *world) onWire(size, head int) int {
+	head = min(head, size)
+	return max(1, size-head+int(float64(head)*min(1, w.scale)))
+}
+
 // backlog returns the bytes that the sender's kernel has no room for.
 func (s *stream) backlog() int { return max(0, s.unsentBytes-s.w.socketBytes()) }
 

@@ -123,12 +123,14 @@ func (r *replicaHost) dial(other *replicaHost) {
 
 // Send implements replica.Host.
 func (r *replicaHost) Send(to int, m vsr.Message) {
-	p, size := r.peers[to], 4
+	p := r.peers[to]
 	if p == nil {
 		return
 	}
-	for _, part := range vsr.Encode(m, vsr.MessageVersion) {
-		size += len(part)
+	parts := vsr.Encode(m, vsr.MessageVersion)
+	size := r.w.onWire(len(parts[0]), len(parts[0]))
+	for _, entry := range parts[1:] {
+		size += r.w.onWire(len(entry), vsr.HeaderSize)
 	}
 	streams := p.streams[m.Channel()]
 	best := streams[0]
@@ -241,7 +243,7 @@ func (r *replicaHost) accept(client *process, receive func(wire.Frame), closed f
 	l.up.send(1, func() {
 		var err error
 		l.edge, err = l.node.Connect(wire.LatestFormat, func(frame []byte) {
-			down.send(len(frame), func() { receive(frame) })
+			down.send(r.w.onWire(len(frame), wire.BatchHeadSize), func() { receive(frame) })
 		})
 		if err != nil {
 			r.w.failf("replica %d refused an edge: %w", r.index, err)
@@ -259,7 +261,7 @@ func (l *link) send(frames []byte) {
 			w.failf("an edge sent a broken frame: %w", err)
 		}
 		frames = rest
-		l.up.send(len(frame), func() {
+		l.up.send(w.onWire(len(frame), wire.BatchHeadSize), func() {
 			if err := l.node.Frame(l.edge, frame); err != nil {
 				w.failf("a replica refused a frame: %w", err)
 			}
