@@ -245,3 +245,40 @@ not traced. This generator gives each server six processors, which may suit the 
 | `dragonboat-noop` | 3.7, 4.2, 3.3 | 198, 205, 172 |
 
 Against `0f406fd`, W1 is 15-23% quicker in each round, and W2 2-8% slower. W1 is no quicker than at `6ae5b46`. The rounds differ by more than the versions do.
+
+### With copies from the edges
+
+`8c068cd`, dragonboat and `bb7f426` ran in turn, in 5 s windows, on 32 cores that ran nothing else. Each build had its own client and generator. Every run stored as many writes as it acknowledged.
+
+| | W1 k/s | W1 server CPU s/M | W2 k/s | W2 server CPU s/M | W3 p99 ms |
+|---|---|---|---|---|---|
+| `8c068cd` | 253, 304, 256 | 43, 39, 44 | 1,107, 1,135, 1,075 | 13.0, 12.3, 13.1 | 7.0, 6.5, 7.6 |
+| `bb7f426` | 243, 252, 233 | 44, 44, 47 | 978, 1,048, 1,016 | 14.0, 14.0, 14.3 | 9.9, 8.6, 10.5 |
+| `dragonboat-noop-tls` | 151, 228, 205 | 72, 57, 62 | 253, 328, 324 | 58, 47, 46 | 12.0, 10.8, 14.4 |
+
+**On one machine the new build is slower**, and all the aims are missed: W1 at twice dragonboat, W2 at 8 CPU s a million, and W3's p99 at half of dragonboat's.
+
+In an earlier sitting `ce04ef0`, which has the new controller and queue, was level with `8c068cd`. In the next, `c9363b7`, whose edges [send their batches to every replica](spreading-entries.md), cost 47-55 s in W1 against
+`ce04ef0`'s 42-46, and 16-19 in W2 against 14, though its host was the busier. Copies spare the primary's network, which loopback does not have, and they cost five sends for each small batch.
+The generator's cost rose too, from 34-37 to 39-41 s in W1. A profile gave about 1.5 µs of that to reading the clock that outlasts a suspend. The rest **was not traced**.
+
+W2's profile has no peak. In ns for each write of the cluster, before the changes below:
+
+| process | all | the largest parts |
+|---|---|---|
+| each of two edges | 2,700 | sending to the replicas 1,050, reading and checking clients 900, answering them 450 |
+| the primary | 1,900 | reading edges and proposing 850, applying 350, decoding 140 |
+| each of four backups | 1,450 | reading copies 400, applying 320, decoding 150, joining copies 150 |
+
+Eight seconds a million would leave the replicas about 500 ns each beside such edges, and reading and storing the bytes take that much.
+
+| change | effect, by profile, in four alternate runs | |
+|---|---|---|
+| One system call for an edge's large batch, not one for each TLS record | 1,045 to 833 ns at each edge | `da93848` does the same |
+| Prefetch every write's topic, not only a submit's first | applying: 335 to 267 ns at each replica | `9664773` |
+| Prefetch a whole window before decoding it | decoding: 150 to 125 ns, with ranges that overlap | `9664773` |
+| all three, by the servers' CPU | 14.5-16.0 to 13.6-14.6 s a million | |
+| A pause of 1 ms between an edge's batches while it is busy | W1: 47-48 s against 49-53. With 64 connections, 23 k/s against 24-27. | not kept |
+| The same with 400 µs | Nothing beyond the noise. | not kept |
+
+A context that thousands of clients share makes `Publish` contend for its lock: its `select` is a seventh of the generator's time in W2. A gateway has one client, so that was left.

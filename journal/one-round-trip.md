@@ -7,11 +7,11 @@
 | | simulated p99, ms | on processes, ms |
 |---|---|---|
 | the links alone | | 115 |
-| before | 319 | |
+| before | 319 | 336, 360, 332 |
 | with pieces | 121 | 147 |
-| and the first write in one round trip | 121 | 123 |
+| and the first write in one round trip | 121 | 123; on a quiet machine 121, 121, 121 |
 
-The simulated column is `harrowgate-speedsim -scale 1`, whose gateways have all run before. The other is one run of each on a shared machine.
+The simulated column is `harrowgate-speedsim -scale 1`, whose gateways have all run before. The other is from a shared machine, where six more runs of the last row gave 123 to 133 ms, and a seventh 410. The cause of that one was not found; its seed gave 126 to 133 when it was run again.
 
 ## Large writes
 
