@@ -34,6 +34,9 @@ No setting meets both aims: commands within 25% of their usual p99, and 95% of t
 Commands were then up to 59% slower, and telemetry 117 ms, against an aim of 100. The runs differ in more than the slack: in each, one or two backups fell 15 to 43 s behind, and the rate depends on which three machines remain.
 The audit passed at 6 ms. In the other two the observer did not reach the end of the log, so their audits are incomplete.
 
+On one quiet 32-core machine, `W2` for 5 s at `10bf493`, in turn: 917,000, 963,000 and 902,000 writes/s at 10 ms, and 799,000, 971,000 and 1,018,000 at 60 ms.
+Eight publishers of 200 kB writes made 1,966, 2,215 and 2,146 a second, against 2,142, 2,294 and 2,089. The medians differ by 6% and 0%, which is within the runs' spread.
+
 In the simulator of speed the same choice costs little rate: `priority` carried 509,000, 515,000 and 499,000 writes/s at 12, 9 and 6 ms, and its commands had a p99 of 158, 145 and 136 ms, from 119.
 
 ## Wrong guesses
