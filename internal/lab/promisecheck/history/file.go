@@ -16,27 +16,32 @@ const Version = 2
 
 // An Event is one line of the file. One field is set.
 type Event struct {
-	Header      *Header      `json:",omitzero"`
-	Call        *Call        `json:",omitzero"`
-	Answer      *Answer      `json:",omitzero"`
-	Handed      *Handed      `json:",omitzero"`
-	Outcome     *Outcome     `json:",omitzero"`
-	Record      *Record      `json:",omitzero"`
-	Reading     *Reading     `json:",omitzero"`
-	Inspection  *Inspection  `json:",omitzero"`
-	Position    *Position    `json:",omitzero"`
-	Table       *Table       `json:",omitzero"`
-	Access      *Access      `json:",omitzero"`
-	Fault       *Fault       `json:",omitzero"`
-	Packet      *Packet      `json:",omitzero"`
-	Put         *Put         `json:",omitzero"`
-	Tag         *Tag         `json:",omitzero"`
-	Damage      *Damage      `json:",omitzero"`
-	Command     *Command     `json:",omitzero"`
-	Setting     *Setting     `json:",omitzero"`
-	Reopening   *Reopening   `json:",omitzero"`
-	StaleCommit *StaleCommit `json:",omitzero"`
-	End         *End         `json:",omitzero"`
+	Header       *Header       `json:",omitzero"`
+	Call         *Call         `json:",omitzero"`
+	Answer       *Answer       `json:",omitzero"`
+	Handed       *Handed       `json:",omitzero"`
+	Outcome      *Outcome      `json:",omitzero"`
+	Record       *Record       `json:",omitzero"`
+	Reading      *Reading      `json:",omitzero"`
+	Inspection   *Inspection   `json:",omitzero"`
+	Position     *Position     `json:",omitzero"`
+	Table        *Table        `json:",omitzero"`
+	Access       *Access       `json:",omitzero"`
+	Fault        *Fault        `json:",omitzero"`
+	Packet       *Packet       `json:",omitzero"`
+	Put          *Put          `json:",omitzero"`
+	Tag          *Tag          `json:",omitzero"`
+	Damage       *Damage       `json:",omitzero"`
+	Command      *Command      `json:",omitzero"`
+	Setting      *Setting      `json:",omitzero"`
+	Reopening    *Reopening    `json:",omitzero"`
+	StaleCommit  *StaleCommit  `json:",omitzero"`
+	Message      *Message      `json:",omitzero"`
+	Resumption   *Resumption   `json:",omitzero"`
+	Subscription *Subscription `json:",omitzero"`
+	Shift        *Shift        `json:",omitzero"`
+	Discard      *Discard      `json:",omitzero"`
+	End          *End          `json:",omitzero"`
 }
 
 // A Writer writes a record. It is safe for concurrent use.
@@ -48,6 +53,7 @@ type Writer struct {
 	zip     *gzip.Writer
 	encoder *json.Encoder
 	records map[Record]int
+	ids     []string // of the records
 	calls   int
 	err     error
 }
@@ -97,10 +103,32 @@ func (w *Writer) Intern(r Record) int {
 	index, ok := w.records[r]
 	if !ok {
 		index = len(w.records)
-		w.records[r] = index
+		w.records[r], w.ids = index, append(w.ids, r.ID)
 		w.add(Event{Record: &r})
 	}
 	return index
+}
+
+// IDs returns those of the records with the given indexes.
+func (w *Writer) IDs(indexes []int) (ids []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, index := range indexes {
+		ids = append(ids, w.ids[index])
+	}
+	return ids
+}
+
+// Last returns the highest commit number of the records seen so far whose topic is wanted.
+func (w *Writer) Last(wanted func(topic string) bool) (commit uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for r := range w.records {
+		if wanted(r.Topic) {
+			commit = max(commit, r.Commit)
+		}
+	}
+	return commit
 }
 
 // Size returns the bytes written so far.
@@ -148,11 +176,15 @@ func (h *History) add(e Event) error {
 	if e.Answer != nil && (e.Answer.Call < 0 || e.Answer.Call > len(h.Calls)) {
 		return fmt.Errorf("there is no call %d", e.Answer.Call)
 	}
+	var indexes []int
 	if e.Reading != nil {
-		for _, index := range e.Reading.Records {
-			if index < 0 || index >= len(h.Records) {
-				return fmt.Errorf("there is no record %d", index)
-			}
+		indexes = e.Reading.Records
+	} else if e.Shift != nil {
+		indexes = e.Shift.Records
+	}
+	for _, index := range indexes {
+		if index < 0 || index >= len(h.Records) {
+			return fmt.Errorf("there is no record %d", index)
 		}
 	}
 	keep(&h.Calls, e.Call)
@@ -174,6 +206,11 @@ func (h *History) add(e Event) error {
 	keep(&h.Settings, e.Setting)
 	keep(&h.Reopenings, e.Reopening)
 	keep(&h.StaleCommits, e.StaleCommit)
+	keep(&h.Messages, e.Message)
+	keep(&h.Resumptions, e.Resumption)
+	keep(&h.Subscriptions, e.Subscription)
+	keep(&h.Shifts, e.Shift)
+	keep(&h.Discards, e.Discard)
 	if e.End != nil {
 		h.End = e.End
 	}

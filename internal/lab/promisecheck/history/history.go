@@ -11,27 +11,32 @@ type Time = time.Duration
 
 // A History is a whole record.
 type History struct {
-	Header       Header
-	Calls        []Call
-	Answers      []Answer
-	Handed       []Handed
-	Outcomes     []Outcome
-	Records      []Record
-	Readings     []Reading
-	Inspections  []Inspection
-	Positions    []Position
-	Tables       []Table
-	Accesses     []Access
-	Faults       []Fault
-	Packets      []Packet
-	Puts         []Put
-	Tags         []Tag
-	Damages      []Damage
-	Commands     []Command
-	Settings     []Setting
-	Reopenings   []Reopening
-	StaleCommits []StaleCommit
-	End          *End
+	Header        Header
+	Calls         []Call
+	Answers       []Answer
+	Handed        []Handed
+	Outcomes      []Outcome
+	Records       []Record
+	Readings      []Reading
+	Inspections   []Inspection
+	Positions     []Position
+	Tables        []Table
+	Accesses      []Access
+	Faults        []Fault
+	Packets       []Packet
+	Puts          []Put
+	Tags          []Tag
+	Damages       []Damage
+	Commands      []Command
+	Settings      []Setting
+	Reopenings    []Reopening
+	StaleCommits  []StaleCommit
+	Messages      []Message
+	Resumptions   []Resumption
+	Subscriptions []Subscription
+	Shifts        []Shift
+	Discards      []Discard
+	End           *End
 }
 
 // A Header describes the cluster and the run.

@@ -171,6 +171,8 @@ func (d *device) burst(ctx context.Context) {
 		size := 0
 		if d.random.IntN(3000) == 0 {
 			size = client.MaxPayload
+		} else if d.chance(3) {
+			size = 1000 + d.random.IntN(8000) // in several datagrams, or just too large for that
 		}
 		w := d.write(size)
 		d.handed.Store(int64(d.written))

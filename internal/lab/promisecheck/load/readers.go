@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/client"
@@ -141,8 +143,33 @@ func (r *run) poll(ctx context.Context, reader *raw.HTTPS) {
 	}
 }
 
-// awaitFollower waits until the following consumer has as many records as the log, or the settling time is up.
-func (r *run) awaitFollower(ctx context.Context, reader *raw.HTTPS) {
+// A follower is a reader that must come to the last record that it wants.
+type follower struct {
+	wants   func(topic string) bool
+	reached atomic.Uint64 // a commit number
+}
+
+// startFollowers starts the MQTT subscriber and the shares' workers. They keep named positions,
+// which only the sleeper's stops from releasing records, so the cluster must be the run's own.
+func (r *run) startFollowers(ctx context.Context, running *sync.WaitGroup) (followers []*follower) {
+	start := func(who string, wants func(string) bool, read func(*follower) error) {
+		f := &follower{wants: wants}
+		followers = append(followers, f)
+		running.Go(func() { r.problem(who, read(f)) })
+	}
+	if r.subscribes() {
+		s := &history.Subscription{Prefix: mqttTopics, Leaf: mqttLeaves[0]}
+		start("the subscriber", r.matches(s), func(f *follower) error { return r.subscribe(ctx, r.pem("consumer", r.name), s, f) })
+	}
+	for i := 0; r.Rebuild != nil && i < shares; i++ {
+		own := func(topic string) bool { return strings.HasPrefix(topic, r.header.Prefix+ownTopics) }
+		start(fmt.Sprint("share ", i), own, func(f *follower) error { return r.workShare(ctx, i, f) })
+	}
+	return followers
+}
+
+// awaitFollowers waits until they and the following consumer have all of the log, or the settling time is up.
+func (r *run) awaitFollowers(ctx context.Context, reader *raw.HTTPS, followers []*follower) {
 	var all history.Reading
 	r.problem("counting the records", r.insist(ctx, func(ctx context.Context) (err error) {
 		all, err = reader.Read(ctx, r.anHTTPS(), r.header.Prefix, -1, history.Reading{})
@@ -151,6 +178,15 @@ func (r *run) awaitFollower(ctx context.Context, reader *raw.HTTPS) {
 	ctx, cancel := context.WithTimeout(ctx, r.Settle)
 	defer cancel()
 	for r.followed.Load() < int64(len(all.Records)) && ctx.Err() == nil {
+		rig.Sleep(ctx, 20*time.Millisecond)
+	}
+	for _, f := range followers {
+		f.await(ctx, r.log.Last(f.wants))
+	}
+}
+
+func (f *follower) await(ctx context.Context, commit uint64) {
+	for f.reached.Load() < commit && ctx.Err() == nil {
 		rig.Sleep(ctx, 20*time.Millisecond)
 	}
 }

@@ -17,6 +17,7 @@ import (
 const (
 	allowedTopics = "ok/"
 	ownTopics     = "ok/g"
+	mqttTopics    = "ok/g-mqtt/"
 	sharedTopics  = "ok/é &"
 	rareTopics    = "ok/rare/"
 )
@@ -35,6 +36,9 @@ func (r *run) release(ctx context.Context, reader *raw.HTTPS) error {
 	defer filler.Kill()
 	prefix, end := r.header.Prefix, r.newest.Load()
 	if _, err := r.sleeper.call(ctx, http.MethodDelete); err != nil {
+		return err
+	}
+	if err := r.deleteShares(ctx); err != nil {
 		return err
 	}
 	payload := make([]byte, client.MaxPayload)
@@ -73,5 +77,5 @@ func (r *run) release(ctx context.Context, reader *raw.HTTPS) error {
 			}))
 		}
 	}
-	return errors.Join(err, r.sleeper.wake(ctx, end))
+	return errors.Join(err, r.listenLate(ctx), r.sleeper.wake(ctx, end))
 }

@@ -58,6 +58,7 @@ type run struct {
 	yielding  []*device     // the library's gateways that are willing to
 	hogs      []*author
 	sleeper   *sleeper // if the cluster is the run's own
+	discards  []history.Discard
 
 	mu       sync.Mutex
 	problems []string
@@ -100,9 +101,10 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	following, stopFollowing := context.WithCancel(ctx)
 	var follower sync.WaitGroup
 	follower.Go(func() { r.problem("the following consumer", r.follow(following)) })
+	followers := r.startFollowers(following, &follower)
 	revoked := r.drive(ctx, gateways, reader)
 	r.awaitReplicas(ctx)
-	r.awaitFollower(ctx, reader)
+	r.awaitFollowers(ctx, reader, followers)
 	stopFollowing()
 	follower.Wait()
 	r.readReplicas(ctx, reader) // last, so that no other reading ends beyond these
@@ -111,6 +113,7 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 		r.problem(name, r.tryCredential(ctx, name, true))
 	}
 	r.misspell(ctx)
+	r.readDiscards(ctx, reader)
 	if o.Rebuild != nil {
 		r.problem("releasing the log", r.release(ctx, reader))
 	}
@@ -149,6 +152,10 @@ func (r *run) cast() (gateways []gateway) {
 		}
 	}
 	add(next(), runPublisher)
+	for i := 0; len(r.cluster.MQTT) > 0 && i < max(4, r.Gateways/8); i++ {
+		p := &mqttPublisher{author: next(), five: i%2 == 0, qos: 2 - i%4/3, leaf: mqttLeaves[i%3%2]}
+		gateways = append(gateways, gateway{p.author, p.run})
+	}
 	return gateways
 }
 
@@ -168,9 +175,11 @@ func (r *run) issue(ctx context.Context, gateways []gateway) error {
 		hog.released, r.hogs, names = true, append(r.hogs, hog), append(names, hog.name)
 	}
 	return errors.Join(
+		r.issueListener(ctx),
+		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "discarded"), []string{r.gatewayName("discarded-", 0)}, "--role", "gateway", "--topics", r.discarded()),
 		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "gateway"), names, "--role", "gateway", "--topics", r.header.Prefix+allowedTopics),
 		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "reissued"), r.header.Reissued, "--role", "gateway"),
-		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "consumer"), []string{r.name}, "--role", "consumer", "--topics", r.header.Prefix))
+		r.cluster.Issue(ctx, filepath.Join(r.Scratch, "consumer"), []string{r.name}, "--role", "consumer", "--topics", r.name))
 }
 
 // Acked implements rig.Load.
@@ -195,6 +204,7 @@ func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) 
 	clients.Go(func() { revoked = r.barSpares(ctx, load) })
 	if r.Rebuild != nil {
 		clients.Go(func() { r.raiseLimit(load) })
+		launch("the discards", func() error { return r.discard(ctx, load) })
 		clients.Go(func() { r.sleeper.fallAsleep(load) })
 	}
 	launch("the record", func() error {

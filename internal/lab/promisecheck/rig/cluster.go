@@ -9,9 +9,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,6 +30,7 @@ type Cluster struct {
 	Replicas int      // in each
 	Edges    []string // binary listeners
 	HTTPS    []string
+	MQTT     []string // of the edges that speak it
 }
 
 // Build builds the harrowgate command into dir. It must run inside the module.
@@ -48,7 +51,7 @@ func Open(binary, dir string) (*Cluster, error) {
 	var file struct {
 		Groups  []string
 		Replica []struct{}
-		Edge    []struct{ Binary, HTTPS string }
+		Edge    []struct{ Binary, HTTPS, MQTT string }
 	}
 	if err := toml.Unmarshal(text, &file); err != nil {
 		return nil, fmt.Errorf("cluster.toml: %w", err)
@@ -59,8 +62,18 @@ func Open(binary, dir string) (*Cluster, error) {
 	c := &Cluster{Binary: binary, Dir: dir, Groups: raw.Groups(len(file.Groups)), Replicas: len(file.Replica) / max(1, len(file.Groups))}
 	for _, edge := range file.Edge {
 		c.Edges, c.HTTPS = append(c.Edges, edge.Binary), append(c.HTTPS, edge.HTTPS)
+		if edge.MQTT != "off" {
+			c.MQTT = append(c.MQTT, cmp.Or(edge.MQTT, twoPortsAbove(edge.Binary)))
+		}
 	}
 	return c, nil
+}
+
+// twoPortsAbove gives a bad address for a bad one, which then shows when it is dialled.
+func twoPortsAbove(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	number, _ := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(number+2))
 }
 
 // Output runs the command, and returns what it prints. One that fails may have printed something too.

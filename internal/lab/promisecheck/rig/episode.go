@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -195,6 +196,29 @@ func (e *episode) cut(harm damage) []step {
 		spoil,
 		func() error { Sleep(e.ctx, time.Duration(e.Random.IntN(2500))*time.Millisecond); return nil },
 		e.startAll,
+	}
+}
+
+// startWithout takes all five down as cut does, and starts the cluster without two of the three that have the last writes.
+func (e *episode) startWithout() []step {
+	lagging, absent, present := e.order[3:], e.order[:2], e.order[2:]
+	e.note("lag", lagging)
+	e.note("absent", absent)
+	start := func() error {
+		args := []string{"start"}
+		for _, r := range absent {
+			args = append(args, "--without", strings.TrimPrefix(r.Name, "replica-"))
+		}
+		// It refuses until the three have checked their logs and met.
+		for deadline := time.Now().Add(patience); ; {
+			if err := e.Command(e.ctx, nil, args...); err == nil || time.Now().After(deadline) || !Sleep(e.ctx, 100*time.Millisecond) {
+				return err
+			}
+		}
+	}
+	return []step{
+		all(lagging, (*local.Replica).Pause), e.progress, e.perhaps(all(e.order[:3], (*local.Replica).PowerLoss)), e.killAll,
+		all(present, (*local.Replica).Start), start, e.progress, all(absent, (*local.Replica).Start),
 	}
 }
 

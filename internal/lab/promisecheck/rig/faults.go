@@ -70,6 +70,18 @@ var faults = map[string]func(e *episode) []step{
 		edge := e.anEdge()
 		return []step{edge.Kill, e.perhaps(e.progress), e.perhaps(e.unsound), edge.Start}
 	},
+	"blackout": func(e *episode) []step {
+		return []step{
+			all(e.order, (*local.Replica).PowerLoss), all(e.nodes.Edges, (*local.Node).Kill), e.killAll,
+			e.moment, all(e.nodes.Edges, (*local.Node).Start), e.startAll,
+		}
+	},
+	"start-without": (*episode).startWithout,
+	"slow-primary": func(e *episode) []step {
+		var undo func()
+		slow := func() error { undo = e.order[0].Slow(0.05); return nil }
+		return []step{slow, e.progress, e.progress, e.progress, e.progress, func() error { undo(); return nil }}
+	},
 	"kill-three": func(e *episode) []step {
 		return []step{all(e.order[:3], (*local.Replica).Kill), e.moment, all(e.order[:3], (*local.Replica).Start)}
 	},

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"slices"
+
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
 )
 
@@ -31,5 +33,13 @@ func (c *checker) checkLateCommands() {
 	for _, p := range c.Reopenings {
 		c.Seen["position reopened"]++
 		c.require(NotLate, p.Result == "ok", "%+v", p)
+	}
+}
+
+func (c *checker) checkDiscards() {
+	for _, d := range c.Discards {
+		for replica, read := range d.Read {
+			c.require(Discarded, slices.Equal(read, d.After), "replica %d has %q of %s; %q came before the discard, and %q after", replica, read, d.Prefix, d.Before, d.After)
+		}
 	}
 }

@@ -15,6 +15,7 @@ type origin struct {
 	credential string
 	at         history.Time  // when it was first sent or handed over
 	handed     bool          // to the library
+	mqtt       bool          // so how often it may be stored is left to checkMessages
 	call       *history.Call // if it has a request number that we know
 	request    uint64
 }
@@ -35,6 +36,9 @@ func (c *checker) origins() map[string]origin {
 	for _, h := range c.Handed {
 		add(origin{write: h.Write, credential: h.Credential, at: h.At, handed: true})
 	}
+	for _, m := range c.Messages {
+		add(origin{write: m.Write, credential: m.Credential, at: m.At, mqtt: true})
+	}
 	for _, p := range c.Puts {
 		add(origin{write: p.Write, credential: p.Credential, at: p.At})
 	}
@@ -54,10 +58,13 @@ func (c *checker) checkLog() {
 	var clock int64
 	for _, r := range c.log {
 		c.require(Numbering, r.Commit > commit && r.Commit > r.Session && r.Offset == offsets[r.Topic], "%+v follows commit %d, and offset %d is due", r, commit, offsets[r.Topic])
+		if commit != 0 && r.Commit-commit > 1<<16 {
+			c.Seen["jump in the commit numbers"]++
+		}
 		commit, offsets[r.Topic] = r.Commit, r.Offset+1
 
 		request := [2]uint64{r.Session, r.Request}
-		c.require(Once, ids[r.ID] == 0 && requests[request] == 0, "%+v repeats commit %d", r, max(ids[r.ID], requests[request]))
+		c.require(Once, (ids[r.ID] == 0 || origins[r.ID].mqtt) && requests[request] == 0, "%+v repeats commit %d", r, max(ids[r.ID], requests[request]))
 		ids[r.ID], requests[request] = r.Commit, r.Commit
 
 		before := last[r.Credential]

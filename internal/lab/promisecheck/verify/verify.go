@@ -63,6 +63,14 @@ const (
 	Published    Rule = "commands: publish --resume succeeds only with every line stored"
 	KnownName    Rule = "commands: credential revoke succeeds only for a known name"
 	Sound        Rule = "commands: status --wait succeeds only with every node sound"
+	ExactlyOnce  Rule = "MQTT: each message at QoS 2 is stored once, in order"
+	AtLeastOnce  Rule = "MQTT: each message at QoS 1 is stored, in order, and no more often than it was sent"
+	Persistent   Rule = "MQTT: a persistent session is present at every edge, after every fault"
+	Delivered    Rule = "MQTT: a subscriber gets every record that matches, in order"
+	Held         Rule = "retention: a prefix is held for the gateway that follows it, whoever else has read it"
+	Shared       Rule = "shares: they divide the gateways, and a worker goes on where the last one committed"
+	Fenced       Rule = "shares: a worker that was replaced cannot commit"
+	Discarded    Rule = "retention: a discard takes every earlier record of its prefix, and no later one"
 	Documented   Rule = "protocol: an answer has a documented result and status"
 	Complete     Rule = "record: every client finished, and every replica was read"
 )
@@ -72,6 +80,7 @@ var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
 	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags,
 	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays,
+	ExactlyOnce, AtLeastOnce, Persistent, Delivered, Held, Shared, Fenced, Discarded,
 	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
 }
 
@@ -104,6 +113,10 @@ func Check(h *history.History) *Report {
 	c.checkPuts()
 	c.checkBarred()
 	c.checkCommands()
+	c.checkMessages()
+	c.checkSubscriptions()
+	c.checkShifts()
+	c.checkDiscards()
 	c.checkReadings()
 	c.findStalls()
 	return c.Report

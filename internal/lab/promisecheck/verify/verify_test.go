@@ -43,7 +43,11 @@ func (s *story) setLog(records ...history.Record) {
 }
 
 func (s *story) append(r history.Record) { s.setLog(append(s.Records, r)...) }
-func (s *story) lose(i int)              { s.setLog(slices.Delete(s.Records, i, i+1)...) }
+
+func (s *story) lose(i int) {
+	s.setLog(slices.Delete(s.Records, i, i+1)...)
+	s.Shifts = nil // their indexes no longer hold
+}
 
 func write(id string) history.Write {
 	w := history.Write{ID: id, Topic: "t/" + id, Sum: raw.Checksum("t/"+id, []byte(id)), Forbidden: id == "no"}
@@ -107,8 +111,9 @@ func newStory() *story {
 		record(21, 20, 1, "library", "x"), record(22, 20, 2, "library", "y"), record(41, 40, 1, "raw", "e"))
 	s.Records[5].Time = 2030
 	s.addYielding()
+	s.addFormat3()
 	s.Readings = append(s.Readings, history.Reading{Reader: "the primary", Asked: 55 * ms, After: 11, Through: 14, Records: []int{1}, Fresh: true})
-	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 59, Records: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, Follows: true})
+	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 76, Records: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}, Follows: true})
 	s.Inspections = []history.Inspection{{At: 120 * ms, Credential: "raw", Commit: 16, Session: 10, Nonce: "n1"}}
 	s.Positions = []history.Position{{Raised: 14, Commit: 14}, {Commit: 14, Highest: 16}}
 	s.Tables = []history.Table{
@@ -226,7 +231,7 @@ func TestStallsAreListed(t *testing.T) {
 
 func TestEveryRuleCatchesADoctoredRecord(t *testing.T) {
 	tried := map[Rule]bool{}
-	for _, d := range slices.Concat(doctorings, format2Doctorings) {
+	for _, d := range slices.Concat(doctorings, format2Doctorings, format3Doctorings) {
 		tried[d.rule] = true
 		s := newStory()
 		d.doctor(s)
