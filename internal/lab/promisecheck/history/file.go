@@ -41,6 +41,7 @@ type Event struct {
 	Subscription *Subscription `json:",omitzero"`
 	Shift        *Shift        `json:",omitzero"`
 	Discard      *Discard      `json:",omitzero"`
+	OldTicket    *OldTicket    `json:",omitzero"`
 	End          *End          `json:",omitzero"`
 }
 
@@ -211,6 +212,7 @@ func (h *History) add(e Event) error {
 	keep(&h.Subscriptions, e.Subscription)
 	keep(&h.Shifts, e.Shift)
 	keep(&h.Discards, e.Discard)
+	keep(&h.OldTickets, e.OldTicket)
 	if e.End != nil {
 		h.End = e.End
 	}

@@ -50,3 +50,9 @@ type Discard struct {
 	Before, After []string   // the IDs of the acknowledged writes
 	Read          [][]string // from each replica, after the load
 }
+
+// An OldTicket is one from before the load, tried at an edge after it.
+type OldTicket struct {
+	Edge  string
+	Known bool
+}

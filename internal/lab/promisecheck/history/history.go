@@ -36,6 +36,7 @@ type History struct {
 	Subscriptions []Subscription
 	Shifts        []Shift
 	Discards      []Discard
+	OldTickets    []OldTicket
 	End           *End
 }
 

@@ -102,6 +102,7 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	var follower sync.WaitGroup
 	follower.Go(func() { r.problem("the following consumer", r.follow(following)) })
 	followers := r.startFollowers(following, &follower)
+	tryTicket := r.keepTicket(ctx)
 	revoked := r.drive(ctx, gateways, reader)
 	r.awaitReplicas(ctx)
 	r.awaitFollowers(ctx, reader, followers)
@@ -112,6 +113,7 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	for _, name := range revoked {
 		r.problem(name, r.tryCredential(ctx, name, true))
 	}
+	tryTicket()
 	r.misspell(ctx)
 	r.readDiscards(ctx, reader)
 	if o.Rebuild != nil {

@@ -40,9 +40,16 @@ func (e *episode) run() error {
 			return err
 		}
 	}
-	_, err = e.Settle(e.ctx, patience)
+	return e.settle()
+}
+
+func (e *episode) settle() error {
+	_, err := e.Settle(e.ctx, patience)
 	return err
 }
+
+// shortName is what commands call a replica.
+func shortName(r *local.Replica) string { return strings.TrimPrefix(r.Name, "replica-") }
 
 func (e *episode) anEdge() *local.Node { return e.nodes.Edges[e.Random.IntN(len(e.nodes.Edges))] }
 
@@ -207,7 +214,7 @@ func (e *episode) startWithout() []step {
 	start := func() error {
 		args := []string{"start"}
 		for _, r := range absent {
-			args = append(args, "--without", strings.TrimPrefix(r.Name, "replica-"))
+			args = append(args, "--without", shortName(r))
 		}
 		// It refuses until the three have checked their logs and met.
 		for deadline := time.Now().Add(patience); ; {

@@ -76,6 +76,7 @@ var faults = map[string]func(e *episode) []step{
 			e.moment, all(e.nodes.Edges, (*local.Node).Start), e.startAll,
 		}
 	},
+	move:            (*episode).move,
 	"start-without": (*episode).startWithout,
 	"slow-primary": func(e *episode) []step {
 		var undo func()
@@ -128,24 +129,36 @@ func FaultNames() (names []string) {
 // least has passed. It stops early if the cluster is stuck, which it records.
 func (b *Breaker) Run(ctx context.Context, names []string, least time.Duration) {
 	b.copies = map[*local.Replica]local.DiskCopy{}
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == move })
+	if b.repeat(ctx, others, least) && len(others) < len(names) {
+		b.apply(ctx, move)
+	}
+}
+
+func (b *Breaker) repeat(ctx context.Context, names []string, least time.Duration) (healed bool) {
 	began := time.Now()
-	for round := 0; ; round++ {
+	for round := 0; len(names) > 0; round++ {
 		for _, i := range b.Random.Perm(len(names)) {
 			if round > 0 && time.Since(began) > least {
-				return
+				return true
 			}
-			fault := history.Fault{Name: names[i], From: b.Log.Now()}
-			err := (&episode{Breaker: b, ctx: ctx, fault: &fault}).run()
-			for _, crash := range b.nodes.Crashes() {
-				err = errors.Join(err, crash)
-			}
-			if fault.To = b.Log.Now(); err != nil {
-				fault.Stuck = err.Error()
-			}
-			b.Log.Add(history.Event{Fault: &fault})
-			if err != nil {
-				return
+			if !b.apply(ctx, names[i]) {
+				return false
 			}
 		}
 	}
+	return true
+}
+
+func (b *Breaker) apply(ctx context.Context, name string) (healed bool) {
+	fault := history.Fault{Name: name, From: b.Log.Now()}
+	err := (&episode{Breaker: b, ctx: ctx, fault: &fault}).run()
+	for _, crash := range b.nodes.Crashes() {
+		err = errors.Join(err, crash)
+	}
+	if fault.To = b.Log.Now(); err != nil {
+		fault.Stuck = err.Error()
+	}
+	b.Log.Add(history.Event{Fault: &fault})
+	return err == nil
 }

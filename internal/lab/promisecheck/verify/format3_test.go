@@ -17,7 +17,7 @@ func mqttRecord(commit, request, offset uint64, credential, id string) history.R
 	return r
 }
 
-// addFormat3 adds two MQTT publishers, with subscribers and shares that read them, and a discard.
+// addFormat3 adds two MQTT publishers, with subscribers and shares that read them, an old ticket and a discard.
 func (s *story) addFormat3() {
 	var deliveries []history.Delivery
 	for _, r := range []history.Record{
@@ -42,6 +42,7 @@ func (s *story) addFormat3() {
 		{Prefix: "m/", Records: []int{11, 12}},
 		{Prefix: "m/", Share: 1, Records: []int{13, 14, 15}},
 	}
+	s.OldTickets = []history.OldTicket{{Known: true}}
 	s.Discards = []history.Discard{{Before: []string{"old"}, After: []string{"new"}, Read: [][]string{{"new"}}}}
 }
 
@@ -66,6 +67,7 @@ var format3Doctorings = []doctoring{
 	{"a gateway is in no share", Shared, func(s *story) { s.Shifts[2].Records = nil }},
 	{"a share stops", Shared, func(s *story) { s.Shifts[1].Records = nil }},
 	{"a replaced worker commits", Fenced, func(s *story) { s.Shifts[0].Fenced = false }},
+	{"a ticket dies", Lasts, func(s *story) { s.OldTickets[0].Known = false }},
 	{"a discarded record returns", Discarded, func(s *story) { s.Discards[0].Read[0] = []string{"old", "new"} }},
 	{"a late discard takes a newer record", Discarded, func(s *story) { s.Discards[0].Read[0] = nil }},
 }

@@ -56,6 +56,7 @@ const (
 	Remade       Rule = "retention: a position that is made anew hides no loss, and takes no commit meant for the old one"
 	Sealed       Rule = "datagrams: a reply is sealed as documented, and at most three times its request"
 	Replays      Rule = "datagrams: a copy, a damaged one and one with the wrong time are not served"
+	Lasts        Rule = "datagrams: a ticket outlasts every fault"
 	StaysOut     Rule = "security: no write sent after its revocation runs, by any transport"
 	Expires      Rule = "security: no write sent after its certificate's end runs, by any transport"
 	NoWider      Rule = "security: issuing a name again does not widen its rights"
@@ -79,7 +80,7 @@ const (
 var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
 	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags,
-	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays,
+	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays, Lasts,
 	ExactlyOnce, AtLeastOnce, Persistent, Delivered, Held, Shared, Fenced, Discarded,
 	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
 }

@@ -30,6 +30,9 @@ func (c *checker) checkPackets() {
 		c.require(rule, !slices.ContainsFunc(p.Got, func(got string) bool { return !slices.Contains(mayGet[p.Kind], got) }), "%+v", p)
 		c.require(Sealed, p.Bytes <= amplification*p.Sent, "%+v", p)
 	}
+	for _, t := range c.OldTickets {
+		c.require(Lasts, t.Known, "%+v", t)
+	}
 }
 
 var barredRules = map[string]Rule{history.Revoked: StaysOut, history.Expired: Expires}
