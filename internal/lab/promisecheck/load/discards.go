@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/client"
@@ -41,9 +42,7 @@ func (r *run) discard(ctx, load context.Context) error {
 		if d.Before, err = write(d.Prefix, "before "); err != nil {
 			return err
 		}
-		if err := r.insist(ctx, func(ctx context.Context) error {
-			return r.cluster.Command(ctx, nil, "topics", d.Prefix, "--delete", "--discard", "--timeout", "500ms")
-		}); err != nil {
+		if err := r.insistOnDiscard(ctx, d.Prefix); err != nil {
 			return err
 		}
 		if d.After, err = write(d.Prefix, "after "); err != nil {
@@ -52,6 +51,19 @@ func (r *run) discard(ctx, load context.Context) error {
 		r.discards = append(r.discards, d)
 	}
 	return nil
+}
+
+// insistOnDiscard also ends if a repeat finds nothing left, since an earlier try has then done the work.
+func (r *run) insistOnDiscard(ctx context.Context, prefix string) error {
+	tries := 0
+	return r.insist(ctx, func(ctx context.Context) error {
+		tries++
+		err := r.cluster.Command(ctx, nil, "topics", prefix, "--delete", "--discard", "--timeout", "500ms")
+		if err != nil && tries > 1 && strings.Contains(err.Error(), "no topic begins with") {
+			return nil
+		}
+		return err
+	})
 }
 
 // readDiscards records what each replica has of those prefixes.
