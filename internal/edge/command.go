@@ -28,6 +28,8 @@ type command struct {
 	queued  bool          // it has waited in the queue
 	next    *command      // there
 	buffer  *[]byte       // holds the body there
+	// batchesSent is the uplink's count when it was given the command.
+	batchesSent uint64
 	// lostRaces is how often the table has turned this registration away in spite
 	// of a credit.
 	lostRaces uint8
@@ -153,7 +155,7 @@ func (cs *commands) discardFrom(conn *Conn, waiting []*command) []*command {
 func (cs *commands) send(class uplink.Class, cmd *command) {
 	m := cs.forPrimary(cmd, cmd.body)
 	cs.uplink.Add(cmd.arrived, class, &m, cmd)
-	cmd.body = nil
+	cmd.body, cmd.batchesSent = nil, cs.uplink.BatchesSent()
 }
 
 // forPrimary signs and packs a command. The result may use the scratch space.

@@ -173,7 +173,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		}
 		c.admission.heardFromApplicant(now, conn, r, asker)
 		return out
-	case cred.adopt(conn, r, asker), cred.straggles(conn, r):
+	case c.commands.adopt(conn, r, asker), cred.straggles(conn, r):
 		c.stats.RetriesDropped++
 	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++

@@ -238,3 +238,31 @@ func TestRequestsOfAboutTheSameSizeGoInTheOrderOfTheirArrival(t *testing.T) {
 		g.expect("1:applied")
 	}
 }
+
+// The first copy's answer may be from before the repeat was sent, and would report an old request as new.
+func TestARepeatIsNotGivenAnAnswerThatIsOlderThanItself(t *testing.T) {
+	for _, terms := range []*Terms{StreamTerms, CallTerms} {
+		w := newWorld(t, 100, Config{})
+		g := w.registered("g")
+		g.submit(1)
+		delayed := w.commit(w.take()[0])
+		w.core.Closed(w.now, g.conn)
+
+		elsewhere := *w
+		elsewhere.core = New(Config{Replicas: testReplicas})
+		elsewhere.announce()
+		moved := elsewhere.gateway("g")
+		moved.session = g.session
+		moved.submit(2)
+		elsewhere.settle()
+		moved.expect("2:applied")
+
+		back := w.open(Identity{Name: "g", Role: Gateway}, terms)
+		back.session = g.session
+		back.submit(1)
+		w.fromReplica(0, delayed)
+		w.settle()
+		back.expect("1:already_applied")
+		w.requireIdle()
+	}
+}

@@ -100,9 +100,14 @@ func (f *inFlight) answered(now time.Duration, cmd *command, a *wire.Answer) {
 
 // adopt reports whether r repeats the credential's latest command, whose
 // connection has ended. If so, that command's answer will go to r's asker.
-func (cred *credential) adopt(conn *Conn, r *Request, asker Asker) bool {
+// One that may have left the edge will not do: its answer may be older than r.
+func (cs *commands) adopt(conn *Conn, r *Request, asker Asker) bool {
+	cred := conn.credential
 	cmd := cred.latest
 	if cmd == nil || !cmd.conn.closed || cmd.summary != r.summary || cmd.conn.identity.Issued != conn.identity.Issued {
+		return false
+	}
+	if cmd.body == nil && cmd.batchesSent != cs.uplink.BatchesSent() {
 		return false
 	}
 	if from, to := cred.inFlight.fresh(cmd.conn, r); from < to {

@@ -50,3 +50,7 @@ func (h *Histogram) add(took time.Duration, commands int) {
 		}
 	}
 }
+
+// BatchesSent counts the sendings of batches. A command has not left the edge
+// for as long as this is what it was when the command was added.
+func (u *Uplink) BatchesSent() uint64 { return u.stats.Batches }
