@@ -1,5 +1,7 @@
 # Pacing bulk traffic for the backups
 
+This hold was removed: [no write now waits for a backup that the quorum does not need](background-work.md).
+
 ## The problem
 
 A commit needs three replicas, so a backlog can run at the pace of the fastest three and leave the other two behind. The cluster is then one failure from a stall.

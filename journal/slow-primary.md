@@ -1,5 +1,7 @@
 # When a slow primary gives way
 
+These rules were replaced by [trials](leadership-by-trial.md).
+
 ## The problem
 
 A primary that ran for a tenth of the time kept its role, since its beats still came, and the cluster ran at a tenth of its rate with no warning.

@@ -129,6 +129,28 @@ func TestReplicaThatWasLatelySlowStandsLast(t *testing.T) {
 	})
 }
 
+// No backup has been seen to carry more, so only a trial can show that one would.
+func TestPrimaryThatWasAlwaysSlowIsFoundOut(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.network.narrow[cast[0].index] = feedRate / 2
+		f := w.feed(4)
+		w.runFor(2 * time.Second)
+		f.longest = 0
+		led := w.leaders(10*time.Second, cast)
+		w.expect(len(led) == 1 && led[0] != 0 && f.longest < 100*ms, fmt.Sprintf("another led, and no write waited: %v, %v", led, f.longest))
+	})
+}
+
+func TestBackupThatTrailsIsNotTheFirstToBeTried(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.self.every(60*ms, func() { cast[1].stalledTil = w.now + 59*ms })
+		w.feed(4)
+		w.expect(w.standing(cast[1]).Trouble == "", "it was in step")
+		w.withoutLinks(time.Second, cast[0])
+		w.expect(w.primary() != cast[0] && w.primary() != cast[1] && w.gaveWay() == 1, "a backup that kept up better led")
+	})
+}
+
 func TestBadTrialEnds(t *testing.T) {
 	for name, spoil := range map[string]func(*World, *machine){
 		"the heir's link is thinner": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate / 4 },
@@ -169,36 +191,52 @@ func TestPreferredReplicaLeadsWhileNothingSpeaksAgainstIt(t *testing.T) {
 	})
 }
 
+// returnTwo brings back two replicas that are far behind. What they fetch passes at a set rate
+// through the queue that each is given. It returns the bytes that they had when the first was in step.
+func (w *World) returnTwo(cast []*machine, rate time.Duration, queueOf func(to int) int) (more, less int) {
+	first, second := cast[3].index, cast[4].index
+	w.feed(4)
+	w.isolate(second)
+	w.runFor(time.Second)
+	w.isolate(first, second)
+	w.runFor(10 * time.Second)
+	var free [vsr.MaxReplicas]time.Duration
+	var fetched [vsr.MaxReplicas]int
+	w.network.intercept = func(from, to int, m vsr.Message) bool {
+		answer, ok := m.(*vsr.Fetched)
+		if !ok {
+			return false
+		}
+		queue := &free[queueOf(to)]
+		*queue = max(*queue, w.now)
+		for _, e := range answer.Entries {
+			*queue += time.Duration(e.Size()) * time.Second / rate
+			fetched[to] += e.Size()
+		}
+		w.self.after(*queue-w.now, func() { w.machines[to].deliver(from, m) })
+		return true
+	}
+	w.isolate()
+	w.until("one was in step", func() bool { return cast[0].node.Status().Health.Margin >= 1 })
+	more, less = max(fetched[first], fetched[second]), min(fetched[first], fetched[second])
+	w.until("both were", func() bool { return cast[0].node.Status().Health.Margin == 2 })
+	w.network.intercept = nil
+	return more, less
+}
+
 // The sources have little to spare, so two that fetched at once would both be late.
 func TestLaggardsReturnOneAtATime(t *testing.T) {
 	script(t, busyPlan(), func(w *World, cast []*machine) {
-		first, second := cast[3], cast[4]
-		w.feed(4)
-		w.isolate(second.index)
-		w.runFor(time.Second)
-		w.isolate(first.index, second.index)
-		w.runFor(10 * time.Second)
-		var free time.Duration
-		fetched := map[*machine]int{}
-		w.network.intercept = func(from, to int, m vsr.Message) bool {
-			answer, ok := m.(*vsr.Fetched)
-			if !ok {
-				return false
-			}
-			free = max(free, w.now)
-			for _, e := range answer.Entries {
-				free += time.Duration(e.Size()) * time.Second / (5 * feedRate / 2)
-				fetched[w.machines[to]] += e.Size()
-			}
-			w.self.after(free-w.now, func() { w.machines[to].deliver(from, m) })
-			return true
-		}
-		w.isolate()
-		w.until("one was in step", func() bool { return cast[0].node.Status().Health.Margin == 1 })
-		a, b := fetched[first], fetched[second]
-		w.expect(max(a, b) > 3*min(a, b), fmt.Sprintf("it had most of what was sent: %d and %d", a, b))
-		w.until("both were", func() bool { return cast[0].node.Status().Health.Margin == 2 })
-		w.network.intercept = nil
+		more, less := w.returnTwo(cast, 5*feedRate/2, func(int) int { return 0 })
+		w.expect(more > 3*less, fmt.Sprintf("one had most of what was sent: %d and %d", more, less))
+	})
+}
+
+// Each is limited by what it can take itself, so neither would gain from the other's waiting.
+func TestLaggardsReturnTogetherFromAmpleSources(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		more, less := w.returnTwo(cast, 7*feedRate/2, func(to int) int { return to })
+		w.expect(more < 2*less, fmt.Sprintf("both were served: %d and %d", more, less))
 	})
 }
 

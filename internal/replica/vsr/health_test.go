@@ -45,3 +45,16 @@ func TestEarlierLargeWritesDoNotMakeAPrimaryLookSlow(t *testing.T) {
 		t.Errorf("primaries gave way, by the size of the earlier entries: %v", trials)
 	}
 }
+
+// Writes queue at the rate that has been usual for a minute, so the primary has not slowed.
+func TestARateOfLongAgoDoesNotMakeAPrimaryLookSlow(t *testing.T) {
+	c := newCluster(t)
+	c.do("start r0 r1 r2 r3 r4; wait 100ms")
+	c.load(1000, 10, 5*time.Second)
+	c.load(100, 1, 60*time.Second)
+	c.waiting = 200 * time.Millisecond
+	c.load(100, 1, 5*time.Second)
+	if n := c.gaveWay(); n != 0 {
+		t.Errorf("%d primaries gave way", n)
+	}
+}
