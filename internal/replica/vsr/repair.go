@@ -50,6 +50,10 @@ func (r *Replica) mendHistory() {
 	if m.filling == 0 {
 		r.fillFrom(first)
 	}
+	// While commits wait for it to catch up, entries that it has no need to apply would only fill its link.
+	if r.mode == following && r.backup.far && r.spares() < 0 && last <= r.applier.finished {
+		return
+	}
 	m.window.pull(r, &want{
 		span: opSpan(max(first, m.filling), last), unit: r.entryBytes, room: stashChunks * int64(r.cfg.ChunkBytes), background: true,
 		reach: func(i int, p *peer) uint64 { return uint64(r.repairLimit(i, p.View, p.Commit)) + 1 },
