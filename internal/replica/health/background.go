@@ -66,14 +66,16 @@ func (m *Monitor) pace() {
 }
 
 // firstLaggard returns the replica whose fetching goes first, or -1. It is the nearest to being in
-// step, of those that are gaining and have little left to apply of what they have fetched, unless
+// step, of those that are gaining and have little left to sync and apply of what they have fetched, unless
 // that one gains amply. Only the primary can tell, since a new run does not know its own lag.
 func (m *Monitor) firstLaggard() int {
 	first := -1
 	for i := range m.replicas {
 		p := &m.replicas[i]
 		fetched := m.milestones.age(p.Head, m.now)
-		hungry := fetched > MaxLag && p.Lag-fetched < slowly
+		// The time that it needs to sync and apply what it has, at its present pace.
+		busy := float64(p.Lag-fetched) / (1 - min(p.trend.slope, 0))
+		hungry := fetched > MaxLag && busy < float64(MaxLag/2)
 		if p.Live && hungry && p.trend.slope < 0 && (first < 0 || p.Done > m.replicas[first].Done) {
 			first = i
 		}

@@ -182,7 +182,8 @@ func (m *Monitor) patience(i int) time.Duration {
 	if m.recorded(i) {
 		doublings += 4
 	}
-	if m.recorded(i) && m.replicas[i].showing.record > betterFactor*m.own.rate {
+	// Rates waver in an overload, so one dip of this primary's does not make a backup better.
+	if m.recorded(i) && m.replicas[i].showing.record > betterFactor*max(m.own.rate, float64(m.history.rate)) {
 		doublings = m.history.successors / 2
 	}
 	return leisure << min(doublings, mostDoublings)
