@@ -150,6 +150,7 @@ func (m *Mover) entries(ctx context.Context, from vsr.Op) (entries []vsr.Entry, 
 	if err != nil || len(a.Entries) == 0 {
 		return nil, a.State, err
 	}
+	m.reviewSource(a.Primary)
 	size := 0
 	for _, b := range a.Entries {
 		e, err := vsr.DecodeEntry(b)
@@ -170,7 +171,7 @@ func (m *Mover) timeFor(bytes int) time.Duration {
 func (m *Mover) fetch(ctx context.Context, r request) (answer, error) {
 	a, err := m.ask(ctx, m.source, r)
 	if err != nil {
-		m.source = (m.source + 1) % len(m.peers)
+		m.nextSource()
 	}
 	return a, err
 }

@@ -16,6 +16,8 @@ const (
 	answerTimeout = 5 * time.Second
 	// retryPause follows a refusal or a failure.
 	retryPause = 200 * time.Millisecond
+	// returnAfter is how long a mover copies from another replica before it tries its own old machine again.
+	returnAfter = 5 * time.Second
 )
 
 var errShutOut = errors.New("the old machine is shut out")
@@ -35,6 +37,7 @@ type Mover struct {
 	held    vsr.Recovered
 	peers   []peer
 	source  int
+	turned  time.Time // when it last took another source
 	primary int
 }
 
@@ -100,9 +103,22 @@ func (m *Mover) chooseSource(ctx context.Context) (State, error) {
 			m.primary = a.Primary
 			return a.State, nil
 		}
-		m.source = (m.source + 1) % len(m.peers)
+		m.nextSource()
 	}
 	return State{}, setback{why}
+}
+
+func (m *Mover) nextSource() { m.source, m.turned = (m.source+1)%len(m.peers), time.Now() }
+
+// reviewSource leaves one that has become the primary, and returns to the old machine when
+// it can. Otherwise a few changes of primary would leave all of a group's movers on one backup.
+func (m *Mover) reviewSource(primary int) {
+	switch {
+	case m.source == primary:
+		m.nextSource()
+	case primary != m.Index && time.Since(m.turned) > returnAfter:
+		m.source = m.Index
+	}
 }
 
 // ask returns errShutOut as soon as any replica says so, and a setback for any other failure.
