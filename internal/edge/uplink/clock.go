@@ -12,7 +12,8 @@ import (
 const (
 	// The count falls by at most a driftShare of the time that passes.
 	driftShare = 1000
-	// Readings that are more than lateReading behind are believed once they have kept coming for setBackAfter.
+	// Before format 3 the clock may be set back. Readings that are more than lateReading behind
+	// are then believed once they have kept coming for setBackAfter.
 	lateReading  = 100 * time.Millisecond
 	setBackAfter = 3 * time.Second
 	// Readings that have waited are all taken at once. So the count is passed on only after they have come for vouchAfter.
@@ -23,6 +24,7 @@ const (
 type clock struct {
 	origin    time.Time // the cluster's time when the host's clock was 0
 	readAt    time.Duration
+	steady    bool // the cluster is in format 3, whose replicas keep up with this count
 	late      bool
 	lateSince time.Duration
 
@@ -37,7 +39,7 @@ func (c *clock) read(now time.Duration, reading time.Time) {
 	switch behind := c.origin.Sub(origin); {
 	case behind <= 0:
 		c.origin, c.late = origin, false
-	case behind <= lateReading:
+	case behind <= lateReading || c.steady:
 		c.origin, c.late = c.origin.Add(-min(behind, gap/driftShare)), false
 	case !c.late || gap >= SilentAfter:
 		c.late, c.lateSince = true, now
@@ -55,7 +57,7 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 		c.origin, c.confirmedAt = time.Time{}, now
 	}
 	c.read(now, time.UnixMilli(int64(m.Clock)))
-	c.lead, c.confirmed = m.Lead, fromPrimary
+	c.lead, c.confirmed, c.steady = m.Lead, fromPrimary, m.Format >= wire.Format3
 }
 
 func (c *clock) isVouchedFor() bool { return c.confirmed && c.readAt-c.confirmedAt >= vouchAfter }

@@ -3,6 +3,8 @@ package uplink
 import (
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestClockIsSetBackOnlyByReadingsThatPersist(t *testing.T) {
@@ -21,5 +23,17 @@ func TestClockIsSetBackOnlyByReadingsThatPersist(t *testing.T) {
 	}
 	if !c.origin.Equal(start) {
 		t.Errorf("the clock is %v ahead of one that was really set back", c.origin.Sub(start))
+	}
+}
+
+func TestCountOfTheClockOutlastsALinkThatStaysSlow(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	var c clock
+	for now := time.Duration(0); now < 2*setBackAfter; now += 50 * time.Millisecond {
+		delay := min(now/2, time.Second)
+		c.take(now, &wire.State{Format: wire.Format3, Clock: uint64(start.Add(now - delay).UnixMilli())}, true)
+	}
+	if lost := start.Sub(c.origin); lost > 10*time.Millisecond {
+		t.Errorf("the count has lost %v", lost)
 	}
 }

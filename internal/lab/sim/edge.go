@@ -52,6 +52,13 @@ func (e *edgeHost) start() {
 		e.reads.tick()
 		e.flush()
 	})
+	e.proc.every(250*ms, func() {
+		for _, l := range e.links {
+			if l != nil && !l.broken {
+				l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
+			}
+		}
+	})
 }
 
 func (e *edgeHost) dial(i int) {
