@@ -190,3 +190,29 @@ func TestReplacedRunStopsAndDoesNotTakeItsPlaceBack(t *testing.T) {
 		t.Fatalf("%s: %v", m.describe(), frozen.Err())
 	}
 }
+
+// The heir could not win, and the cold start that followed would go to the same primary.
+func TestPrimaryDoesNotGiveWayUntilAQuorumHasRejoined(t *testing.T) {
+	c := newCluster(t)
+	c.do("start r0 r1 r2 r3 r4; wait 100ms; propose first; wait 50ms; crash r0 r1 r2 r3 r4")
+	c.lose = func(from, to int, m vsr.Message) bool {
+		return m.Channel() != vsr.ChannelControl && to != (from+1)%len(c.members)
+	}
+	c.command(t, "start", strings.Fields("r0 r1 r2 r3 r4"))
+	opened := func(m *member) bool { return m.replica.Status().ColdStarts > 0 }
+	c.stepUntil("a view opened", func() bool { return slices.ContainsFunc(c.members, opened) })
+	primary := slices.IndexFunc(c.members, opened)
+	heir := (primary + 1) % len(c.members)
+	c.do("wait 100ms")
+	if !c.members[heir].replica.Status().Member {
+		t.Fatalf("%vthe heir has not rejoined", c.trace)
+	}
+	if c.members[primary].replica.GiveWay(heir, false) == nil {
+		t.Error("it gave way while two replicas had rejoined")
+	}
+	c.lose = nil
+	c.do("wait 1s")
+	if err := c.members[primary].replica.GiveWay(heir, false); err != nil {
+		t.Errorf("once all had: %v", err)
+	}
+}

@@ -66,6 +66,11 @@ func (r *Replica) chooseHeir(to int, firm bool) error {
 	if !r.enter() || r.mode != leading {
 		return errNotPrimary
 	}
+	// After a cold start the others may still be catching up. An heir would lose its election,
+	// and the next cold start would begin their work again.
+	if 1+r.count(r.isLiveMember) < r.cfg.quorum() {
+		return errors.New("too few replicas have rejoined to choose another primary")
+	}
 	best := -1
 	for i := range r.cfg.Replicas {
 		if (to < 0 || to == i) && r.readyToLead(i) && (best < 0 || r.precedes(i, best, r.cfg.Index)) {
@@ -84,19 +89,23 @@ func (r *Replica) chooseHeir(to int, firm bool) error {
 	}
 }
 
+func (r *Replica) isLiveMember(i int) bool { return r.live(i) && r.peers[i].Member }
+
 func (r *Replica) readyToLead(i int) bool {
 	p := &r.peers[i]
-	return r.live(i) && p.Member && p.Able && p.View == r.meta.View
+	return r.isLiveMember(i) && p.Able && p.View == r.meta.View
 }
 
-func (r *Replica) othersCanElect() bool {
-	ready := 0
+func (r *Replica) othersCanElect() bool { return r.count(r.readyToLead) >= r.cfg.quorum() }
+
+// count returns of how many replicas something is true.
+func (r *Replica) count(is func(i int) bool) (n int) {
 	for i := range r.cfg.Replicas {
-		if r.readyToLead(i) {
-			ready++
+		if is(i) {
+			n++
 		}
 	}
-	return ready >= r.cfg.quorum()
+	return n
 }
 
 // handOver tells the heir to stand once it holds the whole log, and ends a handover that is overdue.
