@@ -70,7 +70,8 @@ func (c *Core) SetTicket(now time.Duration, t Ticket) {
 	if t.Cluster != c.state.Cluster {
 		return
 	}
-	if c.route.SentInVain() && !c.visit.paused {
+	// The old ticket may have been dead, and a reply under its keys could no longer be read.
+	if c.route.AwaitsDatagram() && !c.visit.paused {
 		c.repeat(now)
 	}
 	c.setLease(t.Lease)

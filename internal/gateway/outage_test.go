@@ -3,6 +3,8 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // The edges are up long before the replicas, and have lost their ticket keys.
@@ -134,5 +136,30 @@ func TestAFleetWithTicketsReturnsFromAPowerCutWithFewHandshakes(t *testing.T) {
 				t.Fatalf("%s has not written; its datagrams are blocked: %v", d.name, blocked)
 			}
 		}
+	}
+}
+
+func TestAnOutageIsNotTakenForTheTimeThatAnEdgeHoldsAWindow(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	held := func(payload string) {
+		d.out.loss = 1
+		d.write(payload)
+		w.run(10 * ms)
+		if err := d.core.ReceiveDatagram(w.now, 0, w.now-10*ms, wire.AppendEmpty(nil, wire.TypeHeld)); err != nil {
+			t.Fatal(err)
+		}
+		d.step()
+	}
+	d.timed("open")
+	d.edgeDelay = time.Minute // so that it stays with datagrams
+	held("before the outage")
+	w.run(6 * time.Second)
+	d.out.loss = 0
+	w.run(6 * time.Second)
+	held("its answer is lost")
+	d.out.loss = 0
+	if w.run(4 * time.Second); len(d.outcomes) != 3 {
+		t.Errorf("%d of 3 writes have an outcome", len(d.outcomes))
 	}
 }

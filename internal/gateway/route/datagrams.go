@@ -95,10 +95,8 @@ func (r *Router) SetTicket(now time.Duration, t Ticket) {
 	r.stream.asks, r.stream.askAt = 0, now+time.Second
 }
 
-// SentInVain reports that the window went by datagram, under a ticket that an edge has said is dead.
-func (r *Router) SentInVain() bool {
-	return r.path.Datagram && r.datagrams.waiting && r.datagrams.hinted
-}
+// AwaitsDatagram reports that a request which went by datagram is unanswered.
+func (r *Router) AwaitsDatagram() bool { return r.path.Datagram && r.need.Awaiting }
 
 // DropTicket notes that the ticket is of no more use.
 func (r *Router) DropTicket() { r.datagrams.ticket = Ticket{} }
@@ -203,6 +201,7 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	switch {
 	case d.waiting && now-d.triedAt >= r.pace.datagramBase():
 		d.misses, d.shrunk = saturate(d.misses), windowSteps-max((windowSteps-d.shrunk)/2, 1)
+		d.heldSince = 0 // a silence is no time in an edge's queue
 		// One lost piece loses them all, so a link that is lossy or slow is better served by a stream.
 		if d.misses >= lossyMisses && r.need.Largest > r.MaxFrame() {
 			d.wholeUntil = now + needlessMemory
