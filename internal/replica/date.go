@@ -20,7 +20,8 @@ const (
 type calendar struct {
 	peers [vsr.MaxReplicas]peerClock
 
-	settled bool // origin has been set since the last peer was first heard
+	settled bool          // origin has been set since the last peer was first heard
+	ran     time.Duration // since then, without the time in which the node was frozen
 	origin  time.Duration
 	agreed  time.Duration // when the median was last near it
 
@@ -43,7 +44,7 @@ func (n *Node) PeerClock(peer int, wall time.Time) {
 	switch origin := time.Duration(wall.UnixNano()) - now; {
 	case !c.known:
 		*c = peerClock{origin: origin, before: origin, began: now, known: true}
-		n.calendar.settled = false
+		n.calendar.settled, n.calendar.ran = false, 0
 	case now-c.began >= readingSpan:
 		c.origin, c.before, c.began = origin, c.origin, now
 	default:
@@ -73,7 +74,11 @@ func (n *Node) dateOrigin(now time.Duration) time.Duration {
 
 func (n *Node) tickDate(now time.Duration) {
 	c, median := &n.calendar, n.medianOrigin(now)
-	if step := median - c.origin; c.settled && step.Abs() > broker.LeadTolerance {
+	c.ran += min(now-c.agreed, readingSpan/10)
+	step := median - c.origin
+	// A peer's first readings may have waited while the node was frozen. What follows them is no step.
+	wasStale := c.ran < readingSpan && step > 0 && step < believeAfter
+	if c.settled && !wasStale && step.Abs() > broker.LeadTolerance {
 		undoes := !c.undone && (step+c.step).Abs() < c.step.Abs()/2
 		if now-c.agreed < believeAfter && !undoes {
 			return
