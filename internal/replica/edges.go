@@ -30,8 +30,9 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
-	share       *grant.Share // nil until its first batch of a term
-	granted     wire.Grant   // as it was last told
+	confirmed   time.Duration // when a barrier of its last got a turn on a full disk
+	share       *grant.Share  // nil until its first batch of a term
+	granted     wire.Grant    // as it was last told
 	reads       fetches.Link
 	copies      linkCopies
 }

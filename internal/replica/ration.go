@@ -23,7 +23,8 @@ import (
 const (
 	positionsShare = 0.3
 	priorityShare  = 0.6
-	// Beyond priorityShare one barrier and one new position are logged in each turnPause, and beyond positionsShare ten.
+	// Beyond priorityShare one new position, and one barrier of each edge, are logged in each
+	// turnPause, and beyond positionsShare ten.
 	turnPause = 10 * time.Second
 )
 
@@ -175,12 +176,12 @@ func (n *Node) takeControl(from *Edge, b *wire.Batch) error {
 			n.makeWayFor(behind)
 		}
 		// That cannot flood the link, since as many bytes have just left it.
-		_ = n.divide(from, &kept, func(i int, _ *wire.Command) bool { return n.isWorthLogging(uses[i], overdraft) })
+		_ = n.divide(from, &kept, func(i int, _ *wire.Command) bool { return n.isWorthLogging(from, uses[i], overdraft) })
 	})
 	return nil
 }
 
-func (n *Node) isWorthLogging(use broker.Use, overdraft float64) bool {
+func (n *Node) isWorthLogging(from *Edge, use broker.Use, overdraft float64) bool {
 	t, now := n.term, n.host.Now()
 	switch {
 	case use == broker.NoUse:
@@ -191,7 +192,7 @@ func (n *Node) isWorthLogging(use broker.Use, overdraft float64) bool {
 	case use == broker.Acknowledges:
 		return overdraft < priorityShare
 	case use == broker.Confirms && overdraft >= positionsShare:
-		return takeTurn(&t.confirmed, now, overdraft)
+		return takeTurn(&from.confirmed, now, overdraft)
 	case use == broker.Begins && overdraft >= positionsShare:
 		return takeTurn(&t.begun, now, overdraft)
 	}

@@ -295,3 +295,23 @@ func TestAnIdlePrimaryFinishesADeletionOfManyTopics(t *testing.T) {
 	expect(t, "the command", l.operate(broker.AppendDropTopics(nil, "t/", true)), nil)
 	expect(t, "topics left", l.node.machine.broker.Stats().Topics, 0)
 }
+
+// A reader that a limit has truncated is told so only after a barrier, and may be the one that holds the log.
+func TestOneEdgeDoesNotTakeEveryTurnForABarrier(t *testing.T) {
+	busy, _ := stoppedConsumer(t, 2<<20, 0)
+	other := busy.connect(busy.primary())
+	busy.fill()
+	for request := wire.RequestNum(1); busy.command(request, "valves/7") == wire.Applied; request++ {
+		busy.pass(TickInterval)
+	}
+	busy.pass(turnPause)
+	logged := func(l *link) bool {
+		head := l.node.Status().Head
+		l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
+		l.drain()
+		return l.node.Status().Head > head
+	}
+	expect(t, "an edge's first barrier is logged", logged(busy), true)
+	expect(t, "its second is", logged(busy), false)
+	expect(t, "another edge's is", logged(other), true)
+}

@@ -39,8 +39,7 @@ type term struct {
 	usedWhenFull int64 // the disk's bytes at that moment
 	refusing     bool  // it is full, or refuses the largest holders
 	holders      holders
-	confirmed    time.Duration // when a barrier last got its turn on a full disk
-	begun        time.Duration // and a command on a position that does not exist
+	begun        time.Duration // when a command on a position that does not exist last got its turn on a full disk
 
 	subscriber      string // see appraiseSubscribers
 	subscriberSince time.Duration
