@@ -233,7 +233,7 @@ func (c *crew) lacking() string {
 			return fmt.Sprintf("no worker of share %d has caught up", share)
 		}
 		for _, g := range c.groups {
-			if have, want := g.oracle.crewPositions[share], g.oracle.lastRecord(); have < want {
+			if have, want := g.oracle.crewPositions[share], g.oracle.lastRecord(); !g.oracle.isStored(crewPrefix, have, c.taken[share][g.index]) {
 				return fmt.Sprintf("share %d has taken group %d through %d of %d, and its position is %d", share, g.index, c.taken[share][g.index], want, have)
 			}
 		}

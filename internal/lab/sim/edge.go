@@ -52,13 +52,19 @@ func (e *edgeHost) start() {
 		e.reads.tick()
 		e.flush()
 	})
-	e.proc.every(250*ms, func() {
-		for _, l := range e.links {
-			if l != nil && !l.broken {
-				l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
-			}
+	e.proc.after(pingEvery, e.ping)
+}
+
+const pingEvery = 250 * ms
+
+// ping tells every replica the edge's count of the clock.
+func (e *edgeHost) ping() {
+	for _, l := range e.links {
+		if l != nil && !l.broken {
+			l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
 		}
-	})
+	}
+	e.proc.after(pingEvery, e.ping)
 }
 
 func (e *edgeHost) dial(i int) {

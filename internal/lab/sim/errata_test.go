@@ -219,7 +219,11 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 func TestCheckpointIsNeverAheadOfTheSavedView(t *testing.T) {
 	p := calmPlan()
 	p.Consumers = 1
-	for steps := range 40 {
+	// The disk halts after each number of steps, up to ten more than a transfer takes.
+	for steps, transfers := 0, 0; transfers < 10; steps++ {
+		if steps == 100 {
+			t.Fatalf("only %d checkpoints were fetched", transfers)
+		}
 		t.Run(fmt.Sprint(steps), func(t *testing.T) {
 			w := script(t, p, func(w *World, cast []*machine) {
 				behind := cast[4]
@@ -235,8 +239,8 @@ func TestCheckpointIsNeverAheadOfTheSavedView(t *testing.T) {
 				w.runFor(time.Second)
 				behind.crash(true)
 			})
-			if w.Paths["checkpoint transferred"] == 0 && steps > 30 {
-				t.Errorf("no checkpoint was fetched: %v", w.Paths)
+			if steps > 30 && w.Paths["checkpoint transferred"] > 0 {
+				transfers++
 			}
 		})
 	}

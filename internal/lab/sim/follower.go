@@ -310,7 +310,7 @@ func (f *follower) lacking() string {
 	if want := f.w.oracle.lastRecord(); !f.caughtUp || f.position < want {
 		return fmt.Sprintf("%s has read through %d of %d, and has caught up: %v", f.identity.Name, f.position, want, f.caughtUp)
 	}
-	if want := f.w.oracle.lastRecord(); f.config.Name != "" && f.w.oracle.positions[f.config.Name] < want {
+	if want := f.w.oracle.lastRecord(); f.config.Name != "" && !f.w.oracle.isStored(f.config.Prefix, f.w.oracle.positions[f.config.Name], f.named) {
 		return fmt.Sprintf("the position of %s is not yet at %d", f.identity.Name, want)
 	}
 	return ""

@@ -99,6 +99,15 @@ func (w *World) flood(topic string, each int) {
 	w.runFor(time.Second)
 }
 
+// fillReserve fills the disk, and goes on with a priority credential until that is refused too.
+func (w *World) fillReserve() {
+	w.flood("a/0", 150)
+	for range 200 {
+		w.devices[0].write("a/0")
+	}
+	w.until("priority writes were refused", func() bool { return w.primary().node.Status().PriorityRefused })
+}
+
 // The oldest records have no reader, and could be kept. Those behind them could not, and their
 // reader's position is refused, since it does not hold the oldest.
 func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
@@ -109,7 +118,7 @@ func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := calmPlan()
 			p.Gateways, p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 8, 1, 1, 96<<10, 1024
-			script(t, p, func(w *World, cast []*machine) {
+			script(t, p, func(w *World, _ []*machine) {
 				w.flood("b/1", 12)
 				w.put()
 				w.runFor(time.Second)
@@ -117,8 +126,7 @@ func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 				reader.proc.paused = true
 				meanwhile(reader)
 				w.runFor(3 * time.Second)
-				w.flood("a/0", 150)
-				w.expect(cast[0].node.Status().PriorityRefused, "the disk was full")
+				w.fillReserve()
 				reader.proc.resume()
 				w.runFor(2 * time.Second)
 				w.expect(reader.twin == nil || reader.started > reader.twin.ended, "the reader had learnt that its position was another")
@@ -131,7 +139,7 @@ func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 func TestMQTTSubscriberFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 	p := calmPlan()
 	p.Gateways, p.DiskBudget, p.SegmentSize = 8, 96<<10, 1024
-	script(t, p, func(w *World, cast []*machine) {
+	script(t, p, func(w *World, _ []*machine) {
 		w.addMQTTClient()
 		c := w.addMQTTClient()
 		c.identity.Follow, c.got = []string{"a/"}, map[wire.Commit]bool{}
@@ -140,9 +148,26 @@ func TestMQTTSubscriberFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) 
 		w.put()
 		w.runFor(3 * time.Second)
 		c.closed()
-		w.flood("a/0", 150)
-		w.expect(cast[0].node.Status().PriorityRefused, "the disk was full")
+		w.fillReserve()
 		w.heal()
 		w.self.every(100*ms, c.tick)
+	})
+}
+
+// If it came to lead, its records would be dated earlier than those before them.
+func TestReplicaThatIsFrozenAsItStartsKnowsTheDate(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		m := cast[1]
+		m.crash(true)
+		m.start()
+		m.paused = true
+		for _, peer := range cast[2:] {
+			pulse := peer.pulse()
+			m.run(func() { m.hear(peer.index, pulse) })
+		}
+		w.runFor(time.Second)
+		m.resume()
+		w.runFor(time.Second)
+		w.expect(w.wall().Sub(m.node.Date()).Abs() < 10*ms, "it had the true date")
 	})
 }

@@ -42,3 +42,10 @@ func (w *World) finishReading() {
 		return lacking
 	})
 }
+
+// isStored reports whether a named position is at the last record. On a full disk a commit that passes
+// no record of its prefix succeeds without being stored, so the one that its reader has may stand for it.
+func (o *oracle) isStored(prefix string, stored, readers wire.Commit) bool {
+	last := o.lastRecord()
+	return stored >= last || stored != 0 && readers >= last && len(o.between([]byte(prefix), stored, last)) == 0
+}

@@ -231,6 +231,10 @@ var bugs = []bug{
 		"min(behind, gap/driftShare)", "behind",
 	},
 	{
+		"a replica settles on a date from readings that have waited", "internal/replica/date.go",
+		"wasStale := c.ran < readingSpan &&", "wasStale := false &&",
+	},
+	{
 		"an edge passes on its first reading of the clock", "internal/edge/uplink/clock.go",
 		" && c.readAt-c.confirmedAt >= vouchAfter", "",
 	},
