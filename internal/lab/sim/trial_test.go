@@ -181,13 +181,16 @@ func TestPreferredReplicaLeadsWhileNothingSpeaksAgainstIt(t *testing.T) {
 		}
 		w.crashAll()
 		preferred := w.machines[3]
-		w.feed(4)
+		f := w.feed(4)
 		w.runFor(12 * time.Second)
 		w.expect(preferred.leads(), "it led")
 		w.network.narrow[preferred.index] = 2 * feedRate // enough for a backup
 		w.runFor(3 * time.Second)
 		led := w.leaders(time.Minute, w.machines)
 		w.expect(len(led) == 1 && led[0] != preferred.index, fmt.Sprintf("it was not given the part back, having been slow in it: %v", led))
+		f.commands = 1
+		w.runFor(15 * time.Second)
+		w.expect(preferred.leads(), "it led again, once less was offered than it had carried")
 	})
 }
 

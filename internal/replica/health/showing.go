@@ -88,6 +88,11 @@ func (m *Monitor) recorded(i int) bool {
 	return at > 0 && m.now-at < recordMemory
 }
 
+// tooSlow reports whether a replica's record is less than the primary now carries, by more than a trifle.
+func (m *Monitor) tooSlow(i int) bool {
+	return m.recorded(i) && m.replicas[i].showing.record+m.background.leastRate < float64(m.history.rate)
+}
+
 // worth orders the backups by what they would carry. One that has yet to lead gets the
 // benefit of the doubt, unless another has done better than the present primary.
 func (m *Monitor) worth(i int) float64 {

@@ -108,8 +108,8 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 		}
 	}
 
-	// The preferred replica is first in the order unless it has lately been slow.
-	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.recorded(m.preferred) && m.calm(), m.elapsed)
+	// The preferred replica is first in the order unless it has lately ailed, or is too slow.
+	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.tooSlow(m.preferred) && m.calm(), m.elapsed)
 	if t.standIn.lasted(standInFor) {
 		return m.preferred, StandIn
 	}

@@ -143,7 +143,7 @@ func (m *Monitor) rank() {
 		case p.trail > trailFactor*(nearest+1):
 			return 1
 		}
-		if i == m.preferred && !m.recorded(i) {
+		if i == m.preferred && !m.tooSlow(i) {
 			return -1
 		}
 		return 0
