@@ -131,15 +131,18 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 	var k *call
 	if b.leftOver > 0 {
 		k = &call{done: recoveredCallback(b.recovered, w), size: len(w.Topic) + len(w.Payload)}
-		if b.leftOver--; b.leftOver == 0 {
+		b.leftOver--
+		if b.leftOver == 0 {
 			k.size = b.leftBytes // with those of any write that was lost since it was counted
 		}
 		b.leftBytes -= k.size
 	} else {
-		if k = b.waiters[0].call; k == nil {
+		k = b.waiters[0].call
+		if k == nil {
 			k = &call{done: b.waiters[0].done, size: b.waiters[0].size}
 		}
-		if b.waiters[0], b.waiters = (waiter{}), b.waiters[1:]; len(b.waiters) == 0 {
+		b.waiters[0], b.waiters = (waiter{}), b.waiters[1:]
+		if len(b.waiters) == 0 {
 			b.waiters = nil
 		}
 	}
@@ -153,7 +156,8 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 func (c *Client) feed() (again bool) {
 	b := c.backlog
 	for b.filed() > 0 && b.next <= c.stored && c.coreHasRoom() && (!b.blocked || c.core.Pending() == 0) {
-		if c.feedFiled(); c.saveFailed || c.core.HasFinished() {
+		c.feedFiled()
+		if c.saveFailed || c.core.HasFinished() {
 			return true
 		}
 	}
@@ -174,7 +178,8 @@ func (c *Client) feedFiled() {
 	w, err := b.read(b.next)
 	c.mu.Lock()
 	lost := errors.Is(err, ErrOutboxDamaged)
-	switch b.blocked = lost && c.core.Pending() > 0; {
+	b.blocked = lost && c.core.Pending() > 0
+	switch {
 	case err != nil && (!lost || b.leftOver > 0 && b.recovered == nil):
 		c.outboxFailed(b.file.explain("read", err))
 	case b.blocked:
@@ -244,7 +249,8 @@ func (c *Client) saveBacklog(remove int, revocable bool) error {
 	c.mu.Unlock()
 	err := b.file.commit(change, c.awaitRoom)
 	c.mu.Lock()
-	if b.full = full; change.Remove > 0 {
+	b.full = full
+	if change.Remove > 0 {
 		b.retryAt = 0
 	}
 	if n := len(change.Add); n > 0 && err == nil {

@@ -159,7 +159,8 @@ func (c *Client) edgeFailed(edge int, err error) {
 }
 
 func (c *Client) hangUp(n *connection) {
-	if n.ended = true; n.sender == nil {
+	n.ended = true
+	if n.sender == nil {
 		n.cancel()
 	} else {
 		go closeConn(n.sender)

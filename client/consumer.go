@@ -217,7 +217,8 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 // ends, nothing is skipped and Next can be called again. Other errors are final.
 func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	recycle(c.frame)
-	if c.frame = nil; c.broken != nil {
+	c.frame = nil
+	if c.broken != nil {
 		return Batch{}, c.broken
 	}
 	var batch Batch
@@ -256,7 +257,8 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, error)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if begin(); !c.closed {
+	begin()
+	if !c.closed {
 		c.drive()
 	}
 	for {

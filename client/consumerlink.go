@@ -86,7 +86,8 @@ func (c *Consumer) drive() {
 		deadline = min(deadline, due)
 		c.addGroups()
 	}
-	if c.watchTrouble(now); c.reportAt != 0 {
+	c.watchTrouble(now)
+	if c.reportAt != 0 {
 		deadline = min(deadline, c.reportAt)
 	}
 	switch {
@@ -117,7 +118,8 @@ func (e *edges) beside(steps int) *track {
 func (c *Consumer) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.due = consumer.Never; !c.closed {
+	c.due = consumer.Never
+	if !c.closed {
 		c.drive()
 		c.changed.broadcast()
 	}
@@ -167,7 +169,8 @@ func (c *Consumer) failed(group, i int, why error) {
 
 func (l *track) hangUp() {
 	if s := l.stream; s != nil {
-		if s.cancel(); s.conn != nil {
+		s.cancel()
+		if s.conn != nil {
 			go closeConn(s.conn)
 		}
 		l.stream = nil
@@ -274,7 +277,8 @@ func (s *stream) Frame(frame []byte) {
 	}
 	if edges := &c.groups[s.group][s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !core.Failing() {
 		trouble := edges.trouble
-		if edges.succeeded(); core.Failing() {
+		edges.succeeded()
+		if core.Failing() {
 			edges.trouble = trouble // a greeting does not end it
 		}
 	}

@@ -32,7 +32,8 @@ func (c *Client) clock() seal.Clock {
 // restoreTicket follows the making of the core.
 func (c *Client) restoreTicket(cred *Credential) {
 	d := &c.datagrams
-	if d.Core, d.Random = c.core, fillRandom; cred != nil {
+	d.Core, d.Random = c.core, fillRandom
+	if cred != nil {
 		d.Issued = cred.inner.Issued
 	}
 	if d.transport != nil {

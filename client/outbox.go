@@ -37,7 +37,8 @@ func (s *Snapshot) apply(c Change) {
 		s.LastTag = c.Add[len(c.Add)-1].Tag
 	}
 	clear(s.Writes[:c.Remove])
-	if s.Writes = s.Writes[c.Remove:]; len(s.Writes) == 0 {
+	s.Writes = s.Writes[c.Remove:]
+	if len(s.Writes) == 0 {
 		s.Writes = nil
 	}
 	s.State = append(s.State[:0], c.State...)

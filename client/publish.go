@@ -93,7 +93,8 @@ func (c *Client) PublishWrite(ctx context.Context, w Write) (Result, error) {
 	if len(c.wakes) < wire.MaxWindow {
 		c.wakes = append(c.wakes, k.wake)
 	}
-	if c.waking--; c.waking == 0 && c.gathering {
+	c.waking--
+	if c.waking == 0 && c.gathering {
 		// A new goroutine usually runs only once this one blocks, so the frame
 		// also takes this caller's next write.
 		c.gathering = false

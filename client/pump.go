@@ -87,7 +87,8 @@ func (c *Client) step() (again bool) {
 		return true
 	}
 	now := c.now()
-	if c.tendConnections(now); c.greetedEarly() {
+	c.tendConnections(now)
+	if c.greetedEarly() {
 		return false
 	}
 	buf := frameBuffers.Get().(*[]byte)
@@ -158,7 +159,8 @@ func (c *Client) setAlarm(now, at time.Duration) {
 	a := &c.alarm
 	switch {
 	case at == gateway.Never || c.cause != nil:
-		if a.at = 0; a.timer != nil {
+		a.at = 0
+		if a.timer != nil {
 			a.timer.Stop()
 		}
 		return

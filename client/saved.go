@@ -48,7 +48,8 @@ func (s *saved) encode() []byte {
 	section(ticketSection, s.ticket)
 	var m [routeSize]byte
 	binary.LittleEndian.PutUint32(m[:], uint32(s.route.Trip.Microseconds()))
-	if binary.LittleEndian.PutUint16(m[4:], uint16(s.route.Edge)); s.route.Blocked {
+	binary.LittleEndian.PutUint16(m[4:], uint16(s.route.Edge))
+	if s.route.Blocked {
 		m[6] = 1
 	}
 	section(routeSection, m[:])

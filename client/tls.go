@@ -130,7 +130,8 @@ func (c tlsConn) read(r Receiver) error {
 		if len(rest) < len(buf)+n {
 			rest = append(buf[:0], rest...)
 		}
-		if buf = rest; len(buf) == cap(buf) {
+		buf = rest
+		if len(buf) == cap(buf) {
 			buf = slices.Grow(buf, len(buf))
 			if len(buf) >= readAhead && c.socket.ahead == nil {
 				c.socket.ahead = bufio.NewReaderSize(c.socket.Conn, readAhead)

@@ -63,7 +63,8 @@ func (h *hooks) Prefetch() {
 func (t *Table) fetchRing(s *slot) {
 	const half = MaxWindow / 2
 	ring := t.rings.At(s.ring)
-	if flat.Fetch((*[half]held)(ring[:])); s.watermark > half {
+	flat.Fetch((*[half]held)(ring[:]))
+	if s.watermark > half {
 		flat.Fetch((*[half]held)(ring[half:]))
 	}
 }

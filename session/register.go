@@ -171,7 +171,8 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 	o := occupants{own: t.slots.Find(&r.Credential)}
 	var s *slot
 	if o.own != 0 {
-		if s = t.slots.At(o.own); s.nonce == r.Nonce {
+		s = t.slots.At(o.own)
+		if s.nonce == r.Nonce {
 			return ruling{Decision: Resumed, Yielded: s.yielded}, o
 		}
 	}
@@ -207,7 +208,8 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 func (t *Table) decideLease(r *Registration, o occupants) (ruling, occupants) {
 	granted := ruling{Decision: Opened}
 	if o.own != 0 {
-		if granted.Decision = TookOver; !t.slots.At(o.own).yielded {
+		granted.Decision = TookOver
+		if !t.slots.At(o.own).yielded {
 			return granted, o
 		}
 	}

@@ -73,14 +73,16 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.Uint(uint64(s.slots.Len()))
 	for key, live := range s.slots.All() {
 		e.Raw(key[:])
-		if live.encode(e, &s.rings); s.upgraded {
+		live.encode(e, &s.rings)
+		if s.upgraded {
 			live.encodeTenure(e, &s.names)
 		}
 	}
 	e.Uint(uint64(s.history.Len()))
 	for key, m := range s.history.All() {
 		e.Raw(key[:])
-		if m.encode(e); s.upgraded {
+		m.encode(e)
+		if s.upgraded {
 			m.encodeProtection(e)
 		}
 	}
@@ -97,7 +99,8 @@ func Load(r *bufio.Reader) (*Table, error) {
 	var previous slot
 	for range d.List("sessions", MaxSlots) {
 		r, s := add(d, &t.slots)
-		if s.decode(d, &t.rings); t.upgraded && r != 0 {
+		s.decode(d, &t.rings)
+		if t.upgraded && r != 0 {
 			t.decodeTenure(d, r, s)
 		}
 		if s.yielded && !previous.yielded {
@@ -111,7 +114,8 @@ func Load(r *bufio.Reader) (*Table, error) {
 	}
 	for range d.List("remembered credentials", MaxReceipts) {
 		r, m := add(d, &t.history)
-		if m.decode(d); t.upgraded && r != 0 {
+		m.decode(d)
+		if t.upgraded && r != 0 {
 			t.decodeProtection(d, r, m)
 		}
 	}
@@ -168,7 +172,8 @@ func (h *header) encode(e *flat.Encoder) {
 
 func (h *header) decode(d *flat.Decoder) {
 	version := d.Uint()
-	if h.upgraded = version == upgradedVersion; !h.upgraded && version != firstVersion {
+	h.upgraded = version == upgradedVersion
+	if !h.upgraded && version != firstVersion {
 		d.Fail("format version %d is not supported; this build reads versions %d and %d", version, firstVersion, upgradedVersion)
 	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
@@ -215,7 +220,8 @@ func (s *slot) encode(e *flat.Encoder, rings *flat.View[ring]) {
 func (s *slot) decode(d *flat.Decoder, rings *flat.Pool[ring]) {
 	s.nonce = d.Key()
 	s.id = ID(d.Uint())
-	if s.window = uint8(d.AtMost("a window", MaxWindow)); s.window == 0 || s.id == 0 {
+	s.window = uint8(d.AtMost("a window", MaxWindow))
+	if s.window == 0 || s.id == 0 {
 		d.Fail("a session has no number or no window")
 	}
 	s.watermark = RequestNum(d.AtMost("a watermark", math.MaxInt64))
@@ -259,7 +265,8 @@ func (m *memory) decode(d *flat.Decoder) {
 	for i := range d.AtMost("a credential's number of receipts", uint64(len(m.kept))) {
 		s := &m.kept[i]
 		s.nonce = d.Key()
-		if s.id = ID(d.Uint()); s.id == 0 {
+		s.id = ID(d.Uint())
+		if s.id == 0 {
 			d.Fail("a receipt has no session number")
 		}
 		s.watermark = RequestNum(d.Uint())

@@ -30,16 +30,19 @@ func (t *Table) decodeTenure(d *flat.Decoder, r flat.Ref, s *slot) {
 }
 
 func (m *memory) encodeProtection(e *flat.Encoder) {
-	if e.Bool(m.protected); m.protected {
+	e.Bool(m.protected)
+	if m.protected {
 		e.Uint(uint64(m.lastUse))
 	}
-	if e.Uint(uint64(m.replies)); m.replies > 0 {
+	e.Uint(uint64(m.replies))
+	if m.replies > 0 {
 		m.last.encode(e)
 	}
 }
 
 func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory) {
-	if m.protected = d.Bool(); m.protected {
+	m.protected = d.Bool()
+	if m.protected {
 		m.lastUse = duration(d)
 		t.history.SetAside(r)
 		t.protected++
@@ -47,7 +50,8 @@ func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory) {
 			d.Fail("credential %x has a session and a protected receipt", credential)
 		}
 	}
-	if m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark)))); m.replies > 0 {
+	m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark))))
+	if m.replies > 0 {
 		m.last = decodeOutcome(d)
 	}
 }

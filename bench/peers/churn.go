@@ -135,7 +135,8 @@ func (ch *churner) watch(ctx context.Context, profiles string) error {
 	began, before := time.Now(), int64(0)
 	for tenth := int64(1); tenth <= 10; tenth++ {
 		for ch.registered.Load() < ch.registrations*tenth/10 {
-			if time.Sleep(5 * time.Millisecond); ctx.Err() != nil {
+			time.Sleep(5 * time.Millisecond)
+			if ctx.Err() != nil {
 				return ctx.Err()
 			}
 		}

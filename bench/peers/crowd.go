@@ -72,7 +72,8 @@ func crowd(args []string) error {
 	}
 	for _, g := range generators {
 		var r result
-		if g.out.Scan(); json.Unmarshal(g.out.Bytes(), &r) != nil {
+		g.out.Scan()
+		if json.Unmarshal(g.out.Bytes(), &r) != nil {
 			return errors.New("a generator gave no result")
 		}
 		rec.PerSec, rec.Acked, rec.Unanswered = rec.PerSec+r.PerSec, rec.Acked+r.Acked, rec.Unanswered+r.InDoubt+r.Unsent

@@ -103,10 +103,12 @@ type sharedWriter struct {
 func (w *sharedWriter) send(head, body []byte) (err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.pending = append(append(w.pending, head...), body...); w.writing {
+	w.pending = append(append(w.pending, head...), body...)
+	if w.writing {
 		return nil
 	}
-	if w.writing = true; w.gather {
+	w.writing = true
+	if w.gather {
 		w.mu.Unlock()
 		runtime.Gosched()
 		w.mu.Lock()

@@ -208,7 +208,8 @@ func (g *generator) deliver(ctx context.Context, write writer, id uint64, payloa
 			return err == nil
 		}
 		g.mu.Lock()
-		if g.res.Errors++; g.res.Errors == 1 {
+		g.res.Errors++
+		if g.res.Errors == 1 {
 			g.res.FirstError = err.Error()
 		}
 		g.mu.Unlock()
@@ -220,7 +221,8 @@ func (g *generator) deliver(ctx context.Context, write writer, id uint64, payloa
 func (g *generator) longestGap(from, to time.Duration) (longest int) {
 	gap := 0
 	for ms := from.Milliseconds(); ms < to.Milliseconds(); ms++ {
-		if gap++; g.ackedAt[ms].Load() {
+		gap++
+		if g.ackedAt[ms].Load() {
 			gap = 0
 		}
 		longest = max(longest, gap)

@@ -119,7 +119,8 @@ func (op *operator) inspect(ctx context.Context, name string) (*inspection, *adm
 	if newest == nil {
 		return nil, nil, fmt.Errorf("no replica answered (replica 0: %w)", answers[0].Err)
 	}
-	if in.Current = newest.Current; in.Current {
+	in.Current = newest.Current
+	if in.Current {
 		in.LastTag, in.TagAt = newest.LastTag, newest.LastTagCommit
 	}
 	return in, newest, nil

@@ -66,7 +66,8 @@ For a device whose key never leaves it, give its certificate signing request wit
 		if err := is.rights.check(); err != nil {
 			return err
 		}
-		if is.operator = op; is.out == "" {
+		is.operator = op
+		if is.out == "" {
 			return errors.New("say where to write with --out")
 		}
 		list, err := source.read(args)

@@ -196,7 +196,8 @@ func (op *operator) checkKnown(ctx context.Context, names []string, register con
 	if err != nil {
 		return errors.Join(errors.New("the revocation is committed, but its names could not be checked"), err)
 	}
-	if unknown = slices.DeleteFunc(unknown, func(name string) bool { return len(used[name]) > 0 }); len(unknown) == 0 {
+	unknown = slices.DeleteFunc(unknown, func(name string) bool { return len(used[name]) > 0 })
+	if len(unknown) == 0 {
 		return nil
 	}
 	return fmt.Errorf("no credential is known to have the name %q (%d of %d names), so the device that was meant may still be working. "+

@@ -117,7 +117,8 @@ func (l *lineReader) next() bool {
 	for l.number++; l.scanner.Scan(); l.number++ {
 		// Files that were joined bring a byte order mark each.
 		l.text = bytes.TrimPrefix(l.scanner.Bytes(), []byte(byteOrderMark))
-		if l.tooLong = len(l.text) > client.MaxPayload; l.tooLong {
+		l.tooLong = len(l.text) > client.MaxPayload
+		if l.tooLong {
 			return false
 		}
 		if len(bytes.TrimSpace(l.text)) > 0 {

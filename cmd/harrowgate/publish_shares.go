@@ -85,7 +85,8 @@ func (s *shares) queue(reading, sending context.Context) error {
 			for _, l := range lines {
 				done := s.tally.of(l.number)
 				if err := s.clients[i].PublishAsync(sending, l.write, done); err != nil {
-					if done(client.Result{}, err); failure == nil {
+					done(client.Result{}, err)
+					if failure == nil {
 						failure = fmt.Errorf("line %d: %w", l.number, err)
 					}
 				}

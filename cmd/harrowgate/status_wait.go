@@ -69,16 +69,19 @@ func (op *operator) awaitSound(ctx context.Context, except []string) (clusterSta
 		late := time.Now().After(end)
 		unsound := status.unsound(except)
 		if unsound == nil && p != nil {
-			if unsound = p.missedBy(status, except); unsound == nil {
+			unsound = p.missedBy(status, except)
+			if unsound == nil {
 				return status, nil
 			}
 			// A survey is slow while a node is frozen, so a probe is given two.
-			if p.surveys++; p.surveys < 2 || time.Since(p.at) < inStep {
+			p.surveys++
+			if p.surveys < 2 || time.Since(p.at) < inStep {
 				continue
 			}
 			p = nil
 		} else if p = nil; unsound == nil {
-			if p, unsound = op.probe(ctx); unsound == nil {
+			p, unsound = op.probe(ctx)
+			if unsound == nil {
 				continue
 			}
 		}

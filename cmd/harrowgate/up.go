@@ -225,7 +225,8 @@ var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
 func shellWords(words ...string) string {
 	quoted := make([]string, len(words))
 	for i, word := range words {
-		if quoted[i] = word; !plainShellWord.MatchString(word) {
+		quoted[i] = word
+		if !plainShellWord.MatchString(word) {
 			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 		}
 	}

@@ -262,7 +262,8 @@ func (ad *admission) takeApplication(cred *credential) []*command {
 // withdrawFrom drops the waiting frames of a connection that has ended.
 func (ad *admission) withdrawFrom(conn *Conn) {
 	a := &conn.credential.applicant
-	if a.waiters = ad.commands.discardFrom(conn, a.waiters); len(a.waiters) == 0 {
+	a.waiters = ad.commands.discardFrom(conn, a.waiters)
+	if len(a.waiters) == 0 {
 		ad.takeApplication(conn.credential)
 	}
 }

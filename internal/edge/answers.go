@@ -47,7 +47,8 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 			c.commands.dropEnded(cmd, m)
 		}
 	case *wire.Positioned:
-		if conn.knew = c.Uplink.Heard(); m.Result == wire.OK {
+		conn.knew = c.Uplink.Heard()
+		if m.Result == wire.OK {
 			cred.account.requests.refund(commandCost)
 			conn.positioned = true
 		}

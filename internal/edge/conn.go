@@ -203,7 +203,8 @@ func Reason(err error) *wire.Error {
 
 func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
 	closer := conn.closer
-	if c.Closed(now, conn); closer != nil {
+	c.Closed(now, conn)
+	if closer != nil {
 		closer.Close(reason)
 	}
 }

@@ -58,7 +58,8 @@ func (s *scouts) closed(now time.Duration, conn *Conn) {
 	if now >= conn.silentUntil || conn.silentUntil != s.until {
 		return
 	}
-	if s.left++; !s.proven && 2*s.left > s.chosen && s.left >= min(s.chosen, 3) {
+	s.left++
+	if !s.proven && 2*s.left > s.chosen && s.left >= min(s.chosen, 3) {
 		s.proven, s.until = true, now+10*scoutTime
 	}
 }

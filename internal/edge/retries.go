@@ -35,7 +35,8 @@ const (
 
 // covers reports whether everything in r already awaits its answer on conn.
 func (f *inFlight) covers(now time.Duration, conn *Conn, r *Request) bool {
-	if f.expire(now); r.kind != wire.KindSubmit {
+	f.expire(now)
+	if r.kind != wire.KindSubmit {
 		return false
 	}
 	if r.writes == 0 {

@@ -116,7 +116,8 @@ func (a *account) listed(now time.Duration) bool {
 // The registration that has been admitted is paid for already.
 func (a *account) chargeCommand(now time.Duration, r *summary, admitted wire.Nonce) (wait time.Duration) {
 	joins := r.registers() && r.nonce != a.charged && r.nonce != admitted
-	if wait = a.requests.excess(now); wait > 0 {
+	wait = a.requests.excess(now)
+	if wait > 0 {
 		a.offend(now, Babbling)
 	} else if wait = a.joins.excess(now); joins && wait > 0 {
 		a.offend(now, a.joinCause(now))

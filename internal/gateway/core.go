@@ -75,7 +75,8 @@ func (e *Effects) Each(yield func(route.Path, wire.Frame) bool) {
 	for _, send := range &e.Sends {
 		for frames := send.Frames; len(frames) > 0; {
 			var frame wire.Frame
-			if frame, frames, _ = wire.Split(frames, wire.MaxClientFrame); !yield(send.Path, frame) {
+			frame, frames, _ = wire.Split(frames, wire.MaxClientFrame)
+			if !yield(send.Path, frame) {
 				return
 			}
 		}
@@ -132,7 +133,8 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 		return nil, fmt.Errorf("%d edges are not from 1 to %d", cfg.Edges, math.MaxUint16)
 	}
 	c := &Core{cfg: cfg, state: saved, lease: defaultLease, forecast: forecast{stay: Never}}
-	if c.visit.tenure = wire.Yield; cfg.Lease {
+	c.visit.tenure = wire.Yield
+	if cfg.Lease {
 		c.visit.tenure = wire.Lease
 	}
 	c.visit.spoiled = saved.Session != 0 // its close may be on the way, if damage undid the last save
@@ -246,7 +248,8 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 	if len(c.finished) > 0 {
 		return Effects{Frames: buf}
 	}
-	if c.expire(now); len(c.finished) > 0 {
+	c.expire(now)
+	if len(c.finished) > 0 {
 		effects := Effects{Save: true, Remove: c.remove, GivesUp: true, Frames: buf}
 		c.remove = 0 // it stays dirty, for the save that removes these
 		return effects
@@ -254,7 +257,8 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 	start := len(buf)
 	c.tend(now)
 	path, moved, ok := c.route.Pick()
-	if c.path = path; ok {
+	c.path = path
+	if ok {
 		if moved {
 			c.repeat(now)
 		}

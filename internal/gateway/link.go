@@ -150,7 +150,8 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 	if !c.route.Dialling(edge) {
 		return
 	}
-	if c.stats.Connects++; !c.route.Greeted(now, edge, g.Format >= wire.Format2) {
+	c.stats.Connects++
+	if !c.route.Greeted(now, edge, g.Format >= wire.Format2) {
 		return
 	}
 	c.setLease(time.Duration(g.Lease) * time.Millisecond)

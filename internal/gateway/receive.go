@@ -96,7 +96,8 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 	}
 	c.takeTag(m)
 	if (m.Result == wire.OK || m.Result == wire.Registered) && m.Session != 0 {
-		if c.live(now, m); m.Ended {
+		c.live(now, m)
+		if m.Ended {
 			c.ended(m)
 		}
 		return

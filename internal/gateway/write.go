@@ -82,10 +82,12 @@ func (q *queue) push(e entry) {
 
 func (q *queue) pop() {
 	q.entries[q.head] = entry{}
-	if q.head++; q.len() > 0 {
+	q.head++
+	if q.len() > 0 {
 		return
 	}
-	if q.entries, q.head = q.entries[:0], 0; cap(q.entries) > keptEntries {
+	q.entries, q.head = q.entries[:0], 0
+	if cap(q.entries) > keptEntries {
 		q.entries = nil
 	}
 }

@@ -22,7 +22,8 @@ type forecast struct {
 }
 
 func (f *forecast) hear(m *wire.Answer) {
-	if f.roomy = m.Roomy; m.Yielded || m.Ended {
+	f.roomy = m.Roomy
+	if m.Yielded || m.Ended {
 		f.stay = time.Duration(m.Stay) * time.Millisecond
 	}
 }

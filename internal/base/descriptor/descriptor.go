@@ -72,7 +72,8 @@ func (s *Socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fd := s.fd
-	if s.fd = -1; fd < 0 {
+	s.fd = -1
+	if fd < 0 {
 		return nil
 	}
 	return unix.Close(fd)

@@ -126,7 +126,8 @@ func (p *Poller[Owner]) Wait(timeout time.Duration) ([]Event[Owner], error) {
 		}
 		// It cannot block, so the scheduler need not hear of it.
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&p.raw[0])), uintptr(len(p.raw)), 0, 0, 0)
-		if count = int(n); errno != 0 {
+		count = int(n)
+		if errno != 0 {
 			err = errno
 		}
 	})

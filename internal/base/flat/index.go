@@ -78,7 +78,8 @@ func (x *Index) Find(hash uint64, match func(Ref) bool) Ref {
 // Add stores r, which must be absent, under hash.
 func (x *Index) Add(hash uint64, r Ref) {
 	s := x.shard(hash)
-	if s.count++; s.count > len(s.buckets)*bucketLoad {
+	s.count++
+	if s.count > len(s.buckets)*bucketLoad {
 		old := s.buckets
 		s.buckets = make([]bucket, max(1, 2*len(old)))
 		for i := range old {

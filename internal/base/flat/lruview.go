@@ -52,7 +52,8 @@ func (v *views) bytes() (n int64) {
 // element. Until the view is released, no cell that the LRU gives up is used again.
 func (l *LRU[T]) Freeze() LRUView[T] {
 	v, f := &l.views, new(frozen)
-	if v.reading(&l.cells.free); v.spare != nil {
+	v.reading(&l.cells.free)
+	if v.spare != nil {
 		f.steps, f.retired, v.spare = v.spare.steps[:0], v.spare.retired[:0], nil
 	}
 	steps := slices.Grow(f.steps, cap(l.links))[:len(l.links)]

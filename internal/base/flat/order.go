@@ -60,7 +60,8 @@ func (o *order) move(to *ends, r Ref) {
 
 func (o *order) link(to *ends, r Ref) {
 	n := &o.links[r]
-	if n.older, n.newer = to.newest, 0; to.newest == 0 {
+	n.older, n.newer = to.newest, 0
+	if to.newest == 0 {
 		to.oldest = r
 	} else {
 		o.links[to.newest].newer = r

@@ -17,7 +17,8 @@ func Of[T any](values iter.Seq[T], n int, compare func(a, b T) int) (page []T) {
 		if n == 0 || full && compare(v, page[n-1]) >= 0 {
 			continue
 		}
-		if page = append(page, v); len(page)/2 == n {
+		page = append(page, v)
+		if len(page)/2 == n {
 			cut()
 			full = true
 		}

@@ -81,7 +81,8 @@ func (l *Lobby) remove(c net.Conn) {
 		return
 	}
 	host := l.guests[i].host
-	if l.perHost[host]--; l.perHost[host] == 0 {
+	l.perHost[host]--
+	if l.perHost[host] == 0 {
 		delete(l.perHost, host)
 	}
 	l.guests = slices.Delete(l.guests, i, i+1)

@@ -48,7 +48,8 @@ func (b *Buffers) Get() *[]byte {
 func (b *Buffers) Put(buf *[]byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.idle = append(b.idle, buf); !b.expiring {
+	b.idle = append(b.idle, buf)
+	if !b.expiring {
 		b.expiring = true
 		time.AfterFunc(life, b.expire)
 	}

@@ -137,7 +137,8 @@ func (a *Acceptor) ServeEach(ctx context.Context, l *net.TCPListener, config *tl
 			}
 			admit := prepare()
 			conn := a.shake(ended, s, config)
-			if <-turns; conn != nil {
+			<-turns
+			if conn != nil {
 				admit(conn, s)
 			}
 		})
@@ -188,7 +189,8 @@ func (a *Acceptor) newSocket(tcp *net.TCPConn, host party, end func()) (*Socket,
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	h := a.parties.holderOf(host)
-	if a.parties.move(s, h); h.turns == nil {
+	a.parties.move(s, h)
+	if h.turns == nil {
 		h.turns = make(chan struct{}, max(1, a.maxHandshakes/2))
 	}
 	return s, h.turns

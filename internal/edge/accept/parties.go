@@ -69,7 +69,8 @@ func (p *parties) move(s *Socket, to *holder) {
 		}
 	}
 	if to != nil && s.holder != to {
-		if s.place = to.sockets.PushBack(s); to.sockets.Len() > fewSockets && to != &p.dismissed {
+		s.place = to.sockets.PushBack(s)
+		if to.sockets.Len() > fewSockets && to != &p.dismissed {
 			p.crowded[to] = struct{}{}
 		}
 	}

@@ -33,7 +33,8 @@ func (s *Socket) Charge(credential string, evict func()) {
 	a := s.acceptor
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if s.evict = evict; !s.closed.Load() {
+	s.evict = evict
+	if !s.closed.Load() {
 		a.parties.move(s, a.parties.holderOf(party{credential: credential}))
 	}
 }

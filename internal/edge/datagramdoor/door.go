@@ -123,7 +123,8 @@ func (c *counter) HandOver() (send func()) {
 		for from := 0; from < count; from += batchSize {
 			d.hub.Workers.Go(func() {
 				to := min(from+batchSize, count)
-				if c.send(p, from, to); left.Add(int64(from-to)) == 0 {
+				c.send(p, from, to)
+				if left.Add(int64(from-to)) == 0 {
 					d.parcels.Put(p)
 				}
 			})

@@ -57,7 +57,8 @@ func (d *Door) read(ctx context.Context) {
 		case next := <-spare:
 			full := in
 			helpers.Go(func() { d.serve(full); spare <- full })
-			if in = next; in == nil {
+			in = next
+			if in == nil {
 				in = &intake{batch: newBatch()}
 			}
 		default:

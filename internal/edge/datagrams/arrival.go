@@ -40,7 +40,8 @@ func (a *Arrival) Group(count int) int {
 // call. It decrypts in place, and the datagram must not change before Receive.
 func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byte) {
 	a.route, a.size = route, len(datagram)
-	if a.unopened = ring.Open(unix, datagram, &a.sealed); a.unopened != nil {
+	a.unopened = ring.Open(unix, datagram, &a.sealed)
+	if a.unopened != nil {
 		if ring.Len() == 0 {
 			// The edge has just started. A hint would cost the gateway a handshake.
 			a.unopened = seal.ErrForged

@@ -205,7 +205,8 @@ func (d *Desk) Tick(now time.Duration, unix uint32) {
 func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
 	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires}
-	if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed != nil {
+	m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random)
+	if m.Sealed != nil {
 		d.Tickets++
 	}
 	return m

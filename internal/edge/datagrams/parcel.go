@@ -40,7 +40,8 @@ func (d *Desk) stage(k *asker, m wire.Message) {
 }
 
 func (d *Desk) add(r reply) {
-	if d.parcel.replies = append(d.parcel.replies, r); len(d.parcel.replies) == 1 {
+	d.parcel.replies = append(d.parcel.replies, r)
+	if len(d.parcel.replies) == 1 {
 		d.staged()
 	}
 }

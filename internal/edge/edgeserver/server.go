@@ -257,7 +257,8 @@ func tick(ctx context.Context, h *hub.Hub) {
 		if stats.Primary == primary && stats.View == view {
 			continue
 		}
-		if primary, view = stats.Primary, stats.View; primary < 0 {
+		primary, view = stats.Primary, stats.View
+		if primary < 0 {
 			h.Log.Warn("no primary", "last_view", view)
 		} else {
 			h.Log.Info("following the primary", "primary", primary, "view", view)

@@ -80,7 +80,8 @@ func (c *caller) open() {
 	if c.refusal == nil {
 		h := c.hub
 		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
-		if h.Unlock(); refusal == nil {
+		h.Unlock()
+		if refusal == nil {
 			c.conn = conn
 			for i, group := range c.door.Groups[:len(c.guests)] {
 				if group.Hub != h && (c.identity.Role != edge.Gateway || len(c.identity.Follow) > 0) {

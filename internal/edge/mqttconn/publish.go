@@ -142,7 +142,8 @@ func (c *Conn) awaitsRelease() bool {
 func (c *Conn) takeReleases() []uint16 {
 	n := min(len(c.releases), wire.MaxMQTTReleases)
 	taken := c.releases[:n:n]
-	if c.releases = c.releases[n:]; len(c.releases) == 0 {
+	c.releases = c.releases[n:]
+	if len(c.releases) == 0 {
 		c.releases = nil
 	}
 	return taken

@@ -107,7 +107,8 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	d.workers.Add(1) // until its logic is done
 
 	now := c.home.Lock()
-	if config.Refusal = c.open(now); config.Refusal != nil {
+	config.Refusal = c.open(now)
+	if config.Refusal != nil {
 		socket.Dismiss()
 	}
 	c.logic = mqttconn.New(d.now(), config) // before the core can close it

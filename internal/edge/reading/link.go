@@ -89,7 +89,8 @@ func (l *link) read(conn *tls.Conn) error {
 			return err
 		}
 		err = r.core.Frame(r.lock(), l.id, frame)
-		if r.mu.Unlock(); err != nil {
+		r.mu.Unlock()
+		if err != nil {
 			return err
 		}
 	}

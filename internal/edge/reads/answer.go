@@ -65,7 +65,8 @@ func (c *Core) answer(r *reader, a *Answer) {
 	if a.Count > 0 {
 		r.Since = 0 // times never fall
 	}
-	if a.Released, a.Onward, r.released = r.released, r.Onward, false; r.Bookmarked && (r.Onward || a.Released) {
+	a.Released, a.Onward, r.released = r.released, r.Onward, false
+	if r.Bookmarked && (r.Onward || a.Released) {
 		c.bookmarks.add(c.now, &r.Fetch, a)
 	}
 	r.told, r.deadline = r.After, c.now
@@ -84,7 +85,8 @@ func (c *Core) deliver(r *reader, a *Answer) {
 	a.client, a.since, a.untaken = r.client, c.now, c.untaken.PushBack(a)
 	c.held += a.bytes
 	r.client.answer = a
-	if r.ID++; !a.More() || r.Ahead == 0 || r.reachedUntil() {
+	r.ID++
+	if !a.More() || r.Ahead == 0 || r.reachedUntil() {
 		c.end(r)
 	}
 	a.client.sink.Deliver(a)

@@ -53,7 +53,8 @@ func (b *bookmarks) put(mark bookmark, left leaving) {
 	if _, known := b.left[mark]; !known {
 		b.order = append(b.order, mark)
 	}
-	if b.left[mark] = left; len(b.order) > maxBookmarks {
+	b.left[mark] = left
+	if len(b.order) > maxBookmarks {
 		delete(b.left, b.order[0])
 		b.order = b.order[1:]
 	}

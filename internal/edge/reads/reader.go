@@ -54,7 +54,8 @@ func newReader(now time.Duration, client *Client, request *Request) *reader {
 	}
 	r.doubted = r.Placed && r.Replica == 0
 	r.Fresh = r.Fresh || r.doubted
-	if r.replica = -1; request.Ahead == wire.Unasked || r.allowed < request.ID {
+	r.replica = -1
+	if request.Ahead == wire.Unasked || r.allowed < request.ID {
 		r.allowed = math.MaxUint64
 	}
 	return r
@@ -144,7 +145,8 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 
 // awaitClient lets go of what a reader holds, once its client is slow.
 func (c *Core) awaitClient(r *reader) (due time.Duration) {
-	if r.stalled = min(r.stalled, c.now); c.now-r.stalled < stallTime {
+	r.stalled = min(r.stalled, c.now)
+	if c.now-r.stalled < stallTime {
 		return r.stalled + stallTime
 	}
 	c.dropPieces(r)

@@ -50,7 +50,8 @@ func (s *replicas) observe(now time.Duration, cluster Cluster) {
 		s.cutOffAt = now
 	}
 	cluster.CutOff = cluster.CutOff && now-s.cutOffAt >= cutOffTime
-	if s.Cluster = cluster; now >= s.nextMark {
+	s.Cluster = cluster
+	if now >= s.nextMark {
 		s.older, s.recent, s.nextMark = s.recent, cluster.Commit, now+maxLag
 	}
 }

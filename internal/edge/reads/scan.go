@@ -59,7 +59,8 @@ func (c *Core) scan(r *reader, wait bool) {
 	}
 	size = max(smallAnswer, min(cmp.Or(size, 4*smallAnswer), usualAnswer, c.share()))
 	m := wire.Fetch{After: r.After, Until: r.Until, MaxBytes: uint32(min(size, c.answerBytes(r)))}
-	if m.Room = uint32(size + min(size/2, wire.MaxClientFrame)); r.cramped {
+	m.Room = uint32(size + min(size/2, wire.MaxClientFrame))
+	if r.cramped {
 		m.Room += wire.MaxClientFrame
 	}
 	if wait {
@@ -67,7 +68,8 @@ func (c *Core) scan(r *reader, wait bool) {
 	}
 	if r.sourced && r.After >= r.head {
 		// Only a replica that has got further can tell it more.
-		if m.AtLeast = c.endOfLog(r); r.subscription != nil {
+		m.AtLeast = c.endOfLog(r)
+		if r.subscription != nil {
 			m.AtLeast = max(m.AtLeast, r.subscription.since)
 		}
 	}
@@ -96,7 +98,8 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	if s.links[index].ID == 0 {
 		s.links[index] = c.newLink(index, false)
 	}
-	if s.load[index]++; s.load[index] == 1 {
+	s.load[index]++
+	if s.load[index] == 1 {
 		s.heard[index] = c.now
 	}
 	c.lastID++
@@ -187,7 +190,8 @@ func (c *Core) readAhead(r *reader, last *piece) {
 	size, found := 2*c.config.AnswerBytes, len(last.answer.Data)
 	ask := func(after, until wire.Commit) *piece {
 		m := wire.Fetch{After: after, Until: until, AtLeast: until, MaxBytes: uint32(size + size/4)}
-		if m.Room = m.MaxBytes + wire.MaxClientFrame; len(c.queued) > 0 || c.held+int(m.Room) > wire.MaxFetchRoom*2/3 {
+		m.Room = m.MaxBytes + wire.MaxClientFrame
+		if len(c.queued) > 0 || c.held+int(m.Room) > wire.MaxFetchRoom*2/3 {
 			return nil
 		}
 		c.stats.ReadAhead++
@@ -224,7 +228,8 @@ func (c *Core) readAhead(r *reader, last *piece) {
 
 func (c *Core) dropPieces(r *reader) {
 	for _, p := range r.pieces {
-		if p.reader = nil; p.answered {
+		p.reader = nil
+		if p.answered {
 			c.held -= p.bytes
 		}
 	}

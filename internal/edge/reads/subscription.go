@@ -50,7 +50,8 @@ func (s *subscription) forget(through wire.Commit) {
 		s.since = gone[len(gone)-1].commit
 		clear(gone)
 	}
-	if s.records = rest; len(rest) == 0 {
+	s.records = rest
+	if len(rest) == 0 {
 		s.records = nil
 	}
 }
@@ -112,7 +113,8 @@ func (c *Core) unsubscribe(r *reader) {
 
 // release starts the time for which a subscription lingers.
 func (c *Core) release(s *subscription) {
-	if s.used = c.now; !s.listed && !s.ended {
+	s.used = c.now
+	if !s.listed && !s.ended {
 		s.listed, c.feed.unused = true, append(c.feed.unused, s)
 	}
 }

@@ -46,7 +46,8 @@ func (in *intake) feed(st *stream, data []byte) {
 			st.partial.noted = time.Time{}
 			err = in.add(st, frame, len(rest) == 0)
 		}
-		if data = rest; err != nil {
+		data = rest
+		if err != nil {
 			in.flush()
 			st.fail(err)
 			return
@@ -64,7 +65,8 @@ func (in *intake) add(st *stream, frame wire.Frame, last bool) error {
 		st.socket.raw.acknowledge()
 	}
 	in.streams[in.count] = st
-	if in.count++; in.count == requestsPerLock {
+	in.count++
+	if in.count == requestsPerLock {
 		in.flush()
 	}
 	return nil

@@ -31,7 +31,8 @@ func (p *partial) next(st *stream, data []byte) (frame wire.Frame, from *upload.
 				return frame, nil, rest, err
 			}
 		}
-		if data = p.fill(data, wire.HeaderSize); len(p.small) < wire.HeaderSize {
+		data = p.fill(data, wire.HeaderSize)
+		if len(p.small) < wire.HeaderSize {
 			return nil, nil, nil, nil
 		}
 		size, err := wire.FrameSize(p.small, wire.MaxClientFrame)
@@ -39,12 +40,14 @@ func (p *partial) next(st *stream, data []byte) (frame wire.Frame, from *upload.
 			return nil, nil, nil, err
 		}
 		if size <= upload.Small {
-			if rest = p.fill(data, size); len(p.small) == size {
+			rest = p.fill(data, size)
+			if len(p.small) == size {
 				frame, p.small = p.small, nil
 			}
 			return frame, nil, rest, nil
 		}
-		if p.begin(st, size); p.missing == 0 {
+		p.begin(st, size)
+		if p.missing == 0 {
 			return nil, nil, nil, nil
 		}
 	}
@@ -54,7 +57,8 @@ func (p *partial) next(st *stream, data []byte) (frame wire.Frame, from *upload.
 		return nil, nil, nil, nil // the stream has ended
 	}
 	_, _ = u.Write(data[:n]) // if it was pushed out, the stream is being closed
-	if p.missing -= n; p.missing > 0 {
+	p.missing -= n
+	if p.missing > 0 {
 		return nil, nil, nil, nil
 	}
 	if p.large.Swap(nil) == nil {
@@ -83,7 +87,8 @@ func (p *partial) begin(st *stream, size int) {
 	}
 	_, _ = u.Write(p.small)
 	p.small, p.missing = nil, size-len(p.small)
-	if p.large.Store(u); st.ended.Load() {
+	p.large.Store(u)
+	if st.ended.Load() {
 		p.drop()
 	}
 }

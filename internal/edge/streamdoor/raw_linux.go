@@ -69,7 +69,8 @@ func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 	defer expired.Stop()
 	for {
 		n, err := d.tryWrite(p)
-		if p = p[n:]; err != nil || len(p) == 0 {
+		p = p[n:]
+		if err != nil || len(p) == 0 {
 			return err
 		}
 		if n > 0 {

@@ -39,7 +39,8 @@ func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 	for {
 		_ = d.tcp.SetWriteDeadline(time.Now().Add(timeout))
 		n, err := d.tcp.Write(p)
-		if p = p[n:]; n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		p = p[n:]
+		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 	}

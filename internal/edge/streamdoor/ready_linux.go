@@ -53,7 +53,8 @@ func (r *ready) take(turn []*stream) []*stream {
 		}
 		n := min(len(queue), size-reserved-len(turn))
 		turn = append(turn, queue[:n]...)
-		if clear(queue[:n]); n < len(queue) {
+		clear(queue[:n])
+		if n < len(queue) {
 			r.queues[class] = queue[n:]
 		} else {
 			r.queues[class] = queue[:0]

@@ -79,7 +79,8 @@ func (r *Room) Begin(credential string, priority bool, size int, pushedOut func(
 	u := &Upload{room: r, credential: credential, size: spare.Capacity(size), pushedOut: pushedOut, until: now.Add(slack)}
 	r.mu.Lock()
 	losers, refusal := r.admit(now, u, priority)
-	if r.refused += uint64(len(losers)); refusal != nil {
+	r.refused += uint64(len(losers))
+	if refusal != nil {
 		r.refused++
 		u = nil
 	}
@@ -143,12 +144,14 @@ func (r *Room) end(u *Upload) {
 		return
 	}
 	u.leave()
-	if r.byCredential[u.credential] -= u.size; r.byCredential[u.credential] == 0 {
+	r.byCredential[u.credential] -= u.size
+	if r.byCredential[u.credential] == 0 {
 		delete(r.byCredential, u.credential)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.ended = true; u.data != nil {
+	u.ended = true
+	if u.data != nil {
 		spare.Return(u.data)
 		u.data = nil
 	}

@@ -141,7 +141,8 @@ func (c *Core) Fail(err error) { c.tracks[0].fail(err) }
 
 // Take returns the next batch, if there is one, or else why there will be no more.
 func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
-	if c.collect(now); len(c.open) > 0 {
+	c.collect(now)
+	if len(c.open) > 0 {
 		batch, ok = c.takeFromStretch()
 		return batch, ok, nil
 	}

@@ -27,7 +27,8 @@ type Operation struct {
 
 func (l *track) operate(op *Operation) {
 	if op.Op == wire.PositionAdvance {
-		if op.Err = l.checkUnread(op.Commit); op.Err != nil {
+		op.Err = l.checkUnread(op.Commit)
+		if op.Err != nil {
 			op.Done = true
 			return
 		}

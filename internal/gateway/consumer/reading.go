@@ -63,7 +63,8 @@ func (l *track) start() {
 	if l.started {
 		return
 	}
-	if l.started, l.placed = true, l.config.Name == ""; !l.placed {
+	l.started, l.placed = true, l.config.Name == ""
+	if !l.placed {
 		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, places: true})
 	}
 }
@@ -109,7 +110,8 @@ func (l *track) sendFetch() {
 		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
 		Claim: l.config.Claim,
 	}
-	if l.small = l.timeouts > 0; l.small {
+	l.small = l.timeouts > 0
+	if l.small {
 		m.MaxBytes = slowLinkBytes
 	}
 	if ahead == 0 {
@@ -162,11 +164,13 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	if m.Count > 0 {
 		l.since = 0 // times never fall
 	}
-	if l.streak++; m.Count == 0 || l.now-l.answered > briskGap {
+	l.streak++
+	if m.Count == 0 || l.now-l.answered > briskGap {
 		l.streak = 0
 	}
 	more := m.More() && !void
-	if m.Through = max(l.position, m.Through); l.until != 0 {
+	m.Through = max(l.position, m.Through)
+	if l.until != 0 {
 		m.Through, m.CaughtUp = min(m.Through, l.until), false
 	}
 	l.batches = append(l.batches, Batch{Delivery: *m, Frame: frame, After: l.position, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now})
@@ -198,7 +202,8 @@ func (l *track) skipReleased() {
 }
 
 func (l *track) stopReading(err error) {
-	if l.expected = 0; l.err == nil && l.started {
+	l.expected = 0
+	if l.err == nil && l.started {
 		l.err = err
 	}
 }
@@ -210,7 +215,8 @@ func (l *track) take(now time.Duration) (batch Batch, ok bool, err error) {
 	batch, l.batches[0], l.batches = l.batches[0], Batch{}, l.batches[1:]
 	// The first to catch up speaks of when the reading started, which stays true.
 	if batch.CaughtUp && l.caughtUp && now-batch.arrived > staleAfter {
-		if batch.CaughtUp = false; len(l.batches) == 0 && l.atEnd {
+		batch.CaughtUp = false
+		if len(l.batches) == 0 && l.atEnd {
 			l.expected, l.atEnd = 0, false // ask again, without waiting
 		}
 	}

@@ -42,7 +42,8 @@ type stretch struct {
 // gauge learns from a batch of the first track how far behind the consumer is.
 // Among released records it stays with that track, which knows what it is owed.
 func (c *Core) gauge(b *Batch) {
-	if c.head, c.span = b.Head, 0; b.Count > 0 && !b.CaughtUp && b.After >= b.Floor {
+	c.head, c.span = b.Head, 0
+	if b.Count > 0 && !b.CaughtUp && b.After >= b.Floor {
 		c.span = c.spanOf(uint64(b.Through-b.After), len(b.Data))
 	}
 }
@@ -103,7 +104,8 @@ func (c *Core) collect(now time.Duration) {
 		}
 	}
 	if s := c.open[0]; s.track == nil && len(s.batches) == 0 {
-		if c.open[0], c.open = nil, c.open[1:]; len(c.open) == 0 {
+		c.open[0], c.open = nil, c.open[1:]
+		if len(c.open) == 0 {
 			c.rejoin(now)
 		}
 	}
@@ -132,12 +134,14 @@ func (c *Core) free() (best *track) {
 
 // shareOut keeps the tracks at work, and returns when it is next due.
 func (c *Core) shareOut(now time.Duration) (due time.Duration) {
-	if c.collect(now); len(c.open) == 0 {
+	c.collect(now)
+	if len(c.open) == 0 {
 		return c.dismissHelpers(now)
 	}
 	for l := c.free(); l != nil; l = c.free() {
 		s, end := c.open[0], c.open[len(c.open)-1].until
-		if due = Never; s.track != nil && len(s.batches) == 0 && c.took > 0 {
+		due = Never
+		if s.track != nil && len(s.batches) == 0 && c.took > 0 {
 			due = s.began + slowFactor*c.took + slowSlack
 		}
 		switch {
@@ -170,7 +174,8 @@ func (c *Core) dismissHelpers(now time.Duration) (due time.Duration) {
 }
 
 func (l *track) leave(now time.Duration, why error) {
-	if l.now = now; l.connected {
+	l.now = now
+	if l.connected {
 		l.hangUp(why)
 	}
 }

@@ -71,7 +71,8 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 		l.sendOperation()
 		l.sendFetch()
 	}
-	if deadline = l.answerDue(); now < l.resume && l.busy() {
+	deadline = l.answerDue()
+	if now < l.resume && l.busy() {
 		deadline = min(deadline, l.resume)
 	}
 	effects, l.effects = l.effects, Effects{}
@@ -87,7 +88,8 @@ func (l *track) answerDue() time.Duration {
 		due = l.greetingDue
 	}
 	if l.expected != 0 && l.expected <= l.allowed {
-		if due = min(due, l.awaited+l.patience()); l.brisk() {
+		due = min(due, l.awaited+l.patience())
+		if l.brisk() {
 			due = min(due, l.awaited+briskPatience)
 		}
 	}
@@ -104,7 +106,8 @@ func (l *track) timeOut() {
 		return
 	}
 	if op := l.sentOperation(); op != nil && l.now >= op.sentAt+l.patience() && l.heard > op.sentAt {
-		if op.id = 0; l.now < l.answerDue() {
+		op.id = 0
+		if l.now < l.answerDue() {
 			return // the connection works, so only ask again
 		}
 	}
@@ -151,7 +154,8 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 			err = refusal
 		}
 		if refusal.Code == wire.CodeMalformed {
-			if l.puzzled++; l.puzzled >= l.config.Edges {
+			l.puzzled++
+			if l.puzzled >= l.config.Edges {
 				l.fail(fmt.Errorf("%w: no edge understands this client, which may be newer than they are: %w", l.config.Rejected, err))
 			}
 		}
@@ -169,7 +173,8 @@ func (l *track) greet(body []byte) error {
 	if want := l.config.Cluster; want != nil && *want != m.Cluster && !l.adoptsSuccessor() {
 		// One edge that is left over from before a salvage does not speak for the rest.
 		err := fmt.Errorf("it serves cluster %x, not %x", m.Cluster, *want)
-		if l.foreign++; l.foreign >= l.config.Edges {
+		l.foreign++
+		if l.foreign >= l.config.Edges {
 			l.fail(fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, m.Cluster, *want))
 		}
 		return err

@@ -167,7 +167,8 @@ func (db *bolt) eachIn(page []byte, visit func(key, value []byte) error) error {
 		} else {
 			err = visit(page[next:][:key], page[next+key:][:value])
 		}
-		if next += key + value; err != nil {
+		next += key + value
+		if err != nil {
 			return err
 		}
 	}

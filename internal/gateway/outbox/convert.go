@@ -55,11 +55,13 @@ func convertWrites(db *bolt, bucket []byte, to *Log) error {
 			return ErrDamaged
 		}
 		topic := 10 + int(le.Uint16(value[8:]))
-		if last = binary.BigEndian.Uint64(key); topic > len(value) {
+		last = binary.BigEndian.Uint64(key)
+		if topic > len(value) {
 			return ErrDamaged
 		}
 		batch = append(batch, Write{Tag: le.Uint64(value), Topic: string(value[10:topic]), Payload: value[topic:]})
-		if size += len(value); size >= convertStep {
+		size += len(value)
+		if size >= convertStep {
 			err, batch, size = to.Commit(Change{Add: batch}, nil), nil, 0
 		}
 		return err

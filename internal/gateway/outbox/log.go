@@ -103,7 +103,8 @@ func (l *Log) chooseRoot(stored []byte) error {
 	var roots [2]root
 	var errs [2]error
 	for i := range roots {
-		if roots[i], errs[i] = decodeRoot(stored[i*rootSize:][:rootSize]); errs[i] != nil && !errors.Is(errs[i], ErrDamaged) {
+		roots[i], errs[i] = decodeRoot(stored[i*rootSize:][:rootSize])
+		if errs[i] != nil && !errors.Is(errs[i], ErrDamaged) {
 			return errs[i]
 		}
 	}
@@ -188,7 +189,8 @@ func (l *Log) Commit(c Change, retry func(error) bool) error {
 			}
 		}
 	}
-	if l.root, l.older = next, 1-l.older; shrink && l.file.Truncate(leastSize) == nil {
+	l.root, l.older = next, 1-l.older
+	if shrink && l.file.Truncate(leastSize) == nil {
 		l.size = leastSize
 	}
 	return nil
@@ -209,7 +211,8 @@ func (l *Log) nextRoot(c Change) (next root, moved []byte, places []extent, err 
 	}
 	for i := range c.Add {
 		next.tail = appendWrite(next.tail, &c.Add[i], next.salt, cursor{next.first + uint64(next.count), next.end()})
-		if next.count, next.lastTag = next.count+1, c.Add[i].Tag; int(next.count) == c.Remove {
+		next.count, next.lastTag = next.count+1, c.Add[i].Tag
+		if int(next.count) == c.Remove {
 			stay = next.end()
 		}
 	}
@@ -248,7 +251,8 @@ func (l *Log) writeRoot(i int, page []byte) error {
 // readFile reads zeros for what a file that was cut short has lost.
 func (l *Log) readFile(b []byte, at int64) error {
 	n, err := l.file.ReadAt(b, at)
-	if clear(b[n:]); errors.Is(err, io.EOF) {
+	clear(b[n:])
+	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err

@@ -35,7 +35,8 @@ func lastBytes(extents []extent, n int64) []extent {
 	for len(extents) > 0 && drop >= extents[0].size {
 		drop, extents = drop-extents[0].size, extents[1:]
 	}
-	if extents = slices.Clone(extents); len(extents) > 0 {
+	extents = slices.Clone(extents)
+	if len(extents) > 0 {
 		extents[0] = extent{extents[0].at + drop, extents[0].size - drop}
 	}
 	return extents
@@ -47,10 +48,12 @@ func place(extents []extent, n int, fileSize int64) (extended []extent, short in
 	extended, short = slices.Clone(extents), int64(n)
 	for short > 0 {
 		gap, adjoins := nextGap(extended, fileSize)
-		if gap.size = min(gap.size, short); gap.size <= 0 {
+		gap.size = min(gap.size, short)
+		if gap.size <= 0 {
 			break
 		}
-		if short -= gap.size; adjoins {
+		short -= gap.size
+		if adjoins {
 			extended[len(extended)-1].size += gap.size
 		} else {
 			extended = append(extended, gap)

@@ -157,7 +157,8 @@ func (r *Router) streamGained(now time.Duration) {
 		return
 	}
 	if d.large && !d.blocked {
-		if d.largeMisses++; d.largeMisses == 2 {
+		d.largeMisses++
+		if d.largeMisses == 2 {
 			d.largeMisses, d.narrowUntil = 0, now+narrowFor
 		}
 	}
@@ -176,7 +177,8 @@ func (r *Router) countRun(now time.Duration, writes int) {
 		d.run = 0
 	}
 	// One datagram a round trip is cheaper than a stream at any rate, and a very slow link is always busy.
-	if d.idleSince = Never; r.need.Bytes <= d.ticket.MaxFrame || r.pace.mean > slowTrip {
+	d.idleSince = Never
+	if r.need.Bytes <= d.ticket.MaxFrame || r.pace.mean > slowTrip {
 		return
 	}
 	if d.run == 0 {
@@ -270,13 +272,15 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 	// After Held, an answer's time is the cluster's and says nothing of the link.
 	if reply == Answer && sentAt >= d.heldAt || reply == Held || !r.pace.measured {
 		backoff := r.pace.backoff
-		if r.pace.sample(trip); reply == Held {
+		r.pace.sample(trip)
+		if reply == Held {
 			r.pace.backoff, d.heldAt, d.queued = backoff, now, true
 		}
 	}
 	d.timeHold(now, reply, sentAt)
 	if reply == Answer {
-		if d.answers, r.pace.backoff = d.answers+1, 0; d.large {
+		d.answers, r.pace.backoff = d.answers+1, 0
+		if d.large {
 			d.largeMisses = 0
 		}
 	}

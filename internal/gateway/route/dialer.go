@@ -77,7 +77,8 @@ func (d *dialer) find(edge int) int {
 }
 
 func (d *dialer) remove(i int) {
-	if d.dials = append(d.dials[:i], d.dials[i+1:]...); len(d.dials) == 0 {
+	d.dials = append(d.dials[:i], d.dials[i+1:]...)
+	if len(d.dials) == 0 {
 		d.dials = nil
 	}
 }

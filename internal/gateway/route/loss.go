@@ -67,7 +67,8 @@ func (r *Router) weighLoss(now time.Duration, reply Reply) {
 	case d.misses >= lossyMisses:
 		d.lossyUntil, p.strain = now+needlessMemory, min(p.strain+min(d.misses-1, maxStrainStep), maxBackoffSteps)
 	case d.misses == 0 && reply == Answer:
-		if d.refused -= min(d.refused, 1); d.refused == 0 || now >= d.lossyUntil {
+		d.refused -= min(d.refused, 1)
+		if d.refused == 0 || now >= d.lossyUntil {
 			d.shrunk -= min(d.shrunk, 1)
 		}
 		p.strain -= min(p.strain, 1)

@@ -16,7 +16,8 @@ const (
 
 func (r *Router) scouted(edge int, trip time.Duration) {
 	d := &r.datagrams
-	switch d.scout = none; {
+	d.scout = none
+	switch {
 	case 2*trip+minSlack < r.pace.mean:
 		r.edges.home, r.pace = edge, pacer{}
 		r.pace.sample(trip)

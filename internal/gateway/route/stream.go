@@ -65,7 +65,8 @@ func (s *stream) expect(now time.Duration) {
 func (r *Router) sentOnStream(now time.Duration) {
 	s := &r.stream
 	s.expect(now)
-	if s.usedAt = now; r.need.Bytes > smallWindow {
+	s.usedAt = now
+	if r.need.Bytes > smallWindow {
 		s.largeAt, s.uploadSize = max(now, 1), r.need.Bytes
 	}
 }
@@ -83,20 +84,23 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	if reply != Pong {
 		return
 	}
-	if d.silences = min(d.silences, 1); !r.need.Awaiting {
+	d.silences = min(d.silences, 1)
+	if !r.need.Awaiting {
 		d.silences, d.refusals = 0, 0
 	}
 	if sentAt < s.since || sentAt == 0 || sentAt > now {
 		return // it reports the progress of an upload
 	}
-	if s.unponged = 0; s.uploading() {
+	s.unponged = 0
+	if s.uploading() {
 		if sentAt >= s.largeAt {
 			s.largeAt, s.uploadedAt = 0, now
 		}
 		return
 	}
 	// A ping leaves out the time to commit, so it is news only if it is slow.
-	if s.pingTrip = now - sentAt; s.pingTrip > r.pace.mean && sentAt > s.uploadedAt {
+	s.pingTrip = now - sentAt
+	if s.pingTrip > r.pace.mean && sentAt > s.uploadedAt {
 		r.pace.sample(s.pingTrip)
 	}
 }
@@ -183,7 +187,8 @@ func (r *Router) Ping(now time.Duration) (Path, bool) {
 		}
 		s.pings, s.lastPing = saturate(s.pings), now
 	}
-	if s.expect(now); s.unponged == 0 {
+	s.expect(now)
+	if s.unponged == 0 {
 		s.unponged = now
 	}
 	return Path{Edge: s.edge}, true

@@ -71,7 +71,8 @@ func (p *Plan) budgetForWholeLog(dir string, replicas int) config.Size {
 	for d := range p.Devices(0, 1) {
 		g := &p.Groups[d.ID.Group()]
 		largest := slices.MaxFunc(g.Payload, func(a, b scenario.Range) int { return cmp.Compare(a.Hi, b.Hi) })
-		if bytes += float64(d.Writes()) * (largest.Hi + perWrite + perFrame/max(1, g.Burst)); bytes*float64(replicas) > float64(free)*3/4 {
+		bytes += float64(d.Writes()) * (largest.Hi + perWrite + perFrame/max(1, g.Burst))
+		if bytes*float64(replicas) > float64(free)*3/4 {
 			return 0
 		}
 	}

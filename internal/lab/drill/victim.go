@@ -29,7 +29,8 @@ func (v *victim) takeDown(stop func() error, revive func(context.Context) error)
 	if revive != nil {
 		v.revive = revive
 	}
-	if v.down++; v.down > 1 {
+	v.down++
+	if v.down > 1 {
 		return nil
 	}
 	return stop()
@@ -38,7 +39,8 @@ func (v *victim) takeDown(stop func() error, revive func(context.Context) error)
 func (v *victim) bringBack(ctx context.Context) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.down--; v.down > 0 {
+	v.down--
+	if v.down > 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reviveTimeout)
@@ -59,7 +61,8 @@ func (v *victim) bringBack(ctx context.Context) error {
 func (v *victim) pause(reasons int) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.paused += reasons; v.paused > 0 {
+	v.paused += reasons
+	if v.paused > 0 {
 		return v.node.Pause()
 	}
 	return v.node.Resume()

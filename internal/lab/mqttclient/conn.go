@@ -33,7 +33,8 @@ func (c *Conn) Receive() (Packet, error) {
 		}
 		c.buffer = slices.Grow(append(c.buffer[:0], c.unread...), 512)
 		n, err := c.Read(c.buffer[len(c.buffer):cap(c.buffer)])
-		if c.unread = c.buffer[:len(c.buffer)+n]; n == 0 && err != nil {
+		c.unread = c.buffer[:len(c.buffer)+n]
+		if n == 0 && err != nil {
 			return Packet{}, err
 		}
 	}

@@ -114,7 +114,8 @@ func (c Codec) Next(data []byte) (p Packet, rest []byte, whole bool) {
 			p.Properties = take(n + int(length))[n:]
 		}
 	}
-	switch p.Type = mqtt.Type(data[0] >> 4); p.Type {
+	p.Type = mqtt.Type(data[0] >> 4)
+	switch p.Type {
 	case mqtt.ConnAck:
 		p.Present, p.Reasons = take(1)[0] == 1, take(1)
 		properties()

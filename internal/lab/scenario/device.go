@@ -140,7 +140,8 @@ func (d *Device) NextTick() (at float64, writes int) {
 			return math.Inf(1), 0
 		}
 		d.tick, d.last = d.tick+1, at
-		if writes = int(float64(g.Burst*d.weight*d.factor(at)) + draw.unit(1)); writes > 0 {
+		writes = int(float64(g.Burst*d.weight*d.factor(at)) + draw.unit(1))
+		if writes > 0 {
 			return at, writes
 		}
 	}

@@ -44,7 +44,8 @@ func (s *Scenario) appendLinkWaits(waits []float64, d *Device) []float64 {
 	due, writes := d.Start, d.Backlog
 	for len(waits) < limit {
 		if writes == 0 {
-			if due, writes = d.NextTick(); writes == 0 {
+			due, writes = d.NextTick()
+			if writes == 0 {
 				break
 			}
 		}
@@ -79,7 +80,8 @@ func (s *Scenario) nextTrip(id ID, last trip, sent float64) trip {
 				t.arrived, t.answered = arrived, answered
 			}
 		}
-		if sent += s.Groups[id.Group()].Link.RTT.Hi; sent >= t.answered {
+		sent += s.Groups[id.Group()].Link.RTT.Hi
+		if sent >= t.answered {
 			break
 		}
 	}

@@ -45,7 +45,8 @@ func (s *Scenario) parseListeners(t *table) Listeners {
 	t.require("source")
 	l := Listeners{Name: s.parseName(t), Source: s.group(t.text("source")), Gateways: -1, Start: t.span("start", aTime)}
 	if _, given := t.values["gateways"]; given {
-		if l.Gateways = s.group(t.text("gateways")); l.Gateways < 0 {
+		l.Gateways = s.group(t.text("gateways"))
+		if l.Gateways < 0 {
 			t.fail("gateways", "names no group")
 		}
 	} else {
@@ -73,7 +74,8 @@ func (s *Scenario) shareTopics() error {
 			l.Count = s.Groups[l.Gateways].Count
 		}
 		g := &s.Groups[l.Source]
-		if g.Listeners = l.Count; g.topicsEach*g.Listeners > maxTopics {
+		g.Listeners = l.Count
+		if g.topicsEach*g.Listeners > maxTopics {
 			return fmt.Errorf("listeners %q give group %q more than %d topics", l.Name, g.Name, maxTopics)
 		}
 		g.nameTopics()

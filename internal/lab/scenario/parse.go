@@ -66,7 +66,8 @@ func Parse(text []byte) (*Scenario, error) {
 	if len(s.Groups) > maxTables || len(s.Events) > maxTables {
 		top.fail("group", "a file holds at most %d groups and as many events", maxTables)
 	}
-	if top.done(); err == nil {
+	top.done()
+	if err == nil {
 		err = s.shareTopics()
 	}
 	if err != nil {
@@ -127,7 +128,8 @@ func (s *Scenario) parseGroup(t *table) Group {
 	g.Link.LateChance, g.Link.LateMost = late[0], late[1]
 
 	t.onlyIf(g.Periodic, "spread", `arrival = "periodic"`)
-	if g.Spread = t.number("spread", g.Interval, aTime); g.Spread > g.Interval {
+	g.Spread = t.number("spread", g.Interval, aTime)
+	if g.Spread > g.Interval {
 		t.fail("spread", "%v is above the interval, %v", g.Spread, g.Interval)
 	}
 

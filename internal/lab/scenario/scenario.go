@@ -95,7 +95,8 @@ func (s *Scenario) With(o Overrides) (*Scenario, error) {
 	c.Groups = slices.Clone(s.Groups)
 	for i := range c.Groups {
 		g := &c.Groups[i]
-		if g.Count = scaled(g.Count); g.Count > maxCount {
+		g.Count = scaled(g.Count)
+		if g.Count > maxCount {
 			return nil, fmt.Errorf("scale %v gives group %q more than %d gateways", o.Scale, g.Name, maxCount)
 		}
 		if o.IdealLinks {

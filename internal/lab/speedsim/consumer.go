@@ -51,7 +51,8 @@ func (s *readSide) Send(id reads.Link, frames []byte) {
 				w.failf("an edge refused records from replica %d: %w", id.Replica, err)
 			}
 		}, down)
-		if s.links[id] = l; l == nil {
+		s.links[id] = l
+		if l == nil {
 			s.process.later(2*hopDelay, down)
 		}
 	}

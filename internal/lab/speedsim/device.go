@@ -159,7 +159,8 @@ func (d *device) drive() {
 		}
 		d.handOver()
 		for action, edge := d.core.Link(w.now); action != route.Stay; action, edge = d.core.Link(w.now) {
-			if d.hangUp(edge); action == route.Dial {
+			d.hangUp(edge)
+			if action == route.Dial {
 				d.dial(edge)
 			}
 		}

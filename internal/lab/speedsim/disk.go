@@ -141,7 +141,8 @@ func (d *disk) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 func (d *disk) Cached(from vsr.Op) bool { return from >= d.cachedFrom }
 
 func (d *disk) Hole(from, through vsr.Op) (first, last vsr.Op, found bool) {
-	if first = from; !d.holes && from >= d.first {
+	first = from
+	if !d.holes && from >= d.first {
 		first = max(from, d.head.Op+1)
 	}
 	for first <= through && d.holds(first) {

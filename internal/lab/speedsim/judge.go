@@ -80,7 +80,8 @@ func (r *Report) judge() {
 func (r *Report) scan(p Property, subject func(*Second) bool, check func(from, to int) string) {
 	run, open := 0, -1
 	for to := r.warmup + 1; to <= len(r.Seconds); to++ {
-		if run++; !subject(&r.Seconds[to-1]) {
+		run++
+		if !subject(&r.Seconds[to-1]) {
 			run = 0
 		}
 		from := to - judgedSeconds
@@ -91,7 +92,8 @@ func (r *Report) scan(p Property, subject func(*Second) bool, check func(from, t
 			open, r.Violations = len(r.Violations), append(r.Violations, Violation{Property: p, From: from})
 		}
 		v := &r.Violations[open]
-		if v.To = to; check(v.From, to) != "" {
+		v.To = to
+		if check(v.From, to) != "" {
 			v.Detail = check(v.From, to)
 		}
 	}

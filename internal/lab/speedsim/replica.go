@@ -211,7 +211,8 @@ func (l *lane) useDevice(u usage, done func()) {
 
 func (l *lane) end(done func()) {
 	l.process.enter(eventCost, done)
-	if l.busy = l.jobs.len() > 0; l.busy {
+	l.busy = l.jobs.len() > 0
+	if l.busy {
 		l.begin()
 	}
 }

@@ -191,7 +191,8 @@ func (q *fifo[T]) pop() T {
 	var zero T
 	v := q.items[q.head]
 	q.items[q.head] = zero
-	if q.head++; q.len() == 0 {
+	q.head++
+	if q.len() == 0 {
 		q.items, q.head = q.items[:0], 0
 	}
 	return v

@@ -58,7 +58,8 @@ func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	}
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
 	entry := vsr.Seal(header, p.buffer)
-	if p.last = entry.Header; !p.Forget {
+	p.last = entry.Header
+	if !p.Forget {
 		p.log.add(entry)
 		p.buffer = nil
 	}
@@ -82,7 +83,8 @@ func (p *Primary) Answer(dst []byte, batch *wire.Batch) ([]byte, error) {
 	p.commit(batch.Commands, survey.Numbers, parts)
 	if p.Forget && p.last.Op > p.logged+64 {
 		var verdicts []byte
-		if verdicts, p.logged = p.Broker.AppendVerdicts(nil, p.logged, 1<<20); len(verdicts) > 0 {
+		verdicts, p.logged = p.Broker.AppendVerdicts(nil, p.logged, 1<<20)
+		if len(verdicts) > 0 {
 			p.Control(verdicts)
 		}
 	}

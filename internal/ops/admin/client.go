@@ -103,7 +103,8 @@ func (c *Client) survey(ctx context.Context, enough func(Overview) bool) Overvie
 	for range replicas {
 		replica := <-arrivals
 		replicas[replica.Index] = replica
-		if overview = summarize(replicas); enough(overview) {
+		overview = summarize(replicas)
+		if enough(overview) {
 			break
 		}
 	}

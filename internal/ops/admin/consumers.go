@@ -37,12 +37,14 @@ func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Con
 		if err != nil {
 			return nil, err
 		}
-		if all = append(all, page...); len(page) < ConsumerPage {
+		all = append(all, page...)
+		if len(page) < ConsumerPage {
 			return all, nil
 		}
 		last := page[len(page)-1]
 		values.Set("after_share", last.Share)
-		if values.Set("after", last.Name); last.Gateway {
+		values.Set("after", last.Name)
+		if last.Gateway {
 			values.Set("after_gateway", last.Owner)
 		}
 	}

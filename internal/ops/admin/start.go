@@ -61,7 +61,8 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 		}
 		newest = max(newest, r.LastNumber)
 	}
-	if slices.Sort(lacking); len(lacking) >= o.majority() {
+	slices.Sort(lacking)
+	if len(lacking) >= o.majority() {
 		return fmt.Errorf("%s are absent, or have an empty or damaged disk, so every copy of an acknowledged write may be gone; "+
 			"bring one back, or see \"harrowgate salvage\"", ListReplicas(lacking))
 	}

@@ -133,7 +133,8 @@ func split(text string, separator rune, limit int) ([]row, error) {
 		line, _ := reader.FieldPos(0)
 		filled := 0
 		for i := range cells {
-			if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
+			cells[i] = strings.TrimSpace(cells[i])
+			if cells[i] != "" {
 				filled = i + 1
 			}
 		}

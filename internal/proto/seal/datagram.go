@@ -164,7 +164,8 @@ func (ring *Ring) Open(now uint32, datagram []byte, r *Request) error {
 		return ErrForged
 	}
 	c = wire.NewCursor(text)
-	if r.Time, r.Edge, r.Frame = c.U32(), c.U16(), wholeFrame(c.Rest()); r.Frame == nil {
+	r.Time, r.Edge, r.Frame = c.U32(), c.U16(), wholeFrame(c.Rest())
+	if r.Frame == nil {
 		return ErrForged
 	}
 	return nil

@@ -118,7 +118,8 @@ func (g *Guard) Remember(r *Request) {
 		g.seconds[r.Time] = ids
 	}
 	ids[idOf(r)] = struct{}{}
-	if g.count++; g.count > maxRemembered {
+	g.count++
+	if g.count > maxRemembered {
 		g.forget(min(g.floor+1, g.latest-maxAhead/2))
 	}
 }

@@ -145,7 +145,8 @@ func (s *Sender) Open(clock Clock, datagram []byte) Reply {
 	if off := int32(edgeTime - clock.Unix - s.pass.Skew); off > skewSlack || off < -skewSlack {
 		s.pass.Skew = edgeTime - clock.Unix
 	}
-	if r.Frame = wholeFrame(c.Rest()); r.Frame != nil {
+	r.Frame = wholeFrame(c.Rest())
+	if r.Frame != nil {
 		r.Kind = Answered
 	}
 	return r

@@ -37,7 +37,8 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	for _, topic := range h.Topics {
 		b = wire.AppendText(b, topic)
 	}
-	if ticket = encrypt(k.aead, b, 0, plain)[len(ring.Cluster):]; len(ticket) > MaxTicket {
+	ticket = encrypt(k.aead, b, 0, plain)[len(ring.Cluster):]
+	if len(ticket) > MaxTicket {
 		return nil, 0
 	}
 	return ticket, min(k.end(), h.Expires)

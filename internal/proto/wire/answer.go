@@ -130,7 +130,8 @@ func (a *Answer) Decode(body []byte) error {
 	if a.Yielded {
 		a.Stay = c.U32()
 	}
-	if a.HasLastTag = flags&answerLastTag != 0; a.HasLastTag {
+	a.HasLastTag = flags&answerLastTag != 0
+	if a.HasLastTag {
 		a.LastTag = LastTag{Tag: c.U64(), Commit: c.Commit(), Forgotten: c.U8() != 0}
 	}
 	a.First = c.RequestNum()

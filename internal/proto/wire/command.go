@@ -98,7 +98,8 @@ func (m *Command) Append(b []byte) []byte {
 func (m *Command) Next(commands []byte) (rest []byte, err error) {
 	c := NewCursor(commands)
 	size := c.U32()
-	if m.Kind, m.Packed = Kind(size>>24), false; m.Kind == 0 {
+	m.Kind, m.Packed = Kind(size>>24), false
+	if m.Kind == 0 {
 		m.Kind, m.Priority, m.Gateway, m.Denied, m.Heard = Kind(c.U8()), c.U8()&commandPriority != 0, false, c.U16(), 0
 	} else {
 		flags := c.U8()
@@ -108,7 +109,8 @@ func (m *Command) Next(commands []byte) (rest []byte, err error) {
 		}
 		m.Heard = Commit(c.Varint())
 	}
-	if m.Key = (Key{}); !m.Packed {
+	m.Key = (Key{})
+	if !m.Packed {
 		m.Key = c.ID()
 	}
 	m.Name, m.Body = c.Text(), c.Bytes(int(size&(1<<24-1)))
@@ -153,7 +155,8 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 		if err != nil {
 			return Survey{}, err
 		}
-		if s.Numbers += used; cmd.Heard != 0 || cmd.Packed || cmd.Kind > KindPosition {
+		s.Numbers += used
+		if cmd.Heard != 0 || cmd.Packed || cmd.Kind > KindPosition {
 			s.Format = max(s.Format, Format2)
 		}
 	}

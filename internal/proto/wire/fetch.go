@@ -64,7 +64,8 @@ func (m *Fetch) Append(b []byte) []byte {
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
 		out = le.AppendUint32(out, v)
 	}
-	if out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)|Flag(m.Made != 0, 4)|Flag(m.Resumed, 8)); m.Reader != 0 {
+	out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)|Flag(m.Made != 0, 4)|Flag(m.Resumed, 8))
+	if m.Reader != 0 {
 		out = le.AppendUint64(out, m.Reader)
 	}
 	return End(m.append(AppendText(appendMade(out, m.Made), m.Prefix)), len(b))
@@ -81,10 +82,12 @@ func (m *Fetch) Decode(body []byte) error {
 		Limit: c.U32(), MaxBytes: c.U32(), Room: c.U32(), Wait: c.U32(), Ahead: c.U8(), Replica: c.U8(),
 	}
 	flags := c.U8()
-	if m.Onward = flags&1 != 0; flags&2 != 0 {
+	m.Onward = flags&1 != 0
+	if flags&2 != 0 {
 		m.Reader = c.U64()
 	}
-	if m.Resumed = flags&8 != 0; flags&4 != 0 {
+	m.Resumed = flags&8 != 0
+	if flags&4 != 0 {
 		m.Made = c.Commit()
 	}
 	m.Prefix, m.Claim = c.Text(), c.claim()

@@ -84,7 +84,8 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 		s.Session = SessionID(below())
 	} else {
 		s.Nonce, s.Since = c.ID(), below()
-		if s.setWindowByte(c.U8()); flags&packedFinished != 0 {
+		s.setWindowByte(c.U8())
+		if flags&packedFinished != 0 {
 			copy(s.Finished[:], c.Bytes(flat.AbridgedSize))
 		}
 	}
@@ -106,7 +107,8 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 		if size&writeDeadline != 0 {
 			w.Deadline = c.Varint()
 		}
-		if size >>= 2; count == 1 {
+		size >>= 2
+		if count == 1 {
 			size = uint64(c.Len())
 		}
 		if size > MaxPayload {

@@ -191,7 +191,8 @@ func (s *Submit) Decode(body []byte) error {
 		if size>>writeShift&writeDeadline != 0 {
 			w.Deadline = c.U64()
 		}
-		if size &= 1<<writeShift - 1; size > MaxPayload {
+		size &= 1<<writeShift - 1
+		if size > MaxPayload {
 			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
 		}
 		w.Topic, w.Payload = c.Text(), c.Bytes(int(size))

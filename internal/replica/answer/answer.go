@@ -71,7 +71,8 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 }
 
 func describeLive(a *wire.Answer, table *session.Table, key *wire.Key, yielded bool) {
-	if a.Yielded, a.Roomy = yielded, table.Roomy(); yielded {
+	a.Yielded, a.Roomy = yielded, table.Roomy()
+	if yielded {
 		a.Stay = milliseconds(table.Stay())
 	} else {
 		a.Pressure = table.Pressure()

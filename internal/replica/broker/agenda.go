@@ -26,7 +26,8 @@ func (a *agenda) fill(most int) {
 	for len(steps) < most && len(writes) < most {
 		steps, writes = slices.Grow(steps, 1), slices.Grow(writes, wire.MaxWindow)
 		s := &steps[:len(steps)+1][len(steps)]
-		if s.submit.Writes, s.firstTopic = writes[len(writes):], len(writes); !a.walk.read(s) {
+		s.submit.Writes, s.firstTopic = writes[len(writes):], len(writes)
+		if !a.walk.read(s) {
 			break
 		}
 		flat.FetchBytes(a.walk.rest)

@@ -146,7 +146,8 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		if len(parts) > 0 {
 			part = &parts[0]
 		}
-		if b.command(part); b.err != nil {
+		b.command(part)
+		if b.err != nil {
 			return
 		}
 	}

@@ -126,7 +126,8 @@ func (b *Broker) Replace(loaded *Broker) {
 func (b *Broker) load(r *bufio.Reader) (err error) {
 	d := flat.NewDecoder(r)
 	var magic [len(checkpointMagic)]byte
-	if d.Raw(magic[:]); string(magic[:]) != checkpointMagic {
+	d.Raw(magic[:])
+	if string(magic[:]) != checkpointMagic {
 		d.Fail("it does not start with %q", checkpointMagic)
 	}
 	format := d.Uint()
@@ -150,7 +151,8 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 		return errors.New("the client table belongs to another state")
 	}
 	if b.format >= wire.Format2 {
-		if b.loadSections(d); d.Err() != nil {
+		b.loadSections(d)
+		if d.Err() != nil {
 			return d.Err()
 		}
 	}

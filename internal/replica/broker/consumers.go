@@ -86,7 +86,8 @@ func (c *consumers) remove(ref flat.Ref) {
 	v := c.pool.Edit(ref)
 	h := c.heapOf(v.prefix)
 	heap.Remove(h, int(c.place[ref-1]))
-	if c.followers[v.prefix] = h.order; len(h.order) == 0 {
+	c.followers[v.prefix] = h.order
+	if len(h.order) == 0 {
 		delete(c.followers, v.prefix)
 	}
 	delete(c.byName, v.consumerName)
@@ -103,7 +104,8 @@ func (c *consumers) remove(ref flat.Ref) {
 }
 
 func uncount[K comparable](counts map[K]int, key K) {
-	if counts[key]--; counts[key] == 0 {
+	counts[key]--
+	if counts[key] == 0 {
 		delete(counts, key)
 	}
 }
@@ -232,7 +234,8 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 			position: wire.Commit(d.Uint()), updated: time.Duration(bounded(d)),
 		}
 		if format >= wire.Format2 {
-			if v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint()); d.Bool() {
+			v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
+			if d.Bool() {
 				v.gateway = v.owner
 			}
 		}

@@ -89,7 +89,8 @@ func (b *Broker) keep(body []byte) error {
 			b.malformed++
 			return fmt.Errorf("%w: a kept record is cut short or out of order", wire.ErrMalformed)
 		}
-		if p.Count++; p.Count == 1 {
+		p.Count++
+		if p.Count == 1 {
 			p.First = r.Commit
 		}
 		p.Last, p.Time, p.Bytes, data = r.Commit, r.Time, p.Bytes+len(data)-len(rest), rest

@@ -142,11 +142,13 @@ func (l *ledger) set(topics *topics, ref flat.Ref, e extent) {
 		l.enter(ref, topics.pool.At(ref).name)
 	}
 	for n := l.leaves.Edit(ref); ; {
-		if n.extent = e; n.parent == 0 {
+		n.extent = e
+		if n.parent == 0 {
 			return
 		}
 		n = l.edit(n.parent)
-		if e = l.at(n.children[0]).join(l.at(n.children[1]).extent); e == n.extent {
+		e = l.at(n.children[0]).join(l.at(n.children[1]).extent)
+		if e == n.extent {
 			return
 		}
 	}
@@ -162,7 +164,8 @@ func (l *ledger) grow(count int) {
 func (l *ledger) enter(ref flat.Ref, text nameRef) {
 	l.grow(int(ref))
 	leaf, name := link(ref)|leafLink, l.names.of(text)
-	if *l.edit(leaf) = (node{extent: noRecords, name: text}); l.root == 0 {
+	*l.edit(leaf) = (node{extent: noRecords, name: text})
+	if l.root == 0 {
 		l.root = leaf
 		return
 	}

@@ -79,7 +79,8 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 	if undecided {
 		return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
 	}
-	if o.Ended = !b.isLive(id); !o.Ended {
+	o.Ended = !b.isLive(id)
+	if !o.Ended {
 		for i := range w.submit.Writes {
 			o.Requests = append(o.Requests, b.table.Peek(applied, *w.request(new(session.Request), id, i)))
 		}

@@ -164,7 +164,8 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)
 	b.countWaiting(gone.gateway, +1)
-	if b.noteDeletion(gone.consumerName); b.format >= wire.Format2 {
+	b.noteDeletion(gone.consumerName)
+	if b.format >= wire.Format2 {
 		b.changes.abandon(&gone)
 	}
 	if b.format < wire.Format2 && b.consumers.slowestOf([]byte(gone.prefix)) == nil {

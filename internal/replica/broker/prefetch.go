@@ -26,7 +26,8 @@ type lookahead struct {
 
 // start begins an entry, with its agenda if it was decoded ahead.
 func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
-	if a.group, a.later = nil, nil; decoded == nil {
+	a.group, a.later = nil, nil
+	if decoded == nil {
 		a.walk.start(e)
 		return
 	}
@@ -48,7 +49,8 @@ func (b *Broker) next() bool {
 			if len(a.walk.rest) == 0 {
 				return false
 			}
-			if a.fill(groupWrites); len(a.steps) == 0 {
+			a.fill(groupWrites)
+			if len(a.steps) == 0 {
 				return false
 			}
 			a.later = a.steps
@@ -97,7 +99,8 @@ func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 	t.index.Fetch(hashes)
 	for _, hash := range hashes {
 		ref := t.index.Guess(hash)
-		if guesses = append(guesses, ref); ref != 0 {
+		guesses = append(guesses, ref)
+		if ref != 0 {
 			flat.Fetch(t.pool.At(ref))
 			flat.Fetch(&t.pool.At(ref).last) // it may lie in the next cache line
 		}

@@ -123,7 +123,8 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 		e, _ := r.ledger.topic(ref)
 		if through := max(min(read, r.horizon.commit), r.cut.commit); through >= t.first {
 			gap := r.silences.around(ref, through)
-			if r.silences.forget(ref, through); t.last <= through {
+			r.silences.forget(ref, through)
+			if t.last <= through {
 				gap = silence{t.last, t.last + 1}
 			} else if through == r.cut.commit {
 				gap.from = min(gap.from, r.cut.lastRecord)
@@ -134,7 +135,8 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 			e.began, e.released = min(e.began, t.first), max(e.released, min(gap.from, r.horizon.lastRecord))
 			t.first, b.topics.pool.Edit(ref).first = gap.to, gap.to
 		}
-		if e.oldest, e.newest = t.first, t.last; t.empty() {
+		e.oldest, e.newest = t.first, t.last
+		if t.empty() {
 			e.oldest = none
 		}
 		r.ledger.set(&b.topics, ref, e)
@@ -166,7 +168,8 @@ func (b *Broker) passFloor() {
 		r.past = nil
 		return
 	}
-	if r.past = append(r.past, b.retention.floor); len(r.past)%pastShare != 0 {
+	r.past = append(r.past, b.retention.floor)
+	if len(r.past)%pastShare != 0 {
 		return
 	}
 	var thinned []mark
@@ -202,7 +205,8 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 			released = max(released, last)
 			continue
 		}
-		if next++; entered {
+		next++
+		if entered {
 			l.set(left, flat.Ref(next), e)
 		}
 		for _, v := range r.silences.byTopic[ref] {
@@ -245,7 +249,8 @@ func captureRelease(b *Broker) image {
 		e.Uint(uint64(count))
 		for i := range count {
 			n := leaves.At(flat.Ref(i + 1))
-			if e.Bool(n.name != 0); n.name != 0 {
+			e.Bool(n.name != 0)
+			if n.name != 0 {
 				e.Uints(uint64(n.released), uint64(n.began+1), uint64(n.oldest+1))
 			}
 		}

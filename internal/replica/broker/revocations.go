@@ -132,7 +132,8 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 func (b *Broker) upgradeRevocations() {
 	var inForce revocations
 	for _, v := range b.revocations.list {
-		if v.IssuedBefore = v.InForce(b.clock); v.IssuedBefore != 0 {
+		v.IssuedBefore = v.InForce(b.clock)
+		if v.IssuedBefore != 0 {
 			v.checked = true
 			inForce.add(v)
 		}
@@ -183,7 +184,8 @@ func (r *revocations) encode(e *flat.Encoder, format wire.Format) {
 	e.Uint(uint64(len(list)))
 	for i, v := range list {
 		e.Raw(v.Key[:])
-		if e.Uint(v.IssuedBefore); format >= wire.Format2 {
+		e.Uint(v.IssuedBefore)
+		if format >= wire.Format2 {
 			e.Uint(uint64(v.Commit))
 		} else {
 			e.Bytes([]byte(r.names[i]))

@@ -41,7 +41,8 @@ func (s *silences) add(ref flat.Ref, v silence, kept wire.Commit) {
 		s.byTopic = map[flat.Ref][]silence{}
 	}
 	s.byTopic[ref] = append(s.byTopic[ref], v)
-	if s.count++; s.count < maxSilences {
+	s.count++
+	if s.count < maxSilences {
 		return
 	}
 	for s.count > maxSilences*3/4 && s.shift < maxShift {
@@ -59,7 +60,8 @@ func (s *silences) add(ref flat.Ref, v silence, kept wire.Commit) {
 }
 
 func (s *silences) replace(ref flat.Ref, old, list []silence) {
-	if s.count += len(list) - len(old); len(list) == 0 {
+	s.count += len(list) - len(old)
+	if len(list) == 0 {
 		delete(s.byTopic, ref)
 	} else {
 		s.byTopic[ref] = list

@@ -29,7 +29,8 @@ func (b *Broker) submit(out *[]byte) {
 	switch {
 	case id == 0:
 		b.table.RegisterInto(&o.Admission, w.at, w.registration(new(session.Registration)))
-		if id = o.Admission.Session; id == 0 {
+		id = o.Admission.Session
+		if id == 0 {
 			writes = 0
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
 			b.table.NameHolder(*key, w.command.Name)
@@ -41,7 +42,8 @@ func (b *Broker) submit(out *[]byte) {
 	for i := 0; i < writes && !o.Ended; i++ {
 		at, decided := w.firstWrite()+wire.Commit(i), &b.decided[i]
 		b.table.RequestInto(decided, at, w.request(new(session.Request), id, i), func() (uint64, bool) { return b.write(at, id, i) })
-		if o.Ended = decided.Verdict == session.Ended; !o.Ended {
+		o.Ended = decided.Verdict == session.Ended
+		if !o.Ended {
 			o.Requests = b.decided[:i+1]
 		}
 	}

@@ -67,7 +67,8 @@ func (t *topics) add(name []byte, v topic) flat.Ref {
 		if t.made == nil {
 			t.made = make(map[uint64]int)
 		}
-		if t.made[v.maker]++; t.made[v.maker] > FirstTopics {
+		t.made[v.maker]++
+		if t.made[v.maker] > FirstTopics {
 			t.further++
 		}
 	}
@@ -147,7 +148,8 @@ func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.
 	for i := range slots {
 		t := view.At(flat.Ref(i + 1))
 		e.Bytes(names.of(t.name))
-		if e.Uints(t.records, uint64(t.first), uint64(t.last)); format >= wire.Format2 {
+		e.Uints(t.records, uint64(t.first), uint64(t.last))
+		if format >= wire.Format2 {
 			e.Word(t.maker)
 		}
 	}

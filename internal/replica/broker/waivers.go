@@ -60,7 +60,8 @@ func (l *ledger) fileWaiver(ref flat.Ref, c *consumer) {
 	if l.waivers == nil {
 		l.waivers = map[waiverKey][]waiver{}
 	}
-	if l.waivers[key] = list; len(list) == 0 {
+	l.waivers[key] = list
+	if len(list) == 0 {
 		delete(l.waivers, key)
 	}
 }

@@ -48,7 +48,8 @@ func (w *walker) read(s *step) bool {
 	}
 	s.offset = len(w.body) - len(w.rest)
 	rest, err := s.command.Next(w.rest)
-	if w.rest = nil; err != nil {
+	w.rest = nil
+	if err != nil {
 		return false
 	}
 	s.at, s.numbers = w.used+1, 1
@@ -59,7 +60,8 @@ func (w *walker) read(s *step) bool {
 	if s.wellFormed {
 		s.numbers = uint64(s.submit.Numbers())
 	}
-	if w.used = s.end(); w.used > w.last {
+	w.used = s.end()
+	if w.used > w.last {
 		return false
 	}
 	w.rest = rest

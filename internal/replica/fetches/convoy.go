@@ -86,7 +86,8 @@ func (s *Scheduler) takeConvoy() (batch []*read, c *convoy) {
 		}
 		return joins
 	})
-	if c.size = len(batch); !oldest.alone() {
+	c.size = len(batch)
+	if !oldest.alone() {
 		s.convoys = append(s.convoys, c)
 	}
 	return batch, c

@@ -47,7 +47,8 @@ func (s *Scheduler) advanceIndex() {
 	var more bool
 	s.host.Spawn(func() {
 		for range indexSteps {
-			if more = x.builder.Step(); !more || !s.disk.Cached(x.builder.Next()) {
+			more = x.builder.Step()
+			if !more || !s.disk.Cached(x.builder.Next()) {
 				return
 			}
 		}

@@ -69,7 +69,8 @@ func (a *readAhead) add(from, applied vsr.Op, size int) *chunk {
 	})
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.chunks = append(a.chunks, c); len(a.chunks) > MaxChunks {
+	a.chunks = append(a.chunks, c)
+	if len(a.chunks) > MaxChunks {
 		a.chunks = slices.Delete(a.chunks, 0, 1)
 	}
 	return c
@@ -93,7 +94,8 @@ func (s *Scheduler) prefetch(op vsr.Op, chunks int) {
 			if a.loading == maxLoading {
 				return
 			}
-			if c = a.add(op, s.applied.Op, 2*s.config.EntryBytes); c == nil {
+			c = a.add(op, s.applied.Op, 2*s.config.EntryBytes)
+			if c == nil {
 				return
 			}
 			a.loading++

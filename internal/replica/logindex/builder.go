@@ -74,7 +74,8 @@ func (b *Builder) Next() vsr.Op { return b.open.until }
 func (b *Builder) load() {
 	fs := b.index.fs
 	names, err := fs.List()
-	if b.loaded = err == nil; err != nil {
+	b.loaded = err == nil
+	if err != nil {
 		return
 	}
 	var runs []*run
@@ -142,7 +143,8 @@ func (b *Builder) mergeSome() bool {
 
 // finish puts a new run in the place of its parts.
 func (b *Builder) finish(parts []*run, r *run) {
-	if r.unlisted = r.unlisted || int64(len(r.data)) > r.logBytes/maxShare; !r.unlisted && r.level >= fileLevel {
+	r.unlisted = r.unlisted || int64(len(r.data)) > r.logBytes/maxShare
+	if !r.unlisted && r.level >= fileLevel {
 		r.unlisted = r.save(b.index.fs) != nil // the disk may be full, and memory is no place for it
 	}
 	if r.unlisted {
@@ -217,7 +219,8 @@ func (b *Builder) seal() {
 	w := writer{run: &run{stretch: b.open}}
 	var ops []vsr.Op
 	for i, write := range b.writes {
-		if ops = append(ops, write.op); i+1 == len(b.writes) || !bytes.Equal(b.topic(write), b.topic(b.writes[i+1])) {
+		ops = append(ops, write.op)
+		if i+1 == len(b.writes) || !bytes.Equal(b.topic(write), b.topic(b.writes[i+1])) {
 			w.add(b.topic(write), slices.Compact(ops))
 			ops = ops[:0]
 		}

@@ -154,7 +154,8 @@ func (c *cursor) loadPage() bool {
 		return true
 	}
 	if c.file == nil {
-		if c.file, c.err = c.fs.Open(r.name(), 0); c.err != nil {
+		c.file, c.err = c.fs.Open(r.name(), 0)
+		if c.err != nil {
 			c.file = nil
 			return false
 		}

@@ -97,13 +97,15 @@ func (r *Reader) unpack(p *Parcel) ([]wire.Record, error) {
 	if !found || err != nil || len(u.records) != p.Count {
 		return nil, fmt.Errorf("the kept records at commit %d: %w", p.At, vsr.ErrMissing)
 	}
-	if u.at = p.At; p.topics.Load() == nil {
+	u.at = p.At
+	if p.topics.Load() == nil {
 		hashes := make([]uint32, len(u.records))
 		for i := range u.records {
 			hashes[i] = topicHash(u.records[i].Topic)
 		}
 		slices.Sort(hashes)
-		if hashes = slices.Clone(slices.Compact(hashes)); len(hashes) <= narrowTopics || len(r.view.Parcels) <= listedParcels {
+		hashes = slices.Clone(slices.Compact(hashes))
+		if len(hashes) <= narrowTopics || len(r.view.Parcels) <= listedParcels {
 			p.topics.Store(&hashes)
 		}
 	}
@@ -124,7 +126,8 @@ func (q *Query) judge(v *View) {
 		q.refuse(wire.Truncated)
 		return
 	}
-	if q.ledger, q.newest = v.Ledger, a.Newest; below {
+	q.ledger, q.newest = v.Ledger, a.Newest
+	if below {
 		q.Answer.Through = max(q.After, min(a.Oldest-1, v.Floor, q.end))
 	}
 }
@@ -163,7 +166,8 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 		if p.Time < q.Since || p.lacks(topics) {
 			continue
 		}
-		if a.Through = max(a.Through, p.First-1); r.unpacked.at != p.At {
+		a.Through = max(a.Through, p.First-1)
+		if r.unpacked.at != p.At {
 			if *budget <= 0 {
 				return nil
 			}
@@ -175,7 +179,8 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 		}
 		for j := range records {
 			if record := &records[j]; record.Commit <= end && bytes.HasPrefix(record.Topic, q.Prefix) {
-				if q.take(record); q.done {
+				q.take(record)
+				if q.done {
 					return nil
 				}
 			}

@@ -173,7 +173,8 @@ func (r *Reader) scan() error {
 	for q := r.first(); q != nil && budget > 0; q = r.first() {
 		if q.Answer.Through > r.at || next == 0 { // nobody needs what lies between
 			r.at = q.Answer.Through
-			if next = max(next, r.locate(r.at)); next == 0 {
+			next = max(next, r.locate(r.at))
+			if next == 0 {
 				return vsr.ErrMissing
 			}
 		}
@@ -183,7 +184,8 @@ func (r *Reader) scan() error {
 		}
 		if stretch.Sparse {
 			i, _ := slices.BinarySearch(stretch.Ops, next)
-			if stretch.Ops = stretch.Ops[i:]; len(stretch.Ops) == 0 || stretch.Ops[0] > r.view.Op {
+			stretch.Ops = stretch.Ops[i:]
+			if len(stretch.Ops) == 0 || stretch.Ops[0] > r.view.Op {
 				r.at, next = max(r.at, min(stretch.Last, r.view.Commit)), stretch.Until
 				budget, r.window.cost = budget-r.window.cost, 0
 				continue
@@ -194,7 +196,8 @@ func (r *Reader) scan() error {
 		if err != nil {
 			return err
 		}
-		if next++; e.Last <= r.at {
+		next++
+		if e.Last <= r.at {
 			continue
 		}
 		records, err := r.window.records(&e, r.at)

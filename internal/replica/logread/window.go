@@ -90,7 +90,8 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 		if op > w.decoded+1 {
 			w.unbroken = op
 		}
-		if w.decoded = op; w.taken >= len(w.writes)/2 {
+		w.decoded = op
+		if w.taken >= len(w.writes)/2 {
 			w.writes, w.taken = append(w.writes[:0], w.writes[w.taken:]...), 0
 		}
 		w.writes = w.decoder.Decode(w.writes, &e, w.want, w.carry)
@@ -127,7 +128,8 @@ func (w *window) countThrough(commit wire.Commit) int {
 
 // verdicts returns the verdicts of op, which holds a write.
 func (w *window) verdicts(op vsr.Op) ([]byte, error) {
-	if w.forget(op); len(w.carried) == 0 {
+	w.forget(op)
+	if len(w.carried) == 0 {
 		verdicts, pending, applied := w.decoder.Pending(op)
 		if pending {
 			return verdicts, nil

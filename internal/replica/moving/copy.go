@@ -102,7 +102,8 @@ func (m *Mover) copyHistory(ctx context.Context, keep vsr.Op) error {
 		}
 		m.Tell(fmt.Sprintf("copying old records: entry %d of %d", first, m.held.Head.Op))
 		entries, state, err := m.entries(ctx, first)
-		if keep = state.Keep; keep > first {
+		keep = state.Keep
+		if keep > first {
 			continue
 		}
 		if err == nil && len(entries) == 0 {

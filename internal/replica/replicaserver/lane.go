@@ -129,7 +129,8 @@ func (p *pool) take() (j job, ok bool) {
 		return j, false
 	}
 	j, p.jobs[0] = p.jobs[0], job{}
-	if p.jobs = p.jobs[1:]; len(p.jobs) > 0 {
+	p.jobs = p.jobs[1:]
+	if len(p.jobs) > 0 {
 		signal(p.wake)
 	}
 	return j, true

@@ -71,7 +71,8 @@ func dispatch(queues ...*sendQueue) {
 	}
 	for _, o := range inline {
 		sent := o.conn.trySend(o.taken)
-		if o.forget(); !sent || o.next() {
+		o.forget()
+		if !sent || o.next() {
 			signal(o.wake)
 		}
 	}

@@ -95,7 +95,8 @@ func (s *Store) fillPiece(entries []vsr.Entry) error {
 		if last, head := entries[len(entries)-1].Op, s.headOp(); last > head {
 			return fmt.Errorf("op %d is after the head, op %d", last, head)
 		}
-		if entries = s.lacking(entries); len(entries) == 0 {
+		entries = s.lacking(entries)
+		if len(entries) == 0 {
 			return nil
 		}
 		w := &s.patch

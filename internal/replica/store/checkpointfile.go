@@ -80,7 +80,8 @@ func (w *pageWriter) Write(b []byte) (int, error) {
 	_, _ = w.sum.Write(b)
 	for rest := b; len(rest) > 0 && w.err == nil; {
 		n := min(len(rest), pageContents-len(w.page))
-		if w.page, rest = append(w.page, rest[:n]...), rest[n:]; len(w.page) == pageContents {
+		w.page, rest = append(w.page, rest[:n]...), rest[n:]
+		if len(w.page) == pageContents {
 			w.endPage()
 		}
 	}
@@ -110,7 +111,8 @@ func encodeCheckpoint(out *appender, cluster [16]byte, at vsr.Header, state io.W
 	if _, err := w.Write(le.AppendUint64(nil, w.sum.Sum64())); err != nil {
 		return err
 	}
-	if w.endPage(); w.err != nil {
+	w.endPage()
+	if w.err != nil {
 		return w.err
 	}
 	return out.finish()
@@ -137,7 +139,8 @@ func (r *pageReader) Read(b []byte) (n int, _ error) {
 			r.contents, r.pages, r.err = checkPage(r.op, r.off, r.pages)
 			r.off += pageSize
 		default:
-			if r.pages, r.err = readAt(r.file, r.buf, r.off, readPiece); r.err == nil && len(r.pages) == 0 {
+			r.pages, r.err = readAt(r.file, r.buf, r.off, readPiece)
+			if r.err == nil && len(r.pages) == 0 {
 				r.err = errBadCheckpoint
 			}
 		}

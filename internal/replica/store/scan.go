@@ -97,7 +97,8 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) err
 				sc.replicas = max(sc.replicas, e.ClusterSize())
 			}
 		}
-		if sc.synced = frames.synced; frames.err != nil || have < len(buf) {
+		sc.synced = frames.synced
+		if frames.err != nil || have < len(buf) {
 			return frames.err
 		}
 		next := roundDown(frames.off, block)
@@ -112,7 +113,8 @@ func (s *Store) merge(runs []*run) error {
 	slices.SortStableFunc(runs, byFirst)
 	for covered := vsr.Op(0); len(runs) > 0; {
 		r := runs[0]
-		switch runs = runs[1:]; {
+		runs = runs[1:]
+		switch {
 		case r.first() > covered:
 			s.index, covered = append(s.index, r), r.last
 		case r.last > covered:

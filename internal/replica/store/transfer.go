@@ -50,7 +50,8 @@ type incoming struct {
 
 func (s *Store) dropIncoming() error {
 	in := s.incoming
-	if s.incoming = nil; in == nil {
+	s.incoming = nil
+	if in == nil {
 		return nil
 	}
 	return in.file.Close()
@@ -120,7 +121,8 @@ func (s *Store) InstallCheckpoint() error {
 		s.publishing.Lock()
 		defer s.publishing.Unlock()
 		c := s.received
-		if s.received = nil; c == nil {
+		s.received = nil
+		if c == nil {
 			return errors.New("none has been received and verified")
 		}
 		if head := s.headOp(); c.at.Op < head {

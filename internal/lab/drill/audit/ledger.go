@@ -105,7 +105,8 @@ func (l *Ledger) Add(r *Record) {
 		l.found.Add(BadNumbering, "commit %d has offset %d in %q, where %d was next", r.Commit, r.Offset, r.Topic, want)
 	}
 	group.offsets[topic] = r.Offset + 1
-	if group.last = r.Commit; len(group.listeners) > 0 {
+	group.last = r.Commit
+	if len(group.listeners) > 0 {
 		Extend(&group.listeners[l.s.Groups[id.Group()].ListenerOf(topic)], r)
 	}
 
@@ -119,7 +120,8 @@ func (l *Ledger) Add(r *Record) {
 
 	stored := &gateway.stored
 	if id.Copy() > 0 {
-		if stored = l.clones[id]; stored == nil {
+		stored = l.clones[id]
+		if stored == nil {
 			stored = new(record.Stored)
 			l.clones[id] = stored
 		}
@@ -132,10 +134,12 @@ func (l *Ledger) damage(r *Record, id scenario.ID, n uint64, topic int) (part st
 	if r.Topic != l.s.Groups[id.Group()].Topics[topic] {
 		return "topic"
 	}
-	if l.scratch = AppendCredential(l.scratch[:0], l.s, id); string(l.scratch) != strings.TrimSuffix(r.Credential, FirstGroup) {
+	l.scratch = AppendCredential(l.scratch[:0], l.s, id)
+	if string(l.scratch) != strings.TrimSuffix(r.Credential, FirstGroup) {
 		return "credential"
 	}
-	if l.scratch = l.s.Payload(l.scratch, id, n); !bytes.Equal(l.scratch, r.Payload) {
+	l.scratch = l.s.Payload(l.scratch, id, n)
+	if !bytes.Equal(l.scratch, r.Payload) {
 		return "payload"
 	}
 	return ""

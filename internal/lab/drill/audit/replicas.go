@@ -147,7 +147,8 @@ func (s *States) Add(replica int, commit uint64, digest string, sessions int) {
 
 // Close writes the comparisons into an observer's record.
 func (s *States) Close(o *record.Observer) {
-	if o.Table.Compared = s.compared; s.compared == 0 {
+	o.Table.Compared = s.compared
+	if s.compared == 0 {
 		s.found.Add(Unfinished, "no two replicas reported their state at the same commit number")
 	}
 	o.Findings.Merge(s.found)

@@ -25,7 +25,8 @@ func Thin(o *record.Observer, s *scenario.Scenario, budget int) {
 			if disturbed(d.ID) != first {
 				continue
 			}
-			if budget -= len(d.Marks); budget < 0 && bytes.IndexByte(d.Marks, 0) < 0 {
+			budget -= len(d.Marks)
+			if budget < 0 && bytes.IndexByte(d.Marks, 0) < 0 {
 				d.Count, d.Marks = uint64(len(d.Marks)), nil
 			}
 		}

@@ -112,7 +112,8 @@ func (g *gateway) restore(c change) {
 
 // powerOn removes one reason for being off, and starts a client if it was the last.
 func (g *gateway) powerOn() {
-	if g.off--; g.off > 0 {
+	g.off--
+	if g.off > 0 {
 		return
 	}
 	if g.group.Holder {

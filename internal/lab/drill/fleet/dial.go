@@ -47,7 +47,8 @@ type pacedTransport struct {
 func (t *pacedTransport) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
 	asked, dials := time.Now(), t.shard.dials[t.group][addr]
 	err := dials.await(ctx)
-	if t.shard.meter.behind(time.Since(asked)); err != nil {
+	t.shard.meter.behind(time.Since(asked))
+	if err != nil {
 		return nil, err
 	}
 	turn := time.AfterFunc(dials.length, dials.end)

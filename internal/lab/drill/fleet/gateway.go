@@ -144,7 +144,8 @@ func (g *gateway) oldest() time.Duration {
 	g.shard.unfinished.Add(-1)
 	head := &g.waiting[0]
 	at := head.at
-	if head.count--; head.count == 0 && len(g.waiting) == 1 {
+	head.count--
+	if head.count == 0 && len(g.waiting) == 1 {
 		g.waiting = g.waiting[:0]
 	} else if head.count == 0 {
 		g.waiting = g.waiting[1:]
@@ -213,7 +214,8 @@ func (g *gateway) measureReturn(took time.Duration) {
 	if first || last {
 		g.shard.meter.returned(g.device.ID.Group(), took, first, last)
 	}
-	if r.unanswered = false; last {
+	r.unanswered = false
+	if last {
 		r.backlog = 0
 	}
 }

@@ -81,7 +81,8 @@ func (h *holder) visit(ctx context.Context, edge string) {
 			unanswered = 0
 			next.Reset(h.take(frame))
 		case <-next.C:
-			if unanswered++; unanswered > patience || h.send(conn) != nil {
+			unanswered++
+			if unanswered > patience || h.send(conn) != nil {
 				return
 			}
 			next.Reset(holderRetry)
@@ -105,7 +106,8 @@ func (h *holder) register(since uint64) {
 func (h *holder) take(frame wire.Frame) time.Duration {
 	var greeting wire.Greeting
 	if frame.Type() == wire.TypeGreeting && greeting.Decode(frame.Body()) == nil {
-		if h.lease = time.Duration(greeting.Lease) * time.Millisecond; h.submit.Session == 0 && h.submit.Window == 0 {
+		h.lease = time.Duration(greeting.Lease) * time.Millisecond
+		if h.submit.Session == 0 && h.submit.Window == 0 {
 			h.register(uint64(greeting.Commit))
 		}
 		return 0

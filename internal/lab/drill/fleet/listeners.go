@@ -79,7 +79,8 @@ func newAudience(shard *Shard, index, of int, authority *pki.Authority) (*audien
 	for table, spec := range s.Listeners {
 		for i := index; i < spec.Count && err == nil; i += of {
 			l := &listener{table: table, index: i}
-			if a.listeners = append(a.listeners, l); spec.Gateways >= 0 {
+			a.listeners = append(a.listeners, l)
+			if spec.Gateways >= 0 {
 				l.tls = gateways[scenario.NewID(spec.Gateways, 0, i)]
 			} else {
 				l.tls, err = issue(fmt.Sprintf("drill-%s-%d", spec.Name, i))
@@ -181,7 +182,8 @@ func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Liste
 	if behind {
 		result.CatchUp.Add(record.Forever)
 	}
-	if result.Heard.Add(l.heard); ctx.Err() == nil {
+	result.Heard.Add(l.heard)
+	if ctx.Err() == nil {
 		a.found.Add(audit.ConsumerWrong, "listener %d of %s could not read: %v", l.index, spec.Name, err)
 	}
 }

@@ -119,7 +119,8 @@ func (t *tap) answered(a *wire.Answer) {
 		}
 		newest = max(newest, uint64(r.Commit))
 		reply := audit.Reply{Commit: uint64(r.Commit), Offset: r.Offset, Session: uint64(session), Request: uint64(a.First + wire.RequestNum(i))}
-		if t.tenancy.Ran(reply.Session, reply.Request); !t.recent.Agrees(reply) {
+		t.tenancy.Ran(reply.Session, reply.Request)
+		if !t.recent.Agrees(reply) {
 			t.shard.meter.violation(audit.RepliesDiffer, "request %d of session %d, %s", reply.Request, reply.Session, t.shard.s.Name(t.id))
 		}
 	}

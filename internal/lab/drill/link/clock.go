@@ -38,7 +38,8 @@ func (c *Clock) Now() time.Duration { return time.Since(c.Start) }
 func (c *Clock) At(t time.Duration, f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pending++; c.pending == 1 {
+	c.pending++
+	if c.pending == 1 {
 		c.next = max(0, int64(c.Now()/Grain))
 		go c.run()
 	}
@@ -84,12 +85,14 @@ func (c *Clock) runGrain() {
 			link = &k.next
 			continue
 		}
-		if count++; last == nil {
+		count++
+		if last == nil {
 			last = k
 		}
 		*link, k.next, first = k.next, first, k
 	}
-	if c.next++; count == 0 {
+	c.next++
+	if count == 0 {
 		return
 	}
 	c.mu.Unlock()

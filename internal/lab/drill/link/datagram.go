@@ -69,7 +69,8 @@ func (l *Link) datagramFate(dir scenario.Direction, datagram []byte) (delays [2]
 		return delays, 0 // it never leaves the device
 	}
 	l.traffic.Datagrams++
-	if delays, copies = l.fate(dir, datagram); l.up != nil {
+	delays, copies = l.fate(dir, datagram)
+	if l.up != nil {
 		copies = 0
 	}
 	return delays, copies

@@ -34,7 +34,8 @@ func (l *Link) deliver(delays []float64, m message) {
 			held.arrive = held.end
 		}
 		held.to, held.addr, held.silences = m.to, m.addr, m.silences
-		if held.data = append(held.data[:0], m.data...); delay == 0 {
+		held.data = append(held.data[:0], m.data...)
+		if delay == 0 {
 			held.end()
 		} else {
 			l.clock.After(scenario.Seconds(delay), held.arrive)
@@ -43,7 +44,8 @@ func (l *Link) deliver(delays []float64, m message) {
 }
 
 func (m *message) end() {
-	if m.to.arrived(m); cap(m.data) <= maxKept {
+	m.to.arrived(m)
+	if cap(m.data) <= maxKept {
 		m.to = nil
 		messages.Put(m)
 	}

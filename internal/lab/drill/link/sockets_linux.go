@@ -197,7 +197,8 @@ func (c *socket) Read(p []byte) (int, error) {
 func (c *socket) Write(p []byte) (written int, err error) {
 	for {
 		n, err := c.raw.Send(p[written:])
-		if written += n; err != nil || written == len(p) {
+		written += n
+		if err != nil || written == len(p) {
 			return written, err
 		}
 		time.Sleep(Grain)

@@ -40,7 +40,8 @@ func Progress(frontiers []Frontier, end time.Duration) (progress Instants) {
 		for rest := f.Steps; len(rest) > 0; {
 			later, n := binary.Uvarint(rest)
 			higher, m := binary.Uvarint(rest[max(0, n):])
-			if s = (step{s.at + later, s.commit + higher}); n <= 0 || m <= 0 || s.at > uint64(end/frontierGrain) {
+			s = (step{s.at + later, s.commit + higher})
+			if n <= 0 || m <= 0 || s.at > uint64(end/frontierGrain) {
 				break
 			}
 			steps, rest = append(steps, s), rest[n+m:]

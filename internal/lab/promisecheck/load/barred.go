@@ -68,7 +68,8 @@ func bar(ctx context.Context, a *author, why string) (barred bool, err error) {
 		tried.Go(func() {
 			try, hangUp := open()
 			opened.Done()
-			if <-decided; barred && try != nil {
+			<-decided
+			if barred && try != nil {
 				try(call)
 			}
 			if hangUp != nil {

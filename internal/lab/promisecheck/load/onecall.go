@@ -43,7 +43,8 @@ func runOneCall(ctx context.Context, a *author) error {
 			p.since = outdated
 		}
 		got := settle(p)
-		if seen = max(seen, got.Commit); got.Result == "stale" && (got.Through == nil || *got.Through == 0) {
+		seen = max(seen, got.Commit)
+		if got.Result == "stale" && (got.Through == nil || *got.Through == 0) {
 			continue
 		}
 		switch roll := a.random.IntN(100); {

@@ -57,7 +57,8 @@ func (r *run) reopenPositions(ctx, load context.Context, reader *raw.HTTPS, stem
 			return err
 		}
 		rig.Sleep(load, 400*time.Millisecond) // so that every edge has heard of it
-		if p.Abandoned = r.log.Now(); call(ctx, http.MethodDelete, p.Name) == nil {
+		p.Abandoned = r.log.Now()
+		if call(ctx, http.MethodDelete, p.Name) == nil {
 			continue
 		}
 		if err := errors.Join(must(http.MethodDelete, p.Name), must(http.MethodPost, p.Name)); err != nil {
@@ -68,7 +69,8 @@ func (r *run) reopenPositions(ctx, load context.Context, reader *raw.HTTPS, stem
 	for _, p := range reopened {
 		err := r.insist(ctx, func(ctx context.Context) error {
 			err := call(ctx, http.MethodPut, p.Name)
-			if p.Result = "ok"; errors.Is(err, raw.Refusal("not_found")) {
+			p.Result = "ok"
+			if errors.Is(err, raw.Refusal("not_found")) {
 				p.Result, err = "not_found", nil
 			}
 			return err

@@ -146,7 +146,8 @@ func (g *rawGateway) step(l *life) {
 		g.trespass(l)
 	case roll < 92 && g.ticket != nil:
 		c := g.probe(l.session, l.done)
-		if c.Credential = g.name; g.ticket.Fits(&c) {
+		c.Credential = g.name
+		if g.ticket.Fits(&c) {
 			g.ticket.Misdate(pick(g.random, g.cluster.Edges), c, pick(g.random, []time.Duration{-40 * time.Second, time.Hour}))
 		}
 	case roll < 99 && len(g.past) > 0:
@@ -253,7 +254,8 @@ func (r *run) Hog(ctx context.Context) (release func()) {
 	for _, a := range r.hogs {
 		hogs.Go(func() {
 			g, err := newRawGateway(holding, a)
-			if r.problem(a.name, err); err != nil {
+			r.problem(a.name, err)
+			if err != nil {
 				return
 			}
 			defer g.close()

@@ -89,7 +89,8 @@ func (r *run) readByLibrary(ctx context.Context, edge string, reading *history.R
 
 func (r *run) readByCommand(ctx context.Context, edge string, reading *history.Reading) error {
 	out, err := r.cluster.Output(ctx, "consume", r.header.Prefix, "--edges", edge, "--credential", r.pem("consumer", r.name), "--after", r.cluster.Groups.Cursor(reading.After))
-	if reading.CaughtUp = err == nil; !reading.CaughtUp {
+	reading.CaughtUp = err == nil
+	if !reading.CaughtUp {
 		return nil // as it may during a fault
 	}
 	for text := range bytes.Lines(out) {

@@ -48,13 +48,15 @@ func (s *sleeper) readTo(ctx context.Context, consumer *client.Consumer, reading
 	defer cancel()
 	for {
 		batch, err := consumer.Next(ctx)
-		if reading.Truncated = errors.Is(err, client.ErrTruncated); reading.Truncated {
+		reading.Truncated = errors.Is(err, client.ErrTruncated)
+		if reading.Truncated {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", reading.Reader, err)
 		}
 		s.extend(reading, batch)
-		if reading.Gone = reading.Gone || batch.Released; reading.Through >= to {
+		reading.Gone = reading.Gone || batch.Released
+		if reading.Through >= to {
 			return nil
 		}
 	}
@@ -78,7 +80,8 @@ func (s *sleeper) fallAsleep(load context.Context) {
 		if err != nil {
 			return // one that is final comes again when it wakes
 		}
-		if s.extend(&s.reading, batch); slices.ContainsFunc(batch.Records, rare) {
+		s.extend(&s.reading, batch)
+		if slices.ContainsFunc(batch.Records, rare) {
 			return
 		}
 	}

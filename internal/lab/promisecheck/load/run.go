@@ -139,17 +139,20 @@ func (r *run) cast() (gateways []gateway) {
 	}
 	for i := range r.Gateways {
 		a := next()
-		if a.released = i%5 == 0; a.released {
+		a.released = i%5 == 0
+		if a.released {
 			add(a, runRaw)
 			continue
 		}
 		d := newDevice(a, i)
-		if gateways = append(gateways, gateway{a, d.run}); !d.config.Lease {
+		gateways = append(gateways, gateway{a, d.run})
+		if !d.config.Lease {
 			r.yielding = append(r.yielding, d)
 		}
 	}
 	for i := range r.Gateways / 5 {
-		if add(next(), runRaw); i%3 == 0 {
+		add(next(), runRaw)
+		if i%3 == 0 {
 			add(next(), runOneCall)
 		}
 	}
@@ -165,7 +168,8 @@ func (r *run) cast() (gateways []gateway) {
 func (r *run) issue(ctx context.Context, gateways []gateway) error {
 	var names []string
 	for i, g := range gateways {
-		if names = append(names, g.name); i%3 == 0 {
+		names = append(names, g.name)
+		if i%3 == 0 {
 			r.header.Reissued = append(r.header.Reissued, g.name)
 		}
 	}

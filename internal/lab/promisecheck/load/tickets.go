@@ -18,7 +18,8 @@ func (r *run) keepTicket(ctx context.Context) (try func()) {
 			return err
 		})
 	}
-	if r.problem("the first ticket", err); err != nil {
+	r.problem("the first ticket", err)
+	if err != nil {
 		return func() {}
 	}
 	return func() {

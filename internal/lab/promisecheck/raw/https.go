@@ -265,7 +265,8 @@ func (h *HTTPS) Read(ctx context.Context, addr, prefix string, replica int, read
 		return reading, err
 	}
 	defer response.Body.Close()
-	if reading.Truncated = response.StatusCode == http.StatusGone; reading.Truncated {
+	reading.Truncated = response.StatusCode == http.StatusGone
+	if reading.Truncated {
 		return reading, nil
 	}
 	through := response.Header.Get("Harrowgate-Through")

@@ -144,7 +144,8 @@ func (m *MQTT) Next() (MQTTPacket, error) {
 		}
 		p.Payload = f.rest
 	case PubAck, PubRec, PubComp, SubAck:
-		if p.ID = f.number(); len(f.rest) > 0 {
+		p.ID = f.number()
+		if len(f.rest) > 0 {
 			p.Reason = f.rest[0]
 		}
 		if p.Type == SubAck && len(f.rest) > 0 {

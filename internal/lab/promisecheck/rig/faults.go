@@ -156,7 +156,8 @@ func (b *Breaker) apply(ctx context.Context, name string) (healed bool) {
 	for _, crash := range b.nodes.Crashes() {
 		err = errors.Join(err, crash)
 	}
-	if fault.To = b.Log.Now(); err != nil {
+	fault.To = b.Log.Now()
+	if err != nil {
 		fault.Stuck = err.Error()
 	}
 	b.Log.Add(history.Event{Fault: &fault})

@@ -67,7 +67,8 @@ func (c *checker) indexLog() bool {
 	c.Seen["records"] = len(c.log)
 	c.byID, c.tagged = map[string]history.Record{}, map[string][]history.Record{}
 	for _, r := range c.log {
-		if c.byID[r.ID] = r; r.Tag != 0 {
+		c.byID[r.ID] = r
+		if r.Tag != 0 {
 			c.tagged[r.Credential] = append(c.tagged[r.Credential], r)
 		}
 	}

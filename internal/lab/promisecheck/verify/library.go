@@ -53,7 +53,8 @@ func (c *checker) checkLibrary() {
 	}
 	reported := map[string]int{}
 	for _, d := range c.Damages {
-		if c.Seen["outbox "+d.Kind]++; d.Kind == history.LostWrite {
+		c.Seen["outbox "+d.Kind]++
+		if d.Kind == history.LostWrite {
 			reported[d.Credential]++
 		}
 	}

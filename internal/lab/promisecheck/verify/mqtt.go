@@ -37,7 +37,8 @@ func (c *checker) firstCopies(messages []history.Message, records []history.Reco
 		sendings[m.Write.ID] = m.Sendings
 	}
 	for _, r := range records {
-		if copies[r.ID]++; copies[r.ID] == 1 {
+		copies[r.ID]++
+		if copies[r.ID] == 1 {
 			first = append(first, r)
 			continue
 		}
