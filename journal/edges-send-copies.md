@@ -61,6 +61,14 @@ A whole fleet of 300,000 gateways with uneven rates, on 12 edge machines, at `64
 Version 0.2.0 carried about 290,000 of such a load, with ten smaller edge machines. The rate is higher in the last step because a backlog puts several writes in each registration.
 The limit is now the replicas' processors: the apply lane was 71% busy on the primary and 96% on the slowest backup, and the tunnel and the audit's witness took three more cores beside the replica's three. So 750,000/s at a p99 of 250 ms is **not reached**.
 
+One more such run, at `40ed0df`, had faults. It found no write lost or doubled on the three replicas that remained; the two that were killed were never read to the end.
+
+| case | result |
+|---|---|
+| one edge machine of twelve has 1 s of delay and 5% loss, at 150,000/s | a p99 of 266 ms |
+| two replicas down, 450,000/s offered | all carried, at a p99 of 190 ms |
+| two replicas down, 750,000/s offered | 677,000 carried, which is 94% of the rate with five |
+
 **In the [simulator of speed](speed-simulator.md)**, at scale 0.04 with the new controller. Applying bounds it at about 550,000 to 680,000.
 
 | case | the mix | stripe alone | relay alone | copies (`2d207bb`) |
@@ -91,7 +99,7 @@ We had feared that ordering digests would put a new kind of repair into the comm
 - **Thresholds in bytes, again.** At first a batch under 512 bytes was not copied, and an entry under 16 KiB was not relayed. On thin links everything is small, so the primary sent four copies, and the simulator carried 19% of what was possible.
 - **Copying every batch cost a tenth on one machine.** With two edges nothing paces the batches. In the two quiet rounds of three, `2d207bb` made 257,000 and 267,000 writes/s on W1, against 286,000 and 306,000 at `325948a`, and 5% fewer on W2.
   Builds of one commit with and without copies differed by about as much in processor time. So a small batch is now copied only when that is cheap or needed. That also gave the thin edge above its 121 ms back, while it is at ease.
-  W2's batches are large, and still pay for the proof and one more copy in memory.
+  It was not enough: [`bb7f426` is still about 8% slower than 0.2.0 on one machine](against-peers.md#with-copies-from-the-edges), and W3's p99 is 3 ms higher. We did not manage to divide that between the copies and the pace of entries.
 - **An edge's TLS sent each 16 KiB by itself.** It now gathers 256 KiB, as replicas already did. With that and pooled buffers, W2's processor time went from 13% above the old code's to 7%.
 - **Entries at the edges' pace** replaced four constants. On separate machines, pacing batches and entries took the primary from 32,000 packets a second to 23,000 at 300,000 writes/s. An entry now waits for at most half a commit,
   since W3's p99 had risen by 3 ms.

@@ -38,6 +38,20 @@ These are the rules of `8c068cd`, as they stood until `39599ec`. Waits are the p
 
 Of seeds 1 to 100, 45 broke a property: work in 23, bystanders in 16 and recovery in 36. A seed took 4.5 s of one core, on a busy machine.
 
+## Seeds that nobody had looked at
+
+With the new health, controller and copies, seeds 70,001 to 70,240 ran once at `fbe9925`. **210 of 240 hold all three properties**, which is 88%, and the aim was 99%.
+
+| kind | seeds | how far off |
+|---|---|---|
+| A replica that is behind takes too long to catch up | 11 | 2 to 5 s more than the model; one had not when its run ended |
+| Priority commands wait over 25% longer than usual | 16 | 8 to 132 ms more, on links of 25 to 84 ms |
+| Other steady groups wait over 100 ms longer | 7 | 106 to 274 ms more, for 3 to 7 s |
+| Less than 80% of the possible work is done | 3 | 72% to 80%, for 4 or 5 s |
+
+Some seeds are in two rows. In no violation did a p99 pass 310 ms, where under the old rules one reached 12 s. In an earlier set of 240, every slow return that we looked at came with a surge or after one.
+A pipeline that is allowed 12 ms of queue probably explains most of the second row, since a quarter of a 40 ms link is less than that. We did not trace each seed.
+
 ## Why the drill's cap hid the capped primary
 
 We expected to find a fault in the emulated cap, such as a fairer queue than a real link has. There is none that matters. The cause is the size of the run.
@@ -57,6 +71,7 @@ The lesson is that a rule which counts bytes cannot be tested at another scale. 
 
 ## Wrong guesses
 
+- A small cluster sends as many messages as a large one. At a fiftieth of the scale their heads alone filled a capped link, which failed 7 of 240 seeds for no fault of the product. Heads now shrink with the links.
 - We hoped for 15 µs of simulation for each write, and it takes about 50. No one part stands out: a gateway's state, its ticket's ciphers and five tables all miss the cache.
 - The first version judged a fleet's first 10 s, in which each gateway's first write costs two round trips. Gateways that start in the warm-up now have a ticket already.
 - A small group's p99 is two or three writes, which its link may have lost. The checks count slow writes, and allow for chance.
