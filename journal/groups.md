@@ -20,4 +20,32 @@ The simulator and the promise check each take one group of several, since groups
 
 ## Measured
 
-MEASURED
+All runs were on separate virtual machines, once each, with a passed audit. The fleets were uneven, on links whose own p99 is 115 ms. Each group had one consumer of everything, not shares.
+
+**More machines.** The 12 edges and 12 load machines could not outrun even two groups on 8-core replicas. So the replicas here had 2 cores, and the witnesses ran elsewhere. Each group had 100,000 gateways, and each rate lasted 10 s.
+
+| groups, machines | p99 in ms, at so many thousand writes/s for each group | carried in overload |
+|---|---|---|
+| 1, 5 | 40: 168; 60: 178; 80: 705; 110: 1,507 | 127,000 |
+| 4, 20 | 60: 418; 80: 1,393; 100: 1,212 | 493,000, or 3.9 times |
+
+**Faults**, with four groups on those 20 machines in three sites, and 306,000 gateways at 153,000 writes/s. No edge was lost.
+
+| fault | p99 in the 10 s before | in it | after |
+|---|---|---|---|
+| One group has no quorum for 10 s; the figures are another group's | 274 | 244 | 244 |
+| A site's seven replicas are killed, with two primaries among them | 283 | 381 | 287 |
+
+Not run: eight groups, and 2,000,000 gateways. A load machine has ports for under 50,000.
+
+## What limits the next factor of ten
+
+Packets, before bytes. On these machines a packet costs about 70 µs of processor time, most of it in the tunnel between them.
+
+- **Every replica tells every edge its state, 50 times a second.** That grows as edges times replicas, whatever the load. By mistake the first run of four groups had 36 edges, 20 of them on the replicas' machines for the witnesses.
+  An idle replica's machine was then 36% busy, and the four carried only about 280,000 writes/s. With 18 edges, and the witnesses elsewhere, they carried 493,000.
+  Forty groups behind 120 edges would send 1.2 million such frames a second. Backups could speak less often, but the flow of copies and the choice of a replica to read from now rest on that beat.
+- **An edge's writes are divided among the groups before they are batched.** Each batch is a packet to each of five replicas. The busiest 2-core machine was 80% busy at 5,000 writes/s and 88% at 127,000, since batches only grow to fill the time.
+  In a profile at 70,000 writes/s, the replica's own process had half a core.
+
+Both have one cure: an edge that serves only some of the groups. Gateways would then have to be sent to the right edges, which today they never need to be.

@@ -31,7 +31,18 @@ The copy runs at a set rate or at twice the rate at which the entries were writt
 
 - With all of a group's new machines started at once, two of them passed the primacy back and forth for ever. Each primary stepped down so that its own replica could move, and the next did the same.
   The primary now gives one turn at a time, and is slow to give one or to step down in the first 3 s of its view.
+- A mover bound its ports and did not answer on them. Every dial to it then took 2 s to fail, and a replica that had taken over spent that long finding the peers that had yet to move.
+- Movers first copied in turn, to spare the sources. Each then had a longer log to copy, and a change of primary gave the turn to one that had not begun.
+- Once they copied together, three quick changes of primary made one group's four movers leave their sources. They then copied no faster than the group wrote, probably all from one backup. A mover now returns to its own old machine.
+- An edge kept its connection for reads to the old machine for as long as that ran, so the moved replica served it no reads. The audit of the first run below failed for that: three witnesses stood still.
 
 ## Measured
 
-MEASURED
+Four groups on five 8-core virtual machines were spread over those and fifteen 2-core ones, under 300,000 gateways at 150,000 writes/s. The new machines started together at 40 s. Each row is one run.
+
+| design | p99 in ms, for each 10 s from 30 s | moves done by 100 s |
+|---|---|---|
+| a group's movers copy in turn, at 64 MiB/s each | 188, 178, 211, 2,163, 426, 274, 197, 172, 193 | 3 |
+| they copy together, at 96 MiB/s from each machine | 182, 582, 328, 207, 184, 199, 195, 256, 307 | 10 |
+
+In the second run the audit passed, and all fifteen moved. Each was serving 0.6 to 3.5 s after its old machine was shut out. Its first window is the copy, which took the old machines to 227 MB/s of the 250 that they can send.
