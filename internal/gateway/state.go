@@ -13,9 +13,6 @@ const (
 	yieldedBit   = 128
 )
 
-// StateSize is the size of an encoded State.
-const StateSize = 91
-
 // State is what a client must remember through a reboot, beside its writes.
 //
 //	| version 1 | cluster 16 | commit 8 | finished 16 |

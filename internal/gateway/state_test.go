@@ -19,7 +19,7 @@ const goldenState = "01" + "01000000000000000000000000000000" + "020000000000000
 
 func TestStateFormat(t *testing.T) {
 	b := sampleState.Append(nil)
-	if hex.EncodeToString(b) != goldenState || len(b) != StateSize {
+	if hex.EncodeToString(b) != goldenState || len(b) != 91 {
 		t.Fatalf("encoded as %x", b)
 	}
 	if got, err := DecodeState(b); got != sampleState || err != nil {

@@ -40,9 +40,6 @@ func (c *Conn) Receive() (Packet, error) {
 	}
 }
 
-// Buffered reports whether Receive has bytes without reading.
-func (c *Conn) Buffered() bool { return len(c.unread) > 0 }
-
 // Ask sends a packet, and requires that the next one accepts it and has this type.
 func (c *Conn) Ask(packet []byte, answer mqtt.Type) (Packet, error) {
 	if _, err := c.Write(packet); err != nil {

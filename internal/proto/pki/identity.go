@@ -94,16 +94,6 @@ func (id Identity) ReplicaIndex() (int, bool) {
 	return index, err == nil && id.Role == RoleReplica && id.Name == ReplicaNameIn(id.Group, index)
 }
 
-// Allows reports whether id may use a topic, or every topic under a prefix.
-func (id Identity) Allows(topic string) bool {
-	for _, prefix := range id.Topics {
-		if strings.HasPrefix(topic, prefix) {
-			return true
-		}
-	}
-	return len(id.Topics) == 0
-}
-
 // CheckName reports why name cannot name a credential, if it cannot.
 func CheckName(name string) error {
 	switch {

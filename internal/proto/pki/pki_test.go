@@ -178,15 +178,6 @@ func TestInvalidIdentitiesAreNotIssued(t *testing.T) {
 	}
 }
 
-func TestAllows(t *testing.T) {
-	narrow := Identity{Topics: []string{"meters/7/", "alarms"}}
-	for topic, want := range map[string]bool{"meters/7/kwh": true, "alarms": true, "meters/70": false, "meters/": false, "": false} {
-		if narrow.Allows(topic) != want || !(Identity{}).Allows(topic) {
-			t.Errorf("Allows(%q) is wrong", topic)
-		}
-	}
-}
-
 func TestDrillMarkComesFromTheAuthority(t *testing.T) {
 	for _, mark := range []bool{false, true} {
 		made, err := NewAuthority(mark)

@@ -161,9 +161,6 @@ type Revocation struct {
 	IssuedBefore uint64 // Unix nanoseconds
 }
 
-// MaxRevocations bounds the list of one Revoked frame.
-const MaxRevocations = 1 << 17
-
 // Revoked tells an edge of revocations. They only ever grow, so an edge keeps
 // the highest time it has heard for each key. A replica sends all that it
 // knows before its first State with Serving set.
