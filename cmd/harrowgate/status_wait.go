@@ -79,11 +79,13 @@ func (op *operator) awaitSound(ctx context.Context, except []string) (clusterSta
 				continue
 			}
 			p = nil
-		} else if p = nil; unsound == nil {
+		} else if unsound == nil {
 			p, unsound = op.probe(ctx)
 			if unsound == nil {
 				continue
 			}
+		} else {
+			p = nil
 		}
 		if late || ctx.Err() != nil {
 			return status, unsound

@@ -119,7 +119,8 @@ func (a *account) chargeCommand(now time.Duration, r *summary, admitted wire.Non
 	wait = a.requests.excess(now)
 	if wait > 0 {
 		a.offend(now, Babbling)
-	} else if wait = a.joins.excess(now); joins && wait > 0 {
+	} else if owed := a.joins.excess(now); joins && owed > 0 {
+		wait = owed
 		a.offend(now, a.joinCause(now))
 	} else {
 		a.requests.charge(now, commandCost)

@@ -201,8 +201,11 @@ func (r *revocations) decode(d *flat.Decoder, format wire.Format) {
 		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1, format >= wire.Format2}
 		if format < wire.Format2 {
 			r.names = append(r.names, string(text(d)))
-		} else if v.Commit = wire.Commit(d.Uint()); v.Commit <= r.newest {
-			d.Fail("the revocation at commit %d is out of order", v.Commit)
+		} else {
+			v.Commit = wire.Commit(d.Uint())
+			if v.Commit <= r.newest {
+				d.Fail("the revocation at commit %d is out of order", v.Commit)
+			}
 		}
 		r.add(v)
 	}

@@ -58,9 +58,12 @@ func (s *Scheduler) startPasses() {
 	for class := range classes {
 		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] && (class != far || s.config.Allowance.Affords()) {
 			batch, c := s.ready[class], &convoy{}
-			if class != far {
+			if class == far {
+				batch, c = s.takeConvoy()
+			} else {
 				s.ready[class] = nil
-			} else if batch, c = s.takeConvoy(); c == nil {
+			}
+			if c == nil {
 				break
 			}
 			s.pass(class, batch, c)

@@ -101,7 +101,10 @@ func (g *gateway) restore(c change) {
 	g.mu.Unlock()
 	if o.Action.CutsPower() {
 		g.powerOn()
-	} else if g.down--; g.down == 0 {
+		return
+	}
+	g.down--
+	if g.down == 0 {
 		g.link.SetDown(false)
 		natTimeout := o.Action == scenario.Outage && o.Begin == o.End
 		if running != nil && !natTimeout {
