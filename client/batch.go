@@ -1,0 +1,88 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Record is one write that took effect.
+type Record struct {
+	Commit     uint64
+	Topic      string
+	Offset     uint64
+	Credential string
+	Session    uint64
+	Request    uint64
+	Payload    []byte
+	// Time is when the cluster logged it, to the millisecond. It falls from one record
+	// to the next only when most replicas' clocks are set back. It is zero for a record
+	// from before cluster format 2.
+	Time time.Time
+	// Tag is the [Write.Tag].
+	Tag uint64
+}
+
+// A Batch is a run of one group's records in commit order. Its slices, payloads included,
+// are valid until the next call of [Consumer.Next].
+type Batch struct {
+	Records []Record
+	// Group is the group that the records and Through are of, and Groups how many there are.
+	// Commit numbers and offsets count within a group.
+	Group, Groups int
+	// Cursor is the place after this batch. It holds Cluster, and every group's Through.
+	Cursor Cursor
+	// Through is the position after this batch: no matching record at or below
+	// it remains to be read.
+	Through uint64
+	// Cluster identifies the cluster in which Through has its meaning.
+	Cluster string
+	// CaughtUp reports that Through is the end of the log, as a quorum has just
+	// confirmed. Every write acknowledged before the first Next is at or below it.
+	// With several groups it speaks of Cursor: each has confirmed its end since the last
+	// batch that said so. Awaited lists those that have yet to.
+	CaughtUp bool
+	Awaited  []int
+	// Released says that records of the prefix are gone which this consumer was not given.
+	// They were released before it began at the oldest retained record, or an operator has
+	// discarded a part of its prefix, or [ConsumerConfig.SkipReleased] has passed over them.
+	Released bool
+	// Rewound tells a consumer that goes by its name that the cluster was restored or
+	// salvaged, and has lost its position. It has gone back to the one that the cluster
+	// has for that name, so records may repeat, and some that it has read may be gone.
+	Rewound bool
+	// Hint is advice for a person, if the prefix has matched nothing and looks mistaken.
+	Hint string
+}
+
+// decodeRecords allocates once: all topics and names share one string.
+func decodeRecords(records []Record, m *wire.Delivery) ([]Record, error) {
+	var names strings.Builder
+	names.Grow(min(int(m.Count)*32, len(m.Data)))
+	intern := func(b []byte) string {
+		names.Write(b)
+		return names.String()[names.Len()-len(b):]
+	}
+	var r wire.Record
+	var stamp int64
+	var at time.Time
+	for data := m.Data; len(data) > 0; {
+		var err error
+		if data, err = r.NextStamped(data); err != nil {
+			return nil, err
+		}
+		if r.Time != stamp {
+			stamp, at = r.Time, time.Unix(0, r.Time)
+		}
+		records = append(records, Record{
+			Commit: uint64(r.Commit), Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
+			Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Time: at, Tag: r.Tag,
+		})
+	}
+	if len(records) != int(m.Count) {
+		return nil, fmt.Errorf("%w: %d records where %d were announced", wire.ErrMalformed, len(records), m.Count)
+	}
+	return records, nil
+}

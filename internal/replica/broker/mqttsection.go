@@ -1,0 +1,59 @@
+package broker
+
+import (
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// mqttSection is the MQTT sessions in a checkpoint.
+//
+//	| horizon | records | sessions, least recently used first |
+//	session: | key 16 | client 8 | nonce 16 | connection | horizon | number | refused | used |
+//	         | persistent | fences | the wire.MQTTSession |
+var mqttSection = section{
+	name: "mqtt", since: wire.Format3,
+	capture: func(b *Broker) image {
+		horizon, records := b.mqtt.horizon, b.mqtt.records
+		if b.mqtt.table.Len() == 0 && horizon == 0 && records == 0 {
+			return image{}
+		}
+		view := b.mqtt.table.Freeze()
+		return image{release: view.Release, write: func(e *flat.Encoder) {
+			e.Uints(uint64(horizon), records, uint64(view.Len()))
+			var part []byte
+			for key, s := range view.All() {
+				e.Raw(key[:])
+				e.Word(s.client)
+				e.Raw(s.nonce[:])
+				e.Uints(uint64(s.connection), uint64(s.horizon), s.number, uint64(s.refused), uint64(s.used))
+				e.Bool(s.persistent)
+				e.Bool(s.fences)
+				part = s.Append(part[:0])
+				e.Bytes(part)
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		m := &b.mqtt
+		m.horizon, m.records = wire.SessionID(d.Uint()), d.Uint()
+		for range d.List("MQTT sessions", MaxMQTTSessions+1) {
+			key := d.Key()
+			s := mqttSession{
+				client: d.Word(), nonce: d.Key(), connection: wire.SessionID(d.Uint()), horizon: wire.SessionID(d.Uint()), number: d.Uint(),
+				refused: uint16(d.AtMost("refusals", math.MaxUint16)), used: time.Duration(bounded(d)), persistent: d.Bool(), fences: d.Bool(),
+			}
+			if s.Decode(d.Bytes("an MQTT session", math.MaxUint16)) != nil || m.table.Find(&key) != 0 {
+				d.Fail("an MQTT session is malformed, or appears twice")
+				return
+			}
+			ref, added := m.table.Add(&key)
+			*added = s
+			if s.pinned() {
+				m.table.SetAside(ref)
+			}
+		}
+	},
+}
