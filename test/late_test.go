@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -216,4 +217,36 @@ func TestOperatorGivesBackPositionsAndTopics(t *testing.T) {
 	if out := c.command(argv("topics")); strings.Contains(out, "junk") || !strings.Contains(out, "meter") {
 		t.Errorf("the topics are:\n%s", out)
 	}
+}
+
+// A worker's first frames may lie unread at a frozen edge, until long after its successor has begun.
+func TestOpenThatLayUnreadFencesNoLaterWorker(t *testing.T) {
+	onOneGroupAndOnThree(t, func(_ *testing.T, c *cluster, groups []int) {
+		credential := c.issue("billing", pki.RoleConsumer)
+		for _, group := range groups {
+			connect := func() *gateway {
+				g := &gateway{cluster: c, credential: credential}
+				g.connectSpeaking(0, []string{"harrowgate/3"})
+				c.t.Cleanup(func() { _ = g.conn.Close() })
+				return g
+			}
+			ask := func(g *gateway, op wire.PositionOp, holder uint64) wire.Result {
+				if len(groups) > 1 {
+					g.send(&wire.Choose{Index: uint8(group), Count: uint8(len(groups))})
+				}
+				g.send(&wire.Position{ID: 1, Op: op, Name: []byte("billing"), Made: wire.MadeWhenever, Claim: wire.Claim{Share: wire.Share{Count: 2}, Holder: holder}})
+				var answer wire.Positioned
+				c.must(g.receive(localtest.Patience, wire.TypePositioned, answer.Decode))
+				return answer.Result
+			}
+			earlier, later := connect(), connect()
+			got := []wire.Result{
+				ask(later, wire.PositionOpen, 2), ask(earlier, wire.PositionOpen, 1), ask(later, wire.PositionAdvance, 2),
+				ask(earlier, wire.PositionOpen, 1), ask(later, wire.PositionAdvance, 2), // a worker that is still there means it
+			}
+			if want := []wire.Result{wire.OK, wire.RetryLater, wire.OK, wire.OK, wire.Fenced}; !slices.Equal(got, want) {
+				c.t.Errorf("group %d answered %v, want %v", group, got, want)
+			}
+		}
+	})
 }

@@ -50,7 +50,7 @@ func (c *Core) tellGroups(now time.Duration, conn *Conn, asker Asker, problem st
 	c.disconnect(now, conn, forbidden("this cluster has %d groups, and %s", c.groupCount(), problem))
 }
 
-// OpenGuest is Open on GuestTerms. knew is what the uplink had heard when the client chose this group.
+// OpenGuest is Open on GuestTerms. knew is what the uplink had heard when the client connected.
 func (c *Core) OpenGuest(now time.Duration, identity Identity, knew wire.Commit, closer Closer) (*Conn, *wire.Error) {
 	conn, refusal := c.Open(now, identity, GuestTerms, closer)
 	if refusal == nil {

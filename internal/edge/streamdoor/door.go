@@ -67,6 +67,7 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	identity, err := hub.Identify(conn)
 	st := &stream{door: d, identity: identity, tls: conn, accepted: accepted}
 	st.readFirstGroup()
+	st.invite()
 	if err == nil {
 		st.socket, err = newSocket(accepted.TCPConn, st.end)
 	}

@@ -15,13 +15,24 @@ func (st *stream) readFirstGroup() {
 	}
 }
 
-// choose prepares a consumer's stream for the group that it has chosen.
-func (st *stream) choose(index int) {
-	group := st.door.groups[index]
-	var guest *groups.Guest
-	if index != st.door.home {
-		guest = group.Guest(st.identity, visitor{st})
+// invite makes a consumer a guest of every other group before it is greeted. A guest
+// notes how far its group's log has come, and the choice may lie unread for long.
+func (st *stream) invite() {
+	if st.identity.Role == edge.Gateway || len(st.door.groups) == 1 {
+		return
 	}
+	st.invited = make([]*groups.Guest, len(st.door.groups))
+	for index, group := range st.door.groups {
+		if index != st.door.home {
+			st.invited[index] = group.Guest(st.identity, visitor{st})
+		}
+	}
+}
+
+// choose prepares a consumer's stream for the group that it has chosen. A connection chooses once.
+func (st *stream) choose(index int) {
+	group, guest := st.door.groups[index], st.invited[index]
+	st.invited = nil
 	st.door.hub.Lock()
 	st.relay, st.guest = group.Relay, guest
 	st.door.hub.Unlock()

@@ -43,10 +43,11 @@ type stream struct {
 	refused atomic.Bool
 	ended   atomic.Bool
 
-	relay  *reading.Relay // of the group that it reads
-	guest  *groups.Guest  // in that group, unless it is the home
-	reads  *reads.Client  // made at the first read, with the hub locked
-	served atomic.Int32   // useful answers since then, or since the last read
+	relay   *reading.Relay  // of the group that it reads
+	guest   *groups.Guest   // in that group, unless it is the home
+	invited []*groups.Guest // by group, until a consumer has chosen one
+	reads   *reads.Client   // made at the first read, with the hub locked
+	served  atomic.Int32    // useful answers since then, or since the last read
 }
 
 // takePause returns how long the reader should leave the stream alone.
