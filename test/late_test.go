@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -246,6 +247,49 @@ func TestOpenThatLayUnreadFencesNoLaterWorker(t *testing.T) {
 			}
 			if want := []wire.Result{wire.OK, wire.RetryLater, wire.OK, wire.OK, wire.Fenced}; !slices.Equal(got, want) {
 				c.t.Errorf("group %d answered %v, want %v", group, got, want)
+			}
+		}
+	})
+}
+
+// A heldConn passes on its first write, which is a ClientHello, and keeps the others.
+type heldConn struct {
+	net.Conn
+	began bool
+	held  []byte
+}
+
+func (h *heldConn) Write(p []byte) (int, error) {
+	if h.began {
+		h.held = append(h.held, p...)
+		return len(p), nil
+	}
+	h.began = true
+	return h.Conn.Write(p)
+}
+
+// In TLS 1.3 a caller sends its request with the end of the handshake, and both may lie unread.
+func TestDeleteThatLayUnreadWithItsHandshakeSparesALaterPosition(t *testing.T) {
+	onOneGroupAndOnThree(t, func(_ *testing.T, c *cluster, groups []int) {
+		reader := c.issue("reader", pki.RoleConsumer)
+		address := strings.TrimPrefix(c.HTTP()[0], "https://")
+		socket, err := net.Dial("tcp", address)
+		c.must(err)
+		defer socket.Close()
+		link := &heldConn{Conn: socket}
+		conn := tls.Client(link, reader.ClientTLS(pki.RoleEdge))
+		_, err = fmt.Fprintf(conn, "DELETE /v1/positions/billing HTTP/1.1\r\nHost: %s\r\n\r\n", address)
+		c.must(err)
+
+		c.positionSucceeds(reader, 0, http.MethodPost, "billing?cursor=0")
+		_, err = socket.Write(link.held)
+		c.must(err)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		c.must(err)
+		c.must(response.Body.Close())
+		for _, group := range groups {
+			if left := c.positionsIn(group, "billing"); response.StatusCode != http.StatusServiceUnavailable || len(left) != 1 {
+				c.t.Errorf("the late delete gave %d, and left %v in group %d", response.StatusCode, left, group)
 			}
 		}
 	})

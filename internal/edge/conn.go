@@ -108,6 +108,9 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 	return conn, nil
 }
 
+// Backdate says that the client may have sent requests since the uplink had heard of a commit number.
+func (conn *Conn) Backdate(knew wire.Commit) { conn.knew = min(conn.knew, knew) }
+
 // Visit is Open for a door without connections, which calls it for each request.
 // It returns the same Conn to the same certificate, until that has been silent
 // for terms.Silence. The door keeps nothing, and never calls Closed. key is that of the name.

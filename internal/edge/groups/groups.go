@@ -42,6 +42,21 @@ func (s Set) CertificateTime() time.Time {
 	return s[max(0, slices.IndexFunc(s, Group.heard))].Hub.CertificateTime()
 }
 
+// Heard returns the highest commit number that the edge has heard of in each group. No hub may be locked.
+func (s Set) Heard() []wire.Commit {
+	heard := make([]wire.Commit, len(s))
+	for i, g := range s {
+		heard[i] = g.lastHeard()
+	}
+	return heard
+}
+
+func (g Group) lastHeard() wire.Commit {
+	g.Hub.Lock()
+	defer g.Hub.Unlock()
+	return g.Hub.Core.Uplink.Heard()
+}
+
 // Behind reports that requests are waiting for the edge's processors.
 func (s Set) Behind() bool {
 	return slices.ContainsFunc(s, func(g Group) bool { return g.Hub.Behind() })
@@ -63,9 +78,12 @@ type Guest struct {
 // Guest returns a guest that has yet to enter. closer is called, with the group's hub
 // locked, if that group's core ends the connection.
 func (g Group) Guest(identity edge.Identity, closer edge.Closer) *Guest {
-	g.Hub.Lock()
-	defer g.Hub.Unlock()
-	return &Guest{hub: g.Hub, identity: identity, knew: g.Hub.Core.Uplink.Heard(), closer: closer}
+	return g.GuestSince(identity, g.lastHeard(), closer)
+}
+
+// GuestSince is Guest for a client that may have sent requests since the edge had heard of a commit number.
+func (g Group) GuestSince(identity edge.Identity, knew wire.Commit, closer edge.Closer) *Guest {
+	return &Guest{hub: g.Hub, identity: identity, knew: knew, closer: closer}
 }
 
 // Enter must succeed before a read, so that a revocation in the group that is read

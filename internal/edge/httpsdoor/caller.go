@@ -24,6 +24,7 @@ type caller struct {
 	door       *Door
 	hub        *hub.Hub        // of its home group
 	guests     []*groups.Guest // in each group that it reads; nil for its home
+	heard      []wire.Commit   // by group, before its handshake
 	tls        *tls.Conn
 	socket     *gatherer
 	identity   edge.Identity
@@ -34,8 +35,8 @@ type caller struct {
 }
 
 // newCaller counts a connection against its credential before its first call.
-func (d *Door) newCaller(conn *tls.Conn) *caller {
-	c := &caller{door: d, tls: conn, answers: make(chan wire.Message, 1)}
+func (d *Door) newCaller(conn *tls.Conn, heard []wire.Commit) *caller {
+	c := &caller{door: d, tls: conn, heard: heard, answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
 	c.hub, c.guests = d.Groups[d.Groups.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
 	socket := conn.NetConn().(*accept.Socket)
@@ -80,12 +81,15 @@ func (c *caller) open() {
 	if c.refusal == nil {
 		h := c.hub
 		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
+		if refusal == nil {
+			conn.Backdate(c.heard[h.Core.Group().Index])
+		}
 		h.Unlock()
 		if refusal == nil {
 			c.conn = conn
 			for i, group := range c.door.Groups[:len(c.guests)] {
 				if group.Hub != h && (c.identity.Role != edge.Gateway || len(c.identity.Follow) > 0) {
-					c.guests[i] = group.Guest(c.identity, c)
+					c.guests[i] = group.GuestSince(c.identity, c.heard[i], c)
 				}
 			}
 			return

@@ -14,6 +14,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -54,7 +55,8 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			first.Workers.Add(1)
-			c := d.newCaller(conn.(*tls.Conn))
+			heard, _ := shaken.heard.LoadAndDelete(conn)
+			c := d.newCaller(conn.(*tls.Conn), heard.([]wire.Commit))
 			callers.Store(conn, c)
 			return context.WithValue(ctx, callerKey{}, c)
 		},
@@ -73,7 +75,13 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 	config.NextProtos = []string{"http/1.1"}
 	var accepting sync.WaitGroup
 	defer accepting.Wait()
-	accepting.Go(func() { d.Acceptor.Serve(ctx, l, config, shaken.offer) })
+	accepting.Go(func() {
+		d.Acceptor.ServeEach(ctx, l, config, func() accept.Admit {
+			// The first call may be sent as soon as the handshake is answered, and lie unread with its end.
+			heard := d.Groups.Heard()
+			return func(conn *tls.Conn, socket *accept.Socket) { shaken.offer(conn, socket, heard) }
+		})
+	})
 
 	err := web.Serve(shaken)
 	callers.Range(func(conn, _ any) bool {
@@ -90,10 +98,12 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 type shakenListener struct {
 	net.Listener
 	conns chan net.Conn
+	heard sync.Map // for each of those, what groups.Set.Heard gave before its handshake
 	done  <-chan struct{}
 }
 
-func (l *shakenListener) offer(conn *tls.Conn, socket *accept.Socket) {
+func (l *shakenListener) offer(conn *tls.Conn, socket *accept.Socket, heard []wire.Commit) {
+	l.heard.Store(conn, heard)
 	select {
 	case l.conns <- conn:
 	case <-l.done:

@@ -48,7 +48,7 @@ func (e *episode) runElsewhere(r *local.Replica) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
+	defer func() { _ = log.Close() }()
 	old := exec.CommandContext(e.ctx, e.Binary, "replica", "--dir", dir)
 	old.Stderr = log
 	return old, old.Start()
