@@ -41,7 +41,7 @@ func (r *Replica) catchUp() {
 	case r.transfer.active || r.backlogged():
 	case r.log.head().Op == 0 && r.peers[r.cfg.primaryOf(r.meta.View)].Checkpoint > 0:
 		r.startTransfer(2 * r.cfg.Heartbeat) // it has just started, and has yet to hear from every peer
-	case needed && r.member() && lacks > r.cfg.CheckpointBytes && !b.skipped && r.offersCheckpoint(r.cfg.primaryOf(r.meta.View)):
+	case needed && r.member() && !r.holdsUnproved() && lacks > r.cfg.CheckpointBytes && !b.skipped && r.offersCheckpoint(r.cfg.primaryOf(r.meta.View)):
 		// A checkpoint ends the wait sooner. The entries before it are fetched afterwards.
 		r.startTransfer(0)
 		b.skipped, r.transfer.optional = true, true
@@ -52,6 +52,10 @@ func (r *Replica) catchUp() {
 		})
 	}
 }
+
+// holdsUnproved reports whether the log ends in entries that may or may not be the primary's. A checkpoint
+// would take their place, and this replica may be the last of the quorum that committed them.
+func (r *Replica) holdsUnproved() bool { return r.log.head().Op > max(r.backup.match, r.commit) }
 
 // offersCheckpoint reports whether a peer could send a checkpoint that this replica has yet to reach.
 func (r *Replica) offersCheckpoint(i int) bool {
@@ -105,11 +109,17 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 	}
 	r.learnCommit(m.Commit)
 	switch p := &r.peers[from]; {
+	case len(m.Entries) > 0 && m.From == b.probe && m.From > b.match && b.match+1 < p.Keep:
+		r.startTransfer(0) // this log parts from the primary's among the entries that are released
 	case len(m.Entries) > 0:
 		r.counts.CatchUps++
 	case m.From <= b.match:
-	case asked && m.From < p.Keep && m.From <= p.Checkpoint:
+	case asked && m.From < p.Keep && m.From <= p.Checkpoint && r.log.head().Op < p.Keep:
 		r.startTransfer(0)
+	case asked && m.From < p.Keep && m.From <= p.Checkpoint:
+		// The source's oldest entry would prove all before it, and those after it are still needed.
+		b.probe, b.probed = p.Keep, r.now
+		r.host.Send(from, &Fetch{From: b.probe, Through: b.probe})
 	case m.From <= r.log.head().Op && (m.From == b.probe || asked && r.now-b.probed > r.timeout()):
 		// This replica may hold the only good copy of what the source lacks.
 		// The entry after it would prove that copy.

@@ -183,8 +183,8 @@ func (r *Replica) rejectReceived() {
 }
 
 // moveTo makes a received checkpoint the head of the log. Entries not known to
-// be committed go, acknowledged or not: this log lacks the checkpoint's entry,
-// so a quorum of others holds it and all before it.
+// be committed go, acknowledged or not. So a transfer begins only once none of them
+// can be needed: see holdsUnproved.
 func (r *Replica) moveTo(at Header, install func()) {
 	t, w := &r.transfer, &r.writer
 	if at.Op <= r.commit || r.log.holds(at.Op) && r.log.at(at.Op).Sum == at.Sum {
