@@ -172,6 +172,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 			asker = nil // a door does not guard what it throttles against copies from elsewhere
 		}
 		c.admission.heardFromApplicant(now, conn, r, asker)
+		cred.redirect(conn, r, asker)
 		return out
 	case c.commands.adopt(conn, r, asker), cred.straggles(conn, r):
 		c.stats.RetriesDropped++

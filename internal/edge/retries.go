@@ -118,6 +118,18 @@ func (cs *commands) adopt(conn *Conn, r *Request, asker Asker) bool {
 	return true
 }
 
+// redirect has the answer to the credential's latest command go to the asker of its repeat, unless that is nil.
+// The first datagram's way back may have closed meanwhile: its gateway may have new keys, or another address.
+func (cred *credential) redirect(conn *Conn, r *Request, asker Asker) {
+	cmd := cred.latest
+	if asker == nil || cmd == nil || cmd.conn != conn || !conn.terms.Pipelined || r.writes == 0 {
+		return
+	}
+	if cmd.first+wire.RequestNum(cmd.writes) == r.first+wire.RequestNum(r.writes) {
+		cmd.asker = asker
+	}
+}
+
 // straggles reports whether r has writes of an earlier session than those that wait in the
 // queue from its connection. Its client has moved on, or will repeat it once those have gone.
 func (cred *credential) straggles(conn *Conn, r *Request) bool {
