@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // These stories are of brief faults whose effects must not last.
@@ -169,5 +170,51 @@ func TestReplicaThatIsFrozenAsItStartsKnowsTheDate(t *testing.T) {
 		m.resume()
 		w.runFor(time.Second)
 		w.expect(w.wall().Sub(m.node.Date()).Abs() < 10*ms, "it had the true date")
+	})
+}
+
+// The edge drops the repeat, since it holds the write. A reply to the first datagram would be under the old keys.
+func TestHeldWriteIsAnsweredUnderTheNewTicket(t *testing.T) {
+	p := calmPlan()
+	p.ClockRate = 1
+	script(t, p, func(w *World, cast []*machine) {
+		w.air.calm = true
+		d := w.devices[0]
+		w.runFor(15 * time.Second)
+		w.put()
+		for _, m := range cast {
+			m.stalledTil = w.now + 300*ms
+		}
+		wr, tickets := d.write(topics[0]), w.edges[0].desk.Tickets
+		w.runFor(100 * ms)
+		d.core.DoubtTicket(d.now())
+		d.drive()
+		w.until("the write had run", func() bool { return wr.commit != 0 })
+		w.expect(w.edges[0].desk.Tickets > tickets, "the gateway had a new ticket")
+		w.runFor(20 * ms)
+		w.expect(wr.told, "it had the answer")
+	})
+}
+
+// It was one of the quorum for its last entries, and cannot tell that they are committed.
+func TestLaggardKeepsItsLastEntriesWhenItTakesACheckpoint(t *testing.T) {
+	p := busyPlan()
+	p.VSR.CheckpointBytes = 32 << 10
+	script(t, p, func(w *World, cast []*machine) {
+		behind := cast[4]
+		w.feed(4)
+		w.until("it held an entry that was not yet committed", func() bool { s := behind.node.Status(); return s.Synced > s.Commit })
+		w.isolate(behind.index)
+		w.runFor(2 * time.Second)
+		w.expect(cast[0].node.Handover(cast[3].index) == nil, "the handover began")
+		w.runFor(time.Second)
+		w.isolate(cast[1].index, cast[2].index)
+		w.network.intercept = func(_, to int, m vsr.Message) bool {
+			_, fetched := m.(*vsr.Fetched)
+			return fetched && to == behind.index
+		}
+		w.runFor(300 * ms)
+		w.network.intercept = nil
+		w.until("it had taken a checkpoint", func() bool { return behind.node.Status().Transfers > 0 })
 	})
 }

@@ -63,6 +63,7 @@ type watchedDisk struct {
 	*store.Store
 	m        *machine
 	received vsr.Header
+	appended []vsr.Header // by this run, and not truncated since
 }
 
 func (d *watchedDisk) SaveMeta(meta vsr.Meta) error {
@@ -79,8 +80,22 @@ func (d *watchedDisk) Append(entries []vsr.Entry) error {
 		d.m.requireSaved(e.View, "stored an entry")
 		// After an error the next run may still find the entry, and sync it.
 		d.m.synced[e.Sum] = true
+		d.appended = append(d.appended, e.Header)
 	}
 	return err
+}
+
+// Truncate must drop no entry that is committed and retained. The others who synced it may have lost their disks.
+func (d *watchedDisk) Truncate(head vsr.Header) error {
+	o := d.m.w.oracle
+	for n := len(d.appended); n > 0 && d.appended[n-1].Op > head.Op; n-- {
+		e := d.appended[n-1]
+		if int(e.Op) <= len(o.log) && o.log[e.Op-1].sum == e.Sum && e.Op >= o.firstRetained() && o.lost == nil {
+			d.m.w.failf("P1: replica %d gave up op %d, which is committed", d.m.index, e.Op)
+		}
+		d.appended = d.appended[:n-1]
+	}
+	return d.Store.Truncate(head)
 }
 
 func (d *watchedDisk) ReadReceived(load func(io.Reader) error) (_ vsr.Header, err error) {

@@ -235,6 +235,18 @@ var bugs = []bug{
 		"wasStale := c.ran < readingSpan &&", "wasStale := false &&",
 	},
 	{
+		"a laggard gives up its last entries for a short cut", "internal/replica/vsr/catchup.go",
+		" && !r.holdsUnproved()", "",
+	},
+	{
+		"a laggard gives up retained entries because earlier ones are released", "internal/replica/vsr/catchup.go",
+		" && r.log.head().Op < p.Keep:", ":",
+	},
+	{
+		"a held write is answered only on its first datagram", "internal/edge/core.go",
+		"		cred.redirect(conn, r, asker)\n", "",
+	},
+	{
 		"an edge passes on its first reading of the clock", "internal/edge/uplink/clock.go",
 		" && c.readAt-c.confirmedAt >= vouchAfter", "",
 	},
