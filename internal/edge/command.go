@@ -74,7 +74,8 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 	if r.ousts {
 		cmd.heard = conn.knew // it may have lain unread since then, while its client went elsewhere
 	}
-	if cred.pending++; r.writes > 0 {
+	cred.pending++
+	if r.writes > 0 {
 		cred.latest = cmd
 	}
 	cred.pendingBytes += cmd.size
@@ -86,11 +87,13 @@ func (cs *commands) finish(cmd *command) {
 	cs.stopWaiting(cmd)
 	cred := cmd.conn.credential
 	cred.inFlight.clear(cmd.slots)
-	if cred.pending--; cred.latest == cmd {
+	cred.pending--
+	if cred.latest == cmd {
 		cred.latest = nil
 	}
 	cred.pendingBytes -= cmd.size
-	if *cmd = (command{}); len(cs.spare) < maxSpareCommands {
+	*cmd = (command{})
+	if len(cs.spare) < maxSpareCommands {
 		cs.spare = append(cs.spare, cmd)
 	}
 }

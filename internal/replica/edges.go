@@ -119,7 +119,8 @@ func (n *Node) announceRegularly() {
 func (n *Node) announce() {
 	s := &n.edges
 	s.told, s.due, s.turn = n.role(), n.host.Now()+stateEvery, s.turn+1
-	if s.leaderless = false; n.term == nil {
+	s.leaderless = false
+	if n.term == nil {
 		status := n.vsr.Status()
 		s.leaderless = status.Primary < 0 || status.Unheard > vouchFor
 	}

@@ -130,7 +130,8 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 		}
 	}, func() {
 		k := &t.keeper
-		switch *k = s.keeper; {
+		*k = s.keeper
+		switch {
 		case n.term != t:
 		case err != nil: // replication mends a hole, and the floor may have passed the stretch
 			again()
@@ -138,7 +139,8 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 			k.busy = true
 			n.counts.KeptCopied += uint64(s.copied)
 			n.commit(sender{numbers: len(s.remains)}, commands, func(_ wire.Commit, err error) {
-				if k.busy = false; err != nil {
+				k.busy = false
+				if err != nil {
 					again()
 				}
 			})
@@ -196,7 +198,8 @@ func (s *keepStep) survey() (fits bool, err error) {
 		}
 		unread, examined = unread+int64(len(r.Records)), examined+int64(r.Examined)
 	}
-	if fits = float64(unread)*float64(length) <= surveyDoubt*float64(s.room)*float64(examined); fits {
+	fits = float64(unread)*float64(length) <= surveyDoubt*float64(s.room)*float64(examined)
+	if fits {
 		s.surveyed = end
 	}
 	return fits, nil

@@ -93,7 +93,8 @@ func (st *stream) Close(reason *wire.Error) {
 
 func (st *stream) stage(m wire.Message, last bool) {
 	if d := st.door; st.outlet.stage(st, m, last) {
-		if d.staged = append(d.staged, st.outlet); len(d.staged) == 1 {
+		d.staged = append(d.staged, st.outlet)
+		if len(d.staged) == 1 {
 			d.hub.Flush(d)
 		}
 	}

@@ -19,10 +19,12 @@ type answer struct {
 }
 
 func (a *answer) decode(frame wire.Frame) error {
-	if a.frameType = 0; frame == nil {
+	a.frameType = 0
+	if frame == nil {
 		return nil
 	}
-	switch a.frameType = frame.Type(); a.frameType {
+	a.frameType = frame.Type()
+	switch a.frameType {
 	case wire.TypeAnswer:
 		return a.session.Decode(frame.Body())
 	case wire.TypePositioned:
@@ -53,7 +55,8 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		var message wire.Message
 		switch a := &u.answers[j]; a.frameType {
 		case wire.TypeAnswer:
-			if message = &a.session; b.class != ProbeClass {
+			message = &a.session
+			if b.class != ProbeClass {
 				u.cluster.commit = max(u.cluster.commit, a.session.Commit)
 			}
 		case wire.TypePositioned:

@@ -125,7 +125,8 @@ const (
 // Outlook also returns how long no primary has been heard.
 func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 	cl := &u.cluster
-	if silence = now - cl.primaryHeard; silence <= doubtAfter {
+	silence = now - cl.primaryHeard
+	if silence <= doubtAfter {
 		return AsGood, silence
 	}
 	for i := range cl.replicas {

@@ -77,7 +77,8 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 		}
 		o.w.count("write: known by receipt", 1)
 	case gateway.Refused:
-		if wr.not = true; wr.commit != 0 {
+		wr.not = true
+		if wr.commit != 0 {
 			o.w.failf("P7: write %d was reported as refused, and took effect at %d", wr.index, wr.commit)
 		}
 		o.w.count("write: refused", 1)

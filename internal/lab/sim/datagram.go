@@ -52,7 +52,8 @@ func (w *World) unix() uint32 {
 // startAir plays the replicas' part, and makes trouble.
 func (w *World) startAir() {
 	a := &w.air
-	if a.ring = (&seal.Ring{Cluster: clusterID}); w.plan.ClockRate == 0 {
+	a.ring = (&seal.Ring{Cluster: clusterID})
+	if w.plan.ClockRate == 0 {
 		return
 	}
 	w.self.every(50*ms, func() {
@@ -133,7 +134,8 @@ func (e *edgeHost) carry(r *request) {
 		id := r.bytes[3+binary.LittleEndian.Uint16(r.bytes[1:]):]
 		e.desk.byEcho[binary.LittleEndian.Uint64(id)], r.earned = r, r.earned+len(r.bytes)
 		before := e.accepted()
-		if e.desk.Receive(run.Now(), w.unix(), &a); e.accepted() > before {
+		e.desk.Receive(run.Now(), w.unix(), &a)
+		if e.accepted() > before {
 			switch {
 			case slices.Contains(r.takenBy, run):
 				w.failf("an edge took a datagram of %s twice", r.from.cred.name)
@@ -161,7 +163,8 @@ func (e *edgeHost) sendReplies() {
 		reply, route := p.Append(nil, i, w.unix(), w.fill)
 		r := e.desk.byEcho[binary.LittleEndian.Uint64(reply[1:])]
 		d := w.devices[route.Gateway.Port()]
-		if r.returned += len(reply); d != r.from || r.returned > 3*r.earned {
+		r.returned += len(reply)
+		if d != r.from || r.returned > 3*r.earned {
 			w.failf("an edge sent device %d %d bytes for %d from device %d", d.id, r.returned, r.earned, r.from.id)
 		}
 		if f := r.tap.Frame(reply); f != nil {

@@ -88,7 +88,8 @@ func (d *device) checkTag() {
 		return
 	}
 	w, earlier := d.w, d.asksAfter
-	if d.asksAfter = nil; told == nil || told.Forgotten {
+	d.asksAfter = nil
+	if told == nil || told.Forgotten {
 		if w.plan.UpgradeBy == 0 {
 			w.failf("%s cannot learn its last tag", d.cred.name)
 		}

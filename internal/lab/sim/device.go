@@ -141,7 +141,8 @@ func (d *device) drive() {
 			d.w.oracle.finished(f.Ref.(*write), f.Outcome)
 		}
 		for action, edge := d.core.Link(now); action != route.Stay; action, edge = d.core.Link(now) {
-			if d.hangUp(edge); action == route.Dial {
+			d.hangUp(edge)
+			if action == route.Dial {
 				d.dial(edge)
 			}
 		}
@@ -164,7 +165,8 @@ func (d *device) drive() {
 func (d *device) perform(effects gateway.Effects) {
 	if effects.Save {
 		saved, outbox, times, next := d.saved, d.outbox, d.savedTimes, d.core.State()
-		if d.undo = nil; len(d.added) == 0 && !effects.GivesUp && !next.StakesMoreThan(&saved) {
+		d.undo = nil
+		if len(d.added) == 0 && !effects.GivesUp && !next.StakesMoreThan(&saved) {
 			d.undo = func() { d.saved, d.outbox, d.savedTimes = saved, outbox, times }
 		}
 		for _, queued := range d.added {

@@ -188,7 +188,8 @@ func (c *connection) send(f wire.Frame) {
 	c.w.transmit(&c.w.plan.Clients, c.server, func() {
 		if c.conn != nil && !c.ended {
 			out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
-			if c.read(out); out.Ticket {
+			c.read(out)
+			if out.Ticket {
 				c.giveTicket()
 			}
 			c.edge.flush()

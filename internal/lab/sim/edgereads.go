@@ -53,7 +53,8 @@ func (s *readSide) Send(id reads.Link, frames []byte) {
 				w.failf("an edge refused records from replica %d: %v", id.Replica, err)
 			}
 		}, down)
-		if i, s.links = len(s.links), append(s.links, &readLink{id, l}); l == nil {
+		i, s.links = len(s.links), append(s.links, &readLink{id, l})
+		if l == nil {
 			s.proc.after(w.upTo(50*ms), down)
 		}
 	}

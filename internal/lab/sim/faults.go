@@ -298,7 +298,8 @@ func (w *World) reboot() {
 }
 
 func (d *device) vanish() {
-	if d.gone = true; !d.proc.dead {
+	d.gone = true
+	if !d.proc.dead {
 		d.powerOff()
 	}
 }

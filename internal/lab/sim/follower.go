@@ -80,14 +80,16 @@ func newFollower(w *World, i int) *follower {
 
 func (f *follower) start() {
 	w, config := f.w, f.config
-	if config.After = f.position; config.Name != "" && w.chance(0.3) {
+	config.After = f.position
+	if config.Name != "" && w.chance(0.3) {
 		config.After = 0 // and it goes on from the named position
 	}
 	f.from = cmp.Or(config.After, f.named)
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
 	f.firstRead = 0
-	if f.placed = config.After > 0; f.deleting {
+	f.placed = config.After > 0
+	if f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
 		f.core.Operate(f.commit)
 	} else {
@@ -131,7 +133,8 @@ func (f *follower) mayHaveMissed() bool { return f.from < f.exposed }
 
 // lostPosition checks an entry that has deleted the named position.
 func (f *follower) lostPosition(e vsr.Entry) {
-	if f.w.count("position deleted", 1); !f.deleting && f.guarded && (f.twin == nil || !f.twin.deleting) {
+	f.w.count("position deleted", 1)
+	if !f.deleting && f.guarded && (f.twin == nil || !f.twin.deleting) {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
 	f.robbed, f.unplaced = f.robbed || !f.deleting, true
@@ -220,7 +223,8 @@ func (f *follower) drive() {
 func (f *follower) perform(track int, effects *consumer.Effects) {
 	w := f.w
 	if effects.HangUp != nil {
-		if w.count("consumer: left an edge", 1); errors.Is(effects.HangUp, consumer.ErrSlow) {
+		w.count("consumer: left an edge", 1)
+		if errors.Is(effects.HangUp, consumer.ErrSlow) {
 			w.count("consumer: took a stretch from a slow edge", 1)
 		}
 		f.hangUp(track)
@@ -248,7 +252,8 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 			}
 		}
 		conn := f.conns[track]
-		if conn.send(frame); f.deleting && !w.healed { // copies of it come much later
+		conn.send(frame)
+		if f.deleting && !w.healed { // copies of it come much later
 			for range 2 {
 				w.self.after(2*w.while(), func() { conn.send(frame) })
 			}

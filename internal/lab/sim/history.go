@@ -45,7 +45,8 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 			if s != before {
 				gaveUp[cred] = false
 			}
-			if o.learnWrites(e, s, &submit, &answer); answer.Ended {
+			o.learnWrites(e, s, &submit, &answer)
+			if answer.Ended {
 				cred.live = nil
 			}
 		default:
@@ -97,9 +98,11 @@ func (o *oracle) learnWrites(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 		s.replies = append(s.replies, reply)
 		logged := &submit.Writes[i]
 		wr := o.writes[binary.LittleEndian.Uint32(logged.Payload)]
-		if o.checkDeadline(e, wr, logged, reply); reply.Result == wire.Applied {
+		o.checkDeadline(e, wr, logged, reply)
+		if reply.Result == wire.Applied {
 			o.addRecord(e, wr, s, n, reply)
-			if wr.loggedTag = logged.Tag; logged.Tag != wr.Tag && (logged.Tag != 0 || o.w.plan.UpgradeBy == 0) {
+			wr.loggedTag = logged.Tag
+			if logged.Tag != wr.Tag && (logged.Tag != 0 || o.w.plan.UpgradeBy == 0) {
 				o.w.failf("write %d has tag %d, and its record %d", wr.index, wr.Tag, logged.Tag)
 			}
 		}

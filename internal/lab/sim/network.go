@@ -25,7 +25,8 @@ func (n *network) queue(now time.Duration, from, to int, m vsr.Message) (wait ti
 	if m.Channel() == vsr.ChannelControl || n.narrow[from] == 0 && n.narrow[to] == 0 {
 		return 0, true
 	}
-	if wait = max(n.out[from], n.in[to]) - now; wait > 2*time.Second {
+	wait = max(n.out[from], n.in[to]) - now
+	if wait > 2*time.Second {
 		return wait, false
 	}
 	size := 0

@@ -67,7 +67,8 @@ func (o *oracle) overLimit(e vsr.Entry, limits *broker.Limits, wr *write) bool {
 // scheduleUpgrade restarts a replica of an older format as one that knows the latest.
 func (m *machine) scheduleUpgrade() {
 	w := m.w
-	if m.format = wire.LatestFormat; w.plan.UpgradeBy > 0 {
+	m.format = wire.LatestFormat
+	if w.plan.UpgradeBy > 0 {
 		m.format = wire.OldestFormat
 		w.self.after(w.upTo(w.plan.UpgradeBy), m.upgrade)
 	}

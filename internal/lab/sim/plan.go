@@ -97,7 +97,8 @@ func drawPlan(r *rand.Rand) plan {
 		p.addStrays(r)
 	}
 	p.ClockRate = pick(r, 0, 0, 1, 20)
-	if p.Leasing = pick(r, 0, 0, 0.5, 1); p.Leasing == 0 && p.Limits.Receipts >= ampleReceipts {
+	p.Leasing = pick(r, 0, 0, 0.5, 1)
+	if p.Leasing == 0 && p.Limits.Receipts >= ampleReceipts {
 		p.Holders = pick(r, 0, 1, 4)
 	}
 	p.Waiting = pick(r, true, true, true, false)

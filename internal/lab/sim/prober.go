@@ -78,7 +78,8 @@ func (r *reader) read(prefix string, after wire.Commit, then func(*wire.Delivery
 	if r.link == nil || r.link.broken {
 		r.link = r.machine.accept(r.w.self, r.receive, func() {})
 	}
-	if r.then = then; r.link != nil {
+	r.then = then
+	if r.link != nil {
 		r.link.send(r.request.Append(nil))
 	}
 }

@@ -133,7 +133,8 @@ func (s *successor) ask(cred *credential, m *wire.Submit) (a wire.Answer) {
 	}, command.Append(make([]byte, vsr.HeaderSize)))
 	parts := []broker.Part{{Size: len(e.Body())}}
 	s.state.Apply(e, parts)
-	if s.head = e.Header; a.Decode(wire.Frame(parts[0].Answers).Body()) != nil {
+	s.head = e.Header
+	if a.Decode(wire.Frame(parts[0].Answers).Body()) != nil {
 		s.w.failf("a successor's answer is malformed")
 	}
 	return a

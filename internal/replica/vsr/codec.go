@@ -101,7 +101,8 @@ func (c *codec) entries(list *[]Entry) {
 	}
 	for b := c.in.Rest(); len(b) > 0; {
 		var e Entry
-		if e, c.err = DecodeEntry(b); c.err != nil {
+		e, c.err = DecodeEntry(b)
+		if c.err != nil {
 			return
 		}
 		if n := len(*list); n > 0 && (e.Parent != (*list)[n-1].Sum || e.Op != (*list)[n-1].Op+1) {
