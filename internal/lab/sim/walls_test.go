@@ -138,10 +138,10 @@ func TestClocksSetBackDuringAPowerCutStretchNoDeadline(t *testing.T) {
 		for _, m := range cast {
 			m.crash(true)
 		}
-		late := w.valve(2 * time.Second)
+		late := w.valve(20 * time.Second) // longer than the gateway takes to return
 		w.runFor(50 * ms)
 		w.edges[0].crash()
-		w.runFor(10 * time.Second)
+		w.runFor(25 * time.Second)
 		w.setClocks(-time.Hour, cast...)
 		for _, m := range cast {
 			m.start()
