@@ -98,14 +98,16 @@ func (s *Socket) TryFlush() bool {
 }
 
 // Send writes through the TLS connection that lies on the socket, and waits until the kernel has taken it all.
-func (s *Socket) Send(secure io.Writer, b []byte) error {
-	for piece := range slices.Chunk(b, Size) {
-		if _, err := secure.Write(piece); err != nil {
-			return err
-		}
-		if err := s.Flush(1); err != nil {
-			return err
+func (s *Socket) Send(secure io.Writer, parts ...[]byte) error {
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, Size) {
+			if _, err := secure.Write(piece); err != nil {
+				return err
+			}
+			if err := s.Flush(Size); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return s.Flush(1)
 }

@@ -254,13 +254,15 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
 	var rest time.Duration
+	var pieces [][]byte // of copies
 	for frames := l.appendPing(nil); ; {
-		if len(frames) > 0 {
-			if err := socket.Send(conn, frames); err != nil {
-				return err
-			}
-			time.Sleep(rest)
+		pieces = append(pieces, frames)
+		if err := socket.Send(conn, pieces...); err != nil {
+			return err
 		}
+		clear(pieces)
+		pieces = pieces[:0]
+		time.Sleep(rest)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -270,6 +272,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
+			pieces = l.hub.Core.Uplink.TakeCopies(pieces, l.index)
 			frames = l.hub.Core.Uplink.AppendOutbound(now, frames[:0], l.index)
 			rest = l.hub.Core.Uplink.Rest(now, l.index, len(frames))
 			l.hub.Unlock()

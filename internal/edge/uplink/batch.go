@@ -35,7 +35,13 @@ type batch struct {
 	sent   time.Duration // to the present primary
 	frame  []byte        // wire.BatchHeadSize bytes, then the commands
 	items  []item
+
+	copyHead []byte // what goes before the commands in a copy
+	lent     int    // to so many copiers
+	answered bool
 }
+
+func (b *batch) commands() []byte { return b.frame[wire.BatchHeadSize:] }
 
 // An item is one command of a batch. Its body is frame[body:end].
 type item struct {
@@ -138,9 +144,15 @@ func (s *batches) retire(i int) {
 	s.firstID += uint64(answered)
 	s.sent = max(0, s.sent-answered)
 
-	if len(s.spare) < maxSpareBatches && s.spareBytes+cap(b.frame) <= maxSpareBytes {
-		clear(b.items)
-		b.frame, b.items = b.frame[:wire.BatchHeadSize], b.items[:0]
+	clear(b.items)
+	b.answered = true
+	s.recycle(b)
+}
+
+// recycle keeps a batch for its buffers, if nothing needs them any more.
+func (s *batches) recycle(b *batch) {
+	if b.answered && b.lent == 0 && len(s.spare) < maxSpareBatches && s.spareBytes+cap(b.frame) <= maxSpareBytes {
+		*b = batch{frame: b.frame[:wire.BatchHeadSize], items: b.items[:0], copyHead: b.copyHead[:0]}
 		s.spare, s.spareBytes = append(s.spare, b), s.spareBytes+cap(b.frame)
 	}
 }

@@ -27,7 +27,8 @@ const (
 // A copier sends copies to one replica.
 type copier struct {
 	wanted  bool
-	unsent  []wire.Frame
+	unsent  []*batch
+	taken   []*batch        // the host may still be reading these
 	made    []time.Duration // when each copy was, that the replica has yet to count
 	counted uint64
 
@@ -66,31 +67,31 @@ func (u *Uplink) worthCopying(now time.Duration, bytes int) bool {
 }
 
 // copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
-func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, commands []byte) []byte {
-	if !u.worthCopying(now, len(commands)) || u.Format() < wire.Format3 {
+func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, b *batch) []byte {
+	if !u.worthCopying(now, len(b.commands())) || u.Format() < wire.Format3 {
 		return frames
 	}
-	var frame wire.Frame
 	copied := wire.Copied{ID: id}
 	for i := range u.cluster.replicas {
 		c := &u.cluster.replicas[i].copier
 		if i == u.cluster.primary || !c.takes(now) {
 			continue
 		}
-		if frame == nil {
-			frame = (&wire.Copy{ID: id, Commands: commands}).Append(make([]byte, 0, wire.BatchHeadSize+len(commands)))
-		}
-		c.unsent, c.made = append(c.unsent, frame), append(c.made, now)
+		c.unsent, c.made = append(c.unsent, b), append(c.made, now)
+		b.lent++
 		copied.Replicas |= 1 << i
 	}
-	if frame == nil {
+	if copied.Replicas == 0 {
 		return frames
+	}
+	if len(b.copyHead) == 0 { // a batch keeps its number when it is sent again
+		b.copyHead = (&wire.Copy{ID: id, Commands: b.commands()}).AppendHead(b.copyHead)
 	}
 	u.stats.Copied++
 	return copied.Append(frames)
 }
 
-// CopiesDue returns the replicas that AppendOutbound has copies for: bit i for replica i.
+// CopiesDue returns the replicas that TakeCopies has copies for: bit i for replica i.
 func (u *Uplink) CopiesDue() (replicas uint64) {
 	for i := range u.cluster.replicas {
 		if len(u.cluster.replicas[i].copier.unsent) > 0 {
@@ -100,12 +101,18 @@ func (u *Uplink) CopiesDue() (replicas uint64) {
 	return replicas
 }
 
-func (u *Uplink) appendCopies(frames []byte, replica int) []byte {
+// TakeCopies appends the pieces of the frames that are due on a backup's link. They are the
+// batches' own bytes, and do not change before the next call for that replica.
+func (u *Uplink) TakeCopies(pieces [][]byte, replica int) [][]byte {
 	c := &u.cluster.replicas[replica].copier
-	for _, frame := range c.unsent {
-		frames = append(frames, frame...)
+	for _, b := range c.taken {
+		b.lent--
+		u.batches.recycle(b)
 	}
-	clear(c.unsent)
-	c.unsent = c.unsent[:0]
-	return frames
+	clear(c.taken)
+	c.taken, c.unsent = c.unsent, c.taken[:0]
+	for _, b := range c.taken {
+		pieces = append(pieces, b.copyHead, b.commands())
+	}
+	return pieces
 }

@@ -62,10 +62,9 @@ func (u *Uplink) Due() (replica int, ok bool) {
 	return u.cluster.primary, due && u.cluster.primary != NoReplica
 }
 
-// AppendOutbound appends the batches or copies that are due on a replica's link. The
+// AppendOutbound appends the batches that are due on a replica's link. The
 // host calls it when that link can take more, so batches grow while it is busy.
 func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) []byte {
-	frames = u.appendCopies(frames, replica)
 	if replica != u.cluster.primary {
 		return frames
 	}
@@ -83,7 +82,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 			ID: s.firstID + uint64(s.sent), View: u.cluster.view, Probe: b.class == ProbeClass, Control: b.class == ControlClass, Waited: waited,
 		}
 		if b.class == WriteClass {
-			frames = u.copyToBackups(now, frames, head.ID, b.frame[wire.BatchHeadSize:])
+			frames = u.copyToBackups(now, frames, head.ID, b)
 		}
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
 		s.inFlight++

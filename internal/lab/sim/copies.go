@@ -14,7 +14,7 @@ func (e *edgeHost) sendCopies() {
 		if e.core.Uplink.CopiesDue()&(1<<to) == 0 {
 			continue
 		}
-		w.eachFrame(e.core.Uplink.AppendOutbound(e.proc.Now(), nil, to), func(f wire.Frame) {
+		w.eachFrame(slices.Concat(e.core.Uplink.TakeCopies(nil, to)...), func(f wire.Frame) {
 			if w.network.withholdCopy != nil && w.network.withholdCopy(e, to) {
 				return
 			}

@@ -2,6 +2,7 @@ package speedsim
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -110,7 +111,7 @@ func (e *edgeHost) flush() {
 	}
 	for i, l := range e.links {
 		if uplink.CopiesDue()&(1<<i) != 0 && l != nil && l.up.backlog() == 0 {
-			l.send(uplink.AppendOutbound(w.now, nil, i))
+			l.send(slices.Concat(uplink.TakeCopies(nil, i)...))
 		}
 	}
 }

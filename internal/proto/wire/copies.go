@@ -42,8 +42,13 @@ type Copy struct {
 }
 
 // Append appends the frame.
-func (m *Copy) Append(b []byte) []byte {
-	return End(append(le.AppendUint64(Begin(b, TypeCopy), m.ID), m.Commands...), len(b))
+func (m *Copy) Append(b []byte) []byte { return append(m.AppendHead(b), m.Commands...) }
+
+// AppendHead appends the part of the frame that comes before its commands.
+func (m *Copy) AppendHead(b []byte) []byte {
+	head := le.AppendUint64(Begin(b, TypeCopy), m.ID)
+	le.PutUint32(head[len(b):], uint32(len(head)-len(b)-4+len(m.Commands)))
+	return head
 }
 
 // Decode reads a body. It does not check the commands: a backup uses them only if they
