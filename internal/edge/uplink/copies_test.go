@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,5 +70,35 @@ func TestSmallBatchesAreCopiedOnlyWhenPacedOrWhenCapacityIsShort(t *testing.T) {
 	u.grant.Pace = 2000
 	if !copied(3*shortFor, 100) {
 		t.Error("a small batch should be copied while the link is paced")
+	}
+}
+
+func TestACopyStaysWholeUntilItsLinkAsksForMore(t *testing.T) {
+	u := New(Config{Replicas: 3, MaxBatchBytes: 3000}, nil)
+	u.cluster.primary, u.cluster.format = 0, wire.Format3
+	u.cluster.replicas[1].copier.wanted = true
+	send := func(fill byte) (batch wire.Batch) {
+		u.Add(0, WriteClass, &wire.Command{Kind: wire.KindSubmit, Body: bytes.Repeat([]byte{fill}, 2000)}, nil)
+		_, rest, _ := wire.Split(u.AppendOutbound(0, nil, 0), wire.MaxFrame)
+		if err := batch.Decode(wire.Frame(rest).Body()); err != nil {
+			t.Fatal(err)
+		}
+		u.batches.retire(u.batches.find(batch.ID))
+		return batch
+	}
+	first := send(1)
+	pieces := u.TakeCopies(nil, 1)
+	send(2)
+	frame, rest, err := wire.Split(slices.Concat(pieces...), wire.MaxFrame)
+	var got wire.Copy
+	if err != nil || frame == nil || len(rest) > 0 || got.Decode(frame.Body()) != nil {
+		t.Fatalf("the pieces are not one frame: %v", err)
+	}
+	if got.ID != first.ID || !bytes.Equal(got.Commands, first.Commands) {
+		t.Error("the copy changed while its link was still sending it")
+	}
+	u.TakeCopies(nil, 1)
+	if len(u.batches.spare) != 1 {
+		t.Errorf("%d batches are spare, and only the first should be", len(u.batches.spare))
 	}
 }
