@@ -20,6 +20,8 @@ import (
 const (
 	// batchSize is the most datagrams in one system call, and in one turn at the core.
 	batchSize = 64
+	// replyTime is about how long a reply takes to seal and send, on a slow machine.
+	replyTime = 12 * time.Microsecond
 )
 
 // A Door is an edge's UDP port.
@@ -47,6 +49,7 @@ type counter struct {
 	hub     *hub.Hub
 	desk    *datagrams.Desk // guarded by the hub
 	clients atomic.Int64    // of its core
+	leeway  atomic.Int64    // of its uplink, in nanoseconds
 }
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
@@ -105,15 +108,15 @@ func (d *Door) Run(ctx context.Context) {
 	}
 }
 
-// HandOver implements hub.Outlet. The caller is mostly a link's reader, which
-// should go on at once, so replies beyond one system call's are sent by other goroutines.
+// HandOver implements hub.Outlet. The caller is mostly a link's reader, and later answers wait
+// for it. So it sends only as many replies as fit the leeway, and leaves more to other goroutines.
 func (c *counter) HandOver() (send func()) {
 	d := c.door
 	p := d.parcels.Get().(*datagrams.Parcel)
 	c.desk.Take(p)
 	return func() {
 		count := p.Len()
-		if count <= batchSize {
+		if count <= batchSize && time.Duration(count)*replyTime <= time.Duration(c.leeway.Load()) {
 			c.send(p, 0, count)
 			d.parcels.Put(p)
 			return

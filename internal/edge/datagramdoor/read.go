@@ -18,7 +18,7 @@ const (
 	// A busy reader rests until about gatherCount datagrams should have come, since waking
 	// it costs more than several of them do, and so does each batch, here and at the replicas.
 	// It rests for at most gatherPerGateway for each gateway that the edge knows, since a few
-	// would only be waiting for it, and for at most maxGather.
+	// would only be waiting for it, and for at most maxGather and the uplink's leeway.
 	gatherCount      = 48
 	gatherPerGateway = 500 * time.Nanosecond
 	maxGather        = time.Millisecond
@@ -83,7 +83,7 @@ func (d *Door) read(ctx context.Context) {
 		}
 		d.serve(in)
 		lag.Turn(began, drained)
-		gather := min(pace.turn(began, total), time.Duration(d.gateways())*gatherPerGateway)
+		gather := min(pace.turn(began, total), d.longestRest())
 		rest := gather - time.Since(began)
 		expecting = total > 0 && drained && rest >= minRest
 		if expecting {
@@ -110,12 +110,13 @@ func nap(d time.Duration) {
 	_, _ = unix.Select(0, nil, nil, nil, &timeout)
 }
 
-// gateways returns how many clients the edge has lately heard from.
-func (d *Door) gateways() (count int64) {
+// longestRest goes by the gateways of all groups, and the leeway of the slowest.
+func (d *Door) longestRest() time.Duration {
+	var gateways, leeway int64
 	for _, c := range d.counters {
-		count += c.clients.Load()
+		gateways, leeway = gateways+c.clients.Load(), max(leeway, c.leeway.Load())
 	}
-	return count
+	return min(time.Duration(gateways)*gatherPerGateway, time.Duration(leeway))
 }
 
 // A pace is the recent rate of arrivals.
@@ -182,6 +183,7 @@ func (c *counter) serve(arrivals []*datagrams.Arrival) {
 		return // this edge has never heard the group, so the gateways should try another
 	}
 	c.clients.Store(int64(c.hub.Core.Connections()))
+	c.leeway.Store(int64(c.hub.Core.Uplink.Leeway()))
 	c.desk.Prefetch(arrivals)
 	for _, a := range arrivals {
 		c.desk.Receive(now, unix, a)

@@ -16,6 +16,8 @@ const (
 	leastTrip = 10 * time.Millisecond
 	// A link need not keep to the primary's pace after sending ampleBytes.
 	ampleBytes = 32 << 10
+	// One part in tripParts of a trip is not worth noticing.
+	tripParts = 32
 )
 
 // Grant returns how many bytes of WriteClass the primary wants to have on their way.
@@ -100,6 +102,10 @@ func (u *Uplink) Rest(now time.Duration, replica, sent int) time.Duration {
 	}
 	return max(0, u.sentAt+u.pace()-now)
 }
+
+// Leeway returns how long a door may hold a write back to save work, without its client noticing:
+// a small part of the usual trip, or half of the pause that it would meet between batches anyway.
+func (u *Uplink) Leeway() time.Duration { return max(u.trip/tripParts, u.pace()/2) }
 
 func (u *Uplink) pace() time.Duration { return time.Duration(u.grant.Pace) * time.Microsecond }
 
