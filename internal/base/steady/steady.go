@@ -25,7 +25,8 @@ type Start struct {
 }
 
 // noise is how far two clocks that are read one after the other may seem to move apart.
-const noise = 10 * time.Millisecond
+// Where the uptime can tell a suspend from that, it is read from leastSuspend on.
+const noise, leastSuspend = 10 * time.Millisecond, time.Millisecond
 
 // A Clock counts real time from when it was made. It is not safe for concurrent use.
 type Clock struct {
@@ -33,14 +34,19 @@ type Clock struct {
 	start   Start
 	began   time.Duration // the running time at time 0
 	gap     time.Duration // the wall clock less the running time, when last compared
+	ignored time.Duration // the gap may change by this much unnoticed
 	slept   time.Duration
 }
 
 // New returns a clock that stands at 0.
 func New(m Machine) Clock {
-	c := Clock{machine: m}
+	c := Clock{machine: m, ignored: noise}
+	var known bool
 	c.began, c.start.Wall = m.Now()
-	c.start.Uptime, c.start.Boot, _ = m.Uptime()
+	c.start.Uptime, c.start.Boot, known = m.Uptime()
+	if known {
+		c.ignored = leastSuspend
+	}
 	c.gap = c.start.Wall - c.began
 	return c
 }
@@ -59,7 +65,7 @@ func (c *Clock) Read() (now, wall time.Duration) {
 	running, wall := c.machine.Now()
 	// Every suspend moves the wall clock away from the running time, so the uptime
 	// need be read only then.
-	if moved := wall - running - c.gap; moved.Abs() > noise {
+	if moved := wall - running - c.gap; moved.Abs() > c.ignored {
 		c.gap += moved
 		uptime, _, known := c.machine.Uptime()
 		if known {

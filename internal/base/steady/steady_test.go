@@ -52,3 +52,12 @@ func TestLinuxTellsItsUptime(t *testing.T) {
 		t.Errorf("the uptime is %v, known: %v", uptime, known)
 	}
 }
+
+func TestClockCountsABriefSuspend(t *testing.T) {
+	m := &fake{}
+	c := New(m)
+	m.suspend(8 * time.Millisecond)
+	if now := c.Now(); now != 8*time.Millisecond {
+		t.Errorf("it is %v", now)
+	}
+}
