@@ -107,3 +107,19 @@ func TestAWiderConsumerGoesOnAfterADiscard(t *testing.T) {
 	}
 	check("once the log has gone")
 }
+
+func TestALimitThatTookNoRecordDoesNotTruncateAWiderConsumer(t *testing.T) {
+	p := releasingPrimary()
+	p.operate(t, "wide", false, wire.PositionOpen, "", 0)
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: time.Second}, FieldMaxAge)))
+	p.pass(5 * time.Second)
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{}, FieldMaxAge)))
+	p.put(t, "junk/1")
+	p.put(t, "a/1")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
+	p.pass(2 * time.Second)
+	got, last := p.fetchAll(t, wire.Fetch{After: 1, Made: p.commit, Reader: wire.ReaderOf(wire.KeyOf("wide"))})
+	if got != "a/1 " || last.Result != wire.OK {
+		t.Errorf("it gets %q and %v", got, last.Result)
+	}
+}

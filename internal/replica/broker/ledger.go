@@ -26,7 +26,7 @@ type ledger struct {
 	root   link
 
 	swept     wire.Commit // the horizon of the last whole pass of the sweep
-	cut       wire.Commit // the age and size limits have released every record up to here
+	cut       wire.Commit // the last record that the age and size limits have released, with all before it
 	forgotten forgottenList
 	waivers   map[waiverKey][]waiver
 }

@@ -31,7 +31,7 @@ const pastShare = 32
 // beginReleasing takes over from the floor of format 1.
 func (b *Broker) beginReleasing() {
 	floor := b.retention.floor
-	l := &ledger{swept: floor.commit, cut: floor.commit}
+	l := &ledger{swept: floor.commit, cut: floor.lastRecord}
 	l.forget("", floor.lastRecord)
 	b.release = release{ledger: l, horizon: floor, cut: floor, kept: kept{through: floor.commit}}
 	b.retention.sweep = sweep{}
@@ -102,8 +102,8 @@ func (b *Broker) aim() {
 	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most {
 		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return b.bytes-marks[i].bytes <= most })))
 	}
-	if r.cut.commit != r.ledger.cut {
-		r.ledger.setCut(r.cut.commit)
+	if r.cut.lastRecord != r.ledger.cut {
+		r.ledger.setCut(r.cut.lastRecord)
 	}
 	raise(&r.horizon, []mark{r.cut}, 1)
 	if b.format >= wire.Format3 && b.table.Frozen() {
@@ -262,7 +262,7 @@ func captureRelease(b *Broker) image {
 func loadRelease(b *Broker, d *flat.Decoder) {
 	r := &b.release
 	r.horizon, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
-	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.commit))), cut: r.cut.commit}
+	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.commit))), cut: r.cut.lastRecord}
 	for range d.List("forgotten prefixes", maxForgotten) {
 		l.forget(string(text(d)), wire.Commit(d.Uint()))
 	}
