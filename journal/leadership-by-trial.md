@@ -33,10 +33,20 @@ The middle column has the old flow control, so it is what this change gains by i
 
 A slow disk at the primary costs nothing, since three backups make a quorum without it.
 
+On separate virtual machines, with 300,000 gateways at 150,000 writes/s and default settings, one run each. The usual p99 there is 133 ms, and the audits passed.
+
+| the primary | what happened | p99 of the worst 10 s, ms |
+|---|---|---|
+| link capped at 400 Mbit/s | it just kept up, and stayed | 137 |
+| link capped at 300 Mbit/s | it gave way after about a second | 201 |
+| disk capped at 12 MiB/s | it gave way within 2 s | 137 |
+| processor cut to a quarter | it gave way after 0.4 s | 174 |
+
 ## What it costs
 
 An overload on equal machines now brings a few handovers that gain nothing. On separate machines each took 20 to 140 ms, during which priority writes wait too.
-That is why the wait before a trial grows fourfold with each.
+That is why the wait before a trial grows fourfold with each. One overload still brought eight in 37 s, six of them between the same two replicas. We infer that each gave way at a dip of its rate.
+A backup now counts as better only against the primary's rate over a second. That was not run again on separate machines.
 
 ## Handing over through a slow link
 
@@ -56,3 +66,4 @@ Resigning lets the newest log win, which may not be the heir. So only the first 
 - **That bytes measure a primary.** A change from large writes to small ones then looks like a loss of speed. Work counts commit numbers too.
 - **That a backup which seems to lag is no candidate.** News of commits crosses the primary's slow link, so all of them seem to. Each now says for itself whether it keeps up.
 - **That what is carried with ease shows a quarter more.** On separate machines the first queue of a surge then counted as the primary's fall. It now shows a tenth more.
+- **That passing on a won election needs no back-off.** With every link slow the handover ended in another election, which the same two won in turn, 19 times without a commit. Each now does it once in 10 s.

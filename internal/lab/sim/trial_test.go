@@ -262,6 +262,22 @@ func TestCatchingUpYieldsToCommits(t *testing.T) {
 	})
 }
 
+// Writes queue because of a backup's thin link, and would do so for ever if the laggards kept yielding to them.
+func TestLaggardsRelieveAQuorumThatIsTooSlow(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		f := w.feed(4)
+		w.isolate(cast[3].index, cast[4].index)
+		w.runFor(time.Second)
+		w.network.narrow[cast[2].index] = linkRate / 2
+		w.runFor(2 * time.Second)
+		w.isolate()
+		w.runFor(15 * time.Second)
+		f.longest = 0
+		w.runFor(2 * time.Second)
+		w.expect(f.longest < 100*ms, fmt.Sprintf("no write waited %v", f.longest))
+	})
+}
+
 // While it reads from its disk, the part of the log that memory holds moves on.
 func TestReplayReachesTheEndOfAGrowingLog(t *testing.T) {
 	p := busyPlan()

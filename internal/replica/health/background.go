@@ -56,6 +56,10 @@ func (m *Monitor) pace() {
 			a.rate = 0
 		}
 	}
+	// The writes may be queueing for a slow member of the quorum, whose place this one could take. So it must gain.
+	if m.writesQueue() && m.workRate > 0 && m.nearestLaggard() == m.self {
+		least = max(least, m.ofPrimary.rate*float64(m.logRate/m.workRate)/fallShare)
+	}
 	a.rate, a.spent = min(max(a.rate, least), mostRate), 0
 	if a.credit < 0 {
 		a.yielded += m.elapsed
@@ -84,6 +88,17 @@ func (m *Monitor) firstLaggard() int {
 		return -1
 	}
 	return first
+}
+
+// nearestLaggard returns the degraded replica that has least to make up, or -1.
+func (m *Monitor) nearestLaggard() int {
+	nearest := -1
+	for i := range m.replicas {
+		if p := &m.replicas[i]; p.Degraded && (nearest < 0 || p.Done > m.replicas[nearest].Done) {
+			nearest = i
+		}
+	}
+	return nearest
 }
 
 // needed reports whether commits wait for a replica: it is the primary, or one of the first

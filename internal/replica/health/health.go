@@ -45,11 +45,13 @@ type Monitor struct {
 	milestones milestones
 	lateTicks  average // the share of the time in which this process did not run
 	logRate    average // the bytes that it applies in a second
+	workRate   average // and the work
 	order      []int   // the replicas, best first
 
 	history    history
 	term       term // of this replica as the primary
 	handovers  Handovers
+	staysTo    time.Duration // until then it keeps a part that it wins in an election
 	background allowance
 	shortage   shortage
 }
@@ -119,8 +121,10 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
+	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)
+	m.workRate.add(float64(work)/m.elapsed.Seconds(), m.elapsed, slowly)
 	if m.leading() {
-		m.own.rate = m.measure(before)
+		m.own.rate = m.measure(work)
 		m.own.wait = max(0, max(local.Waiting, m.outlook.Unanswered)-m.outlook.Quickest)
 	}
 	for i := range m.replicas {

@@ -62,12 +62,11 @@ type evidence struct {
 }
 
 // measure returns the work that this primary carries in a second.
-func (m *Monitor) measure(before vsr.Outlook) float64 {
+func (m *Monitor) measure(work int64) float64 {
 	t, now := &m.term, &m.outlook
 	if t.view != now.View {
 		*t = term{view: now.View, began: m.now}
 	}
-	work := now.AppliedBytes - before.AppliedBytes + numberWork*(now.AppliedNumbers-before.AppliedNumbers)
 	t.work.add(float64(work)/m.elapsed.Seconds(), m.elapsed, quickly)
 	t.weight.add(1, m.elapsed, quickly)
 	return float64(t.work / t.weight)
@@ -99,11 +98,12 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 	}
 
 	// An election goes to the newest log. A winner that has shown itself slow passes its part on at once,
-	// while its pipeline is still short.
-	if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) {
+	// while its pipeline is still short. That may end in another election, so it does not soon do so again.
+	if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) && m.now >= m.staysTo {
 		own := m.replicas[m.self].showing.promise
 		heir = m.firstCandidate(func(i int) bool { return own < fallShare*m.replicas[i].showing.promise })
 		if heir >= 0 {
+			m.staysTo = m.now + promiseMemory
 			return heir, Outshown
 		}
 	}
