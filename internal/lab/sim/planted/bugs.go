@@ -163,6 +163,10 @@ var bugs = []bug{
 		"first >= 0 && first != m.self {", "first >= len(m.replicas) {",
 	},
 	{
+		"health: laggards yield for ever to a slow quorum", "internal/replica/health/background.go",
+		"m.nearestLaggard() == m.self", "m.nearestLaggard() >= len(m.replicas)",
+	},
+	{
 		"health: replay stops short of what memory holds", "internal/replica/vsr/apply.go",
 		"through := min(r.applicable(), r.writer.synced)", "through := r.log.base.Op",
 	},
