@@ -145,7 +145,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	}
 	config.Claim.Share = wire.Share{Index: uint16(cfg.Share.Index), Count: uint16(cfg.Share.Count)}
 	if cfg.Share.Count != 0 && cfg.Name != "" {
-		config.Claim.Holder = rand.Uint64() | 1
+		config.Claim.Holder = wire.NewHolder(time.Now().UnixMilli(), rand.Uint32())
 	}
 	config.Cluster, config.Own, config.SkipUnread = start.Cluster, cfg.Cursor != nil, cfg.SkipUnread
 	if cfg.OnTrouble == nil {

@@ -231,11 +231,13 @@ func TestOpenThatLayUnreadFencesNoLaterWorker(t *testing.T) {
 				c.t.Cleanup(func() { _ = g.conn.Close() })
 				return g
 			}
+			var straggler *gateway // it has begun to read without this group
 			ask := func(g *gateway, op wire.PositionOp, holder uint64) wire.Result {
 				if len(groups) > 1 {
 					g.send(&wire.Choose{Index: uint8(group), Count: uint8(len(groups))})
 				}
-				g.send(&wire.Position{ID: 1, Op: op, Name: []byte("billing"), Made: wire.MadeWhenever, Claim: wire.Claim{Share: wire.Share{Count: 2}, Holder: holder}})
+				claim := wire.Claim{Share: wire.Share{Count: 2}, Holder: holder}
+				g.send(&wire.Position{ID: 1, Op: op, Late: g == straggler, Name: []byte("billing"), Made: wire.MadeWhenever, Claim: claim})
 				var answer wire.Positioned
 				c.must(g.receive(localtest.Patience, wire.TypePositioned, answer.Decode))
 				return answer.Result
@@ -247,6 +249,12 @@ func TestOpenThatLayUnreadFencesNoLaterWorker(t *testing.T) {
 			}
 			if want := []wire.Result{wire.OK, wire.RetryLater, wire.OK, wire.OK, wire.Fenced}; !slices.Equal(got, want) {
 				c.t.Errorf("group %d answered %v, want %v", group, got, want)
+			}
+
+			ask(connect(), wire.PositionOpen, 5)
+			straggler = connect()
+			if older, newer := ask(straggler, wire.PositionOpen, 4), ask(straggler, wire.PositionOpen, 6); older != wire.Fenced || newer != wire.OK {
+				c.t.Errorf("group %d answered the late open of an older worker with %v, and of a newer with %v", group, older, newer)
 			}
 		}
 	})

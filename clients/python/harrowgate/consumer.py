@@ -77,7 +77,7 @@ class Consumer:
             name=name,
             cluster=cluster or place.cluster,
             share=share,
-            holder=secrets.randbits(64) | 1 if name else 0,
+            holder=_new_holder() if name else 0,
             since=since,
             skip_unread=skip_unread,
             skip_released=skip_released,
@@ -163,3 +163,8 @@ class Consumer:
 
 def _deadline(timeout: float | None) -> float:
     return float("inf") if timeout is None else time.monotonic() + timeout
+
+
+def _new_holder() -> int:
+    """Name a reader of a share. The upper half says when it began, so that groups agree which of two stays."""
+    return (time.time_ns() // 1_000_000 % 2**32) << 32 | secrets.randbits(32) | 1

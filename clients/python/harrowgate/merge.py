@@ -110,6 +110,8 @@ class Merge:
             part = self._parts[self._turn]
             if (batch := part.batch) is None:
                 continue
+            for other in self._parts:
+                other.reader.joins_late = True
             part.batch, part.place, part.caught_up = None, batch.through, part.caught_up or batch.caught_up
             self._read(part)
             caught_up = all(other.caught_up for other in self._parts)

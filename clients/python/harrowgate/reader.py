@@ -25,7 +25,7 @@ from .batches import (
 from .readlink import PATIENCE, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
-_OPEN, _ADVANCE, _DELETE, _SETTLE = 1, 2, 3, 4
+_OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE = 1, 2, 3, 4, 5
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN = 1, 8, 16, 32
 _SAYS_MADE, _RESUMED = 4, 8
 _MADE_WHENEVER = 2**64 - 1
@@ -76,6 +76,7 @@ class Reader:
         self._since = 0 if terms.since is None else _nanoseconds(terms.since)
         self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
         self._position, self.opened = self._after, not terms.name
+        self.joins_late = False  # The merge has begun to read, whether or not this group had answered.
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
@@ -146,7 +147,8 @@ class Reader:
         """Return the answer's commit, and when the position was made, or 0 if it does not say."""
 
         def attempt(left: float) -> bytes:
-            body = struct.pack("<QBQ", next(self._ids), operation, commit) + _text(self._name)
+            late = operation == _OPEN and self.joins_late and bool(self._claim)
+            body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit) + _text(self._name)
             body += _text(self._prefix) + struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim
             frame = self._changes.ask(_POSITION, body, _POSITIONED, min(left, PATIENCE))
             _check(struct.unpack_from("<QBQ", frame)[1], f"position {self._name!r}")

@@ -115,6 +115,7 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 		deadline = m.openBy
 	}
 	for _, p := range m.parts {
+		p.tracks[0].joinsLate = m.open
 		again = p.store(now) || again
 		if due := p.commitAt + stoppedAfter; p.commit != nil && due > now {
 			deadline = min(deadline, due)

@@ -69,6 +69,7 @@ func (l *track) sendOperation() {
 		if m.Op == wire.PositionOpen && l.opened {
 			m.Op, m.Commit = wire.PositionAdvance, 0 // an open would make it anew if it has been deleted
 		}
+		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.joinsLate
 		l.send(&m)
 	}
 }

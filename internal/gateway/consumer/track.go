@@ -27,6 +27,8 @@ const (
 
 // A track is one of a consumer's connections, and what it reads there.
 type track struct {
+	joinsLate bool // its Merge has begun to read, whether or not this group had answered
+
 	config   Config
 	pinned   bool // to the cluster that its owner named
 	looksOut bool // see lookout.go

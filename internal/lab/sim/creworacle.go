@@ -18,11 +18,17 @@ type crewHistory struct {
 func (o *oracle) learnHolder(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 	var p wire.Position
 	var a wire.Positioned
-	if cmd.Kind != wire.KindPosition || p.Decode(cmd.Body) != nil || p.Holder == 0 || a.Decode(frame.Body()) != nil || a.Result != wire.OK {
+	if cmd.Kind != wire.KindPosition || p.Decode(cmd.Body) != nil || p.Holder == 0 || a.Decode(frame.Body()) != nil {
 		return
 	}
 	k, holder := o.w.crew.workers[p.Holder-1], &o.crewHolders[p.Share.Index]
-	if *holder == k {
+	if p.Late && *holder != nil && (*holder).claim.Holder > p.Holder { // a worker that began later was here first
+		if a.Result == wire.OK {
+			o.w.failf("op %d lets the late open of the worker %+v fence its successor", e.Op, k.claim)
+		}
+		k.lost = k.lost || a.Result == wire.Fenced
+	}
+	if a.Result != wire.OK || *holder == k {
 		return
 	}
 	if p.Op != wire.PositionOpen {

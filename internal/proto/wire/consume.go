@@ -73,7 +73,13 @@ type Position struct {
 	// Made asks for Positioned.Made. An advance takes a position that was made after it for deleted.
 	Made  Commit `format:"2"`
 	Claim `format:"3"`
+	// Late marks the open of a share by a reader that has begun without this group. It
+	// does not take the share from a reader that began later: see Claim.Precedes.
+	Late bool `format:"3"`
 }
+
+// positionOpenLate is what a frame has for an open that is Late.
+const positionOpenLate = PositionSettle + 1
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
@@ -85,7 +91,11 @@ func (m *Position) Format() Format {
 
 // Append appends the frame.
 func (m *Position) Append(b []byte) []byte {
-	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(m.Op)), m.Commit)
+	op := m.Op
+	if m.Late {
+		op = positionOpenLate
+	}
+	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)), m.Commit)
 	return End(m.append(appendMade(AppendText(AppendText(out, m.Name), m.Prefix), m.Made)), len(b))
 }
 
@@ -110,6 +120,9 @@ func (m *Position) Decode(body []byte) error {
 	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text(), Made: c.made()}
 	if m.Made != 0 {
 		m.Claim = c.claim()
+	}
+	if m.Op == positionOpenLate && m.Share.Count != 0 {
+		m.Op, m.Late = PositionOpen, true
 	}
 	switch err := c.Finish("position"); {
 	case err != nil:

@@ -50,9 +50,20 @@ func (s Share) Has(credential []byte) bool {
 //	| index 2 | count 2 | holder 8 |
 type Claim struct {
 	Share Share
-	// Holder is a random number that names one reader of a named share. An open makes that
+	// Holder is a random number, or one from NewHolder, that names one reader of a named share. An open makes that
 	// reader the share's only one. It is 0 in a Fetch that has no name, which is never fenced.
 	Holder uint64
+}
+
+// NewHolder returns a Holder whose upper half says when its reader began.
+func NewHolder(unixMillis int64, random uint32) uint64 {
+	return uint64(unixMillis)<<32 | uint64(random) | 1
+}
+
+// Precedes reports whether the claim's reader began before another, by at most 2^20 ms. Groups can so agree which
+// of two readers stays. The bound keeps nearly all holders that are wholly random out of that order.
+func (m *Claim) Precedes(holder uint64) bool {
+	return holder != 0 && holder != m.Holder && holder-m.Holder < 1<<52
 }
 
 func (m *Claim) append(b []byte) []byte {

@@ -79,6 +79,8 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	switch {
 	case c.fences(p) && p.Op != wire.PositionOpen:
 		return wire.Fenced, 0
+	case p.Late && p.Precedes(c.holder):
+		return wire.Fenced, 0 // or else each of the two readers would end the other, in different groups
 	case c.fences(p) && c.heldAt > b.walk.command.Heard:
 		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
 	case p.Op == wire.PositionAdvance:
