@@ -2,6 +2,8 @@ package vsr
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -124,8 +126,12 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so acknowledged writes may be lost; "+
 			"the cluster will not start by itself", damaged, r.cfg.Replicas), absent
 	case len(absent) > 0:
+		names := make([]string, len(absent))
+		for i, index := range absent {
+			names[i] = strconv.Itoa(index)
+		}
 		return fmt.Sprintf("only %d replicas in reach kept running or rejoined; a view needs %d of those, "+
-			"or all %d replicas: start or replace replicas %v", members, r.cfg.quorum(), r.cfg.Replicas, absent), absent
+			"or all %d replicas: start or replace replicas %s", members, r.cfg.quorum(), r.cfg.Replicas, strings.Join(names, ", ")), absent
 	}
 	return "all replicas are choosing the newest log", nil
 }
