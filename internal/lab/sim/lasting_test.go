@@ -218,3 +218,21 @@ func TestLaggardKeepsItsLastEntriesWhenItTakesACheckpoint(t *testing.T) {
 		w.until("it had taken a checkpoint", func() bool { return behind.node.Status().Transfers > 0 })
 	})
 }
+
+func TestHandoverThatFailsAfterAFreezeHoldsUpNoWriteForLong(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		primary := cast[0]
+		wr := w.devices[0].write(topics[0])
+		w.until("an entry was on its way", func() bool { s := primary.node.Status(); return s.Head > s.Commit })
+		primary.skew += 10 * time.Minute
+		w.until("the write was acknowledged", func() bool { return wr.told })
+		w.network.intercept = func(_, _ int, m vsr.Message) bool {
+			_, lost := m.(*vsr.TakeOver)
+			return lost
+		}
+		w.expect(primary.node.Handover(cast[1].index) == nil, "the handover began")
+		began := w.now
+		w.put()
+		w.expect(w.now-began < time.Second, "the next write waited under a second")
+	})
+}

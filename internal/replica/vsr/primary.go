@@ -17,6 +17,10 @@ const maxTimeLead = time.Second
 // queues in the network, where the beats wait behind it.
 const uncommittedShare = 4
 
+// longestTransit is the most that one entry counts for in the usual time to commit. A longer one
+// has spanned a freeze, and would have a handover that fails hold up the writes for as long.
+const longestTransit = 2 * time.Second
+
 // primary is the state of the replica that leads.
 type primary struct {
 	opening  Op   // the view's first entry
@@ -138,7 +142,7 @@ func (r *Replica) advanceCommit() {
 	r.commitThrough(op)
 	p, took := &r.primary, r.now-r.log.at(op).proposed
 	p.quickest = min(cmp.Or(p.quickest, took), took)
-	p.transit += (took - p.transit) / 4
+	p.transit += (min(took, longestTransit) - p.transit) / 4
 	if r.InFlight() == 0 {
 		r.broadcast(&Prepare{View: r.meta.View, Commit: op}) // no entry may follow to carry it
 	}
