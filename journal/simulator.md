@@ -138,14 +138,23 @@ was traced, and its fix checked, at the commit where the seed failed. That matte
 
 | seed, at | failure | cause |
 |---|---|---|
+| 6917763, near `ba31d4f` | **Two committed entries were on no replica.** | Three replicas had committed them, and two of those lost their disks. The third did not know that they were committed, and dropped them when it took a checkpoint as a short cut. That was thought safe because a quorum holds the checkpoint's entry, but a replica may hold it with holes before it. `8c068cd` has the same code. A laggard now has its last entries proved first. |
 | 2969, `c9363b7` | A write ran 82 ms after its deadline. | An edge that had been frozen believed a reading of the clock that was 100 ms old. All replicas then restarted and took the edge's count, so the clock lost that time for good, and a gateway still had its earlier reading. An edge's count now falls by a thousandth at most, and it passes on none until readings have come for 20 ms. |
+| 8769089, `40ed0df` | A write ran 3 ms late. | The Go client took a suspend of under 10 ms for noise. |
+| 4791586, near `16d7b2f` | A record was dated before the one ahead of it. | A replica that was frozen as it started took its date from readings that had waited, and then took the true date for a step. |
+| 8765797, `40ed0df` | A consumer was truncated, and had missed only discarded records. | A limit had passed its position without taking a record, and counted as a loss. |
+| 2918638 and four more, `ab3f0bf` | Nothing committed after a cold start, through 1,500 views. | The winner had once been slow, and gave way while only its heir had rejoined. The heir lost, and the same replica won the next cold start. |
+| 10714026 and two more, `5068d90` | A primary proposed nothing. | A commit that spanned a jump of its clock made it wait minutes for a handover whose last message was lost. |
 | 1024458, `ca42307` | After a restore, a reader with a lost position was told that it had caught up. | A wrong clock had put the old numbers above the new. The edge proved the old end of its feed with a barrier from the new log, and its readers kept that end after it had noticed. |
 | 9331 and 11696, `9def6de` | A disk stayed full. | The oldest record had no reader. The keeper would not copy it, since the records behind it seemed unread, and their reader's commit was refused, since it did not hold the oldest. The keeper now makes way for a position that has been refused. |
 | 4364, `9a50885` | The same. | A reader's position had been made anew. Its commit could only fail, so it was never worth logging, and the reader never learnt that it must start again. |
 | 104975, `9b862ce` | The same. | An MQTT subscriber could connect only if it held the very oldest record. Now any may whose reading would free space. |
+| 2932170, `ab3f0bf` | The same. | The reader that held the log needed a barrier in order to be told that it was truncated, and another edge took every turn for one. Each edge now has its own. |
 | 161 and 3019, `9def6de` | A gateway heard only "held" while it waited for a slot. | Every answer went back on its first datagram, and the limit against amplification ran out after four. The grant of the slot would have been dropped too. |
 | 6522 and 11979, `9def6de` | A gateway was told to wait up to 15 s by an idle edge. | One batch that spanned a jump of the edge's clock made its usual trip minutes long. A batch now counts for a second at most. |
 | 1096233, `ca42307` | A gateway waited 4 s with a new ticket. | It repeated its window only at the timeout, which one very late reply had made long. |
+| 2991695, `ab3f0bf`; 6984549 and 7005908, near `ba31d4f` | A gateway waited 10 s for an answer that had been sent. | The edge dropped its repeat as held, and answered the first datagram, whose keys the gateway no longer had. The answer now follows the latest repeat. |
+| 2960858, `ab3f0bf` | A position stayed behind the last record. | The oracle's. On a full disk a commit that passes no record of its prefix is not stored. |
 | 3445, 8040 and 10425, `9def6de` | A reader did not finish in time. | The oracle's. These readers took one record at a time, steadily, and the bound left out the trip from the edge to a replica. It now has that, and a new check fails any reader that stands still for 10 s. |
 
 The late write was first put down to the oracle, because the entry's own stamp was before the deadline. The stamp was what was wrong.
@@ -153,6 +162,11 @@ The late write was first put down to the oracle, because the entry's own stamp w
 For the full disk we also weighed letting every position near the oldest advance, and giving such positions turns. The first lets a reader that commits each record use up the reserve
 before anything is freed. The second takes ten seconds for each batch. Skipping the survey whenever the disk is full would copy an eighth of it for nothing in the usual case, a consumer that is down.
 
-One slow path remains. A reader that a limit has truncated needs a barrier before it is told so, and the last of the reserve gives one in ten seconds to any edge. If that reader holds the log, the disk stays full until its edge has the turn.
+The lost entries took two bad disks, and showed in one seed of about 400,000. The oracle now checks the rule itself, that no replica gives up a committed entry, and the old code breaks that in three seeds of 800.
+
+Two kinds are **not mended**. Each showed once, and is a gateway that goes just over 10 s without an outcome:
+
+- 6978636, near `ba31d4f`: its writes waited in an edge's queue for longer than the seed's short lease, so its session ended first, twice.
+- 10755726, `5068d90`: it was frozen, took the freeze for its round trip, and then waited out a timeout based on that.
 
 Shares and the reading of two groups were then added to the seeds, with eleven planted bugs.

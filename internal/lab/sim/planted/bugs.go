@@ -95,7 +95,7 @@ var bugs = []bug{
 	},
 	{
 		"a backup that is far behind is sent new entries", "internal/replica/vsr/spread.go",
-		" || peer.Far && peer.View == r.meta.View:", ":",
+		" || peer.Far && peer.View == r.meta.View:", " || peer.Far && false:",
 	},
 	{
 		"a copy is not checked against the primary's entry", "internal/replica/vsr/outline.go",
@@ -264,7 +264,7 @@ var bugs = []bug{
 	},
 	{
 		"the keeper and a reader wait for each other on a full disk", "internal/replica/ration.go",
-		"			n.makeWayFor(behind)\n		}\n", "		}\n",
+		"			n.makeWayFor(behind)\n		}\n", "			_ = behind\n		}\n",
 	},
 	{
 		"an outage of unknown length stretches a deadline", "internal/replica/clock.go",
