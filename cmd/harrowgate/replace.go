@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -75,13 +76,23 @@ it votes or answers.`,
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
 			older: status.Format < int(wire.Format3), moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
-		// With no primary, the cluster may be waiting for this very replacement.
-		if status.Primary != nil {
+		// With no primary, the cluster may be waiting for this very replacement. But an election takes only a moment.
+		election, cancel := context.WithTimeout(ctx, electionWait)
+		defer cancel()
+		if status.Primary != nil || op.hasPrimary(election) {
 			err = op.client.Supersede(ctx, credential)
 			done.Revoked = err == nil
 		}
 		return errors.Join(err, op.print(done, func(w io.Writer) { done.write(w, op.cluster) }))
 	})
+}
+
+// electionWait is how long replace waits for a primary, before it leaves the revocation to the operator.
+const electionWait = 2 * time.Second
+
+func (op *operator) hasPrimary(ctx context.Context) bool {
+	_, err := op.client.Primary(ctx)
+	return err == nil
 }
 
 func addBudgetFlag(cmd *cobra.Command, usage string) *config.Size {
