@@ -23,7 +23,8 @@ type copyRequest struct {
 }
 
 func (r *copyRequest) parse(frame wire.Frame) (err error) {
-	switch r.kind = frame.Type(); r.kind {
+	r.kind = frame.Type()
+	switch r.kind {
 	case wire.TypeCopy:
 		var m wire.Copy
 		err = m.Decode(frame.Body())

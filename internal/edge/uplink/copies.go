@@ -48,7 +48,8 @@ func (c *copier) takes(now time.Duration) bool {
 // count takes the replica's word on what has arrived.
 func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 	if c.overdue(now) && !c.late {
-		if c.late, c.pause = true, min(2*c.pause, maxCopyPause); c.pause == 0 || c.made[0] > c.resumes+relapseTime {
+		c.late, c.pause = true, min(2*c.pause, maxCopyPause)
+		if c.pause == 0 || c.made[0] > c.resumes+relapseTime {
 			c.pause = leastCopyPause
 		}
 	}

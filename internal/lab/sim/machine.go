@@ -73,7 +73,8 @@ func (m *machine) start() {
 	m.fs.SetCapacity(roomyDisk)
 	disk, found, err := store.Open(m.fs, m.identity(),
 		store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: w.rand.Uint64})
-	if m.node = nil; err != nil {
+	m.node = nil
+	if err != nil {
 		m.stopped(err)
 		return
 	}

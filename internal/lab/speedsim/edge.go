@@ -78,7 +78,8 @@ func (e *edgeHost) dial(i int) {
 		e.core.Uplink.Down(i)
 		e.flush()
 	})
-	if e.links[i] = l; l != nil {
+	e.links[i] = l
+	if l != nil {
 		e.ping(l)
 	}
 }
@@ -186,7 +187,8 @@ func (c *clientConn) open(e *edgeHost) {
 		if c.ended {
 			return
 		}
-		if c.conn, refusal = e.core.Open(e.w.now, c.identity, edge.StreamTerms, c); refusal != nil {
+		c.conn, refusal = e.core.Open(e.w.now, c.identity, edge.StreamTerms, c)
+		if refusal != nil {
 			c.Close(refusal)
 			return
 		}
@@ -225,7 +227,8 @@ func (c *clientConn) readFrames() {
 // hangUp follows the client's close.
 func (c *clientConn) hangUp() {
 	open := c.conn != nil && !c.ended
-	if c.ended = true; open {
+	c.ended = true
+	if open {
 		c.server.enter(requestCost, func() { c.edge.core.Closed(c.edge.w.now, c.conn) })
 	}
 }

@@ -55,7 +55,8 @@ func (m *Copy) AppendHead(b []byte) []byte {
 // prove to be the bytes that the primary checked.
 func (m *Copy) Decode(body []byte) error {
 	c := NewCursor(body)
-	if *m = (Copy{ID: c.U64(), Commands: c.Rest()}); len(m.Commands) > MaxBatch {
+	*m = (Copy{ID: c.U64(), Commands: c.Rest()})
+	if len(m.Commands) > MaxBatch {
 		return fmt.Errorf("%w: a copy of %d bytes, and the limit is %d", ErrTooLarge, len(m.Commands), MaxBatch)
 	}
 	return c.Finish("copy")
