@@ -68,7 +68,10 @@ func (op *operator) awaitSound(ctx context.Context, except []string) (clusterSta
 		status := op.survey(ctx)
 		late := time.Now().After(end)
 		unsound := status.unsound(except)
-		if unsound == nil && p != nil {
+		switch {
+		case unsound != nil:
+			p = nil
+		case p != nil:
 			unsound = p.missedBy(status, except)
 			if unsound == nil {
 				return status, nil
@@ -79,13 +82,11 @@ func (op *operator) awaitSound(ctx context.Context, except []string) (clusterSta
 				continue
 			}
 			p = nil
-		} else if unsound == nil {
+		default:
 			p, unsound = op.probe(ctx)
 			if unsound == nil {
 				continue
 			}
-		} else {
-			p = nil
 		}
 		if late || ctx.Err() != nil {
 			return status, unsound
