@@ -166,5 +166,5 @@ def _deadline(timeout: float | None) -> float:
 
 
 def _new_holder() -> int:
-    """Name a reader of a share. The upper half says when it began, so that groups agree which of two stays."""
+    """Name a reader of a share. The upper half says when it began, so groups agree which of two stays."""
     return (time.time_ns() // 1_000_000 % 2**32) << 32 | secrets.randbits(32) | 1

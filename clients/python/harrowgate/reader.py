@@ -148,8 +148,9 @@ class Reader:
 
         def attempt(left: float) -> bytes:
             late = operation == _OPEN and self.joins_late and bool(self._claim)
-            body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit) + _text(self._name)
-            body += _text(self._prefix) + struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim
+            body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit)
+            body += _text(self._name) + _text(self._prefix)
+            body += struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim
             frame = self._changes.ask(_POSITION, body, _POSITIONED, min(left, PATIENCE))
             _check(struct.unpack_from("<QBQ", frame)[1], f"position {self._name!r}")
             return frame
