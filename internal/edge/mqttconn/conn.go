@@ -45,6 +45,8 @@ type Config struct {
 	Gateway bool
 	// MayWrite and MayRead tell the credential's rights to a topic and to a prefix.
 	MayWrite, MayRead func([]byte) bool
+	// ReadsElsewhere says that it reads another group than the one that it writes to.
+	ReadsElsewhere bool
 	// Since is a commit number from before the edge answered the TLS handshake. Any later
 	// connection of the same client is then logged above it, and so fences this one.
 	Since wire.Commit

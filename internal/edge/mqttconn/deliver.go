@@ -156,7 +156,7 @@ func (c *Conn) sendRecords(s *subscription) {
 		case err != nil:
 			c.end(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
 			return
-		case !mqtt.Matches(s.Filter, r.Topic), s.Options&mqtt.OptionNoLocal != 0 && r.Session == c.session:
+		case !mqtt.Matches(s.Filter, r.Topic), s.Options&mqtt.OptionNoLocal != 0 && c.wrote(&r):
 		case mqtt.HasWildcard(r.Topic):
 			c.miss(s, fmt.Sprintf("MQTT cannot carry record %d, whose topic %q has a wildcard", r.Commit, r.Topic))
 		case s.Options&mqtt.OptionQoS > 0 && room == 0 || !c.sendRecord(s, &r):
@@ -168,6 +168,9 @@ func (c *Conn) sendRecords(s *subscription) {
 	}
 	s.records, s.taken = nil, s.after
 }
+
+// wrote reports whether a record came from this connection. Another group's sessions have numbers of their own.
+func (c *Conn) wrote(r *wire.Record) bool { return !c.config.ReadsElsewhere && r.Session == c.session }
 
 // sendRoom returns how many more messages at QoS 1 the client will take.
 func (c *Conn) sendRoom() int {

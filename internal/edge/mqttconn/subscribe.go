@@ -51,10 +51,11 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 	return nil
 }
 
-// resume goes on with the subscriptions of an earlier connection.
+// resume goes on with the subscriptions of an earlier connection. They have their positions
+// even if the session is to end with this one.
 func (c *Conn) resume(stored []wire.MQTTSubscription) {
 	for _, wanted := range stored {
-		if s, err := c.subscribe(wanted); err != nil {
+		if s, err := c.subscribe(wanted, true); err != nil {
 			c.note("dropped a stored subscription", err)
 		} else {
 			s.granted = true
@@ -69,7 +70,7 @@ func (c *Conn) find(filter string) *subscription {
 	return nil
 }
 
-func (c *Conn) subscribe(wanted wire.MQTTSubscription) (*subscription, *mqtt.Error) {
+func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscription, *mqtt.Error) {
 	if wanted.Options&mqtt.OptionQoS > 1 {
 		wanted.Options-- // QoS 1 is granted in place of 2
 	}
@@ -89,7 +90,7 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription) (*subscription, *mqtt.Err
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
 	}
 	c.lastReader++
-	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), name: c.positionName(wanted.Filter)}
+	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), name: c.positionName(wanted.Filter, stored)}
 	s.opened = s.name == ""
 	c.list = append(c.list, s)
 	return s, nil
@@ -97,14 +98,14 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription) (*subscription, *mqtt.Err
 
 // positionName returns "" for a subscription that begins at the present and keeps no position. A
 // gateway's position outlives its sessions, so that no way of connecting can lose a command.
-func (c *Conn) positionName(filter string) string {
+func (c *Conn) positionName(filter string, stored bool) string {
 	const mark = "mqtt "
 	switch {
 	case c.config.Gateway && len(mark)+len(filter) <= wire.MaxName:
 		return mark + filter
 	case c.config.Gateway:
 		return fmt.Sprintf("mqtt-%x", xxh3.HashString(filter))
-	case c.persistent:
+	case stored:
 		return wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, filter)
 	}
 	return ""
@@ -125,7 +126,7 @@ func (c *Conn) changeSubscriptions() {
 	for i, wanted := range ch.filters {
 		if ch.answer == mqtt.UnsubAck {
 			ch.reasons[i] = c.unsubscribe(wanted.Filter)
-		} else if s, err := c.subscribe(wanted); err != nil {
+		} else if s, err := c.subscribe(wanted, c.persistent); err != nil {
 			c.refuseFilter(ch, i, err)
 		} else {
 			ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)

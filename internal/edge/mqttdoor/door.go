@@ -95,7 +95,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	}
 	core := c.home.Core
 	config := mqttconn.Config{
-		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Since: since[home], Room: &d.room,
+		Name: identity.Name, Gateway: identity.Role == edge.Gateway, ReadsElsewhere: home != 0, Since: since[home], Room: &d.room,
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
 	}

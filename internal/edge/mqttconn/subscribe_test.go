@@ -1,0 +1,45 @@
+package mqttconn
+
+import (
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An MQTT 5 client may take up its session for one last connection, by asking for neither a clean start nor an expiry.
+func TestASessionsLastConnectionGoesOnFromItsPositions(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.config.Gateway = false
+	const protocolAndFlags, keepAlive, properties, client = "\x00\x04MQTT\x05\x00", "\x00\x00", "\x00", "\x00\x01c"
+	r.send([]byte("\x10\x0e" + protocolAndFlags + keepAlive + properties + client))
+	r.grant(wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
+	if len(r.fetches) > 0 {
+		t.Fatalf("it reads from commit %d, and has not asked for its position", r.fetches[0].After)
+	}
+	if want := wire.MQTTPosition(new(wire.KeyOf("gw")), r.Client(), "own/#"); string(r.positions[0].Name) != want {
+		t.Errorf("it opens %q, not %q", r.positions[0].Name, want)
+	}
+	r.positioned(wire.PositionOpen, 10)
+	if r.fetches[0].After != 10 {
+		t.Errorf("it reads from commit %d", r.fetches[0].After)
+	}
+	r.send(mqttclient.Goodbye)
+	if part, _ := r.commit(); !part.Ends {
+		t.Errorf("the session outlasts the connection: %+v", part)
+	}
+}
+
+// Each group numbers its sessions by itself, so a command's may have the number of its reader's connection.
+func TestOnlyARecordOfItsOwnGroupIsAClientsOwn(t *testing.T) {
+	for elsewhere, want := range map[bool]string{false: "", true: "publish 1"} {
+		r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1 | mqtt.OptionNoLocal}}})
+		r.config.ReadsElsewhere = elsewhere
+		r.positioned(wire.PositionOpen, 10)
+		record := wire.Record{Commit: 11, Session: r.Session(), Topic: []byte("own/open")}
+		r.Delivered(r.now, &wire.Delivery{ID: r.fetches[0].ID, Result: wire.OK, Through: 11}, record.AppendStamped(nil))
+		r.poll()
+		r.expect(want)
+	}
+}
