@@ -201,3 +201,20 @@ func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 	c.command(argv("credential revoke --again"))
 	c.expectRevoked("thief", thief, true)
 }
+
+func TestAReplacedMachineIsShutOutAgainAfterARestore(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	_, backups := c.roles()
+	r := backups[0]
+	predecessor, restore := c.keepCopy(c.Config.CredentialPath(r.Name)), c.backUp()
+	c.must(r.Kill())
+	c.command(argv("replace " + r.Name))
+	c.must(r.Start())
+	c.ready()
+	restore()
+	c.ready()
+	c.expectRevoked(r.Name, predecessor, false)
+	c.command(argv("credential revoke --again"))
+	c.expectRevoked(r.Name, predecessor, true)
+	c.expectRevoked(r.Name, c.Config.CredentialPath(r.Name), false)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -67,9 +68,7 @@ After a restore from old copies of the disks, do that with --again.`,
 		if err := op.checkLockout(revocations, len(*keep) > 0); err != nil {
 			return err
 		}
-		if err := op.recordRevocations(revocations); err != nil { // it must not stand in the way of the revocation
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the folder cannot record this, so repeat it after any restore or salvage:", err)
-		}
+		op.recordRevocations(cmd.ErrOrStderr(), revocations)
 		changed, err := op.revoke(ctx, revocations)
 		if err == nil && len(*keep) == 0 {
 			err = checkCovered(revocations, register)
@@ -85,12 +84,15 @@ After a restore from old copies of the disks, do that with --again.`,
 }
 
 // recordRevocations comes before the commit, so that a salvage has even one that found the cluster down.
-func (op *operator) recordRevocations(revocations []admin.Revocation) error {
+// It only warns of a failure, which must not stand in the way of the revocation.
+func (op *operator) recordRevocations(warnings io.Writer, revocations []admin.Revocation) {
 	list := make([]config.Revocation, len(revocations))
 	for i, r := range revocations {
 		list[i] = config.Revocation{Name: r.Name, IssuedBefore: r.IssuedBefore}
 	}
-	return op.cluster.RecordRevocations(list)
+	if err := op.cluster.RecordRevocations(list); err != nil {
+		fmt.Fprintln(warnings, "harrowgate: the folder cannot record this revocation, so repeat it after any restore or salvage:", err)
+	}
 }
 
 func (op *operator) revokeAgain(ctx context.Context, names []string) error {
