@@ -293,3 +293,24 @@ func TestReplayReachesTheEndOfAGrowingLog(t *testing.T) {
 		w.expect(s.Trouble == "", fmt.Sprintf("it was in step, not %+v", s))
 	})
 }
+
+func TestOutageIsNotReportedAsAShortage(t *testing.T) {
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.feed(4)
+		w.runFor(3 * time.Second)
+		for _, m := range cast[2:] {
+			m.crash(false)
+		}
+		w.runFor(5 * time.Second)
+		for _, m := range cast[2:] {
+			m.start()
+		}
+		w.until("a primary led", func() bool { return w.primary() != nil })
+		for end := w.now + 3*time.Second; w.now < end; w.runFor(10 * ms) {
+			for _, m := range cast {
+				short := m.node.Status().Health.Shortage
+				w.expect(short == nil, fmt.Sprintf("no shortage was reported, not %+v", short))
+			}
+		}
+	})
+}

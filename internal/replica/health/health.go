@@ -83,7 +83,7 @@ type Config struct {
 func New(config Config, now time.Duration) *Monitor {
 	m := &Monitor{self: config.Index, preferred: -1, replicas: make([]replica, config.Replicas), now: now}
 	m.background.rate, m.background.credit = mostRate, mostRate*backgroundWait.Seconds()
-	m.history.queuedAt = now - calmAfter
+	m.history.queuedAt, m.history.calmAt = now-calmAfter, now
 	m.own.firstLaggard, m.ofPrimary.firstLaggard = -1, -1
 	m.background.leastRate = float64(config.LeastRate)
 	if config.Preferred != nil {

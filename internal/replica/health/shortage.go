@@ -70,8 +70,9 @@ func (m *Monitor) shortOf() string {
 // and until this primary has seen enough of its pipeline to say why.
 func (m *Monitor) describeShortage() *Shortage {
 	h := &m.history
-	if !m.leading() || h.queuedAt-h.calmAt < slowly || m.now-m.term.began < quickly {
+	began := h.calmAt + h.outages // time without a primary says nothing of capacity
+	if !m.leading() || h.queuedAt-began < slowly || m.now-m.term.began < quickly {
 		return nil
 	}
-	return &Shortage{Since: m.now - h.calmAt, Wait: m.own.wait, Of: m.shortOf()}
+	return &Shortage{Since: m.now - began, Wait: m.own.wait, Of: m.shortOf()}
 }

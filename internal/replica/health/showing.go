@@ -31,6 +31,7 @@ type history struct {
 	pressure spell         // of queueing writes
 	queuedAt time.Duration // when they last queued
 	calmAt   time.Duration // when they had last been free of that for calmAfter
+	outages  time.Duration // how long there has been no primary since calmAt
 
 	primary    int
 	changedAt  time.Duration // when that one took over
@@ -44,6 +45,7 @@ func (m *Monitor) calm() bool { return m.history.calmAt == m.now }
 func (m *Monitor) recordHistory() {
 	h, primary := &m.history, m.outlook.Primary
 	if primary < 0 || !m.replicas[primary].Leading {
+		h.outages += m.elapsed
 		return
 	}
 	h.rate.add(m.ofPrimary.rate, m.elapsed, slowly)
@@ -56,7 +58,7 @@ func (m *Monitor) recordHistory() {
 		h.queuedAt = m.now
 	}
 	if m.now-h.queuedAt >= calmAfter {
-		h.calmAt, h.successors = m.now, 0
+		h.calmAt, h.outages, h.successors = m.now, 0, 0
 	}
 	m.recordShowings()
 }
