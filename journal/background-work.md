@@ -38,6 +38,7 @@ Now it is 18.6 and 21.2 s, where the bytes and the bandwidth allow 14.6: the lim
   and so never relieved it. The nearest now always gains. In a simulated overload with two behind, that cost nothing: 430,000 writes/s against 422,000.
 - **That only applying can limit a laggard.** After an overload on separate machines, the second came back 27 s after the first, on an idle cluster. We infer that it was held back for one that was busy with its disk.
   A laggard now goes first only while it has little left to sync as well. That was not run again.
+- **That a replica knows at once that it is behind.** It dates commits from when it hears of them. So one that the quorum needed took itself for in step, and yielded for its first quarter of a second.
 - **That an unused allowance may grow.** Work that began then filled the links before any wait showed. It now grows only as it is used.
 - **That a replica which replays its log reaches the end.** It read from the disk up to where memory had begun, which had moved on by then, and so stayed a tail behind for good.
 - **That a fetch may begin with large pieces.** A thin link has no room for a window of them beside the live log.

@@ -121,5 +121,9 @@ func (m *Monitor) Spend(source, bytes int) {
 
 // paced is false while no quorum is in step, since commits then wait for the catching up itself.
 func (m *Monitor) paced(source int) bool {
-	return (m.needed(source) || m.needed(m.self)) && (m.margin() >= 0 || source == m.self)
+	margin := m.margin()
+	if m.InStep(m.self) && !m.own.keepsUp {
+		margin-- // it has only just heard of the commits that it lacks, so its lag does not show yet
+	}
+	return (m.needed(source) || m.needed(m.self)) && (margin >= 0 || source == m.self)
 }
