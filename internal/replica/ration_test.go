@@ -315,3 +315,23 @@ func TestOneEdgeDoesNotTakeEveryTurnForABarrier(t *testing.T) {
 	expect(t, "its second is", logged(busy), false)
 	expect(t, "another edge's is", logged(other), true)
 }
+
+// Until it knows, it cannot start again, and release what the new position holds.
+func TestReaderLearnsOnAFullDiskThatItsPositionWasMadeAnew(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.write("a", 1, 10)
+	l.pass(time.Second)
+	earlier := l.state.Commit
+	expect(t, "the open", follower{name: "audit"}.do(l, wire.PositionOpen, earlier), wire.OK)
+	l.fill()
+	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
+		l.pass(TickInterval)
+	}
+	l.pass(turnPause)
+	p := wire.Position{Op: wire.PositionAdvance, Commit: l.state.Commit, Name: []byte("audit"), Made: earlier}
+	id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindPosition, Name: p.Name, Body: wire.Frame(p.Append(nil)).Body()})
+	l.drain()
+	var a wire.Positioned
+	expect(t, "decoding", a.Decode(l.answers[id].Body()), nil)
+	expect(t, "a commit to the earlier position", a.Result, wire.NotFound)
+}

@@ -191,8 +191,8 @@ var bugs = []bug{
 		"return w.created <= read.Made", "return true",
 	},
 	{
-		"an age limit releases younger records", "internal/replica/broker/retention.go",
-		"b.time-m.time >= b.limits.MaxAge ||", "b.time-m.time >= b.limits.MaxAge/2 ||",
+		"an age limit releases younger records", "internal/replica/broker/release.go",
+		"b.time-list[i].time < limits.MaxAge }", "b.time-list[i].time < limits.MaxAge/2 }",
 	},
 	{
 		"a write runs past its deadline", "internal/replica/broker/submit.go",
