@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -90,7 +91,7 @@ func (c *Cluster) Output(ctx context.Context, args ...string) ([]byte, error) {
 
 // Command runs an operator's command, and decodes what it prints into result, unless that is nil.
 func (c *Cluster) Command(ctx context.Context, result any, args ...string) error {
-	if c.Groups > 1 && (args[0] == "status" || args[0] == "handover") {
+	if c.Groups > 1 && (args[0] == "status" || args[0] == "handover" && !slices.Contains(args, "--to")) {
 		args = append(args, "--group", fmt.Sprint(c.Groups-1))
 	}
 	out, err := c.Output(ctx, append(args, "--dir", c.Dir)...)
