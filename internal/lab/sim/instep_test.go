@@ -168,7 +168,7 @@ func TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed(t *testing.T) {
 				w.runFor(6 * time.Second)
 				w.expect(f.longest < 30*ms && cast[0].leads(), fmt.Sprintf("no write waited %v", f.longest))
 				s := w.standing(cast[4])
-				w.expect(s.Starved || s.Degraded && s.CatchUp < 0, fmt.Sprintf("it was starved, or degraded and not gaining, not %+v", s))
+				w.expect(s.Starved && name == "one that is starved" || s.Degraded && s.CatchUp < 0, fmt.Sprintf("it was starved, or degraded and not gaining, not %+v", s))
 			})
 		})
 	}
