@@ -183,6 +183,47 @@ A model that wrote none of them read the changes to the product and its tests.
 | Tests ask `status` again, redial, and take `replayed` after a resubmission | The old tests forbade what the documents allow. The new ones require the same answers, but would pass a `status` that is wrong for a while, or an edge that says "no primary" for a while. |
 | `TestBacklogsGetEqualBytesWhateverTheirWrites` runs for 3 s in place of 600 steps (`6fbaac2`) | It hid nothing: the old form passes at that commit and at `7d88f0f`. Smaller batches had cut its work from 116 MB to 43, and it is now 150. Both forms catch a bias of 8,000 bytes a write. |
 
+## Format 3
+
+The check grew from 52 rules to 61, by a model that had written none of format 3. Its MQTT client shares no code with the edge, though that model had read the edge's.
+The 52 rules held in two runs at `de1ab80`, and so did the random faults. The wider load then found four faults, each now with a test that failed before its fix:
+
+| fault | seen | fix |
+|---|---|---|
+| A repeat on a new connection took over its first copy after that had run. With the answer delayed, request 1 was reported `applied` when the gateway knew of request 3, against P4. Format 2 had this too. | Once in 3 runs, under a slow primary | It takes over only a copy that has not left the edge. |
+| An abandoned HTTPS `DELETE` lay unread with the end of its handshake at a frozen edge, and later deleted a position that had been made anew. So did format 2, by reading. | Once in each of 3 runs on three groups, each sent within 5 ms of a freeze; in none of 4 afterwards | The connection counts from before its handshake. |
+| A worker that had begun without a slow group opened its share there after its successor. Each fenced the other, and both ended. | Once in an ordinary run on three groups; 3 to 6 times in each of 5 runs with workers changing every 20 ms; in none of 2 such runs afterwards | A holder says when it began, and a late open gives way. |
+| An open of a share that lay unread at a frozen edge could fence a later worker. | Only in its test | It counts from when its connection opened. |
+
+The last was the first guess at the third, and mending it changed nothing in the runs. Other ways to mend the third were considered, and not built. Asking the other groups
+before a late open fails when two workers wake together. Making group 0 decide would stop shares while that group is down. Ordering every open by the workers' clocks would shut out
+a host whose clock is behind, so only late opens are ordered. Two workers that start together can still fence each other.
+
+The recorder had two faults of its own. It took "no topic begins with" for a failure when it repeated a discard that had worked, and gave `handover` both `--to` and `--group`.
+
+One build had six planted bugs, and each broke its rule in a run of 20 s: a message stored without its packet id (6 times), a position that passes an unacknowledged message (4),
+a followed prefix that is not held (1), a replaced worker that may commit (42), discarded records that are served (70), and ticket keys that are not stored (3).
+
+### Paho's second PUBLISH
+
+Against a mock server, Paho for Python 1.6.1 and 2.1.0 both repeat PUBREL if their first try to reconnect works. After one failed try both send the PUBLISH again, byte for byte, without DUP.
+A correct client that got its PUBCOMP and reuses the id for an equal message sends just that, and the cluster cannot know whether a dead edge delivered a PUBCOMP. So any rule that hid
+Paho's copy would lose a correct client's message. The check's publishers are such clients.
+
+### Tests that changed since `8c068cd`
+
+| change | finding |
+|---|---|
+| `TestPrimaryStaysWhenNoOtherWouldDoBetter` became `TestTrialsThatGainNothingSoonStop` | **Weaker, by design.** It allowed 0 or 1 changes of primary in 10 s, and now allows up to 7 in 20 s, since trials are how a slow primary is found. |
+| The storm test on processes no longer counts dials | **Weaker.** The simulator has the same limits, but nothing now counts dials on real sockets. |
+| The simulator excuses times after stepped clocks | **Weaker, and wider than the cause.** Any step of a majority, or any monotonic jump, lets times fall for the rest of the run. Deadlines are still checked by true time unless no replica knew the clock. |
+| `TestOutageAgesTheLogByOneSecond` waits 100 ms first | Same limits, but the old form fails: a clock that jumps with an entry in flight now starts a trial. |
+| `TestEntryThatIsLateComesByAnotherWay` | Same 60 ms. It no longer requires that a bad relay loses its turns, and now requires that every replica keeps up. |
+| `TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed` | It let any slow backup pass as starved. Now only the starved one may. |
+| The vectors may leave out fields that are zero | The bytes are still compared, so little is lost. |
+| Tests of light and bulk traffic, windows, slowed positions, `Read` and format 1's programs are gone | So are those mechanisms. Cohorts, grants and remedies have tests of their own. The reference still gave the limit of four reads, and is corrected. |
+| The rest | As strict: new names, flags and sizes. |
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
