@@ -58,6 +58,16 @@ writes() {
 	library "alone" -workload lone
 }
 
+shares() { # prefix; prints what four workers read together
+	local workers=() i
+	for i in 0 1 2 3; do
+		"$hg" consume "$1" --name divided --share "$i/4" >"$work/share-$i" &
+		workers+=($!)
+	done
+	for i in "${workers[@]}"; do wait "$i"; done
+	cat "$work"/share-?
+}
+
 files() {
 	lines 1 256 >"$work/one"
 	lines 50000 256 >"$work/ordered"
@@ -78,6 +88,12 @@ files() {
 	cmp <(LC_ALL=C sort "$work/out") <(LC_ALL=C sort "$work/many")
 	timed "consume --json 2,000,000" "$hg" consume many --json
 	counted 2000000
+	timed "consume --name 2,000,000" "$hg" consume many --name whole
+	counted 2000000
+	if "$hg" consume --help | grep -e --share >/dev/null; then # version 0.2.0 has none
+		timed "consume 2,000,000 in 4 shares" shares many
+		counted 2000000
+	fi
 	"$hg" credential issue reader --role consumer --out "$work/reader.pem" >/dev/null
 	get() { curl -fsS --cert "$work/reader.pem" --cacert "$work/reader.pem" "$(grep -oE 'https://[^"]+' "$work/ready" | head -1)/v1/records?prefix=$1"; }
 	timed "GET 1" get one
