@@ -22,12 +22,27 @@ The simulator and the promise check each take one group of several, since groups
 
 All runs were on separate virtual machines, once each, with a passed audit. The fleets were uneven, on links whose own p99 is 115 ms. Each group had one consumer of everything, not shares.
 
-**More machines.** The 12 edges and 12 load machines could not outrun even two groups on 8-core replicas. So the replicas here had 2 cores, and the witnesses ran elsewhere. Each group had 100,000 gateways, and each rate lasted 10 s.
+**More machines.** One group on 8-core replicas already takes most of what 12 load machines can offer. So the replicas here had 2 cores, and the witnesses ran elsewhere. Each group had 100,000 gateways, and each rate lasted 10 s.
 
 | groups, machines | p99 in ms, at so many thousand writes/s for each group | carried in overload |
 |---|---|---|
 | 1, 5 | 40: 168; 60: 178; 80: 705; 110: 1,507 | 127,000 |
 | 4, 20 | 60: 418; 80: 1,393; 100: 1,212 | 493,000, or 3.9 times |
+| 4, 20, a later build | 40: 201; 60: 483; 80: 688; 110: 2,589 | 533,000, or 4.2 times |
+
+So what is carried grows with the groups. The highest step with a p99 within 250 ms grows less: 2.7 times for four groups, where 3.4 was wanted.
+The steps are coarse, and the p99 of several groups is that of the slowest, on machines whose speeds differ by up to a factor of two.
+
+**The same five machines**, of 8 cores, with 300,000 gateways.
+
+| groups | p99 in ms at 300,000 writes/s | 450,000 | 550,000 | 650,000 | carried at 650,000 |
+|---|---|---|---|---|---|
+| 1 | 135 | 166 | 250 | 299 | 645,000 |
+| 4 | 162 | 295 | 819 | 1,819 | 641,000 |
+| 4, a slightly earlier build | 389 | 348 | 504 | 1,868 | 638,000 |
+
+Sharing machines is not free, as we had assumed. Four groups keep up with the load, but within 250 ms they carry only 55% of one group's rate, where 95% was wanted.
+At 150,000 writes/s they keep the busiest machine 67-74% busy, against 45%. In the earlier run their p99 also had a spike about every 9 s. We suspect checkpoints, which all four take at about the same time, and have not checked.
 
 **Faults**, with four groups on those 20 machines in three sites, and 306,000 gateways at 153,000 writes/s. No edge was lost.
 
@@ -45,7 +60,7 @@ Packets, before bytes. On these machines a packet costs about 70 µs of processo
 - **Every replica tells every edge its state, 50 times a second.** That grows as edges times replicas, whatever the load. By mistake the first run of four groups had 36 edges, 20 of them on the replicas' machines for the witnesses.
   An idle replica's machine was then 36% busy, and the four carried only about 280,000 writes/s. With 18 edges, and the witnesses elsewhere, they carried 493,000.
   Forty groups behind 120 edges would send 1.2 million such frames a second. Backups could speak less often, but the flow of copies and the choice of a replica to read from now rest on that beat.
-- **An edge's writes are divided among the groups before they are batched.** Each batch is a packet to each of five replicas. The busiest 2-core machine was 80% busy at 5,000 writes/s and 88% at 127,000, since batches only grow to fill the time.
+- **An edge's writes are divided among the groups before they are batched.** Each batch is a packet to each of five replicas. The busiest 2-core machine was 80% busy at 10,000 writes/s and 87% at 127,000, since batches only grow to fill the time.
   In a profile at 70,000 writes/s, the replica's own process had half a core.
 
 Both have one cure: an edge that serves only some of the groups. Gateways would then have to be sent to the right edges, which today they never need to be.

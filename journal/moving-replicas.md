@@ -44,5 +44,7 @@ Four groups on five 8-core virtual machines were spread over those and fifteen 2
 |---|---|---|
 | a group's movers copy in turn, at 64 MiB/s each | 188, 178, 211, 2,163, 426, 274, 197, 172, 193 | 3 |
 | they copy together, at 96 MiB/s from each machine | 182, 582, 328, 207, 184, 199, 195, 256, 307 | 10 |
+| they keep to their own old machines, at the default rate | 139, 143, 180, 145, 186, 141, 139, 172, 164 | 8 |
 
-In the second run the audit passed, and all fifteen moved. Each was serving 0.6 to 3.5 s after its old machine was shut out. Its first window is the copy, which took the old machines to 227 MB/s of the 250 that they can send.
+In the second and third runs the audit passed, and all fifteen moved, the last three or four only after the load had ended. Each was serving 0.5 to 3.5 s after its old machine was shut out.
+The second run's copy took the old machines to 227 MB/s of the 250 that they can send. The third is today's design, and its p99 stayed within 34% of its first window's. It also had other changes to the write path, which lowered that first window.
