@@ -32,7 +32,6 @@ func startRemoval(t *testing.T, options local.Options) *removal {
 	probe, err := net.Listen("tcp", "127.0.0.2:0")
 	if err != nil {
 		t.Skip("this system has only one loopback address:", err)
-	t.TempDir() // Cleanups run last first, so the new machines' folders then outlast the cluster that restarts them.
 	}
 	_ = probe.Close()
 	t.TempDir() // so that the new machines' folders are removed only after the cluster has stopped
