@@ -186,7 +186,7 @@ A model that wrote none of them read the changes to the product and its tests.
 ## Format 3
 
 The check grew from 52 rules to 61, by a model that had written none of format 3. Its MQTT client shares no code with the edge, though that model had read the edge's.
-The 52 rules held in two runs at `de1ab80`, and so did the random faults. The wider load then found four faults, each now with a test that failed before its fix:
+The 52 rules held in two runs at `de1ab80`, and so did the random faults. The wider load then found four faults, each now with a test:
 
 | fault | seen | fix |
 |---|---|---|
