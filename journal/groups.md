@@ -27,10 +27,11 @@ All runs were on separate virtual machines, once each, with a passed audit. The 
 | groups, machines | p99 in ms, at so many thousand writes/s for each group | carried in overload |
 |---|---|---|
 | 1, 5 | 40: 168; 60: 178; 80: 705; 110: 1,507 | 127,000 |
+| 2, 10, a later build | 40: 348; 60: 348; 80: 573; 110: 2,720 | 267,000, or 2.1 times |
 | 4, 20 | 60: 418; 80: 1,393; 100: 1,212 | 493,000, or 3.9 times |
 | 4, 20, a later build | 40: 201; 60: 483; 80: 688; 110: 2,589 | 533,000, or 4.2 times |
 
-So what is carried grows with the groups. The highest step with a p99 within 250 ms grows less: 2.7 times for four groups, where 3.4 was wanted.
+So what is carried grows with the groups. The highest step with a p99 within 250 ms grows less: 2.7 times for four groups, where 3.4 was wanted. Two groups had no such step.
 The steps are coarse, and the p99 of several groups is that of the slowest, on machines whose speeds differ by up to a factor of two.
 
 **The same five machines**, of 8 cores, with 300,000 gateways.
@@ -58,7 +59,7 @@ Not run: eight groups, and 2,000,000 gateways. A load machine has ports for unde
 Packets, before bytes. On these machines a packet costs about 70 µs of processor time, most of it in the tunnel between them.
 
 - **Every replica tells every edge its state, 50 times a second.** That grows as edges times replicas, whatever the load. By mistake the first run of four groups had 36 edges, 20 of them on the replicas' machines for the witnesses.
-  An idle replica's machine was then 36% busy, and the four carried only about 280,000 writes/s. With 18 edges, and the witnesses elsewhere, they carried 493,000.
+  An idle replica's machine was then 36% busy, and the four carried only about 300,000 writes/s. With 18 edges, and the witnesses elsewhere, they carried 493,000.
   Forty groups behind 120 edges would send 1.2 million such frames a second. Backups could speak less often, but the flow of copies and the choice of a replica to read from now rest on that beat.
 - **An edge's writes are divided among the groups before they are batched.** Each batch is a packet to each of five replicas. The busiest 2-core machine was 80% busy at 10,000 writes/s and 87% at 127,000, since batches only grow to fill the time.
   In a profile at 70,000 writes/s, the replica's own process had half a core.
