@@ -22,6 +22,22 @@ With a million topics, on a busy machine, the longest entry took 2 ms when one t
 | what | now |
 |---|---|
 | The sweep visited up to 16,384 topics in one entry | 2,048 |
-| A deletion looked at every named position | Only if some position's prefix is longer than the deleted one. It is then still one step, and those under the prefix cost most. Replicas hold positions in different orders, so it cannot be cut up as the topics are. |
+| A deletion looked at every named position | About 8,000 with each entry, or 500 that lie under the prefix. See below. |
 | The list of revocations is copied when it grows | Unchanged: 32 bytes for each revoked name, a few times in a million. |
 | A checkpoint's capture | Unchanged: one pointer for every 32 topics, sessions and receipts. |
+
+## Named positions
+
+We first left these in one step, since replicas number their positions differently after a restart, and so could not agree on where a step ends.
+That cost more than we had guessed. From a cluster's 65th deletion on, the ledger merges two forgotten prefixes, and every position was then looked up in it.
+
+Positions now also lie on 4,096 shelves, by a hash of their names, and a step takes whole shelves. The order within one does not matter, since each waiver stands alone.
+A position that is made meanwhile is excused at once. With a million positions, on a busy machine, in one run each:
+
+| deletion | longest step before | after |
+|---|---|---|
+| of a prefix that has no positions | 30 ms | 4 ms |
+| the same, after 64 others | 1.2 s | 7 ms |
+| of the prefix that has them all | 2.9 s | 15 ms |
+
+The steps add up to 0.3 s, 0.4 s and 8 s, since shelves are not in the order of memory.

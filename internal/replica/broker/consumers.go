@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/least"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -43,8 +45,15 @@ type consumer struct {
 	everywhere bool // see wire.Positioned.Everywhere
 }
 
+// shelfCount keeps a shelf to about a thousand positions when there are as many as there may be.
+const shelfCount = 4096
+
+func (a consumerName) shelf() uint64 {
+	return flat.Mix(xxh3.HashString(a.gateway), xxh3.HashString(a.name)) % shelfCount
+}
+
 // consumers holds the named positions. No operation's cost grows faster than the
-// logarithm of their number.
+// logarithm of their number, apart from the search of one shelf.
 type consumers struct {
 	pool    flat.Pool[consumer]
 	byName  map[consumerName]flat.Ref
@@ -52,6 +61,9 @@ type consumers struct {
 	holders map[uint64]int // how many shares each reader has; written under Broker.mu
 	// ofGateway has the prefixes of each gateway's positions.
 	ofGateway map[string][]string
+	// shelves divides the positions alike on every replica, though their numbers differ after
+	// a restart. So work on all of them can be spread over many entries.
+	shelves [][]flat.Ref
 
 	// followers has a heap, slowest first, of the positions of each prefix.
 	followers map[string][]flat.Ref
@@ -64,13 +76,15 @@ func (c *consumers) len() int { return len(c.byName) }
 func (c *consumers) add(v consumer) flat.Ref {
 	if c.byName == nil {
 		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
-		c.ofGateway = map[string][]string{}
+		c.ofGateway, c.shelves = map[string][]string{}, make([][]flat.Ref, shelfCount)
 	}
 	if v.gateway != "" {
 		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], v.prefix)
 	}
 	ref := c.pool.Alloc()
 	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
+	shelf := &c.shelves[v.shelf()]
+	*shelf = append(*shelf, ref)
 	if int(ref) > len(c.place) {
 		c.place = append(c.place, 0)
 	}
@@ -91,6 +105,8 @@ func (c *consumers) remove(ref flat.Ref) {
 		delete(c.followers, v.prefix)
 	}
 	delete(c.byName, v.consumerName)
+	shelf := &c.shelves[v.shelf()]
+	*shelf = slices.DeleteFunc(*shelf, func(other flat.Ref) bool { return other == ref })
 	if prefixes := c.ofGateway[v.gateway]; len(prefixes) > 1 {
 		i := slices.Index(prefixes, v.prefix)
 		c.ofGateway[v.gateway] = slices.Delete(prefixes, i, i+1)

@@ -3,7 +3,6 @@ package broker
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -20,13 +19,16 @@ type deletion struct {
 	released wire.Commit // the last record of those found so far
 	removing bool        // it is in its second pass
 	visited  int         // topics, in this pass
+	excused  int         // shelves of positions, between the passes
 }
 
 const (
 	// One step looks at deletionStep topics, and one that is to go counts as deletedTopicCost of them.
+	// So does a position that needs a waiver, and any other counts as positionCost.
 	// An entry that has commands takes an eighth of a step.
 	deletionStep     = 1 << 15
 	deletedTopicCost = 64
+	positionCost     = 4
 	maxDeletions     = 64
 )
 
@@ -68,8 +70,7 @@ func (b *Broker) continueDeletions(work int) {
 				work -= deletedTopicCost
 			}
 		case !d.removing && d.released != 0:
-			b.forgetPrefix(d.prefix, d.released)
-			d.through, d.removing, d.visited = d.released, true, 0
+			work = b.forgetPrefix(d, work)
 		default:
 			b.fold(uint64(b.topics.len()), uint64(d.released))
 			b.deletions = slices.Delete(b.deletions, 0, 1)
@@ -108,30 +109,65 @@ func (s *sweep) forget(ref flat.Ref) {
 
 // forgetPrefix has the ledger remember only that some topics of a prefix were released up to a
 // commit number. That is vaguer for a narrower prefix, and a position that has missed nothing must
-// not suffer for it. This looks at every named position, unless none of them can be narrower.
-func (b *Broker) forgetPrefix(prefix string, released wire.Commit) {
+// not suffer for it. So it first excuses the positions, shelf by shelf, as far as work allows.
+// It returns the work that is left.
+func (b *Broker) forgetPrefix(d *deletion, work int) int {
 	l := b.release.ledger
-	vaguer := l.forgotten.with(prefix, released)
-	merged := len(vaguer) == len(l.forgotten)
-	if merged || slices.ContainsFunc(b.consumers.lengths[min(len(prefix), wire.MaxTopic)+1:], func(count int32) bool { return count > 0 }) {
-		for ref, c := range b.consumers.all() {
-			if !merged && (c.position >= released || !strings.HasPrefix(c.prefix, prefix)) {
-				continue
-			}
-			exact := l.prefix([]byte(c.prefix))
-			if vague := vaguer.widen(exact, []byte(c.prefix)).released; vague > c.position && !l.misses(exact, c.position, c.waived) {
-				b.waive(ref, max(c.waived, vague))
+	vaguer, changed := d.vaguer(l)
+	narrower := slices.ContainsFunc(b.consumers.lengths[min(len(d.prefix), wire.MaxTopic)+1:], func(count int32) bool { return count > 0 })
+	for ; (narrower || len(changed) > 1) && d.excused < len(b.consumers.shelves); d.excused++ {
+		if work <= 0 {
+			return 0
+		}
+		for _, ref := range b.consumers.shelves[d.excused] {
+			work -= positionCost
+			if b.excuse(ref, vaguer, changed) {
+				work -= deletedTopicCost
 			}
 		}
 	}
+	d.through, d.removing, d.visited, d.excused = d.released, true, 0, 0
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.forgotten = vaguer
+	return work
+}
+
+// vaguer returns what the ledger is to remember in the end, and those items of it that are new.
+func (d *deletion) vaguer(l *ledger) (all, changed forgottenList) {
+	all = l.forgotten.with(d.prefix, d.released)
+	changed = forgottenList{all[len(all)-1]}
+	if merged := len(all) == len(l.forgotten); merged {
+		changed = append(changed, all[0])
+	}
+	return all, changed
+}
+
+// excuse gives a position that has missed nothing a waiver for what the ledger is about to
+// forget. It reports whether that concerned the position at all.
+func (b *Broker) excuse(ref flat.Ref, vaguer, changed forgottenList) bool {
+	l, c := b.release.ledger, b.consumers.pool.At(ref)
+	prefix := []byte(c.prefix)
+	if changed.widen(noRecords, prefix).released <= c.position {
+		return false
+	}
+	if exact := l.prefix(prefix); !l.misses(exact, c.position, c.waived) {
+		b.waive(ref, max(c.waived, vaguer.widen(exact, prefix).released))
+	}
+	return true
+}
+
+// excuseNewcomer is for a position that has just been made, perhaps on a shelf that a deletion has passed.
+func (b *Broker) excuseNewcomer(ref flat.Ref) {
+	if b.Deleting() && b.deletions[0].excused > 0 {
+		vaguer, changed := b.deletions[0].vaguer(b.release.ledger)
+		b.excuse(ref, vaguer, changed)
+	}
 }
 
 // A deleted topic stays in the checkpoint's list, without a name. Its count of records is the number of the next free one.
 //
-//	| the first free topic | (prefix | discard | through | released | removing | visited)... |
+//	| the first free topic | (prefix | discard | through | released | removing | visited | excused)... |
 var deletionsSection = section{
 	name: "deletions", since: wire.Format3,
 	capture: func(b *Broker) image {
@@ -146,7 +182,7 @@ var deletionsSection = section{
 				e.Bool(d.discard)
 				e.Uints(uint64(d.through), uint64(d.released))
 				e.Bool(d.removing)
-				e.Uint(uint64(d.visited))
+				e.Uints(uint64(d.visited), uint64(d.excused))
 			}
 		}}
 	},
@@ -162,7 +198,7 @@ var deletionsSection = section{
 		for range d.List("deletions", maxDeletions) {
 			b.deletions = append(b.deletions, deletion{
 				prefix: string(text(d)), discard: d.Bool(), through: wire.Commit(d.Uint()), released: wire.Commit(d.Uint()),
-				removing: d.Bool(), visited: int(d.AtMost("a topic number", uint64(t.slots))),
+				removing: d.Bool(), visited: int(d.AtMost("a topic number", uint64(t.slots))), excused: int(d.AtMost("a shelf", shelfCount)),
 			})
 		}
 	},

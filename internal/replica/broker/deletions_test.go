@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -103,5 +104,57 @@ func BenchmarkLongestEntryOfADeletion(b *testing.B) {
 			}
 			b.ReportMetric(longest.Seconds()*1000, "ms/entry")
 		})
+	}
+}
+
+// overtaken returns a position whose reader would be told that records were released ahead of it, or nil.
+func (p *primary) overtaken() *consumer {
+	for _, c := range p.consumers.all() {
+		if l := p.release.ledger; l.misses(l.prefix([]byte(c.prefix)), c.position, c.waived) {
+			return c
+		}
+	}
+	return nil
+}
+
+// listeners returns a primary with so many gateways, each with a position that has missed nothing.
+// Beside them lies one topic that none of them reads.
+func listeners(t *testing.T, count int) *primary {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format3)
+	for i := range count {
+		name := consumerName{gateway: fmt.Sprint("gw", i), name: "commands"}
+		p.consumers.add(consumer{consumerName: name, owner: name.gateway, prefix: fmt.Sprintf("commands/%d/", i), position: 1})
+	}
+	p.put(t, "commands/retired")
+	return p
+}
+
+func TestADeletionExcusesAFewPositionsWithEachEntry(t *testing.T) {
+	const count = 5000
+	p := listeners(t, count)
+	backup, before := New(), p.commit-1
+	for commands, late := p.operatorNow(AppendDropTopics(nil, "commands/", true)), 0; commands != nil || p.Deleting(); commands, late = nil, late+1 {
+		waivers := len(p.release.ledger.waivers)
+		p.commitEntry(commands)
+		if excused := len(p.release.ledger.waivers) - waivers; excused > 2*deletionStep/deletedTopicCost {
+			t.Fatalf("one entry excused %d positions", excused)
+		}
+		loaded, err := Load(bytes.NewReader(checkpoint(t, p.Broker)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		backup.Replace(loaded) // it holds the positions in another order
+		if p.Deleting() {
+			p.operate(t, fmt.Sprint("late", late), true, wire.PositionOpen, fmt.Sprintf("commands/late/%d/", late), before)
+			backup.Apply(p.log.entries[len(p.log.entries)-1], nil)
+			requireSameState(t, p.Broker, backup)
+		}
+	}
+	if c := p.overtaken(); c != nil {
+		t.Fatalf("%+v has missed nothing, and will be told that it has", c)
+	}
+	if topics := p.topicNames(""); len(topics) > 0 {
+		t.Errorf("%q are left", topics)
 	}
 }

@@ -144,10 +144,8 @@ func TestAnyMixtureOfCommandsLosesNothingInSilenceAndSurvivesARestart(t *testing
 			if whole, warned := m.read(prefix, after); !whole && !warned {
 				t.Fatalf("seed %d, step %d: a read of %q after %d is wrong, and says nothing", seed, step, prefix, after)
 			}
-			for _, c := range m.Consumers()() {
-				if c.Truncated && !m.discards {
-					t.Fatalf("seed %d, step %d: nothing was discarded, and records were released ahead of %+v", seed, step, c)
-				}
+			if c := m.overtaken(); c != nil && !m.discards {
+				t.Fatalf("seed %d, step %d: nothing was discarded, and records were released ahead of %+v", seed, step, c)
 			}
 		}
 	}

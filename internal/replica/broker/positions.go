@@ -135,6 +135,7 @@ func (b *Broker) makePosition(name consumerName, p *wire.Position, position, wai
 	b.countWaiting(c.gateway, -1)
 	ref := b.consumers.add(c)
 	b.waive(ref, waived)
+	b.excuseNewcomer(ref)
 	b.countWaiting(c.gateway, +1)
 	return ref
 }
