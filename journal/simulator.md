@@ -164,9 +164,14 @@ before anything is freed. The second takes ten seconds for each batch. Skipping 
 
 The lost entries took two bad disks, and showed in one seed of about 400,000. The oracle now checks the rule itself, that no replica gives up a committed entry, and the old code breaks that in three seeds of 800.
 
-Two kinds are **not mended**. Each showed once, and is a gateway that goes just over 10 s without an outcome:
+What remains is **not mended**: about one seed in 28,000 misses a bound on time. At `a1d4608` ten of 280,800 did, and each finished when given 30 s more.
+These causes were read from traces, and have not been confirmed by a fix.
 
-- 6978636, near `ba31d4f`: its writes waited in an edge's queue for longer than the seed's short lease, so its session ended first, twice.
-- 10755726, `5068d90`: it was frozen, took the freeze for its round trip, and then waited out a timeout based on that.
+| seeds | what is slow |
+|---|---|
+| 22356106, 22390639, 22568199, and probably 22557860 | A share's worker holds a full disk, and seems to wait for one of the turns that come every ten seconds. Other readers' commits wait behind it. |
+| 22555154, 22589417, and probably 22525221 | A gateway's repeats are refused as stale, and it then waits out a long timeout. In an earlier seed of this kind it had been frozen, and seems to have taken the freeze for its round trip. |
+| 22443965 | A gateway loses one session after another. In an earlier seed of this kind its writes waited in an edge's queue for longer than the short lease. |
+| 22355109, 22369718 | Not traced. A gateway is told "held" and then waits, and a reader is slow to make its position anew. |
 
 Shares and the reading of two groups were then added to the seeds, with eleven planted bugs.
