@@ -48,6 +48,8 @@ type Config struct {
 	MaxBatchBytes int
 	// Grant, if set, replaces what the primary grants.
 	Grant int
+	// AlwaysCopy is as in uplink.Config.
+	AlwaysCopy bool
 }
 
 // The default limits.
@@ -91,7 +93,7 @@ func New(config Config) *Core {
 	}
 	c.Uplink = uplink.New(uplink.Config{
 		Replicas: config.Replicas, FirstID: random.Uint64() >> 1,
-		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes), Grant: config.Grant,
+		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes), Grant: config.Grant, AlwaysCopy: config.AlwaysCopy,
 	}, downlink{c})
 	c.commands = commands{
 		uplink:          c.Uplink,

@@ -10,19 +10,33 @@ import (
 // only puts the batches in order. A commit waits for those copies, and so for every edge. So an
 // edge sends a backup none while they arrive late, and the replicas pass its batches on instead.
 const (
-	// The cluster counts as short of capacity for shortFor after writes have waited here for shortAfter.
+	// The cluster counts as short of capacity for a spell after writes have waited here for shortAfter.
 	shortAfter = 20 * time.Millisecond
-	shortFor   = 10 * time.Second
-	// A copy is late if its backup has not counted it within copyPatience.
+	// A copy is late if its backup has not counted it within copyPatience. Copies
+	// resume a spell after the late ones have arrived.
 	copyPatience = 100 * time.Millisecond
-	// Copies resume a pause after the late ones have arrived. The pause doubles whenever
-	// they are late again within relapseTime.
-	leastCopyPause = 250 * time.Millisecond
-	maxCopyPause   = 16 * time.Second
-	relapseTime    = time.Second
+	// A spell is twice as long as the last if its cause came back within relapseTime of that one's end.
+	leastSpell   = 250 * time.Millisecond
+	longestSpell = 16 * time.Second
+	relapseTime  = time.Second
 	// A backup is sent no more while maxUncounted copies are on their way.
 	maxUncounted = 1024
 )
+
+// A spell is the time for which some trouble is remembered. It is short after a hiccup, and
+// grows while the trouble keeps coming back.
+type spell struct{ length, ends time.Duration }
+
+// renew sets the length, for trouble that began at the given time.
+func (s *spell) renew(began time.Duration) {
+	if s.length == 0 || began > s.ends+relapseTime {
+		s.length = leastSpell
+	} else {
+		s.length = min(2*s.length, longestSpell)
+	}
+}
+
+func (s *spell) runFrom(now time.Duration) { s.ends = now + s.length }
 
 // A copier sends copies to one replica.
 type copier struct {
@@ -32,9 +46,8 @@ type copier struct {
 	made    []time.Duration // when each copy was, that the replica has yet to count
 	counted uint64
 
-	late    bool
-	pause   time.Duration
-	resumes time.Duration
+	late  bool
+	pause spell
 }
 
 func (c *copier) overdue(now time.Duration) bool {
@@ -42,34 +55,43 @@ func (c *copier) overdue(now time.Duration) bool {
 }
 
 func (c *copier) takes(now time.Duration) bool {
-	return c.wanted && !c.late && !c.overdue(now) && now >= c.resumes && len(c.made) < maxUncounted
+	return c.wanted && !c.late && !c.overdue(now) && now >= c.pause.ends && len(c.made) < maxUncounted
 }
 
 // count takes the replica's word on what has arrived.
 func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 	if c.overdue(now) && !c.late {
-		c.late, c.pause = true, min(2*c.pause, maxCopyPause)
-		if c.pause == 0 || c.made[0] > c.resumes+relapseTime {
-			c.pause = leastCopyPause
-		}
+		c.late = true
+		c.pause.renew(c.made[0])
 	}
 	arrived := min(m.Received-c.counted, uint64(len(c.made)))
 	c.wanted, c.counted, c.made = m.Wanted, m.Received, c.made[arrived:]
 	if c.late && len(c.made) == 0 {
-		c.late, c.resumes = false, now+c.pause
+		c.late = false
+		c.pause.runFrom(now)
 	}
 }
 
-// worthCopying weighs a copy's packets against the bytes that it spares the primary: a packet costs
-// about as much as a third of a full batch. Smaller batches are copied too if the primary's pace
-// keeps them few, or if capacity is short, since a thin link makes every batch small.
-func (u *Uplink) worthCopying(now time.Duration, bytes int) bool {
-	return bytes >= u.batches.maxBytes/3 || u.paced() || now < u.shortUntil
+// worthCopying reports whether to spend packets on sparing the replicas' links. They are few while the
+// primary's pace holds. Otherwise they cost more than relaying does, unless capacity is short.
+func (u *Uplink) worthCopying(now time.Duration) bool {
+	return u.alwaysCopy || u.paced() || now < u.shortage.ends
+}
+
+// noteShortage follows the queue, whenever batches are sent.
+func (u *Uplink) noteShortage(now time.Duration) {
+	if !u.queue.stands || now-u.queue.since < shortAfter {
+		return
+	}
+	if u.queue.since >= u.shortage.ends {
+		u.shortage.renew(u.queue.since)
+	}
+	u.shortage.runFrom(now)
 }
 
 // copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
 func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, b *batch) []byte {
-	if !u.worthCopying(now, len(b.commands())) || u.Format() < wire.Format3 {
+	if !u.worthCopying(now) || u.Format() < wire.Format3 {
 		return frames
 	}
 	copied := wire.Copied{ID: id}

@@ -47,34 +47,56 @@ func TestCopiesAreSentWhileTheyArriveInTime(t *testing.T) {
 	}
 }
 
-func TestSmallBatchesAreCopiedOnlyWhenPacedOrWhenCapacityIsShort(t *testing.T) {
+// copyProbe returns an uplink, and a function that sends a batch on it and reports whether that was copied.
+func copyProbe() (*Uplink, func(now time.Duration) bool) {
 	u := New(Config{Replicas: 3, MaxBatchBytes: 3000}, nil)
 	u.cluster.primary, u.cluster.format = 0, wire.Format3
-	copied := func(now time.Duration, bytes int) bool {
+	return u, func(now time.Duration) bool {
 		u.cluster.replicas[1].copier = copier{wanted: true}
-		u.Add(now, WriteClass, &wire.Command{Kind: wire.KindSubmit, Body: make([]byte, bytes)}, nil)
+		u.Add(now, WriteClass, &wire.Command{Kind: wire.KindSubmit, Body: make([]byte, 2000)}, nil)
 		u.AppendOutbound(now, nil, 0)
 		return u.CopiesDue() == 1<<1
 	}
-	if !copied(0, 1000) || copied(0, 100) {
-		t.Error("at ease, only the large batch should be copied")
+}
+
+func TestBatchesAreCopiedOnlyWhenPacedOrWhenCapacityIsShort(t *testing.T) {
+	u, copied := copyProbe()
+	if copied(0) {
+		t.Error("a batch was copied at ease")
 	}
 	u.Queued(0)
-	if copied(shortAfter/2, 100) || !copied(shortAfter, 100) {
-		t.Error("a small batch should be copied once a queue has stood for a while")
+	if copied(shortAfter/2) || !copied(shortAfter) || !copied(time.Minute) {
+		t.Error("batches should be copied once a queue has stood for a while")
 	}
 	u.Drained()
-	if !copied(shortFor, 100) || copied(2*shortFor, 100) {
-		t.Error("small batches should be copied for a time after the queue has gone")
+	if !copied(time.Minute+leastSpell/2) || copied(time.Minute+leastSpell) {
+		t.Error("batches should be copied for a short time after the queue has gone")
 	}
 	u.grant.Pace = 2000
-	if !copied(3*shortFor, 100) {
-		t.Error("a small batch should be copied while the link is paced")
+	if !copied(2 * time.Minute) {
+		t.Error("a batch should be copied while the link is paced")
+	}
+}
+
+func TestCopyingLastsWhereAQueueFormsWheneverItStops(t *testing.T) {
+	u, copied := copyProbe()
+	uncopied := 0
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		if copied(now) {
+			u.Drained()
+		} else {
+			u.Queued(now)
+			uncopied++
+		}
+		u.batches.retire(0)
+	}
+	if uncopied > 300 {
+		t.Errorf("writes queued for %d ms of a minute", uncopied)
 	}
 }
 
 func TestACopyStaysWholeUntilItsLinkAsksForMore(t *testing.T) {
-	u := New(Config{Replicas: 3, MaxBatchBytes: 3000}, nil)
+	u := New(Config{Replicas: 3, MaxBatchBytes: 3000, AlwaysCopy: true}, nil)
 	u.cluster.primary, u.cluster.format = 0, wire.Format3
 	u.cluster.replicas[1].copier.wanted = true
 	send := func(fill byte) (batch wire.Batch) {

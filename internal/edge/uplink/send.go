@@ -72,9 +72,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 	}
 	s, start, waited := &u.batches, len(frames), u.queue.waited(now)
 	u.wasBusy, u.sentAt = s.inFlight > 0, now
-	if u.queue.stands && now-u.queue.since >= shortAfter {
-		u.shortUntil = now + shortFor
-	}
+	u.noteShortage(now)
 	for s.close(); s.sent < len(s.numbered) && len(frames)-start < maxOutbound; s.sent++ {
 		b := s.numbered[s.sent]
 		if b == nil {

@@ -38,6 +38,8 @@ type Config struct {
 	MaxBatchBytes int
 	// Grant, if set, replaces the primary's.
 	Grant int
+	// AlwaysCopy has batches copied to the backups even at ease, so that a light simulated load tests copies.
+	AlwaysCopy bool
 }
 
 // An Uplink is one edge's way to the replicas.
@@ -51,8 +53,9 @@ type Uplink struct {
 	queue      queue
 	trip       time.Duration // the usual time from sending a batch of WriteClass to its answer
 	sentAt     time.Duration // when batches were last sent
-	shortUntil time.Duration // see worthCopying
-	wasBusy    bool          // batches were unanswered then
+	shortage   spell         // of capacity; see worthCopying
+	alwaysCopy bool
+	wasBusy    bool // batches were unanswered then
 
 	answers []answer // scratch space
 	waiters []any    // likewise
@@ -62,7 +65,7 @@ type Uplink struct {
 // New returns an uplink that has not heard from any replica.
 func New(config Config, clients Clients) *Uplink {
 	return &Uplink{
-		clients: clients, fixedGrant: config.Grant,
+		clients: clients, fixedGrant: config.Grant, alwaysCopy: config.AlwaysCopy,
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
 	}

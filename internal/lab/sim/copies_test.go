@@ -8,7 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// copyingPlan has busy gateways, and batches so small that one write makes them worth copying.
+// copyingPlan has busy gateways, and small batches, which simulated edges always copy.
 func copyingPlan() plan {
 	p := calmPlan()
 	p.WriteEvery, p.VSR.TailBytes = 5*ms, 1<<20

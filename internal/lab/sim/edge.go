@@ -36,10 +36,12 @@ func newEdge(w *World) *edgeHost {
 func (e *edgeHost) start() {
 	w := e.w
 	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
-	e.core = edge.New(edge.Config{
+	config := edge.Config{
 		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: cmp.Or(w.plan.BatchBytes, pick(w.rand, 0, 256)),
-	})
+	}
+	config.AlwaysCopy = config.MaxBatchBytes != 0
+	e.core = edge.New(config)
 	e.openDesk()
 	e.reads = newReadSide(e)
 	e.proc.every(25*ms, func() {
