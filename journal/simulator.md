@@ -155,6 +155,7 @@ was traced, and its fix checked, at the commit where the seed failed. That matte
 | 1096233, `ca42307` | A gateway waited 4 s with a new ticket. | It repeated its window only at the timeout, which one very late reply had made long. |
 | 2991695, `ab3f0bf`; 6984549 and 7005908, near `ba31d4f` | A gateway waited 10 s for an answer that had been sent. | The edge dropped its repeat as held, and answered the first datagram, whose keys the gateway no longer had. The answer now follows the latest repeat. |
 | 2960858, `ab3f0bf` | A position stayed behind the last record. | The oracle's. On a full disk a commit that passes no record of its prefix is not stored. |
+| 22613521, `a1d4608` | The simulator ran out of memory. | While a large entry was being stored, a late copy of it crowded the next out of the stash, and each answer had that one asked for again. Duplicated messages made this grow without bound. No story stages it. |
 | 3445, 8040 and 10425, `9def6de` | A reader did not finish in time. | The oracle's. These readers took one record at a time, steadily, and the bound left out the trip from the edge to a replica. It now has that, and a new check fails any reader that stands still for 10 s. |
 
 The late write was first put down to the oracle, because the entry's own stamp was before the deadline. The stamp was what was wrong.

@@ -90,7 +90,10 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 	}
 	r.measure(entries)
 	for _, e := range entries {
-		m.window.add(item[Entry]{opSpan(e.Op, e.Op), e.Size(), e}, r.now)
+		// A late copy of what is already being stored could crowd out the next entry, which would be asked for without end.
+		if e.Op >= max(m.from, m.filling) {
+			m.window.add(item[Entry]{opSpan(e.Op, e.Op), e.Size(), e}, r.now)
+		}
 	}
 	m.window.shrink(2 * stashChunks * int64(r.cfg.ChunkBytes))
 	r.mendHistory()
