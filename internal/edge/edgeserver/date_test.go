@@ -14,7 +14,7 @@ const day = 24 * time.Hour
 
 func TestAnEdgeWithASlowClockJudgesCertificatesByTheClustersDate(t *testing.T) {
 	c := newCluster(t, 100)
-	c.lead = -3 * day
+	c.locked(func() { c.lead = -3 * day })
 	e := c.start(Options{})
 	e.connect(c.issue(pki.Identity{Name: "new", Role: pki.RoleGateway, Issued: uint64(time.Now().Add(3 * day).UnixNano())}))
 
@@ -31,7 +31,7 @@ func TestAnEdgeWithASlowClockJudgesCertificatesByTheClustersDate(t *testing.T) {
 
 func TestACallGivesItsDeadlineAsADate(t *testing.T) {
 	c := newCluster(t, 100)
-	c.lead = time.Hour
+	c.locked(func() { c.lead = time.Hour })
 	e := c.start(Options{})
 	g, date := e.web(c.credential("g", pki.RoleGateway)), time.Now().Add(-c.lead)
 	since := g.expect("GET", "/v1/since", "", 200, "ok")["commit"]

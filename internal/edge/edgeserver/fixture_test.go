@@ -66,7 +66,7 @@ func newCluster(t testing.TB, slots int) *cluster {
 		config.DynamicRecordSizingDisabled = true
 		l := must(tls.Listen("tcp", "127.0.0.1:0", config))
 		t.Cleanup(func() { _ = l.Close() })
-		c.addresses = append(c.addresses, l.Addr().String())
+		c.locked(func() { c.addresses = append(c.addresses, l.Addr().String()) })
 		go func() {
 			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 				go c.serveLink(conn, index)
