@@ -105,7 +105,7 @@ func (c *Client) tendConnections(now time.Duration) {
 			c.hangUp(c.connectionTo(edge))
 		case route.Dial:
 			c.credential.learnTime(c.datagrams.Sender())
-			ctx, cancel := context.WithCancel(context.Background())
+			ctx, cancel := context.WithCancel(context.WithValue(context.Background(), fallbackKey{}, c.core.FallsBack()))
 			n := &connection{client: c, edge: edge, cancel: cancel}
 			c.conns = append(c.conns, n)
 			go n.dial(ctx, c.edges.transport, c.edges.addrs[edge])

@@ -53,6 +53,9 @@ func (t *TLSTransport) open(ctx context.Context, addr string) (*tlsConn, error) 
 	return t.shake(ctx, raw)
 }
 
+// fallbackKey finds in a dial's context whether its hello is to offer wire.Fallback.
+type fallbackKey struct{}
+
 // shake makes the handshake, and closes raw if that fails.
 func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error) {
 	config := t.Config.Clone()
@@ -60,6 +63,9 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 	config.NextProtos = wire.Protocols()
 	if certificate := ownCertificate(config); certificate != nil {
 		config.NextProtos = append(config.NextProtos, wire.Device(certificate, time.Now()))
+	}
+	if fallsBack, _ := ctx.Value(fallbackKey{}).(bool); fallsBack {
+		config.NextProtos = append(config.NextProtos, wire.Fallback)
 	}
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = &t.ticket

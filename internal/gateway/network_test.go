@@ -45,9 +45,15 @@ func (d *device) dial(edge int) {
 	if d.uploadedAt == nil {
 		d.uploadedAt = map[int]time.Duration{}
 	}
-	conn, e := d.conn, &d.edges[edge]
+	conn, e, fallsBack := d.conn, &d.edges[edge], d.core.FallsBack()
 	d.after(d.edgeDelay+2*e.delay+d.between(d.rttMin, d.rttMax)*5/2, func() {
 		if conn != d.conns[edge] || e.dead || e.work(d.now, 2) > socketHolds {
+			return
+		}
+		if fallsBack && e.dropping {
+			delete(d.conns, edge)
+			d.core.TurnedAway(d.now, edge)
+			d.step()
 			return
 		}
 		e.work(d.now, handshakePackets)

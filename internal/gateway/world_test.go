@@ -39,6 +39,7 @@ type fakeEdge struct {
 	mute      bool          // it greets, and says nothing more
 	refuses   bool          // it is cut off, and hangs up after each handshake
 	waits     bool          // it is cut off, and greets once that is over
+	dropping  bool          // it turns away a gateway that falls back
 	keyless   bool          // it cannot open any datagram
 	delay     time.Duration // of what it sends
 	loss      float64       // of the same

@@ -46,6 +46,10 @@ const useTLS = "HTTP/1.0 400 Bad Request\r\n\r\nThis is a Harrowgate edge: use T
 //     for established connections. Waiting for the peer does not count. When those
 //     need more, few handshakes begin: see gate.
 type Acceptor struct {
+	// Dropping, if it is set before Serve, reports that the edge is dropping datagrams. That explains the
+	// silence for which a gateway falls back, and a handshake would take the time of dozens more.
+	Dropping func() bool
+
 	maxSockets    int64
 	maxHandshakes int64
 	processors    chan struct{}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,7 @@ const maxHandshakeBytes = 32 << 10
 var (
 	errLongHandshake = fmt.Errorf("the handshake is over %d KiB", maxHandshakeBytes>>10)
 	errShed          = errors.New("the edge has more handshakes than time for them; add an edge")
+	errDropping      = errors.New("the gateway dials because this edge has no time for its datagrams; add an edge")
 )
 
 // A handshake holds a processor except while it is blocked on its socket.
@@ -55,6 +57,9 @@ func paced(config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
 		h.labelled = device != ""
+		if dropping := h.acceptor.Dropping; dropping != nil && slices.Contains(hello.SupportedProtos, wire.Fallback) && dropping() {
+			return nil, errDropping
+		}
 		return nil, h.begin(cmp.Or(device, hostOf(h.socket.TCPConn).host.String()))
 	}
 	return config

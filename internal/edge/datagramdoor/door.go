@@ -34,6 +34,7 @@ type Door struct {
 	hub      *hub.Hub   // of the first group, which has the ticket keys
 	counters []*counter // by group
 	sockets  []*socket
+	drops    drops
 
 	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
 	epochs map[int]uint64            // that each serving replica last named; guarded by the hub
@@ -92,6 +93,7 @@ func (d *Door) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticks.C:
+			d.countDrops()
 			for _, c := range d.counters {
 				c.desk.Tick(c.hub.Lock(), c.unix())
 				c.hub.Unlock()

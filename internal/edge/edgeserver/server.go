@@ -225,6 +225,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.mqtt = mqttdoor.New(s.groups)
 	s.datagrams.Locker = seal.NewLocker(cfg.TicketKey, cfg.Cluster)
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
+	s.acceptor.Dropping = s.datagrams.Dropping
 	return s, nil
 }
 

@@ -9,6 +9,10 @@ import (
 
 const devicePrefix = "harrowgate-device/"
 
+// Fallback is the protocol name by which a gateway says that it dials only because its datagrams go
+// unanswered. No edge chooses it. An edge that is dropping datagrams itself turns such a hello away.
+const Fallback = "harrowgate-fallback"
+
 // Device returns the protocol name by which a client labels its hello, so that a busy edge can
 // tell it from other devices at its address before any work. No edge chooses it. It is the
 // same after a reset, and names nobody: the certificate never crosses the network in the
