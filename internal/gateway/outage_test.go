@@ -163,3 +163,45 @@ func TestAnOutageIsNotTakenForTheTimeThatAnEdgeHoldsAWindow(t *testing.T) {
 		t.Errorf("%d of 3 writes have an outcome", len(d.outcomes))
 	}
 }
+
+func TestASuspendIsNotTakenForTheTimeThatAnEdgeHoldsAWindow(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.timed("open")
+	d.commitTime = 200 * ms
+	d.write("before the suspend")
+	w.run(150 * ms)
+	const suspend = 30 * time.Minute
+	w.now += suspend
+	for i := range w.events {
+		w.events[i].at += suspend
+	}
+	w.run(2 * time.Second)
+	d.dropSubmits = true
+	d.write("held, and then lost")
+	w.run(200 * ms)
+	d.dropSubmits = false
+	if w.run(3 * time.Second); len(d.outcomes) != 3 {
+		t.Errorf("%d of 3 writes have an outcome", len(d.outcomes))
+	}
+}
+
+// While datagrams try the edges, one that does not greet is dialled rarely.
+func TestAGatewayDialsSoonOnceDatagramsCannotCarryItsWrites(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.timed("open")
+	w.edges[0] = fakeEdge{mute: true, refuses: true, keyless: true}
+	d.write("small")
+	for before, start := w.handshakes, w.now; w.handshakes == before; w.run(10 * ms) {
+		if w.now-start > time.Minute {
+			t.Fatal("it has not dialled")
+		}
+	}
+	w.edges[0] = fakeEdge{}
+	d.core.route.DropTicket()
+	d.step()
+	if w.run(3 * time.Second); len(d.outcomes) != 2 {
+		t.Error("3 s after the edge came back, the write has no outcome")
+	}
+}

@@ -12,6 +12,8 @@ const (
 	// A window that is held is expected to be held as long as the one before. It is not repeated
 	// for half as long again, up to mostHeldWait, since an edge with a long queue has enough to do.
 	mostHeldWait = 10 * time.Second
+	// A hold that seems longer than longestHold more likely spans a suspension of the device.
+	longestHold = 2 * leastStall
 	// leastRenewal is how old a ticket must be before an unsealed hint can have it replaced.
 	leastRenewal = 10 * time.Second
 
@@ -243,6 +245,8 @@ func (d *datagrams) timeHold(now time.Duration, reply Reply, sentAt time.Duratio
 	switch {
 	case reply == Held && d.heldSince == 0:
 		d.heldSince = now
+	case reply == Answer && d.heldSince != 0 && now-d.heldSince > longestHold:
+		d.lastHeld, d.heldSince = 0, 0
 	case reply == Answer && d.heldSince != 0:
 		d.lastHeld, d.heldSince = now-d.heldSince, 0
 	case reply == Answer && sentAt > d.heldAt:

@@ -54,6 +54,8 @@ type dialer struct {
 	next  time.Duration // no dial starts before this
 	// outageNext takes its place, if it is later, during an outage.
 	outageNext time.Duration
+	// relaxed says that next was put off because datagrams were trying the edges.
+	relaxed bool
 
 	// Each sort of failure lengthens only its own next wait.
 	failures      uint8 // connections in a row that were of no use

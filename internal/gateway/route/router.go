@@ -93,6 +93,7 @@ func (r *Router) Update(now time.Duration, need Need) {
 	if need.Bulk || r.hasTicket() && !r.fits() {
 		r.datagrams.preferStream(now)
 	}
+	r.hastenDial(now)
 }
 
 // Connected reports whether there is a way to try: a greeted stream, or a ticket.

@@ -42,10 +42,17 @@ func (r *Router) refused(now time.Duration, edge int) {
 	case r.stream.up():
 		wait = refusalWaits[min(int(d.refusals), len(refusalWaits)-1)]
 	case r.triesByDatagram():
-		d.refusals = max(d.refusals, 2)
+		d.refusals, d.relaxed = max(d.refusals, 2), true
 		wait = refusalWaits[min(int(d.refusals), len(refusalWaits)-1)]
 	}
 	d.refusals, d.next = saturate(d.refusals), now+wait/4+r.jitter(wait*5/4)
+}
+
+// hastenDial brings forward a dial that was put off for datagrams, once they can no longer carry the window.
+func (r *Router) hastenDial(now time.Duration) {
+	if d := &r.dialer; d.relaxed && !r.stream.up() && !r.triesByDatagram() {
+		d.relaxed, d.next = false, min(d.next, now+r.jitter(leastRace))
+	}
 }
 
 // triesByDatagram reports whether datagrams are trying the edges already.
@@ -63,7 +70,7 @@ func (d *dialer) waiting() (count, oldest int) {
 
 // served ends the back-off of an outage, now that the cluster is known to be back.
 func (d *dialer) served(now time.Duration) {
-	d.outageNext, d.failures = 0, 0
+	d.outageNext, d.failures, d.relaxed = 0, 0, false
 	if d.refusals == 0 {
 		return
 	}
