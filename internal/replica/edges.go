@@ -31,6 +31,7 @@ type Edge struct {
 	queuedBytes int
 	peekBytes   int
 	confirmed   time.Duration // when a barrier of its last got a turn on a full disk
+	freed       bool          // a command of its has freed space since then
 	share       *grant.Share  // nil until its first batch of a term
 	granted     wire.Grant    // as it was last told
 	reads       fetches.Link

@@ -335,3 +335,27 @@ func TestReaderLearnsOnAFullDiskThatItsPositionWasMadeAnew(t *testing.T) {
 	expect(t, "decoding", a.Decode(l.answers[id].Body()), nil)
 	expect(t, "a commit to the earlier position", a.Result, wire.NotFound)
 }
+
+// The reader that holds the log may need a barrier before it can read on.
+func TestAnEdgeWhoseReaderFreesSpaceSoonHasATurnForABarrier(t *testing.T) {
+	l, billing := stoppedConsumer(t, 2<<20, 0)
+	l.write("a", 1, 10)
+	l.pass(time.Second)
+	early := l.state.Commit
+	l.fill()
+	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
+		l.pass(TickInterval)
+	}
+	loggedAfter := func(wait time.Duration) bool {
+		l.pass(wait)
+		head := l.node.Status().Head
+		l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
+		l.drain()
+		return l.node.Status().Head > head
+	}
+	expect(t, "the first barrier is logged", loggedAfter(turnPause), true)
+	expect(t, "a commit of the oldest record", billing.do(l, wire.PositionAdvance, early), wire.OK)
+	expect(t, "a barrier at once is logged", loggedAfter(0), false)
+	expect(t, "one a second later is", loggedAfter(time.Second), true)
+	expect(t, "another, with no commit between, is", loggedAfter(time.Second), false)
+}
