@@ -256,7 +256,7 @@ Against `0f406fd`, W1 is 15-23% quicker in each round, and W2 2-8% slower. W1 is
 | `bb7f426` | 243, 252, 233 | 44, 44, 47 | 978, 1,048, 1,016 | 14.0, 14.0, 14.3 | 9.9, 8.6, 10.5 |
 | `dragonboat-noop-tls` | 151, 228, 205 | 72, 57, 62 | 253, 328, 324 | 58, 47, 46 | 12.0, 10.8, 14.4 |
 
-**On one machine the new build is slower**, and all the aims are missed: W1 at twice dragonboat, W2 at 8 CPU s a million, and W3's p99 at half of dragonboat's.
+**On one machine the new build is slower**, and all the aims are missed: W1 at twice dragonboat, W2 at 8 CPU s a million, and W3's p99 at half of dragonboat's. [Most of the loss was won back](one-machine.md).
 
 In an earlier sitting `ce04ef0`, which has the new controller and queue, was level with `8c068cd`. In the next, `c9363b7`, whose edges [send their batches to every replica](spreading-entries.md), cost 47-55 s in W1 against
 `ce04ef0`'s 42-46, and 16-19 in W2 against 14, though its host was the busier. Copies spare the primary's network, which loopback does not have, and they cost five sends for each small batch.

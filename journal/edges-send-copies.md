@@ -92,7 +92,7 @@ We had feared that ordering digests would put a new kind of repair into the comm
 |---|---|---|
 | How is a copy named? | By its batch's number, with a GMAC of the whole entry in the outline | The prototype hashed each batch with SHA-256 on five replicas. The entry's own checksum is not enough, since a stolen edge could forge a collision and split the replicas. |
 | Who notices a late copy? | The edge, from counts that come with each backup's state | Every commit waits for every edge's copies, so one lossy edge would delay the whole fleet. |
-| Which batches are copied? | Large ones, paced ones, and all while capacity is short | See below. |
+| Which batches are copied? | Paced ones, and all while capacity is short | See below. Large ones were too, [until that cost one machine](one-machine.md). |
 
 ## What failed
 

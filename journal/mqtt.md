@@ -40,8 +40,25 @@ payload, such as one that restarts and says "up" again, and that message would b
 
 ## Speed
 
-These figures are from four cores of a machine that was busy with other work (load 54 to 115 on 32 cores). The servers and the generator shared them.
-Runs alternated. **They have not been repeated on a quiet machine.**
+On an idle 32-core virtual machine, at `619d284`: `bench/peers` in 3 s windows, with 2,000 connections and five synced nodes each, in turn. Every count was exact.
+The host withheld processors in the first two rounds of Harrowgate and NATS, and hardly at all in the third.
+
+| peer | W2 (16 in flight), thousand writes/s | its p99, ms | its CPU s a million | W1 (one in flight), thousand writes/s |
+|---|---|---|---|---|
+| QoS 1 | 638, 565, 695 | 95, 96, 85 | 24, 25, 21 | 171, 175, 216 |
+| QoS 2 | 330, 318, 323 | 141, 139, 123 | 40, 41, 42 | 84, 105, 107 |
+| NATS, 8 streams | 134, 130, 147 | 416, 436, 401 | 143, 137, 131 | 70, 79, 82 |
+| NATS, one stream | 43, 41, 38 | 921, 893, 934 | 150, 154, 161 | not run |
+| RabbitMQ, 10 queues | 86, 102, 107 | 516, 421, 389 | 246, 228, 223 | 63 (one run) |
+| RabbitMQ, one queue | 21 (one run) | 1,542 | 385 | not run |
+
+QoS 1 is 4.3-4.8 times the best peer in W2, and 2.2-2.6 times in W1, where the aim is 2. **QoS 2 is 46-56% of QoS 1, where the aim is 70%.** It has twice the packets and waits for
+two commits, and the generator's own cost rises by half. An edge's profile is over a third system calls, with a goroutine started for each event. The door's cost was not cut.
+
+### On four busy cores
+
+These earlier figures are from four cores of a machine that was busy with other work (load 54 to 115 on 32 cores). The servers and the generator shared them.
+Runs alternated.
 
 `bench/peers`, `W2` with 200 connections of 16 writes in flight, five synced nodes each:
 
