@@ -25,6 +25,7 @@ type oracle struct {
 	records      []*write               // in commit order
 	unread       []*write               // those of them that may not be released
 	positions    map[string]wire.Commit // the named ones
+	fullAt       wire.Commit            // the last at which the disk was full
 	deletions    []deletion             // that an operator has asked for
 	deletable    map[string]bool        // topics whose next record may have offset 0
 	oldestParcel wire.Commit
@@ -196,5 +197,9 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.checkEvictions(e, gaveUp, &before)
 	o.learnPositions(e, known)
 	o.learnRevocations()
-	o.tallyKept(&before, new(o.reference.Stats()))
+	after := o.reference.Stats()
+	o.tallyKept(&before, &after)
+	if after.Full {
+		o.fullAt = after.Commit
+	}
 }

@@ -47,5 +47,5 @@ func (w *World) finishReading() {
 // no record of its prefix succeeds without being stored, so the one that its reader has may stand for it.
 func (o *oracle) isStored(prefix string, stored, readers wire.Commit) bool {
 	last := o.lastRecord()
-	return stored >= last || stored != 0 && readers >= last && len(o.between([]byte(prefix), stored, last)) == 0
+	return stored >= last || o.fullAt >= last && stored != 0 && readers >= last && len(o.between([]byte(prefix), stored, last)) == 0
 }
