@@ -154,8 +154,8 @@ was traced, and its fix checked, at the commit where the seed failed. That matte
 | 6522 and 11979, `9def6de` | A gateway was told to wait up to 15 s by an idle edge. | One batch that spanned a jump of the edge's clock made its usual trip minutes long. A batch now counts for a second at most. |
 | 1096233, `ca42307` | A gateway waited 4 s with a new ticket. | It repeated its window only at the timeout, which one very late reply had made long. |
 | 2991695, `ab3f0bf`; 6984549 and 7005908, near `ba31d4f` | A gateway waited 10 s for an answer that had been sent. | The edge dropped its repeat as held, and answered the first datagram, whose keys the gateway no longer had. The answer now follows the latest repeat. |
-| 2960858, `ab3f0bf` | A position stayed behind the last record. | The oracle's. On a full disk a commit that passes no record of its prefix is not stored. |
-| 22613521, `a1d4608` | The simulator ran out of memory. | While a large entry was being stored, a late copy of it crowded the next out of the stash, and each answer had that one asked for again. Duplicated messages made this grow without bound. No story stages it. |
+| 2960858, `ab3f0bf` | A position stayed behind the last record. | The oracle's. On a full disk a commit that passes no record of its prefix is not stored. The first excuse held on any disk, and a review narrowed it to a full one. |
+| 22613521, `a1d4608` | The simulator ran out of memory. | While a large entry was being stored, a late copy of it crowded the next out of the stash, and each answer had that one asked for again. Duplicated messages made this grow without bound. A scripted test of the replication core now stages it. |
 | 3445, 8040 and 10425, `9def6de` | A reader did not finish in time. | The oracle's. These readers took one record at a time, steadily, and the bound left out the trip from the edge to a replica. It now has that, and a new check fails any reader that stands still for 10 s. |
 
 The late write was first put down to the oracle, because the entry's own stamp was before the deadline. The stamp was what was wrong.
@@ -165,14 +165,29 @@ before anything is freed. The second takes ten seconds for each batch. Skipping 
 
 The lost entries took two bad disks, and showed in one seed of about 400,000. The oracle now checks the rule itself, that no replica gives up a committed entry, and the old code breaks that in three seeds of 800.
 
-What remains is **not mended**: about one seed in 28,000 misses a bound on time. At `a1d4608` ten of 280,800 did, and each finished when given 30 s more.
-These causes were read from traces, and have not been confirmed by a fix.
+Shares and the reading of two groups were then added to the seeds, with eleven planted bugs.
+
+## The last late seeds
+
+At `a1d4608`, eleven of 312,000 seeds missed a bound on time. Each was traced there, with every frame of the late client, and seven pass there with these fixes.
+
+| seeds | cause | fix |
+|---|---|---|
+| 22555154, 22589417, 22525221; and 41968985 at `26ec1e5` | An edge did not greet, and the next dial was put off by up to 45 s because datagrams were trying the edges. Then pieces were given up as lossy, and the gateway had no path at all. | Such a dial is brought forward once datagrams cannot carry the window (`35430b1`). |
+| 22355109 | A hold spanned a suspend of 31 minutes, so the next held window was not repeated for 10 s. | A hold of over a minute is not believed (`35430b1`). |
+| 22356106, 22557860, 22568199 | Readers on a full disk waited 10 s for their edge's turn for a barrier. | An edge whose reader has freed space has its next turn after 1 s (`040c9f6`). |
+
+The first three had been put down to a timeout that a freeze had made long. Their timeouts were under a second.
+A barrier at once after each freeing commit also passed 22390639. We did not take it, since a reader that commits each record could then use the reserve twice as fast.
+
+These are **not mended**.
 
 | seeds | what is slow |
 |---|---|
-| 22356106, 22390639, 22568199, and probably 22557860 | A share's worker holds a full disk, and seems to wait for one of the turns that come every ten seconds. Other readers' commits wait behind it. |
-| 22555154, 22589417, and probably 22525221 | A gateway's repeats are refused as stale, and it then waits out a long timeout. In an earlier seed of this kind it had been frozen, and seems to have taken the freeze for its round trip. |
-| 22443965 | A gateway loses one session after another. In an earlier seed of this kind its writes waited in an edge's queue for longer than the short lease. |
-| 22355109, 22369718 | Not traced. A gateway is told "held" and then waits, and a reader is slow to make its position anew. |
+| 41938578 at `26ec1e5`, and probably 22390639 | The reader that holds a full disk needs a barrier before it has anything to commit, and leaves its edge after 4 s of a wait of 10 s. The primary cannot tell whom a barrier is for. |
+| 22614623 | A topic that nobody reads holds a full disk, and the opens of two shares compete for one turn in 10 s. |
+| 22369718 | Two answers in a row are lost on a reader's connections. It waits 5 s for the first, and twice that for the second. |
+| 22443965 | Each request is held for about 1.5 s, and the gateway's session ends between one and the next. |
 
-Shares and the reading of two groups were then added to the seeds, with eleven planted bugs.
+Of the 120,000 seeds from 41,888,000 on, two were late at `26ec1e5`, and one with the fixes. The 120,000 from 43,888,000 on then all passed, with the narrower excuse for an unstored commit.
+Those are too few failures to give a rate.
