@@ -80,4 +80,15 @@ An edge spends about 4% of W1 on making tickets' ciphers anew, because its cache
 | `consume` of 2,000,000, ms: with a name; in four shares at once, and then joined by `cat` | 937; none | 882; 1,854 |
 | `GET`, ms: 1; 2,000,000 | 30; 2,723 | 33; 2,594 |
 
-The worst are small writes over HTTPS, 11% down, and from Go, 8% down. Both ran before `619d284`, and on a busier host than the release's. Four shares are slower than one reader of a backlog. None of the three was traced.
+Four shares are slower than one reader of a backlog, which was not traced. Small writes seemed 8-11% down, so the writes ran three more times, alternately. The ranges of
+every rate overlap:
+
+| writes/s | `8c068cd` | `4cb50b5` |
+|---|---|---|
+| HTTPS, 16 B, thousands | 95, 107, 109 | 114, 105, 101 |
+| HTTPS, 256 KiB | 1,584, 1,560, 1,584 | 1,716, 1,638, 1,529 |
+| its p99, ms | 30, 30, 29 | 14, 14, 15 |
+| HTTPS, one client | 750, 800, 736 | 822, 702, 831 |
+| Go, 16 B, thousands | 1,870, 1,953, 2,089 | 2,157, 1,970, 1,813 |
+| Go, 256 KiB | 1,845, 1,950, 1,916 | 1,947, 1,926, 1,665 |
+| Go, one in flight | 802, 817, 813 | 875, 774, 765 |
