@@ -235,7 +235,7 @@ not traced. This generator gives each server six processors, which may suit the 
 ### Three versions in one sitting
 
 `6ae5b46`, `0f406fd`, `fd22cad` and dragonboat ran in turn, in 5 s windows, on 32 cores that ran nothing else. The two old versions had the generator and client of `0f406fd`. The machine waited
-117 and 67 s for its host's processors in the last two rounds. Every run stored as many writes as it acknowledged. [Performance](../docs/performance.md#one-machine) has the rates and each p99.
+117 and 67 s for its host's processors in the last two rounds. Every run stored as many writes as it acknowledged. [Performance](figures-of-0.2.0.md#one-machine) has the rates and each p99.
 
 | | W3 p50, ms | W2 p99, ms |
 |---|---|---|

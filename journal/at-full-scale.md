@@ -1,7 +1,7 @@
 # The fleet at full scale, and a million gateways
 
 Yielding, fair queues, datagrams and the new read side were each built and measured at a small scale. These runs put them together on separate
-machines, and most of what they found had not shown on one. [Performance](../docs/performance.md#method) describes the machines.
+machines, and most of what they found had not shown on one. [Performance](figures-of-0.2.0.md#method) describes the machines.
 
 ## The first collapse was the load machines'
 

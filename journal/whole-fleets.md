@@ -1,0 +1,56 @@
+# Whole fleets on version 0.3.0
+
+Rules that had been tuned on a few busy gateways failed with 300,000, so each redesign was run again with the whole fleet, default settings and real faults.
+[Performance](../docs/performance.md#method) describes the machines. *Small* below means ten edge machines of 4 cores, and *large* twelve of 8.
+
+Unless a scenario is named, the fleet is `steady`'s with `skew = 4` on its meters, and one consumer of them. Every audit below passed. Times are the meters' p99 in ms, for each 10 s from 30 s.
+
+## Before
+
+| run at `8c068cd`, small | result |
+|---|---|
+| the primary's link capped at 400 Mbit/s from 46 to 66 s | 174, 6,029, 11,665, 9,044, 2,228 |
+| `skew = 100`, and payloads of `[[90, 100, 320], [8, 321, 1000], [2, 1001, 4000]]` | 369, 360, 356 |
+| `skew = 10`, and surges to 2, 3, 4 and 5 times the rate for 10 s each | about 290,000 writes/s carried, and a p99 of 51 s. The edges were saturated by the ramp, so this understates the replicas. |
+
+## After
+
+| run | commit, edges | result |
+|---|---|---|
+| those uneven payloads | `5068d90`, small | 133, 131, 133 |
+| the same, twice | `4327c0c`, small | 137, 139, 139 and 137, 135, 139 |
+| two backups killed from 30 to 75 s, and a new consumer at 75 s | `5068d90`, small | 133, 133, 133, 135, 139, 145, 135, 133, 133, 133. They were normal at 85 and 88 s. |
+| the same | `4327c0c`, small | 991, 135, 135, 135, 141, 147, 139, 135, 135, 135. They were normal at 88 and 94 s. |
+| the primary's link at 400 Mbit/s from 52 to 67 s; killed at 70; a quarter of its processor from 110 to 125; its disk at 12 MiB/s from 151 | `80d7595`, small | 133, 135, 139, 137, 133, 137, 135, 133, 197, 133, 133, 133, 133. The thin link just kept up. The slow processor and disk each lost the role within a second or so. |
+| two backups' links at 500 Mbit/s from 35 to 70 s; the primary killed at 50; a quarter of its processor from 80 to 90 | `33f983e`, small | 133, 133, 143, 145, 141, 199, 131. A capped backup was elected and stayed, since no write queued for it. |
+| the link from 35 to 50 s, the disk from 60 to 70, the processor from 80 to 90, and a kill at 100 | `26ec1e5`, large | 141, 143, 135, 152, 217, 324, 154, 143, 137. One backup's machine was lost at 37 s, unplanned, and was not audited. The slow processor then led for 8 s. |
+| power cuts to the primary at 40 s, to the primary and a backup at 62, and to all five at 90 | `527af7c`, small | 225, 143, 141, 242, 137, 5,964, 7,602, 139. The primary changed five times in the 2 s after the cold start. |
+| `steady` | `4327c0c`, small | 1,212, and then 133-135 |
+| `storm` | `4327c0c`, small | The live group had 131-145. The region's first acknowledgement had a p99 of 512. |
+| `bad-day`, whose cap was not applied | `4327c0c`, large | The live group had 131-299, and commands 176-496. |
+| the surges to 2, 3, 4 and 5 times | `4327c0c`, large | 139, 174, 455, 1,245, with 739,000 writes/s carried at the end |
+| a surge to 8 times from 40 to 60 s, beside 300 gateways of telemetry and 25,000 commands a second | `4327c0c`, large | Telemetry: 90, 233, 244, 215, 170, 94, 106. Commands: 137, 248, 250, 270, 270, 135, 135. The six 5 s spans of the backlog carried 727,000 to 1,034,000 writes/s. There were five trials, and two backups fell 10 and 24 s behind. |
+
+## A million gateways
+
+990,000 meters with `skew = 10` and 10,000 commands offered 500,000 writes/s, and the primary was killed at 90 s.
+
+| edge machines | commit | result |
+|---|---|---|
+| twelve of 8 cores and ten of 4 | `4cb50b5` | Writes queued from 46 s, at about 380,000/s, and had waited 33 s by 90 s. No replica's machine that we looked at was over 70% busy. Five trials gained nothing. The run was ended before its records were merged, so it has no audit. |
+| 22 of 8 cores | `3cbdfa0` | 498,573 writes/s were carried, with a p99 of 721, 4,096, 6,291 and 3,932 from 70 s. Commands had 236-248. All 40,008,277 records were audited, and a replica took at most 952 MiB. |
+
+The builds differ only in the simulator and the docs, so weak edges lowered the rate of the whole group. We suspect that a commit waits for the copies of its slowest edge, which lengthens the pipeline,
+and that the controller then shrinks every edge's grant. That has not been checked.
+
+## The audit that seemed incomplete
+
+A merge just after the observer's end failed, because the killed primary had not been read. Its witness was reading 5.8 GB a second time, and the same merge passed about a minute later.
+So that failure is the merge's haste, and no fault of the replica.
+
+## Host assumptions
+
+| assumption | options | choice |
+|---|---|---|
+| A node may choose Cubic. | Give the units `CAP_NET_ADMIN`; try Cubic and then Reno; use Reno. | Reno, which every kernel allows to any process, so that root and the units behave alike. All the runs after `8c068cd` above used it. It was not timed against Cubic. |
+| A node may reserve 1 GiB for huge pages. | Do without; read each kind of limit; try a mapping first. | Try a mapping of twice the size, and halve it until the host grants it. That covers every kind of limit with one call. |
