@@ -224,6 +224,27 @@ Paho's copy would lose a correct client's message. The check's publishers are su
 | Tests of light and bulk traffic, windows, slowed positions, `Read` and format 1's programs are gone | So are those mechanisms. Cohorts, grants and remedies have tests of their own. The reference still gave the limit of four reads, and is corrected. |
 | The rest | As strict: new names, flags and sizes. |
 
+### The final code
+
+At `3cbdfa0`, a model that wrote none of it drew four new seeds and ran each once. The four runs shared 14 cores of a busy machine.
+
+| command | faults | result |
+|---|---|---|
+| `go run ./promisecheck --seed 4186343` | 29 | All 61 rules held, over 133,874 records. |
+| `go run ./promisecheck --seed 2151245` | 29 | All 61 held, over 154,661 records. |
+| `go run ./promisecheck --seed 9854334 --groups 3` | 29 | 59 held, over 122,461 records. The two that need MQTT subscribers do not apply. |
+| `go test ./test -run RandomFaults -v -faults 500 -clusters 10 -parallel 3 -seed 9190574 -timeout 12m` | 500 | It passed: 421,596 writes audited, and 47,262 calls checked for linearizability. |
+
+In the second run a gateway was passed over for 24 s, against P8's limit of 32. In the other two the most was 7 s and 4 s. The cause was not sought.
+
+It also judged the last changes to tests:
+
+| change | finding |
+|---|---|
+| The uplink's test of when to copy (`619d284`) | As strict, for the new rule. Of seven bugs planted in that rule, the package's tests caught six. They missed a spell that grows past 16 s. |
+| The simulator's `AlwaysCopy` (`619d284`) | No assertion changed, and about half of the simulated edges still follow the real rule. But a cluster of two edges, as in the runs above, now copies only after writes have queued, and no test on real processes requires that a copy is used. |
+| `isStored` (`d10677a`) | Stricter, by reading. It excuses an unstored commit only if the disk has been full since the last record, which is when the broker may leave one unstored. |
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
