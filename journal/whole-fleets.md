@@ -30,6 +30,9 @@ Unless a scenario is named, the fleet is `steady`'s with `skew = 4` on its meter
 | `bad-day`, whose cap was not applied | `4327c0c`, large | The live group had 131-299, and commands 176-496. |
 | the surges to 2, 3, 4 and 5 times | `4327c0c`, large | 139, 174, 455, 1,245, with 739,000 writes/s carried at the end |
 | a surge to 8 times from 40 to 60 s, beside 300 gateways of telemetry and 25,000 commands a second | `4327c0c`, large | Telemetry: 90, 233, 244, 215, 170, 94, 106. Commands: 137, 248, 250, 270, 270, 135, 135. The six 5 s spans of the backlog carried 727,000 to 1,034,000 writes/s. There were five trials, and two backups fell 10 and 24 s behind. |
+| the surges to 2, 3, 4 and 5 times | `3cbdfa0`, large | 137, 174, 328, 3,670. Two trials fell in the last step. |
+| two surges to 6 times, for 8 s each, the second with a backup frozen | `3cbdfa0`, large | Their first two 5 s spans carried 787,000 and 700,000, and then 636,000 and 713,000. |
+| `steady` | `3cbdfa0`, large | 130-133 |
 
 ## A million gateways
 
