@@ -56,3 +56,14 @@ past that of its own. It cannot tell that from a certificate that has really exp
 - The first stories for the edge's count and for an outage of unknown length passed with those rules taken out. In one the gateway read the clock again before it mattered, and in the other it gave the write up by its own timer.
   Both now have a write waiting at the edge.
 - 1,500 seeds did not catch a planted bug that trusted the wall clock of an offline run. It takes two reboots within one deadline, and now has a story.
+
+## Two late writes in a million seeds
+
+At `3cbdfa0` two seeds ran a write after its deadline. Neither is mended.
+
+| seed | what happened |
+|---|---|
+| 70357008 | No wall clock was wrong. An edge restarted, and then the restarted replicas' first counts of the clock were 2.7 s and 0.92 s low. They kept the higher, so the clock stayed 0.92 s slow. We infer that the edge's first reading had been delayed. |
+| 72912654 | Wall clocks had been stepped, and four replicas came back 1.9 s slow. The fifth had the right count, but was cut off from them. |
+
+For the first, a cold start could take the higher of the counts and the date plus the lead. That would refuse timely writes when most wall clocks jump ahead during an outage, which is the safer mistake. It has not been tried.
