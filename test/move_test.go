@@ -100,11 +100,20 @@ func TestThePrimaryMovesUnderLoadWithItsWholeLog(t *testing.T) {
 		t.Errorf("the new machine had not copied the log before it took over: %+v", arrived)
 	}
 	m.eventually("the old machine, which still runs, serves nobody", func() error {
-		if s, err := m.Admin.ReplicaStatus(m.ctx(), old.Index); err == nil && s.Status == admin.Normal {
+		unaware, err := admin.Open(m.Config) // a client that had asked another replica would know of the move
+		m.must(err)
+		defer unaware.Close()
+		if s, err := unaware.ReplicaStatus(m.ctx(), old.Index); err == nil && s.Status == admin.Normal {
 			return errors.New("it does")
 		}
 		return nil
 	})
+
+	// A copy of cluster.toml from before the move finds the new machine too.
+	m.command(argv("status --wait --timeout 50s"))
+	if found := commandJSON[admin.Overview](m.cluster, "status").Replicas[old.Index]; found.Run != arrived.Run {
+		t.Errorf("the old cluster.toml led to %+v", found)
+	}
 	l.progress()
 	m.settle()
 

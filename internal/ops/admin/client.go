@@ -33,6 +33,8 @@ type Client struct {
 	Timeout time.Duration
 
 	replicas, edges nodes
+	// moves counts the moves that the replicas have told of, and that the cluster's file lacked.
+	moves atomic.Uint64
 }
 
 // Open returns a client for the cluster's first group, with its folder's admin credential.
@@ -56,7 +58,10 @@ func newClient(cluster config.Cluster, group int, credential *pki.Credential) *C
 		replicas: newNodes(credential.GroupTLS(cluster.Group(group)), cluster.AdminAddresses(group)),
 		edges:    newNodes(credential.ClientTLS(pki.RoleEdge), cluster.HTTPSAddresses()),
 	}
-	c.replicas.former, c.replicas.unmoved = cluster.FormerAdminAddresses(group), make([]atomic.Bool, cluster.GroupSize())
+	for i, h := range c.replicas.homes {
+		place := cluster.Place(group, i)
+		h.former, h.since = cluster.FormerAdminAddress(place), cluster.MovedAt[cluster.ReplicaName(place)]
+	}
 	return c
 }
 
@@ -70,24 +75,31 @@ func (c *Client) Close() {
 func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
 	status, err := c.statusWherever(ctx, index)
 	if err == nil && status.Index != index {
-		return Status{}, fmt.Errorf("%s is replica %d, not replica %d", c.replicas.addresses[index], status.Index, index)
+		return Status{}, fmt.Errorf("%s is replica %d, not replica %d", c.replicas.homes[index].current(), status.Index, index)
 	}
-	if listed := len(c.replicas.addresses); err == nil && status.Status == Normal && status.Standings != nil && len(status.Standings) != listed {
+	if listed := len(c.replicas.homes); err == nil && status.Status == Normal && status.Standings != nil && len(status.Standings) != listed {
 		return Status{}, fmt.Errorf("%s lists %d replicas, and the cluster has %d", config.ClusterFile, listed, len(status.Standings))
 	}
+	c.learnMoves(status.Moves)
 	return status, err
 }
 
 // Status asks every replica at once, and waits for each to answer or time out.
 func (c *Client) Status(ctx context.Context) Overview {
-	return c.survey(ctx, func(Overview) bool { return false })
+	for {
+		moves := c.moves.Load()
+		overview := c.survey(ctx, func(Overview) bool { return false })
+		if c.moves.Load() == moves {
+			return overview
+		}
+	}
 }
 
 // survey collects the replicas' statuses until enough is satisfied.
 func (c *Client) survey(ctx context.Context, enough func(Overview) bool) Overview {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicas := make([]Replica, len(c.replicas.addresses))
+	replicas := make([]Replica, len(c.replicas.homes))
 	arrivals := make(chan Replica, len(replicas))
 	for i := range replicas {
 		replicas[i] = unreachable(i, errors.New("not waited for"))
@@ -210,7 +222,7 @@ func (c *Client) Topics(ctx context.Context, query TopicQuery) ([]Topic, error) 
 // Handover moves the primary's role to a replica, or to AnyReplica, and
 // returns the old primary's status and the new one's.
 func (c *Client) Handover(ctx context.Context, to int) (before, after Status, err error) {
-	if count := len(c.replicas.addresses); to < AnyReplica || to >= count {
+	if count := len(c.replicas.homes); to < AnyReplica || to >= count {
 		return before, after, fmt.Errorf("there is no replica %d; they are 0 to %d", to, count-1)
 	}
 	if before, err = c.Primary(ctx); err != nil || before.Index == to {

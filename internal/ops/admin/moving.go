@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -10,36 +11,82 @@ import (
 // newMachineWait is how long an old machine's answer waits for the new one's.
 const newMachineWait = 200 * time.Millisecond
 
+// A home is where a node is asked.
+type home struct {
+	mu      sync.Mutex
+	address string
+	// since is that of the move which brought it there, or 0. See [config.Residence].
+	since uint64
+	// former is its address before that move, and unmoved says that it is still asked there.
+	former  string
+	unmoved bool
+}
+
+func (h *home) current() string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.unmoved && h.former != "" {
+		return h.former
+	}
+	return h.address
+}
+
+func (h *home) both() (address, former string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.address, h.former
+}
+
+func (h *home) setUnmoved(unmoved bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.unmoved = unmoved
+}
+
+// learnMoves follows the replicas that have moved since the cluster's file was copied.
+func (c *Client) learnMoves(moves []config.Residence) {
+	for i, at := range moves[:min(len(moves), len(c.replicas.homes))] {
+		h := c.replicas.homes[i]
+		h.mu.Lock()
+		if at.Since > h.since && at.Admin != "" {
+			h.address, h.since, h.former = at.Admin, at.Since, ""
+			c.moves.Add(1)
+		}
+		h.mu.Unlock()
+	}
+}
+
 // statusWherever asks a replica that was told to move at both its machines, and returns
 // the answer of the one that is the replica now. Later requests go to that one.
 func (c *Client) statusWherever(ctx context.Context, index int) (Status, error) {
-	n := c.replicas
-	if n.former == nil || n.former[index] == "" {
+	n, h := c.replicas, c.replicas.homes[index]
+	address, former := h.both()
+	if former == "" {
 		return ask[Status](ctx, n, index, c.Timeout, pathStatus, nil)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fromOld := make(chan Answer[Status], 1)
 	go func() {
-		status, err := askAt[Status](ctx, n, n.former[index], c.Timeout, pathStatus, nil)
+		status, err := askAt[Status](ctx, n, former, c.Timeout, pathStatus, nil)
 		fromOld <- Answer[Status]{status, err}
 		if status.Status == Normal {
 			time.AfterFunc(newMachineWait, cancel)
 		}
 	}()
-	status, err := askAt[Status](ctx, n, n.addresses[index], c.Timeout, pathStatus, nil)
+	status, err := askAt[Status](ctx, n, address, c.Timeout, pathStatus, nil)
 	if err == nil && !status.Arriving {
-		n.unmoved[index].Store(false)
+		h.setUnmoved(false)
 		return status, nil
 	}
 	old := <-fromOld
-	n.unmoved[index].Store(old.Err == nil)
+	h.setUnmoved(old.Err == nil)
 	if old.Err != nil {
 		return status, err
 	}
-	old.Value.Moving = "its new machine, " + config.Host(n.addresses[index]) + ", does not answer"
+	old.Value.Moving = "its new machine, " + config.Host(address) + ", does not answer"
 	if err == nil {
-		old.Value.Moving = "its new machine, " + config.Host(n.addresses[index]) + ", is " + status.Waiting
+		old.Value.Moving = "its new machine, " + config.Host(address) + ", is " + status.Waiting
 	}
 	return old.Value, nil
 }

@@ -34,6 +34,8 @@ type Status struct {
 	Arriving bool `json:"arriving,omitempty"`
 	// Moving is set by the operator's client, if the old machine answered. It says how far the new one is.
 	Moving string `json:"moving,omitempty"`
+	// Moves has where each replica is, once any has moved.
+	Moves []config.Residence `json:"moves,omitempty"`
 	// Run names this run of its process. LastNumber is the highest commit number in its log,
 	// committed or not. SetAside counts the entries that it gave up and saved after a cold start.
 	Run        string `json:"run,omitempty"`

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -38,24 +37,22 @@ func (e *remoteError) Unwrap() error { return e.is }
 
 // nodes are the servers of one role.
 type nodes struct {
-	addresses []string
-	// former has the addresses that some had before a move, and unmoved says which are still asked there.
-	former  []string
-	unmoved []atomic.Bool
-	http    *http.Client
+	homes []*home
+	http  *http.Client
 }
 
 func newNodes(config *tls.Config, addresses []string) nodes {
 	transport := &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: handlerTimeout, MaxIdleConnsPerHost: idleConnections}
-	return nodes{addresses: addresses, http: &http.Client{Transport: transport}}
+	n := nodes{http: &http.Client{Transport: transport}}
+	for _, address := range addresses {
+		n.homes = append(n.homes, &home{address: address})
+	}
+	return n
 }
 
 // ask sends one request to one node: a POST if it has a body, and a GET otherwise.
 func ask[T any](ctx context.Context, n nodes, index int, timeout time.Duration, path string, body any) (T, error) {
-	if n.former != nil && n.unmoved[index].Load() {
-		return askAt[T](ctx, n, n.former[index], timeout, path, body)
-	}
-	return askAt[T](ctx, n, n.addresses[index], timeout, path, body)
+	return askAt[T](ctx, n, n.homes[index].current(), timeout, path, body)
 }
 
 func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Duration, path string, body any) (T, error) {
@@ -102,7 +99,7 @@ func decodeError(response *http.Response, decoder *json.Decoder) error {
 
 // askAll asks every node at once, so that a frozen one costs one timeout.
 func askAll[T any](ctx context.Context, n nodes, timeout time.Duration, path string, body any) []Answer[T] {
-	answers := make([]Answer[T], len(n.addresses))
+	answers := make([]Answer[T], len(n.homes))
 	var wg sync.WaitGroup
 	for i := range answers {
 		wg.Go(func() { answers[i].Value, answers[i].Err = ask[T](ctx, n, i, timeout, path, body) })

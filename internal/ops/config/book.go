@@ -18,6 +18,7 @@ type Residence struct {
 	Since uint64 `json:"since,omitempty"`
 	Peer  string `json:"peer,omitempty"`
 	Link  string `json:"link,omitempty"`
+	Admin string `json:"admin,omitempty"`
 }
 
 // A Book tells a node where to dial one group's replicas. A replica that has moved tells
@@ -75,6 +76,16 @@ func (b *Book) load(history ID) error {
 
 // Len returns the number of replicas.
 func (b *Book) Len() int { return len(b.configured) }
+
+// Moves returns each replica's residence, or nil if none has moved.
+func (b *Book) Moves() []Residence {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !slices.ContainsFunc(b.kept.Residences, func(at Residence) bool { return at.Since > 0 }) {
+		return nil
+	}
+	return slices.Clone(b.kept.Residences)
+}
 
 // Residence returns what is known of a replica's last move.
 func (b *Book) Residence(index int) Residence {

@@ -27,6 +27,8 @@ type Cluster struct {
 	Replicas   []ReplicaAddresses          `toml:"replica"`
 	Edges      []EdgeAddresses             `toml:"edge"`
 	Former     map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
+	// MovedAt has the [Residence.Since] of each replica that has moved, so that a copy of this file can tell when it is out of date.
+	MovedAt map[string]uint64 `toml:"moved_at,omitempty"`
 
 	Dir string `toml:"-"`
 }

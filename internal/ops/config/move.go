@@ -13,6 +13,7 @@ const DefaultCopyRate = 32 * MiB
 type Moved struct {
 	Since uint64 `toml:"since"` // see [Residence]
 	Link  string `toml:"link"`  // as edges dial it
+	Admin string `toml:"admin"` // as operators dial it
 	// CopyRate is set if the old machine still serves. The new one then copies the log before it takes over.
 	CopyRate Size `toml:"copy_rate,omitempty"`
 }
@@ -22,7 +23,7 @@ func (r Replica) Residence() Residence {
 	if r.Moved == nil {
 		return Residence{}
 	}
-	return Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link}
+	return Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link, Admin: r.Moved.Admin}
 }
 
 // MoveReplica remakes the folder of a replica that is running, for a new machine that is to take
@@ -54,10 +55,8 @@ func (c Cluster) former(first, end int, address func(ReplicaAddresses) string) (
 	return addresses
 }
 
-// FormerAdminAddresses goes with AdminAddresses.
-func (c Cluster) FormerAdminAddresses(group int) []string {
-	return c.former(c.Place(group, 0), c.Place(group+1, 0), func(r ReplicaAddresses) string { return r.Admin })
-}
+// FormerAdminAddress returns where operators reached a replica before its last move, or "".
+func (c Cluster) FormerAdminAddress(place int) string { return c.Former[c.ReplicaName(place)].Admin }
 
 func checkFormer(former, present []string) error {
 	if len(former) > 0 && len(former) != len(present) {

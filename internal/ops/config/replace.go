@@ -64,7 +64,11 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 		folder.DiskBudget = old.DiskBudget
 	}
 	if host != "" || old.Moved != nil {
-		folder.Moved = &Moved{Since: credential.Issued, Link: next.Replicas[index].Link, CopyRate: copyRate}
+		at := next.Replicas[index]
+		folder.Moved = &Moved{Since: credential.Issued, Link: at.Link, Admin: at.Admin, CopyRate: copyRate}
+		next.MovedAt = map[string]uint64{}
+		maps.Copy(next.MovedAt, c.MovedAt)
+		next.MovedAt[c.ReplicaName(index)] = credential.Issued
 	}
 	if err := errors.Join(folder.Save(), next.spreadAddresses(), next.Save()); err != nil {
 		return nil, err

@@ -59,6 +59,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Log.PinnedByFollowed = stats.Pin.Followed
 	}
 	b.describeCopies(&s)
+	s.Moves = b.book.Moves()
 	s.Register = config.RegisterMark(stats.Register)
 	s.Margin = &node.Health.Margin
 	if short := node.Health.Shortage; short != nil {
