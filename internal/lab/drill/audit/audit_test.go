@@ -240,6 +240,8 @@ func TestPlantedViolations(t *testing.T) {
 		}},
 		{"a witness's record is missing", Unfinished, func(w *world) { w.witnessed(t, nil, 3) }},
 		{"a fault excuses the two that it names", "", func(w *world) { w.witnessed(t, outside(t, "9:replicas 1 and 3 lost"), 1, 3) }},
+		{"a fault excuses replicas of this group", "", func(w *world) { w.witnessed(t, outside(t, "9:replicas 0-1, 1-2 and 0-3 lost"), 1, 3) }},
+		{"a fault excuses none of another group", Unfinished, func(w *world) { w.witnessed(t, outside(t, "9:replica 1-1 lost"), 1) }},
 		{"a fault excuses no other", Unfinished, func(w *world) { w.witnessed(t, outside(t, "9:replica 1 lost"), 1, 3) }},
 		{"a fault on an edge excuses none", Unfinished, func(w *world) { w.down(1, 3); w.witnessed(t, outside(t, "9:edge 1 lost"), 1, 3) }},
 		{"a fault that ended excuses none", Unfinished, func(w *world) { w.witnessed(t, outside(t, "5-9:replica 1 cut off"), 1) }},

@@ -83,7 +83,7 @@ func whyUnread(o *record.Observer, unread []int) (text string) {
 func unexcused(o *record.Observer, unread []int) []int {
 	spare := 0
 	for _, f := range o.Faults {
-		numbered, byRole := f.Lost()
+		numbered, byRole := f.Lost(o.Index)
 		spare += byRole
 		unread = slices.DeleteFunc(unread, func(i int) bool { return slices.Contains(numbered, i) })
 	}

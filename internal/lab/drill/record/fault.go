@@ -25,24 +25,27 @@ func ParseFault(text string) (Fault, error) {
 }
 
 var (
-	byNumber = regexp.MustCompile(`(?i)\breplicas?[ -]?(\d(?:(?:, | and )\d)*)\b`)
+	byNumber = regexp.MustCompile(`(?i)\breplicas?[ -]?((?:\d+-)?\d(?:(?:, | and )(?:\d+-)?\d)*)\b`)
+	number   = regexp.MustCompile(`(?:(\d+)-)?(\d)`)
 	byRole   = regexp.MustCompile(`(?i)\b(?:primary|backup)`)
 )
 
-// Lost reads from a fault's text which replicas it may have put out of reach for good: those that
-// it gives by number, or else how many it gives by role. A fault that has ended lost none.
-func (f Fault) Lost() (numbered []int, byRoleAlone int) {
+// Lost reads from a fault's text which replicas of a log it may have put out of reach for good: those that
+// it gives by number, or else how many it gives by role. A number without a group's holds for every log.
+// A fault that has ended lost none.
+func (f Fault) Lost(log int) (numbered []int, byRoleAlone int) {
 	if !f.Forever && (!f.Outside || f.Until > f.At) {
 		return nil, 0
 	}
-	for _, m := range byNumber.FindAllStringSubmatch(f.What, -1) {
-		for _, c := range m[1] {
-			if c >= '0' && c <= '9' {
-				numbered = append(numbered, int(c-'0'))
+	lists := byNumber.FindAllStringSubmatch(f.What, -1)
+	for _, list := range lists {
+		for _, m := range number.FindAllStringSubmatch(list[1], -1) {
+			if m[1] == "" || m[1] == strconv.Itoa(log) {
+				numbered = append(numbered, int(m[2][0]-'0'))
 			}
 		}
 	}
-	if numbered != nil {
+	if lists != nil {
 		return numbered, 0
 	}
 	return nil, len(byRole.FindAllString(f.What, -1))
