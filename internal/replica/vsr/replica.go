@@ -203,6 +203,7 @@ func (r *Replica) enterView(v View) {
 	r.meta.View, r.mode = v, waiting
 	r.backup = backup{match: r.commit, patience: r.now + r.timeout()}
 	r.election.invite, r.election.agreed = nil, false
+	r.reconsiderTransfer()
 }
 
 // viewSaved reports whether the replica may speak in its view.

@@ -49,6 +49,15 @@ func (r *Replica) startTransfer(pause time.Duration) {
 
 func (t *transfer) abandon() { t.active, t.window = t.installing, window[Chunk]{} }
 
+// reconsiderTransfer follows a change of view, after which no entry beyond the commit is proved.
+// The transfer goes on only if retention has released all of those.
+func (r *Replica) reconsiderTransfer() {
+	t := &r.transfer
+	if t.active && r.holdsUnproved() && (t.source < 0 || r.log.head().Op >= r.peers[t.source].Keep) {
+		t.abandon()
+	}
+}
+
 // restartTransfer begins again, with another peer.
 func (r *Replica) restartTransfer() {
 	t := &r.transfer
@@ -183,8 +192,8 @@ func (r *Replica) rejectReceived() {
 }
 
 // moveTo makes a received checkpoint the head of the log. Entries not known to
-// be committed go, acknowledged or not. So a transfer begins only once none of them
-// can be needed: see holdsUnproved.
+// be committed go, acknowledged or not. So a transfer runs only while none of them
+// can be needed: see holdsUnproved and reconsiderTransfer.
 func (r *Replica) moveTo(at Header, install func()) {
 	t, w := &r.transfer, &r.writer
 	if at.Op <= r.commit || r.log.holds(at.Op) && r.log.at(at.Op).Sum == at.Sum {
