@@ -77,7 +77,9 @@ func (r *Replica) considerStanding() {
 	if !e.agreed {
 		e.agreed, e.agreedAt = true, r.now
 	}
-	if r.now >= e.agreedAt+time.Duration(r.rank(cold))*r.timeout()/3 {
+	// Members take their turns among members. One that also waited for the replicas that have yet
+	// to rejoin would always come after a member with an older log, which cannot win.
+	if r.now >= e.agreedAt+time.Duration(r.rank(!warm))*r.timeout()/3 {
 		r.stand(cold)
 	}
 }
@@ -218,7 +220,7 @@ func (r *Replica) onVote(from int, m *Vote) {
 }
 
 // tally returns, as bit sets, the replicas whose votes count for this one, and
-// the live ones that have yet to vote.
+// the live ones that may yet vote.
 func (r *Replica) tally() (good, undecided uint) {
 	e := &r.election
 	var newest Roster
@@ -234,7 +236,7 @@ func (r *Replica) tally() (good, undecided uint) {
 	for i, v := range e.votes[:r.cfg.Replicas] {
 		switch {
 		case v == nil:
-			if i == r.cfg.Index || r.live(i) && e.invite.Boots[i] != 0 {
+			if i == r.cfg.Index || r.live(i) && e.invite.Boots[i] != 0 && (e.invite.Cold || r.peers[i].Member) {
 				undecided |= 1 << i
 			}
 		case r.log.head().Stamp().Before(v.Head):
