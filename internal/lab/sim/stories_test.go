@@ -291,3 +291,26 @@ func TestCheckpointOfALaterViewIsNotInstalled(t *testing.T) {
 		w.expect(behind.node.Status().Transfers == 0, "the replica waited to hear of the view")
 	})
 }
+
+// The source would write many checkpoints in the time that one takes to fetch.
+func TestSlowTransferOfACheckpointEndsUnderLoad(t *testing.T) {
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.VSR.ChunkBytes = 1024, 16
+	script(t, p, func(w *World, cast []*machine) {
+		for cast[0].node.Status().Checkpoint == 0 {
+			w.put()
+		}
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			_, chunk := m.(*vsr.FetchedChunk)
+			if chunk {
+				w.self.after(40*ms, func() { w.redeliver([]envelope{{from, to, m}}) })
+			}
+			return chunk
+		}
+		cast[4].restartOn(func(m *machine) { m.fs = vfs.NewMem(1) })
+		for end := w.now + 20*time.Second; cast[4].node.Status().Transfers == 0; w.put() {
+			w.expect(w.now < end, "the transfer ended")
+		}
+		w.network.intercept = nil
+	})
+}

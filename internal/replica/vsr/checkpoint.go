@@ -25,6 +25,7 @@ type saver struct {
 	wanted            bool          // a peer waits for a new one
 	promised          bool          // one was written for a peer, which has yet to ask again
 	freshUntil        time.Duration // a peer gets the current one, whatever has been applied since
+	lentUntil         time.Duration // a peer is fetching one, which the next would delete
 
 	busy  bool // from the snapshot until it is on disk
 	at    Header
@@ -90,7 +91,7 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || s.owed >= limit:
+	case s.urgent || s.wanted || s.owed >= limit && r.now >= s.lentUntil:
 		s.busy, s.at, s.owed = true, a.last, 0
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {
