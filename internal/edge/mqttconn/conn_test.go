@@ -160,11 +160,19 @@ func TestReleasesAndRepeatsOvertakeMessagesThatWaitForAnID(t *testing.T) {
 	}
 	r.got = nil
 	r.send(r.message(2, 3), r.Ack(nil, mqtt.PubRel, 3))
+	for id := range uint16(wire.MaxMQTTHeld) {
+		if id+1 != 3 && r.WantsBytes() {
+			r.send(r.Ack(nil, mqtt.PubRel, id+1))
+		}
+	}
 	if r.WantsBytes() {
-		t.Error("it reads on while a command is under way")
+		t.Error("it reads on though no PUBREL is owed")
 	}
 	r.commit()
 	r.expect("pubrec 3, pubcomp 3, pubrec 17")
+	if part, writes := r.commit(); len(part.Released) != wire.MaxMQTTHeld-1 || writes != wire.MaxMQTTHeld-1 {
+		t.Errorf("the next command has %d releases and %d writes", len(part.Released), writes)
+	}
 }
 
 func TestIDsThatAClientHasForgottenAreReleasedOnlyAfterItsPing(t *testing.T) {

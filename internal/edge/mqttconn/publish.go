@@ -129,14 +129,19 @@ func (c *Conn) answerEarlyRepeats() {
 	})
 }
 
-// inboxHasRoom is true however much waits if no command can take any of it, because
-// the PUBRELs that would make room for it are further on in the stream.
+// inboxHasRoom is true however much waits if the PUBRELs that would make room for it are further
+// on in the stream. It stays so until all have come, or each would have a command to itself.
 func (c *Conn) inboxHasRoom() bool {
-	return c.waitingBytes < readAhead && len(c.releases) < 4*wire.MaxMQTTReleases || c.awaitsRelease()
+	return c.waitingBytes < readAhead && len(c.releases) < 4*wire.MaxMQTTReleases ||
+		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.holds(h.ID) })
+}
+
+func (c *Conn) waitsForAnID() bool {
+	return len(c.held) == wire.MaxMQTTHeld && len(c.waiting) > 0 && c.waiting[0].heldID() != 0
 }
 
 func (c *Conn) awaitsRelease() bool {
-	return c.command == nil && len(c.releases) == 0 && len(c.held) == wire.MaxMQTTHeld && len(c.waiting) > 0 && c.waiting[0].heldID() != 0
+	return c.command == nil && len(c.releases) == 0 && c.waitsForAnID()
 }
 
 func (c *Conn) takeReleases() []uint16 {

@@ -29,7 +29,7 @@ var mqttBugs = []bug{
 		"mqtt: a PUBCOMP comes before the commit", "internal/edge/mqttconn/conn.go",
 		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.dropped = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID)\n",
 	},
-	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, " || c.awaitsRelease()\n", "\n"},
+	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
 	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held)+len(s.Subscriptions) > 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", mqttState, "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/conn.go", "\t\tc.dropOrphans()\n", ""},
