@@ -231,11 +231,16 @@ func (c *Core) pause(now time.Duration, m *wire.Answer) {
 		return
 	}
 	own := min(minPause<<min(v.refusals, 10), maxOwnPause)
-	if awaitsSlot := c.state.Session == 0 && (m.Taken || c.visit.tenure == wire.Lease); !awaitsSlot {
+	awaitsSlot := c.state.Session == 0 && (m.Taken || c.visit.tenure == wire.Lease)
+	if !awaitsSlot {
 		own = max(own, c.route.Refused(now))
 	}
 	wait := min(max(time.Duration(m.RetryAfter)*time.Millisecond, own), maxPause)
-	v.retry(now + wait + c.jitter(wait/2))
+	spread := wait / 2
+	if awaitsSlot {
+		spread = min(spread, maxOwnPause/2) // the edge has spread its longer hints already
+	}
+	v.retry(now + wait + c.jitter(spread))
 	v.paused = true
 	v.refusals++
 }

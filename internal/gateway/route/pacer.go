@@ -47,10 +47,12 @@ func (p *pacer) sample(trip time.Duration) {
 	if trip > maxTrip {
 		return
 	}
+	// An answer far later than expected has more likely waited out a freeze at either end.
+	// A link that has really become slow is learnt in a few more samples.
+	if p.mean != 0 {
+		trip = min(trip, 2*p.base())
+	}
 	if !p.measured {
-		if p.mean != 0 { // an answer far later than the guess has more likely waited out an outage
-			trip = min(trip, 4*p.base())
-		}
 		*p = pacer{mean: max(trip, 1), deviation: trip / 2, measured: true}
 		return
 	}
