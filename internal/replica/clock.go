@@ -24,6 +24,7 @@ const (
 // A clock is a node's count of the cluster's.
 type clock struct {
 	known    bool
+	checked  bool          // against the date, after a cold start
 	origin   time.Duration // the cluster's clock when Config.Elapsed was 0
 	slewedAt time.Duration
 }
@@ -45,7 +46,19 @@ func (n *Node) HearClock(count uint64) {
 	case c.known:
 		c.origin = max(c.origin, origin)
 	default:
+		if n.vsr.Serving() && n.Format() < wire.Format3 {
+			origin = max(origin, n.clockOrigin(now)) // it has gone by the date until now
+		}
 		*c = clock{known: true, origin: origin, slewedAt: now}
+	}
+}
+
+// checkClock makes sure that the clock has lost no time in a cold start. The only count to outlast
+// the outage may be one that waited in a socket, and then the date knows better.
+func (n *Node) checkClock() {
+	c := &n.clock
+	if c.known && !c.checked && n.vsr.Serving() && n.vsr.StartedCold() {
+		c.origin, c.checked = max(c.origin, n.dateOrigin(n.config.Elapsed())+n.loggedLead()), true
 	}
 }
 
@@ -54,7 +67,15 @@ func (n *Node) clockOrigin(now time.Duration) time.Duration {
 	if n.clock.known {
 		return n.clock.origin
 	}
-	return n.dateOrigin(now) + n.applied.lead
+	return n.dateOrigin(now) + n.loggedLead()
+}
+
+// loggedLead returns the lead as of the last entry that this node has proposed or applied.
+func (n *Node) loggedLead() time.Duration {
+	if n.term != nil {
+		return n.term.lead
+	}
+	return n.applied.lead
 }
 
 // startClock makes sure that a primary in format 3 knows the clock, and that the log is not ahead of it.
@@ -73,6 +94,7 @@ func (n *Node) startClock() {
 		n.HearClock(uint64(max(guess, 1)))
 	}
 	n.HearClock(uint64(last))
+	n.checkClock()
 }
 
 func (n *Node) clockMillis() uint64 {
@@ -86,27 +108,28 @@ func (n *Node) leadError() time.Duration {
 	if !n.clock.known {
 		return 0
 	}
-	return n.clock.origin - n.dateOrigin(n.config.Elapsed()) - n.applied.lead
+	return n.clock.origin - n.dateOrigin(n.config.Elapsed()) - n.loggedLead()
 }
 
 // lead returns how far the clock is ahead of the date: what the log says, or soon will.
 func (n *Node) lead() time.Duration {
-	if off := n.leadError(); off.Abs() > broker.LeadTolerance {
-		return n.applied.lead + off
+	if off := n.leadError().Truncate(time.Millisecond); off.Abs() > broker.LeadTolerance {
+		return n.loggedLead() + off
 	}
-	return n.applied.lead
+	return n.loggedLead()
 }
 
 // leadIsWrong reports whether the next entry must give a new lead.
 func (n *Node) leadIsWrong() bool {
-	return n.term.format >= wire.Format3 && n.lead() != n.applied.lead
+	return n.term.format >= wire.Format3 && n.lead() != n.term.lead
 }
 
 // stamp gives a proposal its clock, and a new lead if that is needed.
 func (n *Node) stamp(p *proposal) {
 	n.vsr.Mark(uint8(n.term.format), n.clockMillis())
 	if n.leadIsWrong() {
-		p.buf, p.numbers = broker.AppendLead(p.buf, n.lead()), p.numbers+1
+		n.term.lead = n.lead()
+		p.buf, p.numbers = broker.AppendLead(p.buf, n.term.lead), p.numbers+1
 	}
 }
 
@@ -114,6 +137,7 @@ func (n *Node) stamp(p *proposal) {
 func (n *Node) tickClocks() {
 	now, c := n.config.Elapsed(), &n.clock
 	n.tickDate(now)
+	n.checkClock()
 	most := (now - c.slewedAt) / slewShare
 	if off := n.leadError(); off.Abs() <= broker.LeadTolerance {
 		c.origin -= min(max(off, -most), most)

@@ -26,6 +26,7 @@ type term struct {
 	changes     []*change // unfinished
 
 	format   wire.Format   // of the next entry
+	lead     time.Duration // of the clock over the date, as of the last entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
 	keeper keeper
@@ -67,7 +68,7 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), heldBack: now}
+		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
 		n.term.grants.Most = n.config.EdgeQueueBytes / 2
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}

@@ -63,7 +63,7 @@ func (m *machine) identity() store.Identity {
 }
 
 func (m *machine) start() {
-	m.w.noteLostClock()
+	m.w.noteLostClock([vsr.MaxReplicas]bool{})
 	if !m.dead {
 		return
 	}

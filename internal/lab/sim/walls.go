@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // clockFaults are those after which the oracle expects less of times.
@@ -47,8 +48,9 @@ func (l *link) tellClock(frame wire.Frame) {
 	}
 }
 
-func (w *World) noteLostClock() {
-	if w.now > 0 && !slices.ContainsFunc(w.machines, (*machine).knowsClock) {
+// noteLostClock counts no replica that the others have leave to start without.
+func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
+	if w.now > 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.knowsClock() && !absent[m.index] }) {
 		w.oracle.lostClock = true
 	}
 }

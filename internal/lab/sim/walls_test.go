@@ -180,3 +180,44 @@ func TestDeadlineStoredOfflineDoesNotTrustTheGatewaysClock(t *testing.T) {
 		w.expect(late.commit == 0 && timely.commit != 0, "only the timely command ran")
 	})
 }
+
+// A replica that was frozen finds a pulse in its socket, from a peer that has since died.
+func TestCountThatWaitedLosesNoTimeAtAColdStart(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		waited := cast[0].node.Counted()
+		for _, m := range cast {
+			m.crash(true)
+		}
+		late := w.valve(20 * time.Second)
+		w.runFor(50 * ms)
+		w.edges[0].crash()
+		w.runFor(25 * time.Second)
+		for _, m := range cast {
+			m.start()
+		}
+		cast[1].node.HearClock(waited)
+		w.edges[0].start()
+		w.until("the late command was answered", func() bool { return late.told })
+		w.expect(late.commit == 0, "the late command did not run")
+	})
+}
+
+// The wall clocks are corrected while the entry that follows their step is still on its way.
+func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
+	p := calmPlan()
+	p.Disk = 60 * ms
+	script(t, p, func(w *World, cast []*machine) {
+		w.setClocks(-time.Hour, cast...)
+		w.until("the date followed", func() bool { return cast[0].node.DateStatus().Step != 0 })
+		w.runFor(ms)
+		w.setClocks(0, cast...)
+		for _, m := range cast[1:] {
+			cast[0].node.PeerClock(m.index, m.wall())
+		}
+		w.until("the date was right", func() bool { return cast[0].node.DateStatus().Off.Abs() < time.Second })
+		wr := w.devices[0].write(topics[0])
+		w.until("a write was acknowledged", func() bool { return wr.told })
+		records := cast[0].since(time.Unix(0, 1))
+		w.expect(w.wall().Sub(time.Unix(0, records[len(records)-1].Time)) < time.Minute, "the record has the true date")
+	})
+}

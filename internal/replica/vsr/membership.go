@@ -16,6 +16,12 @@ func (r *Replica) join(since Stamp) {
 	r.since, r.meta.Whole, r.meta.Replicas = since, true, r.cfg.Replicas
 }
 
+// StartedCold reports whether a cold start admitted this run.
+func (r *Replica) StartedCold() bool {
+	own := r.roster[r.cfg.Index]
+	return own.Boot == r.boot && own.Cold
+}
+
 // Serving reports whether the replica may answer from its applied state.
 func (r *Replica) Serving() bool {
 	return r.member() && !r.applier.loading && r.applier.finished >= r.since.Op
