@@ -18,6 +18,7 @@ func (n *Node) divide(from *Edge, b *wire.Batch, choose func(i int, cmd *wire.Co
 	d, logged, refused := new(division), *b, *b
 	logged.Commands, refused.Commands = nil, nil
 	var cmd wire.Command
+	barrier := false
 	for commands := b.Commands; len(commands) > 0; {
 		rest, _ := cmd.Next(commands) // Parse has checked them
 		chosen := choose(len(d.logged), &cmd)
@@ -25,16 +26,22 @@ func (n *Node) divide(from *Edge, b *wire.Batch, choose func(i int, cmd *wire.Co
 		if chosen {
 			part = &logged
 		}
+		barrier = barrier || !chosen && cmd.Kind == wire.KindBarrier
 		part.Commands, d.logged = append(part.Commands, commands[:len(commands)-len(rest)]...), append(d.logged, chosen)
 		commands = rest
 	}
 	if len(logged.Commands) == 0 || len(refused.Commands) == 0 {
 		d = nil
 	}
-	if len(refused.Commands) > 0 || len(b.Commands) == 0 {
-		if err := n.peek(from, &refused, d, (*broker.Broker).Peek); err != nil {
-			return err
-		}
+	var err error
+	switch {
+	case barrier && n.term.format >= wire.Format3:
+		err = n.confirmLater(from, &refused, d)
+	case len(refused.Commands) > 0 || len(b.Commands) == 0:
+		err = n.peek(from, &refused, d, (*broker.Broker).Peek)
+	}
+	if err != nil {
+		return err
 	}
 	if len(logged.Commands) > 0 {
 		survey, _ := wire.SurveyCommands(logged.Commands)

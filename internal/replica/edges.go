@@ -30,8 +30,7 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
-	confirmed   time.Duration // when a barrier of its last got a turn on a full disk
-	freed       bool          // a command of its has freed space since then
+	confirmed   time.Duration // when a barrier of its last got a turn on a full disk, in format 2
 	share       *grant.Share  // nil until its first batch of a term
 	granted     wire.Grant    // as it was last told
 	reads       fetches.Link
@@ -44,7 +43,8 @@ type edges struct {
 	told       role
 	due        time.Duration
 	leaderless bool // as of the last announcement
-	turn       int  // shifts the credits that do not divide evenly
+
+	ordinary, priority rota
 }
 
 // A role is the part of the state that edges must hear of at once.
@@ -119,7 +119,9 @@ func (n *Node) announceRegularly() {
 
 func (n *Node) announce() {
 	s := &n.edges
-	s.told, s.due, s.turn = n.role(), n.host.Now()+stateEvery, s.turn+1
+	s.told, s.due = n.role(), n.host.Now()+stateEvery
+	s.ordinary.advance()
+	s.priority.advance()
 	s.leaderless = false
 	if n.term == nil {
 		status := n.vsr.Status()
@@ -136,7 +138,7 @@ func (n *Node) tell(e *Edge) {
 	if e.speaks < n.Format() {
 		return // the silence makes it connect again, and then it is refused
 	}
-	a := &n.applied
+	a, s := &n.applied, &n.edges
 	if !n.informed(e) {
 		return
 	}
@@ -159,17 +161,11 @@ func (n *Node) tell(e *Edge) {
 	switch {
 	case !r.primary:
 	case !n.term.full:
-		m.Credits, m.PriorityCredits = n.edges.share(e, a.Room.Available-reserved), n.edges.share(e, reserved)
+		m.Credits, m.PriorityCredits = s.ordinary.share(e, len(s.list), a.Room.Available-reserved), s.priority.share(e, len(s.list), reserved)
 	case n.space(0).overdraft < priorityShare:
-		m.PriorityCredits = n.edges.share(e, a.Room.Available)
+		m.PriorityCredits = s.priority.share(e, len(s.list), a.Room.Available)
 	}
 	e.send(m.Append(make([]byte, 0, 64)))
-}
-
-// share divides slots among the edges, so that their credits add up to it.
-func (s *edges) share(e *Edge, slots int) uint32 {
-	count := len(s.list)
-	return uint32((max(slots, 0) + (e.place+s.turn)%count) / count)
 }
 
 // answer sends an Answers frame. When slots are scarce fresh credits go first,

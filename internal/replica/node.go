@@ -147,6 +147,7 @@ func (n *Node) Tick() {
 	n.tickClocks()
 	n.vsr.Tick()
 	n.watchDisk()
+	n.confirmBarriers()
 	n.judgeHealth()
 	n.keep()
 	n.raiseFormat()

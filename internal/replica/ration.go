@@ -23,8 +23,8 @@ import (
 const (
 	positionsShare = 0.3
 	priorityShare  = 0.6
-	// Beyond priorityShare one new position, and one barrier of each edge, are logged in each
-	// turnPause, and beyond positionsShare ten.
+	// Beyond priorityShare one new position is logged in each turnPause, and beyond
+	// positionsShare ten. In format 2 the same holds for each edge's barriers.
 	turnPause = 10 * time.Second
 )
 
@@ -187,28 +187,16 @@ func (n *Node) isWorthLogging(from *Edge, use broker.Use, overdraft float64) boo
 	case use == broker.NoUse:
 		return false
 	case use == broker.Frees:
-		from.freed = true
 		n.hurrySweep(t.refusing)
 		return true
 	case use == broker.Acknowledges:
 		return overdraft < priorityShare
 	case use == broker.Confirms && overdraft >= positionsShare:
-		return from.takeBarrierTurn(now, overdraft)
+		return t.format < wire.Format3 && takeTurn(&from.confirmed, now, overdraft) // see barrier.go
 	case use == broker.Begins && overdraft >= positionsShare:
 		return takeTurn(&t.begun, now, overdraft)
 	}
 	return overdraft < positionsShare
-}
-
-// takeBarrierTurn paces an edge's barriers. A reader that is freeing space may need one in order
-// to read on, so its edge's next turn comes as soon as if most of the reserve were left.
-func (e *Edge) takeBarrierTurn(now time.Duration, overdraft float64) bool {
-	if e.freed {
-		overdraft = positionsShare
-	}
-	due := takeTurn(&e.confirmed, now, overdraft)
-	e.freed = e.freed && !due
-	return due
 }
 
 // takeTurn paces a kind of command that readers cannot do without, and may send without end.

@@ -297,23 +297,28 @@ func TestAnIdlePrimaryFinishesADeletionOfManyTopics(t *testing.T) {
 }
 
 // A reader that a limit has truncated is told so only after a barrier, and may be the one that holds the log.
-func TestOneEdgeDoesNotTakeEveryTurnForABarrier(t *testing.T) {
-	busy, _ := stoppedConsumer(t, 2<<20, 0)
-	other := busy.connect(busy.primary())
-	busy.fill()
-	for request := wire.RequestNum(1); busy.command(request, "valves/7") == wire.Applied; request++ {
-		busy.pass(TickInterval)
+func TestEveryBarrierPassesOnAFullDiskWhileThePrimaryLeads(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.fill()
+	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
+		l.pass(TickInterval)
 	}
-	busy.pass(turnPause)
-	logged := func(l *link) bool {
-		head := l.node.Status().Head
-		l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
-		l.drain()
-		return l.node.Status().Head > head
+	l.pass(time.Second)
+	passedAt := func() wire.Commit {
+		id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
+		l.pass(200 * time.Millisecond)
+		var a wire.Answer
+		if l.answers[id] == nil || a.Decode(l.answers[id].Body()) != nil || a.Result == wire.RetryLater {
+			return 0
+		}
+		return a.Commit
 	}
-	expect(t, "an edge's first barrier is logged", logged(busy), true)
-	expect(t, "its second is", logged(busy), false)
-	expect(t, "another edge's is", logged(other), true)
+	last := l.state.Commit
+	for range 5 {
+		expect(t, "a barrier's number", passedAt(), last)
+	}
+	l.cut = true
+	expect(t, "that of one at a primary that is cut off", passedAt(), 0)
 }
 
 // Until it knows, it cannot start again, and release what the new position holds.
@@ -336,26 +341,3 @@ func TestReaderLearnsOnAFullDiskThatItsPositionWasMadeAnew(t *testing.T) {
 	expect(t, "a commit to the earlier position", a.Result, wire.NotFound)
 }
 
-// The reader that holds the log may need a barrier before it can read on.
-func TestAnEdgeWhoseReaderFreesSpaceSoonHasATurnForABarrier(t *testing.T) {
-	l, billing := stoppedConsumer(t, 2<<20, 0)
-	l.write("a", 1, 10)
-	l.pass(time.Second)
-	early := l.state.Commit
-	l.fill()
-	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
-		l.pass(TickInterval)
-	}
-	loggedAfter := func(wait time.Duration) bool {
-		l.pass(wait)
-		head := l.node.Status().Head
-		l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
-		l.drain()
-		return l.node.Status().Head > head
-	}
-	expect(t, "the first barrier is logged", loggedAfter(turnPause), true)
-	expect(t, "a commit of the oldest record", billing.do(l, wire.PositionAdvance, early), wire.OK)
-	expect(t, "a barrier at once is logged", loggedAfter(0), false)
-	expect(t, "one a second later is", loggedAfter(time.Second), true)
-	expect(t, "another, with no commit between, is", loggedAfter(time.Second), false)
-}

@@ -23,7 +23,8 @@ type term struct {
 	grants      grant.Controller
 	queuedBytes int
 	spare       []byte
-	changes     []*change // unfinished
+	changes     []*change  // unfinished
+	unlogged    []unlogged // barriers, oldest first
 
 	format   wire.Format   // of the next entry
 	lead     time.Duration // of the clock over the date, as of the last entry
@@ -60,6 +61,9 @@ func (n *Node) followView() {
 		n.term = nil
 		for _, p := range t.queue {
 			t.dequeued(p)
+		}
+		for _, u := range t.unlogged {
+			u.from.endPeek(&u.batch) // the edge sends it again when it hears of the next view
 		}
 		for _, c := range t.changes {
 			c.finish(0, ErrNotPrimary)

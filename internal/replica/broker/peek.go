@@ -32,7 +32,12 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 // Peek answers a batch that cannot be logged, and changes nothing. Repeats get
 // their original replies, ended sessions their receipts, and positions that need not
 // move their numbers; whatever needs the log is told to retry later. Its answers are right even on a deposed primary.
-func (b *Broker) Peek(dst, commands []byte) []byte {
+func (b *Broker) Peek(dst, commands []byte) []byte { return b.peek(dst, commands, false) }
+
+// PeekAsPrimary also lets barriers pass. It is for a primary that has led since the commands were sent.
+func (b *Broker) PeekAsPrimary(dst, commands []byte) []byte { return b.peek(dst, commands, true) }
+
+func (b *Broker) peek(dst, commands []byte, leads bool) []byte {
 	for b.ahead.over(commands); b.next(); {
 		w := b.walk
 		var c wire.Close
@@ -46,6 +51,8 @@ func (b *Broker) Peek(dst, commands []byte) []byte {
 			} else {
 				dst = answer.Closed(dst, b.table, key, c.Session, b.commit)
 			}
+		case kind == wire.KindBarrier && leads:
+			dst = answer.Barrier(dst, b.commit)
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.commit)
 		case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:

@@ -87,6 +87,9 @@ func (r *Replica) beat() {
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())
 	}
+	if heard := r.primaryBeat(); heard != nil && m.Acked > 0 {
+		m.Follows = heard.Seq
+	}
 	for i := range r.cfg.Replicas {
 		if r.live(i) {
 			m.Hears |= 1 << i
@@ -97,6 +100,21 @@ func (r *Replica) beat() {
 	if r.mode == standing {
 		r.election.invited = false // repeat it, in case it was lost
 	}
+}
+
+// NextBeat returns the number of the first beat that has yet to be sent.
+func (r *Replica) NextBeat() uint64 { return r.pulse.last.Seq + 1 }
+
+// LedAt reports whether a quorum still followed this primary after it had sent a beat.
+// No later view can then have committed anything before that beat.
+func (r *Replica) LedAt(beat uint64) bool {
+	followers := 1
+	for i := range r.cfg.Replicas {
+		if p := &r.peers[i]; p.View == r.meta.View && p.Boot == r.primary.roster[i].Boot && p.Follows >= beat {
+			followers++
+		}
+	}
+	return r.mode == leading && followers >= r.cfg.quorum()
 }
 
 func (r *Replica) onBeat(from int, m *Beat) {

@@ -160,6 +160,9 @@ func (m *Beat) fields(c *codec) {
 	for i := 1; c.version >= 3 && i < len(m.Note.Numbers); i++ {
 		number(c, &m.Note.Numbers[i])
 	}
+	if c.version >= 3 {
+		number(c, &m.Follows)
+	}
 }
 
 func (m *Invite) fields(c *codec) {

@@ -52,7 +52,7 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	for version, messages := range map[uint8][]Message{
 		2: append(samples(), newerSamples()...),
 		3: {
-			&Beat{Boot: 1, Note: Note{Flags: [3]bool{2: true}, Numbers: [4]uint64{3, 4, 5, 6}}},
+			&Beat{Boot: 1, Note: Note{Flags: [3]bool{2: true}, Numbers: [4]uint64{3, 4, 5, 6}}, Follows: 7},
 			&Outline{View: 1, Commit: 2, Relay: 3, Op: 4, Gaps: []Gap{{5, 6}}, Proof: Proof{[2]uint64{7, 8}, [2]uint64{9, 10}}, Rest: []byte("rest")},
 		},
 	} {

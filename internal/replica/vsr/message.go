@@ -55,6 +55,8 @@ type Beat struct {
 	// Transit is how long a primary's entries have lately taken to commit. None is late sooner.
 	Transit time.Duration
 	Note    Note
+	// Follows is the Seq of the last beat that it has heard from View's primary, if it may acknowledge that one's entries.
+	Follows uint64
 }
 
 // An Invite asks for votes that make the sender the primary of View. It names

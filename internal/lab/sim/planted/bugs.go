@@ -287,6 +287,18 @@ var bugs = []bug{
 		"		return wire.RefusedLate, true\n", "		b.tags.set(&w.command.Key, lastTag{write.Tag, at})\n		return wire.RefusedLate, true\n",
 	},
 	{
+		"a cold start trusts a count of the clock that has waited", "internal/replica/clock.go",
+		"if c.known && !c.checked &&", "if false && !c.checked &&",
+	},
+	{
+		"a lead that has yet to be applied is forgotten", "internal/replica/clock.go",
+		"n.lead() != n.term.lead", "n.lead() != n.applied.lead",
+	},
+	{
+		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",
+		" && r.now >= s.lentUntil:", ":",
+	},
+	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
 		"need = r.cfg.Replicas - r.leftOut(e.invite)", "need = r.cfg.quorum()",
 	},

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// A barrier that passes through the log shows that its primary still led after it was sent. A disk
+// that is nearly full has no room for that, and its readers are the remedy. So the primary then
+// waits until a quorum has answered a later heartbeat, and gives its present commit number.
+type unlogged struct {
+	beat     uint64
+	from     *Edge
+	batch    wire.Batch // with whatever else was refused beside the barrier
+	division *division
+}
+
+// confirmLater takes refused commands among which is a barrier. They count against the edge's peeks.
+func (n *Node) confirmLater(from *Edge, b *wire.Batch, d *division) error {
+	if err := from.addPeek(b); err != nil {
+		return err
+	}
+	n.term.unlogged = append(n.term.unlogged, unlogged{n.vsr.NextBeat(), from, *b, d})
+	return nil
+}
+
+func (n *Node) confirmBarriers() {
+	for t := n.term; t != nil && len(t.unlogged) > 0 && n.vsr.LedAt(t.unlogged[0].beat); t.unlogged = t.unlogged[1:] {
+		u := &t.unlogged[0]
+		u.from.endPeek(&u.batch)
+		_ = n.peek(u.from, &u.batch, u.division, (*broker.Broker).PeekAsPrimary) // it takes the room that it has just left
+	}
+}
