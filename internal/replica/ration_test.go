@@ -340,4 +340,3 @@ func TestReaderLearnsOnAFullDiskThatItsPositionWasMadeAnew(t *testing.T) {
 	expect(t, "decoding", a.Decode(l.answers[id].Body()), nil)
 	expect(t, "a commit to the earlier position", a.Result, wire.NotFound)
 }
-
