@@ -15,6 +15,8 @@ class RoundTrip:
 
     def sample(self, seconds: float) -> None:
         if seconds <= _LONGEST_SAMPLE:
+            # An answer far later than expected has more likely waited out a freeze.
+            seconds = min(seconds, 2 * self.base())
             self._deviation += (abs(self.mean - seconds) - self._deviation) / 4
             self.mean += (seconds - self.mean) / 8
             self._growth = 1.0

@@ -106,3 +106,26 @@ func TestNoCommandIsWrittenWhereItsGatewayWillNotLook(t *testing.T) {
 		w.expect(wr.commit == 0, "only the first group stores a command")
 	})
 }
+
+// A retry under the new certificate would meet another table, and run a second time.
+func TestACertificatesFlagsDoNotChangeItsGroup(t *testing.T) {
+	script(t, groupPlan(0), func(w *World, _ []*machine) {
+		e := w.edges[0]
+		for _, priority := range []bool{false, true} {
+			for name, own := range map[string]bool{"a@group-0": true, "b@group-1": false} {
+				conn, _ := e.core.Open(e.proc.Now(), edge.Identity{Name: name, Role: edge.Gateway, Priority: priority, Speaks: wire.LatestFormat}, edge.StreamTerms, &visitor{e: e})
+				w.expect(conn != nil == own, "the name alone chose the group")
+			}
+		}
+	})
+}
+
+// A gateway takes the commit number in a pong for its next since.
+func TestAGroupThatAGatewayOnlyReadsGivesItNoSince(t *testing.T) {
+	script(t, groupPlan(0), func(w *World, _ []*machine) {
+		own, guest := w.edges[0].visit("a@group-0", edge.Gateway, edge.StreamTerms), w.edges[0].visit("b@group-1", edge.Gateway, edge.GuestTerms)
+		own.say(&wire.Ping{Token: 1})
+		guest.say(&wire.Ping{Token: 1})
+		w.expect(own.heard(wire.TypePong) && !guest.heard(wire.TypePong), "only the group's own gateway had a pong")
+	})
+}
