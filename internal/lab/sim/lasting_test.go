@@ -48,6 +48,7 @@ func TestClockLosesNoTimeThroughAnEdgeThatWasFrozen(t *testing.T) {
 				}
 				w.runFor(c.frozen)
 				edge.proc.resume()
+				w.setClocks(-10*time.Second, cast...) // so that the date cannot make up for the edge's count
 				w.restartAll()
 				lost := epoch + w.now - time.Duration(w.primary().node.Counted())
 				w.expect(lost < 5*ms, "the clock had lost no more than a few messages' delays, and not "+lost.String())
