@@ -20,6 +20,7 @@ type command struct {
 	released []uint16
 	messages []message // those that it acknowledges: its writes, and any refused among them
 	change   *change
+	listed   []*subscription // those whose positions wait for it
 	sent     bool
 	putOff   bool          // it has been told to retry later
 	at       time.Duration // when it was sent, or else when it may be
@@ -44,12 +45,12 @@ func (c *Conn) nextCommand() {
 	var part wire.MQTTCommand
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
-	change := c.changeToStore(&part)
-	if len(part.Released) == 0 && len(messages) == 0 && change == nil {
+	change, listed := c.changeToStore(&part), c.listToStore(&part)
+	if len(part.Released) == 0 && len(messages) == 0 && change == nil && len(listed) == 0 {
 		return
 	}
 	c.begin(&part, messages)
-	c.command.change = change
+	c.command.change, c.command.listed = change, listed
 }
 
 // begin makes a command.
@@ -92,6 +93,9 @@ func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
 		c.abort(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session, or the cluster has forgotten it"))
 	default:
 		c.stored(cmd, a.Replies)
+		for _, s := range cmd.listed {
+			s.unlisted = false
+		}
 		if cmd.change != nil {
 			c.changeStored(cmd.change, a.Commit)
 		}

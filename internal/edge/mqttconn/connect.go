@@ -11,6 +11,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+// receiveMaximum lets a client stream at QoS 2: one command releases the held ids and stores
+// as many messages that waited for them.
+const receiveMaximum = 2 * wire.MaxMQTTHeld
+
 // greeting is what the CONNECT has settled.
 type greeting struct {
 	began      time.Duration
@@ -74,7 +78,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.session, c.out.Connected = a.Session, true
 	c.inherit(found.Held)
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
-		Present: found.Present, Persistent: c.persistent, Assigned: c.assigned, ReceiveMaximum: wire.MaxMQTTHeld, MaxPacketSize: MaxPacket,
+		Present: found.Present, Persistent: c.persistent, Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
 	})
 	c.answerEarlyRepeats()
 	c.resume(found.Subscriptions)

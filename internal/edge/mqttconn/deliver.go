@@ -34,6 +34,7 @@ type subscription struct {
 
 	// Of its named position, if it has one.
 	name        string
+	unlisted    bool // the session does not have the subscription yet, so the cluster would not make the position
 	opened      bool
 	made        wire.Commit
 	position    wire.Commit
@@ -240,6 +241,8 @@ func (c *Conn) keepPosition(s *subscription) {
 		if c.wakeAt(s.positioning.at + answerPatience) {
 			c.abort(mqtt.Errorf(mqtt.Unavailable, "the cluster has not answered this edge for %v", answerPatience))
 		}
+		return
+	case s.unlisted:
 		return
 	case !s.opened && !c.ending:
 		m = wire.Position{Op: wire.PositionOpen, Made: wire.MadeWhenever}

@@ -19,13 +19,15 @@ type subscriptions struct {
 	list       []*subscription
 	changes    []*change // the first is under way
 	lastReader uint32
+	resumed    bool // the session had some before this connection
 
 	sendWindow int // how many messages at QoS 1 may be unacknowledged
 	lastID     uint16
 }
 
 // A change is a SUBSCRIBE or an UNSUBSCRIBE. First the positions of its new subscriptions are
-// opened, then the session's new list is committed, and then it is answered.
+// opened, then the session's new list is committed, and then it is answered. A consumer's
+// list is also committed before, so that no position exists which the session does not know of.
 type change struct {
 	answer  mqtt.Type
 	id      uint16
@@ -54,11 +56,12 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 // resume goes on with the subscriptions of an earlier connection. They have their positions
 // even if the session is to end with this one.
 func (c *Conn) resume(stored []wire.MQTTSubscription) {
+	c.resumed = len(stored) > 0
 	for _, wanted := range stored {
 		if s, err := c.subscribe(wanted, true); err != nil {
 			c.note("dropped a stored subscription", err)
 		} else {
-			s.granted = true
+			s.granted, s.unlisted = true, false
 		}
 	}
 }
@@ -91,7 +94,7 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	}
 	c.lastReader++
 	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), name: c.positionName(wanted.Filter, stored)}
-	s.opened = s.name == ""
+	s.opened, s.unlisted = s.name == "", s.name != "" && !c.config.Gateway
 	c.list = append(c.list, s)
 	return s, nil
 }
@@ -167,11 +170,28 @@ func (c *Conn) changeToStore(part *wire.MQTTCommand) *change {
 	if len(c.changes) == 0 || c.changes[0].reasons == nil || slices.ContainsFunc(c.list, func(s *subscription) bool { return !s.opened }) {
 		return nil
 	}
-	part.Subscribes = c.persistent
+	c.putList(part)
+	return c.changes[0]
+}
+
+// listToStore puts the list into a command if positions wait for that, and returns their subscriptions.
+func (c *Conn) listToStore(part *wire.MQTTCommand) (listed []*subscription) {
+	for _, s := range c.list {
+		if s.unlisted && !c.ending {
+			listed = append(listed, s)
+		}
+	}
+	if len(listed) > 0 {
+		c.putList(part)
+	}
+	return listed
+}
+
+func (c *Conn) putList(part *wire.MQTTCommand) {
+	part.Subscribes = c.persistent || c.resumed
 	for _, s := range c.list {
 		part.Subscriptions = append(part.Subscriptions, s.MQTTSubscription)
 	}
-	return c.changes[0]
 }
 
 // changeStored answers a change. A new subscription without a position begins after its commit number.

@@ -25,6 +25,10 @@ func TestASessionsLastConnectionGoesOnFromItsPositions(t *testing.T) {
 	if r.fetches[0].After != 10 {
 		t.Errorf("it reads from commit %d", r.fetches[0].After)
 	}
+	r.send(r.Unsubscribe(1, "own/#"))
+	if part, _ := r.commit(); !part.Subscribes || len(part.Subscriptions) > 0 {
+		t.Errorf("the position outlasts its UNSUBSCRIBE: %+v", part)
+	}
 	r.send(mqttclient.Goodbye)
 	if part, _ := r.commit(); !part.Ends {
 		t.Errorf("the session outlasts the connection: %+v", part)
@@ -42,4 +46,22 @@ func TestOnlyARecordOfItsOwnGroupIsAClientsOwn(t *testing.T) {
 		r.poll()
 		r.expect(want)
 	}
+}
+
+func TestAConsumersSubscriptionIsStoredBeforeItsPositionIsMade(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	r.config.Gateway = false
+	r.send(r.Subscribe(1, 1, "own/#"))
+	if len(r.positions) > 0 {
+		t.Fatal("the position would stay for good if the edge died now")
+	}
+	if part, _ := r.commit(); !part.Subscribes || len(part.Subscriptions) != 1 {
+		t.Fatalf("the first command is %+v", part)
+	}
+	r.Positioned(r.now, &wire.Positioned{ID: r.positions[0].ID, Result: wire.Refused})
+	r.poll()
+	if part, _ := r.commit(); !part.Subscribes || len(part.Subscriptions) != 0 {
+		t.Fatalf("the session keeps a subscription that was refused: %+v", part)
+	}
+	r.expect("suback 1 (97)")
 }

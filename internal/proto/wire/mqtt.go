@@ -3,7 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"strconv"
+	"regexp"
 
 	"github.com/zeebo/xxh3"
 )
@@ -144,8 +144,13 @@ func (m *MQTTSession) Decode(part []byte) error {
 	return c.Finish("MQTT session")
 }
 
-// MQTTPosition names the position of a consumer's persistent subscription. The
-// cluster deletes that position when the subscription or its session ends.
+// MQTTPosition names the position of a consumer's persistent subscription. The cluster makes
+// that position only while the session has the subscription, and deletes it when that ends.
 func MQTTPosition(credential *Key, client uint64, filter string) string {
-	return "mqtt-" + strconv.FormatUint(xxh3.Hash(append(le.AppendUint64(credential[:len(credential):len(credential)], client), filter...)), 16)
+	return fmt.Sprintf("mqtt-%016x", xxh3.Hash(append(le.AppendUint64(credential[:len(credential):len(credential)], client), filter...)))
 }
+
+var mqttPosition = regexp.MustCompile(`^mqtt-[0-9a-f]{16}$`)
+
+// IsMQTTPosition reports whether a name has the form that MQTTPosition gives.
+func IsMQTTPosition(name string) bool { return mqttPosition.MatchString(name) }

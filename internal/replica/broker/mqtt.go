@@ -51,7 +51,10 @@ type mqttSession struct {
 	wire.MQTTSession
 }
 
-func (s *mqttSession) pinned() bool { return s.persistent && len(s.Held)+len(s.Subscriptions) > 0 }
+// pinned is also true in a session's last connection if that has subscriptions, whose positions would otherwise be left behind.
+func (s *mqttSession) pinned() bool {
+	return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0
+}
 
 // fence returns the connection that a CONNECT must know of once s is forgotten.
 func (s *mqttSession) fence() wire.SessionID {
@@ -224,6 +227,7 @@ func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand) (left []wire
 	if len(cmd.Released)+len(cmd.IDs) == 0 {
 		return held, true
 	}
+	left = make([]wire.MQTTHeld, 0, min(len(held)+len(cmd.IDs), wire.MaxMQTTHeld))
 	count := 0
 	for _, h := range held {
 		if slices.Contains(cmd.Released, h.ID) {
@@ -271,6 +275,28 @@ func (b *Broker) setSubscriptions(s *mqttSession, list []wire.MQTTSubscription) 
 		}
 	}
 	s.Subscriptions = list
+}
+
+// lacksSubscription reports whether a position is that of a consumer's subscription which no session
+// of the running command's credential has. Nothing would ever advance or delete it.
+func (b *Broker) lacksSubscription(position string) bool {
+	cmd := &b.walk.command
+	if b.format < wire.Format3 || cmd.Gateway || !wire.IsMQTTPosition(position) {
+		return false
+	}
+	for seat := range wire.MaxMQTTClients {
+		ref := b.mqtt.table.Find(seatKey(&cmd.Key, seat))
+		if ref == 0 {
+			continue
+		}
+		s := b.mqtt.table.At(ref)
+		for _, subscription := range s.Subscriptions {
+			if wire.MQTTPosition(&cmd.Key, s.client, subscription.Filter) == position {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // mqttUsed makes a session the last to be forgotten, and forgets others if there are too many.

@@ -154,10 +154,15 @@ func TestAConsumersPositionEndsWithItsMQTTSubscription(t *testing.T) {
 	p := mqttPrimary(64)
 	e := p.dial(t, "billing", persistent).log(wire.Registered)
 	list := []wire.MQTTSubscription{{Filter: "a/#", Options: 1}, {Filter: "b/#"}}
-	for _, s := range list {
-		p.positioned(t, p.positionNow("billing", wire.PositionOpen, wire.MQTTPosition(new(wire.KeyOf("billing")), 1, s.Filter), 0))
+	open := func(s wire.MQTTSubscription, want wire.Result) {
+		t.Helper()
+		if got := p.positioned(t, p.positionNow("billing", wire.PositionOpen, wire.MQTTPosition(new(wire.KeyOf("billing")), 1, s.Filter), 0)); got != want {
+			t.Fatalf("opening the position of %q was answered %v, not %v", s.Filter, got, want)
+		}
 	}
 	e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: list}), wire.OK, 0)
+	open(list[0], wire.OK)
+	open(list[1], wire.OK)
 	e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: list[:1]}), wire.OK, 0)
 	if next := p.dial(t, "billing", persistent).log(wire.Registered); !slices.Equal(next.Subscriptions, list[:1]) || p.Stats().Consumers != 1 {
 		t.Errorf("%v and %d positions are left", next.Subscriptions, p.Stats().Consumers)
@@ -165,5 +170,20 @@ func TestAConsumersPositionEndsWithItsMQTTSubscription(t *testing.T) {
 	e = p.dial(t, "billing", wire.MQTTCommand{Client: 1, Clean: true}).log(wire.Registered)
 	if len(e.Subscriptions) > 0 || p.Stats().Consumers > 0 {
 		t.Errorf("a clean start leaves %v and %d positions", e.Subscriptions, p.Stats().Consumers)
+	}
+	open(list[0], wire.Forbidden) // for a connection that does not know yet that it is fenced
+}
+
+func TestAnMQTTSessionIsNotForgottenWithItsSubscriptions(t *testing.T) {
+	p := mqttPrimary(2)
+	e := p.dial(t, "billing", persistent).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+	p.positioned(t, p.positionNow("billing", wire.PositionOpen, wire.MQTTPosition(new(wire.KeyOf("billing")), 1, "a/#"), 0))
+	p.dial(t, "billing", wire.MQTTCommand{Client: 1}).log(wire.Registered) // its last connection, whose edge dies
+	for i := range 5 {
+		p.dial(t, fmt.Sprint("other", i), persistent).log(wire.Registered)
+	}
+	if p.dial(t, "billing", persistent).log(wire.Registered); p.Stats().Consumers > 0 {
+		t.Error("the position has outlived its session")
 	}
 }

@@ -105,6 +105,8 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
+	case b.lacksSubscription(name.name):
+		return wire.Forbidden, 0
 	case !whole:
 		return wire.Truncated, b.gone()
 	case !b.hasPositionRoom(cmd, int(count)):

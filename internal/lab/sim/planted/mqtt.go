@@ -30,7 +30,7 @@ var mqttBugs = []bug{
 		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.dropped = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
-	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held)+len(s.Subscriptions) > 0", "return false"},
+	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", mqttState, "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/conn.go", "\t\tc.dropOrphans()\n", ""},
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", " && string(cmd.Name) != t.subscriber", ""},
