@@ -198,6 +198,27 @@ func TestMQTTConsumerKeepsAPositionOnlyWithAPersistentSession(t *testing.T) {
 	p.expectMessage("new")
 }
 
+// The door must stop reading a client that is ahead of the cluster and go on later, and wait for one that is slow to read.
+func TestMQTTCarriesMoreThanItsBuffersHold(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	reader, writer := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 0), c.connectMQTT(c.issue("gw", pki.RoleGateway), 0)
+	reader.ask(reader.Subscribe(1, 0, "big"), mqtt.SubAck)
+	const count = 200 // which is more than a connection may have waiting
+	payload := func(id uint16) string { return strings.Repeat(fmt.Sprintf("%4d", id), 25_000) }
+	for id := uint16(1); id <= count; id++ {
+		_, err := writer.Write(writer.Publish(nil, 1, id, "big", []byte(payload(id))))
+		c.must(err)
+	}
+	for id := uint16(1); id <= count; id++ {
+		if got := writer.ask(nil, mqtt.PubAck); got.ID != id {
+			t.Fatalf("PUBACK %d came in place of %d", got.ID, id)
+		}
+	}
+	for id := uint16(1); id <= count; id++ {
+		reader.expectMessage(payload(id))
+	}
+}
+
 func TestAnEdgeStartsThoughItsDefaultMQTTPortIsTaken(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	text, err := os.ReadFile(filepath.Join(c.Config.EdgeDir(0), "node.toml"))

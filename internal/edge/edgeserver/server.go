@@ -138,7 +138,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
 	if mqtt != nil {
-		start(func(ctx context.Context) { s.mqtt.Serve(ctx, s.acceptor, mqtt, s.clientTLS()) })
+		group.Go(func() error { return s.mqtt.Serve(ctx, s.acceptor, mqtt, s.clientTLS()) })
 	}
 	group.Go(func() error { return s.serveMetrics(ctx) })
 	err = group.Wait()

@@ -3,7 +3,6 @@ package mqttdoor
 import (
 	"crypto/tls"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,8 +10,8 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
-	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
+	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -22,11 +21,8 @@ const (
 	// lingerTime is how long a client's bytes are read and ignored after the last packet to it.
 	// Closing at once would reset the connection and could destroy that packet.
 	lingerTime = time.Second
-	// A client has writeTimeout to take each piece of what is written to it.
-	writeTimeout = time.Minute
-	pieceSize    = 16 << 10
-	// idleBuffer is what a connection reads into, unless its last read had at least that much.
-	idleBuffer = 256
+	// smallWrite is the most that is written without waiting for the client to take it.
+	smallWrite = 4 << 10
 	// maxPause bounds how long a throttled client waits between two requests.
 	maxPause = time.Second
 )
@@ -34,22 +30,23 @@ const (
 // A client is one connection. The cores call it with their own locks held, so it takes none of those under mu.
 type client struct {
 	door     *Door
-	home     *hub.Hub
+	home     *home
 	guest    *groups.Guest // nil unless it reads another group than its home
 	identity edge.Identity
 	tls      *tls.Conn
-	socket   *accept.Socket
-	conn     *edge.Conn // nil if the core refused it
-	stopping atomic.Bool
+	accepted *accept.Socket
+	socket   *polled.Socket
+	conn     *edge.Conn  // nil if the core refused it
+	ended    atomic.Bool // its socket is closed
 
-	mu      sync.Mutex
-	logic   *mqttconn.Conn
-	mayRead sync.Cond
-	due     bool // the logic has had an event since its last Poll
-	driven  bool // some goroutine is in drive, or the logic is done
-	served  int  // reads that brought records, since the last was asked for
+	mu     sync.Mutex
+	logic  *mqttconn.Conn
+	unread bool // the poller waits until the logic wants bytes
+	due    bool // the logic has had an event since its last Poll
+	driven bool // some goroutine drives it, or the logic is done
+	served int  // reads that brought records, since the last was asked for
 
-	// These belong to drive.
+	// These belong to the goroutine that drives it.
 	key     sessionKey
 	session wire.SessionID
 	readers map[uint32]*reads.Client
@@ -57,7 +54,7 @@ type client struct {
 	wake    time.Duration // when timer fires
 }
 
-// event runs something on the logic, and reports whether the caller must see to drive.
+// event runs something on the logic, and reports whether the caller must have the client driven.
 func (c *client) event(run func(now time.Duration)) (start bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -70,7 +67,7 @@ func (c *client) event(run func(now time.Duration)) (start bool) {
 // post is event for a caller that must not wait.
 func (c *client) post(run func(now time.Duration)) {
 	if c.event(run) {
-		go c.drive()
+		go drive(c)
 	}
 }
 
@@ -78,81 +75,75 @@ func (c *client) abort(why *mqtt.Error) {
 	c.post(func(now time.Duration) { c.logic.Abort(now, why) })
 }
 
-var busyBuffers = sync.Pool{New: func() any { return new([pieceSize]byte) }}
+// Socket implements polled.Client.
+func (c *client) Socket() *polled.Socket { return c.socket }
 
-// read gives the logic the client's bytes until the socket ends, and closes it.
-func (c *client) read() {
+// Class implements polled.Client.
+func (c *client) Class() polled.Class {
+	if c.identity.Priority {
+		return polled.Priority
+	}
+	return polled.Ordinary
+}
+
+// TurnEnded implements polled.Client.
+func (c *client) TurnEnded() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unread = true
+	c.readOn()
+}
+
+// readOn is called with c locked.
+func (c *client) readOn() {
+	if c.unread && c.logic.WantsBytes() {
+		c.unread = false
+		c.home.poller.Release(c)
+	}
+}
+
+// End closes the socket. It may be called more than once.
+func (c *client) End() {
+	if c.ended.Swap(true) {
+		return
+	}
+	c.home.poller.Remove(c)
+	_ = c.accepted.Close()
 	c.post(func(time.Duration) {})
-	var idle [idleBuffer]byte
-	var busy *[pieceSize]byte
-	for buffer := idle[:]; ; {
-		c.mu.Lock()
-		for !c.logic.WantsBytes() {
-			c.mayRead.Wait()
-		}
-		c.mu.Unlock()
-		n, err := c.tls.Read(buffer)
-		if n > 0 {
-			c.post(func(now time.Duration) { c.logic.Receive(now, buffer[:n]) })
-		}
-		switch {
-		case err != nil:
-			_ = c.socket.Close()
-			c.post(c.logic.Closed)
-			return
-		case n >= idleBuffer && busy == nil:
-			busy = busyBuffers.Get().(*[pieceSize]byte)
-			buffer = busy[:]
-		case n < idleBuffer && busy != nil:
-			busyBuffers.Put(busy)
-			buffer, busy = idle[:], nil
-		}
-	}
+	c.door.workers.Done()
 }
 
-// drive does what the logic asks until that has no more.
-func (c *client) drive() {
-	for {
-		c.mu.Lock()
-		if !c.due {
-			c.driven = false
-			c.mu.Unlock()
-			return
-		}
-		effects := c.logic.Poll(c.door.now())
-		if effects.Connected {
-			c.key, c.session = sessionKey{c.identity.Name, c.logic.Client()}, c.logic.Session()
-		}
-		c.due = false
-		c.mayRead.Signal()
-		c.mu.Unlock()
-
-		pause := c.perform(&effects)
-		if effects.Done {
-			c.leave()
-			return
-		}
-		c.setTimer(effects.Wake)
-		time.Sleep(min(pause, maxPause))
+// poll reports false if nothing is due, and the caller then drives the client no more.
+func (c *client) poll(effects *mqttconn.Effects) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.due {
+		c.driven = false
+		return false
 	}
+	now := c.door.now()
+	if c.ended.Load() {
+		c.logic.Closed(now)
+	}
+	*effects, c.due = c.logic.Poll(now), false
+	if effects.Connected {
+		c.key, c.session = sessionKey{c.identity.Name, c.logic.Client()}, c.logic.Session()
+	}
+	c.readOn()
+	return true
 }
 
-// perform returns how long the core wants the client to wait.
-func (c *client) perform(effects *mqttconn.Effects) (pause time.Duration) {
+// perform does all but the submit, after which the core has asked for this pause.
+// It reports whether the caller still drives the client.
+func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	for _, note := range effects.Notes {
-		c.home.Sparse.Warn(fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), "credential", c.identity.Name, "why", note.Why.Text)
-	}
-	var r edge.Request
-	if effects.Submit != nil {
-		r.SetMQTT(&c.identity, effects.Submit)
-		pause += c.ask(&r).Pause
-		r.Release()
+		c.home.hub.Sparse.Warn(fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), "credential", c.identity.Name, "why", note.Why.Text)
 	}
 	for i := range effects.Positions {
-		pause += c.position(&r, &effects.Positions[i])
+		pause += c.position(&effects.Positions[i])
 	}
 	for i := range effects.Fetches {
-		pause += c.fetch(&r, &effects.Fetches[i])
+		pause += c.fetch(&effects.Fetches[i])
 	}
 	for _, id := range effects.Stopped {
 		if reader := c.readers[id]; reader != nil {
@@ -163,35 +154,53 @@ func (c *client) perform(effects *mqttconn.Effects) (pause time.Duration) {
 	if effects.Connected {
 		c.door.takeOver(c)
 	}
-	err := c.write(effects.Write)
-	if effects.HangUp && err == nil {
-		c.socket.Dismiss()
-		_ = c.tls.CloseWrite() // the socket is closed next in any case
+	if pause > 0 || len(effects.Write) > smallWrite || len(effects.Write) > 0 && c.socket.Backlogged() {
+		go c.finishSlowly(*effects, min(pause, maxPause))
+		return false
 	}
-	if effects.HangUp || err != nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
-	}
-	return pause
+	return c.finish(effects, c.write(effects.Write))
 }
 
-func (c *client) write(packets []byte) error {
-	for piece := range slices.Chunk(packets, pieceSize) {
-		if !c.stopping.Load() {
-			_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-		}
-		if _, err := c.tls.Write(piece); err != nil {
-			return err
-		}
+// finishSlowly waits until the client has taken what is written, and for a pause.
+func (c *client) finishSlowly(effects mqttconn.Effects, pause time.Duration) {
+	err := c.socket.WriteLarge(len(effects.Write), func() error { return c.write(effects.Write) })
+	if c.finish(&effects, err) {
+		time.Sleep(pause)
+		drive(c)
 	}
-	return nil
+}
+
+func (c *client) write(packets []byte) (err error) {
+	if len(packets) > 0 {
+		_, err = c.tls.Write(packets)
+	}
+	return err
+}
+
+// finish follows the write, and reports false if the logic is done.
+func (c *client) finish(effects *mqttconn.Effects, writeErr error) bool {
+	if effects.HangUp && writeErr == nil {
+		c.accepted.Dismiss()
+		_ = c.tls.CloseWrite() // the socket is closed next in any case
+	}
+	if effects.HangUp || writeErr != nil {
+		time.AfterFunc(lingerTime, c.End)
+	}
+	if effects.Done {
+		c.leave()
+	} else {
+		c.setTimer(effects.Wake)
+	}
+	return !effects.Done
 }
 
 func (c *client) ask(r *edge.Request) edge.Outcome {
-	defer c.home.Unlock()
-	return c.home.Core.Receive(c.home.Lock(), c.conn, r, c)
+	defer c.home.hub.Unlock()
+	return c.home.hub.Core.Receive(c.home.hub.Lock(), c.conn, r, c)
 }
 
-func (c *client) position(r *edge.Request, m *wire.Position) (pause time.Duration) {
+func (c *client) position(m *wire.Position) (pause time.Duration) {
+	r := new(edge.Request)
 	if err := r.SetPosition(&c.identity, m); err != nil {
 		c.Close(edge.Reason(err))
 		return 0
@@ -207,7 +216,8 @@ func (c *client) position(r *edge.Request, m *wire.Position) (pause time.Duratio
 	return pause
 }
 
-func (c *client) fetch(r *edge.Request, m *mqttconn.Fetch) (pause time.Duration) {
+func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
+	r := new(edge.Request)
 	if err := r.SetFetch(&c.identity, &m.Fetch); err != nil {
 		c.Close(edge.Reason(err))
 		return 0
@@ -216,10 +226,10 @@ func (c *client) fetch(r *edge.Request, m *mqttconn.Fetch) (pause time.Duration)
 	served := c.served
 	c.served = 0
 	c.mu.Unlock()
-	now := c.home.Lock()
-	c.home.Core.ReadsServed(c.conn, served)
-	out := c.home.Core.Receive(now, c.conn, r, c)
-	c.home.Unlock()
+	now := c.home.hub.Lock()
+	c.home.hub.Core.ReadsServed(c.conn, served)
+	out := c.home.hub.Core.Receive(now, c.conn, r, c)
+	c.home.hub.Unlock()
 	if out.Read == nil {
 		return out.Pause
 	}
@@ -248,32 +258,32 @@ func (c *client) setTimer(wake time.Duration) {
 	}
 }
 
-// leave gives up all that the client has at the edge but its socket, which read closes.
+// leave gives up all that the client has at the edge but its socket.
 func (c *client) leave() {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
 	c.guest.Leave()
 	if c.conn != nil {
-		c.home.Core.Closed(c.home.Lock(), c.conn)
-		c.home.Unlock()
+		c.home.hub.Core.Closed(c.home.hub.Lock(), c.conn)
+		c.home.hub.Unlock()
 	}
 	c.door.forget(c)
 	c.door.workers.Done()
 }
 
-// Answer implements edge.Asker.
+// Answer implements edge.Asker. A command is answered by the client's home, and the rest by any group.
 func (c *client) Answer(m wire.Message) {
-	c.post(func(now time.Duration) {
-		switch m := m.(type) {
-		case *wire.Answer:
-			c.logic.Answered(now, m)
-		case *wire.Positioned:
-			c.logic.Positioned(now, m)
-		case *wire.Delivery:
-			c.logic.Delivered(now, m)
+	switch m := m.(type) {
+	case *wire.Answer:
+		if c.event(func(now time.Duration) { c.logic.Answered(now, m) }) {
+			c.home.stage(c)
 		}
-	})
+	case *wire.Positioned:
+		c.post(func(now time.Duration) { c.logic.Positioned(now, m) })
+	case *wire.Delivery:
+		c.post(func(now time.Duration) { c.logic.Delivered(now, m) })
+	}
 }
 
 // Close implements edge.Closer.
@@ -281,7 +291,7 @@ func (c *client) Close(reason *wire.Error) { c.abort(reasonOf(reason, mqtt.Busy)
 
 // Deliver implements reads.Sink.
 func (c *client) Deliver(a *reads.Answer) {
-	c.home.Workers.Go(func() {
+	c.home.hub.Workers.Go(func() {
 		c.post(func(now time.Duration) {
 			c.served++
 			c.logic.Delivered(now, &a.Delivery, a.Records()...)

@@ -1,5 +1,5 @@
 // Package mqttdoor is the edge's door for MQTT over TLS. It runs package mqttconn on
-// real sockets: a goroutine reads each connection, and another works for it while there is work.
+// real sockets: a poller reads them, and whoever gives a connection work does it.
 package mqttdoor
 
 import (
@@ -12,11 +12,14 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
+	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -24,7 +27,8 @@ import (
 // A Door serves MQTT clients.
 type Door struct {
 	groups   groups.Set
-	samplers []sampler // by group
+	homes    []home    // by group
+	samplers []sampler // likewise
 	room     mqttconn.Room
 	began    time.Time
 	workers  sync.WaitGroup
@@ -34,6 +38,12 @@ type Door struct {
 	sessions map[sessionKey]*client
 }
 
+// A home serves the clients that write to one group.
+type home struct {
+	outlet
+	poller *polled.Poller[*client]
+}
+
 type sessionKey struct {
 	credential string
 	client     uint64
@@ -41,9 +51,12 @@ type sessionKey struct {
 
 // New returns a door to an edge's groups.
 func New(set groups.Set) *Door {
-	d := &Door{groups: set, samplers: make([]sampler, len(set)), began: time.Now(), clients: map[*client]struct{}{}, sessions: map[sessionKey]*client{}}
+	d := &Door{
+		groups: set, homes: make([]home, len(set)), samplers: make([]sampler, len(set)),
+		began: time.Now(), clients: map[*client]struct{}{}, sessions: map[sessionKey]*client{},
+	}
 	for i := range set {
-		d.samplers[i].hub = set[i].Hub
+		d.homes[i].hub, d.samplers[i].hub = set[i].Hub, set[i].Hub
 	}
 	return d
 }
@@ -59,7 +72,24 @@ func (d *Door) Connections() int {
 
 // Serve takes clients from a listener until that is closed, and then ends their connections.
 // It changes config so that TLS 1.2 is enough, as many devices' libraries need.
-func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPListener, config *tls.Config) {
+func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPListener, config *tls.Config) error {
+	// The pollers outlast ctx, so that each client can be told why it must go.
+	polling, stopPolling := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopPolling()
+	pollers, polling := errgroup.WithContext(polling)
+	for i := range d.homes {
+		poller, err := polled.NewPoller(func() polled.Intake[*client] { return new(turn) })
+		if err != nil {
+			return err
+		}
+		defer poller.Close()
+		d.homes[i].poller = poller
+		pollers.Go(func() error { return poller.Run(polling, &hub.Lag{Hub: d.homes[i].hub}) })
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(polling, stop)
+
 	config.MinVersion, config.NextProtos = tls.VersionTLS12, []string{"mqtt"}
 	config.CipherSuites = []uint16{
 		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
@@ -72,53 +102,58 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 	clients := slices.Collect(maps.Keys(d.clients))
 	d.mu.Unlock()
 	for _, c := range clients {
-		_ = c.socket.SetDeadline(time.Now().Add(lingerTime))
-		c.stopping.Store(true)
+		time.AfterFunc(lingerTime, c.End)
 		c.abort(mqtt.Errorf(mqtt.ShuttingDown, "this edge is stopping"))
 	}
 	d.workers.Wait()
+	stopPolling()
+	return pollers.Wait()
 }
 
 // admit takes over a connection whose handshake is done. since is by group.
 func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit) {
 	identity, err := hub.Identify(conn)
+	c := &client{door: d, identity: identity, tls: conn, accepted: socket, due: true, driven: true}
+	if err == nil {
+		c.socket, err = polled.Take(conn, socket, c.End)
+	}
 	if err != nil {
 		d.groups[0].Hub.Sparse.Warn("cannot take a connection", "error", err)
 		_ = socket.Close()
 		return
 	}
 	home := d.groups.Home(&identity)
-	c := &client{door: d, home: d.groups[home].Hub, identity: identity, tls: conn, socket: socket}
-	c.mayRead.L = &c.mu
+	c.home = &d.homes[home]
 	if home != 0 && len(identity.Follow) > 0 {
 		c.guest = d.groups[0].Guest(identity, c)
 	}
-	core := c.home.Core
+	core := c.home.hub.Core
 	config := mqttconn.Config{
 		Name: identity.Name, Gateway: identity.Role == edge.Gateway, ReadsElsewhere: home != 0, Since: since[home], Room: &d.room,
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
 	}
 	rand.Read(config.Nonce[:])
-	socket.Charge(identity.Name, func() { _ = socket.Close() })
+	d.workers.Add(2) // until its logic is done, and its socket closed
+	socket.Charge(identity.Name, c.End)
 	d.mu.Lock()
 	d.clients[c] = struct{}{}
 	d.mu.Unlock()
-	d.workers.Add(1) // until its logic is done
 
-	now := c.home.Lock()
+	now := c.home.hub.Lock()
 	config.Refusal = c.open(now)
 	if config.Refusal != nil {
 		socket.Dismiss()
 	}
 	c.logic = mqttconn.New(d.now(), config) // before the core can close it
-	c.home.Unlock()
-	d.workers.Go(c.read)
+	c.home.hub.Unlock()
+	c.home.poller.Add(c)
+	drive(c)
 }
 
 // open has the core admit the client, or returns why its CONNECT must be refused. The hub is locked.
 func (c *client) open(now time.Duration) *mqtt.Error {
-	core := c.home.Core
+	core := c.home.hub.Core
 	switch {
 	case core.Uplink.Commit() != 0 && core.Uplink.Format() < wire.Format3:
 		return mqtt.Errorf(mqtt.Unavailable, "MQTT needs cluster format 3, and the cluster's upgrade is not finished")

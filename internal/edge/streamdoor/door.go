@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -21,7 +22,7 @@ type Door struct {
 	hub    *hub.Hub
 	groups groups.Set
 	home   int // the group of hub
-	poller *poller
+	poller *polled.Poller[*stream]
 	ticket Ticketer
 
 	outlets    [OutletCount]outlet
@@ -38,7 +39,7 @@ type Ticketer func(*edge.Identity, *tls.Conn) *wire.Ticket
 
 // New returns a door that lasts until ctx ends. The caller calls Run, and at last Close.
 func New(ctx context.Context, all groups.Set, home int, ticket Ticketer) (*Door, error) {
-	poller, err := newPoller()
+	poller, err := polled.NewPoller(func() polled.Intake[*stream] { return new(intake) })
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func New(ctx context.Context, all groups.Set, home int, ticket Ticketer) (*Door,
 }
 
 // Run reads the connections until the door's context ends.
-func (d *Door) Run() error { return d.poller.run(d.ctx, &hub.Lag{Hub: d.hub}) }
+func (d *Door) Run() error { return d.poller.Run(d.ctx, &hub.Lag{Hub: d.hub}) }
 
 // Close ends every connection. It must follow Run and the last Admit.
 func (d *Door) Close() {
@@ -57,9 +58,9 @@ func (d *Door) Close() {
 	streams := slices.Collect(maps.Keys(d.streams))
 	d.hub.Unlock()
 	for _, st := range streams {
-		st.end()
+		st.End()
 	}
-	d.poller.close()
+	d.poller.Close()
 }
 
 // Admit takes over a connection whose handshake is done.
@@ -69,15 +70,14 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	st.readFirstGroup()
 	st.invite()
 	if err == nil {
-		st.socket, err = newSocket(accepted.TCPConn, st.end)
+		st.socket, err = polled.Take(conn, accepted, st.End)
 	}
 	if err != nil {
 		d.hub.Sparse.Warn("cannot take a connection", "error", err)
 		_ = accepted.Close()
 		return
 	}
-	accepted.Divert(st.socket)
-	accepted.Charge(identity.Name, st.end)
+	accepted.Charge(identity.Name, st.End)
 
 	now := d.hub.Lock()
 	if st.ended.Load() { // it has had to make room already
@@ -92,7 +92,7 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	}
 	st.greet(now, 0)
 	d.hub.Unlock()
-	d.poller.add(st)
+	d.poller.Add(st)
 }
 
 // HandOver implements hub.Outlet.

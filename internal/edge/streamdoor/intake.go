@@ -32,8 +32,8 @@ type intake struct {
 	uploads  []*upload.Upload // hold the bytes of some of the requests
 }
 
-// feed takes a stream's next bytes, which must not change before flush.
-func (in *intake) feed(st *stream, data []byte) {
+// Feed implements polled.Intake.
+func (in *intake) Feed(st *stream, data []byte) {
 	if len(data) > 0 && st.waiting.Load() {
 		st.turnAway(errEarly)
 	}
@@ -48,7 +48,7 @@ func (in *intake) feed(st *stream, data []byte) {
 		}
 		data = rest
 		if err != nil {
-			in.flush()
+			in.Flush()
 			st.fail(err)
 			return
 		}
@@ -62,21 +62,21 @@ func (in *intake) add(st *stream, frame wire.Frame, last bool) error {
 		return err
 	}
 	if last && r.Quiet() {
-		st.socket.raw.acknowledge()
+		st.socket.Acknowledge()
 	}
 	in.streams[in.count] = st
 	in.count++
 	if in.count == requestsPerLock {
-		in.flush()
+		in.Flush()
 	}
 	return nil
 }
 
-// arrived is called when bytes have arrived, before they are fed. A client that is
+// Arrived is called when bytes have arrived, before they are fed. A client that is
 // sending a large frame on a slow link cannot ping, since the ping would queue
 // behind the frame. So the edge pings itself on the client's behalf: the client
 // hears that the link lives, and the core that the connection does.
-func (in *intake) arrived(st *stream, now time.Time) {
+func (in *intake) Arrived(st *stream, now time.Time) {
 	switch p := &st.partial; {
 	case p.noted.IsZero():
 		p.noted = now
@@ -86,7 +86,8 @@ func (in *intake) arrived(st *stream, now time.Time) {
 	}
 }
 
-func (in *intake) flush() {
+// Flush implements polled.Intake.
+func (in *intake) Flush() {
 	defer in.endUploads()
 	if in.count == 0 {
 		return

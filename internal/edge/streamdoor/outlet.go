@@ -18,7 +18,7 @@ const (
 
 // An outlet keeps the frames of its share of the streams in order. It has no
 // goroutine: whoever made the core produce frames writes them, after letting go
-// of the core. That never blocks (see socket), so an outlet holds only what
+// of the core. That never blocks (see polled.Socket), so an outlet holds only what
 // came while it was being written.
 type outlet struct {
 	// bulk marks the consumers' outlet. A write there may wait while records are

@@ -49,8 +49,8 @@ func (st *stream) Deliver(a *reads.Answer) {
 			return
 		}
 		frame := a.Frame()
-		if st.socket.writeLarge(len(frame), func() error { _, err := st.tls.Write(frame); return err }) != nil {
-			st.end()
+		if st.socket.WriteLarge(len(frame), func() error { _, err := st.tls.Write(frame); return err }) != nil {
+			st.End()
 		}
 	})
 }
@@ -59,6 +59,6 @@ func (st *stream) Deliver(a *reads.Answer) {
 func (st *stream) Drop() {
 	st.door.hub.Workers.Go(func() {
 		st.door.hub.Sparse.Warn("closed a connection", "credential", st.identity.Name, "reason", reads.WhyDropped)
-		st.end()
+		st.End()
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -28,7 +29,7 @@ type stream struct {
 	identity edge.Identity
 	tls      *tls.Conn
 	accepted *accept.Socket
-	socket   *socket
+	socket   *polled.Socket
 	outlet   *outlet
 	conn     *edge.Conn // nil while it waits, or if the core refused it
 
@@ -38,7 +39,6 @@ type stream struct {
 	backlogged bool // as of backlogAt
 	backlogAt  time.Duration
 
-	polling polling
 	waiting atomic.Bool // for its greeting
 	refused atomic.Bool
 	ended   atomic.Bool
@@ -50,11 +50,29 @@ type stream struct {
 	served  atomic.Int32    // useful answers since then, or since the last read
 }
 
-// takePause returns how long the reader should leave the stream alone.
-func (st *stream) takePause() time.Duration {
+// Socket implements polled.Client.
+func (st *stream) Socket() *polled.Socket { return st.socket }
+
+// Class implements polled.Client.
+func (st *stream) Class() polled.Class {
+	switch {
+	case st.backlogged || st.partial.missing > 0 && !st.identity.Priority:
+		return polled.Backlog
+	case st.identity.Priority:
+		return polled.Priority
+	}
+	return polled.Ordinary
+}
+
+// TurnEnded leaves the stream unread for as long as the core has asked.
+func (st *stream) TurnEnded() {
 	pause := min(st.pause, maxPause)
 	st.pause = 0
-	return pause
+	if pause > 0 {
+		time.AfterFunc(pause, func() { st.door.poller.Release(st) })
+	} else {
+		st.door.poller.Release(st)
+	}
 }
 
 // fail refuses a stream that sent what err describes.
@@ -103,21 +121,21 @@ func (st *stream) stage(m wire.Message, last bool) {
 // write is called by the stream's outlet.
 func (st *stream) write(frames []byte, last bool) {
 	_, err := st.tls.Write(frames)
-	if errors.Is(err, errSlowReader) {
+	if errors.Is(err, polled.ErrSlowReader) {
 		st.door.hub.Sparse.Warn("closed a connection", "credential", st.identity.Name, "reason", err.Error())
 	}
 	switch {
 	case err != nil:
-		st.end()
+		st.End()
 	case last:
 		_ = st.tls.CloseWrite()
-		time.AfterFunc(lingerTime, st.end)
+		time.AfterFunc(lingerTime, st.End)
 	}
 }
 
-// end closes the stream. It may be called from any goroutine that does not hold
+// End closes the stream. It may be called from any goroutine that does not hold
 // the core, and more than once.
-func (st *stream) end() {
+func (st *stream) End() {
 	if st.ended.Swap(true) {
 		return
 	}
@@ -133,7 +151,7 @@ func (st *stream) end() {
 		relay.Close(reader)
 	}
 	guest.Leave()
-	st.door.poller.remove(st)
+	st.door.poller.Remove(st)
 	st.partial.drop()
 	_ = st.accepted.Close()
 }

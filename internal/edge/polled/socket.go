@@ -1,14 +1,15 @@
-package streamdoor
+package polled
 
 import (
+	"crypto/tls"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/edge/accept"
 )
 
 const (
@@ -24,16 +25,19 @@ const (
 // backlogs holds the buffers of large writes.
 var backlogs spare.Buffers
 
-var errSlowReader = errors.New("the peer does not read its answers")
+// ErrSlowReader is the error of a write beyond the limit of the backlog.
+var ErrSlowReader = errors.New("the peer does not read its answers")
 
-// A socket is the TCP connection under a TLS connection. Its Write
+// A Socket is the TCP connection under a TLS connection. Its Write
 // never blocks: what the kernel will not take waits in a bounded backlog
 // that a goroutine of its own drains. So whoever has an answer can write it,
 // and a stalled peer delays no other.
-type socket struct {
-	raw    *rawSocket
-	failed func()
-	closed atomic.Bool
+type Socket struct {
+	tls     *tls.Conn
+	polling polling
+	raw     *rawSocket
+	failed  func()
+	closed  atomic.Bool
 
 	mu        sync.Mutex
 	backlog   []byte
@@ -42,16 +46,31 @@ type socket struct {
 	filled    chan struct{} // non-nil while a large write fills the backlog; signalled as it does
 }
 
-// newSocket takes over a TCP connection. failed is called if a backlog cannot
-// be written, and closes the socket.
-func newSocket(tcp *net.TCPConn, failed func()) (*socket, error) {
-	d, err := newRawSocket(tcp)
-	return &socket{raw: d, failed: failed}, err
+// Take takes over the socket of a connection whose handshake is done. failed is called
+// if a backlog cannot be written, and closes the socket.
+func Take(conn *tls.Conn, accepted *accept.Socket, failed func()) (*Socket, error) {
+	raw, err := newRawSocket(accepted.TCPConn)
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{tls: conn, raw: raw, failed: failed}
+	accepted.Divert(s)
+	return s, nil
 }
 
-func (s *socket) Read(p []byte) (int, error) { return s.raw.read(p) }
+// Acknowledge has TCP acknowledge what has arrived, when no answer will do so.
+func (s *Socket) Acknowledge() { s.raw.acknowledge() }
 
-func (s *socket) Write(p []byte) (int, error) {
+// Backlogged reports whether some of what was written still waits for the kernel.
+func (s *Socket) Backlogged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.drained != nil
+}
+
+func (s *Socket) Read(p []byte) (int, error) { return s.raw.read(p) }
+
+func (s *Socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	rest := p
@@ -64,7 +83,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		go s.drain(nil)
 	}
 	if len(s.backlog)+len(rest) > maxAnswerBacklog+s.allowance {
-		return 0, errSlowReader
+		return 0, ErrSlowReader
 	}
 	s.backlog = append(s.backlog, rest...)
 	if len(s.backlog) >= largeWrite {
@@ -75,7 +94,7 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // drain ends when the backlog is empty or the socket is closed. If filled is not
 // nil, it waits for more until that is closed.
-func (s *socket) drain(filled <-chan struct{}) {
+func (s *Socket) drain(filled <-chan struct{}) {
 	for {
 		if filled != nil {
 			if _, open := <-filled; !open {
@@ -102,10 +121,10 @@ func (s *socket) drain(filled <-chan struct{}) {
 	}
 }
 
-// writeLarge lets write add about size bytes to the backlog, and then waits
+// WriteLarge lets write add about size bytes to the backlog, and then waits
 // until the kernel has taken them. Handing bytes to the kernel takes as long as
 // encrypting them, so for many bytes the backlog's goroutine does it meanwhile.
-func (s *socket) writeLarge(size int, write func() error) error {
+func (s *Socket) WriteLarge(size int, write func() error) error {
 	size += size/32 + 1024 // TLS record headers and tags
 	s.mu.Lock()
 	s.allowance += size
@@ -137,7 +156,8 @@ func (s *socket) writeLarge(size int, write func() error) error {
 	return err
 }
 
-func (s *socket) Close() error {
+// Close may be repeated.
+func (s *Socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}

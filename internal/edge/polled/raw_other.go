@@ -1,6 +1,6 @@
 //go:build !linux
 
-package streamdoor
+package polled
 
 import (
 	"errors"

@@ -1,4 +1,4 @@
-package streamdoor
+package polled
 
 import (
 	"net"
