@@ -2,6 +2,8 @@ package test
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -25,9 +27,10 @@ import (
 var (
 	mqttClients = flag.Int("mqtt-clients", 12, "how many Paho clients publish through the kills")
 	mqttKills   = flag.Int("mqtt-kills", 6, "how often an edge or the primary is killed under them")
+	mqttRecord  = flag.String("mqtt-record", "", "a folder in which to keep the logs of the Paho clients for C, and the records")
 )
 
-// A pahoFleet is one process of Paho clients. Its select takes fewer than 1,024 files, and each client has three.
+// A pahoFleet is one program of Paho clients. In Python, select takes fewer than 1,024 files, and each client has three.
 type pahoFleet struct {
 	cmd *exec.Cmd
 	in  io.Closer
@@ -37,11 +40,32 @@ type pahoFleet struct {
 const pahoFleetSize = 250
 
 func TestPahoClientsStoreEachMessageOnceThroughKills(t *testing.T) {
-	python := pahoInterpreter()
-	if _, err := exec.LookPath(python); err != nil {
-		t.Skip("Paho for Python is not installed; .ci/run installs it")
-	}
-	c, dir := start(t, local.Options{Edges: 3}), t.TempDir()
+	t.Run("C", func(t *testing.T) {
+		if exec.Command("cc", "-E", "-include", "MQTTClient.h", "-x", "c", os.DevNull).Run() != nil {
+			t.Skip("Paho for C is not installed; .ci/run installs it")
+		}
+		program := filepath.Join(t.TempDir(), "paho_fleet")
+		if out, err := exec.Command("cc", "-o", program, "testdata/paho_fleet.c", "-lpaho-mqtt3cs").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		publishThroughKills(t, cmp.Or(*mqttRecord, t.TempDir()), program)
+	})
+	t.Run("Python", func(t *testing.T) {
+		python := pahoInterpreter()
+		if _, err := exec.LookPath(python); err != nil {
+			t.Skip("Paho for Python is not installed; .ci/run installs it")
+		}
+		publishThroughKills(t, t.TempDir(), python, "testdata/paho_fleet.py")
+	})
+}
+
+// publishThroughKills leaves the kills and the records in dir, beside the clients' files.
+func publishThroughKills(t *testing.T, dir, program string, args ...string) {
+	c := start(t, local.Options{Edges: 3})
+	var kills, records bytes.Buffer
+	defer func() {
+		c.must(os.WriteFile(filepath.Join(dir, "kills.txt"), kills.Bytes(), 0o600), os.WriteFile(filepath.Join(dir, "records.txt"), records.Bytes(), 0o600))
+	}()
 	var files []string
 	for i := range *mqttClients {
 		files = append(files, filepath.Join(dir, fmt.Sprint("gw-", i, ".pem")))
@@ -49,7 +73,7 @@ func TestPahoClientsStoreEachMessageOnceThroughKills(t *testing.T) {
 	}
 	var fleets []pahoFleet
 	for some := range slices.Chunk(files, pahoFleetSize) {
-		cmd := exec.CommandContext(t.Context(), python, append([]string{"testdata/paho_fleet.py", strings.Join(c.Config.MQTTAddresses(), ",")}, some...)...)
+		cmd := exec.CommandContext(t.Context(), program, slices.Concat(args, []string{strings.Join(c.Config.MQTTAddresses(), ",")}, some)...)
 		cmd.Stderr = t.Output()
 		in, inErr := cmd.StdinPipe()
 		out, outErr := cmd.StdoutPipe()
@@ -67,6 +91,7 @@ func TestPahoClientsStoreEachMessageOnceThroughKills(t *testing.T) {
 			victim = c.Edges[rand.IntN(len(c.Edges))]
 		}
 		c.must(victim.Kill())
+		fmt.Fprintln(&kills, time.Now().Format(time.RFC3339Nano), victim.Name)
 		time.Sleep(rand.N(400 * time.Millisecond))
 		c.must(victim.Start())
 		c.ready()
@@ -93,6 +118,7 @@ func TestPahoClientsStoreEachMessageOnceThroughKills(t *testing.T) {
 		batch, err = consumer.Next(c.ctx())
 		c.must(err)
 		for _, r := range batch.Records {
+			fmt.Fprintln(&records, r.Commit, r.Credential, r.Topic, string(r.Payload))
 			if want := strconv.Itoa(stored[r.Credential] / 4); string(r.Payload) != want {
 				t.Fatalf("message %d of %s is %q, not %q", stored[r.Credential], r.Credential, r.Payload, want)
 			}
