@@ -73,7 +73,7 @@ func (n *Node) followView() {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
-		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, n.config.PipelineBytes
+		n.term.grants.Most = n.config.EdgeQueueBytes / 2
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}
 		}

@@ -72,8 +72,6 @@ type Batch struct {
 type Controller struct {
 	// Most bounds a grant.
 	Most int
-	// Pipeline, if it is set, is all that the pipeline holds. The least that the edges are granted is no more.
-	Pipeline int64
 
 	shares []*Share
 	empty  time.Duration // a trip through the empty pipeline; 0 at first
@@ -182,7 +180,7 @@ func (c *Controller) resize(now time.Duration) {
 			s.bytes = max(s.bytes-s.bytes/fadeRounds, headroom*rate*wanted)
 		}
 		if s.heard > 0 {
-			s.bytes = min(max(s.bytes, float64(min(leastBytes, cmp.Or(c.Pipeline, leastBytes)))/float64(len(c.shares))), float64(c.Most))
+			s.bytes = min(max(s.bytes, leastBytes/float64(len(c.shares))), float64(c.Most))
 		}
 	}
 	// A queue that stood for good would pass for the length of the empty pipeline.
