@@ -191,3 +191,28 @@ These are **not mended**.
 
 Of the 120,000 seeds from 41,888,000 on, two were late at `26ec1e5`, and one with the fixes. The 120,000 from 43,888,000 on then all passed, with the narrower excuse for an unstored commit.
 Those are too few failures to give a rate.
+
+## Moves
+
+A move was tested only with real processes, which gave a few runs with few faults. The mover blocks on a connection and sleeps, so the simulator could not call it.
+A model of it would have checked the model. So the mover and its source now take a clock, and run as coroutines, which keeps a seed repeatable.
+
+In 11 of the first 600 seeds a move did not end, because the mover asked again and again for a checkpoint. Its source had released entries, but had not yet written one.
+A young group with a reader is in that state. A source holds all that follows its checkpoint, so the mover now asks for one only if that is beyond its own head.
+
+The simulator stands in for the server's part: the address book, the refusal of old certificates, and the check that the other replicas are in step.
+In place of the last it only keeps bad disks a minority. A planted bug that left the copy's view unsaved changed nothing, since a replica starts in at least its last entry's view.
+
+## Where its time goes
+
+A seed takes about 60 ms of one core. No function has more than 6% of that, and allocation has a quarter. These were tried on 280 to 400 seeds, once or twice each, on a busy machine.
+
+| change | effect |
+|---|---|
+| `GOGC` of 200, 400 or 6,400, in place of 1,600 | 37% more processor time; 13% more; the same |
+| profile-guided optimization | none |
+| huge pages for the heap | 3 to 5% less |
+| three allocations removed, about an eighth of all bytes | none |
+| eight processes of one thread, in place of one of eight | 16 to 28% less |
+
+None of the first four was kept. For a long sweep, give each core a process with `GOMAXPROCS=1` and its own `-first`.

@@ -22,18 +22,23 @@ func main() {
 	seeds := flag.Int("seeds", 1000, "how many seeds to run")
 	failures := flag.Int("failures", 10, "stop after this many failing seeds")
 	replay := flag.Uint64("replay", 0, "run this seed alone, and print what happens")
+	moves := flag.Bool("moves", false, "also move replicas to new machines; a seed then runs differently")
 	flag.Parse()
 	debug.SetGCPercent(1600) // a run's live heap is a few megabytes
 
+	run := sim.Run
+	if *moves {
+		run = sim.RunWithMoves
+	}
 	if *replay != 0 {
-		if result := sim.Run(*replay, os.Stdout); result.Err != nil {
+		if result := run(*replay, os.Stdout); result.Err != nil {
 			fmt.Println("FAILED", result.Err)
 			os.Exit(1)
 		}
 		return
 	}
 	start := time.Now()
-	sum := sim.Sweep(*first, *seeds, *failures)
+	sum := sim.Sweep(run, *first, *seeds, *failures)
 	for _, path := range slices.Sorted(maps.Keys(sum.Paths)) {
 		fmt.Printf("%12d  %s\n", sum.Paths[path], path)
 	}

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -127,5 +129,49 @@ func TestAGroupThatAGatewayOnlyReadsGivesItNoSince(t *testing.T) {
 		own.say(&wire.Ping{Token: 1})
 		guest.say(&wire.Ping{Token: 1})
 		w.expect(own.heard(wire.TypePong) && !guest.heard(wire.TypePong), "only the group's own gateway had a pong")
+	})
+}
+
+// addSecondGroup returns both groups.
+func (w *World) addSecondGroup() []*World {
+	second := w.addGroup(groupPlan(1))
+	second.put()
+	return []*World{w, second}
+}
+
+// A retry that met the other group's table would run a second time.
+func TestADoorLeadsARotatedGatewayToItsGroup(t *testing.T) {
+	script(t, groupPlan(0), func(w *World, _ []*machine) {
+		both, door := w.addSecondGroup(), make(groups.Set, 2)
+		for _, g := range both {
+			d := g.devices[1]
+			first := edge.Identity{Name: d.cred.name, Role: edge.Gateway, Topics: d.rights, Speaks: wire.LatestFormat, Issued: d.issued}
+			for _, rotate := range []func(*edge.Identity){
+				func(id *edge.Identity) { id.Priority = true },
+				func(id *edge.Identity) { id.Follow = []string{"commands/"} },
+				func(id *edge.Identity) { id.Topics = []string{"commands/"} },
+				func(id *edge.Identity) { id.Issued++ },
+			} {
+				id := first
+				rotate(&id)
+				w.expect(door.Home(&id) == g.index, fmt.Sprintf("a door leads %+v to the same group as before", id))
+			}
+		}
+	})
+}
+
+// A gateway of the second group reads its commands in the first, whose numbers are higher. With
+// one of those as its since, it would vouch for sessions of its own group that it has not heard of.
+func TestAGatewayTakesNoSinceFromAPosition(t *testing.T) {
+	script(t, groupPlan(0), func(w *World, _ []*machine) {
+		own := w.addSecondGroup()[1]
+		d := own.devices[0]
+		for w.oracle.lastRecord() < own.oracle.reference.Stats().Commit+50 {
+			w.put()
+		}
+		position := wire.Positioned{ID: 1, Result: wire.OK, Commit: w.oracle.lastRecord()}
+		_ = d.core.Receive(d.now(), 0, position.Append(nil)) // It may refuse what is the reader's.
+		w.expect(d.core.State().Commit <= own.oracle.reference.Stats().Commit, "a gateway's since is a number of its own group")
+		own.put()
 	})
 }

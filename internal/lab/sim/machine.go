@@ -23,6 +23,7 @@ type machine struct {
 	index int
 	fs    *vfs.Mem
 
+	residence
 	*process
 	node       *replica.Node
 	lanes      [vsr.Lanes]struct{ work, done pipe }
@@ -64,20 +65,32 @@ func (m *machine) identity() store.Identity {
 
 func (m *machine) start() {
 	m.w.noteLostClock([vsr.MaxReplicas]bool{})
-	if !m.dead {
+	if !m.dead || m.retired {
 		return
 	}
-	w, p := m.w, &m.w.plan
-	m.process, m.lanes, m.links, m.rotten = w.spawn(), [vsr.Lanes]struct{ work, done pipe }{}, nil, false
-	m.owed = len(w.oracle.log)
-	m.fs.SetCapacity(roomyDisk)
-	disk, found, err := store.Open(m.fs, m.identity(),
-		store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: w.rand.Uint64})
-	m.node = nil
+	m.begin()
+	disk, found, err := m.openDisk()
 	if err != nil {
 		m.stopped(err)
 		return
 	}
+	m.runNode(disk, found)
+}
+
+// begin makes the process of a new run.
+func (m *machine) begin() {
+	m.process, m.lanes, m.links, m.rotten = m.w.spawn(), [vsr.Lanes]struct{ work, done pipe }{}, nil, false
+	m.owed, m.node = len(m.w.oracle.log), nil
+}
+
+func (m *machine) openDisk() (*store.Store, vsr.Recovered, error) {
+	p := &m.w.plan
+	m.fs.SetCapacity(roomyDisk)
+	return store.Open(m.fs, m.identity(), store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: m.w.rand.Uint64})
+}
+
+func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
+	w, p := m.w, &m.w.plan
 	w.logf("replica %d starts: %+v, checkpoint %d, head %v, damaged %v",
 		m.index, found.Meta, found.Checkpoint.Op, found.Head.Stamp(), found.Damaged)
 	if found.Damaged && !m.bad {
@@ -94,6 +107,7 @@ func (m *machine) start() {
 		config.Replicas = otherSize(p.Replicas)
 	}
 	m.node = replica.New(config, m, &watchedDisk{Store: disk, m: m}, found)
+	m.serveMovers(disk)
 	last := ""
 	m.every(20*ms, func() {
 		m.node.Tick()
@@ -119,7 +133,7 @@ func (m *machine) watchRecovery() {
 	if s.Member && m.borrowed {
 		w.failf("P9: replica %d was admitted while a quorum of disks was empty", m.index)
 	}
-	if m.rotten || !s.Member || !s.Whole {
+	if m.rotten || m.leaving || !s.Member || !s.Whole {
 		return
 	}
 	fs := m.fs.Clone(1)
@@ -171,7 +185,11 @@ func (m *machine) crash(power bool) {
 	m.fs.Kill()
 	for _, peer := range m.w.machines {
 		if !m.w.network.cut[m.index][peer.index] {
-			peer.after(m.w.upTo(m.w.plan.Peers.Delay), func() { peer.node.PeerDown(m.index) })
+			peer.after(m.w.upTo(m.w.plan.Peers.Delay), func() {
+				if !peer.refuses(m) {
+					peer.node.PeerDown(m.index)
+				}
+			})
 		}
 	}
 }
@@ -201,7 +219,7 @@ func (m *machine) Send(to int, message vsr.Message) {
 			w.failf("a message does not survive encoding: %v", err)
 		}
 	}
-	send := func() { w.transmit(&w.plan.Peers, w.self, func() { w.machines[to].deliver(m.index, message) }) }
+	send := func() { w.transmit(&w.plan.Peers, w.self, func() { m.find(to).receive(m, message) }) }
 	if wait, room := w.network.queue(w.now, m.index, to, message); wait == 0 {
 		send()
 	} else if room {
@@ -209,18 +227,23 @@ func (m *machine) Send(to int, message vsr.Message) {
 	}
 }
 
-func (m *machine) deliver(from int, message vsr.Message) {
-	peer := m.w.machines[from]
+func (m *machine) receive(peer *machine, message vsr.Message) {
 	connected, speaks, pulse := !peer.dead, peer.format, peer.pulse()
 	if m.paused {
-		m.run(func() { m.step(from, message, connected, speaks, pulse) })
+		m.run(func() { m.step(peer, message, connected, speaks, pulse) })
 	} else if !m.dead {
-		m.step(from, message, connected, speaks, pulse)
+		m.step(peer, message, connected, speaks, pulse)
 	}
 }
 
 // step also stands for the handshake and the pulses of the message's connection.
-func (m *machine) step(from int, message vsr.Message, connected bool, speaks wire.Format, pulse pulse) {
+func (m *machine) step(peer *machine, message vsr.Message, connected bool, speaks wire.Format, pulse pulse) {
+	if m.refuses(peer) {
+		m.w.count("move: old machine refused", 1)
+		return
+	}
+	m.meet(peer)
+	from := peer.index
 	if connected {
 		m.node.PeerUp(from, speaks)
 	}

@@ -91,6 +91,8 @@ type envelope struct {
 	message  vsr.Message
 }
 
+func (m *machine) deliver(from int, message vsr.Message) { m.receive(m.w.machines[from], message) }
+
 func (w *World) redeliver(list []envelope) {
 	for _, e := range list {
 		w.machines[e.to].node.Step(e.from, e.message)

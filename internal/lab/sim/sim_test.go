@@ -10,7 +10,7 @@ import (
 var seeds = flag.Int("seeds", 1500, "how many seeds TestSeeds runs")
 
 func TestSeeds(t *testing.T) {
-	sum := Sweep(1, *seeds, 1)
+	sum := Sweep(Run, 1, *seeds, 1)
 	for _, f := range sum.Failures {
 		t.Fatalf("seed %d: %v\nreplay it with: go run ./cmd/harrowgate-sim -replay %[1]d", f.Seed, f.Err)
 	}

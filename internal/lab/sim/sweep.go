@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"runtime"
 	"sync"
 )
@@ -19,7 +20,7 @@ type Failure struct {
 }
 
 // Sweep runs consecutive seeds on every core, until maxFailures have failed.
-func Sweep(first uint64, seeds, maxFailures int) Summary {
+func Sweep(run func(seed uint64, trace io.Writer) Result, first uint64, seeds, maxFailures int) Summary {
 	sum := Summary{Paths: map[string]int{}}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -32,7 +33,7 @@ func Sweep(first uint64, seeds, maxFailures int) Summary {
 				seed := next
 				next++
 				mu.Unlock()
-				result := Run(seed, nil)
+				result := run(seed, nil)
 				mu.Lock()
 				sum.Seeds++
 				sum.Steps += result.Steps

@@ -59,22 +59,32 @@ type World struct {
 	index        int      // among the groups
 	oracle       *oracle
 	backup       []*vfs.Mem // of every disk: see restore.go
+	moves        []*move
+	cleanups     []func() // for the end of the run
 }
 
 // Run simulates one seed. If trace is not nil, the run tells its story there.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return run(seed, trace, false) }
+
+// RunWithMoves is Run, with one or two replicas moving to new machines during the faults.
+func RunWithMoves(seed uint64, trace io.Writer) Result { return run(seed, trace, true) }
+
+func run(seed uint64, trace io.Writer, moved bool) Result {
 	r := rand.New(rand.NewPCG(seed, 0x4861_7272_6f77))
 	w := newWorld(r, drawPlan(r), trace)
 	if seed%5 == 0 {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
 	}
 	shared, grouped := seed%7 == 3, seed%7 == 5
-	if shared || grouped {
+	if moved || shared || grouped {
 		w.plan.UpgradeBy = 0
 	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		if moved {
+			w.moveReplicas()
+		}
 		if shared {
 			w.addCrew(pick(r, 2, 3)).work()
 		}
@@ -136,6 +146,11 @@ func (w *World) failf(format string, args ...any) {
 
 // guard turns a violation, or a failed assertion in the product, into Err.
 func (w *World) guard(f func()) {
+	defer func() {
+		for _, cleanup := range w.cleanups {
+			cleanup()
+		}
+	}()
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -221,6 +236,11 @@ func (w *World) finishGroup() {
 	checkComebacks := w.watchComebacks()
 	w.await(healLimit, func() string {
 		checkComebacks()
+		for _, v := range w.moves {
+			if what := v.lacking(); what != "" {
+				return what
+			}
+		}
 		for _, m := range w.machines {
 			if what := m.lacking(); what != "" {
 				return what

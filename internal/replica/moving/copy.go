@@ -14,7 +14,8 @@ import (
 // catchUp copies until the disk has all that the source retains. Its checkpoint is then a
 // recent one, so that the replica has little to apply while the group is without it.
 func (m *Mover) catchUp(ctx context.Context, state State) (err error) {
-	if m.held.Head.Op+1 < state.Keep || m.held.Head.Op == 0 && state.Checkpoint > 0 {
+	// The source holds all that follows its checkpoint, also what is no longer retained. It may have no checkpoint yet.
+	if m.held.Head.Op < state.Checkpoint && (m.held.Head.Op+1 < state.Keep || m.held.Head.Op == 0) {
 		err = m.copyCheckpoint(ctx)
 	}
 	if err == nil {
@@ -52,7 +53,7 @@ func (m *Mover) catchUp(ctx context.Context, state State) (err error) {
 func (m *Mover) copyCheckpoint(ctx context.Context) error {
 	m.Tell("copying a checkpoint")
 	for r := (request{Want: wantCheckpoint}); ; {
-		began := time.Now()
+		began := m.Clock.Now()
 		a, err := m.fetch(ctx, r)
 		if err != nil {
 			return err
@@ -67,7 +68,7 @@ func (m *Mover) copyCheckpoint(ctx context.Context) error {
 		if r.Offset >= a.Chunk.Size {
 			return m.installCheckpoint()
 		}
-		if err := sleep(ctx, m.timeFor(len(a.Chunk.Data))-time.Since(began)); err != nil {
+		if err := m.Clock.Sleep(ctx, m.timeFor(len(a.Chunk.Data))-m.Clock.Now().Sub(began)); err != nil {
 			return err
 		}
 	}
@@ -146,7 +147,7 @@ func (m *Mover) copyTail(ctx context.Context) (State, error) {
 // entries fetches some, at the mover's rate or at twice the rate at which they were written,
 // whichever is faster. So a copy leaves the source's network to writes, and yet always ends.
 func (m *Mover) entries(ctx context.Context, from vsr.Op) (entries []vsr.Entry, _ State, err error) {
-	began := time.Now()
+	began := m.Clock.Now()
 	a, err := m.fetch(ctx, request{Want: wantEntries, Op: from})
 	if err != nil || len(a.Entries) == 0 {
 		return nil, a.State, err
@@ -161,7 +162,7 @@ func (m *Mover) entries(ctx context.Context, from vsr.Op) (entries []vsr.Entry, 
 		entries, size = append(entries, e), size+len(b)
 	}
 	written := entries[len(entries)-1].Time - entries[0].Time
-	return entries, a.State, sleep(ctx, min(m.timeFor(size), written/2)-time.Since(began))
+	return entries, a.State, m.Clock.Sleep(ctx, min(m.timeFor(size), written/2)-m.Clock.Now().Sub(began))
 }
 
 func (m *Mover) timeFor(bytes int) time.Duration {

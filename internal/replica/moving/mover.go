@@ -7,7 +7,6 @@ import (
 	"net"
 	"time"
 
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -22,12 +21,20 @@ const (
 
 var errShutOut = errors.New("the old machine is shut out")
 
+// A Book says where the replicas are, as config.Book does.
+type Book interface {
+	Len() int
+	Address(index, failures int) string
+	Learn(text []byte) (moved []int, err error)
+}
+
 // A Mover is a replica's new machine, until it takes over.
 type Mover struct {
 	Index int
 	Since uint64 // of the move: see config.Residence
 	Rate  int64  // bytes a second
-	Book  *config.Book
+	Book  Book
+	Clock Clock
 	Disk  vsr.Disk
 	// Dial connects to the replica at an address, as one that is moving.
 	Dial func(ctx context.Context, replica int, address string) (net.Conn, error)
@@ -67,7 +74,7 @@ func (m *Mover) Run(ctx context.Context, found vsr.Recovered) (vsr.Recovered, er
 			return m.held, err
 		}
 		m.Tell("waiting: " + err.Error())
-		if err := sleep(ctx, retryPause); err != nil {
+		if err := m.Clock.Sleep(ctx, retryPause); err != nil {
 			return m.held, err
 		}
 	}
@@ -108,7 +115,7 @@ func (m *Mover) chooseSource(ctx context.Context) (State, error) {
 	return State{}, setback{why}
 }
 
-func (m *Mover) nextSource() { m.source, m.turned = (m.source+1)%len(m.peers), time.Now() }
+func (m *Mover) nextSource() { m.source, m.turned = (m.source+1)%len(m.peers), m.Clock.Now() }
 
 // reviewSource leaves one that has become the primary, and returns to the old machine when
 // it can. Otherwise a few changes of primary would leave all of a group's movers on one backup.
@@ -116,7 +123,7 @@ func (m *Mover) reviewSource(primary int) {
 	switch {
 	case m.source == primary:
 		m.nextSource()
-	case primary != m.Index && time.Since(m.turned) > returnAfter:
+	case primary != m.Index && m.Clock.Now().Sub(m.turned) > returnAfter:
 		m.source = m.Index
 	}
 }
@@ -132,7 +139,7 @@ func (m *Mover) ask(ctx context.Context, replica int, r request) (a answer, err 
 		p.line = newLine(p.conn)
 	}
 	r.Since = m.Since
-	err = errors.Join(p.conn.SetDeadline(time.Now().Add(answerTimeout)), p.line.Encode(&r))
+	err = errors.Join(p.conn.SetDeadline(m.Clock.Now().Add(answerTimeout)), p.line.Encode(&r))
 	if err == nil {
 		err = p.line.Decode(&a)
 	}
@@ -159,14 +166,5 @@ func (m *Mover) hangUp(replica int) {
 	if p := &m.peers[replica]; p.conn != nil {
 		_ = p.conn.Close()
 		p.conn = nil
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

@@ -33,6 +33,7 @@ type Source struct {
 	Index   int // its own
 	Replica Replica
 	Disk    vsr.Disk
+	Clock   Clock
 
 	mu        sync.Mutex
 	turn      int // whose it is
@@ -104,15 +105,16 @@ func (s *Source) read(from vsr.Op, a *answer) error {
 func (s *Source) giveTurn(mover int, view vsr.View) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := s.Clock.Now()
 	if view != s.view {
-		s.view, s.viewSeen = view, time.Now()
+		s.view, s.viewSeen = view, now
 	}
-	if time.Since(s.viewSeen) < turnLife {
+	if now.Sub(s.viewSeen) < turnLife {
 		return errors.New("the primary is new")
 	}
-	if s.turn != mover && time.Now().Before(s.turnUntil) {
+	if s.turn != mover && now.Before(s.turnUntil) {
 		return fmt.Errorf("replica %d takes over first", s.turn)
 	}
-	s.turn, s.turnUntil = mover, time.Now().Add(turnLife)
+	s.turn, s.turnUntil = mover, now.Add(turnLife)
 	return nil
 }

@@ -27,6 +27,7 @@ func (s *server) arrive(ctx context.Context, disk vsr.Disk, found vsr.Recovered)
 		var told time.Time
 		mover := moving.Mover{
 			Index: s.config.Index, Since: own.Since, Rate: int64(s.config.Moved.CopyRate), Book: s.book, Disk: disk, Dial: s.dialAsMover,
+			Clock: moving.SystemClock{},
 			Tell: func(doing string) {
 				s.opening.moving.Store(&doing)
 				if time.Since(told) > progressEvery {

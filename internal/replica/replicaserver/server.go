@@ -128,7 +128,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return abandon(errors.Join(err, disk.Close()))
 	}
-	s.source = moving.Source{Index: cfg.Index, Replica: host{s}, Disk: disk}
+	s.source = moving.Source{Index: cfg.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}}
 	if options.WrapPeer != nil {
 		l.peer = options.WrapPeer(l.peer)
 	}

@@ -1,8 +1,9 @@
 package main
 
 const (
-	edgeGroup = "internal/edge/group.go"
-	wireGroup = "internal/proto/wire/group.go"
+	edgeGroup  = "internal/edge/group.go"
+	edgeGroups = "internal/edge/groups/groups.go"
+	wireGroup  = "internal/proto/wire/group.go"
 )
 
 // groupBugs loosen each of the rules that keep groups apart.
@@ -17,4 +18,10 @@ var groupBugs = []bug{
 	{"groups: a cursor of too few groups is accepted", edgeGroup, "case int(m.Count) != c.groupCount():", "case int(m.Count) > c.groupCount():"},
 	{"groups: a gateway follows a prefix that other groups hold", edgeGroup, "r.forbidden || !c.isCommand(r.read.Prefix)", "r.forbidden || false"},
 	{"groups: any group stores a command", edgeGroup, "c.config.Group.Index != 0 && c.isCommand(topic)", "false"},
+	{"groups: a priority gateway is led to the first group", edgeGroups, "\tif id.Role == edge.Gateway {", "\tif id.Priority {\n\t\treturn 0\n\t}\n\tif id.Role == edge.Gateway {"},
+	{"groups: a gateway that follows commands is led to their group", edgeGroups, "\tif id.Role == edge.Gateway {", "\tif len(id.Follow) > 0 {\n\t\treturn 0\n\t}\n\tif id.Role == edge.Gateway {"},
+	{
+		"groups: a gateway takes its since from a position", "internal/gateway/receive.go", "\tcase wire.TypeCutOff:",
+		"\tcase wire.TypePositioned:\n\t\tvar p wire.Positioned\n\t\terr = p.Decode(f.Body())\n\t\tc.sawCommit(now, p.Commit)\n\tcase wire.TypeCutOff:",
+	},
 }

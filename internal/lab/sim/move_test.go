@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+func (w *World) awaitMove(v *move) {
+	w.until("the new machine had taken over", func() bool { return v.done })
+}
+
+func TestMovesUnderRandomFaults(t *testing.T) {
+	sum := Sweep(RunWithMoves, 1, 150, 1)
+	for _, f := range sum.Failures {
+		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -moves -replay %d", f.Err, f.Seed)
+	}
+	for _, path := range []string{"move: taken over under faults", "move: copy cut short", "move: old machine refused"} {
+		if sum.Paths[path] == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
+func TestAMoveAlwaysRunsTheSame(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second strings.Builder
+		RunWithMoves(seed, &first)
+		RunWithMoves(seed, &second)
+		if first.String() != second.String() {
+			t.Fatalf("seed %d ran in two ways", seed)
+		}
+	}
+}
+
+func TestAReplicaMovesWhileItsOldMachineRunsOn(t *testing.T) {
+	for _, role := range []int{0, 1} { // the primary, and a backup
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			for range 40 {
+				w.put()
+			}
+			old := cast[role]
+			w.expect(old.node.Status().Checkpoint > 0, "there is a checkpoint to copy")
+			v := w.startMove(old)
+			w.awaitMove(v)
+			w.expect(!v.next.node.Status().Member, "a copy gives no vote")
+			w.put()
+			w.settle()
+			w.expect(v.next.node.Status().Transfers == 0, "the new machine lacked only the last moments")
+			w.expect(w.Paths["move: old machine refused"] > 0, "the old machine spoke, and was not heard")
+		})
+	}
+}
+
+// The source has released its first entries and has no checkpoint, so the copy begins at op 1.
+func TestAReplicaMovesBeforeTheFirstCheckpoint(t *testing.T) {
+	p := calmPlan()
+	p.Consumers, p.VSR.CheckpointBytes = 1, 1<<30
+	script(t, p, func(w *World, cast []*machine) {
+		w.until("entries had been released", func() bool {
+			w.put()
+			return cast[1].node.Status().Keep > 2
+		})
+		w.expect(cast[1].node.Status().Checkpoint == 0, "the source has no checkpoint")
+		v := w.startMove(cast[1])
+		w.awaitMove(v)
+		w.expect(v.next.node.Status().Checkpoint == 0, "the move did not wait for one")
+	})
+}
+
+// A copy cannot take an entry back, and a new primary may replace one that its source has stored.
+func TestAMoveCopiesOnlyWhatIsCommitted(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		primary, source := cast[0], cast[1]
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			return from == primary.index && to != source.index && m.Channel() != vsr.ChannelControl
+		}
+		w.devices[0].write(topics[0])
+		w.until("the source held an entry that was not committed", func() bool { return int(source.node.Status().Synced) > len(w.oracle.log) })
+		v := w.startMove(source)
+		w.runFor(100 * ms)
+		primary.crash(true)
+		source.crash(true)
+		w.network.intercept = nil
+		w.put()
+		w.self.after(time.Second, primary.start)
+		w.awaitMove(v)
+	})
+}
