@@ -1,4 +1,4 @@
-# A model of rejoining and cold starts
+# A model of rejoining, cold starts and checkpoints
 
 ## The problem
 
@@ -13,12 +13,12 @@ losing ones that we had found by hand need several restarts and votes in one exa
 | Spin, on a model written by hand | Chosen. It is one small package and a C compiler, so the check can run in CI. |
 
 The model (`internal/replica/vsr/model/rejoin.pml`) has no timers: anyone may stand at any moment. Messages stay in the network
-for ever, and a disk may come back empty or old. It leaves out checkpoints, holes and unsynced writes. The property is that a committed entry is in the log of every
+for ever, and a disk may come back empty or old. It leaves out damaged entries and unsynced writes. The property is that a committed entry is in the log of every
 later primary, and that no view has two.
 
 ## Figures
 
-`scripts/check-model`: 20 s on a busy 32-core machine, and 50 s of processor time. States are stored as hashes, so a
+`scripts/check-model`: 19 s on a busy 32-core machine, and 86 s of processor time. States are stored as hashes, so a
 collision could hide one.
 
 | replicas | entries | candidacies | restarts | states | result |
@@ -42,6 +42,32 @@ A model that cannot fail shows nothing, so the script also removes one rule at a
 | Vote before rejoining | 63,754 |
 | Answer an invitation that names another run | 248,546 |
 
+## Installing a checkpoint
+
+The simulator found two ways in which a laggard that installed a checkpoint dropped its copy of a committed entry. The model had
+left checkpoints out. Its first property could not have shown the loss either, since a checkpoint stands in for the entries before it.
+So there is a second: until retention releases a committed entry, a quorum of replicas each have a copy or have lost a disk.
+
+With three replicas and two transfers (`-DTRANSFERS=2`), today's rules hold. The script runs only the first row, since each of the others takes about 40 s.
+
+| entries | candidacies | restarts | states |
+|---|---|---|---|
+| 3 | 1 | 0 | 240,196 |
+| 4 | 1 | 0 | 2,629,967 |
+| 3 | 2 | 0 | 3,890,242 |
+| 3 | 1 | 1 | 5,768,601 |
+
+Each of the old rules breaks the second property, at the size of the first row:
+
+| old rule | states until it fails |
+|---|---|
+| Take a checkpoint as a short cut while the log ends in unproved entries | 79,899 |
+| Take one because the next entry to prove is released, though later ones are retained | 79,363 |
+| Go on with a transfer through any change of view | 54,210 |
+
+We expected that installing a checkpoint from a later view would fail too. It did not with four entries, so it is not among the mistakes.
+
 ## What it does not show
 
-The bounds are small: with five replicas there is only one candidacy. Nothing ties the model to the Go code but reading both.
+The bounds are small: with five replicas there is only one candidacy, and no transfer. All replicas share one retention floor, and
+none fetches the entries that it skipped. Nothing ties the model to the Go code but reading both.

@@ -5,11 +5,13 @@
  *
  * The property: a committed entry is in the log of every later view's primary, and no
  * view has two primaries. It is checked when a view opens and when an entry commits.
+ * With checkpoints a log may lack entries, so there is a second property: until retention
+ * releases a committed entry, a quorum of replicas each have a copy or have lost a disk.
  *
  * Entries form a tree, and a log is named by its last entry. Invitations, votes and
  * entries stay in the network for ever, so each may be lost, late or repeated. There
- * are no timers: anyone may stand at any moment, warm or cold. Left out are checkpoints,
- * holes, and writes that are not yet synced; the simulator has those.
+ * are no timers: anyone may stand at any moment, warm or cold. Left out are damaged
+ * entries, their repair, and writes that are not yet synced; the simulator has those.
  */
 
 #ifndef N
@@ -27,6 +29,9 @@
 #ifndef WITHOUT
 #define WITHOUT 0     /* whether an operator may once permit a start without some replicas */
 #endif
+#ifndef TRANSFERS
+#define TRANSFERS 0   /* how often a replica may begin to fetch a checkpoint */
+#endif
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -41,6 +46,9 @@
 #define INVITE_ANY_RUN          7
 #define TRUST_THE_ABSENT        8
 #define PERMIT_LATER_RUNS       9
+#define SKIP_WHILE_UNPROVED     10
+#define SKIP_WHAT_IS_RETAINED   11
+#define TRANSFER_ACROSS_VIEWS   12
 
 #define QUORUM (N / 2 + 1)
 #define NONE   255
@@ -84,6 +92,15 @@ byte invitedRun[CANDIDACIES * N]; /* 0 for a replica that a cold start goes with
 byte voteHead[CANDIDACIES * N]; /* NONE until it is cast */
 bool voteWhole[CANDIDACIES * N];
 
+/* Checkpoints. All of this stays zero if there are no transfers. */
+byte transfers;
+byte released;                /* the last entry that retention no longer needs */
+byte lost;                    /* bit r: replica r has lost a disk at some time */
+byte skipped[N];              /* bit e: a checkpoint stands in for entry e */
+byte known[N];                /* the last entry that it knows to be committed */
+byte proved[N];               /* the last that it knows to be committed or its primary's */
+bool fetching[N];
+
 /* Scratch, which is zero between steps. */
 byte i, j, k, e, t, c, count, voters;
 
@@ -116,8 +133,56 @@ inline members(set) {
 	for (k : 0 .. N - 1) { count = count + ((set) >> k & 1) };
 }
 
+/* Sets count to how many entries the log of r has beyond the number that are released. */
+inline overhang(r) {
+	count = 0;
+	for (k : 1 .. made) { count = count + holds(head[r], k) };
+	for (k : 1 .. made) { count = count - (count > 0 && holds(released, k)) };
+}
+
+/* A new view proves nothing yet, so a transfer goes on only if it can drop nothing that is needed. */
+inline enterView(r, v) {
+	if
+	:: TRANSFERS && v != view[r] ->
+		proved[r] = known[r];
+		overhang(r);
+		fetching[r] = fetching[r] && (proved[r] == head[r] || count == 0 || MISTAKE == TRANSFER_ACROSS_VIEWS)
+	:: else
+	fi;
+	view[r] = v
+}
+
+/* Replica i may begin a transfer if its whole log is proved or released, or if it
+   differs from the log that ends in entry t at the first entry that is retained. */
+inline beginTransfer() {
+	overhang(i);
+	if
+	:: proved[i] == head[i] || count == 0 -> fetching[i] = true
+	:: viewOf[t] == view[i] && holds(t, e) && e != released && chain[e] == (chain[released] | bitOf(e)) && !holds(head[i], e) -> fetching[i] = true
+	:: MISTAKE == SKIP_WHILE_UNPROVED -> fetching[i] = true
+	:: MISTAKE == SKIP_WHAT_IS_RETAINED && !holds(proved[i], released) -> fetching[i] = true
+	:: else
+	fi;
+	transfers = transfers + fetching[i]
+}
+
+/* Replica i installs a checkpoint of entry e. It takes what is proved for committed, and drops the rest. */
+inline install() {
+	assert(proved[i] == 0 || holds(e, proved[i]));
+	skipped[i] = skipped[i] | chain[e] & ~chain[proved[i]];
+	head[i] = e; known[i] = e; proved[i] = e; fetching[i] = false
+}
+
+inline countCopies() {
+	for (e : 1 .. made) {
+		count = 0;
+		for (k : 0 .. N - 1) { count = count + ((lost >> k & 1) || holds(head[k], e) && !(skipped[k] & bitOf(e))) };
+		assert(!(committed & bitOf(e)) || holds(released, e) || count >= QUORUM)
+	};
+}
+
 inline vote(r) {
-	view[r] = invitedView[c];
+	enterView(r, invitedView[c]);
 	if
 	:: standing[view[r] % N] == c -> voteHead[c * N + r] = head[r]; voteWhole[c * N + r] = whole[r]
 	:: else /* nobody is left to count it */
@@ -138,12 +203,13 @@ inline commit() {
 
 /* Replica i takes the log of the primary that made entry t, as far as entry e. */
 inline follow() {
-	view[i] = viewOf[t];
+	enterView(i, viewOf[t]);
 	stepDown(i);
 	if
 	:: !holds(head[i], e) -> head[i] = e
 	:: else
 	fi;
+	proved[i] = (TRANSFERS && !holds(proved[i], e) -> e : proved[i]);
 	j = since[head[i] * N + i];
 	if
 	:: viewOf[e] == view[i] && runs[head[i] * N + i] == boot[i] ->
@@ -206,7 +272,7 @@ inline openView() {
 		assert(viewOf[k] != view[i]);
 		assert(!(counted & bitOf(k)) || viewOf[k] > view[i] || holds(head[i], k))
 	};
-	stepDown(i); leading[i] = true;
+	stepDown(i); leading[i] = true; fetching[i] = false;
 	append(i);
 	opens = opens | bitOf(made);
 	if
@@ -234,7 +300,12 @@ inline restart() {
 	:: count < QUORUM ->
 		select (e : 1 .. made); /* any log at all, which is more than an old copy could hold */
 		aged = aged | bitOf(i); head[i] = e; view[i] = viewOf[e]; whole[i] = true
-	fi
+	fi;
+	if
+	:: TRANSFERS && ((emptied | aged) & bitOf(i)) -> lost = lost | bitOf(i); skipped[i] = 0; known[i] = 0
+	:: else
+	fi;
+	proved[i] = known[i]; fetching[i] = false
 }
 
 /* The operator names absent replicas, which may well be running out of reach. The replicas
@@ -333,7 +404,28 @@ active proctype cluster() {
 			fi
 		:: WITHOUT && !permitted && candidacies < CANDIDACIES && made < ENTRIES -> permit()
 		:: restarts < RESTARTS && made < ENTRIES -> restart()
+#if TRANSFERS
+		/* A replica hears that what it has proved is committed. */
+		:: committed & bitOf(proved[i]) -> known[i] = proved[i]
+		/* Retention releases entries. */
+		:: i == 0 ->
+			select (e : 1 .. made);
+			released = ((committed & bitOf(e)) && !holds(released, e) -> e : released)
+		:: transfers < TRANSFERS && !fetching[i] && !leading[i] ->
+			select (t : 1 .. made); select (e : 1 .. t);
+			beginTransfer()
+		/* The checkpoint's source has heard that entry t is committed, and is in no later view than the replica. */
+		:: fetching[i] && standing[i] == NONE ->
+			select (t : 1 .. made); select (e : 1 .. t);
+			if
+			:: (counted & bitOf(t)) && holds(t, e) && !holds(head[i], e) && viewOf[t] <= view[i] -> install()
+			:: else
+			fi
+#endif
 		fi;
+#if TRANSFERS
+		skip; d_step { countCopies(); skip };
+#endif
 		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
 	};
 	od
