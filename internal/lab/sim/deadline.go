@@ -19,6 +19,7 @@ func (m *machine) wall() time.Time { return m.w.wall().Add(m.wallError) }
 func (w *World) missetClock() {
 	if w.plan.Replicas == 5 {
 		w.machines[1].wallError = w.upTo(48*time.Hour) - 24*time.Hour
+		w.noteWalls()
 	}
 }
 
@@ -61,7 +62,12 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	w.count("write: in time", 1)
 	// A peer's clock is read a message's delay late. A monotonic clock that jumps breaks any count.
 	slack, jumped := w.plan.Peers.Delay+2*ms, w.jumped || wr.device.jumped
-	jumped = jumped || o.stepped && (o.lostClock || w.plan.UpgradeBy != 0)
+	switch {
+	case w.plan.UpgradeBy != 0:
+		slack += o.dateMayFall() // before format 3 the clock is the date
+	case o.lostClock:
+		slack += o.setBack
+	}
 	if logged.Deadline == 0 || late || !jumped && !o.stepped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}

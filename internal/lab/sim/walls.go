@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // clockFaults are those after which the oracle expects less of times.
 type clockFaults struct {
-	stepped bool // a majority's wall clocks were set, so dates may fall
+	stepped bool // a majority's wall clocks were set, so the cluster's clock may differ from true time
+	// wallError is that of the median wall clock. The other two are the sums of its falls and its rises.
+	wallError, setBack, setAhead time.Duration
 	// lostClock says that at some time no replica knew the cluster's clock. Only
 	// the wall clocks may then have been left to say how much time had passed.
 	lostClock bool
@@ -61,6 +64,29 @@ func (w *World) setClocks(by time.Duration, machines ...*machine) {
 	for _, m := range machines {
 		m.wallError = by
 	}
+	w.noteWalls()
+}
+
+// noteWalls follows a change of any replica's wall clock.
+func (w *World) noteWalls() {
+	var errors []time.Duration
+	for _, m := range w.machines {
+		errors = append(errors, m.wallError)
+	}
+	slices.Sort(errors)
+	o, median := &w.oracle.clockFaults, errors[len(errors)/2]
+	o.setBack += max(0, o.wallError-median)
+	o.setAhead += max(0, median-o.wallError)
+	o.wallError = median
+}
+
+// dateMayFall returns how far a record's time may be behind an earlier one's. A step
+// ahead counts too, since a primary that has followed it may be replaced by one that has not.
+func (c *clockFaults) dateMayFall() time.Duration {
+	if !c.stepped {
+		return 0
+	}
+	return c.setBack + c.setAhead + 2*broker.LeadTolerance
 }
 
 // stepClocks sets the wall clocks of a majority, or of all, and may correct them later.
