@@ -216,7 +216,7 @@ Paho's copy would lose a correct client's message. The check's publishers are su
 |---|---|
 | `TestPrimaryStaysWhenNoOtherWouldDoBetter` became `TestTrialsThatGainNothingSoonStop` | **Weaker, by design.** It allowed 0 or 1 changes of primary in 10 s, and now allows up to 7 in 20 s, since trials are how a slow primary is found. |
 | The storm test on processes no longer counts dials | **Weaker.** The simulator has the same limits, but nothing now counts dials on real sockets. |
-| The simulator excuses times after stepped clocks | **Weaker, and wider than the cause.** Any step of a majority, or any monotonic jump, lets times fall for the rest of the run. Deadlines are still checked by true time unless no replica knew the clock. |
+| The simulator excuses times after stepped clocks | **Weaker, and wider than the cause.** Any step of a majority, or any monotonic jump, lets times fall for the rest of the run. Deadlines are still checked by true time unless no replica knew the clock. Since `e688e9d5` steps excuse [only their own size](clocks.md#a-hunt-among-cold-starts). A monotonic jump still excuses all. |
 | `TestOutageAgesTheLogByOneSecond` waits 100 ms first | Same limits, but the old form fails: a clock that jumps with an entry in flight now starts a trial. |
 | `TestEntryThatIsLateComesByAnotherWay` | Same 60 ms. It no longer requires that a bad relay loses its turns, and now requires that every replica keeps up. |
 | `TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed` | It let any slow backup pass as starved. Now only the starved one may. |
