@@ -36,4 +36,8 @@ background. The cost is repeats for a reader that keeps no cursor of its own, an
 - **Reads are fenced too**, not only commits. Otherwise two workers would both process new records until the first one's next commit.
 - **Another number of shares is refused.** To divide again by itself, from the slowest old position, would let two sets of workers fence each other for ever and repeat records each time.
 
+Shares divide the workers' load, and multiply the replicas'. For 1,000,000 records of 256 bytes, in two runs on a busy machine, the replicas read 604 and 620 MB for one reader, in 2.4 and 2.6 s of processor time.
+For four shares they read 4,193 and 3,320 MB, in 6.3 and 5.3 s, and the slowest worker took 2.6 and 2.4 s where the one reader took 1.5 and 1.7. Each share examines the whole log, and the stretches in which a reader
+catches up never join a convoy. That explains four times the reading, and the rest is not traced. So shares gain only when the workers are the limit.
+
 Two workers that start on one share in the same instant can each win some groups, and then both stop. That is safe, and a restart of either settles it. To order them by the first group's word would let that group hold up all the others.

@@ -54,6 +54,28 @@ At 150,000 writes/s they keep the busiest machine 67-74% busy, against 45%. In t
 
 Not run: eight groups, and 2,000,000 gateways. A load machine has ports for under 50,000.
 
+## What sharing machines costs
+
+This was counted on one 32-core machine at `9f264b5`, three times for each row. A drill with `--edges 12 --shards 6` ran for 11 s, and its 6,000 gateways offered 150,000 writes/s on ideal links.
+All replicas were pinned to ten cores with `taskset`, and everything else to the other 22. The counts cover 4.5 s and come from `/proc`. Gateways write by datagram, so the TCP packets are those of edges, replicas and the audit.
+
+| | thousand TCP packets/s | replicas' thousand reads and writes/s | replicas' cores | edges' cores | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| one group | 55-67 | 80-99 | 5.4-5.9 | 7.7-7.9 | 9-12 | 80-115 |
+| four groups | 169-198 | 159-208 | 8.4-8.7 | 9.1-9.6 | 50-75 | 1,390-1,870 |
+| four, with `Controller.Pace` four times as long | 113-126 | 134-147 | 7.9-8.3 | 8.2-8.6 | 27-37 | 623-885 |
+| four, with `stateEvery` at 80 ms in place of 20 | 172-192 | 173-201 | 8.1-8.6 | 8.7-9.4 | 35-65 | 1,060-1,640 |
+
+The latencies only rank the rows. The host was busy, the drill ran 38-111 ms late at p99, and with four groups it was still working off its start, at 161,000-167,000 writes/s.
+
+**Four groups take three times the packets, and half as much processor time again at the replicas.** Each primary paces its edges as though it had the machines to itself. It takes up to 5,000 small batches a second,
+and each goes to five replicas. That allows 25,000 packets a second for one group and 100,000 for four, before entries, answers and acknowledgements. A batch then holds 30 writes, or fewer than 8.
+At the 70 µs that a packet cost on the separate machines, the 129,000 more that we counted would take nine cores.
+
+A pace four times as long removed a third of the packets, which is half of the excess, but only 4% of the replicas' processor time. Rarer state frames gained nothing that we could measure: there are only 12,000 a second here.
+Neither change was kept, and each is one line. The longer pace also applies to groups that have machines of their own, and its cost at low load was not measured. A primary would have to know how many groups share its machines.
+Checkpoints and trials of another primary were not examined.
+
 ## What limits the next factor of ten
 
 Packets, before bytes. On these machines a packet costs about 70 µs of processor time, most of it in the tunnel between them.

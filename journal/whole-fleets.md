@@ -51,6 +51,12 @@ and that the controller then shrinks every edge's grant. That has not been check
 A merge just after the observer's end failed, because the killed primary had not been read. Its witness was reading 5.8 GB a second time, and the same merge passed about a minute later.
 So that failure is the merge's haste, and no fault of the replica.
 
+## The reader that stayed behind
+
+The observer read only 130,000-200,000 records/s from an idle cluster, and we suspected the 3 ms round trip. That was wrong. On one busy machine, a relay on a tunnel device gave every link about that round trip.
+`consume` then read 1,000,000 records of 256 bytes in 0.9 to 1.8 s, from any replica or from a named one, and in 1.4 s just after a restart. With packets of 1,500 bytes in place of 60,000 it took 3.5 and 4.2 s, all through the one relay.
+The observer does not ask for a gateway's small segments, either. So the slow rate has not been reproduced. Still to be examined are the audit's own work for each record, those machines' disks, and a log that was written in an overload.
+
 ## Host assumptions
 
 | assumption | options | choice |
