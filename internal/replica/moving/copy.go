@@ -52,26 +52,25 @@ func (m *Mover) catchUp(ctx context.Context, state State) (err error) {
 // copyCheckpoint takes the source's newest. If that is beyond the head, the entries between are left to copyHistory.
 func (m *Mover) copyCheckpoint(ctx context.Context) error {
 	m.Tell("copying a checkpoint")
-	for r := (request{Want: wantCheckpoint}); ; {
-		began := m.Clock.Now()
-		a, err := m.fetch(ctx, r)
+	r, whole := request{Want: wantCheckpoint}, false
+	for !whole {
+		_, err := m.stream(ctx, r, func(a answer) (cost time.Duration, more bool, err error) {
+			if len(a.Chunk.Data) == 0 || a.Chunk.Op <= m.held.Checkpoint.Op {
+				return 0, false, setback{errors.New("the source has no newer checkpoint")}
+			}
+			// One that the source has replaced is not paced, since it is dropped with the next.
+			if a.Checkpoint <= a.Chunk.Op {
+				cost = m.timeFor(len(a.Chunk.Data))
+			}
+			r = r.following(&a)
+			whole = r.Offset >= a.Chunk.Size
+			return cost, !whole, m.Disk.ReceiveCheckpoint(a.Chunk)
+		})
 		if err != nil {
 			return err
 		}
-		if len(a.Chunk.Data) == 0 || a.Chunk.Op <= m.held.Checkpoint.Op {
-			return setback{errors.New("the source has no newer checkpoint")}
-		}
-		if err := m.Disk.ReceiveCheckpoint(a.Chunk); err != nil {
-			return err
-		}
-		r.Op, r.Offset = a.Chunk.Op, r.Offset+int64(len(a.Chunk.Data))
-		if r.Offset >= a.Chunk.Size {
-			return m.installCheckpoint()
-		}
-		if err := m.Clock.Sleep(ctx, m.timeFor(len(a.Chunk.Data))-m.Clock.Now().Sub(began)); err != nil {
-			return err
-		}
 	}
+	return m.installCheckpoint()
 }
 
 func (m *Mover) installCheckpoint() error {
@@ -101,19 +100,18 @@ func (m *Mover) copyHistory(ctx context.Context, keep vsr.Op) error {
 		if !found {
 			return nil
 		}
-		m.Tell(fmt.Sprintf("copying old records: entry %d of %d", first, m.held.Head.Op))
-		entries, state, err := m.entries(ctx, first)
+		state, err := m.streamEntries(ctx, first, func(entries []vsr.Entry, state State) (bool, error) {
+			m.Tell(fmt.Sprintf("copying old records: entry %d of %d", first, m.held.Head.Op))
+			if len(entries) == 0 {
+				return false, setback{errors.New("the source is behind this copy")}
+			}
+			entries = entries[:min(vsr.Op(len(entries)), last-first+1)]
+			first += vsr.Op(len(entries))
+			return state.Keep <= first && first <= last, m.Disk.Fill(entries)
+		})
 		keep = state.Keep
-		if keep > first {
-			continue
-		}
-		if err == nil && len(entries) == 0 {
-			err = setback{errors.New("the source is behind this copy")}
-		}
-		if err == nil {
-			err = m.Disk.Fill(entries[:min(vsr.Op(len(entries)), last-first+1)])
-		}
-		if err != nil {
+		// Entries that the source no longer retains are not needed.
+		if _, passing := errors.AsType[setback](err); err != nil && (!passing || keep <= first) {
 			return err
 		}
 	}
@@ -122,58 +120,56 @@ func (m *Mover) copyHistory(ctx context.Context, keep vsr.Op) error {
 // copyTail appends entries until it has all that the source had applied a moment ago.
 func (m *Mover) copyTail(ctx context.Context) (State, error) {
 	for {
-		entries, state, err := m.entries(ctx, m.held.Head.Op+1)
-		if err != nil || len(entries) == 0 {
+		state, err := m.streamEntries(ctx, m.held.Head.Op+1, m.extend)
+		if err != nil || m.held.Head.Op >= state.Applied {
 			return state, err
 		}
-		head := m.held.Head
-		for _, e := range entries {
-			if e.Op != head.Op+1 || e.Parent != head.Sum {
-				return state, fmt.Errorf("entry %d does not follow this disk's log: empty the data folder, and start again", e.Op)
-			}
-			head = e.Header
-		}
-		if err := m.Disk.Append(entries); err != nil {
-			return state, err
-		}
-		m.held.Head = head
-		if head.Op >= state.Applied {
-			return state, nil
-		}
-		m.Tell(fmt.Sprintf("copying the log: entry %d of %d", head.Op, state.Applied))
 	}
 }
 
-// entries fetches some, at the mover's rate or at twice the rate at which they were written,
-// whichever is faster. So a copy leaves the source's network to writes, and yet always ends.
-func (m *Mover) entries(ctx context.Context, from vsr.Op) (entries []vsr.Entry, _ State, err error) {
-	began := m.Clock.Now()
-	a, err := m.fetch(ctx, request{Want: wantEntries, Op: from})
-	if err != nil || len(a.Entries) == 0 {
-		return nil, a.State, err
+// extend appends entries, and reports whether the source had more.
+func (m *Mover) extend(entries []vsr.Entry, state State) (more bool, err error) {
+	if len(entries) == 0 {
+		return false, nil
 	}
-	m.reviewSource(a.Primary)
-	size := 0
-	for _, b := range a.Entries {
-		e, err := vsr.DecodeEntry(b)
-		if err != nil {
-			return nil, a.State, setback{err}
+	head := m.held.Head
+	for _, e := range entries {
+		if e.Op != head.Op+1 || e.Parent != head.Sum {
+			return false, fmt.Errorf("entry %d does not follow this disk's log: empty the data folder, and start again", e.Op)
 		}
-		entries, size = append(entries, e), size+len(b)
+		head = e.Header
 	}
-	written := entries[len(entries)-1].Time - entries[0].Time
-	return entries, a.State, m.Clock.Sleep(ctx, min(m.timeFor(size), written/2)-m.Clock.Now().Sub(began))
+	if err := m.Disk.Append(entries); err != nil {
+		return false, err
+	}
+	m.held.Head = head
+	if head.Op >= state.Applied {
+		return false, nil
+	}
+	m.Tell(fmt.Sprintf("copying the log: entry %d of %d", head.Op, state.Applied))
+	return true, nil
+}
+
+// streamEntries passes pieces to store, at the mover's rate or at twice the rate at which they were
+// written, whichever is faster. So a copy leaves the source's network to writes, and yet gains on them.
+func (m *Mover) streamEntries(ctx context.Context, from vsr.Op, store func([]vsr.Entry, State) (more bool, err error)) (State, error) {
+	return m.stream(ctx, request{Want: wantEntries, Op: from}, func(a answer) (cost time.Duration, more bool, err error) {
+		entries, size := make([]vsr.Entry, len(a.Entries)), 0
+		for i, b := range a.Entries {
+			if entries[i], err = vsr.DecodeEntry(b); err != nil {
+				return 0, false, setback{err}
+			}
+			size += len(b)
+		}
+		if len(entries) > 0 {
+			m.reviewSource(a.Primary)
+			cost = min(m.timeFor(size), (entries[len(entries)-1].Time-entries[0].Time)/2)
+		}
+		more, err = store(entries, a.State)
+		return cost, more, err
+	})
 }
 
 func (m *Mover) timeFor(bytes int) time.Duration {
 	return time.Duration(int64(bytes) * int64(time.Second) / m.Rate)
-}
-
-// fetch asks the source, and turns to another if that cannot give it.
-func (m *Mover) fetch(ctx context.Context, r request) (answer, error) {
-	a, err := m.ask(ctx, m.source, r)
-	if err != nil {
-		m.nextSource()
-	}
-	return a, err
 }

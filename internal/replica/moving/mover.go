@@ -46,12 +46,14 @@ type Mover struct {
 	source  int
 	turned  time.Time // when it last took another source
 	primary int
+	due     time.Time // when the pace allows the piece after those that it has taken
 }
 
 type peer struct {
-	conn     net.Conn // nil while there is none
-	line     line
-	failures int
+	conn       net.Conn // nil while there is none
+	line       line
+	unanswered int // requests on conn
+	failures   int
 }
 
 // A setback is a failure that is not of this machine's disk. The mover tries again.
@@ -129,23 +131,49 @@ func (m *Mover) reviewSource(primary int) {
 }
 
 // ask returns errShutOut as soon as any replica says so, and a setback for any other failure.
-func (m *Mover) ask(ctx context.Context, replica int, r request) (a answer, err error) {
+func (m *Mover) ask(ctx context.Context, replica int, r request) (answer, error) {
+	if err := m.send(ctx, replica, r); err != nil {
+		return answer{}, err
+	}
+	return m.receive(replica)
+}
+
+func (m *Mover) send(ctx context.Context, replica int, r request) (err error) {
 	p := &m.peers[replica]
 	if p.conn == nil {
 		if p.conn, err = m.Dial(ctx, replica, m.Book.Address(replica, p.failures)); err != nil {
 			p.conn, p.failures = nil, p.failures+1
-			return a, setback{fmt.Errorf("replica %d: %w", replica, err)}
+			return setback{fmt.Errorf("replica %d: %w", replica, err)}
 		}
 		p.line = newLine(p.conn)
 	}
 	r.Since = m.Since
-	err = errors.Join(p.conn.SetDeadline(m.Clock.Now().Add(answerTimeout)), p.line.Encode(&r))
-	if err == nil {
-		err = p.line.Decode(&a)
-	}
-	if err != nil {
+	p.unanswered++
+	return m.use(replica, func() error { return p.line.Encode(&r) })
+}
+
+// read returns the answer to the oldest request that has had none.
+func (m *Mover) read(replica int) (a answer, err error) {
+	p := &m.peers[replica]
+	p.unanswered--
+	err = m.use(replica, func() error { return p.line.Decode(&a) })
+	return a, err
+}
+
+// use bounds the time of one transfer on a connection, and hangs up if that fails.
+func (m *Mover) use(replica int, transfer func() error) error {
+	if err := errors.Join(m.peers[replica].conn.SetDeadline(m.Clock.Now().Add(answerTimeout)), transfer()); err != nil {
 		m.hangUp(replica)
-		return a, setback{fmt.Errorf("replica %d: %w", replica, err)}
+		return setback{fmt.Errorf("replica %d: %w", replica, err)}
+	}
+	return nil
+}
+
+// receive reads an answer, and heeds what it says of the group.
+func (m *Mover) receive(replica int) (answer, error) {
+	a, err := m.read(replica)
+	if err != nil {
+		return answer{}, err
 	}
 	moved, err := m.Book.Learn(a.Book)
 	for _, i := range moved {
@@ -165,6 +193,6 @@ func (m *Mover) ask(ctx context.Context, replica int, r request) (a answer, err 
 func (m *Mover) hangUp(replica int) {
 	if p := &m.peers[replica]; p.conn != nil {
 		_ = p.conn.Close()
-		p.conn = nil
+		p.conn, p.unanswered = nil, 0
 	}
 }

@@ -28,6 +28,7 @@ const (
 	wantEntries         // from Op
 	wantCheckpoint      // that of Op, or the newest for 0, from Offset
 	wantTakeOver        // of the primary
+	wantNext            // the piece after the last that this connection carried
 )
 
 type request struct {
@@ -35,6 +36,16 @@ type request struct {
 	Op     vsr.Op
 	Offset int64
 	Since  uint64 // of the asker's move
+}
+
+// following returns the request for the piece after the one that answered r.
+func (r request) following(a *answer) request {
+	if r.Want == wantEntries {
+		r.Op += vsr.Op(len(a.Entries))
+	} else if len(a.Chunk.Data) > 0 {
+		r.Op, r.Offset = a.Chunk.Op, r.Offset+int64(len(a.Chunk.Data))
+	}
+	return r
 }
 
 type answer struct {
@@ -55,7 +66,7 @@ type State struct {
 	Book                      []byte // where the replicas are
 }
 
-// A line carries one request and its answer at a time.
+// A line carries requests, and their answers in the same order.
 type line struct {
 	*gob.Encoder
 	*gob.Decoder

@@ -44,10 +44,14 @@ type Source struct {
 
 // Serve answers the new machine of a replica until the connection fails.
 func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
+	var next request
 	for l := newLine(conn); ; {
 		var r request
 		if l.Decode(&r) != nil {
 			return
+		}
+		if r.Want == wantNext {
+			r = next
 		}
 		a := answer{State: s.Replica.State()}
 		if err := s.grant(ctx, mover, &r, &a); err != nil {
@@ -57,6 +61,7 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 		if l.Encode(&a) != nil {
 			return
 		}
+		next = r.following(&a)
 	}
 }
 
