@@ -10,7 +10,7 @@ import (
 
 const (
 	// patience is how late an answer may be before its connection counts as dead.
-	// It doubles while answers time out, to suit a slow link.
+	// From the second timeout on it doubles, to suit a slow link. One alone more likely means a dead edge.
 	patience    = 5 * time.Second
 	maxDoubling = 5
 	// The pause after a failure doubles from minPause to maxPause, or for a listener to
@@ -81,7 +81,9 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	return effects, deadline
 }
 
-func (l *track) patience() time.Duration { return patience << min(l.timeouts, maxDoubling) }
+func (l *track) patience() time.Duration {
+	return patience << min(max(l.timeouts-1, 0), maxDoubling)
+}
 
 // answerDue returns when the edge will have been silent for too long.
 func (l *track) answerDue() time.Duration {

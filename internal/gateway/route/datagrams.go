@@ -11,7 +11,8 @@ const (
 	leastHeldWait = 750 * time.Millisecond
 	// A window that is held is expected to be held as long as the one before. It is not repeated
 	// for half as long again, up to mostHeldWait, since an edge with a long queue has enough to do.
-	mostHeldWait = 10 * time.Second
+	// It is no longer than the wait after a refusal: an edge that restarts forgets what it held.
+	mostHeldWait = maxRefusedWait
 	// A hold that seems longer than longestHold more likely spans a suspension of the device.
 	longestHold = 2 * leastStall
 	// leastRenewal is how old a ticket must be before an unsealed hint can have it replaced.
