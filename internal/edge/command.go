@@ -28,6 +28,8 @@ type command struct {
 	queued  bool          // it has waited in the queue
 	next    *command      // there
 	buffer  *[]byte       // holds the body there
+	// earlier and later link its credential's commands that have writes.
+	earlier, later *command
 	// batchesSent is the uplink's count when it was given the command.
 	batchesSent uint64
 	// lostRaces is how often the table has turned this registration away in spite
@@ -76,7 +78,7 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 	}
 	cred.pending++
 	if r.writes > 0 {
-		cred.latest = cmd
+		cred.link(cmd)
 	}
 	cred.pendingBytes += cmd.size
 	return cmd
@@ -88,13 +90,30 @@ func (cs *commands) finish(cmd *command) {
 	cred := cmd.conn.credential
 	cred.inFlight.clear(cmd.slots)
 	cred.pending--
-	if cred.latest == cmd {
-		cred.latest = nil
-	}
+	cred.unlink(cmd)
 	cred.pendingBytes -= cmd.size
 	*cmd = (command{})
 	if len(cs.spare) < maxSpareCommands {
 		cs.spare = append(cs.spare, cmd)
+	}
+}
+
+func (cred *credential) link(cmd *command) {
+	if cred.latest != nil {
+		cred.latest.later = cmd
+	}
+	cmd.earlier, cred.latest = cred.latest, cmd
+}
+
+// unlink does nothing to a command that was never linked.
+func (cred *credential) unlink(cmd *command) {
+	if cmd.earlier != nil {
+		cmd.earlier.later = cmd.later
+	}
+	if cmd.later != nil {
+		cmd.later.earlier = cmd.earlier
+	} else if cred.latest == cmd {
+		cred.latest = cmd.earlier
 	}
 }
 

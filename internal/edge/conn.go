@@ -61,7 +61,7 @@ type credential struct {
 	disconnected          time.Duration // when its last connection ended
 
 	inFlight  inFlight
-	latest    *command // its latest with writes, until that ends
+	latest    *command // of those with writes that have not ended
 	flow      flow
 	order     order
 	applicant applicant

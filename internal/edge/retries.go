@@ -118,15 +118,18 @@ func (cs *commands) adopt(conn *Conn, r *Request, asker Asker) bool {
 	return true
 }
 
-// redirect has the answer to the credential's latest command go to the asker of its repeat, unless that is nil.
-// The first datagram's way back may have closed meanwhile: its gateway may have new keys, or another address.
+// redirect has the answer to a repeat's first write go to the repeat's asker, unless that is nil. The first
+// datagram's way back may have closed meanwhile: its gateway may have new keys or another address, or
+// have sent so many repeats that it no longer waits for that one. A datagram pays for only one answer.
 func (cred *credential) redirect(conn *Conn, r *Request, asker Asker) {
-	cmd := cred.latest
-	if asker == nil || cmd == nil || cmd.conn != conn || !conn.terms.Pipelined || r.writes == 0 {
+	if asker == nil || !conn.terms.Pipelined || r.writes == 0 {
 		return
 	}
-	if cmd.first+wire.RequestNum(cmd.writes) == r.first+wire.RequestNum(r.writes) {
-		cmd.asker = asker
+	for cmd := cred.latest; cmd != nil; cmd = cmd.earlier {
+		if cmd.conn == conn && r.first-cmd.first < wire.RequestNum(cmd.writes) {
+			cmd.asker = asker
+			return
+		}
 	}
 }
 

@@ -191,6 +191,22 @@ func TestOneHeldServesAWholeWindow(t *testing.T) {
 	}
 }
 
+// A gateway waits for only its latest 64 datagrams.
+func TestAWindowThatWasRepeatedOftenIsAnswered(t *testing.T) {
+	g := newBench(t).gateway("meter")
+	for range 5 {
+		for request := range wire.RequestNum(wire.MaxWindow) {
+			m := write("meter", request+1)
+			m.Window = wire.MaxWindow
+			g.arrive(g.seal(m))
+		}
+		g.pass(time.Second)
+		g.expect("while the primary is slow", "held")
+	}
+	g.commit()
+	g.expect("at last", strings.TrimSpace(strings.Repeat("answer ", wire.MaxWindow)))
+}
+
 func TestHeldLeavesCreditForTheLargestAnswer(t *testing.T) {
 	for _, m := range []*wire.Submit{{Session: 5}, {Nonce: wire.Nonce{1}, Since: 1, Window: 1}} {
 		g := newBench(t).gateway("g")
