@@ -35,6 +35,8 @@ The copy runs at a set rate or at twice the rate at which the entries were writt
 - Movers first copied in turn, to spare the sources. Each then had a longer log to copy, and a change of primary gave the turn to one that had not begun.
 - Once they copied together, three quick changes of primary made one group's four movers leave their sources. They then copied no faster than the group wrote, probably all from one backup. A mover now returns to its own old machine.
 - An edge kept its connection for reads to the old machine for as long as that ran, so the moved replica served it no reads. The audit of the first run below failed for that: three witnesses stood still.
+- The copy asked for one piece at a time, and from another site it was slower than a busy log. See [Copying from another site](#copying-from-another-site).
+- An operator's copy of `cluster.toml` from before a move found no primary whenever the moved replica led. Replicas now list the moves that they know of in their status, and commands follow them (ac5f625).
 
 ## Measured
 
@@ -48,3 +50,43 @@ Four groups on five 8-core virtual machines were spread over those and fifteen 2
 
 In the second and third runs the audit passed, and all fifteen moved, the last three or four only after the load had ended. Each was serving 0.5 to 3.5 s after its old machine was shut out.
 The second run's copy took the old machines to 227 MB/s of the 250 that they can send. The third is today's design, and its p99 stayed within 34% of its first window's. It also had other changes to the write path, which lowered that first window.
+
+## Copying from another site
+
+At 10aeef3 a move failed on separate machines with 10 ms round trips between sites, under 300,000 gateways at 150,000 writes/s. The log grew by about 550 entries and 45 MB a second, so the copy's pace was 1,100 entries/s.
+It made about 850 from the old machine in its own site, and 320 to 470 from a backup in another. After 47 s it had not caught up.
+
+The mover asked for 2 MiB, waited for the answer, slept out the pace, and only then wrote to its disk. The source's read, the round trip, the transfer and the write all added up, and the write came on top of the pace.
+
+| option | against |
+|---|---|
+| Larger pieces | The steps still add up, and each piece holds the source's network for longer. |
+| A goroutine that fetches while another writes | It still waits a round trip for each piece, and the simulator could no longer repeat a seed. |
+| The source pushes, and the mover reads at its pace | At a low rate the source would wait on a full socket for longer than its write timeout. |
+| **Each request leaves when the pace says, with up to eight unanswered** | The source must remember where the last piece ended, since the mover cannot know that in advance. |
+
+Only the last was built. A near source has one or two requests at a time, and a far one as many as the pace needs. A copy that was held up makes up for eight pieces at most.
+Each process works on one piece, and the others wait in socket buffers: about 16 MiB at most.
+
+A checkpoint was copied at the set rate alone, and its source drops it two checkpoints later. So a low rate on a busy group began again for ever. Once the source has a newer one, the rest now goes without pauses.
+That still needs the pause after one piece, 2 s at the lowest rate, to be shorter than the time between two checkpoints.
+
+`go test -v ./internal/replica/moving` runs the real mover and source in virtual time, with that log, 7 ms for each read or write of a piece, and a network of 250 MB/s.
+
+| round trip | entries/s before | entries/s now |
+|---|---|---|
+| 0 | 870 | 1,142 |
+| 10 ms | 796 | 1,126 |
+| 30 ms | 498 | 1,102 |
+| 60 ms | 320 | 1,074 |
+
+The next runs had real processes on four cores and one shared disk: three replicas, an edge, and 550 writes/s of 82 KB. A backup moved at the default rate, 10 s into the load.
+A patch to the mover held each of its requests back for the round trip, so TCP saw no delay. Each cell is one run.
+
+| round trip | entries/s before | took over after | entries/s now | took over after |
+|---|---|---|---|---|
+| 10 ms | 797 | 24.9 s | 1,143 | 13.0 s |
+| 30 ms | 575 | not in 35 s | 1,115 | 13.4 s |
+| 60 ms | 367 | not in 35 s | 1,121 | 15.5 s |
+
+The writes kept their rate in all six. Their p99 during the copy was 52, 13 and 6 ms before, and is 13, 29 and 12 ms now. With no copy it ranged from 11 to 154 ms on that busy machine, so these runs do not show what the copy costs them.
