@@ -52,6 +52,25 @@ func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T)
 	c.commandFails(argv("consume commands/nobody/ --after 1"), "--skip-released")
 }
 
+func TestIssuingAFollowerWarnsOnlyIfTheClusterCannotBeTold(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	issue := func(name string) string {
+		args := c.folderArgs("credential", "issue", name, "--role", "gateway", "--topics", "reports/", "--follow", "commands/{name}/",
+			"--out", filepath.Join(t.TempDir(), "gateway.pem"))
+		out, err := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput()
+		c.must(err)
+		return string(out)
+	}
+	c.unlessElecting("a running cluster is told", func() error {
+		if out := issue("told"); strings.Contains(out, "could not be told") {
+			return errors.New(out)
+		}
+		return nil
+	})
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.must(mentions(issue("untold"), []string{"could not be told", "can be deleted", "harrowgate status"}))
+}
+
 func TestConsumersGoOnAfterADiscard(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)

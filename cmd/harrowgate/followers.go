@@ -35,6 +35,7 @@ func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer) {
 func warnOfFollowers(stderr io.Writer, err error) {
 	if err != nil {
 		fmt.Fprintf(stderr, "harrowgate: the cluster could not be told which prefixes gateways follow (%v). "+
-			"The next command from this folder that reaches it will tell it, such as \"harrowgate status\".\n", err)
+			"Until it is, a command for a gateway that has no position yet can be deleted once another consumer has read it. "+
+			"Before you send any, run a command from this folder that reaches the cluster, such as \"harrowgate status\".\n", err)
 	}
 }
