@@ -41,9 +41,6 @@ type Copy struct {
 	Commands []byte
 }
 
-// Append appends the frame.
-func (m *Copy) Append(b []byte) []byte { return append(m.AppendHead(b), m.Commands...) }
-
 // AppendHead appends the part of the frame that comes before its commands.
 func (m *Copy) AppendHead(b []byte) []byte {
 	head := le.AppendUint64(Begin(b, TypeCopy), m.ID)

@@ -25,7 +25,7 @@ type ledger struct {
 	forks  flat.Pool[node]
 	root   link
 
-	swept     wire.Commit // the horizon of the last whole pass of the sweep
+	swept     wire.Commit // the bound of the last whole pass of the sweep
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
 	forgotten forgottenList
 	waivers   map[waiverKey][]waiver
@@ -211,10 +211,10 @@ func (l *ledger) remove(ref flat.Ref) {
 }
 
 // passed records the end of a pass of the sweep.
-func (l *ledger) passed(horizon wire.Commit) {
+func (l *ledger) passed(bound wire.Commit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.swept = horizon
+	l.swept = bound
 }
 
 func (l *ledger) setCut(cut wire.Commit) {

@@ -10,7 +10,7 @@ import (
 )
 
 // From format 2 on records are released topic by topic. A pass of the sweep
-// releases what is older than its horizon and has been read by every named
+// releases what is older than its bound and has been read by every named
 // consumer that covers it, and whatever is older than its cut. That is final, so
 // nothing that happens later can make a released record wanted again.
 //
@@ -18,8 +18,8 @@ import (
 // old stretch, the primary copies them to the end of the log: see kept.go.
 type release struct {
 	ledger   *ledger // nil in format 1
-	horizon  mark    // of the pass that is under way
-	cut      mark    // likewise; at or before horizon
+	bound    mark    // of the pass that is under way
+	cut      mark    // likewise; at or before bound
 	past     []mark  // some from below the floor, for the age of kept records
 	silences silences
 	kept     kept
@@ -33,7 +33,7 @@ func (b *Broker) beginReleasing() {
 	floor := b.retention.floor
 	l := &ledger{swept: floor.commit, cut: floor.lastRecord}
 	l.forget("", floor.lastRecord)
-	b.release = release{ledger: l, horizon: floor, cut: floor, kept: kept{through: floor.commit}}
+	b.release = release{ledger: l, bound: floor, cut: floor, kept: kept{through: floor.commit}}
 	b.retention.sweep = sweep{}
 }
 
@@ -74,10 +74,10 @@ func (b *Broker) releaseTopics(n int) {
 	}
 	if s.visited == b.topics.slots {
 		s.done, s.visited = s.current, 0
-		r.ledger.passed(r.horizon.commit)
+		r.ledger.passed(r.bound.commit)
 		r.silences.ease(b.time)
 		b.forgetDiscards()
-		r.kept.through = max(r.kept.through, min(s.done.through, r.horizon.commit))
+		r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))
 		r.kept.dropBefore(r.ledger.prefix(nil).oldest)
 	}
 	for t := &b.retention; len(t.marks) > 0 && t.marks[0].commit <= r.kept.limit(); {
@@ -86,7 +86,7 @@ func (b *Broker) releaseTopics(n int) {
 	}
 }
 
-// aim sets the horizon and the cut of a new pass. Neither ever falls.
+// aim sets the bound and the cut of a new pass. Neither ever falls.
 func (b *Broker) aim() {
 	r, marks, limits := &b.release, b.retention.marks, &b.limits
 	raise := func(m *mark, list []mark, count int) {
@@ -105,11 +105,11 @@ func (b *Broker) aim() {
 	if r.cut.lastRecord != r.ledger.cut {
 		r.ledger.setCut(r.cut.lastRecord)
 	}
-	raise(&r.horizon, []mark{r.cut}, 1)
+	raise(&r.bound, []mark{r.cut}, 1)
 	if b.format >= wire.Format3 && b.table.Frozen() {
-		raise(&r.horizon, []mark{{b.commit, b.lastRecord, b.bytes, b.time}}, 1) // the next mark may be minutes away
+		raise(&r.bound, []mark{{b.commit, b.lastRecord, b.bytes, b.time}}, 1) // the next mark may be minutes away
 	}
-	raise(&r.horizon, marks, sort.Search(len(marks), func(i int) bool {
+	raise(&r.bound, marks, sort.Search(len(marks), func(i int) bool {
 		return !b.table.Frozen() && b.bytes-marks[i].bytes < uint64(limits.KeepBytes)
 	}))
 }
@@ -119,9 +119,9 @@ func (b *Broker) aim() {
 func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 	r, t := &b.release, *b.topics.pool.At(ref)
 	read := b.readThrough(b.topics.name(ref))
-	if t.first <= r.horizon.commit {
+	if t.first <= r.bound.commit {
 		e, _ := r.ledger.topic(ref)
-		if through := max(min(read, r.horizon.commit), r.cut.commit); through >= t.first {
+		if through := max(min(read, r.bound.commit), r.cut.commit); through >= t.first {
 			gap := r.silences.around(ref, through)
 			r.silences.forget(ref, through)
 			if t.last <= through {
@@ -132,7 +132,7 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 			if t.first <= r.kept.through {
 				r.kept.releases++
 			}
-			e.began, e.released = min(e.began, t.first), max(e.released, min(gap.from, r.horizon.lastRecord))
+			e.began, e.released = min(e.began, t.first), max(e.released, min(gap.from, r.bound.lastRecord))
 			t.first, b.topics.pool.Edit(ref).first = gap.to, gap.to
 		}
 		e.oldest, e.newest = t.first, t.last
@@ -228,7 +228,7 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 
 // The section's fields are varints. A leaf is 0 if its topic is not in the ledger.
 //
-//	| horizon | cut | past marks | swept | forgotten (prefix, released) | leaves | silences | kept |
+//	| bound | cut | past marks | swept | forgotten (prefix, released) | leaves | silences | kept |
 //
 //	leaf: | 1 | released | began + 1 | oldest + 1 |
 var releaseSection = section{name: "release", capture: captureRelease, load: loadRelease}
@@ -238,7 +238,7 @@ func captureRelease(b *Broker) image {
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
 	swept, forgotten, count, leaves := l.swept, l.forgotten, l.count, l.leaves.Freeze()
 	return image{release: leaves.Release, write: func(e *flat.Encoder) {
-		r.horizon.encode(e)
+		r.bound.encode(e)
 		r.cut.encode(e)
 		encodeMarks(e, r.past)
 		e.Uints(uint64(swept), uint64(len(forgotten)))
@@ -261,7 +261,7 @@ func captureRelease(b *Broker) image {
 
 func loadRelease(b *Broker, d *flat.Decoder) {
 	r := &b.release
-	r.horizon, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
+	r.bound, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
 	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.commit))), cut: r.cut.lastRecord}
 	for range d.List("forgotten prefixes", maxForgotten) {
 		l.forget(string(text(d)), wire.Commit(d.Uint()))

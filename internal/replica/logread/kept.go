@@ -85,11 +85,11 @@ func (r *Reader) unpack(p *Parcel) ([]wire.Record, error) {
 	if u.at == p.At {
 		return u.records, nil
 	}
-	entries, err := r.window.read(p.Op, 1, r.view.Op)
+	entries, err := r.viewport.read(p.Op, 1, r.view.Op)
 	if err != nil {
 		return nil, err
 	}
-	data, found := r.window.decoder.Parcel(&entries[0], p.At)
+	data, found := r.viewport.decoder.Parcel(&entries[0], p.At)
 	for u.at, u.records = 0, u.records[:0]; len(data) > 0 && err == nil; {
 		u.records = append(u.records, wire.Record{})
 		data, err = u.records[len(u.records)-1].NextStamped(data)
@@ -203,17 +203,17 @@ type Remains struct {
 // room bytes, and once it has enough bytes or has examined so many.
 func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int) (Remains, error) {
 	defer r.reset()
-	r.view, r.only = r.window.decoder.View(), &Query{}
+	r.view, r.only = r.viewport.decoder.View(), &Query{}
 	s := Remains{After: after, Through: after}
 	for op := r.locate(after); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
-		e, err := r.window.moveTo(op, r.view.Op)
+		e, err := r.viewport.moveTo(op, r.view.Op)
 		if err != nil {
 			return s, err
 		}
 		if e.Last <= after {
 			continue
 		}
-		records, err := r.window.records(&e, 0)
+		records, err := r.viewport.records(&e, 0)
 		if err != nil {
 			return s, err
 		}
@@ -241,7 +241,7 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 // ParcelRemains reads parcels that follow one another.
 func (r *Reader) ParcelRemains(parcels []Parcel) (Remains, error) {
 	defer r.reset()
-	r.view = r.window.decoder.View()
+	r.view = r.viewport.decoder.View()
 	s := Remains{After: parcels[0].First - 1, Through: parcels[len(parcels)-1].Last}
 	for i := range parcels {
 		records, err := r.unpack(&parcels[i])

@@ -19,8 +19,8 @@ const (
 
 // A Reader keeps nothing between calls but buffers. Use one for each goroutine.
 type Reader struct {
-	index  Index
-	window window
+	index    Index
+	viewport viewport
 
 	view     View
 	unpacked unpacked
@@ -35,7 +35,7 @@ type Reader struct {
 // New returns a reader of a log. Without an index it examines every entry.
 func New(decoder Decoder, log Log, index Index) *Reader {
 	r := &Reader{index: index}
-	r.window = window{decoder: decoder, log: log, index: index, want: r.wants}
+	r.viewport = viewport{decoder: decoder, log: log, index: index, want: r.wants}
 	return r
 }
 
@@ -46,7 +46,7 @@ func New(decoder Decoder, log Log, index Index) *Reader {
 // A query that gets nowhere because the log cannot be read is answered
 // RetryLater, and the log's error is returned.
 func (r *Reader) Serve(queries ...*Query) (err error) {
-	r.view = r.window.decoder.View()
+	r.view = r.viewport.decoder.View()
 	for _, q := range queries {
 		q.begin(&r.view)
 	}
@@ -84,8 +84,8 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 }
 
 func (r *Reader) reset() {
-	r.window.reset()
-	*r = Reader{index: r.index, window: r.window}
+	r.viewport.reset()
+	*r = Reader{index: r.index, viewport: r.viewport}
 }
 
 // plan prepares to match topics against the open queries.
@@ -142,7 +142,7 @@ func (r *Reader) give(record *wire.Record) {
 
 // locate returns an entry from which reading soon reaches what follows a position.
 func (r *Reader) locate(after wire.Commit) vsr.Op {
-	return r.window.log.Locate(r.view.Skips.Next(after))
+	return r.viewport.log.Locate(r.view.Skips.Next(after))
 }
 
 // first returns the open query with the lowest position, or nil.
@@ -180,19 +180,19 @@ func (r *Reader) scan() error {
 		}
 		if next >= stretch.Until {
 			stretch = r.index.Find(next, r.sought)
-			r.window.cost += stretch.Cost
+			r.viewport.cost += stretch.Cost
 		}
 		if stretch.Sparse {
 			i, _ := slices.BinarySearch(stretch.Ops, next)
 			stretch.Ops = stretch.Ops[i:]
 			if len(stretch.Ops) == 0 || stretch.Ops[0] > r.view.Op {
 				r.at, next = max(r.at, min(stretch.Last, r.view.Commit)), stretch.Until
-				budget, r.window.cost = budget-r.window.cost, 0
+				budget, r.viewport.cost = budget-r.viewport.cost, 0
 				continue
 			}
 			next = stretch.Ops[0]
 		}
-		e, err := r.window.moveTo(next, r.view.Op)
+		e, err := r.viewport.moveTo(next, r.view.Op)
 		if err != nil {
 			return err
 		}
@@ -200,14 +200,14 @@ func (r *Reader) scan() error {
 		if e.Last <= r.at {
 			continue
 		}
-		records, err := r.window.records(&e, r.at)
+		records, err := r.viewport.records(&e, r.at)
 		if err != nil {
 			return err
 		}
 		for i := range records {
 			r.give(&records[i])
 		}
-		r.at, budget, r.window.cost = e.Last, budget-r.window.cost, 0
+		r.at, budget, r.viewport.cost = e.Last, budget-r.viewport.cost, 0
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func (r *Reader) bisect(q *Query, end wire.Commit) error {
 // number look on. It reports whether the commit numbers through last are from
 // before since; if not, none from first on is.
 func (r *Reader) ageAt(look, high wire.Commit, since int64) (first, last wire.Commit, old bool, err error) {
-	w := &r.window
+	w := &r.viewport
 	for op := r.locate(look - 1); op <= r.view.Op; {
 		entries, err := w.read(op, firstChunk, r.view.Op)
 		if err != nil {

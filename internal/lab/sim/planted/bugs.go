@@ -454,7 +454,7 @@ var bugs = []bug{
 	},
 	{
 		"unread: the floor passes records before they are kept", "internal/replica/broker/release.go",
-		"min(s.done.through, r.horizon.commit)", "r.horizon.commit",
+		"min(s.done.through, r.bound.commit)", "r.bound.commit",
 	},
 	{
 		"unread: a record that no consumer covers counts as read", "internal/replica/broker/release.go",

@@ -17,9 +17,9 @@ const (
 	maxBeyond = 64 << 20
 )
 
-// A window is a Reader's view of the log: the entry that it is at, and those
+// A viewport is a Reader's view of the log: the entry that it is at, and those
 // read ahead in search of that entry's verdicts. It decodes each of them once.
-type window struct {
+type viewport struct {
 	decoder Decoder
 	log     Log
 	index   Index // may be nil
@@ -43,13 +43,13 @@ type carried struct {
 	verdicts []byte
 }
 
-func (w *window) reset() {
+func (w *viewport) reset() {
 	clear(w.writes[:cap(w.writes)])
-	*w = window{decoder: w.decoder, log: w.log, index: w.index, want: w.want, writes: w.writes[:0]}
+	*w = viewport{decoder: w.decoder, log: w.log, index: w.index, want: w.want, writes: w.writes[:0]}
 }
 
 // read returns entries from op on. What the disk holds beyond applied may yet be replaced.
-func (w *window) read(op vsr.Op, maxBytes int, applied vsr.Op) ([]vsr.Entry, error) {
+func (w *viewport) read(op vsr.Op, maxBytes int, applied vsr.Op) ([]vsr.Entry, error) {
 	if op == 0 || op > applied {
 		return nil, vsr.ErrMissing
 	}
@@ -61,7 +61,7 @@ func (w *window) read(op vsr.Op, maxBytes int, applied vsr.Op) ([]vsr.Entry, err
 }
 
 // moveTo returns entry op and lets go of the earlier ones.
-func (w *window) moveTo(op, applied vsr.Op) (vsr.Entry, error) {
+func (w *viewport) moveTo(op, applied vsr.Op) (vsr.Entry, error) {
 	if len(w.entries) > 0 {
 		skip := op - w.entries[0].Op
 		if skip > vsr.Op(len(w.entries)) {
@@ -72,8 +72,8 @@ func (w *window) moveTo(op, applied vsr.Op) (vsr.Entry, error) {
 	return w.entry(op, applied)
 }
 
-// entry returns entry op, which is in the window or next after it.
-func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
+// entry returns entry op, which is in the viewport or next after it.
+func (w *viewport) entry(op, applied vsr.Op) (vsr.Entry, error) {
 	if n := len(w.entries); n == 0 || op > w.entries[n-1].Op {
 		w.chunk = min(max(2*w.chunk, firstChunk), lastChunk)
 		entries, err := w.read(op, w.chunk, applied)
@@ -99,13 +99,13 @@ func (w *window) entry(op, applied vsr.Op) (vsr.Entry, error) {
 	return e, nil
 }
 
-func (w *window) carry(op vsr.Op, verdicts []byte) {
+func (w *viewport) carry(op vsr.Op, verdicts []byte) {
 	w.carried = append(w.carried, carried{op, verdicts})
 }
 
-// records returns the wanted records of e, the window's first entry, that lie
-// above after. They are valid until the next call on the window.
-func (w *window) records(e *vsr.Entry, after wire.Commit) ([]wire.Record, error) {
+// records returns the wanted records of e, the viewport's first entry, that lie
+// above after. They are valid until the next call on the viewport.
+func (w *viewport) records(e *vsr.Entry, after wire.Commit) ([]wire.Record, error) {
 	w.taken += w.countThrough(max(after, e.First()-1))
 	count := w.countThrough(e.Last)
 	if count == 0 {
@@ -121,13 +121,13 @@ func (w *window) records(e *vsr.Entry, after wire.Commit) ([]wire.Record, error)
 	return w.decoder.Judge(writes, e, verdicts), nil
 }
 
-func (w *window) countThrough(commit wire.Commit) int {
+func (w *viewport) countThrough(commit wire.Commit) int {
 	rest := w.writes[w.taken:]
 	return sort.Search(len(rest), func(i int) bool { return rest[i].Commit > commit })
 }
 
 // verdicts returns the verdicts of op, which holds a write.
-func (w *window) verdicts(op vsr.Op) ([]byte, error) {
+func (w *viewport) verdicts(op vsr.Op) ([]byte, error) {
 	w.forget(op)
 	if len(w.carried) == 0 {
 		verdicts, pending, applied := w.decoder.Pending(op)
@@ -156,9 +156,9 @@ func (w *window) verdicts(op vsr.Op) ([]byte, error) {
 	return w.carried[0].verdicts, nil
 }
 
-// noteBeyond tells the index the verdicts that the window has found, and those in about so many
+// noteBeyond tells the index the verdicts that the viewport has found, and those in about so many
 // further bytes of log. The next passes would each come as far again for a few of them.
-func (w *window) noteBeyond(bytes int, applied vsr.Op) {
+func (w *viewport) noteBeyond(bytes int, applied vsr.Op) {
 	note := func(of vsr.Op, verdicts []byte) {
 		if of >= w.unbroken {
 			w.index.NoteVerdicts(of, verdicts)
@@ -181,7 +181,7 @@ func (w *window) noteBeyond(bytes int, applied vsr.Op) {
 }
 
 // forget drops the verdicts of entries before op.
-func (w *window) forget(op vsr.Op) {
+func (w *viewport) forget(op vsr.Op) {
 	for len(w.carried) > 0 && w.carried[0].op < op {
 		w.carried = w.carried[1:]
 	}
