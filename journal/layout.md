@@ -73,3 +73,5 @@ Lines of Go, with comments and blank lines. Tooling is `internal/lab`, `bench`, 
 **The aim was less code than before, and it was missed.** The move saved 105 lines, and the edge's split added 569. The rest of the growth came with
 format 2: yielding, datagrams, deadlines, fair queues, kept records and the index. Tooling fell from 37% of the code outside tests to 31%, only because the product grew faster.
 The edge's core has 28 methods, where it had 73. The layout's effect on speed was not measured by itself.
+
+[A second attempt](less-code.md), after `8c068cd`, also missed.
