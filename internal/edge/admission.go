@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -216,10 +217,21 @@ func (ad *admission) grant(now time.Duration) {
 	for {
 		cred := ad.queue.first()
 		if cred == nil || !ad.hasCredit(cred.applicant.waiters[0].conn.identity.Priority) {
+			ad.demand(now)
 			return
 		}
 		ad.release(now, cred, true)
 	}
+}
+
+// demand tells the primary of the front of the queue.
+func (ad *admission) demand(now time.Duration) {
+	var first uplink.Applicant
+	if cred := ad.queue.first(); cred != nil {
+		a := &cred.applicant
+		first = uplink.Applicant{Waits: true, Priority: a.waiters[0].conn.identity.Priority, Since: a.waitingSince}
+	}
+	ad.commands.uplink.Demand(now, first)
 }
 
 // release sends a credential's application to the log.

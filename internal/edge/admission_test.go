@@ -33,6 +33,21 @@ func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {
 	w.requireIdle()
 }
 
+func TestThePrimaryIsToldOfTheLongestWait(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder, waiter := w.registered("holder"), w.gateway("waiter")
+	waiter.submit(1)
+	w.pass(2 * time.Second)
+	if waited := w.demand.Waited; waited < 1500 || waited > 2000 || w.demand.Priority {
+		t.Errorf("after 2 s the demand is %+v", w.demand)
+	}
+	holder.close()
+	w.settle()
+	if w.demand != (wire.Demand{}) {
+		t.Errorf("with nobody waiting the demand is %+v", w.demand)
+	}
+}
+
 func TestWhatNeedsNoSlotPassesTheQueue(t *testing.T) {
 	w := newWorld(t, 1, Config{})
 	holder := w.registered("holder")

@@ -24,6 +24,7 @@ type world struct {
 	view    uint64
 	now     time.Duration
 	nonces  uint64
+	demand  wire.Demand // the last that the primary was sent
 }
 
 func newWorld(t testing.TB, slots int, config Config) *world {
@@ -53,6 +54,10 @@ func (w *world) take() (batches []wire.Batch) {
 	w.t.Helper()
 	for frames := w.core.Uplink.AppendOutbound(w.now, nil, w.leader()); len(frames) > 0; {
 		frame, rest, err := wire.Split(frames, wire.MaxFrame)
+		if err == nil && frame.Type() == wire.TypeDemand && w.demand.Decode(frame.Body()) == nil {
+			frames = rest
+			continue
+		}
 		var batch wire.Batch
 		if err != nil || batch.Decode(frame.Body()) != nil || batch.View != w.view {
 			w.t.Fatalf("bad batch %+v in view %d: %v", batch, w.view, err)

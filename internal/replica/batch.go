@@ -29,11 +29,13 @@ type Request struct {
 	batch  wire.Batch
 	survey wire.Survey
 	copy   copyRequest
+	demand *wire.Demand
 }
 
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
 // call it beside one.
 func (r *Request) Parse(frame wire.Frame) (err error) {
+	r.demand = nil
 	err = r.read.Parse(frame)
 	if r.read.Reads() {
 		return err
@@ -47,6 +49,9 @@ func (r *Request) Parse(frame wire.Frame) (err error) {
 			r.survey, err = wire.SurveyCommands(r.batch.Commands)
 		}
 		return err
+	case wire.TypeDemand:
+		r.demand = new(wire.Demand)
+		return r.demand.Decode(frame.Body())
 	default:
 		return fmt.Errorf("%w: an edge cannot send frame type %d", wire.ErrMalformed, frame.Type())
 	}
@@ -73,6 +78,10 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 	}
 	if r.copy.kind != 0 {
 		n.takeCopy(from, &r.copy)
+		return nil
+	}
+	if r.demand != nil {
+		from.demand = newDemand(n.host.Now(), r.demand)
 		return nil
 	}
 	b, t := &r.batch, n.term

@@ -33,6 +33,7 @@ type Edge struct {
 	confirmed   time.Duration // when a barrier of its last got a turn on a full disk, in format 2
 	share       *grant.Share  // nil until its first batch of a term
 	granted     wire.Grant    // as it was last told
+	demand      demand
 	reads       fetches.Link
 	copies      linkCopies
 }
@@ -138,7 +139,7 @@ func (n *Node) tell(e *Edge) {
 	if e.speaks < n.Format() {
 		return // the silence makes it connect again, and then it is refused
 	}
-	a, s := &n.applied, &n.edges
+	a, s, now := &n.applied, &n.edges, n.host.Now()
 	if !n.informed(e) {
 		return
 	}
@@ -161,9 +162,9 @@ func (n *Node) tell(e *Edge) {
 	switch {
 	case !r.primary:
 	case !n.term.full:
-		m.Credits, m.PriorityCredits = s.ordinary.share(e, len(s.list), a.Room.Available-reserved), s.priority.share(e, len(s.list), reserved)
+		m.Credits, m.PriorityCredits = s.ordinary.share(now, e, s.list, a.Room.Available-reserved), s.priority.share(now, e, s.list, reserved)
 	case n.space(0).overdraft < priorityShare:
-		m.PriorityCredits = s.priority.share(e, len(s.list), a.Room.Available)
+		m.PriorityCredits = s.priority.share(now, e, s.list, a.Room.Available)
 	}
 	e.send(m.Append(make([]byte, 0, 64)))
 }

@@ -128,7 +128,7 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 			if reply = c.answer(reply, &batch); batch.Control {
 				reply = append(c.state(index), reply...) // as a replica does when positions come and go
 			}
-		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeClock:
+		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeClock, frame.Type() == wire.TypeDemand:
 		case frame.Type() == wire.TypeTicketKeys, frame.Type() == wire.TypeLockedKeys:
 		case frame.Type() == wire.TypeWatch && watch.Decode(frame.Body()) == nil:
 			if stopStates(); watch.Remove {

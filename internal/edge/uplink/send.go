@@ -60,7 +60,7 @@ func (u *Uplink) Takes(bytes int) time.Duration {
 // Due returns the replica that AppendOutbound has frames for, if any.
 func (u *Uplink) Due() (replica int, ok bool) {
 	s := &u.batches
-	due := s.sent < len(s.numbered) || s.open != [classCount]*batch{}
+	due := s.sent < len(s.numbered) || s.open != [classCount]*batch{} || u.demand.due
 	return u.cluster.primary, due && u.cluster.primary != NoReplica
 }
 
@@ -89,7 +89,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		u.stats.Batches++
 		u.queue.formed = false
 	}
-	return frames
+	return u.demand.appendDue(now, frames)
 }
 
 // Rest returns how long a host should leave a replica's link alone after

@@ -51,6 +51,7 @@ type Uplink struct {
 	grant      wire.Grant // the latest
 	fixedGrant int
 	queue      queue
+	demand     demand
 	trip       time.Duration // the usual time from sending a batch of WriteClass to its answer
 	sentAt     time.Duration // when batches were last sent
 	shortage   spell         // of capacity; see worthCopying
