@@ -56,6 +56,26 @@ close. The edge's question, "does this need a slot?", is answered outside the lo
 the old session and said "no, it is a takeover". That gateway never yielded. The question now waits for the
 credential's closes to be applied.
 
+## Which edge gets the last slot
+
+On two busy cores, about one promise check in ten had a gateway wait a minute for a lease while others got one every few seconds.
+Each edge served its own queue in order, but when free slots were fewer than edges, the primary passed their credits round, one tick for each edge.
+
+`TestTheGatewaysOfAFarEdgeGetTheirTurns` shows it without a busy machine. Four gateways share one slot for 10 s, through two edges, of which one is 30 ms further from the replicas.
+
+| option | turns of the near gateways; of the far ones |
+|---|---|
+| The turn moves on at every tick, as in version 0.2.0. | Not run here. The edge whose gateway had freed the slot could be offered it first every time. |
+| It moves on only after a tick in which a slot was free. We took that for the whole cause, and 2 of 18 promise checks still failed. | 63, 62; 0, 0 |
+| **Each edge says how long its first applicant has waited, and scarce credits go to the longest waits.** | 28, 28; 28, 27 |
+| A turn lasts until its edge has had time to answer. | Not built. Every idle edge would cost a round trip, which the primary does not know. |
+
+The far edge was offered the slot as often as the near one. But the next tick offered the same slot to the near edge, whose registration arrived first.
+The price of order is that a slot stands idle while the far edge answers: 111 turns against 125. A demand lapses after a second unless it is repeated, so a frozen edge wastes no more than that.
+Credits that nobody has asked for still go round, as do all of them in format 2.
+
+With two promise checks on two cores of a machine that was itself overloaded, 2 of 10 runs failed both before and after. After, those failures were of another kind: commits took seconds, so the check's leases of 1 s lapsed.
+
 ## Who stays in the queue
 
 | option | why not, or why |

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
@@ -17,6 +18,7 @@ type link struct {
 	up, down       pipe
 	closed         func()
 	broken         bool
+	distance       time.Duration // added to each frame's way to the replica
 }
 
 // accept returns a new link to the machine, or nil if it is down.
@@ -47,7 +49,7 @@ func (l *link) send(f wire.Frame) {
 	if l.broken {
 		return
 	}
-	l.up.put(l.server, l.w.upTo(l.w.plan.Peers.Delay), func() {
+	l.up.put(l.server, l.distance+l.w.upTo(l.w.plan.Peers.Delay), func() {
 		var r replica.Request
 		err := r.Parse(f)
 		if err == nil && r.CheckGroup(l.w.plan.Group) != nil {

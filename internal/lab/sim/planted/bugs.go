@@ -5,6 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 var bugs = []bug{
 	{
+		"a scarce slot goes round by turns, whoever has waited", "internal/replica/rota.go",
+		"	if slots < count {", "	if false {",
+	},
+	{
 		"a cold start skips no commit numbers", "internal/replica/vsr/primary.go",
 		"if r.cfg.ColdSkip != nil {", "if false {",
 	},
