@@ -76,6 +76,9 @@ func (e *edges) failed(err error) error { return e.failedAt(e.order[e.current], 
 // operator's passing mistake.
 func (e *edges) failedAt(edge int, err error) error {
 	e.trouble = fmt.Errorf("edge %s: %w", e.addrs[edge], err)
+	if alerted(err, "no application protocol") {
+		e.trouble = fmt.Errorf("%w: that is not an edge's binary port, and may be its HTTPS or MQTT one", e.trouble)
+	}
 	switch {
 	case !mismatched(err):
 		delete(e.mismatches, edge)
@@ -97,6 +100,12 @@ func barred(err error) bool {
 	return refusal != nil && (refusal.Code == wire.CodeForbidden || refusal.Code == wire.CodeRevoked)
 }
 
+// alerted reports whether the peer has sent a TLS alert about a subject. Only its text tells alerts apart.
+func alerted(err error, subject string) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "remote error" && strings.Contains(op.Err.Error(), subject)
+}
+
 // mismatched reports whether the peer is a Harrowgate node, but not an edge of
 // this client's cluster and protocol version, or does not accept its certificate.
 // A carrier's portal is no such node, and a wrong clock is the client's own.
@@ -104,8 +113,8 @@ func mismatched(err error) bool {
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		return refusal.Code == wire.CodeVersion
 	}
-	if op, ok := errors.AsType[*net.OpError](err); ok { // how crypto/tls reports the peer's alert
-		return op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate")
+	if alerted(err, "certificate") {
+		return true
 	}
 	if failure, ok := errors.AsType[*tls.CertificateVerificationError](err); ok && len(failure.UnverifiedCertificates) > 0 {
 		invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)

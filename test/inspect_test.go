@@ -62,3 +62,13 @@ func TestInspectFindsAnExpiredCredentialWithoutItsFile(t *testing.T) {
 	c.issueByCommand("meter --role gateway --lifetime 1h")
 	c.command(argv("credential inspect meter"), "one of its certificates expired")
 }
+
+func TestInspectDoesNotClearAMistypedName(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	c.issueByCommand("gw-7 --role gateway --topics meters/")
+	c.gateway("unrecorded").register(1)
+	for _, name := range []string{"gw-7", "unrecorded", "edge-0"} {
+		c.command(argv("credential inspect "+name), "no reason to refuse")
+	}
+	c.command(argv("credential inspect gw7"), "no credential is known to have this name")
+}

@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,7 +36,7 @@ func (a *access) addresses() ([]string, error) {
 	case a.timeout <= 0:
 		return nil, fmt.Errorf("--timeout is %v, and must be above 0", a.timeout)
 	case len(a.edges) > 0:
-		return a.edges, nil
+		return checkEdges(a.edges)
 	case a.dir == "":
 		return nil, errors.New("say where the cluster is, with --dir or --edges")
 	}
@@ -43,6 +45,18 @@ func (a *access) addresses() ([]string, error) {
 		return nil, err
 	}
 	return cluster.BinaryAddresses(), nil
+}
+
+// checkEdges trims the addresses of --edges, and refuses one that could never be dialled.
+func checkEdges(given []string) (edges []string, err error) {
+	for _, edge := range given {
+		edge = strings.TrimSpace(edge)
+		if _, _, err := net.SplitHostPort(edge); err != nil {
+			return nil, fmt.Errorf("--edges has %q; give host:port of an edge's binary port, such as edge1:7500 (%w)", edge, err)
+		}
+		edges = append(edges, edge)
+	}
+	return edges, nil
 }
 
 // credential reads file or, if there is none, has the folder's authority issue

@@ -87,6 +87,8 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 		certificates := expiryFindings(register.Grants[in.Name], newest)
 		if held != nil {
 			certificates = op.certificateFindings(in.Name, held, newest)
+		} else if in.Current && !op.isRecorded(in.Name, register) && !hasRegistered(*newest) && in.TagAt == 0 {
+			certificates = []string{"no credential is known to have this name, which is matched exactly, case included"}
 		}
 		in.Findings = orEmpty(slices.Concat(certificates, in.stateFindings(newest, held)))
 		return op.print(in, in.write)

@@ -190,10 +190,7 @@ func checkCovered(revocations []admin.Revocation, register config.Register) erro
 // checkKnown fails for names that may be mistyped. It runs after the revocation,
 // so that one wrong name in a list of stolen devices holds up none of the others.
 func (op *operator) checkKnown(ctx context.Context, names []string, register config.Register) error {
-	members := op.cluster.Members()
-	unknown := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return len(register.Grants[name]) > 0 || slices.Contains(members, name)
-	})
+	unknown := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return op.isRecorded(name, register) })
 	used, err := op.rolesInUse(ctx, unknown)
 	if err != nil {
 		return errors.Join(errors.New("the revocation is committed, but its names could not be checked"), err)

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // askTimeout is how long "credential issue" waits for each answer of the cluster.
@@ -54,6 +55,16 @@ func (r *rights) check() error {
 	}
 	if r.allTopics && len(r.topics) > 0 {
 		return fmt.Errorf("give either --topics %s or --all-topics", shellWords(strings.Join(r.topics, ",")))
+	}
+	return cmp.Or(checkNoWildcards("--topics", r.topics), checkNoWildcards("--follow", r.follow))
+}
+
+// checkNoWildcards refuses an MQTT filter, which as a prefix would allow none of the topics that were meant.
+func checkNoWildcards(flag string, prefixes []string) error {
+	for _, prefix := range prefixes {
+		if hint := wire.WildcardHint(strings.TrimSpace(prefix)); hint != "" {
+			return fmt.Errorf("%s: %s", flag, hint)
+		}
 	}
 	return nil
 }

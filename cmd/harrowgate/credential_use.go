@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -77,6 +78,11 @@ func (op *operator) inspectEach(ctx context.Context, primaries []*int, names []s
 		})
 	}
 	return group.Wait()
+}
+
+// isRecorded reports whether the cluster's folder knows of a credential with this name.
+func (op *operator) isRecorded(name string, register config.Register) bool {
+	return len(register.Grants[name]) > 0 || slices.Contains(op.cluster.Members(), name)
 }
 
 func hasRegistered(c admin.Credential) bool {

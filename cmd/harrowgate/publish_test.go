@@ -111,7 +111,8 @@ func (s shell) fails(want, stdin string, args ...string) {
 }
 
 func TestPublishAndConsume(t *testing.T) {
-	dir, files := localtest.Start(t, local.Options{}).Dir, t.TempDir()
+	cluster := localtest.Start(t, local.Options{})
+	dir, files := cluster.Dir, t.TempDir()
 	gw1, gw2, outbox := filepath.Join(files, "gw1.pem"), filepath.Join(files, "gw2.pem"), filepath.Join(files, "outbox")
 	shell{t, dir}.run("", "credential", "issue", "gw1", "--role", "gateway", "--topics", "own/", "--out", gw1)
 	shell{t, dir}.run("", "credential", "issue", "gw2", "--role", "gateway", "--all-topics", "--out", gw2)
@@ -167,6 +168,8 @@ func TestPublishAndConsume(t *testing.T) {
 		s.fails("no such file", "", "publish", "t", filepath.Join(files, "missing"))
 		s.fails("given twice", "", "publish", "t", "--credential", gw1, "--credential", gw1)
 		s.fails("missing port", "", "publish", "t", "--edges", "localhost")
+		s.fails("not an edge's binary port", "", "consume", "--edges", strings.TrimPrefix(cluster.HTTP()[0], "https://"), "--timeout", "3s")
+		s.run("", "consume", "long", "--edges", " "+cluster.Gateways()[0])
 		s.fails("role gateway", "", "consume", "--credential", gw1)
 		s.fails("no replica 9", "", "consume", "--replica", "9")
 	})

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +48,10 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			return errors.New("give the new cluster's folder with --out")
 		case *out != "" && op.severalGroups():
 			return errors.New("one of several groups is salvaged within the cluster's own folder, so leave --out out")
+		}
+		inner := filepath.Join(*data, filepath.Base(op.cluster.DataDir(op.place(index))))
+		if _, err := os.Stat(inner); err == nil && *data != "" {
+			return fmt.Errorf("%s is not a data folder, but holds one; give --data %s", *data, shellWords(inner))
 		}
 		status := op.survey(ctx)
 		if err := status.Refusal(); err != nil {
