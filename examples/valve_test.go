@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ func startValves(t *testing.T, options local.Options) *bench {
 	b.build("./valve/gateway", "./valve/control")
 	for name, rights := range map[string]string{
 		"gw-7":    "--topics reports/{name}/ --follow commands/{name}/",
-		"control": "--topics commands/ --follow reports/",
+		"control": "--priority --topics commands/ --follow reports/",
 	} {
 		issue := "credential issue " + name + " --role gateway " + rights
 		check(t, b.harrowgate(append(strings.Fields(issue), "--out", filepath.Join(b.dir, name+".pem"))...).Run())
@@ -89,11 +90,7 @@ func TestACommandWaitsForItsGatewayWhoeverElseReadsIt(t *testing.T) {
 		t.Fatalf("the auditor read %q: %v", out, err)
 	}
 	b.outlive(commit)
-	printed := b.runGateway(func() {
-		if said, err := wait(); err != nil || !strings.Contains(said, "valve 7 is open") {
-			t.Errorf("the control room printed %q: %v", said, err)
-		}
-	})
+	printed := b.runGateway(func() { b.wantConfirmed(wait, "valve 7 is open") })
 	if strings.Contains(printed, "expired") {
 		t.Errorf("the gateway printed %q", printed)
 	}
@@ -124,6 +121,85 @@ func TestAnExpiredCommandIsReportedAndLaterOnesRun(t *testing.T) {
 	}
 	if printed = b.runGateway(func() {}); strings.Contains(printed, "expired") {
 		t.Errorf("at its next start the gateway printed %q", printed)
+	}
+}
+
+// watchGateway starts the gateway. await returns once it has printed a line that contains some text.
+func (b *bench) watchGateway() (gateway *exec.Cmd, await func(text string)) {
+	gateway = b.command("gateway")
+	pipe, err := gateway.StdoutPipe()
+	check(b.t, errors.Join(err, gateway.Start()))
+	lines := bufio.NewScanner(pipe)
+	return gateway, func(text string) {
+		b.t.Helper()
+		for lines.Scan() {
+			if strings.Contains(lines.Text(), text) {
+				return
+			}
+		}
+		b.t.Fatalf("the gateway never printed %q", text)
+	}
+}
+
+func (b *bench) wantConfirmed(wait func() (string, error), outcome string) {
+	b.t.Helper()
+	if said, err := wait(); err != nil || !strings.Contains(said, outcome) {
+		b.t.Errorf("the control room printed %q, not %q: %v", said, outcome, err)
+	}
+}
+
+func TestCommandsRunWhileAFullDiskHoldsUpTheirConfirmations(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	var lines strings.Builder
+	for filler := make([]byte, 6<<10); lines.Len() < 2*int(config.MinDiskBudget); {
+		rand.Read(filler)
+		fmt.Fprintln(&lines, base64.StdEncoding.EncodeToString(filler))
+	}
+	publish := b.harrowgate("publish", "meters/1", "--parallel", "256", "--timeout", "3s")
+	publish.Stdin = strings.NewReader(lines.String())
+	if out, err := publish.CombinedOutput(); err == nil {
+		t.Fatalf("the disk did not fill: %s", out)
+	}
+	_, opened := b.send("open valve 7")
+	_, closed := b.send("close valve 7")
+	gateway, await := b.watchGateway()
+	await("valve 7 is closed")
+	if out, err := b.harrowgate("consume", "reports/").Output(); err != nil || len(out) > 0 {
+		t.Fatalf("the full disk took the confirmations %q: %v", out, err)
+	}
+
+	// The confirmations outlast a reboot, and the loss of their commands.
+	check(t, gateway.Process.Kill())
+	_ = gateway.Wait()
+	check(t, b.harrowgate("topics", "--delete", "commands/", "--discard").Run())
+	check(t, b.harrowgate("topics", "--delete", "meters/", "--discard").Run())
+	b.runGateway(func() {
+		b.wantConfirmed(opened, "valve 7 is open")
+		b.wantConfirmed(closed, "valve 7 is closed")
+	})
+}
+
+func TestACommandIsConfirmedOnceAfterEveryDiskIsRestored(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3})
+	var copies []local.DiskCopy
+	for _, r := range b.Replicas {
+		disk, err := r.CopyDisk()
+		check(t, err)
+		copies = append(copies, disk)
+	}
+	b.runGateway(func() {}) // its outbox now has a session that the copies lack
+	for _, r := range b.Replicas {
+		check(t, r.Kill())
+	}
+	for i, r := range b.Replicas {
+		check(t, errors.Join(r.RestoreDisk(copies[i]), r.Start()))
+	}
+	check(t, b.WaitReady(localtest.Context(t)))
+
+	_, wait := b.send("open valve 7")
+	b.runGateway(func() { b.wantConfirmed(wait, "valve 7 is open") })
+	if out, err := b.harrowgate("consume", "reports/").Output(); err != nil || strings.Count(string(out), "valve 7") != 1 {
+		t.Errorf("the reports are %q: %v", out, err)
 	}
 }
 

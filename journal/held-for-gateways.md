@@ -24,6 +24,18 @@ What is left open: on separate machines, a gateway that was issued while the clu
 A hold is a count for each prefix, not a position. A prefix that 300,000 gateways share then costs the sweep one lookup.
 The price is that a gateway which may follow a prefix, and never keeps a position on it, holds it until a limit, a revocation or a new certificate.
 
+## A gateway that waited for its confirmations
+
+`examples/valve` sent each confirmation through its outbox, and waited for the answer before it took the next command. That failed in two ways, each now a test.
+On a full disk the cluster stored two priority commands, and the gateway carried out one. After every disk was restored, its next confirmation ended as
+unknown: the gateway exited, and `LastTag` told the next run that the confirmation had been sent.
+
+| option | |
+|---|---|
+| Give every device a priority credential | The fleet's reports would use up the room that is kept for commands. |
+| Queue in the outbox, and do not wait | A confirmation that ends as unknown has later ones behind it, so the last tag cannot say whether it was stored. |
+| **Save reports with the valves, and send them one at a time in the background** | Built. With one in flight, `LastAppliedTag` settles an unknown outcome. It costs 80 lines, and a new session at each start that has something to report. |
+
 ## Discarded records
 
 The reported case was kept records that returned when their topic was written again. One line mends that. But the log's own records returned as well, with

@@ -4,6 +4,9 @@
 // A command's commit number is its identity. The gateway stores it with each of
 // the two effects, so that a command that is delivered again changes nothing:
 // in the file that stands for the valves, and as the tag of the confirmation.
+//
+// Confirmations are sent in the background, because a cluster whose disk is full
+// still takes the control room's commands, but not this gateway's writes.
 package main
 
 import (
@@ -17,9 +20,11 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
 )
@@ -34,8 +39,8 @@ var (
 type plant struct {
 	Open       map[string]bool `json:"open"`
 	Operations int             `json:"operations"`
-	Command    uint64          `json:"command"` // the commit number of the last one
-	Outcome    string          `json:"outcome"` // and what came of it
+	Command    uint64          `json:"command"` // the commands through this commit number have run or expired
+	Reports    []report        `json:"reports"` // those that the cluster may not have yet
 }
 
 func main() {
@@ -78,10 +83,20 @@ func run() (err error) {
 		return err
 	}
 	defer func() { _ = commands.Close() }()
-	return listen(ctx, p, writer, commands)
+
+	reports := newReporter(writer)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return reports.run(ctx) })
+	both.Go(func() error { return listen(ctx, p, reports, commands) })
+	return both.Wait()
 }
 
-func listen(ctx context.Context, p *plant, writer *client.Client, commands *client.Consumer) error {
+func listen(ctx context.Context, p *plant, reports *reporter, commands *client.Consumer) error {
+	for _, r := range p.Reports {
+		if err := reports.add(ctx, r); err != nil {
+			return err
+		}
+	}
 	for missed := false; ; {
 		batch, err := commands.Next(ctx)
 		if err != nil {
@@ -91,54 +106,40 @@ func listen(ctx context.Context, p *plant, writer *client.Client, commands *clie
 			fmt.Println("commands have expired unread; going on with those that remain")
 			missed = true
 		}
-		for _, r := range batch.Records {
-			if err := obey(ctx, p, writer, &r); err != nil {
+		for _, command := range batch.Records {
+			if command.Commit <= p.Command {
+				continue // it ran before a reboot
+			}
+			outcome := p.operate(string(command.Payload))
+			if err := p.record(ctx, reports, report{Commit: command.Commit, Topic: "done", Text: outcome}); err != nil {
 				return err
 			}
+			fmt.Printf("command %d: %s\n", command.Commit, outcome)
 		}
 		if missed && !batch.CaughtUp || !missed && len(batch.Records) == 0 {
-			continue // the position passes a loss only once that is reported, so a reboot cannot hide it
+			continue // the position passes a loss only once its report is saved, so a reboot cannot hide it
 		}
-		if missed {
-			// Every command through here has now been confirmed, or never will be.
-			if err := report(ctx, writer, "expired", batch.Through, "commands have expired unread"); err != nil {
+		if missed && batch.Through > p.Command {
+			// Every command through here has now run, or never will.
+			if err := p.record(ctx, reports, report{Commit: batch.Through, Topic: "expired", Text: "commands have expired unread"}); err != nil {
 				return err
 			}
-			missed = false
 		}
+		missed = false
 		if err := commands.Commit(ctx, batch.Through); err != nil {
 			return err
 		}
 	}
 }
 
-func obey(ctx context.Context, p *plant, writer *client.Client, command *client.Record) error {
-	if command.Commit > p.Command {
-		p.Command, p.Outcome = command.Commit, p.operate(string(command.Payload))
-		if err := p.save(*name + ".json"); err != nil {
-			return err
-		}
-		fmt.Printf("command %d: %s\n", p.Command, p.Outcome)
-	}
-	return report(ctx, writer, "done", command.Commit, p.Outcome)
-}
-
-// report tells the control room what came of the commands through a commit number.
-func report(ctx context.Context, writer *client.Client, topic string, commit uint64, text string) error {
-	if commit <= writer.LastTag() {
-		return nil // the outbox has taken that already, as before a reboot
-	}
-	write := client.Write{Topic: "reports/" + *name + "/" + topic, Payload: []byte(text), Tag: commit}
-	outcome := make(chan error, 1)
-	if err := writer.PublishAsync(ctx, write, func(_ client.Result, err error) { outcome <- err }); err != nil {
+// record saves the valves and a report in one atomic write, and then has the report sent.
+func (p *plant) record(ctx context.Context, reports *reporter, r report) error {
+	p.Command = r.Commit
+	p.Reports = append(slices.DeleteFunc(p.Reports, reports.isStored), r)
+	if err := p.save(*name + ".json"); err != nil {
 		return err
 	}
-	select {
-	case err := <-outcome:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return reports.add(ctx, r)
 }
 
 func (p *plant) operate(command string) (outcome string) {
