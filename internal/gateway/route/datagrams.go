@@ -108,6 +108,7 @@ func (r *Router) DropTicket() { r.datagrams.ticket = Ticket{} }
 func (r *Router) DoubtTicket(now time.Duration) {
 	d := &r.datagrams
 	d.ticket.Renew, d.hinted = min(d.ticket.Renew, max(now, d.ticketAt+leastRenewal)), true
+	d.held = false // an edge that has lost its keys may have lost the window, and a repeat will tell
 	if waiting, _ := r.dialer.waiting(); waiting == 0 {
 		r.dialer.served(now) // an edge has keys again
 	}
@@ -253,6 +254,12 @@ func (d *datagrams) timeHold(now time.Duration, reply Reply, sentAt time.Duratio
 	case reply == Answer && sentAt > d.heldAt:
 		d.lastHeld = 0
 	}
+}
+
+// heldWait returns how long after Held a window is repeated. Only a slow link makes that more than mostHeldWait.
+func (r *Router) heldWait() time.Duration {
+	p := &r.pace
+	return min(max(2*p.timeout(true), p.grown(leastHeldWait, maxBackedOff)), max(mostHeldWait, 2*p.datagramBase()))
 }
 
 // expectedUntil returns until when a held window is waited for without a repeat, or 0.

@@ -16,3 +16,25 @@ func TestAWindowIsRepeatedSoonAfterALongHold(t *testing.T) {
 		t.Fatalf("after a hold of 20 s the next window waits %v for its repeat", wait)
 	}
 }
+
+// heldRouter has backed off as far as it can on a fast link, and has been told Held at the time 0.
+func heldRouter() *Router {
+	r := new(Router)
+	r.Init(1, true, Memory{Trip: 20 * time.Millisecond}, func() uint64 { return 0 })
+	r.path, r.pace.backoff, r.datagrams.held = Path{Datagram: true}, maxBackoffSteps, true
+	return r
+}
+
+func TestBackingOffDoesNotLengthenAHoldBeyondItsLimit(t *testing.T) {
+	if wait := heldRouter().RepeatAt(0); wait < maxBackedOff || wait > mostHeldWait {
+		t.Fatalf("the window waits %v for its repeat", wait)
+	}
+}
+
+func TestAHintEndsTheBeliefThatAWindowIsHeld(t *testing.T) {
+	r := heldRouter()
+	r.DoubtTicket(0)
+	if wait := r.RepeatAt(0); wait != maxBackedOff {
+		t.Fatalf("the window waits %v for its repeat", wait)
+	}
+}

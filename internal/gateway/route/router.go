@@ -154,7 +154,7 @@ func (r *Router) RepeatAt(sentAt time.Duration) time.Duration {
 	case r.path.Edge == none:
 		return Never
 	case r.path.Datagram && d.held && sentAt <= d.heldAt:
-		return max(d.heldAt+max(2*r.pace.timeout(true), r.pace.grown(leastHeldWait, maxBackedOff)), d.expectedUntil())
+		return max(d.heldAt+r.heldWait(), d.expectedUntil())
 	case r.path.Datagram:
 		return sentAt + max(r.pace.timeout(true), d.silentWait())
 	case r.need.Bytes > smallWindow && s.uploading():
