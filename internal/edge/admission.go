@@ -63,6 +63,7 @@ type applicant struct {
 	waiters []*command
 	// waitingSince is its place in the queue, which it keeps until keptUntil.
 	waitingSince, keptUntil time.Duration
+	creditedAt              time.Duration // when it was last at the front, and given a credit
 	due                     time.Duration // when to tell it that it waits, or give up on it
 	closing                 int           // its closes that are on their way through the log
 	unprobed                bool          // the waiters' probe is yet to be sent
@@ -179,7 +180,8 @@ func (ad *admission) heardFromApplicant(now time.Duration, conn *Conn, r *Reques
 
 // hint returns when a client should ask again, and keeps its place until then.
 func (ad *admission) hint(now time.Duration, a *applicant) time.Duration {
-	hint := ad.jitter.around(min(max((now-a.waitingSince)/4, minHint), maxHint))
+	waited := now - max(a.waitingSince, a.creditedAt) // one that has reached the front will soon do so again
+	hint := ad.jitter.around(min(max(waited/4, minHint), maxHint))
 	a.keptUntil = max(a.keptUntil, now+hint+grace)
 	return hint
 }
@@ -239,7 +241,7 @@ func (ad *admission) release(now time.Duration, cred *credential, credit bool) {
 	waiters := ad.takeApplication(cred)
 	cred.applicant.admitted = waiters[0].nonce
 	if credit {
-		waiters[0].credit = true
+		waiters[0].credit, cred.applicant.creditedAt = true, now
 		ad.inFlight++
 	}
 	for _, cmd := range waiters {

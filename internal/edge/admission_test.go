@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {
@@ -149,6 +150,48 @@ func TestHintsSpreadAHerd(t *testing.T) {
 	}
 }
 
+// withoutReceipts returns a world of one slot, in which nobody may yield, and
+// the end of a session makes every registration from before it stale.
+func withoutReceipts(t *testing.T) *world {
+	w := newWorld(t, 1, Config{})
+	w.primary.Control(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldReceipts))
+	w.announce()
+	return w
+}
+
+func TestOneThatMayNotYieldIsToldThatItWaitsForASlot(t *testing.T) {
+	w := withoutReceipts(t)
+	w.registered("holder")
+	g := w.gateway("g")
+	g.send((&wire.Submit{Nonce: g.nonce, Since: g.since, Window: 1, Tenure: wire.Yield}).Append(nil))
+	w.pass(StreamTerms.Patience + 2*TickInterval)
+	if got := g.answers(); len(got) != 1 || got[0].Result != wire.RetryLater || !got[0].Pressure {
+		t.Fatalf("it was told %+v", got)
+	}
+}
+
+func TestOneThatWasStaleAtTheFrontIsToldToReturnSoon(t *testing.T) {
+	w := withoutReceipts(t)
+	g, holder := w.gateway("g"), w.registered("holder")
+	for range 20 {
+		holder.submit()
+		g.submit()
+		w.pass(time.Second)
+	}
+	holder.close()
+	w.settle()
+	if got := g.answers(); got[len(got)-1].Result != wire.Stale {
+		t.Fatalf("at its turn it was told %+v", got[len(got)-1])
+	}
+	w.registered("quicker")
+	g.redraw()
+	g.submit()
+	w.pass(StreamTerms.Patience + TickInterval)
+	if got := g.answers(); len(got) != 1 || got[0].Result != wire.RetryLater || got[0].RetryAfter > 250 {
+		t.Fatalf("after that it was told %+v", got)
+	}
+}
+
 func TestAFullQueueAnswersAtOnce(t *testing.T) {
 	w := newWorld(t, 1, Config{MaxWaitingBytes: 250})
 	w.registered("holder")
@@ -183,7 +226,7 @@ func TestBacklogsTooLargeToHoldStillWaitInLine(t *testing.T) {
 
 func TestAWindowThatGrowsInTheQueueIsLoggedOnce(t *testing.T) {
 	w := newWorld(t, 1, Config{})
-	holder, g := w.registered("holder"), w.gateway("g")
+	g, holder := w.gateway("g"), w.registered("holder")
 	for _, window := range [][]wire.RequestNum{{1}, {2}, {1, 2, 3}, {1, 2, 3, 4}, {5}} {
 		g.submit(window...)
 		w.settle()

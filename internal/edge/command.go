@@ -218,8 +218,9 @@ func (cs *commands) probe(now time.Duration, cmd *command) {
 	cs.uplink.Add(now, uplink.ProbeClass, &m, &probe{credential: cmd.conn.credential, nonce: cmd.nonce})
 }
 
-// turnAway ends a command with retry_later.
+// turnAway ends a registration's wait for a slot with retry_later.
 func (cs *commands) turnAway(cmd *command, after time.Duration) {
+	cmd.crowded = cmd.offered && !cmd.taken
 	cs.retryLater(cmd.asker, &cmd.summary, after)
 	cs.finish(cmd)
 }
@@ -233,7 +234,7 @@ func (cs *commands) retryLater(asker Asker, s *summary, after time.Duration) {
 	default:
 		cs.answer = wire.Answer{
 			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())),
-			Session: s.session, Nonce: s.nonce, First: s.first, Taken: s.taken, Commit: cs.uplink.Commit(),
+			Session: s.session, Nonce: s.nonce, First: s.first, Taken: s.taken, Pressure: s.crowded, Commit: cs.uplink.Commit(),
 		}
 		asker.Answer(&cs.answer)
 	}

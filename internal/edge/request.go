@@ -22,6 +22,7 @@ type summary struct {
 	ousts   bool        // it deletes a position, or takes a share from its reader
 	tenure  wire.Tenure // as the log will get it
 	taken   bool        // a registration that its credential's own session is known to be in the way of
+	crowded bool        // one that offered to yield, and has to wait for a lease
 	offered bool        // its client was willing to yield
 }
 

@@ -231,7 +231,7 @@ func (c *Core) pause(now time.Duration, m *wire.Answer) {
 		return
 	}
 	own := min(minPause<<min(v.refusals, 10), maxOwnPause)
-	awaitsSlot := c.state.Session == 0 && (m.Taken || c.visit.tenure == wire.Lease)
+	awaitsSlot := c.state.Session == 0 && (m.Taken || m.Pressure || c.visit.tenure == wire.Lease)
 	if !awaitsSlot {
 		own = max(own, c.route.Refused(now))
 	}

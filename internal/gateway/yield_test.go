@@ -200,3 +200,18 @@ func TestAFirstBacklogGoesWithARegistrationOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAHintToWaitForASlotIsNotSpreadAgain(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	for i := range 20 {
+		d := w.connected(fmt.Sprint("gw", i))
+		d.tamper = func(a *wire.Answer) {
+			*a = wire.Answer{Result: wire.RetryLater, RetryAfter: 6000, Pressure: true, Nonce: a.Nonce}
+		}
+		d.write("1")
+		w.run(6*time.Second + maxOwnPause/2 + 2*d.rttMax)
+		if asked := d.tenures(); !slices.Equal(asked, []wire.Tenure{wire.Yield, wire.Yield}) {
+			t.Fatalf("%s has asked for %v", d.name, asked)
+		}
+	}
+}
