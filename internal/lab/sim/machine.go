@@ -106,7 +106,9 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)
 	}
-	m.node = replica.New(config, m, &watchedDisk{Store: disk, m: m}, found)
+	watched := &watchedDisk{Store: disk, m: m}
+	config.Truncating = watched.noteTruncating
+	m.node = replica.New(config, m, watched, found)
 	m.serveMovers(disk)
 	last := ""
 	m.every(20*ms, func() {

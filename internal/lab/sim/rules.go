@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 
 	"corvale.example/harrowgate/internal/replica/store"
@@ -64,6 +65,9 @@ type watchedDisk struct {
 	m        *machine
 	received vsr.Header
 	appended []vsr.Header // by this run, and not truncated since
+	// uncommitted is the first op that was not committed when the replica last chose to truncate.
+	// It is 0 once the disk has acted on that.
+	uncommitted vsr.Op
 }
 
 func (d *watchedDisk) SaveMeta(meta vsr.Meta) error {
@@ -85,12 +89,17 @@ func (d *watchedDisk) Append(entries []vsr.Entry) error {
 	return err
 }
 
-// Truncate must drop no entry that is committed and retained. The others who synced it may have lost their disks.
+func (d *watchedDisk) noteTruncating() { d.uncommitted = vsr.Op(len(d.m.w.oracle.log)) + 1 }
+
+// Truncate must drop no retained entry that was committed when the replica chose to. The others who synced it may
+// have lost their disks. A stalled disk acts much later, and by then a later view may have committed it without this replica.
 func (d *watchedDisk) Truncate(head vsr.Header) error {
 	o := d.m.w.oracle
+	uncommitted := cmp.Or(d.uncommitted, vsr.Op(len(o.log))+1)
+	d.uncommitted = 0
 	for n := len(d.appended); n > 0 && d.appended[n-1].Op > head.Op; n-- {
 		e := d.appended[n-1]
-		if int(e.Op) <= len(o.log) && o.log[e.Op-1].sum == e.Sum && e.Op >= o.firstRetained() && o.lost == nil {
+		if e.Op < uncommitted && o.log[e.Op-1].sum == e.Sum && e.Op >= o.firstRetained() && o.lost == nil {
 			d.m.w.failf("P1: replica %d gave up op %d, which is committed", d.m.index, e.Op)
 		}
 		d.appended = d.appended[:n-1]

@@ -39,6 +39,8 @@ type Config struct {
 	// ColdSkip, if set, says how many commit numbers the entry that opens a cold start
 	// passes over, given the entry before it, and what Header.Clock that opening has.
 	ColdSkip func(head Header) (numbers wire.Commit, clock uint64)
+	// Truncating, if set, is called when the replica gives up entries that its disk has yet to drop. It is for tests.
+	Truncating func()
 }
 
 func (c Config) withDefaults() Config {

@@ -69,6 +69,9 @@ func (r *Replica) truncate(op Op) {
 		}
 		head := *r.log.header(op)
 		w.cut, w.written, w.synced = &head, op, min(w.synced, op)
+		if r.cfg.Truncating != nil {
+			r.cfg.Truncating()
+		}
 	}
 	r.log.cut(op)
 }
