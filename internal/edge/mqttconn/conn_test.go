@@ -175,6 +175,25 @@ func TestReleasesAndRepeatsOvertakeMessagesThatWaitForAnID(t *testing.T) {
 	}
 }
 
+func TestReleasesOfOtherIDsAreNotReadWithoutEnd(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	for id := range uint16(wire.MaxMQTTHeld + 1) {
+		r.send(r.message(2, id+1))
+	}
+	for r.submit != nil {
+		r.commit()
+	}
+	for sent := 0; r.WantsBytes(); sent++ {
+		if sent > 5*wire.MaxMQTTReleases {
+			t.Fatalf("it reads on with %d releases waiting", sent)
+		}
+		r.send(r.Ack(nil, mqtt.PubRel, 999))
+	}
+	if r.commit(); !r.WantsBytes() {
+		t.Error("it does not read on once a command has taken some")
+	}
+}
+
 func TestIDsThatAClientHasForgottenAreReleasedOnlyAfterItsPing(t *testing.T) {
 	var found wire.MQTTSession
 	for id := range uint16(wire.MaxMQTTHeld) {

@@ -132,8 +132,8 @@ func (c *Conn) answerEarlyRepeats() {
 // inboxHasRoom is true however much waits if the PUBRELs that would make room for it are further
 // on in the stream. It stays so until all have come, or each would have a command to itself.
 func (c *Conn) inboxHasRoom() bool {
-	return c.waitingBytes < readAhead && len(c.releases) < 4*wire.MaxMQTTReleases ||
-		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.holds(h.ID) })
+	return len(c.releases) < 4*wire.MaxMQTTReleases && (c.waitingBytes < readAhead ||
+		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.holds(h.ID) }))
 }
 
 func (c *Conn) waitsForAnID() bool {
