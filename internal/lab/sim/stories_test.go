@@ -293,9 +293,14 @@ func TestCheckpointOfALaterViewIsNotInstalled(t *testing.T) {
 }
 
 // The source would write many checkpoints in the time that one takes to fetch.
-func TestSlowTransferOfACheckpointEndsUnderLoad(t *testing.T) {
+func TestSlowTransferOfACheckpointEndsUnderLoad(t *testing.T) { fetchSlowlyUnderLoad(t, 1024) }
+
+// Each checkpoint is due before the last is on disk, so no chunk is asked for between the two.
+func TestSlowTransferEndsThoughCheckpointsComeWithoutAPause(t *testing.T) { fetchSlowlyUnderLoad(t, 1) }
+
+func fetchSlowlyUnderLoad(t *testing.T, checkpointBytes int64) {
 	p := calmPlan()
-	p.VSR.CheckpointBytes, p.VSR.ChunkBytes = 1024, 16
+	p.VSR.CheckpointBytes, p.VSR.ChunkBytes = checkpointBytes, 16
 	script(t, p, func(w *World, cast []*machine) {
 		for cast[0].node.Status().Checkpoint == 0 {
 			w.put()

@@ -25,7 +25,8 @@ type saver struct {
 	wanted            bool          // a peer waits for a new one
 	promised          bool          // one was written for a peer, which has yet to ask again
 	freshUntil        time.Duration // a peer gets the current one, whatever has been applied since
-	lentUntil         time.Duration // a peer is fetching one, which the next would delete
+	// A peer counts as fetching the current one, or the one before it, until these times. The next would delete the latter.
+	currentLent, olderLent time.Duration
 
 	busy  bool // from the snapshot until it is on disk
 	at    Header
@@ -63,6 +64,17 @@ func (r *Replica) refreshing() bool {
 	return s.wanted
 }
 
+// lend notes that a peer is fetching a checkpoint. The current one counts too, because under
+// load the one that would delete it can begin the moment that its successor is on disk.
+func (r *Replica) lend(op Op) {
+	until := r.now + freshTimeouts*r.timeout()
+	if op >= r.saver.current {
+		r.saver.currentLent = until
+	} else {
+		r.saver.olderLent = until
+	}
+}
+
 // saveCheckpoint staggers the replicas' checkpoints, so that a quorum is never
 // writing one at the same time by design.
 func (r *Replica) saveCheckpoint() {
@@ -78,6 +90,7 @@ func (r *Replica) saveCheckpoint() {
 		s.state = nil
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.size, s.busy = s.current, at.Op, state.size, false
+			s.olderLent, s.currentLent = s.currentLent, 0
 			s.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {
@@ -91,7 +104,7 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || s.owed >= limit && r.now >= s.lentUntil:
+	case s.urgent || s.wanted || s.owed >= limit && r.now >= s.olderLent:
 		s.busy, s.at, s.owed = true, a.last, 0
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {

@@ -52,8 +52,8 @@ func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
 	}, func() {
 		if chunk.Size == 0 || !r.member() {
 			chunk = Chunk{Op: m.Op, Offset: m.Offset}
-		} else if chunk.Op != r.saver.current {
-			r.saver.lentUntil = r.now + freshTimeouts*r.timeout()
+		} else {
+			r.lend(chunk.Op)
 		}
 		r.host.Send(from, &FetchedChunk{View: r.meta.View, Roster: r.roster, Chunk: chunk})
 	})

@@ -300,7 +300,11 @@ var bugs = []bug{
 	},
 	{
 		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",
-		" && r.now >= s.lentUntil:", ":",
+		" && r.now >= s.olderLent:", ":",
+	},
+	{
+		"a checkpoint is kept for a peer only once it asks for more of it", "internal/replica/vsr/checkpoint.go",
+		"s.olderLent, s.currentLent = s.currentLent, 0", "s.currentLent = 0",
 	},
 	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
