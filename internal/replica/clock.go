@@ -46,7 +46,7 @@ func (n *Node) HearClock(count uint64) {
 	case c.known:
 		c.origin = max(c.origin, origin)
 	default:
-		if n.vsr.Serving() && n.Format() < wire.Format3 {
+		if n.vsr.Serving() && n.Format() < wire.Format3 && n.dateMayRaiseClock() {
 			origin = max(origin, n.clockOrigin(now)) // it has gone by the date until now
 		}
 		*c = clock{known: true, origin: origin, slewedAt: now}
@@ -57,7 +57,7 @@ func (n *Node) HearClock(count uint64) {
 // the outage may be one that waited in a socket, and then the date knows better.
 func (n *Node) checkClock() {
 	c := &n.clock
-	if c.known && !c.checked && n.vsr.Serving() && n.vsr.StartedCold() {
+	if c.known && !c.checked && n.vsr.Serving() && n.vsr.StartedCold() && n.dateMayRaiseClock() {
 		c.origin, c.checked = max(c.origin, n.dateOrigin(n.config.Elapsed())+n.loggedLead()), true
 	}
 }

@@ -65,6 +65,18 @@ func (n *Node) medianOrigin(now time.Duration) time.Duration {
 	return origins[(len(origins)-1)/2]
 }
 
+// dateMayRaiseClock reports whether this node's date may move the clock ahead, which nothing undoes.
+// A backup may have heard of few wall clocks, and only the median of all but one is safe from a minority.
+func (n *Node) dateMayRaiseClock() bool {
+	heard := 1
+	for _, c := range n.calendar.peers {
+		if c.known {
+			heard++
+		}
+	}
+	return n.term != nil || heard >= n.config.Replicas-1
+}
+
 func (n *Node) dateOrigin(now time.Duration) time.Duration {
 	if n.calendar.settled {
 		return n.calendar.origin

@@ -202,6 +202,32 @@ func TestCountThatWaitedLosesNoTimeAtAColdStart(t *testing.T) {
 	})
 }
 
+// Each of two replicas whose clocks are ahead hears only the other and the primary.
+func TestMinorityOfWallClocksDoesNotSetTheClockAtAColdStart(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.runFor(time.Second)
+		for _, m := range cast {
+			m.crash(true)
+		}
+		w.runFor(100 * ms)
+		for _, ahead := range cast[3:] {
+			ahead.wallError = year
+			for _, right := range []*machine{cast[0], cast[2]} {
+				w.network.cut[right.index][ahead.index] = true
+			}
+		}
+		for _, m := range cast {
+			m.start()
+			w.edges[0].dial(m.index)
+		}
+		w.settle()
+		w.runFor(time.Second)
+		gained := time.Duration(w.primary().node.Counted()) - epoch - w.now
+		w.expect(gained.Abs() < 5*ms, "the clock was right, and had not gained "+gained.String())
+		w.isolate()
+	})
+}
+
 // The wall clocks are corrected while the entry that follows their step is still on its way.
 func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
 	p := calmPlan()

@@ -307,6 +307,10 @@ var bugs = []bug{
 		"s.olderLent, s.currentLent = s.currentLent, 0", "s.currentLent = 0",
 	},
 	{
+		"two wrong wall clocks set the clock at a cold start", "internal/replica/date.go",
+		"heard >= n.config.Replicas-1", "heard > 0",
+	},
+	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
 		"need = r.cfg.Replicas - r.leftOut(e.invite)", "need = r.cfg.quorum()",
 	},
