@@ -303,7 +303,7 @@ func TestEveryBarrierPassesOnAFullDiskWhileThePrimaryLeads(t *testing.T) {
 	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
 		l.pass(TickInterval)
 	}
-	l.pass(time.Second)
+	l.pass(turnPause)
 	passedAt := func() wire.Commit {
 		id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
 		l.pass(200 * time.Millisecond)
