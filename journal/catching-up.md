@@ -36,3 +36,29 @@ In the worst run the machine was starved, the view changed, and [the capped repl
 - The new rule made ten of 600 simulator seeds hang, and the fault was older. A request counted as alive while its peer answered *any* request, so a lost one
   could wait for as long as new entries trickled in. Now only answers to earlier requests count.
 - A beat can overtake entries. On a narrow link a backup took queued entries for lost, and asked again. The primary's beat now says how long entries take.
+
+## A transfer that never ended
+
+A source keeps two checkpoints. If it wrote two more while a peer fetched one, the peer began again, and under steady load it did so for ever. In seed 70688339 at `3cbdfa0` a replica had applied nothing after two minutes.
+
+| option | why or why not |
+|---|---|
+| Keep a third file for the peer | The disk budget allows for two. Not built. |
+| Go on from the newer checkpoint | Its bytes differ throughout. |
+| **Put off the checkpoint that would delete it** (`a96d56b`) | The log is trimmed later meanwhile. The hold ends 1.5 s after the last chunk, and a short disk overrides it. |
+
+That seed passes from this commit on. At first the hold began only when a chunk of the *older* checkpoint was asked for. A source that owes a checkpoint as soon as it has written one begins it before that, and
+in a story with no pause between checkpoints the transfer had not ended after 20 s. Chunks of the current one now count too.
+
+## A transfer that dropped a committed entry
+
+A replica goes on acknowledging entries while it fetches a checkpoint. A change of view makes those unproved again, and installing the checkpoint dropped them. In seed 72962578 at `3cbdfa0` one of them was committed,
+so the cluster was a copy short. This was a real loss, which [the model](model-check.md#installing-a-checkpoint) shows too.
+
+| option | why or why not |
+|---|---|
+| Acknowledge nothing during a transfer | A quorum may need this replica, and entries from before the transfer have the same fault. Not built. |
+| End every transfer at a change of view | An empty replica would lose its work at each trial of another primary. Not built. |
+| **End it unless retention has released every unproved entry** (`10f34dc`) | It is the rule by which a transfer begins. |
+
+That commit alone mends the seed.

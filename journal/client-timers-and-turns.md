@@ -62,5 +62,9 @@ trip either way. Only `Register` holds a session with keep-alives.
   repeat. The first guess is now bounded by the wait for the greeting alone.
 - **A suspended device poisoned its own estimate.** The simulator put a gateway to sleep for an hour with
   a request out; it took that for a round trip and waited hours to retry. Samples over 15 s are ignored.
+- **A shorter freeze did the same.** One late answer could raise the estimate tenfold. A sample now counts for at most twice the timeout, so a link that has really slowed takes a few samples to learn
+  (`160ceee`; Python in `710f34b`).
+- **A hint was spread twice.** The edge spreads the hints of gateways that wait for a slot, and the Go client added up to half again. It now adds at most 0.5 s (`160ceee`).
+  The six seeds at `3cbdfa0` in which a gateway waited over 10 s all fail before that commit and pass with it. That is weak evidence, since any change to a timer changes the rest of a run.
 - **Silence is not death.** A failover must not make 300,000 gateways shake hands again, so a connection is
   given up only when the edge also ignores pings.

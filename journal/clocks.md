@@ -70,6 +70,19 @@ Since `0f57601f` a cold start takes the higher of the counts and the date plus t
 The clock then loses only the lesser of two things: what the best count lost on its way, and how far the date fell. If both happen at once, a write can still be late.
 
 The oracle now counts a replica that the others start without as down, since they cannot hear its count. That is an excuse, and no mending.
+At `0f57601` without the excuse, seed 70357008 passes and seed 72912654 still runs its write 0.2 s late.
+
+That seed is the known limit: nothing in reach has counted the outage, and the wall clocks were set back by less than it. The only remedy would be to count every such outage as a day, which ends every
+deadline from before it, though the wall clocks are nearly always right. We did not take it. The reference said that the clock outlasts any fault that leaves a node running, and now says that the node must be in reach.
+
+The date also hid two planted bugs in the edge's count, so the story of the frozen edge now sets the wall clocks back (`10aeef3`). It catches both again.
+
+## What the date's bound got wrong
+
+Every replica raised its count to its own date, and the highest count holds. But only the candidate must hear all replicas at a cold start. A backup that has heard two others takes the median of three, so in a story two wall clocks
+of five put the cluster's clock a year ahead, for good. A backup now uses its date in this way only once it has read all wall clocks but one.
+
+`0f57601` also mended the lead. The primary compared it with the last one applied, so a step that was undone while its entry was in flight was not taken back in time, and misdated records. It now compares it with the last one proposed.
 
 ## A hunt among cold starts
 

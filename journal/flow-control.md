@@ -32,3 +32,8 @@ The last change (`9100350`) was tried only in the simulator and [on one machine]
 ## A limit
 
 Holding bulk traffic delays it, and does not remove it. If gateways keep offering more than a backup can take, their backlog grows, and returns when the hold ends.
+
+## A wrong guess about the least grant
+
+The edges together are always [granted](one-controller.md) at least 32 KiB. Some of the simulator's clusters have a smaller pipeline, and we took that for a cause of slow gateways.
+Bounding the least grant by the pipeline (`710f34b`) raised the failures to about 15 in 100,000 seeds, from 15 in a million at `3cbdfa0`. It was undone in `071cebb`.

@@ -26,8 +26,25 @@ The reserve is used in steps, and only what moves the oldest position may use it
 
 A listener that blocks in `Commit` hears no further command. So on a full disk a commit that passes no record of its prefix succeeds without being stored. Its reader gets the same records from the older number.
 
+## Barriers without the log
+
+A reader needs a barrier before it is told "caught up" or "truncated", and readers are the remedy for a full disk. The primary cannot tell whom a barrier is for.
+
+| option | why or why not |
+|---|---|
+| Log one in 10 s for each edge | Built first, and kept for format 2. The reader that held the log waited 10 s for each, and left its edge after 4 s. |
+| A turn after 1 s for an edge whose reader has freed space | Built (`040c9f6`) and removed. That reader may need a barrier before it has anything to commit. |
+| Answer from a lease on leadership | It trusts clocks, which no other promise about reads does. Not built. |
+| **Answer once a quorum has followed a later beat** (`7a36dbd`) | Eight more bytes in a beat, no log, and a wait of up to two beats and a round trip. |
+
+[The argument](../docs/internals/replication.md#barriers-without-the-log) is the one for an acknowledgement, with a beat's number in place of an op. A replica of 0.2.0 names no beat, so the rule starts with format 3.
+We have no figure for this change alone: the slow readers among the 15 failing seeds at `3cbdfa0` already passed before it, since earlier fixes had changed their runs.
+
+Its first test, of a primary that is cut off, still passed when the beat's number was one too low. `vsr/beat_test.go` now fails for that, and for counting another view, a superseded run or a run that has yet to rejoin.
+The turns of format 2 had lost their test in that commit, and have it again.
+
 ## Wrong guesses
 
-- We first refused barriers altogether near the end of the reserve. The simulator found a reader that had nothing new to commit, and so never learnt that its position had been made anew. They now get one turn in ten seconds.
+- We first refused barriers altogether near the end of the reserve. The simulator found a reader that had nothing new to commit, and so never learnt that its position had been made anew.
 - We took a rebuilt replica's excess, 22 MiB under a budget of 16, for log that was trimmed late. Its log was within the budget. It had stored its history in files of four times the usual size, and recycled them for ever.
   With segments held to their size it peaks at 15 MiB.

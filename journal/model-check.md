@@ -65,9 +65,11 @@ Each of the old rules breaks the second property, at the size of the first row:
 | Take one because the next entry to prove is released, though later ones are retained | 79,363 |
 | Go on with a transfer through any change of view | 54,210 |
 
+The third is the rule that [`10f34dc` replaced](catching-up.md#a-transfer-that-dropped-a-committed-entry), so the simulator's finding was a real loss of a copy.
+
 We expected that installing a checkpoint from a later view would fail too. It did not with four entries, so it is not among the mistakes.
 
 ## What it does not show
 
 The bounds are small: with five replicas there is only one candidacy, and no transfer. All replicas share one retention floor, and
-none fetches the entries that it skipped. Nothing ties the model to the Go code but reading both.
+none fetches the entries that it skipped. [Barriers that beats confirm](full-disk.md#barriers-without-the-log) are not in it. Nothing ties the model to the Go code but reading both.

@@ -55,3 +55,6 @@ admission before it may vote, and that entry tells it the rest.
   was a restarted one that had never stood, so it never qualified, and the others lost for ever (3,764
   views in one seed). Now any replica may stand cold after 1.2 s without a primary, and only with the
   newest log.
+- A member that could stand waited its turn behind replicas that had yet to rejoin, once a cold start was possible too. Two members with older logs then always came first, and each waited out its
+  whole deadline for votes that could not be cast. Seed 73022737 at `3cbdfa0` reached view 55 in two minutes with no primary. Members now take turns among members, and await only members' votes (`7a31b2b`).
+  That commit alone mends the seed. Neither rule decides which votes count.
