@@ -68,6 +68,7 @@ type applicant struct {
 	closing                 int           // its closes that are on their way through the log
 	unprobed                bool          // the waiters' probe is yet to be sent
 	told                    bool          // and it has not asked again since
+	spared                  bool          // a credit is kept for it until due: see spare
 }
 
 func (a *applicant) waitsWith(nonce wire.Nonce) bool {
@@ -82,6 +83,7 @@ func (ad *admission) admit(now time.Duration, cmd *command) {
 		ad.forward(now, cmd)
 		return
 	}
+	ad.unspare(a)
 	if cmd.tenure != wire.Lease && len(a.waiters) == 0 && !cred.account.contested(now) {
 		ad.forward(now, cmd)
 		return
@@ -276,6 +278,7 @@ func (ad *admission) takeApplication(cred *credential) []*command {
 // withdrawFrom drops the waiting frames of a connection that has ended.
 func (ad *admission) withdrawFrom(conn *Conn) {
 	a := &conn.credential.applicant
+	ad.unspare(a)
 	a.waiters = ad.commands.discardFrom(conn, a.waiters)
 	if len(a.waiters) == 0 {
 		ad.takeApplication(conn.credential)
@@ -285,9 +288,12 @@ func (ad *admission) withdrawFrom(conn *Conn) {
 func (ad *admission) expire(now time.Duration, cred *credential) {
 	a := &cred.applicant
 	switch {
-	case len(a.waiters) == 0:
+	case len(a.waiters) == 0 && !a.spared:
 	case now < a.due:
 		ad.timers.wake(cred, a.due)
+	case a.spared:
+		ad.unspare(a)
+		ad.grant(now)
 	case a.told || a.answersOnce() || a.waiters[0].offered:
 		// One that offered to yield may be allowed to when it asks again.
 		ad.turnAway(cred, ad.hint(now, a))
@@ -337,6 +343,9 @@ func (ad *admission) registrationAnswered(now time.Duration, cmd *command, answe
 			ad.release(now, cred, false)
 		}
 	}
+	if answer.Result == wire.Stale && answer.Receipt.Through == 0 && cmd.credit {
+		ad.spare(now, cmd)
+	}
 	if answer.Result != wire.RetryLater {
 		return false
 	}
@@ -361,8 +370,27 @@ func (ad *admission) registrationAnswered(now time.Duration, cmd *command, answe
 		return false
 	}
 	cmd.credit, cmd.lostRaces = false, cmd.lostRaces+1
+	ad.unspare(a)
 	if ad.apply(now, cmd) {
 		ad.enqueue(cred)
 	}
 	return true
+}
+
+// spare keeps the credit of a registration that went stale as it waited, for the one that its client
+// will now make. If the slot went to another, the end of that session could make this one stale too.
+func (ad *admission) spare(now time.Duration, cmd *command) {
+	cred := cmd.conn.credential
+	if a := &cred.applicant; a.admitted == cmd.nonce && len(a.waiters) == 0 && !a.spared && !cmd.conn.closed {
+		a.spared, a.due = true, now+cmd.conn.terms.Patience
+		ad.inFlight++
+		ad.timers.wake(cred, a.due)
+	}
+}
+
+func (ad *admission) unspare(a *applicant) {
+	if a.spared {
+		a.spared = false
+		ad.inFlight--
+	}
 }

@@ -183,12 +183,36 @@ func TestOneThatWasStaleAtTheFrontIsToldToReturnSoon(t *testing.T) {
 	if got := g.answers(); got[len(got)-1].Result != wire.Stale {
 		t.Fatalf("at its turn it was told %+v", got[len(got)-1])
 	}
+	w.pass(StreamTerms.Patience)
 	w.registered("quicker")
 	g.redraw()
 	g.submit()
 	w.pass(StreamTerms.Patience + TickInterval)
-	if got := g.answers(); len(got) != 1 || got[0].Result != wire.RetryLater || got[0].RetryAfter > 250 {
+	if got := g.answers(); len(got) != 1 || got[0].Result != wire.RetryLater || got[0].RetryAfter > 500 {
 		t.Fatalf("after that it was told %+v", got)
+	}
+}
+
+func TestASlotWaitsBrieflyForOneThatWasStaleAtTheFront(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		w := withoutReceipts(t)
+		first, holder := w.gateway("first"), w.registered("holder")
+		first.submit()
+		holder.close()
+		w.settle()
+		first.expect("stale")
+		second := w.gateway("second")
+		second.submit()
+		w.pass(100 * time.Millisecond)
+		second.expect("")
+		winner := second
+		if returns {
+			winner = first
+			first.redraw()
+			first.submit()
+		}
+		w.pass(StreamTerms.Patience - 100*time.Millisecond)
+		winner.expect("registered")
 	}
 }
 
