@@ -194,3 +194,25 @@ func TestSuspensionIsNotTakenForARoundTrip(t *testing.T) {
 	w.run(time.Second)
 	d.wantOutcomes(Acknowledged, Acknowledged)
 }
+
+// To its gateway, a handshake that spans a suspension seems to be on a slow link.
+func TestASlowHandshakeAloneDoesNotDelayRepeatsForLong(t *testing.T) {
+	for _, tickets := range []bool{false, true} {
+		w := newWorld(t, 1, nil)
+		w.tickets = tickets
+		d := w.device("gw", 20*time.Millisecond)
+		w.edges[0].delay = 3 * time.Second
+		d.linkUp()
+		w.run(7 * time.Second) // the greeting is on its way
+		w.edges[0].delay = 0
+		for !d.core.Connected() {
+			w.run(10 * time.Millisecond)
+		}
+		w.run(100 * time.Millisecond)
+		d.out.loss = 1
+		d.write("lost once")
+		d.out.loss = 0
+		w.run(3500 * time.Millisecond)
+		d.wantOutcomes(Acknowledged)
+	}
+}

@@ -92,6 +92,7 @@ func (r *Router) SetTicket(now time.Duration, t Ticket) {
 		// A hint has shown that datagrams get through. Without a ticket, nothing has.
 		d.blocked = (d.blocked || !r.hasTicket()) && !d.hinted
 		d.ticketAt, d.hinted = now, false
+		r.pace.bound(now - r.stream.since)
 	}
 	d.ticket, d.probes, d.probeAt = t, 0, now
 	// An edge whose tickets are soon due for renewal is not asked without pause.

@@ -38,3 +38,14 @@ func TestAHintEndsTheBeliefThatAWindowIsHeld(t *testing.T) {
 		t.Fatalf("the window waits %v for its repeat", wait)
 	}
 }
+
+func TestAQuickTicketCorrectsASlowHandshake(t *testing.T) {
+	r := new(Router)
+	r.Init(1, true, Memory{}, func() uint64 { return 0 })
+	r.Link(0)
+	r.Greeted(9*time.Second, 0, true)
+	r.SetTicket(9050*time.Millisecond, Ticket{Renew: time.Hour, End: time.Hour})
+	if r.Trip() != 50*time.Millisecond {
+		t.Fatalf("the round trip is taken to be %v", r.Trip())
+	}
+}

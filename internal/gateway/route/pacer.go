@@ -43,6 +43,16 @@ func (p *pacer) guess(trip time.Duration) {
 	}
 }
 
+// doubtful reports that only a guess says that the link is slow. The device may have slept during that handshake.
+func (p *pacer) doubtful() bool { return !p.measured && p.mean > slowTrip }
+
+// bound takes a time within which a round trip has been made.
+func (p *pacer) bound(trip time.Duration) {
+	if p.doubtful() && trip < p.mean {
+		p.mean, p.deviation = max(trip, 1), trip/2
+	}
+}
+
 func (p *pacer) sample(trip time.Duration) {
 	if trip > maxTrip {
 		return

@@ -78,6 +78,7 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	}
 	s.quietSince, s.waiting, s.pings = now, false, 0
 	r.edges.answered(s.edge)
+	r.pace.bound(now - s.since)
 	if reply == Answer {
 		d.failures = 0
 	}
@@ -100,6 +101,7 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	}
 	// A ping leaves out the time to commit, so it is news only if it is slow.
 	s.pingTrip = now - sentAt
+	r.pace.bound(s.pingTrip)
 	if s.pingTrip > r.pace.mean && sentAt > s.uploadedAt {
 		r.pace.sample(s.pingTrip)
 	}
@@ -169,6 +171,8 @@ func (r *Router) pingAt() time.Duration {
 		return Never
 	case !s.expecting():
 		return s.quietSince + IdlePing
+	case r.pace.doubtful() && !s.uploading():
+		return max(s.quietSince, s.lastPing) + min(base, maxBackedOff)
 	case s.pings == 0:
 		return s.quietSince + base + time.Duration(r.need.Bytes)*byteTime
 	}
