@@ -19,7 +19,10 @@ The cluster stores how much of the register it has been told of, as a size and a
 or restored cluster is told again, and a second copy of the folder is noticed. Each gateway's newest certificate wins, so pieces may be late or repeated.
 `credential issue` tells at once, every other command that reaches the cluster tells afterwards, and a primary that runs inside the folder tells by itself.
 
-What is left open: on separate machines, a gateway that was issued while the cluster was out of reach is not held for until the next such command. `issue` says so.
+On separate machines, a gateway that is issued while the cluster is out of reach is not held for until the next such command. At first `issue` only warned of that, and a test as a user then lost a command.
+No cluster can know of a certificate that it was never told of, so the only sound rule is to refuse. Refusing always would break every script that issues a fleet between `init` and the first start.
+So `issue` refuses once a command from the folder has found the cluster running, unless it is given `--offline`.
+What is left open: a folder that never reaches its cluster gets only the warning, and the credentials of 0.2.0 are held for only from the first command after the upgrade.
 
 A hold is a count for each prefix, not a position. A prefix that 300,000 gateways share then costs the sweep one lookup.
 The price is that a gateway which may follow a prefix, and never keeps a position on it, holds it until a limit, a revocation or a new certificate.

@@ -71,6 +71,30 @@ func TestIssuingAFollowerWarnsOnlyIfTheClusterCannotBeTold(t *testing.T) {
 	c.must(mentions(issue("untold"), []string{"could not be told", "can be deleted", "harrowgate status"}))
 }
 
+func TestAFollowerIsNotIssuedBehindTheBackOfAClusterThatHasRun(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	far, file := c.Config, filepath.Join(t.TempDir(), "gateway.pem")
+	far.Dir = t.TempDir()
+	c.must(os.CopyFS(filepath.Join(far.Dir, "authority"), os.DirFS(filepath.Join(c.Dir, "authority"))), far.Save())
+	run := func(args string) (string, error) {
+		out, err := exec.CommandContext(c.ctx(), c.folderArgs("status")[0], append(strings.Fields(args), "--dir", far.Dir)...).CombinedOutput()
+		return string(out), err
+	}
+	_, err := run("status --wait")
+	c.must(err, c.EachReplica((*local.Replica).Kill))
+
+	issue := "credential issue gw --role gateway --topics reports/ --follow commands/gw/ --out " + file
+	out, err := run(issue)
+	if _, missing := os.Stat(file); err == nil || missing == nil {
+		t.Fatalf("it was issued: %s", out)
+	}
+	c.must(mentions(out, []string{"nothing was issued", "--offline"}))
+	out, err = run(issue + " --offline")
+	c.must(err, mentions(out, []string{"could not be told"}))
+	_, err = run(issue) // a rotation asks for no new hold
+	c.must(err)
+}
+
 func TestConsumersGoOnAfterADiscard(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)

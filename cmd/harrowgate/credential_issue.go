@@ -31,6 +31,7 @@ type issuer struct {
 	rights    *rights
 	out       string
 	readmit   bool
+	offline   bool
 	requests  string
 	keys      map[string]crypto.PublicKey // by name, from those requests
 }
@@ -49,6 +50,7 @@ lifetime stay as they were, unless given. The cluster need not be running.
 
 The cluster holds the records of a --follow prefix until that gateway has read
 them under a named position, is revoked, or is issued again without the prefix.
+So a new prefix is refused while a cluster that has run cannot be reached.
 
 For a device whose key never leaves it, give its certificate signing request with
 --csr. Only its key is used, and the file that is written has no private key.`,
@@ -62,6 +64,7 @@ For a device whose key never leaves it, give its certificate signing request wit
 	cmd.Flags().StringVar(&is.out, "out", "", "the file to write or, with --list, a new folder")
 	cmd.Flags().StringVar(&is.requests, "csr", "", "certify the key in this signing request `file` or, with --list, in NAME.csr in this folder")
 	cmd.Flags().BoolVar(&is.readmit, "readmit", false, "with --list, also issue names that have been revoked")
+	cmd.Flags().BoolVar(&is.offline, "offline", false, "with --follow, issue though the cluster cannot be told")
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
 		if err := is.rights.check(); err != nil {
 			return err
@@ -85,10 +88,10 @@ For a device whose key never leaves it, give its certificate signing request wit
 		} else {
 			err = is.issueAll(ctx, list)
 		}
-		if err == nil && is.rights.affectsFollowing {
-			warnOfFollowers(cmd.ErrOrStderr(), op.tellFollowers(ctx))
+		if err != nil {
+			return err
 		}
-		return err
+		return is.tell(ctx, cmd.ErrOrStderr())
 	})
 }
 
@@ -155,6 +158,9 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 		return err
 	}
 	grants, _, err := is.rights.grants(ctx, is.operator, list, replaced)
+	if err == nil {
+		err = is.checkTellable(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -210,6 +216,9 @@ func fileName(name string) string {
 
 func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	grants, rotated, err := is.rights.grants(ctx, is.operator, list, nil)
+	if err == nil {
+		err = is.checkTellable(ctx)
+	}
 	if err != nil {
 		return err
 	}

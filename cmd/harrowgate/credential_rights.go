@@ -32,6 +32,7 @@ type rights struct {
 	lifetime  config.Duration
 
 	affectsFollowing bool // some grant has prefixes to follow, or the one before it had
+	addsFollowing    bool // some grant follows what the one before it did not
 }
 
 func newRights(flags *pflag.FlagSet) *rights {
@@ -100,6 +101,7 @@ func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, r
 			return nil, 0, err
 		}
 		r.affectsFollowing = r.affectsFollowing || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
+		r.addsFollowing = r.addsFollowing || len(g.Follow) > 0 && (last == nil || !slices.Equal(last.Follow, g.Follow))
 		grants = append(grants, g)
 	}
 	switch {

@@ -24,6 +24,44 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 	return client.TellFollowers(ctx, op.cluster)
 }
 
+// mustTell reports whether these credentials are unsafe to use until the cluster has been told of them.
+func (is *issuer) mustTell() bool {
+	return is.rights.addsFollowing && !is.offline && is.cluster.MustBeTold()
+}
+
+// checkTellable refuses, before anything is written, to issue followers that the cluster would not know.
+func (is *issuer) checkTellable(ctx context.Context) error {
+	if !is.mustTell() {
+		return nil
+	}
+	client, err := admin.Open(is.cluster)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if _, err := client.Primary(ctx); err != nil {
+		return fmt.Errorf("nothing was issued, because the cluster must be told to hold records for --follow, and cannot be reached (%w). "+
+			"Try again when it can. Or add --offline, and run \"harrowgate status\" from this folder before you send any command", err)
+	}
+	return nil
+}
+
+// tell follows the issuing.
+func (is *issuer) tell(ctx context.Context, stderr io.Writer) error {
+	if !is.rights.affectsFollowing {
+		return nil
+	}
+	err := is.tellFollowers(ctx)
+	if err != nil && is.mustTell() {
+		return fmt.Errorf("the credentials were written, but the cluster could not be told to hold records for them (%w). "+
+			"Run \"harrowgate status --wait\" from this folder before you send any command", err)
+	}
+	warnOfFollowers(stderr, err)
+	return nil
+}
+
 // catchUpFollowers is tellFollowers for a command with other work, which has said
 // so itself if the cluster is down.
 func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer) {

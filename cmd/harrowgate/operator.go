@@ -64,7 +64,11 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		}
 		defer op.groups.Close()
 		defer op.catchUpFollowers(ctx, cmd.ErrOrStderr())
-		return run(ctx, op, args)
+		err := run(ctx, op, args)
+		if err == nil {
+			_ = op.cluster.NoteStarted() // a folder that cannot be written cannot issue credentials either
+		}
+		return err
 	})
 }
 
