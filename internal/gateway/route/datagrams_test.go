@@ -49,3 +49,14 @@ func TestAQuickTicketCorrectsASlowHandshake(t *testing.T) {
 		t.Fatalf("the round trip is taken to be %v", r.Trip())
 	}
 }
+
+func TestTheWaitAfterRefusalsLeavesRoomForItsJitter(t *testing.T) {
+	r := heldRouter()
+	var wait time.Duration
+	for range maxRefusedSteps {
+		wait = r.Refused(0)
+	}
+	if most := wait + wait/2; most < 4*time.Second || most > 5*time.Second {
+		t.Fatalf("a gateway may wait %v", most)
+	}
+}
