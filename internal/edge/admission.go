@@ -34,6 +34,7 @@ type admission struct {
 	queue    credentialHeap // by when each began to wait
 	latest   time.Duration  // the last place given out; no two are equal
 	inFlight int            // registrations that hold a credit
+	spared   int            // credits of those that are kept for a registration to come
 	// credits and priorityCredits are the primary's latest, less the slots taken
 	// since; or 0 once the table has turned out to be fuller than they said.
 	credits, priorityCredits int
@@ -84,7 +85,7 @@ func (ad *admission) admit(now time.Duration, cmd *command) {
 		return
 	}
 	ad.unspare(a)
-	if cmd.tenure != wire.Lease && len(a.waiters) == 0 && !cred.account.contested(now) {
+	if cmd.tenure != wire.Lease && len(a.waiters) == 0 && !ad.yieldersWait() && !cred.account.contested(now) {
 		ad.forward(now, cmd)
 		return
 	}
@@ -100,6 +101,13 @@ func (ad *admission) admit(now time.Duration, cmd *command) {
 		a.unprobed = true
 		ad.probeApplication(now, cred)
 	}
+}
+
+// yieldersWait reports that the table has lately let nobody yield. A registration that
+// went straight to the log would then take the next free slot from those who wait.
+func (ad *admission) yieldersWait() bool {
+	first := ad.queue.first()
+	return ad.spared > 0 || first != nil && first.applicant.waiters[0].offered
 }
 
 // probeApplication waits for the credential's closes to be applied. Before that
@@ -383,14 +391,13 @@ func (ad *admission) spare(now time.Duration, cmd *command) {
 	cred := cmd.conn.credential
 	if a := &cred.applicant; a.admitted == cmd.nonce && len(a.waiters) == 0 && !a.spared && !cmd.conn.closed {
 		a.spared, a.due = true, now+cmd.conn.terms.Patience
-		ad.inFlight++
+		ad.inFlight, ad.spared = ad.inFlight+1, ad.spared+1
 		ad.timers.wake(cred, a.due)
 	}
 }
 
 func (ad *admission) unspare(a *applicant) {
 	if a.spared {
-		a.spared = false
-		ad.inFlight--
+		a.spared, ad.inFlight, ad.spared = false, ad.inFlight-1, ad.spared-1
 	}
 }

@@ -159,11 +159,16 @@ func withoutReceipts(t *testing.T) *world {
 	return w
 }
 
+// offer sends a registration that is willing to yield.
+func (c *client) offer() {
+	c.send((&wire.Submit{Nonce: c.nonce, Since: c.since, Window: 1, Tenure: wire.Yield}).Append(nil))
+}
+
 func TestOneThatMayNotYieldIsToldThatItWaitsForASlot(t *testing.T) {
 	w := withoutReceipts(t)
 	w.registered("holder")
 	g := w.gateway("g")
-	g.send((&wire.Submit{Nonce: g.nonce, Since: g.since, Window: 1, Tenure: wire.Yield}).Append(nil))
+	g.offer()
 	w.pass(StreamTerms.Patience + 2*TickInterval)
 	if got := g.answers(); len(got) != 1 || got[0].Result != wire.RetryLater || !got[0].Pressure {
 		t.Fatalf("it was told %+v", got)
@@ -214,6 +219,18 @@ func TestASlotWaitsBrieflyForOneThatWasStaleAtTheFront(t *testing.T) {
 		w.pass(StreamTerms.Patience - 100*time.Millisecond)
 		winner.expect("registered")
 	}
+}
+
+func TestWhileNobodyMayYieldAnOfferToDoesNotPassTheQueue(t *testing.T) {
+	w := withoutReceipts(t)
+	holder, first, later := w.registered("holder"), w.gateway("first"), w.gateway("later")
+	first.offer()
+	w.settle()
+	holder.close()
+	later.offer()
+	w.settle()
+	first.expect("registered")
+	later.expect("")
 }
 
 func TestAFullQueueAnswersAtOnce(t *testing.T) {
