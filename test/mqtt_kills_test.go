@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -27,7 +28,7 @@ import (
 var (
 	mqttClients = flag.Int("mqtt-clients", 12, "how many Paho clients publish through the kills")
 	mqttKills   = flag.Int("mqtt-kills", 6, "how often an edge or the primary is killed under them")
-	mqttRecord  = flag.String("mqtt-record", "", "a folder in which to keep the logs of the Paho clients for C, and the records")
+	mqttRecord  = flag.String("mqtt-record", "", "a folder in which to keep the logs of the Paho clients, the kills and the records")
 )
 
 // A pahoFleet is one program of Paho clients. In Python, select takes fewer than 1,024 files, and each client has three.
@@ -48,20 +49,22 @@ func TestPahoClientsStoreEachMessageOnceThroughKills(t *testing.T) {
 		if out, err := exec.Command("cc", "-o", program, "testdata/paho_fleet.c", "-lpaho-mqtt3cs").CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
-		publishThroughKills(t, cmp.Or(*mqttRecord, t.TempDir()), program)
+		publishThroughKills(t, program)
 	})
 	t.Run("Python", func(t *testing.T) {
 		python := pahoInterpreter()
 		if _, err := exec.LookPath(python); err != nil {
 			t.Skip("Paho for Python is not installed; .ci/run installs it")
 		}
-		publishThroughKills(t, t.TempDir(), python, "testdata/paho_fleet.py")
+		publishThroughKills(t, python, "testdata/paho_fleet.py")
 	})
 }
 
-// publishThroughKills leaves the kills and the records in dir, beside the clients' files.
-func publishThroughKills(t *testing.T, dir, program string, args ...string) {
+// publishThroughKills leaves the kills and all the records in a folder, beside the clients' files.
+func publishThroughKills(t *testing.T, program string, args ...string) {
+	dir := filepath.Join(cmp.Or(*mqttRecord, t.TempDir()), path.Base(t.Name()))
 	c := start(t, local.Options{Edges: 3})
+	c.must(os.MkdirAll(dir, 0o700))
 	var kills, records bytes.Buffer
 	defer func() {
 		c.must(os.WriteFile(filepath.Join(dir, "kills.txt"), kills.Bytes(), 0o600), os.WriteFile(filepath.Join(dir, "records.txt"), records.Bytes(), 0o600))
@@ -112,15 +115,16 @@ func publishThroughKills(t *testing.T, dir, program string, args ...string) {
 		stuck()
 		c.must(f.cmd.Wait())
 	}
-	stored, consumer := map[string]int{}, c.consumer(client.ConsumerConfig{Prefix: "fleet/"})
+	stored, wrong, consumer := map[string]int{}, map[string]bool{}, c.consumer(client.ConsumerConfig{Prefix: "fleet/"})
 	for batch := (client.Batch{}); !batch.CaughtUp; {
 		var err error
 		batch, err = consumer.Next(c.ctx())
 		c.must(err)
 		for _, r := range batch.Records {
 			fmt.Fprintln(&records, r.Commit, r.Credential, r.Topic, string(r.Payload))
-			if want := strconv.Itoa(stored[r.Credential] / 4); string(r.Payload) != want {
-				t.Fatalf("message %d of %s is %q, not %q", stored[r.Credential], r.Credential, r.Payload, want)
+			if want := strconv.Itoa(stored[r.Credential] / 4); string(r.Payload) != want && !wrong[r.Credential] {
+				wrong[r.Credential] = true
+				t.Errorf("message %d of %s is %q, not %q", stored[r.Credential], r.Credential, r.Payload, want)
 			}
 			stored[r.Credential]++
 		}

@@ -1,7 +1,7 @@
 """Paho clients that publish at QoS 2 until standard input ends, and then print how much each has.
 
 Arguments: the edges as host:port,host:port, and then one credential file for each client.
-Each payload is a number, which rises after every fourth message.
+Each payload is a number, which rises after every fourth message. Each client logs as those of paho_fleet.c do.
 """
 
 import random
@@ -34,16 +34,21 @@ class Device(threading.Thread):
         self.edges, self.stop = edges, stop
         self.published = self.finished = self.connections = 0
         self.online, self.due = False, 0.0
+        self.log, self.lines = pem.with_suffix(".log"), list[str]()
+        self.numbers: dict[int, int] = {}  # by packet id
         self.client = Client("device", clean_session=False)
         self.client.tls_set(str(pem), str(pem))
         self.client.on_connect, self.client.on_publish = self.connected, self.completed
 
     def connected(self, _client: object, _data: object, _flags: object, code: int) -> None:
         self.online = code == 0
-        self.connections += self.online
+        if self.online:
+            self.connections += 1
+            self.lines.append("connected\n")
 
-    def completed(self, *_: object) -> None:
+    def completed(self, _client: object, _data: object, packet_id: int) -> None:
         self.finished += 1
+        self.lines.append(f"completed {self.numbers.pop(packet_id)}\n")
 
     def run(self) -> None:
         while not self.stop.is_set() or self.finished < self.published:
@@ -54,11 +59,15 @@ class Device(threading.Thread):
                     self.publish()
             except OSError:  # Paho lets some errors of TLS through
                 self.reconnect()
+        self.log.write_text("".join(self.lines))
 
     def publish(self) -> None:
         self.due = time.monotonic() + random.uniform(0, 2)
         for _ in range(min(random.randint(1, 6), WINDOW - self.published + self.finished)):
             payload = str(self.published // 4)
+            packet_id = self.published % 65535 + 1
+            self.numbers[packet_id] = self.published
+            self.lines.append(f"sent {self.published} {packet_id} {payload}\n")
             self.published += 1  # Paho keeps the message even if sending it fails
             if self.client.publish(f"fleet/{self.name}", payload, qos=2).rc != mqtt.MQTT_ERR_SUCCESS:
                 return
