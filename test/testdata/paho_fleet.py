@@ -16,7 +16,7 @@ WINDOW = 20  # Paho's own limit on messages in flight
 
 
 class Client(mqtt.Client):
-    """Paho 1.6.1 forgets that it has sent a PUBREL if it needs two tries to reconnect, and publishes the message again.
+    """Paho forgets that it has sent a PUBREL if it needs two tries to reconnect, and publishes the message again.
 
     The standard forbids that, and requires a server to take it for a new message.
     """
@@ -36,7 +36,7 @@ class Device(threading.Thread):
         self.online, self.due = False, 0.0
         self.log, self.lines = pem.with_suffix(".log"), list[str]()
         self.numbers: dict[int, int] = {}  # by packet id
-        self.client = Client("device", clean_session=False)
+        self.client = Client(client_id="device", clean_session=False)
         self.client.tls_set(str(pem), str(pem))
         self.client.on_connect, self.client.on_publish = self.connected, self.completed
 
