@@ -22,9 +22,10 @@ class Client(mqtt.Client):
     """
 
     def reconnect(self) -> int:
-        for message in self._out_messages.values():
-            if message.state == mqtt.mqtt_ms_resend_pubrel:
-                message.state = mqtt.mqtt_ms_wait_for_pubcomp
+        with self._out_message_mutex:
+            for message in self._out_messages.values():
+                if message.state == mqtt.mqtt_ms_resend_pubrel:
+                    message.state = mqtt.mqtt_ms_wait_for_pubcomp
         return super().reconnect()
 
 
