@@ -22,12 +22,15 @@ func (n *Node) sendGrant(e *Edge) {
 	if t == nil || e.share == nil || e.speaks < wire.Format3 {
 		return
 	}
-	m := wire.Grant{Bytes: uint32(t.grants.Bytes(e.share)), Pace: uint32(t.grants.Pace().Microseconds())}
+	m := wire.Grant{Bytes: uint32(t.grants.Bytes(e.share)), Pace: uint32(t.grants.Pace(n.sharing).Microseconds())}
 	if m.Bytes != 0 && m != e.granted {
 		e.granted = m
 		e.send(m.Append(make([]byte, 0, wire.HeaderSize+8)))
 	}
 }
+
+// ShareMachines takes an edge's word on how many groups share this group's machines.
+func (n *Node) ShareMachines(groups int) { n.sharing = groups }
 
 // waiting returns how long writes have queued for this primary, at the edges or in its
 // pipeline. It is 0 when they wait for something else.

@@ -98,6 +98,7 @@ type Node struct {
 	view     vsr.View
 	term     *term // nil unless this node is the primary
 	edges    edges
+	sharing  int // see wire.Sharing; 0 until an edge has said
 	formats  formats
 	clock    clock
 	calendar calendar

@@ -13,6 +13,7 @@ type proposal struct {
 	buf     []byte // room for the header, then the commands; nil once proposed
 	numbers int
 	begun   time.Duration // when its first command came
+	paused  time.Duration // how much of its wait was a pause, which is no sign of a queue
 	senders []sender
 	parts   []broker.Part // one for each sender
 }
@@ -57,7 +58,7 @@ func (n *Node) deliver(p *proposal) {
 		for _, s := range p.senders {
 			s.batch.Leave(now)
 		}
-		t.grants.Passed(now, now-p.begun)
+		t.grants.Passed(now, now-p.begun-p.paused)
 	}
 	for i, s := range p.senders {
 		switch {

@@ -48,6 +48,7 @@ type term struct {
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
+	joined              bool          // the last one with commands had them from several batches
 }
 
 // followView begins and ends terms.
@@ -140,6 +141,7 @@ func (n *Node) propose() {
 		}
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
 		t.dequeued(p)
+		p.paused, t.joined = min(now-p.begun, n.pause()), len(p.senders) > 1
 		n.seal(p, now)
 	}
 	if (n.wantsIdleEntry(now) || n.leadIsWrong()) && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
@@ -152,7 +154,20 @@ func (n *Node) propose() {
 // Where commits are quick that would be much of a write's wait, so it never waits for over half of one.
 func (n *Node) ripe(now time.Duration) bool {
 	t := n.term
-	return len(t.queue) > 1 || n.vsr.InFlight() == 0 || now-t.proposed > min(t.grants.Pace(), n.vsr.Quickest()/2)
+	since := now - t.proposed
+	paced := n.vsr.InFlight() == 0 || since > min(t.grants.Pace(n.sharing), n.vsr.Quickest()/2)
+	return len(t.queue) > 1 || paced && since >= n.pause()
+}
+
+// pause returns the least time between entries that are not full. A group that is alone may as well use
+// the time in which its pipeline is empty, but on a shared machine that time is the other groups'.
+// A writer whose batches come one at a time has no company to wait for, and meets no pause.
+// There is no timer for it: it ends at the next event or tick.
+func (n *Node) pause() time.Duration {
+	if n.sharing <= 1 || !n.term.joined {
+		return 0
+	}
+	return min(n.term.grants.Pace(n.sharing), grant.Slack)
 }
 
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.

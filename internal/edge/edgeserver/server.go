@@ -204,6 +204,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 
 	s := &server{config: cfg}
 	var hubs []*hub.Hub
+	var hosts links.Hosts
 	for index := range cfg.GroupCount() {
 		group, addresses := cfg.Group(index)
 		log := options.Logger
@@ -217,7 +218,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		if err != nil {
 			return nil, err
 		}
-		l := links.New(h, book, cfg.Credential, options.Dial)
+		l := links.New(h, book, &hosts, cfg.Credential, options.Dial)
 		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)

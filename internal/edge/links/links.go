@@ -45,6 +45,7 @@ type Links struct {
 
 	hub      *hub.Hub
 	book     *config.Book
+	hosts    *Hosts
 	tls      *tls.Config
 	dial     Dialer
 	failures []atomic.Int64 // of dials, by replica
@@ -64,11 +65,12 @@ type Keys interface {
 // A Dialer is like net.Dialer's DialContext.
 type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
-// New returns links to the replicas of a book. Nothing is dialled yet.
-func New(h *hub.Hub, book *config.Book, credential *pki.Credential, dial Dialer) *Links {
+// New returns links to the replicas of a book, which it adds to hosts. Nothing is dialled yet.
+func New(h *hub.Hub, book *config.Book, hosts *Hosts, credential *pki.Credential, dial Dialer) *Links {
+	hosts.add(book)
 	settings := credential.GroupTLS(h.Core.Group())
 	settings.DynamicRecordSizingDisabled, settings.Time = true, h.CertificateTime
-	return &Links{hub: h, book: book, tls: settings, dial: dial, failures: make([]atomic.Int64, book.Len())}
+	return &Links{hub: h, book: book, hosts: hosts, tls: settings, dial: dial, failures: make([]atomic.Int64, book.Len())}
 }
 
 // Count returns the number of replicas.
@@ -231,6 +233,7 @@ func (l *link) read(conn *tls.Conn) error {
 func (l *link) learn(book []byte) {
 	moved, err := l.book.Learn(book)
 	for _, index := range moved {
+		l.hosts.moved()
 		l.hub.Log.Info("a replica has moved", "replica", index, "address", l.book.Residence(index).Link)
 	}
 	if err != nil {
@@ -238,8 +241,11 @@ func (l *link) learn(book []byte) {
 	}
 }
 
-// appendPing also tells the replica which revocations it need not send.
+// appendPing also tells the replica which revocations it need not send, and how many groups share its group's machines.
 func (l *link) appendPing(frames []byte) []byte {
+	if l.hub.Core.Group().Several() {
+		frames = (&wire.Sharing{Groups: uint8(l.hosts.groupsBeside(l.book))}).Append(frames)
+	}
 	now := l.hub.Lock()
 	defer l.hub.Unlock()
 	frames = l.hub.Core.Uplink.AppendClock(now, frames)

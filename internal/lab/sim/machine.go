@@ -109,6 +109,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	watched := &watchedDisk{Store: disk, m: m}
 	config.Truncating = watched.noteTruncating
 	m.node = replica.New(config, m, watched, found)
+	m.node.ShareMachines(p.Group.Count)
 	m.serveMovers(disk)
 	last := ""
 	m.every(20*ms, func() {

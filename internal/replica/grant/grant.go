@@ -220,8 +220,11 @@ func (c *Controller) Bytes(s *Share) int {
 
 // Pace returns how long each edge should leave between small batches. Dozens of edges that
 // sent whatever they had at once would slow the primary with packets more than with writes.
-func (c *Controller) Pace() time.Duration {
-	return min(time.Duration(len(c.shares))*batchEvery, c.wanted()/4)
+// Where several groups share a machine, each takes its part of the batches that one group may have.
+// That never lengthens the pace beyond Slack.
+func (c *Controller) Pace(groups int) time.Duration {
+	alone := min(time.Duration(len(c.shares))*batchEvery, c.wanted()/4)
+	return max(alone, min(time.Duration(groups)*alone, Slack))
 }
 
 // Waiting returns how long writes have been waiting at the median edge of those that are sending.

@@ -226,12 +226,22 @@ func TestAGrantDoesNotOutgrowAThinLink(t *testing.T) {
 func TestPaceKeepsThePrimarysPacketsLevelAsEdgesAreAdded(t *testing.T) {
 	for _, edges := range []int{5, 10} {
 		m := newModel(100e6, 2*ms, make([]float64, edges)...)
-		if batches := float64(edges) / m.Pace().Seconds(); batches > 6000 {
+		if batches := float64(edges) / m.Pace(1).Seconds(); batches > 6000 {
 			t.Errorf("%d edges may send %.0f batches a second", edges, batches)
 		}
 	}
-	if pace := newModel(100e6, 2*ms, make([]float64, 500)...).Pace(); pace > Slack/2 {
+	if pace := newModel(100e6, 2*ms, make([]float64, 500)...).Pace(1); pace > Slack/2 {
 		t.Errorf("500 edges wait %v between batches", pace)
+	}
+}
+
+func TestGroupsOnOneMachineTakeAsManyBatchesAsOne(t *testing.T) {
+	m := newModel(100e6, 2*ms, make([]float64, 10)...)
+	if alone, shared := m.Pace(1), m.Pace(4); shared != 4*alone {
+		t.Errorf("one group has a pace of %v, and each of four %v", alone, shared)
+	}
+	if pace := m.Pace(64); pace != Slack {
+		t.Errorf("each of 64 groups has a pace of %v", pace)
 	}
 }
 

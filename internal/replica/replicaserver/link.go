@@ -83,6 +83,13 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			}
 			continue
 		}
+		if frame.Type() == wire.TypeSharing {
+			var sharing wire.Sharing
+			if err = sharing.Decode(frame.Body()); err == nil {
+				s.enter(func() { s.node.ShareMachines(int(sharing.Groups)) })
+			}
+			continue
+		}
 		if frame.Type() == wire.TypeClock {
 			err = s.hearClock(frame)
 			continue
