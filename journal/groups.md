@@ -73,8 +73,55 @@ and each goes to five replicas. That allows 25,000 packets a second for one grou
 At the 70 µs that a packet cost on the separate machines, the 129,000 more that we counted would take nine cores.
 
 A pace four times as long removed a third of the packets, which is half of the excess, but only 4% of the replicas' processor time. Rarer state frames gained nothing that we could measure: there are only 12,000 a second here.
-Neither change was kept, and each is one line. The longer pace also applies to groups that have machines of their own, and its cost at low load was not measured. A primary would have to know how many groups share its machines.
-Checkpoints and trials of another primary were not examined.
+
+## A pace for shared machines
+
+The longer pace gained so little because it reached only the batches. **A primary made an entry whenever its pipeline was empty**, and otherwise after half of a commit, whatever the pace.
+Each entry costs every replica a sync and several packets. So each group made entries as fast as the machines allowed, and took that time from the others.
+
+The options below were run in turn on eight cores of a busy machine, which the replicas, the edges and the drill all shared. Unless a row says otherwise, there were six edges, three replicas in each group,
+and 480 gateways on ideal links. A drill lasted 9 s, and the counts cover 4 s of it. Latencies include the drill's own lateness. Each cell is the range of three runs, or of four at 8,000 writes/s.
+
+| option, for four groups | writes/s | thousand TCP packets/s | replicas' cores | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| no change | 8,000 | 46-58 | 3.2-4.2 | 7-16 | 39-79 |
+| A: four times the pace and the wait between entries, but an empty pipeline never waits | | 43-53 | 3.2-4.2 | 10-17 | 74-101 |
+| **B: four times the pace, which entries keep even in an empty pipeline** | | 36-38 | 2.7-3.4 | 9-14 | 26-130 |
+| C: as A, but no longer than commits are delayed | | 39-54 | 3.5-4.1 | 7-18 | 33-101 |
+| D: as B, but no longer than twice that delay | | 38-47 | 2.7-3.9 | 8-17 | 38-119 |
+| no change | 16,000 | 39-44 | 4.0-4.2 | 48-70 | 203-471 |
+| **B** | | 35-37 | 3.5-3.6 | 24-26 | 96-141 |
+| E: as B, but no longer than four times the delay of a whole trip | | 35-37 | 3.5-3.7 | 27-31 | 81-114 |
+| F: as E, ignoring the first 3 ms of delay | | 41-43 | 3.9 | 39-44 | 143-422 |
+
+A pace that follows the delay needs no knowledge of machines, but a shortage of processor time hardly shows in the primary's trips. E reacts to any delay at all, so it would also hold back a group on machines of its own.
+F would spare that group, and lost most of the gain.
+
+So B was kept, with the factor taken from the addresses. Each edge counts the groups on each host and tells the replicas, since only edges hear of every group's moves. A host that goes by two names counts as two.
+With a factor of one nothing changes: 1,000 seeds of the simulator gave the same counts before and after. Two rules were added to B, and were not measured by themselves.
+The primary does not pause after an entry of a single batch, or a lone writer would wait at each write. And the pause does not count as a queue, or it would lower the grants.
+
+| | writes/s | thousand TCP packets/s | replicas' cores | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| one group | 16,000 | 35-41 | 2.5-2.6 | 5-6 | 18-38 |
+| four, before | | 42-59 | 3.9-4.0 | 20-50 | 168-213 |
+| four, after | | 40-43 | 3.2-3.5 | 11-18 | 47-101 |
+| four, before | 24,000 | 43-53 | 3.9 | 125-191 | 532-1,229 |
+| four, after | | 37-40 | 3.3-3.5 | 18-40 | 124-143 |
+| one group of five replicas, twelve edges | 16,000 | 44-54 | 2.9-3.0 | 13-36 | 56-126 |
+| four such, before | | 64-70 | 4.2-4.3 | 307-348 | 2,589-3,703 |
+| four such, after | | 62-64 | 3.8-4.0 | 58-130 | 223-393 |
+| four, before | 3,000 | 38-40 | 4.2-4.3 | 4.2-4.8 | 17-20 |
+| four, after | | 31-32 | 3.4-3.6 | 6.3-6.6 | 17-18 |
+
+The price is 2 ms at the median under a light load, and at 500 writes/s there was no difference. More edges make the pace longer, and so should raise that price. Offered 54,000 writes/s, four groups carried 40,000-41,000 before and 52,000-57,000 after.
+In six more pairs at each of 16,000 and 22,000 writes/s, other programs took up to two of the eight cores. The median p50 fell from 65 to 40 ms and from 176 to 90 ms, but the p99s overlapped: their medians went from 213 to 268 ms, and from 684 to 528.
+
+**This does not show that the target is met, and the separate machines were not measured again.** Here four groups now stay within 250 ms at 24,000 writes/s and not at 30,000, while one group had 116-254 ms at 54,000.
+What remains is largely the cost of each process: at 50 writes/s, twenty replicas took 2.5 cores and 26,000 packets a second, and five took 0.8 and 8,000, in one run each. That is a third of these eight cores, and would be far less of five machines' forty.
+
+Checkpoints were not examined. Nor were trials of another primary, but in one overloaded run before the change, four groups changed primary 11 times in 5 s. A trial knows nothing of the other groups,
+so it can put two primaries on one machine until the preferred replica returns 10 s later. That is a second suspect for the spikes every 9 s.
 
 ## What limits the next factor of ten
 
