@@ -31,7 +31,7 @@ Forty consumers each sent a SUBSCRIBE and hung up within 20 ms. Then half came b
 ## Paho through kills
 
 `go test ./test -v -timeout 20m -run PahoClients/C -mqtt-clients 1000 -mqtt-kills 200 -mqtt-record DIR` kills 100 edges and 100 primaries by turns under 1,000 clients at QoS 2, in MQTT 3.1.1.
-Four messages in a row have the same payload. These runs had the servers of `d19a25a`, on four cores that they shared with the clients, and each took 8 to 10 minutes.
+Four messages in a row have the same payload. These runs had the servers of `d19a25a`, on four cores that they shared with the clients, and the large ones took 8 to 10 minutes.
 A second program, which shares no code with the test, compared each client's own log with the records.
 
 | client | messages | connections | finished on a later connection | lost | stored twice |
@@ -42,8 +42,10 @@ A second program, which shares no code with the test, compared each client's own
 | version 2.1.0 with `Client`; 200 clients and 40 kills | 21,071 | 1,388 | 318 | none | none, and all in order |
 | the same as it is | 20,330 | 1,403 | 278 | none | 7, of 3 clients |
 
+The first two were run again at `e096a95`, where the door bounds waiting PUBRELs and `Client` takes Paho's lock. All 996,124 and 477,328 messages were stored once and in order.
+
 The first guess at the doubles was the test's own script, whose threads died of an uncaught error. That was a fault, but it could not add a message.
-The cause is in Paho: each try to reconnect resets its messages, and the second turns "send PUBREL again" into "send PUBLISH again". The third run logged
+The cause is in Paho: each try to reconnect resets its messages, and the second turns "send PUBREL again" into "send PUBLISH again". The run in the third row logged
 8,411 of those, and each double matches one of them by client and payload. The others were still held, and were taken as repeats. In 1,042 places a record followed one with a later payload.
 
 The cluster could hide this by remembering released ids with their digests. But the same bytes come from a correct client that reuses an id for an equal
