@@ -3,7 +3,7 @@
 Rules that had been tuned on a few busy gateways failed with 300,000, so each redesign was run again with the whole fleet, default settings and real faults.
 [Performance](../docs/performance.md#method) describes the machines. *Small* below means ten edge machines of 4 cores, and *large* twelve of 8.
 
-Unless a scenario is named, the fleet is `steady`'s with `skew = 4` on its meters, and one consumer of them. Every audit below passed. Times are the meters' p99 in ms, for each 10 s from 30 s.
+Unless a scenario is named, the fleet is `steady`'s with `skew = 4` on its meters, and one consumer of them. Every audit below passed, unless its run says otherwise. Times are the meters' p99 in ms, for each 10 s from 30 s.
 
 ## Before
 
@@ -33,6 +33,22 @@ Unless a scenario is named, the fleet is `steady`'s with `skew = 4` on its meter
 | the surges to 2, 3, 4 and 5 times | `3cbdfa0`, large | 137, 174, 328, 3,670. Two trials fell in the last step. |
 | two surges to 6 times, for 8 s each, the second with a backup frozen | `3cbdfa0`, large | Their first two 5 s spans carried 787,000 and 700,000, and then 636,000 and 713,000. |
 | `steady` | `3cbdfa0`, large | 130-133 |
+
+## Three sites, and an operator's day
+
+The replicas stood in sites of two, two and one, 10 ms apart, each with four edge machines of 4 cores. The cluster began on version 0.2.0.
+
+| run | what happened | the meters' p99 |
+|---|---|---|
+| `10aeef3`, from 40 s | The upgrade from 50 to 116 s; a site cut off from 135 to 150; the primary from 165 to 175; a move from 185; a replacement at 235. | 154, 158, 168, 162, 154, 250, 803, 219, 147, 606, 283, 154, 279, and then 145-164 |
+| `4895b41`, from 30 s | The upgrade from 32 to 84 s; the primary's site cut off from 95 to 105; the primary from 117 to 123; all replicas killed at 130, and `start --without 0,1` at 137; a move from 160; a machine lost at 200, and replaced at 202. | 4,784, 150, 184, 287, 307, 221, 631, 299, 319, 154, 9,175, 1,393, and then 147-150 |
+
+**The first run has no complete audit.** Its move [never caught up](moving-replicas.md), and our script stopped the old machine regardless. After a power cut at 295 s the cluster rightly waited
+for that replica, and refused to start without two more. 41,573,766 writes had been acknowledged.
+
+The second run's audit passed, with 32,992,775 records and all five replicas read. Its first window is the old version's, while the load machines were fully busy with first handshakes and up to 30 s late.
+Commands had 207-311 ms outside the first window, the site's loss (623) and the stop (7,209). The primary changed three times in the second after the cold start.
+The move copied about 1,150 entries a second of a log that grew by 530. It took over at 250 s, after the load and the audit had ended, so the takeover itself was not under load here.
 
 ## A million gateways
 
