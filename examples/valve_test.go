@@ -107,9 +107,6 @@ func TestAnExpiredCommandIsReportedAndLaterOnesRun(t *testing.T) {
 		check(t, publish.Run())
 	}
 	check(t, b.harrowgate("retention", "--max-age", "1h").Run())
-	for _, edge := range b.Edges { // for some seconds an edge can still give the command from its memory
-		check(t, errors.Join(edge.Kill(), edge.Start()))
-	}
 
 	printed := b.runGateway(func() {
 		if said, err := wait(); err == nil || !strings.Contains(said, fmt.Sprintf("command %d has expired", commit)) {
@@ -199,6 +196,24 @@ func TestACommandIsConfirmedOnceAfterEveryDiskIsRestored(t *testing.T) {
 	_, wait := b.send("open valve 7")
 	b.runGateway(func() { b.wantConfirmed(wait, "valve 7 is open") })
 	if out, err := b.harrowgate("consume", "reports/").Output(); err != nil || strings.Count(string(out), "valve 7") != 1 {
+		t.Errorf("the reports are %q: %v", out, err)
+	}
+}
+
+func TestCommandsAreConfirmedThoughTheCredentialOnceHadAHigherTag(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3})
+	publish := b.harrowgate("publish", "reports/gw-7/energy", "--tag", "4000000000", "--credential", filepath.Join(b.dir, "gw-7.pem"))
+	publish.Stdin = strings.NewReader("43.0 kWh\n")
+	check(t, publish.Run())
+	// A run has carried out one command, and was cut off before it could confirm it.
+	commit, wait := b.send("open valve 7")
+	plant := fmt.Sprintf(`{"open":{"7":true},"operations":1,"command":%d,"reports":[{"commit":%[1]d,"topic":"done","text":"valve 7 is open"}]}`, commit)
+	check(t, os.WriteFile(filepath.Join(b.dir, "gw-7.json"), []byte(plant), 0o600))
+
+	b.runGateway(func() { b.wantConfirmed(wait, "valve 7 is open") })
+	b.runGateway(func() {})
+	want := "43.0 kWh\nvalve 7 is open\nvalve 99 is open\nvalve 99 is open\n"
+	if out, err := b.harrowgate("consume", "reports/").Output(); err != nil || string(out) != want {
 		t.Errorf("the reports are %q: %v", out, err)
 	}
 }

@@ -84,7 +84,7 @@ func run() (err error) {
 	}
 	defer func() { _ = commands.Close() }()
 
-	reports := newReporter(writer)
+	reports := newReporter(writer, p.Reports)
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return reports.run(ctx) })
 	both.Go(func() error { return listen(ctx, p, reports, commands) })

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"corvale.example/harrowgate/client"
@@ -23,11 +24,12 @@ type reporter struct {
 	writer  *client.Client
 	waiting chan report
 	stored  atomic.Uint64 // the cluster has the reports through this commit number
-	asked   bool          // stored is the cluster's last tag
+	inDoubt []report      // these may have been stored, or not
 }
 
-func newReporter(writer *client.Client) *reporter {
-	return &reporter{writer: writer, waiting: make(chan report, maxWaiting)}
+// newReporter takes the reports that an earlier run saved, and may have sent.
+func newReporter(writer *client.Client, saved []report) *reporter {
+	return &reporter{writer: writer, waiting: make(chan report, maxWaiting), inDoubt: slices.Clone(saved)}
 }
 
 func (rs *reporter) isStored(r report) bool { return r.Commit <= rs.stored.Load() }
@@ -54,32 +56,39 @@ func (rs *reporter) run(ctx context.Context) error {
 	}
 }
 
-// store publishes a report unless the cluster has it. The last tag tells that after a
-// reboot, and after a cluster that was restored from a backup has lost track of a write.
+// store publishes a report unless the cluster has it.
 func (rs *reporter) store(ctx context.Context, r report) error {
 	for {
-		if !rs.asked {
-			tag, err := rs.writer.LastAppliedTag(ctx)
-			if errors.Is(err, client.ErrUnknown) {
-				tag, err = rs.writer.LastTag(), nil // the outbox's is the best that is left
-			}
-			if err != nil {
-				return err
-			}
-			rs.stored.Store(tag)
-			rs.asked = true
-		}
-		if rs.isStored(r) {
-			return nil
+		if err := rs.settle(ctx); err != nil || rs.isStored(r) {
+			return err
 		}
 		_, err := rs.writer.PublishWrite(ctx, client.Write{Topic: "reports/" + *name + "/" + r.Topic, Payload: []byte(r.Text), Tag: r.Commit})
 		switch {
 		case err == nil:
 			rs.stored.Store(r.Commit)
+			return nil
 		case errors.Is(err, client.ErrUnknown):
-			rs.asked = false
+			rs.inDoubt = []report{r}
 		default:
 			return err
 		}
 	}
+}
+
+// settle finds out which reports the cluster has, after a reboot or after a cluster that was restored
+// from a backup has lost track of a write. Only the very tag of one of them counts. Any other,
+// however high, is that of an older report or of some other write, so they are all sent.
+func (rs *reporter) settle(ctx context.Context) error {
+	if len(rs.inDoubt) == 0 {
+		return nil
+	}
+	tag, err := rs.writer.LastAppliedTag(ctx)
+	if err != nil && !errors.Is(err, client.ErrUnknown) {
+		return err
+	}
+	if slices.ContainsFunc(rs.inDoubt, func(r report) bool { return r.Commit == tag }) {
+		rs.stored.Store(tag)
+	}
+	rs.inDoubt = nil
+	return nil
 }
