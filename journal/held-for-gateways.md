@@ -39,6 +39,10 @@ unknown: the gateway exited, and `LastTag` told the next run that the confirmati
 | Queue in the outbox, and do not wait | A confirmation that ends as unknown has later ones behind it, so the last tag cannot say whether it was stored. |
 | **Save reports with the valves, and send them one at a time in the background** | Built. With one in flight, `LastAppliedTag` settles an unknown outcome. It costs 80 lines, and a new session at each start that has something to report. |
 
+At first it took every report at or below the last tag for stored. A credential that had once used a higher tag then moved valves and never confirmed.
+Refusing to start on a tag above its own would have stopped the valves too, and missed a foreign tag below a later command. So only the exact tag of a report
+that may have been sent counts. What is left is a foreign tag that equals the first report's number, with a reboot before that report is sent.
+
 ## Discarded records
 
 The reported case was kept records that returned when their topic was written again. One line mends that. But the log's own records returned as well, with
@@ -46,6 +50,24 @@ offsets that the new topic used again, so a discard is now remembered until the 
 
 A reader of the discarded prefix is told `truncated`, at the first such record and not before. A named consumer of a wider prefix goes on and is told
 *released*, since an operator discards junk in order that such a consumer can.
+
+### A discarded command that ran
+
+Only replicas hid the records. An edge kept them in its feed's memory for ten seconds, and a backup that had yet to apply the discard served them too.
+With a live reader on the prefix, `TestNoReadThatBeginsAfterADiscardHasItsRecords` got the record through Go, named or not, HTTPS and MQTT. The simulator's
+oracle checked only reads made at a replica, by that replica's own commit number, and excused every edge.
+
+| option | |
+|---|---|
+| A discard restarts every feed | Each listener of the edge then needs a scan, for a prefix that is not its own. |
+| The feed carries the discarded prefixes | The edge would need the replicas' rules for who is truncated and who is excused. |
+| **The feed's floor covers discards, and the edge forgets what lies below it** | Built. It needs no new field, and live readers are past those records. It covers expired records too. |
+| The discard waits for every backup and edge | One that is cut off would hold it up for ever. |
+| A barrier before every answer | It adds a commit to each live reader's lag. |
+| **A connection's first records wait for its barrier, and come from a source that has reached it** | Built. The barrier was sent already, for "caught up". |
+
+[The reference](../docs/reference/reading.md#discarding) names the windows that are left. One is the price of not slowing live readers, and one that of reading without a quorum.
+`go run ./internal/lab/sim/planted discard:` plants each of the five parts.
 
 ## A simpler rule for `truncated`
 

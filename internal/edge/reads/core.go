@@ -4,7 +4,8 @@
 // readers wait on (feed.go), so an idle reader costs only memory. A reader that
 // is behind is served by scans, on other links and from every backup (scan.go).
 // No answer says that a reader has caught up until a barrier has gone through
-// the log (proof.go), since no replica can know that it is current.
+// the log (proof.go), since no replica can know that it is current. A client's
+// first records wait for one too, or they might have been discarded long before.
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
 // host's monotonic clock. The edge's own core has checked each reader's rights.
@@ -117,6 +118,10 @@ type Client struct {
 	barrier uint64  // the first that counts for it
 	fetchID uint64  // of its latest Fetch
 	closed  bool
+
+	// Its records come from a source that has reached least, the commit number of barrier passed.
+	passed uint64
+	least  wire.Commit
 }
 
 // NewClient returns a client that has yet to ask for anything.
@@ -127,7 +132,8 @@ type Request struct {
 	wire.Fetch
 	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
 	Bookmarked bool
-	// Fresh holds back all records until a barrier sent after this request has returned.
+	// Fresh holds back all records until a barrier sent after this request has returned,
+	// even while the edge has no primary.
 	Fresh bool
 	// Placed says that it may start at a named position that was just made. Only a
 	// replica that has applied that knows whether to say wire.Delivery.Released.
@@ -226,7 +232,7 @@ func (c *Core) fail(link Link) {
 // calls it many times a second.
 func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	defer c.begin(now)()
-	wasCutOff := c.replicas.CutOff
+	wasCutOff, wasLeaderless := c.replicas.CutOff, c.replicas.leaderless
 	wentBack := cluster.Commit < c.replicas.Commit
 	c.replicas.observe(now, cluster)
 	if wentBack {
@@ -234,7 +240,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	}
 	c.watchFeed()
 	c.watchScans()
-	if c.replicas.CutOff && !wasCutOff {
+	if c.replicas.CutOff && !wasCutOff || c.replicas.leaderless && !wasLeaderless {
 		c.stepAll(slices.Clone(c.timers))
 	}
 	for len(c.timers) > 0 && c.timers[0].due <= now {
@@ -245,6 +251,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 
 // forgetHistory follows a log that has gone back. All that the edge knew of its end is void.
 func (c *Core) forgetHistory() {
+	c.proof.void = max(c.proof.void, c.proof.number)
 	c.proof.number, c.proof.commit, c.proof.knew = 0, 0, 0
 	c.restartFeed()
 	for _, r := range c.timers {

@@ -111,6 +111,7 @@ func (w *world) pass(d time.Duration) {
 		for i := range w.cluster.Replicas {
 			w.cluster.Replicas[i].Commit = w.head()
 		}
+		w.cluster.Replicas[0].Primary = !w.noQuorum // a primary without one steps down
 		if w.lagging != 0 {
 			w.cluster.Replicas[w.lagging].Commit = 0
 		}

@@ -29,8 +29,8 @@ type feed struct {
 	askedAt time.Duration
 	resume  time.Duration // it makes no link before then
 
-	position    wire.Commit // every active subscription has its records through here; 0 while closed
-	head, floor wire.Commit
+	position    wire.Commit   // every active subscription has its records through here; 0 while closed
+	head, floor wire.Commit   // it holds no record that had been released or discarded by head, since it has none at or below floor
 	keptUp      time.Duration // when an answer last had room for all that there was
 
 	subscriptions prefixes.Map[*subscription]
@@ -69,7 +69,7 @@ func (c *Core) askFeed() {
 		return
 	}
 	if f.position == 0 {
-		f.position, f.head, f.keptUp = c.replicas.Commit, c.replicas.Commit, c.now
+		f.position, f.head, f.floor, f.keptUp = c.replicas.Commit, c.replicas.Commit, 0, c.now
 	}
 
 	frames := c.frames[:0]
@@ -123,13 +123,17 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.restartFeed() // some have taken records beyond its position
 		return err
 	}
-	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), m.Floor
+	belowFloor := m.Floor > f.floor || f.position < f.floor
+	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), max(f.floor, m.Floor)
 	c.stats.FeedBytes += uint64(len(m.Data))
 	if len(takers) > 0 {
 		for _, s := range takers {
 			size += s.fresh * recordOverhead
 		}
 		f.chunks, f.bytes = append(f.chunks, chunk{f.position, c.now, size, takers}), f.bytes+size
+	}
+	if belowFloor {
+		f.forgetGone()
 	}
 	var heaviest *subscription
 	for _, s := range takers {
@@ -179,13 +183,30 @@ func (f *feed) shareOut(data []byte) (takers []*subscription, err error) {
 // forget drops the oldest records, down to maxBytes and the age of linger.
 func (f *feed) forget(now time.Duration, maxBytes int) {
 	for len(f.chunks) > 0 && (f.bytes > maxBytes || now-f.chunks[0].at > linger) {
-		old := &f.chunks[0]
-		for _, s := range old.takers {
-			s.forget(old.through)
-		}
-		f.bytes -= old.bytes
-		*old, f.chunks = chunk{}, f.chunks[1:]
+		f.dropChunk()
 	}
+}
+
+// forgetGone drops the records at or below the floor. Only a replica knows which of them a
+// reader may still have, and what to tell one that has missed the rest.
+func (f *feed) forgetGone() {
+	for len(f.chunks) > 0 && f.chunks[0].through <= f.floor {
+		f.dropChunk()
+	}
+	if len(f.chunks) > 0 {
+		for _, s := range f.chunks[0].takers {
+			s.forget(f.floor)
+		}
+	}
+}
+
+func (f *feed) dropChunk() {
+	old := &f.chunks[0]
+	for _, s := range old.takers {
+		s.forget(old.through)
+	}
+	f.bytes -= old.bytes
+	*old, f.chunks = chunk{}, f.chunks[1:]
 }
 
 // restartFeed gives up a position that the log no longer has. Scans bring each

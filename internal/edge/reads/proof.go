@@ -33,6 +33,8 @@ type proof struct {
 	number uint64
 	sentAt time.Duration
 	commit wire.Commit
+
+	void uint64 // the barriers through this one were of a history that is lost
 }
 
 // Confirmed gives the commit number of the barrier that the host was last asked
@@ -67,6 +69,23 @@ func (c *Core) proved(r *reader) bool {
 	counts, age := p.number >= r.client.barrier, r.needsProof-p.sentAt
 	p.wanted = p.wanted || !counts || age > refreshAfter
 	return counts && age <= MaxStale
+}
+
+// least returns the commit number that the source of a reader's records must have reached, so that it
+// knows of every discard that was acknowledged before the client's first read. That is not known until the
+// client's barrier has passed. A reader that names a replica asks for whatever that one has.
+func (c *Core) least(r *reader) (commit wire.Commit, known bool) {
+	p, client := &c.proof, r.client
+	switch {
+	case r.Replica != 0:
+		return 0, true
+	case client.passed > p.void:
+	case p.number >= client.barrier:
+		client.passed, client.least = p.number, p.commit
+	default:
+		return 0, false
+	}
+	return client.least, true
 }
 
 // endOfLog returns the highest commit number that a reader is known to have to reach.

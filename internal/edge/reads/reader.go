@@ -101,8 +101,11 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 		return 0, true
 	}
 	r.Fresh = r.Fresh && c.proof.number < r.client.barrier
-	fed := !r.Fresh && !r.doubted && len(r.pieces) == 0 && c.subscribed(r)
-	if fed && c.takeFromFeed(r) {
+	least, known := c.least(r)
+	held := r.Fresh || !known && !c.replicas.leaderless // without a primary no barrier can pass
+	fed := !held && !r.doubted && len(r.pieces) == 0 && c.subscribed(r)
+	feedLags := fed && c.feed.head < least
+	if fed && !feedLags && c.takeFromFeed(r) {
 		return 0, true
 	}
 
@@ -112,7 +115,7 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case waited && atEnd && c.caughtUp(r):
 		c.answer(r, &Answer{})
 		return 0, true
-	case c.replicas.CutOff && (atEnd || r.Fresh || c.now < r.resume):
+	case c.replicas.CutOff && (atEnd || held || feedLags || c.now < r.resume):
 		c.refuse(r, wire.RetryLater)
 		return 0, true
 	case c.now >= giveUp && !atEnd && r.After > r.told:
@@ -121,11 +124,11 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case c.now >= giveUp:
 		c.refuse(r, wire.RetryLater)
 		return 0, true
-	case r.Fresh:
+	case held:
 		c.proof.wanted = true
 		c.block(r)
 	case len(r.pieces) > 0 || r.queued:
-	case fed && waited || atEnd && waited && !c.proved(r):
+	case feedLags || fed && waited || atEnd && waited && !c.proved(r):
 		c.block(r)
 	case fed, atEnd && !waited && c.subscribe(r):
 		// The feed wakes it.

@@ -104,7 +104,8 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	}
 	c.lastID++
 	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
-	m.Claim = r.Claim
+	least, _ := c.least(r)
+	m.Claim, m.AtLeast = r.Claim, max(m.AtLeast, least)
 	m.Onward, m.Made, m.Resumed, m.Reader = r.Onward, r.Made, r.Resumed, r.Reader
 	p := &piece{reader: r, after: m.After, until: m.Until, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p

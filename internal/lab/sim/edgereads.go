@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -14,6 +15,9 @@ type readSide struct {
 	proc  *process
 	core  *reads.Core
 	links []*readLink
+
+	led      bool // the edge is in touch with a primary
+	ledSince time.Duration
 }
 
 type readLink struct {
@@ -30,7 +34,19 @@ func newReadSide(e *edgeHost) *readSide {
 	return s
 }
 
-func (s *readSide) tick() { s.core.Tick(s.proc.Now(), s.e.core.Cluster(s.proc.Now())) }
+func (s *readSide) tick() {
+	cluster := s.e.core.Cluster(s.proc.Now())
+	if !s.led {
+		s.ledSince = s.e.w.now
+	}
+	s.led = !cluster.CutOff && slices.ContainsFunc(cluster.Replicas, func(r reads.Replica) bool { return r.Primary })
+	s.core.Tick(s.proc.Now(), cluster)
+}
+
+// newClient is called at a client's first read.
+func (s *readSide) newClient(door reads.Sink, pinned bool) *reads.Client {
+	return reads.NewClient(&witness{door, s, s.e.w.now, pinned})
+}
 
 // Barrier implements reads.Host.
 func (s *readSide) Barrier() {
@@ -99,7 +115,7 @@ func (c *connection) read(out edge.Outcome) {
 	}
 	if c.sink == nil {
 		c.sink = &sink{connection: c, side: c.edge.reads}
-		c.sink.client = reads.NewClient(c.sink)
+		c.sink.client = c.edge.reads.newClient(c.sink, out.Read == nil || out.Read.Replica != 0)
 	}
 	if s := c.sink; out.Read == nil {
 		s.side.core.Continue(c.server.Now(), s.client, out.Continue)

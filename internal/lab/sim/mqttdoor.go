@@ -135,7 +135,7 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 		m := &effects.Fetches[i]
 		_ = r.SetFetch(id, &m.Fetch)
 		if l.readers[m.Reader] == nil {
-			l.readers[m.Reader] = reads.NewClient(l)
+			l.readers[m.Reader] = l.edge.reads.newClient(l, false)
 		}
 		if read := core.Receive(now, l.conn, &r, l).Read; read != nil {
 			read.Bookmarked = false

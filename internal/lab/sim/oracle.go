@@ -70,9 +70,10 @@ type write struct {
 
 	read      bool // so the cluster may release it
 	readAt    time.Duration
-	discarded wire.Commit // the end of the entry in which an operator discarded it
-	told      bool        // the client has reported its outcome
-	not       bool        // and said that it did not run
+	discarded wire.Commit   // the end of the entry in which an operator discarded it
+	hiddenAt  time.Duration // when that entry was committed
+	told      bool          // the client has reported its outcome
+	not       bool          // and said that it did not run
 }
 
 type credential struct {

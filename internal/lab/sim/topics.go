@@ -2,9 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -24,17 +26,23 @@ func (w *World) deleteTopics() {
 	if o.reference.Format() < wire.Format3 {
 		return
 	}
-	d := deletion{prefix: pick(w.rand, "a/0", "a/", "b/1", "b/"), discard: w.chance(0.6)}
-	_, d.heard = o.reference.Applied()
-	d.command = broker.Knowing(d.heard, broker.AppendDropTopics(nil, d.prefix, d.discard))
-	o.deletions = append(o.deletions, d)
+	command := o.newDeletion(pick(w.rand, "a/0", "a/", "b/1", "b/"), w.chance(0.6))
 	for _, delay := range []time.Duration{pick(w.rand, 0, 0, w.while()), 3 * w.while()} {
 		w.self.after(delay, func() {
 			if !w.healed {
-				w.command(d.command)
+				w.command(command)
 			}
 		})
 	}
+}
+
+// newDeletion returns the command of an operator who has seen all that is committed.
+func (o *oracle) newDeletion(prefix string, discard bool) []byte {
+	d := deletion{prefix: prefix, discard: discard}
+	_, d.heard = o.reference.Applied()
+	d.command = broker.Knowing(d.heard, broker.AppendDropTopics(nil, d.prefix, d.discard))
+	o.deletions = append(o.deletions, d)
+	return d.command
 }
 
 // learnDeletions comes before the entry's writes are learned, since they may begin a topic anew.
@@ -47,7 +55,7 @@ func (o *oracle) learnDeletions(e vsr.Entry) {
 		for _, wr := range o.between([]byte(d.prefix), 0, e.Last) {
 			if d.discard && wr.commit <= d.heard && wr.discarded == 0 {
 				o.w.count("topics: record discarded", 1)
-				wr.read, wr.readAt, wr.discarded = true, o.w.now, e.Last
+				wr.read, wr.readAt, wr.discarded, wr.hiddenAt = true, o.w.now, e.Last, o.w.now
 			}
 			so, seen := deletable[string(wr.Topic)]
 			deletable[string(wr.Topic)] = (so || !seen) && wr.read && wr.commit <= d.heard
@@ -69,6 +77,34 @@ func (o *oracle) exposeToDiscard(d *deletion) {
 			f.expose(d.heard)
 		}
 	}
+}
+
+// A witness stands between an edge's read side and a door. It requires that a client gets no record that
+// was discarded before its first read, unless it names a replica or the edge has lacked a primary since.
+type witness struct {
+	reads.Sink
+	side   *readSide
+	began  time.Duration
+	pinned bool
+}
+
+// Deliver implements reads.Sink.
+func (s *witness) Deliver(a *reads.Answer) {
+	w := s.side.e.w
+	var r wire.Record
+	for data := slices.Concat(a.Records()...); len(data) > 0; {
+		data, _ = r.NextStamped(data) // the client meets any error
+		for _, wr := range w.oracle.between(nil, r.Commit-1, r.Commit) {
+			switch {
+			case wr.discarded == 0:
+			case wr.hiddenAt < s.began && !s.pinned && s.side.led && s.side.ledSince < s.began:
+				w.failf("an edge gave record %d to a reader that began %v after it was discarded", r.Commit, s.began-wr.hiddenAt)
+			default:
+				w.count("topics: an edge could not yet know of a discard", 1)
+			}
+		}
+	}
+	s.Sink.Deliver(a)
 }
 
 // nextOffset returns the offset that a topic's next record must have, given the one that it has.

@@ -206,7 +206,9 @@ func (m *Watch) Decode(body []byte) error {
 }
 
 // A Tail asks for the records of every watched prefix. The replica answers as
-// soon as it has applied anything above After, or when Wait has passed.
+// soon as it has applied anything above After, or when Wait has passed. The answer's
+// Floor covers every discard. Records at or below it, in this answer or any other,
+// are not to be passed on: only a Fetch tells which of them remain.
 //
 //	| id 8 | after 8 | max bytes 4 | wait 4 |
 type Tail struct {

@@ -17,6 +17,7 @@ type Discard struct {
 type Discards struct {
 	List     []Discard
 	byPrefix prefixes.Map[wire.Commit]
+	through  wire.Commit // the highest of them
 }
 
 // NewDiscards keeps the list.
@@ -24,6 +25,7 @@ func NewDiscards(list []Discard) Discards {
 	s := Discards{List: list}
 	for _, d := range list {
 		s.byPrefix.Put(d.Prefix, max(d.Through, s.byPrefix.Get([]byte(d.Prefix))))
+		s.through = max(s.through, d.Through)
 	}
 	return s
 }

@@ -49,6 +49,8 @@ func (q *Query) begin(v *View) {
 	q.sift, q.discards, q.discarded, q.excused = 0, v.Discards, 0, 0
 	if q.Set == nil {
 		q.discarded = v.Discards.Reach(q.Prefix)
+	} else {
+		q.Answer.Floor = max(q.Answer.Floor, v.Discards.through) // so that the edge serves none of them from its memory
 	}
 	switch {
 	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):

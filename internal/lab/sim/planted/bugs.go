@@ -510,6 +510,26 @@ var bugs = []bug{
 		"if r.Commit <= q.discarded && ", "if false && ",
 	},
 	{
+		"discard: a feed is not told of it", "internal/replica/logread/query.go",
+		"max(q.Answer.Floor, v.Discards.through)", "v.Floor",
+	},
+	{
+		"discard: an edge serves its records from memory", "internal/edge/reads/feed.go",
+		"if belowFloor {", "if belowFloor && false {",
+	},
+	{
+		"discard: a new reader does not wait for its barrier", "internal/edge/reads/reader.go",
+		"!known && !c.replicas.leaderless", "!known && false",
+	},
+	{
+		"discard: a feed that lags serves a new reader", "internal/edge/reads/reader.go",
+		"fed && c.feed.head < least", "fed && c.feed.head < least && false",
+	},
+	{
+		"discard: a backup that lags serves a new reader", "internal/edge/reads/scan.go",
+		"max(m.AtLeast, least)", "max(m.AtLeast, 0*least)",
+	},
+	{
 		"discard: a reader that missed its records is not told", "internal/replica/logread/discards.go",
 		"case r.Commit <= q.excused:", "case true:",
 	},
