@@ -81,6 +81,8 @@ func TestAFollowerIsNotIssuedBehindTheBackOfAClusterThatHasRun(t *testing.T) {
 		return string(out), err
 	}
 	_, err := run("status --wait")
+	c.must(err, os.Remove(filepath.Join(far.Dir, "authority", "started")))
+	_, err = run("credential issue first --role gateway --topics reports/ --follow commands/first/ --out " + file + ".first")
 	c.must(err, c.EachReplica((*local.Replica).Kill))
 
 	issue := "credential issue gw --role gateway --topics reports/ --follow commands/gw/ --out " + file

@@ -101,7 +101,9 @@ func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, r
 			return nil, 0, err
 		}
 		r.affectsFollowing = r.affectsFollowing || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
-		r.addsFollowing = r.addsFollowing || len(g.Follow) > 0 && (last == nil || !slices.Equal(last.Follow, g.Follow))
+		r.addsFollowing = r.addsFollowing || slices.ContainsFunc(g.Follow, func(prefix string) bool {
+			return last == nil || !slices.Contains(last.Follow, prefix)
+		})
 		grants = append(grants, g)
 	}
 	switch {

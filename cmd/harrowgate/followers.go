@@ -21,7 +21,15 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	return client.TellFollowers(ctx, op.cluster)
+	if err := client.TellFollowers(ctx, op.cluster); err != nil {
+		return err
+	}
+	op.noteStarted()
+	return nil
+}
+
+func (op *operator) noteStarted() {
+	_ = op.cluster.NoteStarted() // a folder that cannot be written cannot issue credentials either
 }
 
 // mustTell reports whether these credentials are unsafe to use until the cluster has been told of them.

@@ -66,7 +66,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		defer op.catchUpFollowers(ctx, cmd.ErrOrStderr())
 		err := run(ctx, op, args)
 		if err == nil {
-			_ = op.cluster.NoteStarted() // a folder that cannot be written cannot issue credentials either
+			op.noteStarted()
 		}
 		return err
 	})
