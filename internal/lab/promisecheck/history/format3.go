@@ -49,6 +49,14 @@ type Discard struct {
 	Prefix        string
 	Before, After []string   // the IDs of the acknowledged writes
 	Read          [][]string // from each replica, after the load
+	Glimpses      []Glimpse  `json:",omitzero"`
+}
+
+// A Glimpse is a read of a Discard's prefix that began once the discard had been acknowledged.
+type Glimpse struct {
+	Reader string
+	Asked  Time
+	IDs    []string
 }
 
 // An OldTicket is one from before the load, tried at an edge after it.

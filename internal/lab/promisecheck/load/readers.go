@@ -27,7 +27,11 @@ func (r *run) recent() uint64 {
 }
 
 func (r *run) consumer(after uint64, edges ...string) (*client.Consumer, error) {
-	config := client.ConsumerConfig{Edges: edges, Prefix: r.header.Prefix, After: after}
+	return r.consumerOf(r.header.Prefix, after, edges...)
+}
+
+func (r *run) consumerOf(prefix string, after uint64, edges ...string) (*client.Consumer, error) {
+	config := client.ConsumerConfig{Edges: edges, Prefix: prefix, After: after}
 	if groups := r.cluster.Groups; groups > 1 {
 		config.After, config.Cursor = 0, new(client.Cursor(groups.Cursor(after)))
 	}

@@ -210,7 +210,7 @@ func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) 
 	clients.Go(func() { revoked = r.barSpares(ctx, load) })
 	if r.Rebuild != nil {
 		clients.Go(func() { r.raiseLimit(load) })
-		launch("the discards", func() error { return r.discard(ctx, load) })
+		launch("the discards", func() error { return r.discard(ctx, load, reader) })
 		clients.Go(func() { r.sleeper.fallAsleep(load) })
 	}
 	launch("the record", func() error {

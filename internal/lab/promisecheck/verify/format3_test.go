@@ -43,7 +43,7 @@ func (s *story) addFormat3() {
 		{Prefix: "m/", Share: 1, Records: []int{13, 14, 15}},
 	}
 	s.OldTickets = []history.OldTicket{{Known: true}}
-	s.Discards = []history.Discard{{Before: []string{"old"}, After: []string{"new"}, Read: [][]string{{"new"}}}}
+	s.Discards = []history.Discard{{Before: []string{"old"}, After: []string{"new"}, Read: [][]string{{"new"}}, Glimpses: []history.Glimpse{{}}}}
 }
 
 var format3Doctorings = []doctoring{
@@ -69,5 +69,6 @@ var format3Doctorings = []doctoring{
 	{"a replaced worker commits", Fenced, func(s *story) { s.Shifts[0].Fenced = false }},
 	{"a ticket dies", Lasts, func(s *story) { s.OldTickets[0].Known = false }},
 	{"a discarded record returns", Discarded, func(s *story) { s.Discards[0].Read[0] = []string{"old", "new"} }},
+	{"a record is served just after its discard", Hidden, func(s *story) { s.Discards[0].Glimpses[0].IDs = []string{"old"} }},
 	{"a late discard takes a newer record", Discarded, func(s *story) { s.Discards[0].Read[0] = nil }},
 }

@@ -41,5 +41,8 @@ func (c *checker) checkDiscards() {
 		for replica, read := range d.Read {
 			c.require(Discarded, slices.Equal(read, d.After), "replica %d has %q of %s; %q came before the discard, and %q after", replica, read, d.Prefix, d.Before, d.After)
 		}
+		for _, g := range d.Glimpses {
+			c.require(Hidden, len(g.IDs) == 0, "%s was given %q at %v, after %s was discarded", g.Reader, g.IDs, g.Asked, d.Prefix)
+		}
 	}
 }

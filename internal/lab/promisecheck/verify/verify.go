@@ -72,6 +72,7 @@ const (
 	Shared       Rule = "shares: they divide the gateways, and a worker goes on where the last one committed"
 	Fenced       Rule = "shares: a worker that was replaced cannot commit"
 	Discarded    Rule = "retention: a discard takes every earlier record of its prefix, and no later one"
+	Hidden       Rule = "retention: a read that begins after a discard gets none of its records"
 	Documented   Rule = "protocol: an answer has a documented result and status"
 	Complete     Rule = "record: every client finished, and every replica was read"
 )
@@ -81,7 +82,7 @@ var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
 	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags,
 	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays, Lasts,
-	ExactlyOnce, AtLeastOnce, Persistent, Delivered, Held, Shared, Fenced, Discarded,
+	ExactlyOnce, AtLeastOnce, Persistent, Delivered, Held, Shared, Fenced, Discarded, Hidden,
 	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
 }
 
