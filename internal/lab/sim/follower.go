@@ -31,6 +31,7 @@ type follower struct {
 	guarded  bool          // that position was made in format 2, which knows when
 	robbed   bool          // a late delete has taken one of format 1, and it may yet be told so
 	unplaced bool          // the position has been deleted, and not yet made anew
+	outrun   bool          // it has been truncated, and has taken no batch since
 	exposed  wire.Commit   // through here its records have been without that position's protection
 	twin     *follower     // see startTwin; nil until there has been one
 	ended    time.Duration // of a twin: when it had made the position anew
@@ -188,6 +189,9 @@ func (f *follower) drive() {
 		if errors.Is(err, consumer.ErrTruncated) && (f.config.Name == "" || f.mayHaveMissed() && !f.config.SkipReleased) {
 			w.count("consumer: truncated", 1)
 			f.position, f.lastTime, f.deleting = 0, 0, f.config.Name != ""
+			// A limit that outruns each new position must be skipped, as the manual says.
+			f.config.SkipReleased = f.config.SkipReleased || f.deleting && f.outrun && w.healed
+			f.outrun = true
 			f.restart()
 			return
 		}
@@ -270,7 +274,7 @@ func (f *follower) take(b *consumer.Batch) {
 		}
 		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
 	}
-	f.placed, f.firstRead = true, cmp.Or(f.firstRead, w.now)
+	f.placed, f.outrun, f.firstRead = true, false, cmp.Or(f.firstRead, w.now)
 	var r wire.Record
 	for data := b.Data; len(data) > 0; {
 		data, _ = r.NextStamped(data)
