@@ -60,3 +60,22 @@ func TestATicketFromBeforePiecesIsRenewedAtTheFirstLargeWrite(t *testing.T) {
 		t.Errorf("%d dials", d.dials)
 	}
 }
+
+func TestAnAnsweredWriteIsNotRepeatedWithItsNeighbours(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.timed("first")
+	answers := 0
+	d.tamper = func(a *wire.Answer) {
+		if answers++; answers == 1 || answers == 3 {
+			a.Replies = nil
+		}
+	}
+	before := w.submits
+	d.write(numbered(strings.Repeat("x", 3000), 3)...)
+	w.run(5 * time.Second)
+	d.wantOutcomes(times(4, Acknowledged)...)
+	if sent := w.submits - before; sent != 5 {
+		t.Errorf("three writes and two lost answers took %d submits", sent)
+	}
+}

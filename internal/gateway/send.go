@@ -104,7 +104,8 @@ func (c *Core) maxFrame() int {
 }
 
 // sendWrites sends the numbered writes from index from through the last
-// unanswered one, in as few frames as hold them.
+// unanswered one, in as few frames as hold them. No frame begins with an answered
+// write, which the cluster would log again.
 func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	end := c.state.Numbered
 	for c.queue.at(end-1).outcome.Status != 0 {
@@ -121,6 +122,10 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 			}
 			buf = c.submit(now, buf, from, i)
 			from, size = i, submitOverhead
+		}
+		if i == from && e.outcome.Status != 0 {
+			from++
+			continue
 		}
 		size += e.Size()
 		e.sent(now)
