@@ -107,7 +107,7 @@ type Core struct {
 	forecast forecast
 	newcomer newcomer
 	format   wire.Format // as in the last greeting
-	vouched  bool        // the last visit was granted, and yielded before it could write
+	vouched  bool        // the last visit was granted, and ended before it could write
 
 	commitAt  time.Duration // when state.Commit was last known to be recent
 	emptyDue  int           // registrations still to be made without writes

@@ -44,8 +44,11 @@ func (c *Core) ended(m *wire.Answer) {
 	if yielded && r.Through > 0 {
 		c.open, c.goodbye = a.Session, request{}
 	}
+	// Where writes wait longer than a lease, each session that is opened without any would end like this one.
+	unused := a.Session != 0 && r.Through == 0 && a.Numbered > 0 && c.visit.bare.sends > 0
 	c.finishAnswered()
 	c.endAttempt()
+	c.vouched = c.vouched || unused
 }
 
 // agrees reports whether a receipt describes exactly what this client sent,

@@ -215,3 +215,20 @@ func TestAHintToWaitForASlotIsNotSpreadAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesRideAfterALeaseThatEndedBeforeTheyCame(t *testing.T) {
+	w := leasing(t, func(l *broker.Limits) { l.Sessions, l.Lease = 1, time.Second })
+	d := w.connected("gw")
+	d.core.emptyDue = emptyRegistrations
+	d.write("1")
+	d.out.loss = 1 // from the write on
+	w.run(2 * time.Second)
+	rival := wire.Submit{Nonce: wire.Nonce{1}, Since: d.core.state.Commit, Window: 1}
+	w.cluster.Handle(w.now, "rival", rival.Append(nil))
+	d.out.loss = 0
+	w.run(10 * time.Second)
+	d.wantOutcomes(Acknowledged)
+	if s := d.core.Stats(); s.SessionsLost != 1 || d.core.emptyDue != emptyRegistrations-1 {
+		t.Errorf("%d registrations had no writes; %+v", emptyRegistrations-d.core.emptyDue, s)
+	}
+}
