@@ -192,6 +192,23 @@ These are **not mended**.
 Of the 120,000 seeds from 41,888,000 on, two were late at `26ec1e5`, and one with the fixes. The 120,000 from 43,888,000 on then all passed, with the narrower excuse for an unstored commit.
 Those are too few failures to give a rate.
 
+## Near misses
+
+At one failure in 100,000 seeds, a sweep shows too few to trace. So a scratch build also printed every wait of over 6.5 s, against the bound of 10 s.
+Those came in 38 of 36,000 seeds before the changes below, and in 3 of 31,500 after. The changes were not measured one by one.
+
+| seed, at | cause | fix |
+|---|---|---|
+| 80231886 and 70003432, `3cbdfa0` | A gateway waits for only its latest 64 datagrams. After four repeats of a large window it ignored the answers, and had the window logged again and again. Other gateways' leases ended in that queue. | Each answer follows its write's latest repeat (`e92f05a`). |
+| 70076528 and 70869454, `3cbdfa0` | A gateway that could not yield was not told that it lacked a slot, and added half to a hint of 6 s. | The edge says so, and gives a short hint to one that has reached the front (`2f1a670`). |
+| the same | With no receipts, each session's end made all that waited stale, and the slot went to whoever asked next. | The credit is kept for the stale one (`d2bd47f`), and offers to yield queue too (`a3c295a`). |
+| 93401471, near `4ced0cf` | A held window waited for two backed-off timeouts, and then for a third if the edge had lost its keys. | It is repeated within 5 s, and sooner after a hint (`381c28c`). |
+| 92404725, near `2f1a670` | Jitter took the longest wait after a refusal to 7.5 s. | It is 5 s with the jitter (`01d7ff7`). In the test of refused gateways, datagrams rose from 0.51 to 0.64 of the usual, and recovery fell from 38 s to 32 s. |
+| 92608752, near `2f1a670` | A gateway's clock jumped during a dial, so it took its link for a very slow one. | It pings until a round trip has checked that guess (`04b6e9a`). |
+| 80817012, `710f34b` | A reader doubled its patience after one silence. | It does so from the second (`4ced0cf`). |
+| 70642501, `3cbdfa0` | By the time a replica had fetched a checkpoint, the entries after it had been released. | Mended earlier, probably by `a96d56b`. In 24 staged runs the longest catching up fell from over 20 s to 3.1 s. |
+| 80410902, `3cbdfa0` | The oracle's. It judged a truncation when a stalled disk acted, after a later view had committed the entry without that replica. | It judges when the replica chooses (`85b926e`), and still catches 72962578 at `3cbdfa0`. |
+
 ## Moves
 
 A move was tested only with real processes, which gave a few runs with few faults. The mover blocks on a connection and sleeps, so the simulator could not call it.
