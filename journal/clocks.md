@@ -84,6 +84,12 @@ of five put the cluster's clock a year ahead, for good. A backup now uses its da
 
 `0f57601` also mended the lead. The primary compared it with the last one applied, so a step that was undone while its entry was in flight was not taken back in time, and misdated records. It now compares it with the last one proposed.
 
+## A day that was told and then lost
+
+Seed 92420453 ran a write 3.4 s late. A cold start had counted its outage as a day, and an edge gave that clock to a gateway before any entry held it.
+A second cold start lost the day, so the gateway's deadline lay a day ahead. Edges are now told the clock without that day until it has been committed.
+A deadline that is set in those few milliseconds is refused as late. Telling them no clock at all was tried first, and dropped: an edge would have had no date, and `GET /v1/time` would have said 1970.
+
 ## A hunt among cold starts
 
 The oracle was narrowed to excuse only as much as the median wall clock had been set back. It was run on a mix that is not committed: every seed crashes all replicas, nine writes in ten

@@ -103,6 +103,16 @@ func (n *Node) clockMillis() uint64 {
 	return uint64(max(0, (n.clockOrigin(now) + now).Milliseconds()))
 }
 
+// toldClock returns the clock and its lead for the edges, in milliseconds. Both leave out the day of an unknown outage
+// until it has been committed. Another cold start could lose that day, and so add it to every deadline that was set by it.
+func (n *Node) toldClock() (clock uint64, lead int64) {
+	clock, lead = n.clockMillis(), n.lead().Milliseconds()
+	if unsure := lead - n.applied.lead.Milliseconds(); unsure > unknownOutage.Milliseconds()/2 {
+		return clock - min(clock, uint64(unsure)), lead - unsure
+	}
+	return clock, lead
+}
+
 // leadError returns how far the log's lead is from dating entries rightly.
 func (n *Node) leadError() time.Duration {
 	if !n.clock.known {

@@ -153,8 +153,7 @@ func (n *Node) tell(e *Edge) {
 		m.Leaderless = n.edges.leaderless
 	}
 	if r.format >= wire.OldestFormat {
-		m.Clock = n.clockMillis()
-		m.Lead = n.lead().Milliseconds()
+		m.Clock, m.Lead = n.toldClock()
 	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.

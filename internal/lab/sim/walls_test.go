@@ -247,3 +247,29 @@ func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
 		w.expect(w.wall().Sub(time.Unix(0, records[len(records)-1].Time)) < time.Minute, "the record has the true date")
 	})
 }
+
+func TestTheDayOfAnUnknownOutageOutlastsAnotherOnceAnEdgeHasIt(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		e := w.edges[0]
+		restartAll := func(wallError time.Duration) {
+			for _, m := range cast {
+				m.crash(true)
+			}
+			e.crash()
+			w.setClocks(wallError, cast...)
+			for _, m := range cast {
+				m.start()
+			}
+			e.start()
+		}
+		read := func() uint64 { return e.core.Uplink.Clock(e.proc.Now()) }
+		before := read()
+		restartAll(-time.Hour)
+		w.until("the edge had the added day", func() bool { return read() > before+uint64((12*time.Hour).Milliseconds()) })
+		told := read()
+		restartAll(0)
+		w.settle()
+		w.put()
+		w.expect(read() >= told, "the clock has not fallen below what the edge could tell a gateway")
+	})
+}

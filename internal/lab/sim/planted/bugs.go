@@ -5,6 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 var bugs = []bug{
 	{
+		"the day of an unknown outage is told before it is committed", "internal/replica/clock.go",
+		"unsure > unknownOutage.Milliseconds()/2 {", "false {",
+	},
+	{
 		"a scarce slot goes round by turns, whoever has waited", "internal/replica/rota.go",
 		"	if slots < count {", "	if false {",
 	},
