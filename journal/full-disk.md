@@ -48,3 +48,9 @@ The turns of format 2 had lost their test in that commit, and have it again.
 - We first refused barriers altogether near the end of the reserve. The simulator found a reader that had nothing new to commit, and so never learnt that its position had been made anew.
 - We took a rebuilt replica's excess, 22 MiB under a budget of 16, for log that was trimmed late. Its log was within the budget. It had stored its history in files of four times the usual size, and recycled them for ever.
   With segments held to their size it peaks at 15 MiB.
+
+## A request for a checkpoint that was lost
+
+In seed 93438235, at `4ced0cf`, a disk stayed full for good with 2 kB of records retained. A full disk asks for a checkpoint once for each rise of the floor.
+That request came while an older checkpoint was waiting for a stalled disk, and the older one was taken to answer it. So the log was never trimmed past that one.
+A request now stands until a checkpoint covers what had been applied when it was made.

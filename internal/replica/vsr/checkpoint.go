@@ -22,6 +22,7 @@ type saver struct {
 	owed              int64 // bytes applied since the last snapshot
 	size              int64 // of the last that it wrote
 	urgent            bool
+	urgentThrough     Op            // what had been applied when that was asked
 	wanted            bool          // a peer waits for a new one
 	promised          bool          // one was written for a peer, which has yet to ask again
 	freshUntil        time.Duration // a peer gets the current one, whatever has been applied since
@@ -50,7 +51,8 @@ func (m *measured) WriteTo(w io.Writer) (_ int64, err error) {
 }
 
 // Checkpoint asks for a checkpoint soon, and for the log to be trimmed right up to it.
-func (r *Replica) Checkpoint() { r.saver.urgent = true }
+// One of an older state, which may be on its way to the disk, does not answer this.
+func (r *Replica) Checkpoint() { r.saver.urgent, r.saver.urgentThrough = true, r.applier.finished }
 
 // refreshing reports whether a peer should wait for a new checkpoint, and asks
 // for that. The peer would have to fetch and apply all the log after an old one
@@ -94,7 +96,7 @@ func (r *Replica) saveCheckpoint() {
 			s.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {
-				s.previous, s.urgent = at.Op, false
+				s.previous, s.urgent = at.Op, at.Op < s.urgentThrough
 			}
 			r.counts.Checkpoints++
 		}, nil)
