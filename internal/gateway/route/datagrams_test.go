@@ -60,3 +60,15 @@ func TestTheWaitAfterRefusalsLeavesRoomForItsJitter(t *testing.T) {
 		t.Fatalf("a gateway may wait %v", most)
 	}
 }
+
+func TestADialThatWasGivenUpDoesNotPutOffTheNext(t *testing.T) {
+	r := new(Router)
+	r.Init(2, true, Memory{Trip: 3 * time.Second}, func() uint64 { return 0 })
+	first, _ := r.Link(0)
+	r.SetTicket(0, Ticket{Renew: time.Hour, End: time.Hour})
+	second, _ := r.Link(0)
+	r.DropTicket()
+	if third, _ := r.Link(maxRedial); first != Dial || second != Release || third != Dial {
+		t.Fatalf("the actions were %d, %d and %d", first, second, third)
+	}
+}

@@ -105,6 +105,9 @@ func (r *Router) Link(now time.Duration) (Action, int) {
 		switch {
 		case x.unwanted || !wanted:
 			d.remove(i)
+			if len(d.dials) == 0 { // the next dial was put off to give this one its time
+				d.next = min(d.next, now+maxRedial)
+			}
 			return Release, x.edge
 		case now < x.until:
 			continue
