@@ -152,10 +152,14 @@ func TestCommandsRunWhileAFullDiskHoldsUpTheirConfirmations(t *testing.T) {
 		rand.Read(filler)
 		fmt.Fprintln(&lines, base64.StdEncoding.EncodeToString(filler))
 	}
-	publish := b.harrowgate("publish", "meters/1", "--parallel", "256", "--timeout", "3s")
-	publish.Stdin = strings.NewReader(lines.String())
-	if out, err := publish.CombinedOutput(); err == nil {
-		t.Fatalf("the disk did not fill: %s", out)
+	// A busy machine makes publish time out too, so only the status shows that the disk has filled.
+	for tries, status := 0, []byte{}; !strings.Contains(string(status), `"full":true`); tries++ {
+		publish := b.harrowgate("publish", "meters/1", "--parallel", "256", "--timeout", "3s")
+		publish.Stdin = strings.NewReader(lines.String())
+		if out, err := publish.CombinedOutput(); err == nil || tries == 20 {
+			t.Fatalf("the disk did not fill: %v: %s", err, out)
+		}
+		status, _ = b.harrowgate("status", "--json").Output() // it may fail for the full disk
 	}
 	_, opened := b.send("open valve 7")
 	_, closed := b.send("close valve 7")
