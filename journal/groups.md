@@ -54,6 +54,11 @@ At 150,000 writes/s they keep the busiest machine 67-74% busy, against 45%. In t
 
 Not run: eight groups, and 2,000,000 gateways. A load machine has ports for under 50,000.
 
+**Eight groups**, at `b3aa2f3`, had 40 replica machines and nine edge machines in three sites, all of one core, for 15,000 gateways. At 35 s one site was destroyed, with 16 replicas and three edges.
+No group stood still for more than 358 ms, and the audit of 393,351 records passed. The p99 from 20 s was 737, 1,343, 434 and 217 ms, and one write took 12.9 s, which was not traced.
+The first two include the drill's own lateness, of 1 s at p99. The busiest edge's machine was over 90% busy throughout, and the busiest replica's 70-95%, at only 7,500 writes/s.
+That fits [the limit below](#what-limits-the-next-factor-of-ten): the packets between edges and replicas hardly depend on the load.
+
 ## What sharing machines costs
 
 This was counted on one 32-core machine at `9f264b5`, three times for each row. A drill with `--edges 12 --shards 6` ran for 11 s, and its 6,000 gateways offered 150,000 writes/s on ideal links.
