@@ -224,7 +224,7 @@ Paho's copy would lose a correct client's message. The check's publishers are su
 | Tests of light and bulk traffic, windows, slowed positions, `Read` and format 1's programs are gone | So are those mechanisms. Cohorts, grants and remedies have tests of their own. The reference still gave the limit of four reads, and is corrected. |
 | The rest | As strict: new names, flags and sizes. |
 
-### The final code
+### Runs at `3cbdfa0`
 
 At `3cbdfa0`, a model that wrote none of it drew four new seeds and ran each once. The four runs shared 14 cores of a busy machine.
 
@@ -244,6 +244,66 @@ It also judged the last changes to tests:
 | The uplink's test of when to copy (`619d284`) | As strict, for the new rule. Of seven bugs planted in that rule, the package's tests caught six. They missed a spell that grows past 16 s. |
 | The simulator's `AlwaysCopy` (`619d284`) | No assertion changed, and about half of the simulated edges still follow the real rule. But a cluster of two edges, as in the runs above, now copies only after writes have queued, and no test on real processes requires that a copy is used. |
 | `isStored` (`d10677a`) | Stricter, by reading. It excuses an unstored commit only if the disk has been full since the last record, which is when the broker may leave one unstored. |
+
+## The changes from `d19a25a` to `89c7daf`
+
+A model that wrote none of them compared the documents with the rules again, and added one rule: a read that begins after a discard gets none of its records.
+The older rule looked only after the load. The new one broke in 16 of 106 reads at `cb06ff9`, whose edges served such records from memory, and in none of 132 after `6b33575`.
+It catches that only if the read has the very prefix that the edge's feed carries, so a consumer now follows that prefix at each edge.
+
+| found | outcome |
+|---|---|
+| A `credential issue` that reached the cluster did not record that it had run. A folder that only issued was therefore warned, and never refused. | `f705d18` mends it. |
+| An edge that is cut off with a backup served discarded records for as long as it was watched, which was 20 s. The reference allowed ten. | It still does, and the reference says so. |
+| Since `6b33575`, a new consumer gets no records while three or more disks are stalled and the primary still leads. It got none within 8 s in 8 of 10 tries. Before, all of 6 got them within 80 ms. | The reference had promised them, and is corrected. |
+| Narrowing a `--follow` list is refused like widening it, while the cluster is down. | Left, since it errs on the safe side. |
+
+### Promises that were tried once
+
+These ran on real processes, and their programs were not kept.
+
+| promise | trial | result |
+|---|---|---|
+| Beats confirm a barrier on a full disk (`cb06ff9`) | Priority writes went on while new consumers read to the end. Twelve times the primary was cut off with an edge that reached only it. | None of 3,672 reads was stale. With the wait for beats removed, 511 of 3,709 were. |
+| MQTT's poller (`460ed8f`) | 100 clients sent 4,000 messages of up to 40 kB in random fragments, and reset 800 connections in mid-packet. One subscriber never read. | The other got each message once, in order. The edge had 21 files open before, and 22 after. |
+| `credential issue --follow` with the cluster down (`cb06ff9`) | A new name, a list, a wider prefix, a rotation, and a name without `--follow` | The first three were refused and wrote no credential. The last two were issued. |
+
+The first trial at first passed with the planted bug too, because every edge moved to the new primary at once.
+
+### Runs at `460ed8f` and `89c7daf`
+
+Each seed was new and ran once. Two runs at a time shared 8 cores of a 32-core machine, whose load average was 100 to 260.
+`promisecheck` applied 29 faults in each run. The random faults ran as `go test ./test -run RandomFaults -v -faults 500 -clusters 10 -parallel 3`.
+
+| commit | run | result |
+|---|---|---|
+| `cb06ff9` | `promisecheck --seed 6402117 --sessions 2` | All 61 rules of that commit held, over 99,341 records. The longest wait was 23 s. |
+| `460ed8f` | `promisecheck --seed 1584309` | All 62 held, over 122,034 records. |
+| `460ed8f` | `promisecheck --seed 1063690` | All 62 held, over 111,351. |
+| `460ed8f` | `promisecheck --seed 2207816 --groups 3` | 60 held, over 106,095. The two that need MQTT subscribers were not tried. |
+| `460ed8f` | `promisecheck --seed 6587742 --sessions 2` | **P8 broke** for 231 writes, with waits of up to 46 s against a limit of 32. The other 61 held, over 94,419 records. |
+| `460ed8f` | random faults, `-seed 9267355` | It passed: 438,367 writes audited, and 76,582 calls checked for linearizability. |
+| `89c7daf` | `promisecheck --seed 5967453` | All 62 held, over 107,538 records. |
+| `89c7daf` | `promisecheck --seed 5794266` | All 62 held, over 110,525. |
+| `89c7daf` | `promisecheck --seed 2618206 --groups 3` | 60 held, over 99,438. The same two were not tried. |
+| `89c7daf` | random faults, `-seed 3466856` | It passed: 430,026 writes audited, and 54,439 calls checked. |
+
+In the run that failed, 32 gateways wanted leases on two slots, and about one was granted each second. Each of them had at least three turns, typically 30 to 50 s apart.
+So nobody starved, but a round was longer than the rule allows, as with seed 21 above. The order was not strictly by wait: one gateway had two turns while another waited.
+A gateway that changes edges loses its place, which would explain that, but the record does not show the library's edges. The limit was left as it is.
+
+### Tests that changed
+
+| change | finding |
+|---|---|
+| The oracle judges a truncation when the replica chooses it (`85b926e`) | **Weaker, and no wider than its cause.** It excuses only an entry that was committed between that choice and the disk's acting on it. Both planted bugs that give up committed entries are still caught. |
+| The primary in `reads/core_test.go` steps down when it has no quorum (`6b33575`) | **Weaker.** A real one does not when disks stall, and the change hid the loss of reads that is described above. |
+| A simulated reader that is truncated twice running, after the faults have healed, skips what was released (`6fe8b6e`) | **Slightly weaker.** Nothing now requires that a reader which keeps making its position anew ever outruns a limit. It applies only to a reader that may have missed records, and any later truncation fails the run. |
+| The oracle watches what edges deliver after a discard, and the valve's test of expiry no longer restarts them | Stricter. |
+| The test of barriers on a full disk waits 10 s in place of 1 | Stricter, since a barrier would by then have a turn in the log. |
+| The valve's test repeats its filling until `status` says full | As strict. Only its preparation is repeated. |
+| `TestAWindowThatGrowsInTheQueueIsLoggedOnce` makes its gateways in the other order | It hid nothing: the old form passes too. |
+| The rest | As strict: new cases, arguments and names. |
 
 ## Wrong guesses
 
