@@ -83,3 +83,12 @@ We looked for one rule in place of silences, waivers, *onward* and the edge's bo
 | Drop the silences, and err towards `truncated` | They move the floor, which is in the digest. Replicas of 0.2.0 would disagree during an upgrade, and so would a replay of their logs. |
 
 So the rule stays. The silences can go when format 2 need no longer be applied, and the waivers when every reader carries such a number.
+
+## What hiding a discard costs
+
+A connection's first records wait for a barrier, so that they come from a source which knows of every discard. The exception is an edge that has had no primary for half a second.
+An independent check found the case between: with most disks stalled the primary still leads, no barrier passes, and a new reader got nothing in 8 of 10 tries. Before, it had its records within 80 ms.
+The unit test of reading without a quorum had been changed so that its primary stepped down, which hid this. A second test now covers the primary that stays.
+
+We kept the wait, and the changelog says so: no write succeeds in that state either, and readers that are connected go on. Not built: after half a second, use the last commit number that the edge has heard in place of the barrier's.
+That would serve those readers, but would trust a primary that may have been deposed.

@@ -26,6 +26,7 @@ type world struct {
 	links         []*link
 	barrier       bool // one is under way
 	noQuorum      bool
+	stalled       bool // the primary leads, but commits nothing
 	holdScans     bool
 	lagging       int    // a backup that says it has applied nothing, unless 0
 	scans         [3]int // asked of each replica
@@ -116,7 +117,7 @@ func (w *world) pass(d time.Duration) {
 			w.cluster.Replicas[w.lagging].Commit = 0
 		}
 		w.core.Tick(w.now, w.cluster)
-		if w.barrier && !w.noQuorum {
+		if w.barrier && !w.noQuorum && !w.stalled {
 			w.barrier, w.log = false, append(w.log, wire.Record{})
 			w.core.Confirmed(w.now, w.head())
 		}
@@ -352,6 +353,24 @@ func TestWithoutAQuorumRecordsComeButNobodyHasCaughtUp(t *testing.T) {
 	w.cluster.CutOff = true
 	if w.pass(cutOffTime + 2*tick); listener.last.Result != wire.RetryLater || !listener.last.Elsewhere {
 		t.Fatalf("an edge that is cut off told its listener %+v", listener.last)
+	}
+}
+
+func TestWhileThePrimaryCannotCommitOnlyANewReaderWaits(t *testing.T) {
+	w := newWorld(t)
+	w.write("t", 1)
+	old := w.follow("t", 0)
+	w.pass(time.Second)
+	w.write("t", 1)
+	w.stalled = true
+	c := w.follow("t", 0)
+	if w.pass(patience + time.Second); c.records != 0 || c.last.Result != wire.RetryLater || c.last.Elsewhere || old.records != 2 {
+		t.Fatalf("the new reader has %d records and %+v, and the old one %d", c.records, c.last, old.records)
+	}
+	w.stalled = false
+	c = w.follow("t", 0)
+	if w.pass(time.Second); c.records != 2 || !c.last.CaughtUp {
+		t.Fatalf("afterwards a reader has %d records and %+v", c.records, c.last)
 	}
 }
 
