@@ -196,6 +196,29 @@ func TestHeldWriteIsAnsweredUnderTheNewTicket(t *testing.T) {
 	})
 }
 
+// A gateway waits for only its latest datagrams, and a large window soon has more repeats than that.
+func TestWindowThatWasHeldForLongIsAnsweredAtOnce(t *testing.T) {
+	p := calmPlan()
+	p.ClockRate = 1
+	script(t, p, func(w *World, cast []*machine) {
+		w.air.calm = true
+		w.runFor(15 * time.Second)
+		w.put()
+		for _, m := range cast {
+			m.stalledTil = w.now + 25*time.Second
+		}
+		w.plan.Pieced = 1
+		var window []*write
+		for range 4 {
+			window = append(window, w.devices[0].write(topics[0]))
+		}
+		w.runFor(24 * time.Second)
+		w.until("the window had run", func() bool { return window[3].commit != 0 })
+		w.runFor(20 * ms)
+		w.expect(window[3].told, "the gateway had the answers")
+	})
+}
+
 // It was one of the quorum for its last entries, and cannot tell that they are committed.
 func TestLaggardKeepsItsLastEntriesWhenItTakesACheckpoint(t *testing.T) {
 	p := busyPlan()
