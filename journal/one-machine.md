@@ -48,7 +48,7 @@ In the simulator of speed `619d284` changes nothing with five edges. With three 
 | Fewer entries: two in flight, or else 1 ms apart | About 5% less processor time in W3, but a p99 of 6.8 and 8.3 ms. W1 did not gain. |
 | Replies in pieces of 24, or a door that rests for 80 µs | Nothing beyond the noise. |
 
-## The last sitting
+## After the changes
 
 `8c068cd`, `26ec1e5` and dragonboat in turn, in 5 s windows, each build with its own client and generator. Every run stored as many writes as it acknowledged.
 The machine waited 145 s for its host's processors in the first runs of `8c068cd`, 20 s in those of `26ec1e5`, and at most 4 s later. So only the last two rounds compare them.
@@ -92,3 +92,93 @@ every rate overlap:
 | Go, 16 B, thousands | 1,870, 1,953, 2,089 | 2,157, 1,970, 1,813 |
 | Go, 256 KiB | 1,845, 1,950, 1,916 | 1,947, 1,926, 1,665 |
 | Go, one in flight | 802, 817, 813 | 875, 774, 765 |
+
+## Three versions
+
+`6ae5b46`, `8c068cd`, `460ed8f` and dragonboat ran in turn, in 5 s windows, on 32 cores that ran nothing else. Each build had its own client and generator, but `6ae5b46` had those of `0f406fd`.
+Every run stored as many writes as it acknowledged, by the primary's count, and no attempt failed. The machine waited 101 s for its host's processors in the first round, then 9 s and 2 s.
+
+| | W1 k/s | W1 CPU s/M | W2 k/s | W2 CPU s/M | W2 p99 ms | W3 p50 ms | W3 p99 ms |
+|---|---|---|---|---|---|---|---|
+| `6ae5b46` | 216, 220, 241 | 45.7, 45.9, 42.4 | 1,101, 1,235, 1,330 | 10.2, 9.6, 9.3 | 44, 38, 35 | 6.3, 5.5, 5.1 | 25.1, 20.4, 23.4 |
+| `8c068cd` | 291, 310, 326 | 39.8, 38.2, 37.2 | 1,063, 1,224, 1,274 | 12.9, 11.8, 11.3 | 47, 42, 38 | 5.8, 3.4, 3.2 | 12.0, 5.9, 5.9 |
+| `460ed8f` | 219, 316, 323 | 43.9, 35.8, 35.5 | 1,038, 1,194, 1,222 | 12.9, 11.8, 11.6 | 47, 40, 40 | 4.5, 3.5, 3.4 | 9.1, 6.1, 6.3 |
+| `dragonboat-noop-tls` | 148, 244, 247 | 71.4, 54.9, 54.4 | 241, 329, 361 | 58.0, 46.6, 43.8 | 219, 191, 156 | 7.4, 6.0, 5.6 | 13.0, 9.5, 9.3 |
+
+Three runs of `460ed8f` warmed the machine first. W2 made 1,085,000 and 957,000 writes/s in them, and W3's p99 was 11.4 ms.
+
+- **W1 is level with `8c068cd`.** In the first round the host withheld 17 s from `460ed8f` and 3 s from `8c068cd`. So W1 ran again in a later sitting: 279, 296, 297 thousand against 270, 307, 286.
+- **W2 is 2-4% slower than `8c068cd`**, where the sitting above had it 2-4% quicker. In the quiet rounds W3's p99 is 0.2-0.4 ms longer.
+- **Against `6ae5b46`**, W1 is 34-44% quicker in the quiet rounds, and W3's p99 is under a third as long. W2 is 3-8% slower, and [still takes a quarter more processor time](slower-than-the-release.md#on-a-quiet-machine).
+- In W1 the generator takes 34 µs a write beside the servers' 36, so twice dragonboat's best would take 35 cores.
+
+MQTT ran at the end of each round, in 3 s windows, at `460ed8f` only:
+
+| | W1 k/s | W2 k/s | W2 p99 ms | W2 CPU s/M |
+|---|---|---|---|---|
+| QoS 1 | 232, 240, 262 | 828, 849, 881 | 72, 74, 74 | 16.0, 15.8, 15.1 |
+| QoS 2 | 129, 128, 135 | 619, 628, 635 | 88, 86, 90 | 21.3, 22.0, 21.6 |
+
+### Their other ways in
+
+Each build's `bench/ways/run.sh writes files` and `clients/python/benchmark.py` ran three times, alternately. A figure of Python's is the median of a run's three. Restarts were not timed.
+The host withheld 30 s from the second run of `460ed8f`, and at most 9 s from the others.
+
+| | `8c068cd` | `460ed8f` |
+|---|---|---|
+| HTTPS, 16 B, thousand writes/s | 122, 128, 104 | 118, 113, 99 |
+| HTTPS, 256 KiB, writes/s | 1,556, 1,648, 1,410 | 1,591, 1,529, 1,531 |
+| its p99, ms | 30, 28, 35 | 15, 16, 16 |
+| HTTPS, one client | 828, 861, 738 | 791, 726, 757 |
+| Go, 16 B, thousands | 2,021, 2,177, 2,003 | 1,970, 1,969, 1,984 |
+| Go, 256 KiB | 1,849, 1,853, 1,731 | 1,854, 1,725, 1,604 |
+| Go, one in flight | 886, 803, 852 | 926, 765, 848 |
+| Go, W2, thousands: one topic | 1,164, 1,105, 1,175 | 1,113, 879, 1,196 |
+| 100,000 topics | 1,062, 1,098, 1,099 | 1,059, 865, 1,043 |
+| Python: one in flight | 660, 609, 692 | 630, 530, 598 |
+| 16 in flight | 10,761, 10,411, 11,343 | 10,011, 9,171, 10,205 |
+| 256 KiB | 853, 834, 884 | 849, 890, 905 |
+| `publish`, ms: 1 line | 16, 23, 19 | 20, 26, 22 |
+| 50,000 in order | 3,920, 4,339, 4,002 | 3,812, 4,351, 4,040 |
+| 2,000,000 | 3,922, 4,482, 4,304 | 3,882, 4,481, 4,418 |
+| 1,000 of 256 KiB | 1,538, 1,722, 1,596 | 1,331, 1,519, 1,443 |
+| `consume`, ms: 1 | 16, 18, 14 | 16, 17, 16 |
+| 50,000 | 102, 93, 90 | 97, 100, 92 |
+| 1,000 of 256 KiB | 817, 419, 340 | 349, 425, 410 |
+| 2,000,000 | 1,142, 746, 645 | 884, 773, 864 |
+| as JSON | 1,642, 1,386, 1,561 | 1,424, 1,646, 1,479 |
+| with a name | not timed | 846, 981, 849 |
+| in four shares | none | 1,600, 1,808, 1,737 |
+| `GET`, ms: 1 | 22, 26, 22 | 28, 24, 23 |
+| 2,000,000 | 1,859, 2,087, 1,798 | 2,214, 2,263, 2,232 |
+
+`publish` of one line took 3-4 ms longer in each round, which was not traced. Python, the long `GET` and the long `consume` seemed 10-20% slower, so they ran again in three rounds, with the reads' output discarded:
+
+| median (range) | `8c068cd` | `d19a25a` | `8889aec` | `460ed8f` |
+|---|---|---|---|---|
+| `GET` of 2,000,000, ms, of nine | 1,790 (1,729-1,946) | 1,873 (1,716-2,288) | 1,829 (1,689-1,971) | 1,953 (1,715-2,371) |
+| `consume` of 2,000,000, ms, of nine | 669 (637-725) | 692 (650-754) | 692 (655-743) | 690 (652-738) |
+| Python of `8c068cd`, one in flight, writes/s, of six | 582 (527-599) | | | 617 (532-642) |
+| Python of `460ed8f`, the same | 585 (557-627) | | | 619 (526-638) |
+
+With one in flight Python has lost nothing, in the client or in the servers. With 16 it was not run again. **The long `GET` is 20% slower in one sitting and 9% in the other**, where the ranges overlap. Its lines are no longer, and the cause was not traced.
+
+### A first read's barrier
+
+Since `6b33575` [a connection's first records wait for a barrier](held-for-gateways.md). `8889aec` is the commit before it. Each figure is the median of 40 calls that read one record among 200,000, in ms.
+A `GET` is timed from the end of its handshake, and `consume` from the start of its process. The busy cluster had one `publish` that streamed 256-byte lines in order.
+
+| | `8c068cd` | `8889aec` | `460ed8f` |
+|---|---|---|---|
+| idle: `consume` | 16.9, 17.1, 13.4 | 19.7, 18.9, 14.3 | 16.2, 16.6, 17.1 |
+| `consume --follow`, until its first record | 15.1, 15.6, 12.7 | 16.1, 16.9, 13.7 | 16.6, 16.3, 15.5 |
+| `GET` on a new connection | 3.1, 3.1, 2.4 | 3.5, 3.1, 2.9 | 3.1, 3.2, 2.9 |
+| a second `GET` on that connection | 2.9, 4.9, 2.1 | 3.0, 3.2, 2.6 | 2.8, 3.1, 7.8 |
+| busy: `consume` | 24.8, 24.8, 24.4 | 25.0, 25.1, 24.8 | 26.0, 25.8, 25.9 |
+| `consume --follow`, until its first record | 16.8, 17.9, 15.8 | 17.9, 17.7, 16.2 | **24.5, 26.3, 24.5** |
+| `GET` on a new connection | 10.3, 9.5, 10.3 | 10.1, 9.7, 9.5 | **12.1, 11.4, 11.7** |
+| a second `GET` on that connection | 9.4, 9.6, 9.6 | 9.7, 9.6, 9.6 | 9.8, 10.0, 9.9 |
+
+On an idle cluster the cost does not show. There a second `GET`'s p90 is 8-10 ms in every build, and one run's median fell among those slow calls.
+On a busy cluster a follower's first record comes 7-9 ms later, which is about when "caught up" came already. A `GET` and a plain `consume` always waited for that, and lose 2 ms and 1 ms.
+These are loopback figures. Across a network the barrier adds a commit's round trips, which was not measured.
