@@ -90,6 +90,12 @@ Seed 92420453 ran a write 3.4 s late. A cold start had counted its outage as a d
 A second cold start lost the day, so the gateway's deadline lay a day ahead. Edges are now told the clock without that day until it has been committed.
 A deadline that is set in those few milliseconds is refused as late. Telling them no clock at all was tried first, and dropped: an edge would have had no date, and `GET /v1/time` would have said 1970.
 
+## A raise that a backup made
+
+Seed 120560752, at `89c7daf`, ran a write 1.1 s late. All wall clocks stepped 2 s ahead during a cold start. The primary logged a lead of -2 s, but backups that had yet to apply it raised the clock to the date.
+A gateway set a deadline by that. Then every node restarted, and the next cold start used the logged lead, so the clock fell by 2 s.
+That was the second fault to come from a backup's raise, so only a primary now makes it. A backup does so if it becomes the primary within 2 s of the cold start, by when the pulses have brought it the primary's count.
+
 ## A hunt among cold starts
 
 The oracle was narrowed to excuse only as much as the median wall clock had been set back. It was run on a mix that is not committed: every seed crashes all replicas, nine writes in ten

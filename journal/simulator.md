@@ -206,6 +206,7 @@ Those came in 38 of 36,000 seeds before the changes below, and in 3 of 31,500 af
 | 92404725, near `2f1a670` | Jitter took the longest wait after a refusal to 7.5 s. | It is 5 s with the jitter (`01d7ff7`). In the test of refused gateways, datagrams rose from 0.51 to 0.64 of the usual, and recovery fell from 38 s to 32 s. |
 | 92608752, near `2f1a670` | A gateway's clock jumped during a dial, so it took its link for a very slow one. | It pings until a round trip has checked that guess (`04b6e9a`). |
 | 110000022, `460ed8f` | A gateway that had slept took its link for a slow one, and gave a dial 12 s before it would start another. It gave that dial up at once, and still waited the 12 s. | With no dial left, the next is at most 5 s away. |
+| 120571162, `89c7daf` | Eight gateways with writes of up to 3 kB shared a pipeline of 1 KiB, and the edge held one's registration for over 6 s, after its lease had ended in the same queue. | None. |
 | 80817012, `710f34b` | A reader doubled its patience after one silence. | It does so from the second (`4ced0cf`). |
 | 70642501, `3cbdfa0` | By the time a replica had fetched a checkpoint, the entries after it had been released. | Mended earlier, probably by `a96d56b`. In 24 staged runs the longest catching up fell from over 20 s to 3.1 s. |
 | 80410902, `3cbdfa0` | The oracle's. It judged a truncation when a stalled disk acted, after a later view had committed the entry without that replica. | It judges when the replica chooses (`85b926e`), and still catches 72962578 at `3cbdfa0`. |

@@ -19,6 +19,8 @@ const (
 	// unknownOutage is how long the cluster is taken to have been down, if nothing kept
 	// running and the wall clocks were set back meanwhile.
 	unknownOutage = 24 * time.Hour
+	// checkSpreads is how long a backup serves before it takes its primary's check of the clock to have reached it.
+	checkSpreads = 2 * time.Second
 )
 
 // A clock is a node's count of the cluster's.
@@ -27,6 +29,8 @@ type clock struct {
 	checked  bool          // against the date, after a cold start
 	origin   time.Duration // the cluster's clock when Config.Elapsed was 0
 	slewedAt time.Duration
+
+	servingFrom time.Duration // as a backup, while unchecked
 }
 
 // Counted returns the cluster's clock for a peer's HearClock, or 0 if this node does not know it.
@@ -55,10 +59,17 @@ func (n *Node) HearClock(count uint64) {
 
 // checkClock makes sure that the clock has lost no time in a cold start. The only count to outlast
 // the outage may be one that waited in a socket, and then the date knows better.
+// Only a primary may act on that. A backup can lack the newest lead, and no later cold start would repeat its raise.
 func (n *Node) checkClock() {
-	c := &n.clock
-	if c.known && !c.checked && n.vsr.Serving() && n.vsr.StartedCold() && n.dateMayRaiseClock() {
-		c.origin, c.checked = max(c.origin, n.dateOrigin(n.config.Elapsed())+n.loggedLead()), true
+	now, c := n.config.Elapsed(), &n.clock
+	switch {
+	case c.checked:
+	case !c.known || !n.vsr.Serving() || !n.vsr.StartedCold():
+		c.servingFrom = now
+	case n.term != nil:
+		c.origin, c.checked = max(c.origin, n.dateOrigin(now)+n.loggedLead()), true
+	default:
+		c.checked = now-c.servingFrom >= checkSpreads
 	}
 }
 

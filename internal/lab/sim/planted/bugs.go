@@ -296,7 +296,7 @@ var bugs = []bug{
 	},
 	{
 		"a cold start trusts a count of the clock that has waited", "internal/replica/clock.go",
-		"if c.known && !c.checked &&", "if false && !c.checked &&",
+		"	case c.checked:\n", "	case true:\n",
 	},
 	{
 		"a lead that has yet to be applied is forgotten", "internal/replica/clock.go",
@@ -311,8 +311,8 @@ var bugs = []bug{
 		"s.olderLent, s.currentLent = s.currentLent, 0", "s.currentLent = 0",
 	},
 	{
-		"two wrong wall clocks set the clock at a cold start", "internal/replica/date.go",
-		"heard >= n.config.Replicas-1", "heard > 0",
+		"two wrong wall clocks set the clock at a cold start", "internal/replica/clock.go",
+		"	case n.term != nil:\n", "	case true:\n",
 	},
 	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
