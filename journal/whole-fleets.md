@@ -62,6 +62,15 @@ The move copied about 1,150 entries a second of a log that grew by 530. It took 
 The builds differ only in the simulator and the docs, so weak edges lowered the rate of the whole group. We suspect that a commit waits for the copies of its slowest edge, which lengthens the pipeline,
 and that the controller then shrinks every edge's grant. That has not been checked.
 
+## Small drills on one machine
+
+These show only that the audits pass. They ran at `e7ac8b2` on a machine that was full of other work, so their times mean little.
+
+| scenario | records audited |
+|---|---|
+| `drawn --scale 0.02`, seeds 8810231 to 8810235, all at once | 132,638; 144,810; 208,621; 107,043; 145,126 |
+| `vanishing --scale 0.03`; `crowded --scale 0.01` | 192,995; 370,083 |
+
 ## The audit that seemed incomplete
 
 A merge just after the observer's end failed, because the killed primary had not been read. Its witness was reading 5.8 GB a second time, and the same merge passed about a minute later.
