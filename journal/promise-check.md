@@ -305,6 +305,45 @@ A gateway that changes edges loses its place, which would explain that, but the 
 | `TestAWindowThatGrowsInTheQueueIsLoggedOnce` makes its gateways in the other order | It hid nothing: the old form passes too. |
 | The rest | As strict: new cases, arguments and names. |
 
+## The changes from `89c7daf` to `0bc2ae3`
+
+A model that wrote none of them drew four new seeds and ran each once, at `0bc2ae3`. The runs shared 10 cores with each other and with the simulator, on a machine whose load average was 40 to 290.
+
+| run | faults | result |
+|---|---|---|
+| `promisecheck --seed 1084135` | 29 | All 62 rules held, over 101,969 records. |
+| `promisecheck --seed 8952823` | 29 | All 62 held, over 111,713. |
+| `promisecheck --seed 4198229 --groups 3` | 29 | 60 held, over 93,782. The two that need MQTT subscribers were not tried. |
+| random faults, `-seed 5023568` | 500 | It passed: 454,257 writes audited, and 69,128 calls checked. The slowest recovery took 5.6 s, after a kill and an old disk. |
+
+Reading `460ed8f` found no fault. It only ever lowers the clock that edges are told, and lowers the lead with it, so the date is unchanged. Its story catches its planted bug.
+
+### A late write that `0bc2ae3` allows
+
+That commit mends seed 120560752, which fails again without it. But a backup now takes its clock as checked after serving for 2 s, whether or not any primary's check has reached it.
+A story, which is not committed because it fails, showed the cost. No wall clock is wrong in it.
+
+1. Every node is down for 25 s. One restarted replica hears a count from before, as in `TestCountThatWaitedLosesNoTimeAtAColdStart`, and passes it on.
+2. The backups serve, and the first primary loses power before it has applied the view's first entry.
+3. The other four are split two and two for 3 s, and then choose a primary, which does not check the clock.
+
+A write that was due at 20.2 s ran at 28.7 s. It is refused if the split lasts 1 s, and in both cases with the code from before `0bc2ae3`.
+By reading, real processes are more exposed than the simulator: there every message carries a count, while a real pulse comes every 200 ms, with a count that was copied up to 50 ms earlier.
+
+One mending was tried, and not committed: a backup stays unchecked for as long as its count is more than 250 ms behind the date plus the lead. It passed this story, all the others, seed 120560752 and 400 new seeds.
+
+### Tests that changed since `89c7daf`
+
+| change | finding |
+|---|---|
+| `TestWhileThePrimaryCannotCommitOnlyANewReaderWaits` | As strict as it claims. It alone in its package fails if a new reader is served, and if an old one is held. |
+| `TestWindowThatWasHeldForLongIsAnsweredAtOnce` | As strict as it claims. It is the only story that catches "a held write is answered only on its first datagram". |
+| The planted bug "a cold start trusts a count of the clock that has waited" | The same bug, and a story still catches it. |
+| The planted bug "two wrong wall clocks set the clock at a cold start" | It is caught, but **it is another bug**. The old one is in `dateMayRaiseClock`, which still guards format 2, and no story now catches it. |
+| `0bc2ae3` adds no test | **A gap.** Every story passes if backups raise the clock again, and if the 2 s are made 0. |
+
+The bugs in the last two rows were tried against the stories, and not against a range of seeds.
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
