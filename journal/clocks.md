@@ -94,7 +94,8 @@ A deadline that is set in those few milliseconds is refused as late. Telling the
 
 Seed 120560752, at `89c7daf`, ran a write 1.1 s late. All wall clocks stepped 2 s ahead during a cold start. The primary logged a lead of -2 s, but backups that had yet to apply it raised the clock to the date.
 A gateway set a deadline by that. Then every node restarted, and the next cold start used the logged lead, so the clock fell by 2 s.
-That was the second fault to come from a backup's raise, so only a primary now makes it. A backup does so if it becomes the primary within 2 s of the cold start, by when the pulses have brought it the primary's count.
+That was the second fault to come from a backup's raise, so only a primary now makes it. A backup that becomes the primary makes it too, unless it has served for 2 s and its count was not behind the date.
+We first left out that last condition, guessing that 2 s of pulses always bring the primary's count. [A review showed](promise-check.md#a-late-write-that-0bc2ae3-allows) that they do not if the primary has died.
 
 ## A hunt among cold starts
 

@@ -321,7 +321,7 @@ Reading `460ed8f` found no fault. It only ever lowers the clock that edges are t
 ### A late write that `0bc2ae3` allows
 
 That commit mends seed 120560752, which fails again without it. But a backup now takes its clock as checked after serving for 2 s, whether or not any primary's check has reached it.
-A story, which is not committed because it fails, showed the cost. No wall clock is wrong in it.
+A story showed the cost. No wall clock is wrong in it.
 
 1. Every node is down for 25 s. One restarted replica hears a count from before, as in `TestCountThatWaitedLosesNoTimeAtAColdStart`, and passes it on.
 2. The backups serve, and the first primary loses power before it has applied the view's first entry.
@@ -330,7 +330,7 @@ A story, which is not committed because it fails, showed the cost. No wall clock
 A write that was due at 20.2 s ran at 28.7 s. It is refused if the split lasts 1 s, and in both cases with the code from before `0bc2ae3`.
 By reading, real processes are more exposed than the simulator: there every message carries a count, while a real pulse comes every 200 ms, with a count that was copied up to 50 ms earlier.
 
-One mending was tried, and not committed: a backup stays unchecked for as long as its count is more than 250 ms behind the date plus the lead. It passed this story, all the others, seed 120560752 and 400 new seeds.
+The mending, now on main with that story, is that a backup stays unchecked for as long as its count is more than 250 ms behind the date plus the lead. It passed this story, all the others, seed 120560752 and 400 new seeds.
 
 ### Tests that changed since `89c7daf`
 
@@ -342,7 +342,7 @@ One mending was tried, and not committed: a backup stays unchecked for as long a
 | The planted bug "two wrong wall clocks set the clock at a cold start" | It is caught, but **it is another bug**. The old one is in `dateMayRaiseClock`, which still guards format 2, and no story now catches it. |
 | `0bc2ae3` adds no test | **A gap.** Every story passes if backups raise the clock again, and if the 2 s are made 0. |
 
-The bugs in the last two rows were tried against the stories, and not against a range of seeds.
+The bugs in the last two rows were tried against the stories, and not against a range of seeds. A story now catches a backup that raises the clock.
 
 ## Wrong guesses
 

@@ -5,6 +5,14 @@ type bug struct{ name, file, right, wrong string }
 
 var bugs = []bug{
 	{
+		"a backup takes a low count of the clock as checked", "internal/replica/clock.go",
+		" && n.leadError() >= -broker.LeadTolerance\n", "\n",
+	},
+	{
+		"a backup raises the clock after a cold start", "internal/replica/clock.go",
+		"	case n.term != nil:\n", "	case n.dateMayRaiseClock():\n",
+	},
+	{
 		"the day of an unknown outage is told before it is committed", "internal/replica/clock.go",
 		"unsure > unknownOutage.Milliseconds()/2 {", "false {",
 	},
