@@ -344,6 +344,40 @@ The mending, now on main with that story, is that a backup stays unchecked for a
 
 The bugs in the last two rows were tried against the stories, and not against a range of seeds. A story now catches a backup that raises the clock.
 
+## Runs at `2bda7da`
+
+A model that did not write that commit drew four new seeds and ran each once. The runs shared 10 cores with each other and with the simulator, on a machine whose load average was 40 to 70 when sampled.
+
+| run | faults | result |
+|---|---|---|
+| `promisecheck --seed 6311360` | 29 | All 62 rules held, over 89,926 records. |
+| `promisecheck --seed 4027105` | 29 | All 62 held, over 103,854. |
+| `promisecheck --seed 3841177 --groups 3` | 29 | 60 held, over 101,912. The two that need MQTT subscribers were not tried. |
+| random faults, `-seed 3485360` | 500 | It passed: 438,315 writes audited, and 68,773 calls checked. The slowest recovery took 1.2 s, after two wipes. |
+
+The commit only keeps a backup unchecked for longer, and its two stories catch its two planted bugs.
+
+### A late write that `2bda7da` allows
+
+A backup compares its count with its own date, which is the median of only those wall clocks that it has heard. A slow minority can set that date, and a low count then passes as checked.
+Two stories, which are not committed because they fail, showed it.
+
+1. Every node is down for 25 s, and one restarted replica hears a count from before.
+2. One backup's wall clock is a minute slow, and it hears only the first primary. Or two are slow, and one of them hears all peers but one.
+3. The first primary loses power before it has applied the view's first entry, and the others are cut apart for 3 s.
+4. That backup becomes the primary, and does not check the clock.
+
+A write that was due at 20.2 s ran at 30 to 33 s, whichever backup it was. It is refused if the wall clocks are right.
+
+| a backup may take its clock as checked | one slow clock | two |
+|---|---|---|
+| as at `2bda7da` | late | late |
+| only if `dateMayRaiseClock` too | refused | late, since the median of four is the second lowest |
+| only once it has heard every wall clock too | refused | refused |
+| as at `89c7daf`, where it raised the clock itself | refused | refused |
+
+The third was tried, and not committed. It passed all the other stories, seed 120560752 and 400 new seeds.
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
