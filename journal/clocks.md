@@ -94,8 +94,9 @@ A deadline that is set in those few milliseconds is refused as late. Telling the
 
 Seed 120560752, at `89c7daf`, ran a write 1.1 s late. All wall clocks stepped 2 s ahead during a cold start. The primary logged a lead of -2 s, but backups that had yet to apply it raised the clock to the date.
 A gateway set a deadline by that. Then every node restarted, and the next cold start used the logged lead, so the clock fell by 2 s.
-That was the second fault to come from a backup's raise, so only a primary now makes it. A backup that becomes the primary makes it too, unless it has served for 2 s and its count was not behind the date.
-We first left out that last condition, guessing that 2 s of pulses always bring the primary's count. [A review showed](promise-check.md#a-late-write-that-0bc2ae3-allows) that they do not if the primary has died.
+That was the second fault to come from a backup's raise, so only a primary now makes it. A backup that becomes the primary makes it too, unless it has served for 2 s and its count was not behind the date of all the wall clocks.
+We first left out that last condition, guessing that 2 s of pulses always bring the primary's count. [A review showed](promise-check.md#a-late-write-that-0bc2ae3-allows) that they do not if the primary has died,
+and [the next](promise-check.md#a-late-write-that-2bda7da-allows) that a date from only some wall clocks proves nothing.
 
 ## A hunt among cold starts
 

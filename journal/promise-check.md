@@ -360,7 +360,7 @@ The commit only keeps a backup unchecked for longer, and its two stories catch i
 ### A late write that `2bda7da` allows
 
 A backup compares its count with its own date, which is the median of only those wall clocks that it has heard. A slow minority can set that date, and a low count then passes as checked.
-Two stories, which are not committed because they fail, showed it.
+Two stories showed it.
 
 1. Every node is down for 25 s, and one restarted replica hears a count from before.
 2. One backup's wall clock is a minute slow, and it hears only the first primary. Or two are slow, and one of them hears all peers but one.
@@ -376,7 +376,7 @@ A write that was due at 20.2 s ran at 30 to 33 s, whichever backup it was. It is
 | only once it has heard every wall clock too | refused | refused |
 | as at `89c7daf`, where it raised the clock itself | refused | refused |
 
-The third was tried, and not committed. It passed all the other stories, seed 120560752 and 400 new seeds.
+The third is now on main, with those stories. It passed all the other stories, seed 120560752 and 400 new seeds.
 
 ## Wrong guesses
 

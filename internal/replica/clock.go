@@ -19,7 +19,7 @@ const (
 	// unknownOutage is how long the cluster is taken to have been down, if nothing kept
 	// running and the wall clocks were set back meanwhile.
 	unknownOutage = 24 * time.Hour
-	// A backup that has served for checkSpreads, and whose count is not behind the date, needs no check of its own.
+	// A backup that has served for checkSpreads, and whose count is not behind the date of all wall clocks, needs no check of its own.
 	checkSpreads = 2 * time.Second
 )
 
@@ -69,7 +69,7 @@ func (n *Node) checkClock() {
 	case n.term != nil:
 		c.origin, c.checked = max(c.origin, n.dateOrigin(now)+n.loggedLead()), true
 	default:
-		c.checked = now-c.servingFrom >= checkSpreads && n.leadError() >= -broker.LeadTolerance
+		c.checked = now-c.servingFrom >= checkSpreads && n.wallClocksHeard() == n.config.Replicas && n.leadError() >= -broker.LeadTolerance
 	}
 }
 

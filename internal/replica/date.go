@@ -68,13 +68,18 @@ func (n *Node) medianOrigin(now time.Duration) time.Duration {
 // dateMayRaiseClock reports whether this node's date may move the clock ahead, which nothing undoes.
 // A backup may have heard of few wall clocks, and only the median of all but one is safe from a minority.
 func (n *Node) dateMayRaiseClock() bool {
+	return n.term != nil || n.wallClocksHeard() >= n.config.Replicas-1
+}
+
+// wallClocksHeard counts this node's own too.
+func (n *Node) wallClocksHeard() int {
 	heard := 1
 	for _, c := range n.calendar.peers {
 		if c.known {
 			heard++
 		}
 	}
-	return n.term != nil || heard >= n.config.Replicas-1
+	return heard
 }
 
 func (n *Node) dateOrigin(now time.Duration) time.Duration {

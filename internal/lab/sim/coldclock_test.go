@@ -1,59 +1,90 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// The first primary of a cold start dies before its check of the clock has spread, and the next is long in coming.
+// awaitOpening returns the replica that opens the next view.
+func (w *World) awaitOpening() (first *machine) {
+	w.until("a view was opened", func() bool {
+		i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.node.Status().ViewsOpened > 0 })
+		if i >= 0 {
+			first = w.machines[i]
+		}
+		return i >= 0
+	})
+	return first
+}
+
+// loseTheFirstPrimary starts cold from a count that has waited, and the first primary dies before it has checked that.
+// A command that is overdue must not run under the next. before precedes the start, and apart keeps the survivors from a quorum.
+func loseTheFirstPrimary(t *testing.T, before, apart func(w *World, cast []*machine)) {
+	p := calmPlan()
+	p.Disk = 20 * ms
+	script(t, p, func(w *World, cast []*machine) {
+		waited := cast[0].node.Counted()
+		for _, m := range cast {
+			m.crash(true)
+		}
+		late := w.valve(20 * time.Second)
+		w.runFor(50 * ms)
+		w.edges[0].crash()
+		w.runFor(25 * time.Second)
+		before(w, cast)
+		for _, m := range cast {
+			m.start()
+		}
+		cast[1].node.HearClock(waited)
+		// Its apply lane is slow, so that the backups serve before it does.
+		first := w.awaitOpening()
+		first.lanes[vsr.LaneApply].work.put(first.process, 300*ms, func() {})
+		w.runFor(250 * ms)
+		first.crash(true)
+		apart(w, cast)
+		w.isolate()
+		w.edges[0].start()
+		w.until("the late command was answered", func() bool { return late.told })
+		w.expect(late.commit == 0, "the late command did not run")
+	})
+}
+
 func TestCountThatWaitedLosesNoTimeIfTheFirstPrimaryDies(t *testing.T) {
 	for _, gap := range []time.Duration{time.Second, 3 * time.Second} {
-		t.Run(fmt.Sprint(gap), func(t *testing.T) {
-			p := calmPlan()
-			p.Disk = 20 * ms
-			script(t, p, func(w *World, cast []*machine) {
-				waited := cast[0].node.Counted()
-				for _, m := range cast {
-					m.crash(true)
+		loseTheFirstPrimary(t, func(*World, []*machine) {}, func(w *World, cast []*machine) {
+			rest := slices.DeleteFunc(slices.Clone(cast), func(m *machine) bool { return m.dead })
+			w.isolate(rest[0].index, rest[1].index)
+			w.runFor(gap)
+		})
+	}
+}
+
+// The next primary has a slow wall clock. As a backup it heard only the first primary, or else all but one, of whom another is slow.
+func TestSlowWallClocksPassNoLowCount(t *testing.T) {
+	for _, twoAreSlow := range []bool{false, true} {
+		loseTheFirstPrimary(t, func(w *World, cast []*machine) {
+			unheard := cast[2:]
+			cast[0].wallError = -time.Minute
+			if twoAreSlow {
+				cast[2].wallError, unheard = -time.Minute, cast[3:4]
+			}
+			for _, m := range unheard {
+				w.network.cut[m.index][cast[0].index] = true
+			}
+		}, func(w *World, cast []*machine) {
+			for a := range cast {
+				for b := range cast {
+					w.network.cut[a][b] = a != b
 				}
-				late := w.valve(20 * time.Second)
-				w.runFor(50 * ms)
-				w.edges[0].crash()
-				w.runFor(25 * time.Second)
-				for _, m := range cast {
-					m.start()
-				}
-				cast[1].node.HearClock(waited)
-				var first *machine
-				w.until("a view was opened", func() bool {
-					for _, m := range cast {
-						if m.node.Status().ViewsOpened > 0 {
-							first = m
-						}
-					}
-					return first != nil
-				})
-				// Its apply lane is slow, so that the backups serve before it does.
-				l := &first.lanes[vsr.LaneApply]
-				l.work.put(first.process, 300*ms, func() {})
-				w.runFor(250 * ms)
-				first.crash(true)
-				var rest []int
-				for _, m := range cast {
-					if m != first {
-						rest = append(rest, m.index)
-					}
-				}
-				w.isolate(rest[:2]...)
-				w.runFor(gap)
-				w.isolate()
-				w.edges[0].start()
-				w.until("the late command was answered", func() bool { return late.told })
-				w.expect(late.commit == 0, "the late command did not run")
-			})
+			}
+			w.runFor(3 * time.Second)
+			for i := range cast {
+				w.network.cut[i][cast[0].index], w.network.cut[cast[0].index][i] = false, false
+			}
+			w.until("it led", func() bool { return cast[0].node.Status().IsPrimary })
 		})
 	}
 }
@@ -70,15 +101,7 @@ func TestWallClocksThatStepDuringAColdStartRaiseNoBackupsClock(t *testing.T) {
 			for _, m := range cast {
 				m.start()
 			}
-			var first *machine
-			w.until("a view was opened", func() bool {
-				for _, m := range cast {
-					if m.node.Status().ViewsOpened > 0 {
-						first = m
-					}
-				}
-				return first != nil
-			})
+			first := w.awaitOpening()
 			for _, m := range cast {
 				if m != first {
 					m.lanes[vsr.LaneApply].work.put(m.process, 150*ms+delay, func() {})

@@ -5,6 +5,10 @@ type bug struct{ name, file, right, wrong string }
 
 var bugs = []bug{
 	{
+		"a backup checks its count against a few slow wall clocks", "internal/replica/clock.go",
+		" && n.wallClocksHeard() == n.config.Replicas", "",
+	},
+	{
 		"a backup takes a low count of the clock as checked", "internal/replica/clock.go",
 		" && n.leadError() >= -broker.LeadTolerance\n", "\n",
 	},
