@@ -378,6 +378,19 @@ A write that was due at 20.2 s ran at 30 to 33 s, whichever backup it was. It is
 
 The third is now on main, with those stories. It passed all the other stories, seed 120560752 and 400 new seeds.
 
+## Runs at `b23b453`
+
+A model that did not write that commit drew three new seeds and ran each once. Two runs at a time shared 10 cores, on a machine whose load average was 40 to 230 when sampled.
+
+| run | faults | result |
+|---|---|---|
+| `promisecheck --seed 6478115` | 29 | All 62 rules held, over 108,973 records. |
+| `promisecheck --seed 1345498 --groups 3` | 29 | 60 held, over 100,813. The two that need MQTT subscribers were not tried. |
+| random faults, `-seed 6500632` | 500 | It passed: 443,572 writes audited, and 66,681 calls checked. The slowest recovery took 2.3 s, after cut edges and a restart. |
+
+These runs have one wall clock, so they do not stage the late write that the commit mends.
+The simulator's seed 140128541 still fails, by [a false alarm of its oracle](simulator.md#near-misses).
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
