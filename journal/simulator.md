@@ -236,3 +236,19 @@ A seed takes about 60 ms of one core. No function has more than 6% of that, and 
 | eight processes of one thread, in place of one of eight | 16 to 28% less |
 
 None of the first four was kept. For a long sweep, give each core a process with `GOMAXPROCS=1` and its own `-first`.
+
+## The last sweeps
+
+Each fix began a new sweep, so no one commit has had a million seeds.
+
+| commit | seeds, from | failures |
+|---|---|---|
+| `3cbdfa0` | 1,000,640 | 15: two late writes, one dropped copy, three replicas without progress, six slow gateways and three slow readers |
+| `460ed8f` | 98,000, from 110,000,000 | 110000022, a dial that was put off; mended |
+| `89c7daf` | 623,000, from 120,000,000 | 120560752, [a late write](clocks.md#a-raise-that-a-backup-made), mended; 120571162, a slow gateway |
+| `0bc2ae3` | 191,000, from 130,000,000 | None, though a review then staged a late write |
+| `2bda7da` | 184,500, from 140,000,000 | 140128541, the oracle's; a review staged another late write |
+| `b23b453` | 345,000, from 150,000,000 | 150136515, a late write, which fails at `89c7daf` too |
+
+In 150136515 a gateway stored a write at 0.654 s, due at 0.724 s. Most wall clocks had been set back by 2 s at 0.3 s, in format 2. The write ran at 4.27 s with a deadline of 3.16 s, just after the switch to format 3.
+No edge's or replica's count was ever ahead of true time, so we suspect the gateway's timetable, and have not checked.
