@@ -88,7 +88,10 @@ func (t *Timetable) Schedule(w *Write, number uint64, stored time.Duration) {
 	}
 	switch r := &t.runs[at]; {
 	case t.sameBoot(r):
-		w.Due = max(1, stored+r.toUptime-t.start.Uptime)
+		w.Due = stored + r.toUptime - t.start.Uptime
+		if w.Due <= 0 { // it passed before this run began, perhaps long before
+			w.Due, w.Deadline = 0, Expired
+		}
 	case r.skew == unknownSkew:
 		w.Deadline = Expired
 	default:
