@@ -391,6 +391,18 @@ A model that did not write that commit drew three new seeds and ran each once. T
 These runs have one wall clock, so they do not stage the late write that the commit mends.
 The simulator's seed 140128541 still fails, by [a false alarm of its oracle](simulator.md#near-misses).
 
+## Runs at `7c5f674`
+
+A model that did not write that commit drew two new seeds and ran each once. The runs shared 12 cores, on a machine whose load average was 40 to 210 when sampled.
+
+| run | faults | result |
+|---|---|---|
+| `promisecheck --seed 966521` | 29 | All 62 rules held, over 100,599 records. |
+| random faults, `-seed 1768911` | 500 | It passed: 418,845 writes audited, and 71,136 calls checked. The slowest recovery took 1.9 s, after flipped bits and a stalled disk. |
+
+By reading, the commit only makes deadlines earlier, and only ones that have passed. Its test fails without it. These runs have one wall clock, so they do not stage the late write that it mends.
+`Schedule` still moves a deadline up to the client's start if the write is new and was due before that start. By reading, a clock that is set back could let such a write run. That was not staged.
+
 ## Wrong guesses
 
 - The first run passed every rule, with 255 HTTPS reads. The stale read from a replica needs about 250 reads to
