@@ -248,7 +248,9 @@ Each fix began a new sweep, so no one commit has had a million seeds.
 | `89c7daf` | 623,000, from 120,000,000 | 120560752, [a late write](clocks.md#a-raise-that-a-backup-made), mended; 120571162, a slow gateway |
 | `0bc2ae3` | 191,000, from 130,000,000 | None, though a review then staged a late write |
 | `2bda7da` | 184,500, from 140,000,000 | 140128541, the oracle's; a review staged another late write |
-| `b23b453` | 345,000, from 150,000,000 | 150136515, a late write, which fails at `89c7daf` too |
+| `b23b453` | 345,000, from 150,000,000 | 150136515, a late write, which fails at `89c7daf` too; mended |
+| `7c5f674` | 212,500, from 160,000,000 | None |
 
 In 150136515 a gateway stored a write at 0.654 s, due at 0.724 s. Most wall clocks had been set back by 2 s at 0.3 s, in format 2. The write ran at 4.27 s with a deadline of 3.16 s, just after the switch to format 3.
-No edge's or replica's count was ever ahead of true time, so we suspect the gateway's timetable, and have not checked.
+The gateway had restarted at about 3.1 s, and its timetable gave a write that was already overdue the start of the new run as its deadline. It now marks such a write as expired (`7c5f674`).
+By reading, a new write whose deadline is from before its client started is still given that start. That was not reproduced, and is not mended.
