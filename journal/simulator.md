@@ -249,7 +249,7 @@ Each fix began a new sweep, so no one commit has had a million seeds.
 | `0bc2ae3` | 191,000, from 130,000,000 | None, though a review then staged a late write |
 | `2bda7da` | 184,500, from 140,000,000 | 140128541, the oracle's; a review staged another late write |
 | `b23b453` | 345,000, from 150,000,000 | 150136515, a late write, which fails at `89c7daf` too; mended |
-| `7c5f674` | 212,500, from 160,000,000 | None |
+| `7c5f674` | 212,500, from 160,000,000, and 88,000, from 161,000,000 | 161066713, a late write, and 161004760, a slow gateway; neither is traced |
 
 In 150136515 a gateway stored a write at 0.654 s, due at 0.724 s. Most wall clocks had been set back by 2 s at 0.3 s, in format 2. The write ran at 4.27 s with a deadline of 3.16 s, just after the switch to format 3.
 The gateway had restarted at about 3.1 s, and its timetable gave a write that was already overdue the start of the new run as its deadline. It now marks such a write as expired (`7c5f674`).
