@@ -20,20 +20,26 @@ func (w *World) awaitOpening() (first *machine) {
 	return first
 }
 
+// stopPastADeadline keeps every node down until a command is overdue. It also returns the last count of the clock.
+func (w *World) stopPastADeadline(cast []*machine) (waited uint64, late *write) {
+	waited = cast[0].node.Counted()
+	for _, m := range cast {
+		m.crash(true)
+	}
+	late = w.valve(20 * time.Second)
+	w.runFor(50 * ms)
+	w.edges[0].crash()
+	w.runFor(25 * time.Second)
+	return waited, late
+}
+
 // loseTheFirstPrimary starts cold from a count that has waited, and the first primary dies before it has checked that.
 // A command that is overdue must not run under the next. before precedes the start, and apart keeps the survivors from a quorum.
 func loseTheFirstPrimary(t *testing.T, before, apart func(w *World, cast []*machine)) {
 	p := calmPlan()
 	p.Disk = 20 * ms
 	script(t, p, func(w *World, cast []*machine) {
-		waited := cast[0].node.Counted()
-		for _, m := range cast {
-			m.crash(true)
-		}
-		late := w.valve(20 * time.Second)
-		w.runFor(50 * ms)
-		w.edges[0].crash()
-		w.runFor(25 * time.Second)
+		waited, late := w.stopPastADeadline(cast)
 		before(w, cast)
 		for _, m := range cast {
 			m.start()

@@ -184,14 +184,7 @@ func TestDeadlineStoredOfflineDoesNotTrustTheGatewaysClock(t *testing.T) {
 // A replica that was frozen finds a pulse in its socket, from a peer that has since died.
 func TestCountThatWaitedLosesNoTimeAtAColdStart(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
-		waited := cast[0].node.Counted()
-		for _, m := range cast {
-			m.crash(true)
-		}
-		late := w.valve(20 * time.Second)
-		w.runFor(50 * ms)
-		w.edges[0].crash()
-		w.runFor(25 * time.Second)
+		waited, late := w.stopPastADeadline(cast)
 		for _, m := range cast {
 			m.start()
 		}
