@@ -71,7 +71,7 @@ func (o *oldClients) outbox() string { return filepath.Join(o.folder, "outbox") 
 
 func (o *oldClients) credential(name, role string) (file string) {
 	file = filepath.Join(o.folder, name+".pem")
-	o.run(o.cluster, "credential", "issue", name, "--role", role, "--out", file)
+	o.run(o.cluster, "credential", "issue", name, "--role", role, "--topics", "old/", "--out", file)
 	return file
 }
 

@@ -15,8 +15,9 @@ import (
 
 // The commits of the earlier versions.
 const (
-	firstRelease = "0f406fd" // 0.1.0, in cluster format 1
-	lastRelease  = "8c068cd" // 0.2.0, in cluster format 2
+	release1 = "0f406fd" // 0.1.0, in cluster format 1
+	release2 = "8c068cd" // 0.2.0, in cluster format 2
+	release3 = "cd3fe51" // 0.3.0, in cluster format 3
 )
 
 // A release is an earlier version, built from the repository's history.
@@ -69,6 +70,9 @@ func (r release) start(t *testing.T) *cluster {
 		from := made.Edges[i]
 		move(from.Binary, to.Binary)
 		move(from.HTTPS, to.HTTPS)
+		if from.MQTT != "" {
+			move(from.MQTT, to.MQTT)
+		}
 		move(from.Metrics, to.Metrics)
 	}
 	files, err := filepath.Glob(filepath.Join(c.Dir, "*", "node.toml"))

@@ -16,12 +16,12 @@ import (
 // Every file here is the release's own: the cluster's folder with its keys and
 // node files, the replicas' data, the credentials, and an outbox that holds a write.
 func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
-	for _, commit := range []string{firstRelease, lastRelease} {
+	for _, commit := range []string{release1, release2, release3} {
 		t.Run(commit, func(t *testing.T) {
 			release := buildRelease(t, commit)
 			c, folder := release.start(t), t.TempDir()
 			meter, reader, outbox := filepath.Join(folder, "meter.pem"), filepath.Join(folder, "reader.pem"), filepath.Join(folder, "outbox")
-			release.run(c, "credential", "issue", "meter", "--role", "gateway", "--out", meter)
+			release.run(c, "credential", "issue", "meter", "--role", "gateway", "--topics", "meters/", "--out", meter)
 			release.run(c, "credential", "issue", "reader", "--role", "consumer", "--out", reader)
 			lines := filepath.Join(folder, "lines")
 			publish := []string{"publish", "meters/1", lines, "--credential", meter, "--outbox", outbox}

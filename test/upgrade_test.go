@@ -14,7 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// An upgrade is a cluster that began as the last release, under the load of that
+// An upgrade is a cluster that began as an earlier release, under the load of that
 // release's clients and of today's.
 type upgrade struct {
 	*cluster
@@ -64,7 +64,13 @@ func (u *upgrade) checkpoint() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	release, today := buildRelease(t, lastRelease), localtest.Binary(t)
+	for _, commit := range []string{release2, release3} {
+		t.Run(commit, func(t *testing.T) { upgradeUnderLoad(t, buildRelease(t, commit)) })
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, release release) {
+	today := localtest.Binary(t)
 	c := release.start(t)
 	release.run(c, "credential", "revoke", "stolen", "--allow-unknown")
 	u := &upgrade{c, release.startClients(c), c.startWriting(lightTraffic)}
@@ -83,7 +89,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
-	u.statusSays("format 3 begins once this version runs on every connected edge")
+	u.statusSays("format 4 begins once this version runs on every connected edge")
 
 	// So far it can be rolled back, and the release reads what today's build has stored.
 	u.restartAs(release.binary, u.Edges[0])
@@ -104,12 +110,12 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.command(argv("handover --to 0"))
 	u.old.progress()
 	u.command(argv("handover --to 1"))
-	u.statusSays("format 3 begins once this version runs on replica-0")
+	u.statusSays("format 4 begins once this version runs on replica-0")
 	valve := client.Write{Topic: "valves/7", Payload: []byte("open"), Deadline: time.Now().Add(time.Hour)}
 	_, err := u.client("control", 1).PublishWrite(u.ctx(), valve)
 	u.must(err)
 	u.restartAs(today, u.Replicas[0].Node)
-	u.eventually("the cluster is in format 3", u.format)
+	u.eventually("the cluster is in format 4", u.format)
 	u.old.progress()
 	release.run(c, "status", "--wait")
 	release.run(c, "credential", "revoke", "stolen-later", "--allow-unknown")
@@ -131,7 +137,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 }
 
-// expectNoWayBack starts the release on a folder of format 3. It must stop without harm.
+// expectNoWayBack starts the release on a folder of format 4. It must stop without harm.
 func (u *upgrade) expectNoWayBack(release release, today string) {
 	if crashes := u.Crashes(); len(crashes) > 0 {
 		u.t.Fatal(crashes)
@@ -142,7 +148,7 @@ func (u *upgrade) expectNoWayBack(release release, today string) {
 	u.must(r.Start())
 	code, err := r.Wait(u.ctx())
 	if u.must(err); code == 0 || !strings.Contains(r.LogTail(), "version") {
-		u.t.Errorf("the release ended with %d on a folder of format 3:\n%s", code, r.LogTail())
+		u.t.Errorf("the release ended with %d on a folder of format 4:\n%s", code, r.LogTail())
 	}
 	u.restartAs(today, r.Node)
 	if s := u.status(r); !s.Whole || s.Counters.Transfers > 0 {

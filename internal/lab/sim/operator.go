@@ -69,7 +69,7 @@ func (m *machine) scheduleUpgrade() {
 	w := m.w
 	m.format = wire.LatestFormat
 	if w.plan.UpgradeBy > 0 {
-		m.format = wire.OldestFormat
+		m.format = max(wire.OldestFormat, w.plan.UpgradeFrom)
 		w.self.after(w.upTo(w.plan.UpgradeBy), m.upgrade)
 	}
 }

@@ -12,12 +12,13 @@ const (
 	Format1 Format = iota + 1
 	Format2
 	Format3
+	Format4
 
 	// OldestFormat is the lowest in which this build works with other nodes. It
 	// applies a stored log of an earlier one, and then turns to this one at once.
 	OldestFormat = Format2
 	// LatestFormat is the highest that this build understands.
-	LatestFormat = Format3
+	LatestFormat = Format4
 )
 
 // The TLS application protocols. By each, a peer shows that it understands a
@@ -25,15 +26,18 @@ const (
 const (
 	ALPN  = "harrowgate/2"
 	ALPN3 = "harrowgate/3"
+	ALPN4 = "harrowgate/4"
 )
 
 // Protocols returns the application protocols that a node speaks, newest first.
-func Protocols() []string { return []string{ALPN3, ALPN} }
+func Protocols() []string { return []string{ALPN4, ALPN3, ALPN} }
 
 // FormatSpoken returns the highest format that a peer understands, given the
 // protocol that its TLS handshake chose.
 func FormatSpoken(negotiated string) Format {
 	switch negotiated {
+	case ALPN4:
+		return Format4
 	case ALPN3:
 		return Format3
 	case ALPN:

@@ -23,6 +23,9 @@ func (b *Broker) enterFormat(format wire.Format) {
 	if b.format < wire.Format3 && format >= wire.Format3 {
 		b.enterFormat3()
 	}
+	if b.format < wire.Format4 && format >= wire.Format4 {
+		b.enterFormat4()
+	}
 }
 
 // enterFormat2 runs once, before the commands of the first entry in format 2.
@@ -43,6 +46,13 @@ func (b *Broker) enterFormat2() {
 // It carries the state of format 2 over to the new rules.
 func (b *Broker) enterFormat3() {
 	b.format = wire.Format3
+	b.fold(uint64(b.format), uint64(b.commit))
+}
+
+// enterFormat4 runs once, before the commands of the first entry in format 4.
+// It carries the state of format 3 over to the new rules.
+func (b *Broker) enterFormat4() {
+	b.format = wire.Format4
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 
