@@ -19,6 +19,7 @@ NEEDED_ABOVE = 14.0  # With a shorter wait, a listener finds a frozen edge soon 
 _DELAY = 2.0  # It spares a consumer that only catches up and stops.
 _REST = 8.0  # It follows each record that the lookout sees, so that few are sent twice.
 _PATIENCE = 5.0
+_LONGEST_PAUSE = 8.0  # Nobody watches the listener's edge meanwhile, and a record is due within 20 s.
 # With so long a keep-alive, the lookout asks only every _LONG_WAIT. The edge's TCP keep-alives, which
 # are far smaller, then keep it in the memory of any NAT.
 _QUIET_KEEP_ALIVE = 180.0
@@ -68,7 +69,7 @@ class Lookout:
                 self.close()
                 self._edges.append(self._edges.pop(0))
                 self._resume = time.monotonic() + random.uniform(self._pause / 2, self._pause)
-                self._pause = min(2 * self._pause, self._wait / 8)
+                self._pause = min(2 * self._pause, self._wait / 8, _LONGEST_PAUSE)
 
     def _step(self, now: float, *, ready: bool) -> int:
         """Do what is due, and return the commit number of any record that has come."""

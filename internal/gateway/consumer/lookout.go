@@ -42,7 +42,8 @@ func (o *lookout) poll(now time.Duration, main *track) (effects Effects, deadlin
 	}
 	if !main.greeted || main.err != nil {
 		// Its link may have died too, and the main track may now take its edge.
-		if o.track != nil && o.connected {
+		// The host has the connection until it is told to hang up, even if the lookout has left it.
+		if o.track != nil && (o.connected || o.effects.HangUp != nil) {
 			effects.HangUp = errNoLookout
 		}
 		*o = lookout{}
@@ -67,6 +68,7 @@ func (o *lookout) poll(now time.Duration, main *track) (effects Effects, deadlin
 	if o.expected == 0 {
 		o.follow(main)
 	}
+	o.timeouts = main.timeouts // they share a link, so its own say only that its edge is down
 	return o.track.poll(now)
 }
 

@@ -14,9 +14,11 @@ const (
 	patience    = 5 * time.Second
 	maxDoubling = 5
 	// The pause after a failure doubles from minPause to maxPause, or for a listener to
-	// listenerPause, since a whole fleet may be pausing. A lookout, and a listener that an
-	// edge keeps waiting, lose nothing by a longer one: an eighth of the keep-alive.
+	// listenerPause, since a whole fleet may be pausing. A listener that an edge keeps waiting
+	// loses nothing by a longer one: an eighth of the keep-alive. Nobody watches the listener's
+	// edge while its lookout pauses, so lookoutPause leaves time to get a record within 20 s.
 	listenerPause = 5 * time.Second
+	lookoutPause  = 8 * time.Second
 	minPause      = 10 * time.Millisecond
 	maxPause      = 2 * time.Second
 	// refusalsPerEdge answers of retry_later in a row make it try the next edge. Once several
@@ -212,11 +214,11 @@ func (l *track) disconnect() {
 }
 
 func (l *track) pause() {
-	limit := l.config.KeepAlive / 8
-	if !l.looksOut {
-		limit = min(limit, listenerPause)
+	limit := listenerPause
+	if l.looksOut {
+		limit = lookoutPause
 	}
-	l.resume = l.now + l.drawPause(limit)
+	l.resume = l.now + l.drawPause(min(limit, l.config.KeepAlive/8))
 	l.failures++
 }
 
