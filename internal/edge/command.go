@@ -190,7 +190,8 @@ func (cs *commands) forPrimary(cmd *command, body []byte) wire.Command {
 	return m
 }
 
-// decode returns a submit that has been checked, in the scratch space.
+// decode returns a submit, or a run of its writes, in the scratch space. Every door's submits
+// have passed [wire.Submit.Check], so nothing that a client sends can make it fail.
 func (cs *commands) decode(body []byte) *wire.Submit {
 	if err := cs.submit.Decode(body); err != nil {
 		panic("edge: a checked submit does not decode: " + err.Error())

@@ -70,7 +70,7 @@ type credential struct {
 }
 
 // Open admits a connection. If it returns a reason instead, the door sends that
-// and closes the connection.
+// and closes the connection. It never calls closer itself.
 func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer Closer) (*Conn, *wire.Error) {
 	key := wire.KeyOf(identity.Name)
 	switch {
@@ -81,6 +81,8 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		return nil, &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
 	case identity.Issued < c.revoked[key]:
 		return nil, revokedError(identity.Name)
+	case c.hasEnded(now, &identity):
+		return nil, expiredError(identity.Name)
 	}
 
 	if refusal := cmp.Or(c.checkHome(&identity, terms), c.checkWelcome(now, &identity, terms)); refusal != nil {
@@ -227,7 +229,7 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 			continue
 		}
 		if conn.identity.Expires > 0 {
-			c.timers.wake(cred, now+min(c.lifeLeft(now, conn), expiryRecheck))
+			c.timers.wake(cred, now+min(c.lifeLeft(now, &conn.identity), expiryRecheck))
 		}
 		timeout := conn.terms.Silence
 		if timeout == 0 {
@@ -255,19 +257,27 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	}
 }
 
-// lifeLeft returns how long a connection's certificate lasts, by the cluster's date.
-func (c *Core) lifeLeft(now time.Duration, conn *Conn) time.Duration {
-	return time.Duration(int64(conn.identity.Expires)-int64(c.Uplink.Date(now))) * time.Millisecond
+// lifeLeft returns how long a certificate lasts, by the cluster's date.
+func (c *Core) lifeLeft(now time.Duration, id *Identity) time.Duration {
+	return time.Duration(int64(id.Expires)-int64(c.Uplink.Date(now))) * time.Millisecond
+}
+
+func (c *Core) hasEnded(now time.Duration, id *Identity) bool {
+	return id.Expires != 0 && c.lifeLeft(now, id) <= 0
+}
+
+// expiredError asks for another try: the client may have a new certificate by now, and a handshake will tell.
+func expiredError(name string) *wire.Error {
+	return &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("this certificate of %q has expired", name)}
 }
 
 // expire closes a connection if its certificate has ended, and reports whether it did.
 func (c *Core) expire(now time.Duration, conn *Conn) bool {
-	if conn.identity.Expires == 0 || c.lifeLeft(now, conn) > 0 {
-		return false
+	ended := c.hasEnded(now, &conn.identity)
+	if ended {
+		c.disconnect(now, conn, expiredError(conn.identity.Name))
 	}
-	// Its client may have a new one by now, and a handshake will tell.
-	c.disconnect(now, conn, &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("this certificate of %q has expired", conn.identity.Name)})
-	return true
+	return ended
 }
 
 func (c *Core) forget(cred *credential) {

@@ -186,3 +186,13 @@ func TestARequestAfterItsCertificatesEndIsRefusedBeforeAnyTick(t *testing.T) {
 		t.Errorf("the connection ended with %v", g.reason)
 	}
 }
+
+// A certificate can end between the handshake's check of it and the admission.
+func TestACertificateThatHasEndedIsRefusedAndNotClosed(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	c := new(client)
+	conn, refusal := w.core.Open(w.now, Identity{Name: "g", Role: Gateway, Expires: w.core.Uplink.Date(w.now)}, MQTTTerms, c)
+	if conn != nil || refusal == nil || c.reason != nil {
+		t.Errorf("admitted: %t, refused with %v, closed with %v", conn != nil, refusal, c.reason)
+	}
+}

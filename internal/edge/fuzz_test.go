@@ -2,7 +2,9 @@ package edge
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -31,6 +33,57 @@ func FuzzClientFrame(f *testing.F) {
 		w.settle()
 		w.requireIdle()
 	})
+}
+
+// Each four bytes of a script are one submit, or an event between two. Unlike raw frames they
+// all have right checksums and overlap, so they reach the code that drops and rebuilds repeats.
+func FuzzSubmitSequence(f *testing.F) {
+	f.Add([]byte{0, 0, 1, 1, 0, 0, 1, 2, 5, 0, 0, 0, 0, 0, 2, 3})
+	f.Fuzz(func(t *testing.T, script []byte) {
+		w := newWorld(t, 2, Config{})
+		var g *client
+		for step := range slices.Chunk(script[:len(script)&^3], 4) {
+			if g == nil || g.reason != nil {
+				g = w.open(Identity{Name: "g", Role: Gateway, Speaks: wire.LatestFormat}, StreamTerms)
+			}
+			switch step[0] % 8 {
+			case 4:
+				g.redraw()
+			case 5:
+				w.settle()
+				g.answers()
+			case 6:
+				w.pass(time.Duration(step[1]) * time.Millisecond)
+			default:
+				first := []wire.RequestNum{0, 1<<32 - 4, 1<<63 - 4, 1<<64 - 4}[step[1]%4] + wire.RequestNum(step[2]%8)
+				g.submitWrites(first, slices.Repeat([]wire.Write{writeOf("t", "p")}, int(step[3]%(wire.MaxWindow+2)))...)
+			}
+		}
+		if g != nil {
+			w.core.Closed(w.now, g.conn)
+		}
+		w.pass(time.Second)
+		w.requireIdle()
+	})
+}
+
+func TestRequestNumbersPastTheLastEndOnlyTheirConnection(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	g := w.open(Identity{Name: "g", Role: Gateway, Speaks: wire.LatestFormat}, StreamTerms)
+	g.submit(math.MaxInt64)
+	g.submit(math.MaxInt64, math.MaxInt64+1)
+	if w.settle(); g.reason == nil || g.reason.Code != wire.CodeMalformed {
+		t.Errorf("the connection ended with %v", g.reason)
+	}
+	w.registered("other")
+}
+
+// The primary would close the link at such a command, each time that the edge repeated it.
+func TestADoorCannotPassOnASubmitThatDoesNotDecode(t *testing.T) {
+	m := wire.Submit{Session: 1, Writes: []wire.Write{writeOf("t", "p")}}
+	if err := new(Request).SetSubmit(&Identity{Role: Gateway}, &m); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("request number 0 got %v", err)
+	}
 }
 
 func FuzzLinkFrame(f *testing.F) {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/base/spare"
@@ -68,7 +69,7 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		err = empty.Finish("a request for a ticket")
 	case wire.TypeSubmit:
 		if err = r.submit.Decode(r.body); err == nil {
-			err = r.submit.Verify()
+			err = cmp.Or(r.submit.Check(), r.submit.Verify())
 		}
 		r.noteSubmit(id)
 	case wire.TypeClose:
@@ -93,9 +94,8 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 	return err
 }
 
-// SetSubmit is Parse for a door that built the message itself. Like the other
-// Set methods it checks only rights: m must be one that Decode and Verify accept,
-// and that fits a client's frame.
+// SetSubmit is Parse for a door that built the message itself. It checks rights and
+// shape: m's topics and checksums must be right, and it must fit a client's frame.
 func (r *Request) SetSubmit(id *Identity, m *wire.Submit) error {
 	size := 128
 	for i := range m.Writes {
@@ -105,7 +105,7 @@ func (r *Request) SetSubmit(id *Identity, m *wire.Submit) error {
 	err := r.begin(id, wire.TypeSubmit, m.AppendBody(*r.buffer))
 	r.submit = *m
 	r.noteSubmit(id)
-	return err
+	return cmp.Or(err, m.Check())
 }
 
 // Release lets another request use r's memory. It may follow Core.Receive, which copies what it keeps.

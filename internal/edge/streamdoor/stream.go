@@ -80,6 +80,7 @@ func (st *stream) fail(err error) {
 	h := st.door.hub
 	h.Core.Fail(h.Lock(), st.conn, err)
 	h.Unlock()
+	h.Sparse.Warn("closed a connection for a bad frame", "credential", st.identity.Name, "error", err)
 }
 
 // turnAway closes a stream for a reason that is not its client's fault.

@@ -221,6 +221,18 @@ func (s *Submit) checkShape() error {
 	return nil
 }
 
+// Check refuses a submit that Decode would refuse, and one of which it would refuse a part:
+// an edge may pass on only the last writes. Logs may hold the second kind, so Decode takes it.
+func (s *Submit) Check() error {
+	if err := s.checkShape(); err != nil {
+		return err
+	}
+	if last := s.First + RequestNum(len(s.Writes)) - 1; len(s.Writes) > 0 && last > math.MaxInt64 {
+		return fmt.Errorf("%w: request number %d is not from 1 to 2^63-1", ErrMalformed, last)
+	}
+	return nil
+}
+
 // Verify checks every write's topic and checksum in a client's submit, which has no MQTT part.
 func (s *Submit) Verify() error {
 	if s.MQTT != nil {
