@@ -35,7 +35,7 @@ type Request struct {
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
 // call it beside one.
 func (r *Request) Parse(frame wire.Frame) (err error) {
-	r.demand = nil
+	r.demand, r.batch = nil, wire.Batch{} // the last batch aliases a buffer that may have been reused
 	err = r.read.Parse(frame)
 	if r.read.Reads() {
 		return err
