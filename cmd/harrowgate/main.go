@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -68,11 +70,29 @@ func main() {
 	// The first signal ends the command's context; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "harrowgate:", err)
-		if errors.Is(err, vsr.ErrDiverged) {
-			os.Exit(exitDiverged)
-		}
+	root := newRootCommand()
+	root.SetErr(standardError())
+	err := root.ExecuteContext(ctx)
+	if err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "harrowgate:", err)
+	}
+	if queue, ok := root.ErrOrStderr().(*telemetry.LogQueue); ok {
+		queue.Flush()
+	}
+	switch {
+	case errors.Is(err, vsr.ErrDiverged):
+		os.Exit(exitDiverged)
+	case err != nil:
 		os.Exit(1)
 	}
+}
+
+// standardError returns standard error under another descriptor. Go ends a program that writes to
+// descriptor 2 after its reader has gone, and no command's work should depend on that reader.
+func standardError() io.Writer {
+	fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
+	if err != nil {
+		return os.Stderr
+	}
+	return os.NewFile(uintptr(fd), os.Stderr.Name())
 }

@@ -20,6 +20,8 @@ func asNode(cmd *cobra.Command, run func(dir string, log *slog.Logger) error) *c
 		if *dir == "" {
 			return errors.New("give the node's folder with --dir")
 		}
+		// The error that a node ends with takes the same way, and main flushes it.
+		cmd.Root().SetErr(telemetry.NewLogQueue(cmd.ErrOrStderr()))
 		log, err := telemetry.NewLogger(cmd.ErrOrStderr(), *format, *level)
 		if err != nil {
 			return err
