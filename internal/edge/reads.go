@@ -51,8 +51,8 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 // A barrier waits for the commit number of a command of wire.KindBarrier.
 type barrier func(commit wire.Commit)
 
-// Barrier passes a [wire.KindBarrier] through the log, and then calls done with its
-// commit number, or with 0 if the cluster had no room for it. done must neither
+// Barrier sends the primary a [wire.KindBarrier], and then calls done with its
+// commit number, or with 0 if it did not pass. done must neither
 // block nor call the Core.
 func (c *Core) Barrier(now time.Duration, done func(commit wire.Commit)) {
 	c.Uplink.Add(now, uplink.ControlClass, &wire.Command{Kind: wire.KindBarrier}, barrier(done))

@@ -5,9 +5,9 @@ import (
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// A barrier that passes through the log shows that its primary still led after it was sent. A disk
-// that is nearly full has no room for that, and its readers are the remedy. So the primary then
-// waits until a quorum has answered a later heartbeat, and gives its present commit number.
+// A barrier shows that its primary still led after it was sent. From format 3 none is logged: strangers
+// can cause them, a full disk has no room for them, and a stalled one would hold up readers. The
+// primary waits until a quorum has answered a later heartbeat, and gives its present commit number.
 type unlogged struct {
 	beat     uint64
 	from     *Edge
@@ -20,7 +20,7 @@ func (n *Node) confirmLater(from *Edge, b *wire.Batch, d *division) error {
 	if err := from.addPeek(b); err != nil {
 		return err
 	}
-	n.term.unlogged = append(n.term.unlogged, unlogged{n.vsr.NextBeat(), from, *b, d})
+	n.term.unlogged = append(n.term.unlogged, unlogged{n.vsr.AskForBeats(), from, *b, d})
 	return nil
 }
 

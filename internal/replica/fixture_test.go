@@ -14,13 +14,14 @@ import (
 
 // A cluster is three nodes whose messages and jobs all run in one queue.
 type cluster struct {
-	t      testing.TB
-	now    time.Duration
-	random *rand.Rand
-	nodes  []*Node
-	disks  []*testDisk
-	queue  []func()
-	cut    bool // replicas cannot hear each other
+	t       testing.TB
+	now     time.Duration
+	random  *rand.Rand
+	nodes   []*Node
+	disks   []*testDisk
+	queue   []func()
+	cut     bool // replicas cannot hear each other
+	stalled bool // no write to a log ever ends
 }
 
 type testDisk struct {
@@ -43,10 +44,15 @@ type testHost struct {
 	index int
 }
 
-func (h testHost) Now() time.Duration                { return h.now }
-func (h testHost) Random() uint64                    { return h.random.Uint64() }
-func (h testHost) Run(_ vsr.Lane, work, done func()) { h.Spawn(work, done) }
-func (h testHost) Spawn(work, done func())           { h.queue = append(h.queue, work, done) }
+func (h testHost) Now() time.Duration      { return h.now }
+func (h testHost) Random() uint64          { return h.random.Uint64() }
+func (h testHost) Spawn(work, done func()) { h.queue = append(h.queue, work, done) }
+
+func (h testHost) Run(lane vsr.Lane, work, done func()) {
+	if !h.stalled || lane != vsr.LaneLog {
+		h.Spawn(work, done)
+	}
+}
 
 func (h testHost) Send(to int, m vsr.Message) {
 	if !h.cut {

@@ -148,7 +148,6 @@ func (n *Node) Tick() {
 	n.tickClocks()
 	n.vsr.Tick()
 	n.watchDisk()
-	n.confirmBarriers()
 	n.judgeHealth()
 	n.keep()
 	n.raiseFormat()
@@ -174,6 +173,7 @@ func (n *Node) PeerDown(peer int) {
 // proceed ends every event with whatever the new state allows.
 func (n *Node) proceed() {
 	n.followView()
+	n.confirmBarriers()
 	n.announceChanges()
 	n.propose()
 }

@@ -191,8 +191,8 @@ func (n *Node) isWorthLogging(from *Edge, use broker.Use, overdraft float64) boo
 		return true
 	case use == broker.Acknowledges:
 		return overdraft < priorityShare
-	case use == broker.Confirms && overdraft >= positionsShare:
-		return t.format < wire.Format3 && takeTurn(&from.confirmed, now, overdraft) // see barrier.go
+	case use == broker.Confirms: // see barrier.go
+		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
 	case use == broker.Begins && overdraft >= positionsShare:
 		return takeTurn(&t.begun, now, overdraft)
 	}

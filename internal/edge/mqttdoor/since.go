@@ -18,7 +18,7 @@ const (
 	sampleGap = 5 * time.Millisecond
 )
 
-// A sampler passes barriers through one group's log.
+// A sampler sends barriers to one group's primary.
 type sampler struct {
 	hub *hub.Hub
 

@@ -39,7 +39,7 @@ type Host interface {
 	Send(link Link, frames []byte)
 	// Close ends a link. Whatever the host still reports of it is ignored.
 	Close(link Link)
-	// Barrier passes a barrier through the log, and later calls Confirmed.
+	// Barrier sends the primary a barrier, and later calls Confirmed.
 	Barrier()
 }
 

@@ -6,7 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A barrier is a command that passes through the log and does nothing. Its
+// A barrier is a command that does nothing, and that a quorum must confirm. Its
 // commit number is at or above every write that was acknowledged, at any edge,
 // before it was sent. A reader has caught up only at the number of a barrier
 // that was sent after its connection's first read, and at most MaxStale before

@@ -6,7 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// At a limit on size, the entries that delete and make a position release the records that it is made at.
+// At a limit on size, the log can grow past a new position before its reader has read anything.
 func TestAReaderThatALimitOutrunsGoesOnWithWhatRemains(t *testing.T) {
 	p := calmPlan()
 	p.Consumers, p.Clients.Delay, p.SegmentSize, p.VSR.CheckpointBytes = 1, 80*ms, 1024, 1024
@@ -16,12 +16,19 @@ func TestAReaderThatALimitOutrunsGoesOnWithWhatRemains(t *testing.T) {
 		w.until("the position was made", func() bool { return f.named > 0 })
 		f.config.SkipReleased, f.proc.dead = false, true
 		w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 16 << 10}, broker.FieldMaxBytes))
-		for range 300 {
-			w.put()
+		outrun := func() {
+			for range 300 {
+				w.put()
+			}
+			w.heal()
+			f.busyUntil = 0
+			f.restart()
 		}
-		w.heal()
-		f.busyUntil = 0
-		f.restart()
+		outrun()
+		w.until("it was truncated", func() bool { return f.outrun })
+		w.until("it has made its position anew", func() bool { return !f.deleting && f.named > 0 })
+		f.proc.dead = true
+		outrun()
 	})
 	if n := w.Paths["consumer: truncated"]; n != 2 {
 		t.Errorf("it was truncated %d times", n)

@@ -13,7 +13,9 @@ type peer struct {
 // pulse times this replica's own beats.
 type pulse struct {
 	last   Beat
+	sent   time.Duration
 	due    time.Duration
+	asks   bool // the next beat asks for answers
 	ticked time.Duration
 	slack  time.Duration // added to Suspect while this process is short of processor time
 }
@@ -82,7 +84,7 @@ func (r *Replica) beat() {
 		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Note: r.health.Note(),
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
-		Far: r.backup.far, Stalled: r.diskStalled(), Done: r.done(),
+		Far: r.backup.far, Stalled: r.diskStalled(), Done: r.done(), Asks: p.asks,
 	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())
@@ -95,7 +97,7 @@ func (r *Replica) beat() {
 			m.Hears |= 1 << i
 		}
 	}
-	p.last, p.due = *m, r.now+r.cfg.Heartbeat
+	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+r.cfg.Heartbeat, false
 	r.broadcast(m)
 	if r.mode == standing {
 		r.election.invited = false // repeat it, in case it was lost
@@ -104,6 +106,19 @@ func (r *Replica) beat() {
 
 // NextBeat returns the number of the first beat that has yet to be sent.
 func (r *Replica) NextBeat() uint64 { return r.pulse.last.Seq + 1 }
+
+// AskForBeats returns NextBeat, and has that beat sent early and answered at once.
+// At most askedBeats are sent in the time of one regular beat.
+func (r *Replica) AskForBeats() uint64 {
+	p, next := &r.pulse, r.NextBeat()
+	p.asks, p.due = true, min(p.due, p.sent+r.cfg.Heartbeat/askedBeats)
+	if r.enter() {
+		r.beat()
+	}
+	return next
+}
+
+const askedBeats = 10
 
 // LedAt reports whether a quorum still followed this primary after it had sent a beat.
 // No later view can then have committed anything before that beat.
@@ -132,6 +147,9 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	}
 	switch {
 	case m.Leading:
+		if m.Asks {
+			r.pulse.due = r.now
+		}
 		r.onPrimaryBeat(from, m)
 	case m.View > r.meta.View:
 	case m.Standing:

@@ -40,6 +40,7 @@ type Beat struct {
 	Whole       bool // Meta.Whole
 	Far         bool // it is too far behind to use new entries
 	Stalled     bool // a write to its disk has hung
+	Asks        bool // a barrier waits for the answers to this beat; earlier versions ignore that
 
 	Head       Stamp
 	Acked      Op // as in Ack
