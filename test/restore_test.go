@@ -193,13 +193,17 @@ func TestANamedConsumerAndRevocationsOutliveASalvage(t *testing.T) {
 func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	_, thief := c.issueByCommand("thief --role gateway --all-topics")
-	restore := c.backUp()
+	restores := []func(){c.backUp(), c.backUp()}
 	c.command(argv("credential revoke thief"))
-	restore()
-	c.ready()
-	c.expectRevoked("thief", thief, false)
-	c.command(argv("credential revoke --again"))
-	c.expectRevoked("thief", thief, true)
+	for _, command := range []string{"credential revoke --again", "status"} {
+		c.must(c.EachReplica((*local.Replica).Kill))
+		c.dropBlocklists(c.Replicas...) // whole machines are put back, so only the operator's folder knows
+		restores[0]()
+		restores = restores[1:]
+		c.ready()
+		c.command(argv(command))
+		c.expectRevoked("thief", thief, true)
+	}
 }
 
 func TestAReplacedMachineIsShutOutAgainAfterARestore(t *testing.T) {
@@ -213,8 +217,9 @@ func TestAReplacedMachineIsShutOutAgainAfterARestore(t *testing.T) {
 	c.ready()
 	restore()
 	c.ready()
-	c.expectRevoked(r.Name, predecessor, false)
-	c.command(argv("credential revoke --again"))
+	old, err := pki.Load(predecessor)
+	c.must(err)
+	c.awaitApplied(old)
 	c.expectRevoked(r.Name, predecessor, true)
 	c.expectRevoked(r.Name, c.Config.CredentialPath(r.Name), false)
 }

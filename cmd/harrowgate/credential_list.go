@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -23,7 +24,7 @@ type listedCertificate struct {
 	Priority bool      `json:"priority"`
 	Issued   time.Time `json:"issued"`
 	Expires  time.Time `json:"expires"`
-	// State is valid, expired, revoked, or replaced if it is valid and there is a newer one.
+	// State is valid, expired, revoked, pending if the cluster has yet to apply its revocation, or replaced if it is valid and there is a newer one.
 	State string `json:"state"`
 }
 
@@ -34,15 +35,16 @@ func newListCommand() *cobra.Command {
 		Long: `List the certificates that this folder has issued, with their ends.
 
 PREFIX selects the names that begin with it. The list comes from the folder's own
-records of what was issued and revoked, so the cluster need not be running.`,
+record of what was issued, so the cluster need not be running. If it is, it says
+which are revoked. A certificate whose revocation is "pending" may still work.`,
 		Example: `  harrowgate credential list --dir grid
   harrowgate credential list gw- --expiring 90d --dir grid --json`,
 		Args: arguments(0, 1, "at most one prefix of names"),
 	}
 	var within config.Duration
-	cmd.Flags().Var(&within, "expiring", "only each name's newest certificate, if it is not revoked and ends within this time or has ended")
-	return onFolder(cmd, func(_ context.Context, op *operator, args []string) error {
-		list, complete, err := op.certificates(strings.Join(args, ""), cmd.Flags().Changed("expiring"), within.Duration)
+	cmd.Flags().Var(&within, "expiring", "only certificates that are not revoked, and end within this time or have ended")
+	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
+		list, complete, err := op.certificates(ctx, strings.Join(args, ""), cmd.Flags().Changed("expiring"), within.Duration)
 		if err != nil {
 			return err
 		}
@@ -67,16 +69,20 @@ func listPrefixes(prefixes []string, none string) string {
 }
 
 // certificates returns those of some names, by name and then oldest first.
-func (op *operator) certificates(prefix string, expiring bool, within time.Duration) (list []listedCertificate, complete bool, err error) {
+func (op *operator) certificates(ctx context.Context, prefix string, expiring bool, within time.Duration) (list []listedCertificate, complete bool, err error) {
 	revocations, err := op.cluster.Revocations()
 	if err != nil {
 		return nil, false, err
 	}
-	revokedBefore := make(map[string]uint64, len(revocations))
+	applied, asked := make(map[string]uint64, len(revocations)), make(map[string]uint64, len(revocations))
 	for _, r := range revocations {
-		revokedBefore[r.Name] = r.IssuedBefore
+		applied[r.Name], asked[r.Name] = r.Applied, r.Latest()
 	}
 	grants, complete, err := op.cluster.Grants(prefix)
+	if err != nil {
+		return nil, false, err
+	}
+	op.askApplied(ctx, grants, applied)
 	slices.SortFunc(grants, func(a, b config.Grant) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Issued, b.Issued))
 	})
@@ -85,16 +91,37 @@ func (op *operator) certificates(prefix string, expiring bool, within time.Durat
 		c := listedCertificate{g.Name, g.Role, orEmpty(g.Topics), g.Follow, g.Priority, issued, issued.Add(g.Lifetime.Duration).Truncate(time.Second), "valid"}
 		newest := i == len(grants)-1 || grants[i+1].Name != g.Name || grants[i+1].Role != g.Role
 		switch {
-		case g.Issued < revokedBefore[g.Name]:
+		case g.Issued < applied[g.Name]:
 			c.State = "revoked"
+		case g.Issued < asked[g.Name]:
+			c.State = "pending"
 		case g.Expired():
 			c.State = "expired"
 		case !newest:
 			c.State = "replaced"
 		}
-		if !expiring || newest && c.State != "revoked" && time.Until(c.Expires) <= within {
+		if !expiring || c.State != "revoked" && time.Until(c.Expires) <= within {
 			list = append(list, c)
 		}
 	}
-	return list, complete, err
+	return list, complete, nil
+}
+
+// askApplied replaces the folder's word on the names of some grants by the cluster's, if every group answers.
+func (op *operator) askApplied(ctx context.Context, grants []config.Grant, applied map[string]uint64) {
+	if len(grants) == 0 || op.connect(askTimeout) != nil {
+		return
+	}
+	defer op.groups.Close()
+	names := make([]string, len(grants))
+	for i, g := range grants {
+		names[i] = g.Name
+	}
+	groups, err := eachGroup(op, func(op *operator) (admin.Revoked, error) { return op.client.Revoked(ctx, op.client.Glance(ctx), names) })
+	for i := 0; i < len(names) && err == nil; i++ {
+		applied[names[i]] = groups[0].Before[i]
+		for _, g := range groups[1:] {
+			applied[names[i]] = min(applied[names[i]], g.Before[i])
+		}
+	}
 }

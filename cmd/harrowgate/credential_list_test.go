@@ -25,7 +25,7 @@ func TestListGivesEachCertificatesEnd(t *testing.T) {
 	for args, want := range map[string][]any{
 		"gw-":            {"gw-1", "replaced", end("old"), "gw-1", "valid", end("gw-1"), "gw-2", "valid", end("gw-2")},
 		"other":          {"other", "valid", end("other")},
-		"--expiring 90d": {"gw-2", "valid", end("gw-2")},
+		"--expiring 90d": {"gw-1", "replaced", end("old"), "gw-2", "valid", end("gw-2")},
 	} {
 		var result struct{ Certificates []listedCertificate }
 		if err := json.Unmarshal([]byte(mustOffline(t, "credential list --dir grid --json "+args)), &result); err != nil {

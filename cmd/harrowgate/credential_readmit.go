@@ -40,7 +40,7 @@ func (op *operator) revocationsOf(ctx context.Context, names []string, register 
 	}
 	revokedBefore := make(map[string]uint64, len(recorded))
 	for _, r := range recorded {
-		revokedBefore[r.Name] = r.IssuedBefore
+		revokedBefore[r.Name] = r.Latest()
 	}
 	issued := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return register.Complete && len(register.Grants[name]) == 0 })
 	if len(issued) == 0 {

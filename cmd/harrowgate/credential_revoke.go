@@ -31,8 +31,9 @@ issued later works, so a name can be given to a new device.
 A name that neither this folder nor the cluster knows is revoked too, but the
 command then fails, since the device that was meant may still be working.
 
-The folder records each revocation. A salvage commits them all again by itself.
-After a restore from old copies of the disks, do that with --again.`,
+The folder records each revocation. If the cluster lacks one, because it was out
+of reach or has been restored, the next command that reaches it commits that.
+So does a salvage. --again does only this, and fails unless it succeeds.`,
 		Example: `  harrowgate credential revoke gw-17 --dir grid
   harrowgate credential revoke gw-17 --keep gw-17.pem --dir grid    # finish a rotation
   harrowgate credential revoke --list fleet.csv --keep fleet --dir grid    # or a fleet's
@@ -68,8 +69,7 @@ After a restore from old copies of the disks, do that with --again.`,
 		if err := op.checkLockout(revocations, len(*keep) > 0); err != nil {
 			return err
 		}
-		op.recordRevocations(cmd.ErrOrStderr(), revocations)
-		changed, err := op.revoke(ctx, revocations)
+		changed, err := op.revoke(ctx, cmd.ErrOrStderr(), revocations)
 		if err == nil && len(*keep) == 0 {
 			err = checkCovered(revocations, register)
 		}
@@ -83,58 +83,57 @@ After a restore from old copies of the disks, do that with --again.`,
 	})
 }
 
-// recordRevocations comes before the commit, so that a salvage has even one that found the cluster down.
-// It only warns of a failure, which must not stand in the way of the revocation.
-func (op *operator) recordRevocations(warnings io.Writer, revocations []admin.Revocation) {
+// recordRevocations only warns of a failure, which must not stand in the way of the revocation.
+func (op *operator) recordRevocations(warnings io.Writer, stage config.RevocationStage, revocations []admin.Revocation) {
 	list := make([]config.Revocation, len(revocations))
 	for i, r := range revocations {
-		list[i] = config.Revocation{Name: r.Name, IssuedBefore: r.IssuedBefore}
+		list[i] = config.Revocation(r)
 	}
-	if err := op.cluster.RecordRevocations(list); err != nil {
+	if err := op.cluster.RecordRevocations(stage, list); err != nil && stage == config.RevocationAsked {
 		fmt.Fprintln(warnings, "harrowgate: the folder cannot record this revocation, so repeat it after any restore or salvage:", err)
 	}
 }
 
-func (op *operator) revokeAgain(ctx context.Context, names []string) error {
-	if len(names) > 0 {
-		return errors.New("--again takes no names: it commits all that the folder has recorded")
+// revoke succeeds only when every group has all the revocations. It records them first, so that
+// even one which finds the cluster down is committed later, and then records what became of them.
+func (op *operator) revoke(ctx context.Context, warnings io.Writer, revocations []admin.Revocation) (admin.Changed, error) {
+	op.recordRevocations(warnings, config.RevocationAsked, revocations)
+	results, err := eachGroup(op, func(op *operator) (revoking, error) { return op.revokeInGroup(ctx, revocations) })
+	everywhere, somewhere, refused := len(revocations), 0, true
+	for _, r := range results {
+		everywhere, somewhere, refused = min(everywhere, r.done), max(somewhere, r.done), refused && r.refused
 	}
-	recorded, err := op.cluster.Revocations()
-	if err != nil {
-		return err
+	op.recordRevocations(warnings, config.RevocationApplied, revocations[:everywhere])
+	switch {
+	case refused:
+		op.recordRevocations(warnings, config.RevocationRefused, revocations[somewhere:])
+	case everywhere < len(revocations):
+		err = fmt.Errorf("%w. The rest is pending: the next command from this folder that reaches the cluster commits it", err)
 	}
-	var revocations []admin.Revocation
-	for _, r := range recorded {
-		if r.IssuedBefore <= uint64(time.Now().UnixNano()) { // the cluster refused any that a wrong clock dated later
-			revocations = append(revocations, admin.Revocation{Name: r.Name, IssuedBefore: r.IssuedBefore})
-		}
-	}
-	changed, err := op.revoke(ctx, revocations)
-	if err != nil {
-		return err
-	}
-	return op.printf(map[string]any{"revoked": len(revocations), "commit": changed.Commit},
-		"Committed the recorded revocations of %d names.", len(revocations))
+	return admin.Changed{Commit: results[0].commit}, err
 }
 
-// revoke succeeds only when every group has all the revocations.
-func (op *operator) revoke(ctx context.Context, revocations []admin.Revocation) (admin.Changed, error) {
-	changed, err := eachGroup(op, func(op *operator) (admin.Changed, error) { return op.revokeInGroup(ctx, revocations) })
-	return changed[0], err
+// revoking is how far one group has got with a list.
+type revoking struct {
+	done    int
+	commit  uint64
+	refused bool // it will not take the rest
 }
 
-func (op *operator) revokeInGroup(ctx context.Context, revocations []admin.Revocation) (changed admin.Changed, err error) {
-	var done int
+func (op *operator) revokeInGroup(ctx context.Context, revocations []admin.Revocation) (r revoking, _ error) {
 	for chunk := range slices.Chunk(revocations, admin.MaxRevoke) {
 		step, cancel := context.WithTimeout(ctx, op.timeout)
-		changed, err = op.client.Commit(step, admin.Change{Revoke: chunk})
+		changed, err := op.client.Commit(step, admin.Change{Revoke: chunk})
 		cancel()
 		if err != nil {
-			return changed, fmt.Errorf("%w (%d of %d names are known to be revoked; it is safe to run this again)", err, done, len(revocations))
+			r.refused = errors.Is(err, admin.ErrInvalid)
+			return r, fmt.Errorf("%w (%d of %d names are known to be revoked; it is safe to run this again)", err, r.done, len(revocations))
 		}
-		done += len(chunk)
+		r.done, r.commit = r.done+len(chunk), changed.Commit
 	}
-	return changed, nil
+	step, cancel := context.WithTimeout(ctx, op.timeout)
+	defer cancel()
+	return r, op.client.AwaitRevocationsSaved(step, r.commit)
 }
 
 func printRevoked(op *operator, revocations []admin.Revocation, changed admin.Changed) error {

@@ -64,6 +64,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		}
 		defer op.groups.Close()
 		defer op.catchUpFollowers(ctx, cmd.ErrOrStderr())
+		defer op.catchUpRevocations(ctx, cmd.ErrOrStderr())
 		err := run(ctx, op, args)
 		if err == nil {
 			op.noteStarted()

@@ -76,7 +76,7 @@ it votes or answers.`,
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
 			older: status.Format < int(wire.Format3), moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
-		op.recordRevocations(cmd.ErrOrStderr(), []admin.Revocation{{Name: credential.Name, IssuedBefore: credential.Issued}})
+		op.recordRevocations(cmd.ErrOrStderr(), config.RevocationAsked, []admin.Revocation{{Name: credential.Name, IssuedBefore: credential.Issued}})
 		// With no primary, the cluster may be waiting for this very replacement. But an election takes only a moment.
 		election, cancel := context.WithTimeout(ctx, electionWait)
 		defer cancel()

@@ -26,6 +26,7 @@ type Edge struct {
 
 	pinged      bool
 	revocations wire.Commit // it has those through this commit number
+	recalled    int         // and so many of Node.recalled
 	behind      bool        // it lacks too many to be sent at once
 
 	queuedBytes int

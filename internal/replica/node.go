@@ -106,6 +106,7 @@ type Node struct {
 	budget   budget
 	counts   Counts
 	history  history
+	recalled []wire.Revocation // see Recall
 }
 
 // Counts are totals since the node started.

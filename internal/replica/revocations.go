@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 const (
@@ -17,9 +20,12 @@ const (
 func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	first := !e.pinged
 	n.noteNumber(heard)
-	// An edge that has heard of more than this log holds may have heard it in another history.
-	e.pinged, e.revocations = true, max(e.revocations, min(heard, n.applied.commit))
-	if first && len(n.applied.revocations) > 0 && e.place >= 0 {
+	e.pinged = true
+	// A number that this log has skipped, or has yet to reach, may be of another history.
+	if _, skipped := n.applied.skips.Find(heard); !skipped && heard <= n.applied.commit {
+		e.revocations = max(e.revocations, heard)
+	}
+	if first && len(n.applied.revocations)+len(n.recalled) > 0 && e.place >= 0 {
 		n.tell(e)
 	}
 }
@@ -27,23 +33,25 @@ func (n *Node) Ping(e *Edge, heard wire.Commit) {
 // sendRevocations sends an edge up to limit of the revocations that it lacks, and
 // reports whether it now has them all.
 func (n *Node) sendRevocations(e *Edge, limit int) bool {
-	lacking := n.applied.revocations.After(e.revocations)
-	if len(lacking) == 0 || !e.pinged {
-		return len(lacking) == 0
+	recalled, applied := n.recalled[e.recalled:], n.applied.revocations.After(e.revocations)
+	lacking := len(recalled) + len(applied)
+	if lacking == 0 || !e.pinged {
+		return lacking == 0
 	}
-	m, now := wire.Revoked{List: make([]wire.Revocation, min(limit, len(lacking)))}, n.Date()
-	for i := range m.List {
-		v := &lacking[i]
-		m.List[i], e.revocations = wire.Revocation{Key: v.Key, IssuedBefore: v.InForce(now)}, v.Commit
+	m, now := wire.Revoked{List: make([]wire.Revocation, min(limit, lacking))}, n.Date()
+	copied := copy(m.List, recalled)
+	e.recalled += copied
+	for i, v := range applied[:len(m.List)-copied] {
+		m.List[copied+i], e.revocations = wire.Revocation{Key: v.Key, IssuedBefore: v.InForce(now)}, v.Commit
 	}
 	e.send(m.Append(make([]byte, 0, wire.HeaderSize+24*len(m.List))))
-	return len(m.List) == len(lacking)
+	return len(m.List) == lacking
 }
 
 // informed sends an edge the revocations that it lacks, if they are few, and
 // reports whether it has them all. A State says that it does.
 func (n *Node) informed(e *Edge) bool {
-	e.behind = len(n.applied.revocations.After(e.revocations)) > revocationsAtOnce
+	e.behind = len(n.applied.revocations.After(e.revocations))+len(n.recalled)-e.recalled > revocationsAtOnce
 	return !e.behind && n.sendRevocations(e, revocationsAtOnce)
 }
 
@@ -60,10 +68,33 @@ func (n *Node) catchUpEdges() {
 	}
 }
 
-// Revoked reports whether a certificate is revoked, as far as this node has
-// applied the log. Any goroutine may call it.
+// Recall takes revocations that the host knows to be in force, and that the applied log
+// may lack. Edges are sent them like any others.
+func (n *Node) Recall(list []wire.Revocation) { n.recalled = append(n.recalled, list...) }
+
+// Recalled returns those that SiftRecalled has left. Any goroutine may read the result.
+func (n *Node) Recalled() []wire.Revocation { return slices.Clip(n.recalled) }
+
+// SiftRecalled replaces the first count of them by those that the applied log still lacks.
+func (n *Node) SiftRecalled(count int, lacking []wire.Revocation) {
+	n.recalled = slices.Concat(lacking, n.recalled[count:])
+	for _, e := range n.edges.list {
+		e.recalled = 0
+	}
+}
+
+// Revocations returns those that the node has applied.
+func (n *Node) Revocations() broker.Revocations { return n.applied.revocations }
+
+// RevokedBefore returns the time before which a name's certificates are revoked, as far as
+// this node has applied the log. Any goroutine may call it.
+func (n *Node) RevokedBefore(key wire.Key) uint64 {
+	return n.machine.broker.RevokedBefore(key, n.config.Wall())
+}
+
+// Revoked is RevokedBefore for one certificate.
 func (n *Node) Revoked(name string, issued uint64) bool {
-	return issued < n.machine.broker.RevokedBefore(wire.KeyOf(name), n.config.Wall())
+	return issued < n.RevokedBefore(wire.KeyOf(name))
 }
 
 // LastRevocation returns a number that changes with each revocation applied.
@@ -74,6 +105,6 @@ func (n *Node) LastRevocation() wire.Commit {
 	return 0
 }
 
-// EdgeRevoked returns the commit number of the latest revocation of an edge, or 0.
+// EdgeRevoked returns the commit number of the latest revocation that ended the ticket keys, or 0.
 // Revoked never lags behind it.
 func (n *Node) EdgeRevoked() wire.Commit { return n.applied.edgeRevoked }

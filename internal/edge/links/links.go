@@ -203,7 +203,9 @@ func (l *link) read(conn *tls.Conn) error {
 			break
 		}
 		if frame.Type() == wire.TypeBook {
-			l.learn(frame.Body())
+			if err = l.CheckCurrent(l.index, id); err == nil {
+				l.learn(frame.Body())
+			}
 			continue
 		}
 		var moved error
@@ -290,5 +292,10 @@ func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
 	if l.Keys == nil {
 		return frames
 	}
-	return l.Keys.AppendKeys(frames, wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol))
+	withKeys := l.Keys.AppendKeys(frames, wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol))
+	// A revocation arrives before the keys that follow it, so a replica never gets those that replace its own.
+	if id, err := hub.Identify(conn); err != nil || l.CheckCurrent(l.index, id) != nil {
+		return frames
+	}
+	return withKeys
 }

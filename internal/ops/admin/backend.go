@@ -28,6 +28,7 @@ type Backend interface {
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
+	RevokedBefore(ctx context.Context, names []string) ([]uint64, error) // 0 for a name that is not revoked
 
 	// Commit logs a valid change and returns once it is applied. It returns
 	// ErrNotPrimary on a backup, or if the view changes first.
@@ -41,7 +42,7 @@ type Backend interface {
 	// the replicas that have 0.
 	StartWithout(ctx context.Context, runs []uint64) error
 
-	// Revoked reports whether applied state revokes a certificate.
+	// Revoked reports whether the replica knows a certificate to be revoked.
 	Revoked(id pki.Identity) bool
 }
 

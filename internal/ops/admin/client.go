@@ -95,6 +95,11 @@ func (c *Client) Status(ctx context.Context) Overview {
 	}
 }
 
+// Glance is Status that stops waiting for the other replicas once it has found the primary.
+func (c *Client) Glance(ctx context.Context) Overview {
+	return c.survey(ctx, func(o Overview) bool { return o.Primary != nil })
+}
+
 // survey collects the replicas' statuses until enough is satisfied.
 func (c *Client) survey(ctx context.Context, enough func(Overview) bool) Overview {
 	ctx, cancel := context.WithCancel(ctx)
@@ -191,12 +196,6 @@ func (c *Client) Commit(ctx context.Context, change Change) (Changed, error) {
 		change.Since = primary.Commit
 	}
 	return askPrimary[Changed](ctx, c, pathCommit, change)
-}
-
-// Supersede revokes every earlier certificate with this one's name.
-func (c *Client) Supersede(ctx context.Context, current *pki.Credential) error {
-	_, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}})
-	return err
 }
 
 // Inspect asks every replica what it remembers of a credential.

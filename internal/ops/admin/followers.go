@@ -57,7 +57,7 @@ func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) 
 // TellFollowers brings the cluster up to date with a folder's register. It does not
 // wait for a cluster that has no primary.
 func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) error {
-	overview := c.survey(ctx, func(o Overview) bool { return o.Primary != nil })
+	overview := c.Glance(ctx)
 	if overview.Primary == nil {
 		return ErrNoPrimary
 	}

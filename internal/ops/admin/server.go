@@ -61,6 +61,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathInspect, handle(s, s.inspect))
 	mux.Handle("POST "+pathTopics, handle(s, inTurn(s, s.topics)))
 	mux.Handle("POST "+pathHolders, handle(s, inTurn(s, s.holders)))
+	mux.Handle("POST "+pathRevoked, handle(s, s.revoked))
 	mux.Handle("POST "+pathCommit, handle(s, s.commit))
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
 	mux.Handle("POST "+pathStart, handle(s, s.start))
@@ -159,7 +160,7 @@ func codeOf(err error) int {
 func (s *server) status(ctx context.Context, _ call[struct{}]) (Status, error) {
 	status, err := s.backend.Status(ctx)
 	status.Version, status.CertificateExpires = telemetry.Version(), s.own.Expires
-	status.PeakMemory = telemetry.PeakMemory()
+	status.PeakMemory, status.CertificateIssued = telemetry.PeakMemory(), s.own.Issued
 	return status, err
 }
 

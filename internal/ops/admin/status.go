@@ -95,10 +95,14 @@ type Status struct {
 
 	Listen config.ReplicaAddresses `json:"listen,omitzero"` // from its node.toml
 
+	// RevocationsUnsaved says that some applied revocation is not yet stored beside the data folder.
+	RevocationsUnsaved bool `json:"revocations_unsaved,omitempty"`
+
 	// Serve fills these in.
 	Version            string    `json:"version"`
 	PeakMemory         uint64    `json:"peak_memory_bytes,omitempty"` // the most resident since it started; Linux only
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	CertificateIssued  uint64    `json:"certificate_issued,omitempty,string"` // Unix nanoseconds
 }
 
 // A Copy is a process that has a replica's certificate, and is not the one at its address.

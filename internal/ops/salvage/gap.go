@@ -32,12 +32,31 @@ type Seam struct {
 	Gap         Gap
 	Random      uint64
 	Now         time.Time
-	Revocations []config.Revocation // which the survivor may lack
+	Revocations []config.RevokedName // which the survivor may lack
+}
+
+// clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
+func (s Seam) clock(head vsr.Header, lead time.Duration) uint64 {
+	return max(head.Clock, uint64(max(0, s.Now.Add(lead).UnixMilli())))
+}
+
+// due returns the revocations that the seam's date lets it commit, and the names that have a later one.
+func (s Seam) due(head vsr.Header, lead time.Duration) (due []config.Revocation, later []string) {
+	limit := uint64(time.UnixMilli(int64(s.clock(head, lead))).Add(broker.RevocationLead - lead).UnixNano())
+	for _, r := range s.Revocations {
+		if t := r.Due(limit); t != 0 && t <= limit {
+			due = append(due, config.Revocation{Name: r.Name, IssuedBefore: t})
+		}
+		if r.Latest() > max(limit, r.Applied) {
+			later = append(later, r.Name)
+		}
+	}
+	return due, later
 }
 
 // entries returns those that follow the survivor's last. The first passes over the gap and
 // disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
-func (s Seam) entries(head vsr.Header) ([]vsr.Entry, error) {
+func (s Seam) entries(head vsr.Header, lead time.Duration, revocations []config.Revocation) ([]vsr.Entry, error) {
 	if head.Last+wire.Commit(2*s.Gap.Least)+wire.Commit(s.Gap.Spread) > maxExact {
 		return nil, errors.New("the cluster has been salvaged too often: another gap would take its commit numbers past 2^53")
 	}
@@ -46,12 +65,12 @@ func (s Seam) entries(head vsr.Header) ([]vsr.Entry, error) {
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
 			Last: head.Last + wire.Commit(skipped) + wire.Commit(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch,
-			Format: max(head.Format, uint8(wire.Format3)), Clock: max(head.Clock, uint64(max(0, s.Now.UnixMilli()))),
+			Format: max(head.Format, uint8(wire.Format3)), Clock: s.clock(head, lead),
 		}, buf)
 		entries, head = append(entries, e), e.Header
 	}
 	add(s.Gap.Least+s.Random%s.Gap.Spread, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
-	for chunk := range slices.Chunk(s.Revocations, revocationsPerEntry) {
+	for chunk := range slices.Chunk(revocations, revocationsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, r := range chunk {
 			buf = broker.AppendRevoke(buf, r.Name, r.IssuedBefore)

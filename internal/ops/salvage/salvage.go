@@ -18,6 +18,8 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/store"
 )
 
@@ -32,6 +34,10 @@ type Report struct {
 	Sessions  int    `json:"sessions_ended"`
 	// Revocations counts those of the old folder, which the successor has whether or not the survivor did.
 	Revocations int `json:"revocations"`
+	// Postponed names the others, which no cluster has accepted and which are dated in the future. They stay pending.
+	Postponed []string `json:"revocations_pending,omitempty"`
+
+	inForce []wire.Revocation // in the successor's log
 }
 
 // Run makes a successor of old in dir, from the data folder of old's replica
@@ -41,9 +47,10 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		return successor, report, err
 	}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
-		report, err = fill(old, c, index, data)
-		revocations, _ := old.Revocations() // fill has read them
-		return errors.Join(err, c.RecordRevocations(revocations))
+		if report, err = fill(old, c, index, data); err != nil {
+			return err
+		}
+		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, report.inForce))
 	})
 	return successor, report, err
 }
@@ -56,8 +63,10 @@ func RunGroup(c *config.Cluster, place int, data string) (report Report, err err
 	}
 	group, _ := c.Seat(place)
 	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
-		report, err = fill(*c, next, place, data)
-		return err
+		if report, err = fill(*c, next, place, data); err != nil {
+			return err
+		}
+		return writeBlocklists(*c, *c, place, data, report.inForce) // the replicas keep their folders
 	})
 	return report, err
 }
@@ -82,6 +91,41 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place))
+}
+
+// writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
+// in force: by the new log, by the old folder, and by the blocklists beside the survivor's data and in that folder.
+func writeBlocklists(old, successor config.Cluster, place int, data string, known []wire.Revocation) error {
+	recorded, err := old.Revocations()
+	if err != nil {
+		return err
+	}
+	for _, r := range recorded {
+		known = append(known, wire.Revocation{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied})
+	}
+	dirs := []string{filepath.Join(data, "..")}
+	for other := range old.Replicas {
+		dirs = append(dirs, old.ReplicaDir(other))
+	}
+	for _, dir := range dirs {
+		list, _, err := blocklist.Open(dir)
+		if err != nil {
+			return err
+		}
+		known = append(known, list.All()...)
+	}
+	group, _ := successor.Seat(place)
+	for index := range successor.GroupSize() {
+		list, _, err := blocklist.Open(successor.ReplicaDir(successor.Place(group.Index, index)))
+		if err != nil {
+			return err
+		}
+		list.Add(known)
+		if err := list.Save(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // formatJustEnough formats the fewest other folders with which the cluster

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
@@ -51,7 +54,11 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	added, err := seam.entries(found.Head)
+	due, later := seam.due(found.Head, state.Lead())
+	added, err := seam.entries(found.Head, state.Lead(), due)
+	if err == nil {
+		err = checkRevoked(state, added, due)
+	}
 	if err == nil {
 		err = target.Append(added)
 	}
@@ -60,8 +67,22 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	}
 	return Report{
 		Floor: uint64(stats.Floor), Through: uint64(found.Head.Last), Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
-		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, Revocations: len(seam.Revocations),
+		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
+		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(),
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
+}
+
+// checkRevoked applies the seam, and fails unless it has put each of these revocations in force.
+func checkRevoked(state *broker.Broker, seam []vsr.Entry, revocations []config.Revocation) error {
+	for _, e := range seam {
+		state.Apply(e, nil)
+	}
+	for _, r := range revocations {
+		if state.RevokedBefore(wire.KeyOf(r.Name), time.Time{}) < r.IssuedBefore {
+			return errors.Join(fmt.Errorf("the new cluster would not take the revocation of %q", r.Name), state.Err())
+		}
+	}
+	return nil
 }
 
 // scan passes the entries from first through last to use, a chunk at a time.

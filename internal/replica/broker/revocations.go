@@ -54,7 +54,14 @@ var replicaKeys = func() (keys []wire.Key) {
 	return keys
 }()
 
-var edgeName = regexp.MustCompile(`^edge-[0-9]+$`)
+// The ticket keys are known to the edges, and to the replicas of the first group.
+var (
+	edgeName       = regexp.MustCompile(`^edge-[0-9]+$`)
+	firstGroupName = regexp.MustCompile(`^replica-(0-)?[0-9]+$`)
+)
+
+// namedEdges is how many edges NamesOf tries.
+const namedEdges = 1 << 14
 
 type revocations struct {
 	// list is in commit order, and is never changed within its length. It may still
@@ -64,7 +71,7 @@ type revocations struct {
 	// latest is written under Broker.mu.
 	latest map[wire.Key]revoked
 	newest wire.Commit // the last Commit in list
-	edge   wire.Commit // that of the last revocation of an edge in format 2
+	edge   wire.Commit // see EdgeRevoked
 
 	// Once half of list has been replaced, each addition copies a little of the rest
 	// to fresh, which in the end takes its place.
@@ -120,7 +127,7 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 		r.add(Revocation{v, b.walk.at, true})
 		r.sift()
 		b.revokeFollower(name, v.IssuedBefore)
-		if edgeName.Match(name) {
+		if edgeName.Match(name) || b.format >= wire.Format4 && firstGroupName.Match(name) {
 			r.edge = b.walk.at
 		}
 	}
@@ -150,13 +157,57 @@ type Revocations []Revocation
 // Revocations returns the revocations, in constant time.
 func (b *Broker) Revocations() Revocations { return slices.Clip(b.revocations.list) }
 
-// EdgeRevoked returns the commit number of the latest revocation of an edge in
-// format 2, or 0.
+// EdgeRevoked returns the commit number of the latest revocation that ended the ticket keys, or 0:
+// from format 2 that of an edge, and from format 4 also that of a replica of the first group.
 func (b *Broker) EdgeRevoked() wire.Commit { return b.revocations.edge }
 
 // After returns those whose Commit is above a number.
 func (list Revocations) After(commit wire.Commit) Revocations {
 	return list[sort.Search(len(list), func(i int) bool { return list[i].Commit > commit }):]
+}
+
+// Settled returns those that no clock can lessen, which from format 2 on is all.
+func (list Revocations) Settled() (settled []wire.Revocation) {
+	for _, v := range list {
+		if v.checked {
+			settled = append(settled, v.Revocation)
+		}
+	}
+	return settled
+}
+
+// NamesOf returns the names that [AppendRevokeKey] needs for some revocations: those of
+// followers, and of nodes that have the ticket keys.
+func (b *Broker) NamesOf(list []wire.Revocation) map[wire.Key]string {
+	names := make(map[wire.Key]string, len(list))
+	for _, r := range list {
+		names[r.Key] = ""
+	}
+	try := func(name string) {
+		key := wire.KeyOf(name)
+		if _, wanted := names[key]; wanted {
+			names[key] = name
+		}
+	}
+	for name := range b.follows.byName {
+		try(name)
+	}
+	for i := range namedEdges {
+		try(fmt.Sprint("edge-", i))
+	}
+	for i := range vsr.MaxReplicas {
+		try(fmt.Sprint("replica-", i))
+		try(fmt.Sprint("replica-0-", i))
+	}
+	return names
+}
+
+// AppendRevokeKey is [AppendRevoke] by key. With an empty name the certificates are refused all
+// the same, but a follower keeps its prefixes, and the ticket keys stay.
+func AppendRevokeKey(dst []byte, r wire.Revocation, name string) []byte {
+	cmd := named(kindRevoke, name, le.AppendUint64(nil, r.IssuedBefore))
+	cmd.Key = r.Key
+	return cmd.Append(dst)
 }
 
 // RevokedBefore returns the time before which a name's certificates are refused,

@@ -48,7 +48,21 @@ func served[T any](b backend, ask func(*broker.Broker) T) (none T, _ error) {
 	return value, nil
 }
 
-func (b backend) Revoked(id pki.Identity) bool { return !b.Opening() && b.revocations.revoked(id) }
+func (b backend) Revoked(id pki.Identity) bool {
+	if b.Opening() {
+		return b.revocations.list.Refuses(id.Name, id.Issued)
+	}
+	return b.revocations.revoked(id)
+}
+
+func (b backend) RevokedBefore(_ context.Context, names []string) ([]uint64, error) {
+	return served(b, func(*broker.Broker) (times []uint64) {
+		for _, name := range names {
+			times = append(times, b.node.RevokedBefore(wire.KeyOf(name)))
+		}
+		return times
+	})
+}
 
 func (b backend) Inspect(_ context.Context, name string) (admin.Credential, error) {
 	return served(b, func(state *broker.Broker) admin.Credential {
@@ -128,27 +142,33 @@ func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admi
 }
 
 func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed, error) {
-	var commit wire.Commit
-	outcome := make(chan error, 1)
 	commands, count := commandsOf(change)
 	if change.Since != 0 {
 		commands = broker.Knowing(wire.Commit(change.Since), commands)
 	}
-	b.enter(func() {
-		if err := b.check(change); err != nil {
+	changed, err := b.commit(ctx, change, commands, count)
+	if err == nil && change.DeleteTopics != nil {
+		err = b.awaitDeletions(ctx)
+	}
+	return changed, err
+}
+
+// commit logs the commands of a change, and waits until they are applied.
+func (s *server) commit(ctx context.Context, change admin.Change, commands []byte, count int) (admin.Changed, error) {
+	var commit wire.Commit
+	outcome := make(chan error, 1)
+	s.enter(func() {
+		if err := (backend{s}).check(change); err != nil {
 			outcome <- err
 			return
 		}
-		b.node.Commit(commands, count, func(at wire.Commit, err error) {
+		s.node.Commit(commands, count, func(at wire.Commit, err error) {
 			commit = at
 			outcome <- err
 		})
 	})
 	select {
 	case err := <-outcome:
-		if err == nil && change.DeleteTopics != nil {
-			return admin.Changed{Commit: uint64(commit)}, b.awaitDeletions(ctx)
-		}
 		return admin.Changed{Commit: uint64(commit)}, operatorError(err)
 	case <-ctx.Done():
 		return admin.Changed{}, fmt.Errorf("%w: the change may yet be committed: %w", admin.ErrNotServing, ctx.Err())

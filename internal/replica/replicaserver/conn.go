@@ -31,6 +31,8 @@ type conn struct {
 	peer   pki.Identity
 	speaks wire.Format   // the newest format that the peer understands
 	plain  *bufio.Writer // gathers small parts into one record
+	// revoked is set, under the node's lock, if the certificate is revoked while the connection is open.
+	revoked bool
 
 	// Between replicas.
 	process uint64       // at the other end, or 0 if it names none

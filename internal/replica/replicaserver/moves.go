@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -149,8 +150,10 @@ func (h host) CheckOthers(ctx context.Context, but int) error {
 	return nil
 }
 
+// ShutOut revokes by key alone. The old machine is not stolen, and new ticket keys would cost every gateway a handshake.
 func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
-	_, err := backend(h).Commit(ctx, admin.Change{Revoke: []admin.Revocation{{Name: h.name(replica), IssuedBefore: since}}})
+	change := admin.Change{Revoke: []admin.Revocation{{Name: h.name(replica), IssuedBefore: since}}}
+	_, err := h.commit(ctx, change, broker.AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf(h.name(replica)), IssuedBefore: since}, ""), 1)
 	return err
 }
 

@@ -1,53 +1,64 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/blocklist"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 var errRevoked = errors.New("the certificate is revoked")
 
 // revocations keeps revoked nodes and operators out.
 type revocations struct {
-	node    *replica.Node
-	last    wire.Commit // the latest seen; guarded by the node's lock
-	changed chan struct{}
+	node *replica.Node
+	list *blocklist.List
+	last wire.Commit // the latest applied; guarded by the node's lock
+	// saved is the latest applied that is in the blocklist's file.
+	saved   atomic.Uint64
+	unsaved chan struct{}
 	conns   sync.Map // of *conn, the authenticated ones
 }
 
-// watch is called with the node's lock held, after each event.
-func (r *revocations) watch() {
-	if last := r.node.LastRevocation(); last != r.last {
-		r.last = last
-		signal(r.changed)
+// watchRevocations is called with the node's lock held, after each event.
+func (s *server) watchRevocations() {
+	if last := s.node.LastRevocation(); last != s.revocations.last {
+		s.revocations.last = last
+		signal(s.revocations.unsaved)
+		s.shutOutRevoked()
 	}
 }
 
-func (r *revocations) revoked(id pki.Identity) bool { return r.node.Revoked(id.Name, id.Issued) }
+func (r *revocations) revoked(id pki.Identity) bool {
+	return r.list.Refuses(id.Name, id.Issued) || r.node.Revoked(id.Name, id.Issued)
+}
 
-// edgeEpoch rises with each revocation of an edge, alike on every replica. The
-// caller holds the node's lock.
+// edgeEpoch rises with each revocation that ends the ticket keys, alike on every replica.
+// The caller holds the node's lock.
 func (r *revocations) edgeEpoch() wire.Commit { return r.node.EdgeRevoked() }
 
-// enforce closes the connections that each new revocation covers.
-func (r *revocations) enforce(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-r.changed:
+// shutOutRevoked closes the connections of revoked certificates. The caller holds the node's
+// lock, so from its next event on the node neither hears nor counts such a peer.
+func (s *server) shutOutRevoked() {
+	for key := range s.revocations.conns.Range {
+		if c := key.(*conn); !c.revoked && s.revocations.revoked(c.peer) {
+			c.revoked = true
+			c.close()
 		}
-		for key := range r.conns.Range {
-			if c := key.(*conn); r.revoked(c.peer) {
-				c.close()
-			}
+	}
+	for i := range s.peers {
+		if control := s.peers[i].routes[vsr.ChannelControl]; control.in != nil && control.in.revoked {
+			control.in = nil
+			s.node.PeerDown(i)
 		}
 	}
 }
@@ -61,8 +72,11 @@ func (s *server) hold(ctx context.Context, c *conn, serve func(context.Context, 
 	context.AfterFunc(ctx, c.close)
 	s.revocations.conns.Store(c, nil)
 	defer s.revocations.conns.Delete(c)
-	if s.revocations.revoked(c.peer) {
-		return errRevoked
+	if !s.revocations.revoked(c.peer) {
+		return serve(ctx, c)
 	}
-	return serve(ctx, c)
+	if peer, ok := c.peer.ReplicaIndex(); ok && peer < s.book.Len() {
+		return cmp.Or(s.book.CheckCertificate(peer, c.peer.Issued), errRevoked)
+	}
+	return errRevoked
 }

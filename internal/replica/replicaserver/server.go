@@ -29,6 +29,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -98,12 +99,16 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return err
 	}
+	revoked, sound, err := blocklist.Open(cfg.Dir)
+	if err != nil {
+		return err
+	}
 	operators, err := listenEarly(ctx, cfg.Listen, options.FS)
 	if err != nil {
 		return err
 	}
 	s, timings := newServer(cfg, options), newLaneTimings()
-	s.book = book
+	s.book, s.revocations.list = book, revoked
 	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.halt, s.halted = halt, life.Done()
 	s.running.Go(func() { halt(admin.Serve(life, operators, cfg.Credential, backend{s}, s.log)) })
@@ -124,6 +129,9 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 		}
 		return abandon(errors.Join(err, disk.Close()))
 	}
+	if !sound {
+		s.rebuildBlocklist(disk, found)
+	}
 	l, err := listen(ctx, cfg.Listen, options.WrapLink)
 	if err != nil {
 		return abandon(errors.Join(err, disk.Close()))
@@ -136,6 +144,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
 	s.node = replica.New(nodeConfig(cfg), s, disk, found)
 	s.revocations.node = s.node
+	s.node.Recall(revoked.All())
 	s.start(life, l, timings)
 	s.opening.over.Store(true)
 	select {
@@ -178,7 +187,7 @@ func newServer(cfg config.Replica, options Options) *server {
 		peers: newPeers(len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
 	}
 	s.process = s.Random()
-	s.revocations.changed = make(chan struct{}, 1)
+	s.revocations.unsaved = make(chan struct{}, 1)
 	for i := range s.lanes {
 		s.lanes[i] = newLane()
 	}
@@ -208,7 +217,8 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.eraseKeys(ctx) })
 	s.running.Go(func() { s.watchClocks(ctx) })
 	s.running.Go(func() { s.watchRegister(ctx) })
-	s.running.Go(func() { s.revocations.enforce(ctx) })
+	s.running.Go(func() { s.saveBlocklist(ctx) })
+	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
 }
@@ -224,10 +234,10 @@ func (s *server) locked(event func(), posted []*sendQueue) []*sendQueue {
 	s.mu.Lock()
 	defer s.mu.Unlock() // a panic's deferred calls enter too
 	event()
+	s.watchRevocations()
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}
-	s.revocations.watch()
 	posted = append(posted, s.posted...)
 	for _, o := range posted {
 		o.posted = false

@@ -58,6 +58,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
 		s.Log.PinnedByFollowed = stats.Pin.Followed
 	}
+	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.LastRevocation()) })
 	b.describeCopies(&s)
 	s.Moves = b.book.Moves()
 	s.Register = config.RegisterMark(stats.Register)

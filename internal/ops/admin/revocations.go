@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const pathRevoked = "/v1/revoked"
+
+type revokedRequest struct {
+	Names []string `json:"names"`
+}
+
+// Revoked is what a group has applied of some names' revocations.
+type Revoked struct {
+	Before []uint64  `json:"issued_before"` // for each name, or 0
+	Date   time.Time `json:"date"`          // the cluster's
+}
+
+func (s *server) revoked(ctx context.Context, c call[revokedRequest]) (Revoked, error) {
+	if len(c.body.Names) > MaxRevoke {
+		return Revoked{}, fmt.Errorf("%w: %d names at once; the most is %d", ErrInvalid, len(c.body.Names), MaxRevoke)
+	}
+	before, err := s.backend.RevokedBefore(ctx, c.body.Names)
+	return Revoked{before, s.backend.Date()}, err
+}
+
+// Revoked asks the primary of an overview about any number of names. It returns
+// ErrUpgrading if that runs a version which cannot be asked.
+func (c *Client) Revoked(ctx context.Context, o Overview, names []string) (all Revoked, _ error) {
+	switch {
+	case o.Primary == nil:
+		return all, ErrNoPrimary
+	case o.Replicas[*o.Primary].LatestFormat < int(wire.Format4):
+		return all, ErrUpgrading
+	}
+	for chunk := range slices.Chunk(names, MaxRevoke) {
+		answer, err := ask[Revoked](ctx, c.replicas, *o.Primary, workTimeout, pathRevoked, revokedRequest{chunk})
+		if err != nil {
+			return all, err
+		}
+		if len(answer.Before) != len(chunk) {
+			return all, fmt.Errorf("replica %d answered for %d of %d names", *o.Primary, len(answer.Before), len(chunk))
+		}
+		all = Revoked{append(all.Before, answer.Before...), answer.Date}
+	}
+	return all, nil
+}
+
+// Supersede revokes every earlier certificate with this one's name.
+func (c *Client) Supersede(ctx context.Context, current *pki.Credential) error {
+	changed, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}})
+	if err != nil {
+		return err
+	}
+	return c.AwaitRevocationsSaved(ctx, changed.Commit)
+}
+
+// AwaitRevocationsSaved waits until a majority of the replicas would enforce the revocations through
+// a commit number from the moment they start. Every start of the cluster needs one of those.
+func (c *Client) AwaitRevocationsSaved(ctx context.Context, commit uint64) error {
+	enough := func(o Overview) bool {
+		saved := 0
+		for _, r := range o.Replicas {
+			if r.Commit >= commit && !r.RevocationsUnsaved {
+				saved++
+			}
+		}
+		return saved >= o.majority()
+	}
+	for !enough(c.survey(ctx, enough)) {
+		if !pause(ctx) {
+			return fmt.Errorf("the revocation is committed, but most replicas have yet to store it beside their data, so check their logs: %w", ctx.Err())
+		}
+	}
+	return nil
+}

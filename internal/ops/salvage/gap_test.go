@@ -1,0 +1,32 @@
+package salvage
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+func TestSeamCommitsRevocationsWhateverTheSurvivorsLead(t *testing.T) {
+	backup := time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
+	for _, lead := range []time.Duration{0, 24 * time.Hour} {
+		state := broker.New()
+		head := vsr.Seal(vsr.Header{
+			Op: 1, Last: 1, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format3), Clock: uint64(backup.Add(lead).UnixMilli()),
+		}, broker.AppendLead(make([]byte, vsr.HeaderSize), lead))
+		state.Apply(head, nil)
+		revoked := uint64(backup.Add(time.Hour).UnixNano())
+		seam := Seam{Gap: DefaultGap, Now: backup.Add(2 * time.Hour), Revocations: []config.RevokedName{{Name: "thief", Pending: []uint64{revoked}}}}
+		due, later := seam.due(head.Header, state.Lead())
+		entries, err := seam.entries(head.Header, state.Lead(), due)
+		if err == nil {
+			err = checkRevoked(state, entries, due)
+		}
+		if got := state.RevokedBefore(wire.KeyOf("thief"), seam.Now); err != nil || got != revoked || len(later) > 0 || state.Lead() != lead {
+			t.Errorf("with a lead of %v it is revoked before %d, and %q are put off: %v", state.Lead(), got, later, err)
+		}
+	}
+}

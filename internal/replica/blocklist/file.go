@@ -1,0 +1,94 @@
+package blocklist
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// FileName is the list's file in a replica's folder. It lies beside the data folder, so that
+// emptying or restoring that leaves it alone. It is a series of records, little-endian:
+//
+//	| version 1 | key 16 | issued before 8 | crc32 of all that 4 |
+const FileName = "revoked.bin"
+
+const (
+	version    = 1
+	recordSize = 29
+)
+
+type file struct {
+	path    string
+	records int
+	sound   bool // it exists, and holds only whole records
+}
+
+// Open reads the list in a replica's folder. It passes over damaged records, and reports
+// whether the file was there and had none.
+func Open(dir string) (l *List, sound bool, err error) {
+	l = &List{file: file{path: filepath.Join(dir, FileName)}}
+	data, err := os.ReadFile(l.file.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, false, nil
+	} else if err != nil {
+		return nil, false, fmt.Errorf("%w; remove it, and the replica learns the same from its log and its peers", err)
+	}
+	var list []wire.Revocation
+	for r := range slices.Chunk(data, recordSize) {
+		switch {
+		case len(r) < recordSize || crc32.ChecksumIEEE(r[:25]) != binary.LittleEndian.Uint32(r[25:]):
+		case r[0] != version:
+			return nil, false, fmt.Errorf("%s has version %d, and this build reads version %d", l.file.path, r[0], version)
+		default:
+			list = append(list, wire.Revocation{Key: wire.Key(r[1:17]), IssuedBefore: binary.LittleEndian.Uint64(r[17:])})
+		}
+	}
+	l.Add(list)
+	l.unsaved, l.file.records, l.file.sound = nil, len(list), len(list)*recordSize == len(data)
+	return l, l.file.sound, nil
+}
+
+// Save makes durable all that was added before the call. Only one goroutine may call it.
+func (l *List) Save() (err error) {
+	l.mu.Lock()
+	unsaved, names := l.unsaved, l.names
+	l.unsaved = nil
+	l.mu.Unlock()
+	f := &l.file
+	switch {
+	case !f.sound || f.records+len(unsaved) > 2*names:
+		all := l.All()
+		f.records, err = len(all), config.WritePrivate(f.path, encode(all))
+	case len(unsaved) > 0:
+		f.records, err = f.records+len(unsaved), f.append(encode(unsaved))
+	}
+	f.sound = err == nil
+	return err
+}
+
+func (f *file) append(data []byte) error {
+	out, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(data)
+	return errors.Join(err, out.Sync(), out.Close())
+}
+
+func encode(list []wire.Revocation) []byte {
+	data := make([]byte, 0, recordSize*len(list))
+	for _, r := range list {
+		start := len(data)
+		data = binary.LittleEndian.AppendUint64(append(append(data, version), r.Key[:]...), r.IssuedBefore)
+		data = binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data[start:]))
+	}
+	return data
+}
