@@ -133,7 +133,7 @@ class Client:
                 raise DidNotRunError(driver.stopped or "the client is closing")
             publisher.waiting.append(entry)
             driver.wake()
-        process.finish_if_ending(driver)
+        process.finish_if_exiting(driver)
         return Pending(entry, driver)
 
     def last_applied_tag(self, timeout: float | None = 30) -> int:
@@ -185,10 +185,11 @@ class Client:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        if error is None or isinstance(error, SystemExit | GeneratorExit):  # Their notes are never shown.
-            self.close()
-            return
         try:
-            self.close(_HASTY_SECONDS)
+            self.close(_HASTY_SECONDS if isinstance(error, WriteError) else process.EXIT_SECONDS)
         except WriteError as also:
+            if error is None or isinstance(error, SystemExit):
+                raise
             error.add_note(str(also))
+            if not isinstance(error, WriteError):  # Whoever catches it need not think of writes.
+                process.report(str(also))

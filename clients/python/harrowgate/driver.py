@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from . import wire
 from .clock import real_time
 from .connection import HASTY_SECONDS, Connection, EdgeError, parse_address
+from .monitor import Monitor
 from .outcomes import MayHaveRunError
 from .publisher import Publisher
 from .route import Router
@@ -27,7 +28,7 @@ class Driver:
     """Hold `changed` to use the publisher or any method here but disown. It is notified as writes finish."""
 
     def __init__(self, window: int, edges: Sequence[str], context: ssl.SSLContext) -> None:
-        self.changed = threading.Condition()
+        self.changed = Monitor()
         self.publisher = publisher = Publisher(window)
         self.stopped = ""  # The cause, once nothing more will be sent.
         self.inherited = False  # It is a copy that a fork made, and has no thread.
@@ -86,7 +87,7 @@ class Driver:
 
     def forked(self) -> None:
         """In the child of a fork, leave the writes and the connections to the parent."""
-        self.changed, self.inherited = threading.Condition(), True
+        self.changed, self.inherited = Monitor(), True
         self._close_sockets()
         cause = "it was submitted before a fork, and only the parent process learns its outcome"
         waiting = list(self.publisher.waiting)

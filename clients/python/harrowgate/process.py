@@ -7,48 +7,63 @@ import signal
 import sys
 import threading
 import time
-from types import FrameType
 from typing import Any
 
 from .driver import Driver
+from .ending import SIGNALS, Ending
 
 EXIT_SECONDS = 30.0
 SIGNAL_SECONDS = 5.0  # Supervisors commonly allow ten before they kill.
-_ENDING_SIGNALS = [getattr(signal, name) for name in ("SIGTERM", "SIGHUP") if hasattr(signal, name)]
+_LOST_STATUS = 120
 
 _drivers: set[Driver] = set()  # Those that may have a write to finish or a failure to report.
 _locked: list[Driver] = []  # While a fork is under way.
+_masks: list[Any] = []  # Likewise: the signals that were blocked before.
 _forking = threading.RLock()
-_ending = False
+_exiting = False
+_failed = 0  # The id of the process, once its exit status must say that writes were lost.
+_ending = Ending(lambda name: _finish(list(_drivers), SIGNAL_SECONDS, f"the program got {name}"))
 
 
 def watch(driver: Driver) -> None:
     """Look after a driver until it is forgotten."""
     _drivers.difference_update([d for d in list(_drivers) if d.stopped and d.publisher.unreported <= 0])
     _drivers.add(driver)
-    if threading.current_thread() is threading.main_thread():
-        for number in _ENDING_SIGNALS:
-            if signal.getsignal(number) == signal.SIG_DFL:
-                signal.signal(number, _on_signal)
+    _ending.catch()
     if util := sys.modules.get("multiprocessing.util"):
         _watch_worker(util)
 
 
 def forget(driver: Driver) -> None:
     _drivers.discard(driver)
-    if not _drivers and threading.current_thread() is threading.main_thread():
-        _restore_signals()
+    if not _drivers:
+        _ending.release()
 
 
-def finish_if_ending(driver: Driver) -> None:
-    """Finish a write that comes too late for the exit hook, as one from another hook may."""
-    if _ending and _finish([driver], EXIT_SECONDS, "the program ended"):
+def finish_if_exiting(driver: Driver) -> None:
+    """Finish a write that comes too late for the exit hooks, as one from another hook or a thread may."""
+    if _is_exiting():
+        _finish([driver], EXIT_SECONDS, "the program ended")
+
+
+def report(failures: str) -> None:
+    """Tell of writes that failed unnoticed: on standard error now, and later by the exit status."""
+    global _failed
+    with contextlib.suppress(OSError):
+        os.write(2, f"harrowgate: {failures}\n".encode(errors="replace"))
+    _failed = os.getpid()
+    if _is_exiting():
         _fail_exit()
 
 
-def _finish(drivers: list[Driver], seconds: float, cause: str) -> bool:
-    """Wait for the writes, report any that failed, and tell whether one did. Ctrl-C ends the wait."""
-    until, failed = time.monotonic() + seconds, False
+def _is_exiting() -> bool:
+    util = sys.modules.get("multiprocessing.util")
+    return _exiting or bool(util and util.is_exiting())
+
+
+def _finish(drivers: list[Driver], seconds: float, cause: str) -> None:
+    """Wait for the writes, and report any that failed. Ctrl-C ends the wait."""
+    until = time.monotonic() + seconds
     with contextlib.suppress(KeyboardInterrupt):
         for driver in drivers:
             with driver.changed:
@@ -58,16 +73,14 @@ def _finish(drivers: list[Driver], seconds: float, cause: str) -> bool:
             if len(driver.publisher):
                 driver.stop(driver.explain(cause))
             if failures := driver.take_failures():
-                failed = True
-                with contextlib.suppress(OSError):
-                    os.write(2, f"harrowgate: {failures}\n".encode(errors="replace"))
-    return failed
+                report(failures)
 
 
 def _on_exit() -> None:
-    global _ending
-    _ending = True
-    if _finish(list(_drivers), EXIT_SECONDS, "the program ended"):
+    global _exiting
+    _exiting = True
+    _finish(list(_drivers), EXIT_SECONDS, "the program ended")
+    if _failed == os.getpid():
         _fail_exit()
 
 
@@ -88,55 +101,50 @@ class _Unflushed:
 
 
 def _fail_exit() -> None:
-    """Make the exit status non-zero. SystemExit has no effect in a hook, and os._exit skips the rest."""
+    """Make the exit status non-zero, and let the other hooks and threads finish.
+
+    SystemExit has no effect in a hook. A worker of multiprocessing ends by os._exit, with no last flush.
+    """
     if not isinstance(sys.stderr, _Unflushed):
         sys.stderr = _Unflushed(sys.stderr)
+        exit_now = os._exit
+        os._exit = lambda status: exit_now(status or (_LOST_STATUS if _failed == os.getpid() else 0))
 
 
 _worker_watched = 0  # The id of the process in which _watch_worker has done its work.
 
 
 def _watch_worker(util: Any) -> None:
-    """A worker of multiprocessing ends by os._exit, after its own hooks and without those of atexit."""
+    """A worker of multiprocessing runs its own exit hooks, and not those of atexit."""
     global _worker_watched
-    if _worker_watched != os.getpid() and sys.modules["multiprocessing"].parent_process():
-        _worker_watched = os.getpid()
-        util.Finalize(None, _on_worker_exit, exitpriority=-1000)
+    if _worker_watched == os.getpid():
+        return
+    _worker_watched = os.getpid()
 
+    def hook(_: object = None) -> None:
+        if sys.modules["multiprocessing"].parent_process():
+            util.Finalize(None, _on_exit, exitpriority=-1000)
 
-def _on_worker_exit() -> None:
-    global _ending
-    _ending = True
-    if _finish(list(_drivers), EXIT_SECONDS, "the worker ended"):
-        raise SystemExit(120)
-
-
-def _on_signal(number: int, _: FrameType | None) -> None:
-    """Stand in for the default action, which ends the process at once. A second signal still does."""
-    if signal.getsignal(number) is not _on_signal:
-        return  # The program has put its own handler in front, and calls this one from there.
-    _restore_signals()
-    try:
-        _finish(list(_drivers), SIGNAL_SECONDS, f"the program got {signal.Signals(number).name}")
-    finally:
-        os.kill(os.getpid(), number)
-
-
-def _restore_signals() -> None:
-    for number in _ENDING_SIGNALS:
-        if signal.getsignal(number) is _on_signal:
-            signal.signal(number, signal.SIG_DFL)
+    hook()
+    util.register_after_fork(_ending, hook)  # A worker that is still importing its module starts them afresh.
 
 
 def _before_fork() -> None:
-    """Keep the child from getting a copy of a publisher that is half way through a change."""
+    """Keep from the child a publisher that is half way through a change, and the parent's signal handling."""
     _forking.acquire()
     for driver in list(_drivers):
         driver.changed.acquire()
         _locked.append(driver)
+    _masks.append(signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS))
+
+
+def _unblock() -> None:
+    if _masks:
+        signal.pthread_sigmask(signal.SIG_SETMASK, _masks.pop())
 
 
 def _in_parent() -> None:
+    _unblock()
     while _locked:
         _locked.pop().changed.release()
     _forking.release()
@@ -148,7 +156,8 @@ def _in_child() -> None:
     _locked.clear()
     while _drivers:
         _drivers.pop().forked()
-    _restore_signals()
+    _ending.park()
+    _unblock()
 
 
 atexit.register(_on_exit)

@@ -1,10 +1,12 @@
 """Whole programs that end, fork or are signalled with writes unfinished."""
 
 import itertools
+import os
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import textwrap
 import unittest
 from pathlib import Path
@@ -36,13 +38,15 @@ class ProcessTest(unittest.TestCase):
         name = f"program{next(NUMBERS)}"
         topic, edges = name + "/", self.cluster.edges
         credential = self.cluster.credential(name, "--topics", topic)
+        program = Path(self.enterContext(tempfile.TemporaryDirectory()), "program.py")
+        program.write_text(PROLOGUE + textwrap.dedent(code))
         with socket.socket() as unheard:
             unheard.bind(("127.0.0.1", 0))
             if not up:
                 edges = [f"127.0.0.1:{unheard.getsockname()[1]}"]
             run = subprocess.run(
-                [sys.executable, "-c", PROLOGUE + textwrap.dedent(code), credential, topic, *edges],
-                cwd=Path(__file__).parents[1],
+                [sys.executable, program, credential, topic, *edges],
+                env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])},
                 capture_output=True,
                 text=True,
                 timeout=120,
@@ -126,6 +130,68 @@ class ProcessTest(unittest.TestCase):
             client = connect()
             def work(): submit(client); {}
             worker = multiprocessing.get_context("fork").Process(target=work)
-            worker.start(); worker.join(); sys.exit(worker.exitcode != 0)"""
+            worker.start(); worker.join(); sys.exit(worker.exitcode)"""
         self.check(work.format("pass"), says="^$|fork")
-        self.check(work.format("client.submit('x', b'')"), 1, says="1 failed")
+        self.check(work.format("client.submit('x', b'')"), 120, says="1 failed")
+
+    def test_a_worker_whose_client_is_made_as_its_module_is_imported(self) -> None:
+        self.check("""
+            client = connect()
+            def work(): submit(client)
+            if __name__ == "__main__":
+                worker = multiprocessing.get_context("forkserver").Process(target=work)
+                worker.start(); worker.join(); sys.exit(worker.exitcode)""")
+
+    def test_a_workers_thread_that_outlasts_its_function(self) -> None:
+        work = """
+            def late(): threading.main_thread().join(); client = connect(); submit(client); {}
+            def work(): threading.Thread(target=late).start()
+            worker = multiprocessing.get_context("fork").Process(target=work)
+            worker.start(); worker.join(); sys.exit(worker.exitcode)"""
+        self.check(work.format("pass"))
+        self.check(work.format("client.submit('x', b'')"), 120, says="1 failed")
+
+    def test_a_block_that_is_left_by_an_exception_which_nobody_prints(self) -> None:
+        self.check(
+            """
+            try:
+                with connect() as client: submit(client); client.submit('x', b''); raise KeyboardInterrupt
+            except KeyboardInterrupt: pass""",
+            120,
+            says="1 failed",
+        )
+
+    def test_a_signal_to_a_child_that_publishes_from_a_thread(self) -> None:
+        self.check(
+            """
+            harrowgate.process.SIGNAL_SECONDS = 0.3
+            client = connect()
+            if child := os.fork(): sys.exit(os.waitpid(child, 0)[1])
+            def work(): submit(client); os.kill(os.getpid(), signal.SIGTERM)
+            threading.Thread(target=work).start(); time.sleep(60)""",
+            signal.SIGTERM,
+            0,
+            "200 failed .* SIGTERM",
+            up=False,
+        )
+
+    def test_a_signal_to_a_child_leaves_the_parent_alone(self) -> None:
+        self.check(
+            """
+            client = connect()
+            for _ in range(50):
+                if not (child := os.fork()): time.sleep(60)
+                os.kill(child, signal.SIGTERM)
+                assert os.waitpid(child, 0)[1] == signal.SIGTERM
+            submit(client)""",
+            says="^$|fork",
+        )
+
+    def test_a_signal_that_the_main_thread_does_not_wake_for(self) -> None:
+        self.check(
+            """
+            client = connect()
+            def work(): submit(client); signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+            threading.Timer(0.1, work).start(); time.sleep(20); os._exit(0)""",
+            -signal.SIGTERM,
+        )
