@@ -18,14 +18,19 @@ var errNoName = errors.New("the consumer has no named position")
 // not have moved, and repeating the call is safe. A cluster of several groups
 // needs CommitCursor.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
-	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance, Commit: wire.Commit(through)}, 1)
+	return c.commitIn(ctx, nil, wire.Commit(through))
+}
+
+func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire.Commit) error {
+	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance, Commit: through, Cluster: cluster}, 1)
 	if err == nil && groups > 1 {
 		return fmt.Errorf("%w: one commit number cannot say where it is in %d, so use CommitCursor", ErrGroups, groups)
 	}
 	return err
 }
 
-// CommitCursor is Commit, for a [Batch.Cursor] or the result of [Batch.CursorAt].
+// CommitCursor is Commit, for a [Batch.Cursor] or the result of [Batch.CursorAt]. Another
+// cluster's cursor is refused with [ErrOtherCluster].
 //
 // One of several groups may have stopped, and must not hold up the reading of the others.
 // So it waits only two seconds for each, and the consumer goes on trying any that has not
@@ -36,7 +41,7 @@ func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 	case err != nil || len(place.After) == 0:
 		return err
 	case len(place.After) == 1:
-		return c.Commit(ctx, uint64(place.After[0]))
+		return c.commitIn(ctx, place.Cluster, place.After[0])
 	}
 	// This finds out how many groups there are, unless it is known that there are several.
 	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, 1)
@@ -46,7 +51,7 @@ func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 	if groups != len(place.After) {
 		return fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(place.After), groups)
 	}
-	return c.await(ctx, func() { c.merge.Commit(place.After) }, func() (bool, error) { return c.merge.Committed(c.now(), false) })
+	return c.await(ctx, func() { c.merge.Commit(place.Cluster, place.After) }, func() (bool, error) { return c.merge.Committed(c.now(), false) })
 }
 
 // Flush waits until every group has stored the last cursor that was committed.

@@ -411,3 +411,29 @@ func TestASecondReaderOfAShareFencesTheFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherClustersCursorMovesNoPosition(t *testing.T) {
+	onOneGroupAndOnThree(t, func(t *testing.T, c *cluster, groups []int) {
+		want := fleetLedger{}.addAll(c.report("a", groups...)...)
+		_, end := c.drain(c.consumer(client.ConsumerConfig{AllGroups: true}), 0)
+		foreign := client.Cursor(strings.Repeat("f", len(end.Cluster))) + end.Cursor[len(end.Cluster):]
+		named := c.consumer(client.ConsumerConfig{Name: "billing", AllGroups: true})
+		if err := errors.Join(named.CommitCursor(c.ctx(), foreign), named.Flush(c.ctx())); !errors.Is(err, client.ErrOtherCluster) {
+			t.Errorf("the commit ended with %v", err)
+		}
+		got, _ := c.drain(c.consumer(client.ConsumerConfig{Name: "billing", AllGroups: true}), 0)
+		c.expectLedger("the name", got, want)
+		c.must(named.CommitCursor(c.ctx(), end.Cursor), named.Flush(c.ctx()))
+	})
+}
+
+func TestAHolderOfTwoSharesIsFencedFromTheOneThatIsTaken(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	for _, claim := range []string{"share=0/2&holder=a", "share=1/2&holder=a", "share=1/2&holder=b"} {
+		c.webOK(http.MethodPost, "positions/billing?"+claim)
+	}
+	c.webOK(http.MethodGet, "records?share=0/2&holder=a")
+	if _, _, code := c.webReader("web", "&share=1/2&holder=a").read(0, 0); code != http.StatusConflict {
+		t.Errorf("a read of the share that was taken was answered %d", code)
+	}
+}

@@ -97,7 +97,7 @@ func TestAFollowerIsNotIssuedBehindTheBackOfAClusterThatHasRun(t *testing.T) {
 	c.must(err)
 }
 
-func TestConsumersGoOnAfterADiscard(t *testing.T) {
+func TestAfterADiscardConsumersStopUnlessTheySkip(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	publish := func(topic string) {
@@ -128,7 +128,8 @@ for batch in Consumer(sys.argv[1:2], sys.argv[2], "junk/", name="python", skip_r
 	c.must(c.Edges[0].Kill(), c.Edges[0].Start()) // its feed may still have the record
 	c.ready()
 
-	c.command(argv("consume --name wide"), "meters/1\njunk/new\n")
+	c.commandFails(argv("consume --name wide"), "--skip-released")
+	c.command(argv("consume --name wide --skip-released"), "meters/1\njunk/new\n")
 	c.commandFails(argv("consume junk/ --name narrow"), "--skip-released")
 	c.command(argv("consume junk/ --name narrow --skip-released"), "junk/new\n")
 	c.command(argv("consume junk/ --name narrow"))

@@ -82,6 +82,7 @@ class Consumer:
             skip_unread=skip_unread,
             skip_released=skip_released,
             keep_alive=keep_alive,
+            met=set(),
         )
         self._source: Reader | Merge = (
             Merge(self._terms, place.after) if len(place.after) > 1 else Reader(self._terms, self._after)
@@ -111,20 +112,20 @@ class Consumer:
         on trying any that has not answered, and flush waits for that.
         """
         until = _deadline(timeout)
-        numbers = Place.parse(through).after if isinstance(through, str) else (through,)
+        cluster, numbers = Place.parse(through) if isinstance(through, str) else Place("", (through,))
         self._require_name()
 
         def attempt() -> None:
             source = self._source
             if isinstance(source, Reader):
                 # A cursor of several groups only serves to find out whether there are several.
-                source.commit(numbers[0] if len(numbers) == 1 else 0, until)
+                source.commit(numbers[0] if len(numbers) == 1 else 0, cluster, until)
             count = 1 if isinstance(source, Reader) else len(source)
             if len(numbers) != count:
                 kind = GroupsError if isinstance(through, int) else OtherClusterError
                 raise kind(f"the position is of {len(numbers)} groups, and this cluster has {count}")
             if isinstance(source, Merge):
-                source.commit(numbers, until)
+                source.commit(numbers, cluster, until)
 
         if numbers:
             self._discovering(attempt)

@@ -24,6 +24,7 @@ class _Part:
         self.caught_up = False  # It has said so since the merge last did.
         self.reading = self.storing = self.settled = False
         self.wanted = self.stored = 0  # For the named position.
+        self.cluster = ""  # Of wanted.
         self.storing_since = 0.0
         self.refusal: Exception | None = None  # Of the last commit.
 
@@ -55,11 +56,11 @@ class Merge:
                     return batch
                 self._wait(until, self._open_by if time.monotonic() < self._open_by else math.inf)
 
-    def commit(self, through: Sequence[int], until: float) -> None:
+    def commit(self, through: Sequence[int], cluster: str, until: float) -> None:
         """Raise the named position in every group that answers in good time. The others go on trying."""
         with self._changed:
             for part, wanted in zip(self._parts, through, strict=True):
-                part.wanted, part.refusal = wanted, self._fenced
+                part.wanted, part.cluster, part.refusal = wanted, cluster, self._fenced
                 self._store(part)
             while awaited := self._awaited(time.monotonic() - _STOPPED_AFTER):
                 self._wait(until, min(part.storing_since for part in awaited) + _STOPPED_AFTER)
@@ -154,7 +155,7 @@ class Merge:
 
     def _store(self, part: _Part) -> None:
         """Begin the part's next change to the named position, unless one is under way."""
-        wanted = part.wanted
+        wanted, cluster = part.wanted, part.cluster
         settles = self._named and not part.settled and all(other.reader.opened for other in self._parts)
 
         def work() -> None:
@@ -162,7 +163,7 @@ class Merge:
                 part.reader.settle(math.inf)
             part.settled = part.settled or settles
             if wanted != part.stored:
-                part.reader.commit(wanted, math.inf)
+                part.reader.commit(wanted, cluster, math.inf)
                 part.stored = wanted
 
         def done(error: Exception | None) -> None:

@@ -54,6 +54,7 @@ class Terms(NamedTuple):
     skip_unread: bool
     skip_released: bool
     keep_alive: float
+    met: set[str]  # The ids that the consumer has been served under: one, and another after each salvage.
 
 
 class Reader:
@@ -64,6 +65,7 @@ class Reader:
 
     def __init__(self, terms: Terms, after: int | None, choice: tuple[int, int] | None = None) -> None:
         self._prefix, self._name, self._after = terms.prefix, terms.name, after or 0
+        self._met = terms.met
         self._claim = struct.pack("<HHQ", *terms.share, terms.holder) if terms.share else b""
         self._by_name = bool(terms.name) and after is None  # It has no position but the named one.
         self._pinned = bool(terms.cluster) or not self._by_name  # Or else it goes on in a salvaged cluster.
@@ -103,13 +105,16 @@ class Reader:
             if (batch := self._reads.insist(self._fetch, until)) is not None:
                 return batch
 
-    def commit(self, through: int, until: float) -> None:
+    def commit(self, through: int, cluster: str, until: float) -> None:
+        """Raise the named position to a number of a cluster, or with "" of any."""
         if 0 < self._passed_over <= through:
             raise UnreadError(
                 f"position {self._name!r}: it would pass unread records, which are older than since; "
                 f"the first is commit {self._passed_over}"
             )
         self._open(until)
+        if cluster and cluster not in self._met:
+            raise OtherClusterError(f"the cursor is of cluster {cluster}, and this is {self._changes.cluster}")
         try:
             self._operate(_ADVANCE, through, until)
         except OtherClusterError:
@@ -141,7 +146,7 @@ class Reader:
                     raise
                 stored, self._made = self._operate(_OPEN, 0, until)
             self._position = self._origin = stored if self._by_name else self._after
-            self.named, self._resumed, self.opened = stored, self._position not in (0, stored), True
+            self.named, self._resumed, self.opened = stored, self._after != 0, True
 
     def _operate(self, operation: int, commit: int, until: float) -> tuple[int, int]:
         """Return the answer's commit, and when the position was made, or 0 if it does not say."""
@@ -157,6 +162,7 @@ class Reader:
 
         with self._changing:
             frame = self._changes.insist(attempt, until)
+        self._met.add(self._changes.cluster)
         self.everywhere = self.everywhere or len(frame) > _POSITIONED_SIZE
         return int.from_bytes(frame[9:17], "little"), int.from_bytes(frame[17:25], "little")
 
@@ -203,6 +209,7 @@ class Reader:
         self._onward = bool(flags & _ONWARD)
         rewound, self._rewound = self._rewound, False
         cluster, released = self._reads.cluster, bool(flags & _RELEASED)
+        self._met.add(cluster)
         cursor = str(Place(cluster, (self._position,)))
         return Batch(records, self._position, cluster, caught_up, released, rewound, cursor)
 

@@ -92,6 +92,13 @@ class GroupsTest(unittest.TestCase):
         for cursor in ("1..1", "x", "1." + "9" * 20):
             self.assertRaises(ValueError, self.consumer, cursor=cursor)
 
+    def test_another_clusters_cursor_moves_no_position(self) -> None:
+        want, named = self.report("a"), self.consumer("foreign")
+        with self.assertRaises(OtherClusterError):
+            named.commit("f" * 32 + read(self.consumer())[1].cursor[32:])
+            named.flush()
+        self.assertEqual(read(self.consumer("foreign"))[0], want)
+
     def test_shares_divide_the_gateways_and_a_second_reader_fences_the_first(self) -> None:
         want, first = self.report("a"), self.consumer("shared", share=(0, 2))
         mine, batch = read(first)
@@ -145,7 +152,9 @@ class RestoreTest(unittest.TestCase):
 
         named = self.enterContext(Consumer(cluster.edges, reader, name="billing"))
         publish(b"kept", 2)
-        named.commit(read(named)[1].cursor)
+        cursor = read(named)[1].cursor
+        self.assertRaises(OtherClusterError, named.commit, "f" * 32 + cursor[32:])
+        named.commit(cursor)
         cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
         publish(b"lost", 5)
         _, lost = read(named, 5)

@@ -28,6 +28,9 @@ const (
 
 // body reads the body, for as long as its bytes keep coming.
 func (c *call) body(limit int64) []byte {
+	if c.r.Header.Get("Content-Range") != "" {
+		c.complain("an upload cannot be resumed: send the whole body, without Content-Range")
+	}
 	if c.err != nil {
 		c.discardBody()
 		return nil

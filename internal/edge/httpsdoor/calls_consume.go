@@ -18,16 +18,16 @@ import (
 )
 
 const (
-	// laggardTime is how long one group's records wait for the other groups' first answers.
-	laggardTime = 500 * time.Millisecond
 	// sourceRetry is the pause before a call that waits tries a group again.
 	sourceRetry = 500 * time.Millisecond
-	// linesPiece is about how many bytes of lines are written at once.
-	linesPiece = 64 << 10
+	// linesPiece is about how many bytes of lines are written at once, and longestPiece the most.
+	linesPiece   = 64 << 10
+	longestPiece = linesPiece + 4<<10
 )
 
 // A listing answers GET /v1/records, from a source for each group. Its headers must name the
-// groups that it lacks, so it begins only when all have been heard, or have had their time.
+// groups that it lacks, so it begins only when all have been heard, or are known to have
+// stopped. The edge answers for a group within seconds, if only to say how far it has searched.
 type listing struct {
 	*call
 	sources  []*source
@@ -36,8 +36,7 @@ type listing struct {
 	place     cursor.Cursor // after the lines so far
 	left      uint64        // records still wanted
 	waitUntil time.Time
-	beginBy   time.Time // zero until some group has records
-	placed    bool      // see reads.Request.Placed
+	placed    bool // see reads.Request.Placed
 	released  bool
 	begun     bool
 	served    int // answers with records
@@ -57,7 +56,10 @@ func (c *call) records() error {
 	refusal, refused := errors.AsType[*refusalError](err)
 	switch {
 	case err != nil && l.begun:
-		// Only a broken response tells the client that lines are missing.
+		// Only a broken response tells the client that lines are missing. It must
+		// get the lines so far, or its next call would end in the same way.
+		l.extendWriteDeadline()
+		_ = http.NewResponseController(l.w).Flush()
 		panic(http.ErrAbortHandler)
 	case refused:
 		l.refuse(refusal)
@@ -163,9 +165,6 @@ func (l *listing) inGroup(group int, err error) error {
 // alarm fires when proceed next has something to do.
 func (l *listing) alarm() <-chan time.Time {
 	var due time.Time
-	if !l.begun {
-		due = l.beginBy
-	}
 	for _, s := range l.sources {
 		if !s.done && !s.retryAt.IsZero() && (due.IsZero() || s.retryAt.Before(due)) {
 			due = s.retryAt
@@ -189,10 +188,7 @@ func (l *listing) proceed() (err error) {
 			err = cmp.Or(err, s.ask())
 		}
 	}
-	if records && l.beginBy.IsZero() {
-		l.beginBy = now.Add(laggardTime)
-	}
-	if err != nil || !records || !heard && now.Before(l.beginBy) {
+	if err != nil || !records || !heard {
 		return err
 	}
 	l.begin()
@@ -290,10 +286,17 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 	return l.sendLines()
 }
 
+// sendLines gives each piece its own deadline, since one line may take a slow link many minutes.
 func (l *listing) sendLines() error {
-	l.extendWriteDeadline()
-	l.socket.hold()
-	_, err := l.w.Write(l.lines)
+	lines := l.lines
 	l.lines = l.lines[:0]
-	return cmp.Or(err, l.socket.release())
+	for piece := range slices.Chunk(lines, longestPiece) {
+		l.extendWriteDeadline()
+		l.socket.hold()
+		_, err := l.w.Write(piece)
+		if err = cmp.Or(err, l.socket.release()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

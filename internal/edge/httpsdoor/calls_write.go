@@ -27,7 +27,8 @@ func (c *call) writeOnce() error {
 		return err
 	}
 	r := response{Session: a.Receipt.Session}
-	switch ran := a.Result == wire.Stale && a.Receipt.Through > 0; {
+	// If the session went on to further requests, its digest and its last reply are not this write's alone.
+	switch ran := a.Result == wire.Stale && a.Receipt.Through == 1; {
 	case ran && a.Receipt.Digest != uint64(session.Digest(0).Add(session.Checksum(m.Writes[0].Checksum))):
 		c.answer(wire.Conflict, &r)
 	case ran && len(a.Replies) > 0:

@@ -87,6 +87,9 @@ func (s *source) fail(why error) {
 
 var errNotCurrent = &wire.Error{Code: wire.CodeBusy, Text: "this edge cannot confirm that its records are current; try again, or try another edge"}
 
+// errUntold breaks a response whose headers did not tell of a loss. The next call is told.
+var errUntold = errors.New("records were found to be gone after the response began")
+
 // A refusalError is a group's final word against a listing.
 type refusalError struct {
 	wire.Delivery
@@ -110,7 +113,7 @@ func (s *source) take(a *reads.Answer) error {
 		if s.head == 0 {
 			s.head = a.Head
 		}
-		l.released = l.released || a.Released
+		l.released = l.released || a.Released && !l.begun
 		if a.Count > 0 && !l.begun {
 			s.held = a
 			return nil
@@ -124,6 +127,8 @@ func (s *source) take(a *reads.Answer) error {
 		return s.refused(&a.Delivery)
 	case s.after > a.Head:
 		return fmt.Errorf("the position is %d, and this cluster has reached only %d", s.after, a.Head)
+	case a.Released && !l.released:
+		return errUntold
 	}
 	if err := l.write(s.group, a); err != nil {
 		return err

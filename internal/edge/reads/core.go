@@ -133,7 +133,7 @@ type Request struct {
 	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
 	Bookmarked bool
 	// Fresh holds back all records until a barrier sent after this request has returned,
-	// even while the edge has no primary.
+	// even if it is not its client's first.
 	Fresh bool
 	// Placed says that it may start at a named position that was just made. Only a
 	// replica that has applied that knows whether to say wire.Delivery.Released.
@@ -232,7 +232,7 @@ func (c *Core) fail(link Link) {
 // calls it many times a second.
 func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	defer c.begin(now)()
-	wasCutOff, wasLeaderless := c.replicas.CutOff, c.replicas.leaderless
+	wasCutOff := c.replicas.CutOff
 	wentBack := cluster.Commit < c.replicas.Commit
 	c.replicas.observe(now, cluster)
 	if wentBack {
@@ -240,7 +240,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	}
 	c.watchFeed()
 	c.watchScans()
-	if c.replicas.CutOff && !wasCutOff || c.replicas.leaderless && !wasLeaderless {
+	if c.replicas.CutOff && !wasCutOff {
 		c.stepAll(slices.Clone(c.timers))
 	}
 	for len(c.timers) > 0 && c.timers[0].due <= now {

@@ -340,14 +340,15 @@ func TestAReadFromANewPositionAsksACurrentReplicaThoughTheFeedHasItsRecords(t *t
 	}
 }
 
-func TestWithoutAQuorumRecordsComeButNobodyHasCaughtUp(t *testing.T) {
+// The replicas that the edge can reach may have missed a discard.
+func TestWithoutAQuorumANewReaderGetsNoRecords(t *testing.T) {
 	w := newWorld(t)
 	w.write("t", 1)
 	listener := w.follow("other", 1)
 	w.pass(time.Second)
 	w.noQuorum = true
 	c := w.follow("t", 0)
-	if w.pass(patience + time.Second); c.records != 1 || c.last.Result != wire.RetryLater || c.last.Elsewhere || listener.last.Result != wire.OK {
+	if w.pass(patience + time.Second); c.records != 0 || c.last.Result != wire.RetryLater || c.last.Elsewhere || listener.last.Result != wire.OK {
 		t.Fatalf("%d records, and then %+v; the listener has %+v", c.records, c.last, listener.last)
 	}
 	w.cluster.CutOff = true

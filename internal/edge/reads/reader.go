@@ -102,7 +102,7 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	}
 	r.Fresh = r.Fresh && c.proof.number < r.client.barrier
 	least, known := c.least(r)
-	held := r.Fresh || !known && !c.replicas.leaderless // without a primary no barrier can pass
+	held := r.Fresh || !known
 	fed := !held && !r.doubted && len(r.pieces) == 0 && c.subscribed(r)
 	feedLags := fed && c.feed.head < least
 	if fed && !feedLags && c.takeFromFeed(r) {

@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/balance"
@@ -39,10 +38,6 @@ type replicas struct {
 	turn     int
 	cutOffAt time.Duration // since when the edge has been cut off; 0 while it is not
 
-	// An edge is leaderless when it has been in touch with no primary for cutOffTime.
-	leaderless bool
-	ledAt      time.Duration
-
 	// Commit as it was at the last two multiples of maxLag.
 	older, recent wire.Commit
 	nextMark      time.Duration
@@ -54,10 +49,6 @@ func (s *replicas) observe(now time.Duration, cluster Cluster) {
 	} else if s.cutOffAt == 0 {
 		s.cutOffAt = now
 	}
-	if !cluster.CutOff && slices.ContainsFunc(cluster.Replicas, func(r Replica) bool { return r.Primary }) {
-		s.ledAt = now
-	}
-	s.leaderless = now-s.ledAt >= cutOffTime
 	cluster.CutOff = cluster.CutOff && now-s.cutOffAt >= cutOffTime
 	s.Cluster = cluster
 	if now >= s.nextMark {

@@ -9,6 +9,7 @@
 package consumer
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -63,6 +64,8 @@ type Config struct {
 	// Rejected is wrapped by the errors that say that the client has no right to what it asks.
 	Rejected error
 	Random   func() uint64
+
+	met *clusters // shared by the Cores of a Merge
 }
 
 // Effects is what the host must do for one connection, in this order.
@@ -83,6 +86,7 @@ type Core struct {
 
 // New returns a consumer that does nothing until Start or Operate.
 func New(config Config) *Core {
+	config.met = cmp.Or(config.met, new(clusters))
 	first := &track{config: config, pinned: config.Cluster != nil, reading: reading{position: config.After, since: config.Since}}
 	first.guard.looking = config.Name != "" && config.Since != 0 && !config.SkipUnread
 	return &Core{tracks: [Tracks]*track{first}}

@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"fmt"
+	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -24,6 +25,18 @@ func (e *HistoryError) Error() string {
 }
 
 func (e *HistoryError) Unwrap() error { return ErrOtherCluster }
+
+// clusters are the ids that a consumer has been served under: one, and another after each salvage.
+type clusters [][16]byte
+
+func (c *clusters) add(id [16]byte) {
+	if !c.has(&id) {
+		*c = append(*c, id)
+	}
+}
+
+// has reports whether an id is one of them, or is not given.
+func (c *clusters) has(id *[16]byte) bool { return id == nil || slices.Contains(*c, *id) }
 
 // byName reports whether the consumer has no position but the named one.
 func (c *Config) byName() bool { return c.Name != "" && c.After == 0 && !c.Own }

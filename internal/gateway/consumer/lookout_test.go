@@ -27,7 +27,7 @@ func fetchOn(t *testing.T, c *Core, now time.Duration, connection int) uint64 {
 	t.Helper()
 	var m wire.Fetch
 	effects, _ := c.Poll(now)
-	if frames := effects[connection].Frames; len(frames) != 1 || m.Decode(wire.Frame(frames[0]).Body()) != nil {
+	if frames := effects[connection].Frames; len(frames) == 0 || m.Decode(wire.Frame(frames[len(frames)-1]).Body()) != nil {
 		t.Fatalf("connection %d was given %+v in place of a fetch", connection, effects[connection])
 	}
 	return m.ID

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,7 @@ type Merge struct {
 	openBy      time.Duration // when it may, though a group has not answered; 0 until one has
 	turn        int
 	err         error
+	ended       error // of the reading alone
 }
 
 // A part is one group's Core, and what the Merge knows of it.
@@ -51,6 +53,7 @@ type part struct {
 	settled  bool        // it has been told that every group has the position
 
 	wanted, stored wire.Commit // for the named position
+	cluster        *[16]byte   // of wanted
 	commit         *Operation  // under way
 	commitAt       time.Duration
 	refusal        error // of the last
@@ -59,6 +62,7 @@ type part struct {
 // NewMerge returns a consumer that starts after a commit number for each group, or with none as
 // config says. It does nothing until Start, Operate or Commit.
 func NewMerge(config Config, after []wire.Commit, takesCursor bool) *Merge {
+	config.met = new(clusters)
 	m := &Merge{config: config, takesCursor: takesCursor}
 	if len(after) == 0 {
 		after = make([]wire.Commit, 1)
@@ -186,8 +190,8 @@ func (m *Merge) watchOpening(now time.Duration) (again bool) {
 // Take returns the next batch of any group, if there is one, or else why there will be no more.
 // The batch says that it has caught up only when every group has said so.
 func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err error) {
-	if m.err != nil {
-		return Batch{}, 0, false, m.err
+	if err = cmp.Or(m.err, m.ended); err != nil {
+		return Batch{}, 0, false, err
 	}
 	for range m.parts {
 		m.turn = (m.turn + 1) % len(m.parts)
@@ -197,7 +201,8 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 			batch, ok, err = p.Take(now)
 		}
 		if err != nil {
-			return Batch{}, 0, false, m.inGroup(m.turn, err)
+			m.ended = m.inGroup(m.turn, err)
+			return Batch{}, 0, false, m.ended
 		}
 		if ok {
 			p.place, p.taken, p.caughtUp = batch.Through, true, p.caughtUp || batch.CaughtUp
@@ -250,9 +255,12 @@ func (m *Merge) Place() []wire.Commit {
 
 // Commit has the named position raised in each of several groups. Each has one operation
 // under way at most, so a group that has stopped gathers no queue.
-func (m *Merge) Commit(through []wire.Commit) {
+// A number that has yet to be stored gives way only to a higher one.
+func (m *Merge) Commit(cluster *[16]byte, through []wire.Commit) {
 	for group, p := range m.parts {
-		p.wanted, p.refusal = through[group], nil
+		if through[group] > p.wanted || p.wanted == p.stored || p.refusal != nil {
+			p.wanted, p.cluster, p.refusal = through[group], cluster, nil
+		}
 	}
 }
 
@@ -267,7 +275,7 @@ func (p *part) store(now time.Duration) bool {
 	if p.commit != nil || p.refusal != nil || p.wanted == p.stored {
 		return false
 	}
-	p.commit, p.commitAt = &Operation{Op: wire.PositionAdvance, Commit: p.wanted}, now
+	p.commit, p.commitAt = &Operation{Op: wire.PositionAdvance, Commit: p.wanted, Cluster: p.cluster}, now
 	p.Operate(p.commit)
 	return true
 }

@@ -14,6 +14,8 @@ import (
 type Operation struct {
 	Op     wire.PositionOp
 	Commit wire.Commit
+	// Cluster, if set, is the one in which Commit has its meaning.
+	Cluster *[16]byte
 	// Done is set when it has finished, and Err if it failed.
 	Done bool
 	Err  error
@@ -59,6 +61,9 @@ func (l *track) sentOperation() *Operation {
 }
 
 func (l *track) sendOperation() {
+	for len(l.operations) > 0 && !l.config.met.has(l.operations[0].Cluster) {
+		l.finish(fmt.Errorf("%w: the cursor is of cluster %x, and this is %x", ErrOtherCluster, *l.operations[0].Cluster, *l.config.Cluster))
+	}
 	if len(l.operations) > 0 && l.operations[0].id == 0 {
 		op := l.operations[0]
 		op.id, op.sentAt = l.newID(), l.now
@@ -126,7 +131,7 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 	case op.Op == wire.PositionDelete && !l.placed:
 		l.opened, l.made = false, 0
 	case op.Op == wire.PositionOpen && !l.opened:
-		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0 && l.config.After != m.Commit
+		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0
 		l.guard.named, l.everywhere = m.Commit, m.Everywhere
 	}
 	if op.places && l.config.byName() {

@@ -187,6 +187,7 @@ func (l *track) greet(body []byte) error {
 	}
 	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.position
 	l.waitReason = ""
+	l.config.met.add(m.Cluster)
 	if l.config.Group.Count != 0 {
 		l.send(&l.config.Group)
 	}

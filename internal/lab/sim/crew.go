@@ -133,7 +133,7 @@ func (k *worker) tick() {
 			k.end(err)
 			return
 		}
-		k.merge.Commit(place)
+		k.merge.Commit(nil, place)
 	} else if op := k.commit; op != nil && op.Err != nil {
 		k.end(op.Err)
 		return

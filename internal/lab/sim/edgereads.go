@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -15,9 +14,6 @@ type readSide struct {
 	proc  *process
 	core  *reads.Core
 	links []*readLink
-
-	led      bool // the edge is in touch with a primary
-	ledSince time.Duration
 }
 
 type readLink struct {
@@ -35,12 +31,7 @@ func newReadSide(e *edgeHost) *readSide {
 }
 
 func (s *readSide) tick() {
-	cluster := s.e.core.Cluster(s.proc.Now())
-	if !s.led {
-		s.ledSince = s.e.w.now
-	}
-	s.led = !cluster.CutOff && slices.ContainsFunc(cluster.Replicas, func(r reads.Replica) bool { return r.Primary })
-	s.core.Tick(s.proc.Now(), cluster)
+	s.core.Tick(s.proc.Now(), s.e.core.Cluster(s.proc.Now()))
 }
 
 // newClient is called at a client's first read.

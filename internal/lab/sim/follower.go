@@ -288,7 +288,7 @@ func (f *follower) take(b *consumer.Batch) {
 	}
 	for _, wr := range w.oracle.read(-1, &wire.Fetch{After: b.After, Prefix: []byte(f.config.Prefix)}, &b.Delivery, b.Released) {
 		skipped := f.config.SkipReleased && f.mayHaveMissed()
-		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position && wr.discarded == 0 && !skipped {
+		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position && !skipped && !f.spared(wr) {
 			w.failf("%s went on past record %d, which was released while it was reading", name, wr.commit)
 		}
 		if f.position > 0 {
@@ -305,6 +305,12 @@ func (f *follower) take(b *consumer.Batch) {
 	}
 	f.position, f.from = max(f.position, b.Through), b.Through
 	f.highest = max(f.highest, f.position)
+}
+
+// spared reports whether the follower may be told only "released" of a discarded record: by the
+// rules of format 3, or because the record may lie among those from before its position was made.
+func (f *follower) spared(wr *write) bool {
+	return wr.discarded != 0 && (wr.hiddenIn < wire.Format4 || wr.at <= f.firstRead)
 }
 
 // recordsBefore returns the last record that was committed before a time.

@@ -72,6 +72,7 @@ type write struct {
 	readAt    time.Duration
 	discarded wire.Commit   // the end of the entry in which an operator discarded it
 	hiddenAt  time.Duration // when that entry was committed
+	hiddenIn  wire.Format   // and its format
 	told      bool          // the client has reported its outcome
 	not       bool          // and said that it did not run
 }

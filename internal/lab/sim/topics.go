@@ -55,7 +55,7 @@ func (o *oracle) learnDeletions(e vsr.Entry) {
 		for _, wr := range o.between([]byte(d.prefix), 0, e.Last) {
 			if d.discard && wr.commit <= d.heard && wr.discarded == 0 {
 				o.w.count("topics: record discarded", 1)
-				wr.read, wr.readAt, wr.discarded, wr.hiddenAt = true, o.w.now, e.Last, o.w.now
+				wr.read, wr.readAt, wr.discarded, wr.hiddenAt, wr.hiddenIn = true, o.w.now, e.Last, o.w.now, wire.Format(e.Format)
 			}
 			so, seen := deletable[string(wr.Topic)]
 			deletable[string(wr.Topic)] = (so || !seen) && wr.read && wr.commit <= d.heard
@@ -69,18 +69,19 @@ func (o *oracle) learnDeletions(e vsr.Entry) {
 	}
 }
 
-// exposeToDiscard notes who may be told "truncated". A position on a wider prefix
+// exposeToDiscard notes who may be told "truncated". In format 3 a position on a wider prefix
 // may not, unless it had lost records already.
 func (o *oracle) exposeToDiscard(d *deletion) {
 	for _, f := range o.w.consumers {
-		if strings.HasPrefix(f.config.Prefix, d.prefix) || o.positions[f.config.Name] < f.exposed {
+		wider := o.reference.Format() >= wire.Format4 && strings.HasPrefix(d.prefix, f.config.Prefix)
+		if wider || strings.HasPrefix(f.config.Prefix, d.prefix) || o.positions[f.config.Name] < f.exposed {
 			f.expose(d.heard)
 		}
 	}
 }
 
 // A witness stands between an edge's read side and a door. It requires that a client gets no record that
-// was discarded before its first read, unless it names a replica or the edge has lacked a primary since.
+// was discarded before its first read, unless it names a replica.
 type witness struct {
 	reads.Sink
 	side   *readSide
@@ -97,7 +98,7 @@ func (s *witness) Deliver(a *reads.Answer) {
 		for _, wr := range w.oracle.between(nil, r.Commit-1, r.Commit) {
 			switch {
 			case wr.discarded == 0:
-			case wr.hiddenAt < s.began && !s.pinned && s.side.led && s.side.ledSince < s.began:
+			case wr.hiddenAt < s.began && !s.pinned:
 				w.failf("an edge gave record %d to a reader that began %v after it was discarded", r.Commit, s.began-wr.hiddenAt)
 			default:
 				w.count("topics: an edge could not yet know of a discard", 1)

@@ -57,8 +57,8 @@ func (a consumerName) shelf() uint64 {
 type consumers struct {
 	pool    flat.Pool[consumer]
 	byName  map[consumerName]flat.Ref
-	owned   map[string]int // how many each owner has
-	holders map[uint64]int // how many shares each reader has; written under Broker.mu
+	owned   map[string]int     // how many each owner has
+	holders map[wire.Claim]int // of how many names each reader has each share; written under Broker.mu
 	// ofGateway has the prefixes of each gateway's positions.
 	ofGateway map[string][]string
 	// shelves divides the positions alike on every replica, though their numbers differ after
@@ -259,7 +259,7 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 			v.decodeFormat3(d)
 		}
 		if v.holder != 0 {
-			c.countHolder(v.holder, +1)
+			c.countHolder(v.claim(), +1)
 		}
 		if v.name == "" || c.byName[v.consumerName] != 0 {
 			d.Fail("consumer %q appears twice, or has no name", v.name)

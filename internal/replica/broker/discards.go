@@ -35,13 +35,15 @@ func (b *Broker) discard(prefix string) error {
 		return ErrTooManyDiscards
 	}
 	b.discards = logread.NewDiscards(append(others, d))
-	b.excuseWiderPositions(d)
+	if b.format < wire.Format4 {
+		b.excuseWiderPositions(d)
+	}
 	b.fold(xxh3.HashString(prefix), uint64(d.Through))
 	return nil
 }
 
-// excuseWiderPositions lets a consumer of more than the discarded prefix go on with the
-// rest, which is what the operator discarded it for. Its reader is told "released".
+// excuseWiderPositions is format 3's rule that a consumer of more than the discarded prefix
+// goes on with the rest. Its reader is only told "released".
 func (b *Broker) excuseWiderPositions(d logread.Discard) {
 	ledger := b.release.ledger
 	for length := range len(d.Prefix) {

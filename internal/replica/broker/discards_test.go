@@ -70,7 +70,7 @@ func TestDiscardedRecordsAreNotReadFromTheLog(t *testing.T) {
 	}
 }
 
-func TestAWiderConsumerGoesOnAfterADiscard(t *testing.T) {
+func TestInFormat3AWiderConsumerGoesOnAfterADiscard(t *testing.T) {
 	p := releasingPrimary()
 	p.operate(t, "wide", false, wire.PositionOpen, "", 0)
 	p.operate(t, "same", false, wire.PositionOpen, "junk/", 0)
@@ -94,17 +94,7 @@ func TestAWiderConsumerGoesOnAfterADiscard(t *testing.T) {
 		}
 	}
 	check("at once")
-	p.pass(2 * time.Second)
-	k := p.Keeping()
-	remains, err := p.NewReader(&p.log).LogRemains(k.Through, k.Swept, 1<<20, 1<<20, 1<<20)
-	if err != nil {
-		t.Fatal(err)
-	}
-	p.commitEntry(AppendKeep(nil, &remains))
-	p.pass(2 * time.Second)
-	if len(p.discards.List) > 0 {
-		t.Fatalf("the discard is remembered with the floor at %d", p.Floor())
-	}
+	p.dropLog(t)
 	check("once the log has gone")
 }
 
@@ -121,5 +111,100 @@ func TestALimitThatTookNoRecordDoesNotTruncateAWiderConsumer(t *testing.T) {
 	got, last := p.fetchAll(t, wire.Fetch{After: 1, Made: p.commit, Reader: wire.ReaderOf(wire.KeyOf("wide"))})
 	if got != "a/1 " || last.Result != wire.OK {
 		t.Errorf("it gets %q and %v", got, last.Result)
+	}
+}
+
+// readFrom returns the first read of an owner that goes by its named position.
+func (p *primary) readFrom(owner string, gateway bool) wire.Fetch {
+	name := consumerName{name: owner}
+	if gateway {
+		name.gateway = owner
+	}
+	c := p.consumers.pool.At(p.consumers.byName[name])
+	return wire.Fetch{After: c.position, Made: c.created, Reader: wire.ReaderOf(wire.KeyOf(owner)), Prefix: []byte(c.prefix)}
+}
+
+// dropLog has the floor pass all that is committed.
+func (p *primary) dropLog(t *testing.T) {
+	t.Helper()
+	p.pass(2 * time.Second)
+	k := p.Keeping()
+	remains, err := p.NewReader(&p.log).LogRemains(k.Through, k.Swept, 1<<20, 1<<20, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.commitEntry(AppendKeep(nil, &remains))
+	p.pass(2 * time.Second)
+	if len(p.discards.List) > 0 {
+		t.Fatalf("the discard is remembered with the floor at %d", p.Floor())
+	}
+}
+
+func TestADiscardStopsOnlyTheWiderConsumersThatMissedItsRecords(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format4)
+	p.operate(t, "behind", false, wire.PositionOpen, "", 0)
+	p.operate(t, "ahead", false, wire.PositionOpen, "", 0)
+	p.operate(t, "ahead", false, wire.PositionAdvance, "", p.put(t, "junk/1"))
+	p.put(t, "a/1")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
+
+	check := func(when string) {
+		p.requireRestartChangesNothing(t)
+		behind := p.readFrom("behind", false)
+		if got, last := p.fetchAll(t, behind); got != "" || last.Result != wire.Truncated {
+			t.Errorf("%s, the one that missed a record gets %q and %v", when, got, last.Result)
+		}
+		behind.Onward = true
+		if got, last := p.fetchAll(t, behind); got != "a/1 " || last.Result != wire.OK || !last.Released {
+			t.Errorf("%s, one that skips gets %q and %+v", when, got, last)
+		}
+		if got, last := p.fetchAll(t, p.readFrom("ahead", false)); got != "a/1 " || last.Result != wire.OK || last.Released {
+			t.Errorf("%s, the one that missed nothing gets %q and %+v", when, got, last)
+		}
+	}
+	check("at once")
+	p.dropLog(t)
+	check("once the log has gone")
+}
+
+// A topic that is written meanwhile is not deleted, so only the discard says that its records are gone.
+func TestAReaderThatSkipsPassesADiscardBeyondItsWaiver(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format4)
+	p.put(t, "old/1")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "old/", true)))
+	p.operate(t, "r", false, wire.PositionOpen, "", 0)
+	p.put(t, "junk/busy")
+	p.put(t, "a/1")
+	p.put(t, "junk/busy")
+	discard := p.operatorNow(AppendDropTopics(nil, "junk/", true))
+	p.put(t, "junk/busy")
+	p.commitEntry(discard)
+	read := p.readFrom("r", false)
+	if got, last := p.fetchAll(t, read); got != "" || last.Result != wire.Truncated {
+		t.Errorf("a reader that does not skip gets %q and %v", got, last.Result)
+	}
+	read.Onward = true
+	if got, last := p.fetchAll(t, read); got != "a/1 junk/busy " || last.Result != wire.OK || !last.Released {
+		t.Errorf("one that skips gets %q and %+v", got, last)
+	}
+}
+
+func TestAReadFromATimeIsToldOfNewerDiscardedRecordsOnly(t *testing.T) {
+	p := releasingPrimary()
+	var times []int64
+	for _, topic := range []string{"a/1", "a/2", "junk/1", "a/3"} {
+		p.now, p.head.Clock = p.now+time.Second, p.head.Clock+1000
+		commit := p.put(t, topic)
+		records, _ := readAll(t, p.NewReader(&p.log), wire.Fetch{After: commit - 1})
+		times = append(times, records[0].Time)
+	}
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
+	for since, want := range map[int64]bool{times[1]: true, times[3]: false} {
+		q := logread.Query{Fetch: wire.Fetch{Since: since}}
+		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Count == 0 || q.Answer.Released != want {
+			t.Errorf("of the times %v, a read since %d gets %+v: %v", times, since, q.Answer, err)
+		}
 	}
 }

@@ -44,8 +44,16 @@ type Follower struct {
 // broker only stores it.
 type RegisterMark struct{ Size, Hash uint64 }
 
+// A hold is a gateway's claim on the prefixes that it follows.
+type hold struct {
+	Follower
+	// since is when it last began to wait for a position. Every later record of its prefixes
+	// is owed to its first one. It counts only from format 4 on, which sets it anew.
+	since wire.Commit
+}
+
 type follows struct {
-	pool   flat.Pool[Follower] // none is ever removed, so that a late command cannot bring back its prefixes
+	pool   flat.Pool[hold] // none is ever removed, so that a late command cannot bring back its prefixes
 	byName map[string]flat.Ref
 	told   RegisterMark
 
@@ -89,7 +97,7 @@ func (b *Broker) follow(body []byte) error {
 		if f.Issued < b.revocations.latest[wire.KeyOf(f.Name)].before {
 			f.Prefixes = nil
 		}
-		if err := b.setFollower(f); err != nil {
+		if err := b.setFollower(hold{f, b.walk.at}); err != nil {
 			return err
 		}
 		b.fold(xxh3.HashString(f.Name), f.Issued)
@@ -101,7 +109,8 @@ func (b *Broker) follow(body []byte) error {
 }
 
 // setFollower records a certificate, unless a newer one of its name is known.
-func (b *Broker) setFollower(f Follower) error {
+// A hold goes on from when it began, unless the certificate adds a prefix.
+func (b *Broker) setFollower(f hold) error {
 	s := &b.follows
 	ref := s.byName[f.Name]
 	switch {
@@ -116,11 +125,46 @@ func (b *Broker) setFollower(f Follower) error {
 			s.byName, s.waiting = map[string]flat.Ref{}, map[string]*waiting{}
 		}
 		ref = s.pool.Alloc()
-		s.byName[f.Name] = ref
+		s.byName[f.Name], *s.pool.Edit(ref) = ref, f
 	}
-	*s.pool.Edit(ref) = f
+	h := s.pool.Edit(ref)
+	if slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !slices.Contains(h.Prefixes, prefix) }) {
+		h.since = f.since
+	}
+	h.Follower = f.Follower
 	b.countWaiting(f.Name, +1)
 	return nil
+}
+
+// beginHold notes that a gateway is owed nothing from before the running command.
+func (b *Broker) beginHold(gateway string) {
+	if ref := b.follows.byName[gateway]; ref != 0 {
+		b.follows.pool.Edit(ref).since = b.walk.at
+	}
+}
+
+// beginAll begins every hold at one commit number.
+func (s *follows) beginAll(since wire.Commit) {
+	for i := range len(s.byName) {
+		s.pool.Edit(flat.Ref(i + 1)).since = since
+	}
+}
+
+// heldSince returns the commit number after which a prefix's records have been held for
+// a gateway and cannot have been read by it, or 0 if there is none.
+func (b *Broker) heldSince(gateway, prefix string) wire.Commit {
+	ref := b.follows.byName[gateway]
+	overlaps := func(position string) bool {
+		return strings.HasPrefix(prefix, position) || strings.HasPrefix(position, prefix)
+	}
+	if b.format < wire.Format4 || ref == 0 || slices.ContainsFunc(b.consumers.ofGateway[gateway], overlaps) {
+		return 0
+	}
+	h := b.follows.pool.At(ref)
+	if !slices.ContainsFunc(h.Prefixes, func(followed string) bool { return strings.HasPrefix(prefix, followed) }) {
+		return 0
+	}
+	return h.since
 }
 
 // revokeFollower ends a gateway's holds if its newest certificate is now revoked.
@@ -204,14 +248,14 @@ func (w *waiting) allRead(topic []byte, followed int) bool {
 	return false
 }
 
-// | told: size | hash 8 | (name | issued | prefixes)..., in the order of their first telling |
+// | told: size | hash 8 | (name | issued | prefixes | since, from format 4 on)..., in the order of their first telling |
 var followsSection = section{
 	name: "follows", since: wire.Format3,
 	capture: func(b *Broker) image {
 		if len(b.follows.byName) == 0 && b.follows.told == (RegisterMark{}) {
 			return image{}
 		}
-		view, count, told := b.follows.pool.Freeze(), len(b.follows.byName), b.follows.told
+		view, count, told, format := b.follows.pool.Freeze(), len(b.follows.byName), b.follows.told, b.format
 		return image{release: view.Release, write: func(e *flat.Encoder) {
 			e.Uint(told.Size)
 			e.Word(told.Hash)
@@ -223,6 +267,9 @@ var followsSection = section{
 				for _, prefix := range f.Prefixes {
 					e.Bytes([]byte(prefix))
 				}
+				if format >= wire.Format4 {
+					e.Uint(uint64(f.since))
+				}
 			}
 		}}
 	},
@@ -233,7 +280,11 @@ var followsSection = section{
 			for range d.List("followed prefixes", 255) {
 				f.Prefixes = append(f.Prefixes, string(text(d)))
 			}
-			if err := b.setFollower(f); err != nil {
+			var since wire.Commit
+			if b.format >= wire.Format4 {
+				since = wire.Commit(d.Uint())
+			}
+			if err := b.setFollower(hold{f, since}); err != nil {
 				d.Fail("%w", err)
 			}
 		}

@@ -242,6 +242,7 @@ func (l *ledger) Account(read *wire.Fetch) logread.Account {
 	for _, w := range l.waivers[waiverKey{read.Reader, string(read.Prefix)}] {
 		if w.admits(read) && !l.misses(e, read.After, w.through) {
 			a.Waived, a.WaivedThrough = true, max(a.WaivedThrough, w.through)
+			a.Lacking = a.Lacking || read.After == w.position || read.After < w.through
 		}
 	}
 	return a

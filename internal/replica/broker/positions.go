@@ -102,6 +102,9 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	cmd, count := &b.walk.command, max(p.Share.Count, 1)
 	position, waived, whole := b.place(p.Prefix, p.Commit)
+	if since := b.heldSince(name.gateway, string(p.Prefix)); since != 0 && p.Commit == 0 && b.lostSince(p.Prefix, since) {
+		position, waived = min(position, since), min(waived, since) // so that its reader meets the loss
+	}
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
@@ -169,6 +172,7 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)
 	b.countWaiting(gone.gateway, +1)
+	b.beginHold(gone.gateway)
 	b.noteDeletion(gone.consumerName)
 	if b.format >= wire.Format2 {
 		b.changes.abandon(&gone)

@@ -21,53 +21,55 @@ type sharing struct {
 
 func (c *consumer) share() wire.Share { return wire.Share{Index: c.index, Count: c.shares} }
 
+func (c *consumer) claim() wire.Claim { return wire.Claim{Share: c.share(), Holder: c.holder} }
+
 // fences reports whether an operation comes from another reader than the share's.
 func (c *consumer) fences(p *wire.Position) bool { return c.holder != p.Holder }
 
 // takeShare gives a share to the reader that is opening it.
 func (b *Broker) takeShare(ref flat.Ref, holder uint64) {
 	c := b.consumers.pool.Edit(ref)
-	b.countHolder(c.holder, -1)
-	b.countHolder(holder, +1)
+	b.countHolder(c.claim(), -1)
+	b.countHolder(wire.Claim{Share: c.share(), Holder: holder}, +1)
 	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
 	b.fold(holder, uint64(b.walk.at))
 }
 
 // dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
 func (b *Broker) dropShares(first *consumer) {
-	b.countHolder(first.holder, -1)
+	b.countHolder(first.claim(), -1)
 	for index := uint16(1); index < first.shares; index++ {
 		ref := b.consumers.byName[first.withIndex(index)]
 		b.waive(ref, 0)
-		b.countHolder(b.consumers.pool.At(ref).holder, -1)
+		b.countHolder(b.consumers.pool.At(ref).claim(), -1)
 		b.consumers.remove(ref)
 	}
 }
 
-func (b *Broker) countHolder(holder uint64, change int) {
-	if holder == 0 {
+func (b *Broker) countHolder(claim wire.Claim, change int) {
+	if claim.Holder == 0 {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.consumers.countHolder(holder, change)
+	b.consumers.countHolder(claim, change)
 }
 
-func (c *consumers) countHolder(holder uint64, change int) {
+func (c *consumers) countHolder(claim wire.Claim, change int) {
 	if c.holders == nil {
-		c.holders = map[uint64]int{}
+		c.holders = map[wire.Claim]int{}
 	}
-	c.holders[holder] += change
-	if c.holders[holder] == 0 {
-		delete(c.holders, holder)
+	c.holders[claim] += change
+	if c.holders[claim] == 0 {
+		delete(c.holders, claim)
 	}
 }
 
-// holds reports whether a reader has a share. Any goroutine may call it.
-func (b *Broker) holds(holder uint64) bool {
+// holds reports whether a reader has the share that it claims. Any goroutine may call it.
+func (b *Broker) holds(claim wire.Claim) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.consumers.holders[holder] > 0
+	return b.consumers.holders[claim] > 0
 }
 
 // encodeFormat3 writes what format 3 adds to a position.

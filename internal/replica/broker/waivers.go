@@ -17,11 +17,11 @@ import (
 // Another reader of the same credential and prefix may have missed them, such as one
 // whose own position was deleted. So a read says which position it came from, in
 // wire.Fetch.Made. One that has resumed at a number of its own is believed too, unless
-// this position follows a deleted one: then it must start just where an open has said.
+// this position follows a deleted one: then it must start just where the position was made.
 type waiver struct {
 	consumer                   flat.Ref
 	position, through, created wire.Commit
-	opened                     wire.Commit // the last answer to an open, if it follows a deleted position; or else 0
+	opened                     wire.Commit // where it was made, if it follows a deleted position; or else 0
 }
 
 // admits reports whether a read can have come from the waiver's position.
@@ -75,9 +75,10 @@ func (b *Broker) waive(ref flat.Ref, through wire.Commit) {
 	}
 }
 
-// reopened notes that an open has been answered with a position that was there already.
+// reopened notes that an open has been answered with a position that was there already. Before
+// format 4 a read may start there too, though a reader of the deleted position can have raised it.
 func (b *Broker) reopened(ref flat.Ref) {
-	if c := b.consumers.pool.At(ref); c.opened != 0 && c.waived != 0 {
+	if c := b.consumers.pool.At(ref); b.format < wire.Format4 && c.opened != 0 && c.waived != 0 {
 		b.consumers.pool.Edit(ref).opened = c.position
 		b.waive(ref, c.waived)
 	}
@@ -109,6 +110,18 @@ func (b *Broker) place(prefix []byte, after wire.Commit) (position, waived wire.
 		return position, max(e.released, b.discards.Reach(prefix)), true
 	}
 	return position, 0, after >= e.released
+}
+
+// lostSince reports whether a record of a prefix above a commit number has been released, or
+// lies within a discard. That topics of a wider prefix were deleted is too vague to count.
+func (b *Broker) lostSince(prefix []byte, since wire.Commit) bool {
+	l := b.release.ledger
+	if to := l.beneath(prefix); to != 0 && l.at(to).released > since {
+		return true
+	}
+	return b.discards.Reach(prefix) > since || slices.ContainsFunc(l.forgotten, func(f forgotten) bool {
+		return f.released > since && hasPrefix([]byte(f.prefix), string(prefix))
+	})
 }
 
 // truncation returns a test of whether a limit has released records that a

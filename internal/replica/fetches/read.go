@@ -167,7 +167,7 @@ func (s *Scheduler) passed(r *read) {
 	case a.Result != wire.OK || a.Count > 0 || a.Full || a.Released && a.Through > r.After || now >= r.deadline || r.kind == wire.TypeTail:
 		s.finishRead(r)
 	default:
-		r.Onward = false
+		r.Onward = a.Onward
 		r.After, r.caughtUp = a.Through, a.Through >= a.Head || r.Until != 0 && a.Through >= r.Until
 		if r.caughtUp {
 			s.waiting = append(s.waiting, r)

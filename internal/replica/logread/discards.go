@@ -51,6 +51,7 @@ func (s *Discards) Reach(prefix []byte) (through wire.Commit) {
 func (q *Query) meetDiscarded(r *wire.Record) {
 	switch a := &q.Answer; {
 	case r.Commit <= q.excused:
+		a.Released = true
 	case a.Count > 0:
 		a.Through, q.done = r.Commit-1, true
 	default:

@@ -34,6 +34,8 @@ type Account struct {
 	// were released, so that it has not missed them.
 	Waived        bool
 	WaivedThrough wire.Commit
+	// Lacking says that such a reader is at that position, or has yet to pass what it waives.
+	Lacking bool
 }
 
 // A Parcel is kept records: copies, in a later entry, of those that remained in
@@ -118,7 +120,10 @@ func (q *Query) judge(v *View) {
 	lost := a.Released > 0 && a.Began <= v.Floor // or else the log still has them
 	switch {
 	case a.Waived:
-		q.sift, q.excused, q.Answer.Released = a.Released, a.WaivedThrough, true
+		q.sift, q.excused, q.Answer.Released = a.Released, a.WaivedThrough, a.Lacking
+		if q.Onward { // it passes over later discards too
+			q.excused, q.Answer.Onward = max(q.excused, q.discarded), q.After < q.discarded
+		}
 	case q.After == 0 || q.Onward && (below || q.After < q.discarded):
 		lacks := lost || q.After < q.discarded
 		q.sift, q.excused, q.Answer.Released, q.Answer.Onward = v.Floor, q.discarded, lacks, lacks

@@ -61,7 +61,7 @@ func (q *Query) begin(v *View) {
 	if !q.done {
 		q.checkHistory(v)
 	}
-	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(q.Holder) {
+	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(q.Claim) {
 		q.refuse(wire.Fenced)
 	}
 }
@@ -93,8 +93,11 @@ func (q *Query) refuse(result wire.Result) {
 // take adds a record of a matching topic, if it is one of those asked for.
 func (q *Query) take(r *wire.Record) {
 	a := &q.Answer
-	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since ||
-		r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {
+	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since {
+		return
+	}
+	if r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {
+		a.Released = true
 		return
 	}
 	if r.Commit <= q.discarded && r.Commit <= q.discards.Of(r.Topic) {

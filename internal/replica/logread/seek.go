@@ -2,7 +2,8 @@ package logread
 
 import "corvale.example/harrowgate/internal/proto/wire"
 
-// seek raises a query's position over the entries from before its Since.
+// seek raises a query's position over the entries from before its Since. Once it has passed one, the
+// query lacks nothing from below the floor. If it lacks a later record, take says so on meeting that.
 func (r *Reader) seek(q *Query) error {
 	a := &q.Answer
 	for _, fall := range r.view.Falls {
@@ -29,7 +30,7 @@ func (r *Reader) bisect(q *Query, end wire.Commit) error {
 			return err
 		}
 		if old {
-			a.Through, a.Released = min(last, end), false // what was released is older still
+			a.Through, a.Released = min(last, end), false
 		} else {
 			high = max(first, 1) - 1
 		}

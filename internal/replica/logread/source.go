@@ -25,8 +25,8 @@ type View struct {
 	Released wire.Commit
 	// Skips lists the numbers that the log has passed over.
 	Skips wire.Skips
-	// Holds reports whether a wire.Claim.Holder has a share, by a state that is no older than the View.
-	Holds func(holder uint64) bool
+	// Holds reports whether a reader has the share that it claims, by a state that is no older than the View.
+	Holds func(wire.Claim) bool
 
 	// From format 2 on records are released by topic, and those that remain
 	// below the floor are kept.

@@ -535,7 +535,7 @@ var bugs = []bug{
 	},
 	{
 		"discard: a new reader does not wait for its barrier", "internal/edge/reads/reader.go",
-		"!known && !c.replicas.leaderless", "!known && false",
+		"r.Fresh || !known", "r.Fresh || !known && false",
 	},
 	{
 		"discard: a feed that lags serves a new reader", "internal/edge/reads/reader.go",
@@ -550,8 +550,8 @@ var bugs = []bug{
 		"case r.Commit <= q.excused:", "case true:",
 	},
 	{
-		"discard: it stops a consumer of a wider prefix", "internal/replica/broker/discards.go",
-		"\tb.excuseWiderPositions(d)\n", "",
+		"discard: a consumer of a wider prefix passes over its records", "internal/replica/broker/discards.go",
+		"b.format < wire.Format4", "true",
 	},
 	{
 		"discard: it takes records that the operator had not seen", "internal/replica/broker/discards.go",

@@ -1,0 +1,97 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// expire has an age limit take every record so far.
+func (p *primary) expire() {
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: time.Second}, FieldMaxAge)))
+	p.pass(10 * time.Second)
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{}, FieldMaxAge)))
+}
+
+func TestANewGatewayIsStoppedByTheLossOfACommandThatWasHeldForIt(t *testing.T) {
+	issue := func(p *primary) { p.issue("gw", p.follows.told.Size+1, "c/gw/") }
+	upgrade := func(p *primary) { p.head.Format = uint8(wire.Format4); p.commitEntry(nil) }
+	send := func(p *primary) { p.put(t, "c/gw/1") }
+	expire := (*primary).expire
+	discard := func(p *primary) { p.commitEntry(p.operatorNow(AppendDropTopics(nil, "c/gw/", true))) }
+	tidy := func(p *primary) {
+		p.put(t, "c/other/1")
+		p.readUp(t, "auditor", false, "c/")
+		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "c/", false)))
+	}
+	readAndLeave := func(p *primary) {
+		p.readUp(t, "gw", true, "c/gw/")
+		p.operate(t, "gw", true, wire.PositionDelete, "", 0)
+	}
+	type steps []func(*primary)
+	for name, story := range map[string]struct {
+		steps
+		want wire.Result
+	}{
+		"it expired":                       {steps{upgrade, issue, send, expire}, wire.Truncated},
+		"it was discarded":                 {steps{upgrade, issue, send, discard}, wire.Truncated},
+		"the certificate was renewed":      {steps{upgrade, issue, send, expire, issue}, wire.Truncated},
+		"it was issued in format 3":        {steps{issue, upgrade, send, expire}, wire.Truncated},
+		"the cluster is in format 3":       {steps{issue, send, expire}, wire.OK},
+		"it was for an earlier device":     {steps{upgrade, send, expire, issue}, wire.OK},
+		"it had read it":                   {steps{upgrade, issue, send, readAndLeave}, wire.OK},
+		"only others' topics were deleted": {steps{upgrade, issue, tidy}, wire.OK},
+		"a discard took nothing":           {steps{upgrade, issue, discard}, wire.OK},
+	} {
+		p := releasingPrimary()
+		for _, step := range story.steps {
+			step(p)
+			p.requireRestartChangesNothing(t)
+		}
+		p.put(t, "c/gw/2")
+		p.operate(t, "gw", true, wire.PositionOpen, "c/gw/", 0)
+		if got, last := p.fetchAll(t, p.readFrom("gw", true)); last.Result != story.want || (got == "") != (story.want == wire.Truncated) {
+			t.Errorf("%s: the gateway gets %q and %v, want %v", name, got, last.Result, story.want)
+		}
+	}
+}
+
+func TestANewPositionIsToldOfEarlierReleasesUntilItsReaderHasPassedThem(t *testing.T) {
+	p := releasingPrimary()
+	p.put(t, "a/1")
+	p.expire()
+	p.put(t, "b/1")
+	p.operate(t, "r", false, wire.PositionOpen, "a/", 0)
+	read := p.readFrom("r", false)
+	if _, last := p.fetchAll(t, read); !last.Released {
+		t.Errorf("its first read gets %+v", last)
+	}
+	read.After = p.commit
+	p.put(t, "b/2")
+	p.readUp(t, "other", false, "b/")
+	if _, last := p.fetchAll(t, read); last.Result != wire.OK || last.Released {
+		t.Errorf("a later read gets %+v", last)
+	}
+}
+
+func TestRaisingAndReopeningANewPositionHidesNoLoss(t *testing.T) {
+	p, commits := keptPrimary(t)
+	p.head.Format = uint8(wire.Format4)
+	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
+	p.pass(time.Second) // which releases b/1, between the other two
+	for _, op := range []wire.PositionOp{wire.PositionOpen, wire.PositionDelete, wire.PositionOpen} {
+		p.operate(t, "r", false, op, "", 0)
+	}
+	p.operate(t, "r", false, wire.PositionAdvance, "", commits[0])
+	p.operate(t, "r", false, wire.PositionOpen, "", 0)
+
+	read := p.readFrom("r", false)
+	if _, last := p.fetchAll(t, read); last.Result != wire.OK || !last.Released {
+		t.Errorf("a reader of the new position gets %+v", last)
+	}
+	read.Made, read.Resumed = wire.MadeWhenever, true
+	if got, last := p.fetchAll(t, read); last.Result != wire.Truncated {
+		t.Errorf("a reader that brings its own number gets %q and %+v", got, last)
+	}
+}
