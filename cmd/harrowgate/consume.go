@@ -1,15 +1,11 @@
 package main
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,11 +43,13 @@ With --name the position is kept in the cluster: the next run carries on from
 there, and the cluster retains what that name has yet to read. The position
 moves only over what has been synced to a file, or taken out of a pipe by a
 program that is still running. So a run that is killed may be followed by
-repeats, but never by a gap.
+repeats, but never by a gap. If the file is renamed, deleted or cut short, the
+command ends with an error: start it again on the new file. A pipe does not show
+whether its program went on to fail, so give a program that can fail a file.
 
 The cluster may drop what a position has passed. So the position stays where it
-is, unless --discard, if the records go to a terminal, which keeps no copy, or
-if --since passes over records that the name has yet to read.
+is, unless --discard, if the records go to a terminal or /dev/null, which keep
+no copy, or if --since passes over records that the name has yet to read.
 
 With --share, several workers divide the gateways among them. Each share of a
 name has its own position, and a second worker on a share ends the first.
@@ -72,7 +70,7 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.StringVar(&f.share, "share", "", "read only share `I/N` of the gateways, with I from 0, so that N workers can divide the prefix")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
-	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, or --since passes over unread ones")
+	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal or /dev/null, or --since passes over unread ones")
 	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
@@ -121,13 +119,17 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 		return consumer.DeletePosition(ctx)
 	}
 
-	if f.cfg.Name != "" && (f.discard || !isTerminal(cmd.OutOrStdout())) {
-		return f.printAndMove(cmd, consumer)
+	out, err := asOutput(cmd.OutOrStdout(), cmd.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	if f.cfg.Name != "" && (f.discard || !isDevice(out)) {
+		return f.printAndMove(cmd, consumer, out)
 	}
 	if f.cfg.Name != "" {
-		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal keeps no copy of the records; send them to a file or a program, or give --discard")
+		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal or other device keeps no copy of the records; send them to a file or a program, or give --discard")
 	}
-	return f.print(cmd.Context(), cmd, consumer, cmd.OutOrStdout(), func(client.Cursor) {})
+	return f.print(cmd.Context(), cmd, consumer, out, func(client.Cursor) {})
 }
 
 // chooseStart sets what is read, and from where. --after and --since take the place of a named position.
@@ -150,12 +152,12 @@ func (f *follower) chooseStart() (err error) {
 }
 
 // printAndMove prints, and has the named position follow.
-func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer) error {
-	keeper := &positionKeeper{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(), consumer: consumer, timeout: f.timeout}
+func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, out io.Writer) error {
+	keeper := &positionKeeper{out: out, notes: cmd.ErrOrStderr(), consumer: consumer, timeout: f.timeout}
 	ctx, stop := context.WithCancel(cmd.Context())
 	kept := make(chan error)
 	go func() {
-		err := keeper.run(ctx)
+		err := keeper.run(ctx, f.follow)
 		stop()
 		kept <- err
 	}()
@@ -167,15 +169,17 @@ func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer) e
 	return errors.Join(err, keeper.finish(cmd.Context()))
 }
 
-// print prints batches, and calls printed after each has left the buffer.
+// writeBytes is about how much is written at once. Each write ends with a record.
+const writeBytes = 256 << 10
+
+// print prints batches, and calls printed after each has been written.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to io.Writer, printed func(client.Cursor)) error {
-	out := bufio.NewWriterSize(to, 256<<10)
-	terminal, heard := isTerminal(cmd.OutOrStdout()), silences{began: time.Now(), last: map[int]time.Time{}}
-	sayReleased := sync.OnceFunc(func() {
-		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain")
-	})
+	terminal, heard, told := isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
+	var lines []byte
 	for count, reached := uint64(0), false; ; reached = true {
+		asked := time.Now()
 		batch, err := f.next(ctx, consumer, reached)
+		heard.waited += time.Since(asked)
 		if err != nil {
 			if f.follow && ctx.Err() != nil {
 				return nil // the only way to end --follow
@@ -185,8 +189,8 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			}
 			return err
 		}
-		if batch.Released {
-			sayReleased()
+		if told.note(&batch, time.Now()) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain")
 		}
 		if batch.Rewound {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the cluster was restored or salvaged, and has lost the end of its log; going on from the position that it has, so records may repeat")
@@ -203,10 +207,13 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		count += uint64(len(records))
 		format := chooseFormat(f.json, terminal, &batch)
 		for i := range records {
-			_, _ = out.Write(format(out.AvailableBuffer(), &records[i])) // Flush returns the error
-		}
-		if err := out.Flush(); err != nil {
-			return err
+			lines = format(lines, &records[i])
+			if len(lines) >= writeBytes || i == len(records)-1 {
+				if _, err := to.Write(lines); err != nil {
+					return err
+				}
+				lines = lines[:0]
+			}
 		}
 		printed(through)
 		if full || batch.CaughtUp && !f.follow {
@@ -216,20 +223,6 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			return fmt.Errorf("no answer in %v from group %s, so there may be more records", f.timeout, strings.Trim(fmt.Sprint(batch.Awaited), "[]"))
 		}
 	}
-}
-
-// silences is when each group last gave a batch.
-type silences struct {
-	began time.Time
-	last  map[int]time.Time
-}
-
-// note takes a batch, and reports whether only groups that have been silent for too long are awaited.
-func (s *silences) note(batch *client.Batch, timeout time.Duration) (stopped bool) {
-	s.last[batch.Group] = time.Now()
-	return len(batch.Awaited) > 0 && !slices.ContainsFunc(batch.Awaited, func(group int) bool {
-		return time.Since(cmp.Or(s.last[group], s.began)) < timeout
-	})
 }
 
 // next gives up after the timeout, unless it follows a cluster that it has reached.

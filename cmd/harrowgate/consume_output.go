@@ -22,7 +22,7 @@ func control(out io.Writer, use func(fd int) error) error {
 	return err
 }
 
-// isTerminal reports whether what is written to out is only shown, and not kept.
+// isTerminal reports whether what is written to out is shown to a person.
 func isTerminal(out io.Writer) bool {
 	return control(out, func(fd int) error {
 		_, err := unix.IoctlGetWinsize(fd, unix.TIOCGWINSZ)
@@ -40,6 +40,9 @@ func fileType(out io.Writer) fs.FileMode {
 	return fs.ModeIrregular
 }
 
+// isDevice reports whether out keeps no copy, as a terminal and /dev/null do not.
+func isDevice(out io.Writer) bool { return fileType(out)&fs.ModeCharDevice != 0 }
+
 // isPipe reports whether out leads to another program, through a pipe or a socket.
 func isPipe(out io.Writer) bool { return fileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
 
@@ -54,17 +57,4 @@ func readerGone(out io.Writer) bool {
 		return err
 	})
 	return polled[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
-}
-
-// syncIfFile makes what was written to out durable, if out is a regular file.
-func syncIfFile(out io.Writer) error {
-	file, ok := out.(*os.File)
-	if !ok {
-		return nil
-	}
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return err
-	}
-	return file.Sync()
 }

@@ -36,8 +36,9 @@ type positionKeeper struct {
 	marks   []outputMark // oldest first
 
 	// Of whoever calls store.
-	stored outputMark
-	stuck  bool // the position will not move again
+	secured outputMark // the position may go here
+	stored  outputMark
+	stuck   bool // the position will not move again
 }
 
 // An outputMark is the place in the cluster that goes with the output's first bytes.
@@ -69,14 +70,14 @@ func (k *positionKeeper) taken() (mark outputMark, found bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	// A write that is under way is not yet counted in written, which only makes this lower.
-	for passed := k.written - unreadBytes(k.out); len(k.marks) > 0 && k.marks[0].bytes <= max(passed, k.stored.bytes); {
+	for passed := k.written - unreadBytes(k.out); len(k.marks) > 0 && k.marks[0].bytes <= max(passed, k.secured.bytes); {
 		mark, found, k.marks = k.marks[0], true, k.marks[1:]
 	}
 	return mark, found
 }
 
-// run stores the position now and then, until ctx ends.
-func (k *positionKeeper) run(ctx context.Context) error {
+// run stores the position now and then, until ctx ends. If it is patient, it outlasts any outage.
+func (k *positionKeeper) run(ctx context.Context, patient bool) error {
 	ticker := time.NewTicker(commitPeriod)
 	defer ticker.Stop()
 	for {
@@ -85,7 +86,8 @@ func (k *positionKeeper) run(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if err := k.store(ctx); err != nil {
+		err := k.store(ctx)
+		if err != nil && (!patient || !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil) {
 			return err
 		}
 	}
@@ -123,15 +125,16 @@ func (k *positionKeeper) storeEverywhere(ctx context.Context) error {
 }
 
 func (k *positionKeeper) store(ctx context.Context) error {
-	mark, found := k.taken()
-	if k.stuck || !found || mark.cursor == k.stored.cursor {
-		return nil
-	}
-	if mark.bytes > k.stored.bytes {
-		if err := k.secure(); err != nil {
+	if mark, found := k.taken(); found && !k.stuck {
+		if err := k.secure(mark.bytes); err != nil {
 			k.stuck = true // a second sync could succeed for data that is lost
 			return err
 		}
+		k.secured = mark
+	}
+	mark := k.secured
+	if k.stuck || mark.cursor == k.stored.cursor {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.timeout)
 	defer cancel()
@@ -148,10 +151,16 @@ func (k *positionKeeper) store(ctx context.Context) error {
 	return nil
 }
 
-// secure returns once what the output's reader has taken can count as delivered.
-func (k *positionKeeper) secure() error {
+// secure returns once the output's first bytes, which its reader has taken, can count as delivered.
+func (k *positionKeeper) secure(bytes int64) error {
+	if bytes <= k.secured.bytes {
+		return nil
+	}
+	if file, ok := k.out.(*outputFile); ok {
+		return file.secure(bytes)
+	}
 	if !isPipe(k.out) {
-		return syncIfFile(k.out)
+		return nil
 	}
 	time.Sleep(survivalTime)
 	if readerGone(k.out) {

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// An outputFile is standard output, when that is a regular file. It holds only whole records.
+type outputFile struct {
+	file  *os.File
+	alias string // a path that leads to the open file, whatever its name
+	name  string // as it was at first; empty where the system does not tell
+	start int64  // where this run's first record goes
+}
+
+// asOutput returns the writer that records go to. If an earlier run was killed
+// in the middle of a line of that file, it ends the line.
+func asOutput(out, notes io.Writer) (io.Writer, error) {
+	file, ok := out.(*os.File)
+	if !ok || fileType(out) != 0 {
+		return out, nil
+	}
+	f := &outputFile{file: file}
+	err := control(file, func(fd int) error {
+		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+		if err != nil {
+			return err
+		}
+		whence := io.SeekCurrent
+		if flags&unix.O_APPEND != 0 {
+			whence = io.SeekEnd
+		}
+		f.alias = fmt.Sprint("/dev/fd/", fd)
+		f.start, err = unix.Seek(fd, 0, whence)
+		return err
+	})
+	f.name, _ = os.Readlink(f.alias)
+	if err == nil && f.endsInMidLine() {
+		fmt.Fprintln(notes, "harrowgate: the output file ended in the middle of a line, so that line may be only part of a record; going on in a new line")
+		_, err = f.Write([]byte{'\n'})
+		f.start++
+	}
+	return f, err
+}
+
+// endsInMidLine reports false if the file may not be read.
+func (f *outputFile) endsInMidLine() bool {
+	again, err := os.Open(f.alias)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = again.Close() }()
+	var last [1]byte
+	_, err = again.ReadAt(last[:], f.start-1)
+	return err == nil && last[0] != '\n'
+}
+
+// Write takes back a write that is cut short, as by a full disk, unless another program has written since.
+func (f *outputFile) Write(records []byte) (int, error) {
+	n, failure := f.file.Write(records)
+	if failure == nil || n == 0 {
+		return n, failure
+	}
+	info, statErr := f.file.Stat()
+	end, seekErr := f.file.Seek(0, io.SeekCurrent)
+	if statErr != nil || seekErr != nil || info.Size() != end {
+		return n, failure
+	}
+	_, seekErr = f.file.Seek(-int64(n), io.SeekCurrent)
+	return 0, errors.Join(failure, seekErr, f.file.Truncate(end-int64(n)))
+}
+
+// secure makes this run's first bytes durable, and fails if whoever reads the file may not find them.
+// A file that is rotated is renamed first, and may then be compressed and deleted at any moment.
+func (f *outputFile) secure(bytes int64) error {
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	info, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	var fate string
+	name, _ := os.Readlink(f.alias)
+	switch {
+	case info.Sys().(*syscall.Stat_t).Nlink == 0:
+		fate = "deleted"
+	case name != f.name:
+		fate = "renamed"
+	case info.Size() < f.start+bytes:
+		fate = "cut short"
+	default:
+		return nil
+	}
+	return fmt.Errorf("the output file has been %s, so the position stays before the last records; run this again with a new file", fate)
+}

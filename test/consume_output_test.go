@@ -1,0 +1,182 @@
+package test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+)
+
+// A consumeRun is a running consume that appends to a file.
+type consumeRun struct {
+	*cluster
+	*exec.Cmd
+	out, notes string // files
+}
+
+// consumeInto starts consume, after a command of the shell such as ulimit.
+func (c *cluster) consumeInto(path, before, flags string) *consumeRun {
+	r := &consumeRun{cluster: c, out: path, notes: filepath.Join(c.t.TempDir(), "notes")}
+	script := fmt.Sprintf(`%s; exec "$@" >> %q 2> %q`, before, r.out, r.notes)
+	r.Cmd = exec.CommandContext(c.ctx(), "sh", slices.Concat([]string{"-c", script, "sh"}, c.folderArgs(argv("consume "+flags)...))...)
+	c.must(r.Start())
+	return r
+}
+
+func fileText(path string) string {
+	text, _ := os.ReadFile(path) // it may have yet to be made
+	return string(text)
+}
+
+// awaitStored returns once the position of a name has passed a record.
+func (c *cluster) awaitStored(name string, record client.Result) {
+	c.t.Helper()
+	c.eventually("the position has moved", func() error {
+		if !slices.ContainsFunc(c.positionsIn(0, name), func(p admin.Consumer) bool { return uint64(p.Position) >= record.Commit }) {
+			return fmt.Errorf("%s is before %d", name, record.Commit)
+		}
+		return nil
+	})
+}
+
+func TestARotatedFileStopsConsumeBeforeThePositionMoves(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	gateway := c.client("gw", 1)
+	for fate, rotate := range map[string]func(string) error{
+		"deleted": os.Remove,
+		"renamed": func(path string) error { return os.Rename(path, path+".1") },
+		"cut":     func(path string) error { return os.Truncate(path, 0) },
+	} {
+		r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", fate+" --follow --name "+fate)
+		c.awaitStored(fate, c.publish(gateway, fate, "before"))
+		c.must(rotate(r.out))
+		c.publish(gateway, fate, "after")
+		if err := r.Wait(); err == nil || !strings.Contains(fileText(r.notes), "has been "+fate) {
+			t.Fatalf("with its file %s, consume ended with %v: %s", fate, err, fileText(r.notes))
+		}
+		c.expectConsumed(fate+" --name "+fate, "after")
+	}
+}
+
+func TestTheNullDeviceMovesAPositionOnlyWithDiscard(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 2)
+	c.must(c.consumeInto(os.DevNull, ":", "--name kept").Wait(), c.consumeInto(os.DevNull, ":", "--name moved --discard").Wait())
+	c.expectConsumed("--name kept", want...)
+	c.expectConsumed("--name moved")
+}
+
+func TestNoRecordIsJoinedToHalfALine(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	record, path := strings.Repeat("x", 3000), filepath.Join(t.TempDir(), "saved")
+	c.publish(c.client("gw", 1), "t", record)
+	if err := c.consumeInto(path, "ulimit -f 1", "--name full").Wait(); err == nil {
+		t.Fatal("the file had room")
+	}
+	if c.must(c.consumeInto(path, ":", "--name full").Wait()); fileText(path) != record+"\n" {
+		t.Errorf("after a write that was cut short, the file has %d bytes for one record of %d", len(fileText(path)), len(record))
+	}
+
+	c.must(os.WriteFile(path, []byte("half"), 0o600))
+	r := c.consumeInto(path, ":", "--name killed")
+	if c.must(r.Wait()); fileText(path) != "half\n"+record+"\n" || !strings.Contains(fileText(r.notes), "middle of a line") {
+		t.Errorf("after half a line, the file begins %.10q, and consume said %q", fileText(path), fileText(r.notes))
+	}
+}
+
+func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	gateway := c.client("gw", 1)
+	lose := func(topic string) client.Result {
+		c.publish(gateway, topic, "lost")
+		c.command(argv("topics --delete --discard " + topic))
+		return c.publish(gateway, "kept", "kept")
+	}
+	last := lose("first")
+	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --skip-released --name n")
+	c.awaitStored("n", last)
+	told := strings.Count(fileText(r.notes), "released")
+
+	// It must neither have a read waiting at the edge, nor find the record in that edge's memory.
+	c.must(r.Process.Signal(syscall.SIGSTOP), c.Edges[0].Kill(), c.Edges[0].Start())
+	c.ready()
+	last = lose("second")
+	c.must(r.Process.Signal(syscall.SIGCONT))
+	c.awaitStored("n", last)
+	c.must(r.Process.Signal(os.Interrupt), r.Wait())
+	if notes := fileText(r.notes); told == 0 || strings.Count(notes, "released") == told || fileText(r.out) != "kept\nkept\n" {
+		t.Errorf("it printed %q, and said %q", fileText(r.out), notes)
+	}
+}
+
+func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	last := c.publish(c.client("gw", 1), "t", strings.Repeat("x", 100))
+	in, out, err := os.Pipe()
+	c.must(err)
+	line, notes := c.folderArgs(argv("consume --follow --name n --timeout 3s")...), &strings.Builder{}
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	cmd.Stdout, cmd.Stderr = out, notes
+	c.must(cmd.Start(), out.Close())
+
+	// The position is due only once the whole record has been taken, and by then the edge is gone.
+	_, err = in.Read(make([]byte, 1))
+	c.must(err, c.Edges[0].Kill())
+	_, err = bufio.NewReader(in).ReadString('\n')
+	c.must(err, in.SetReadDeadline(time.Now().Add(6*time.Second)))
+	if _, err = in.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("consume ended with %v: %s", cmd.Wait(), notes)
+	}
+	c.must(c.Edges[0].Start())
+	c.awaitStored("n", last)
+	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait(), in.Close())
+}
+
+func TestASlowOutputIsNotTakenForASilentGroup(t *testing.T) {
+	const records, size, timeout = 200, 100 << 10, 3 * time.Second
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c.publish(c.client(inGroup("meter", 0), 1), "t", strings.Repeat("x", 2*size))
+	c.publishAt(c.Gateways()[0], inGroup("meter", 1), records, size)
+	line, notes := c.folderArgs("consume", "--timeout", timeout.String()), &strings.Builder{}
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	cmd.Stderr = notes
+	in, err := cmd.StdoutPipe()
+	c.must(err, cmd.Start())
+	// It stalls in the only batch of group 0, while group 1 has more.
+	lines := bufio.NewReader(in)
+	before, err := lines.ReadString('x')
+	c.must(err)
+	time.Sleep(timeout + time.Second)
+	rest, _ := io.Copy(io.Discard, lines)
+	if err, got := cmd.Wait(), len(before)+int(rest); err != nil || got != records*(size+1)+2*size+1 {
+		t.Errorf("consume printed %d bytes, and ended with %v: %s", got, err, notes)
+	}
+}
+
+// A pipe does not tell its writer what became of the bytes, so this importer looks like one that succeeds.
+func TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("r", 1)
+	pipeline := exec.CommandContext(c.ctx(), "sh", slices.Concat([]string{"-c", `"$@" | { cat; exit 1; }`, "sh"}, c.folderArgs("consume", "--name", "n"))...)
+	if out, err := pipeline.Output(); err == nil || string(out) != "r0\n" {
+		t.Fatalf("the importer read %q, and ended with %v", out, err)
+	}
+	var shown error
+	if c.command(argv("consume --name n")) == "" {
+		shown = errors.New("the position has passed a record that the importer failed on")
+	}
+	knownbug.Expect(t, shown)
+}
