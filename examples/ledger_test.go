@@ -61,3 +61,23 @@ func TestTheLedgerCountsEveryGroupOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerThatLacksRecordsFailsInEveryRunUntilPartial(t *testing.T) {
+	b := &bench{Cluster: localtest.Start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2}), t: t, dir: t.TempDir()}
+	b.build("./consumer")
+	reader := b.credential("reader", pki.RoleConsumer)
+	lose := func(topic string) {
+		publish := b.harrowgate("publish", topic, "--credential", b.credential(fmt.Sprint("meter", wire.GroupSuffix, 1), pki.RoleGateway))
+		publish.Stdin = strings.NewReader("reading\n")
+		check(t, errors.Join(publish.Run(), b.harrowgate("topics", "--delete", "--discard", topic).Run()))
+	}
+	// A first run has saved a batch of group 0, and has then been stopped by the loss in group 1.
+	check(t, os.WriteFile(filepath.Join(b.dir, "ledger.json"), []byte(`{"cursor":"1.0","topics":{}}`), 0o600))
+	for _, topic := range []string{"meters/before-the-ledger", "meters/after-it"} {
+		if lose(topic); b.command("consumer", "-credential", reader).Run() == nil {
+			t.Errorf("the ledger went on without %s", topic)
+		}
+		check(t, b.command("consumer", "-credential", reader, "-partial").Run())
+		check(t, b.command("consumer", "-credential", reader).Run())
+	}
+}

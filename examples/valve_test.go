@@ -2,6 +2,7 @@ package examples_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
@@ -13,8 +14,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -220,6 +224,44 @@ func TestCommandsAreConfirmedThoughTheCredentialOnceHadAHigherTag(t *testing.T) 
 	if out, err := b.harrowgate("consume", "reports/").Output(); err != nil || string(out) != want {
 		t.Errorf("the reports are %q: %v", out, err)
 	}
+}
+
+func TestAnOldTagIsNotTakenForTheFirstConfirmation(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3})
+	commit, wait := b.send("open valve 7")
+	// The credential's earlier program has left that very number as its tag, and keeps its session busy.
+	// So the gateway moves the valve, and is killed before it can confirm that.
+	earlier := b.harrowgate("publish", "reports/gw-7/energy", "--tag", fmt.Sprint(commit), "--credential", filepath.Join(b.dir, "gw-7.pem"))
+	earlier.Stdin = strings.NewReader("43.0 kWh\n")
+	check(t, earlier.Run())
+	credential, err := client.LoadCredential(filepath.Join(b.dir, "gw-7.pem"))
+	check(t, err)
+	holder, err := client.New(client.Config{Edges: b.Gateways(), Credential: credential})
+	check(t, err)
+	busy, stop := context.WithCancel(t.Context())
+	var holding sync.WaitGroup
+	_, err = holder.Publish(busy, "reports/gw-7/energy", nil)
+	check(t, err)
+	holding.Go(func() {
+		for ; busy.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_, _ = holder.Publish(busy, "reports/gw-7/energy", nil)
+		}
+	})
+	gateway, await := b.watchGateway()
+	await("valve 7 is open")
+	check(t, gateway.Process.Kill())
+	_ = gateway.Wait()
+	stop()
+	holding.Wait()
+	check(t, errors.Join(holder.Close(localtest.Context(t)), os.Remove(filepath.Join(b.dir, "gw-7.outbox"))))
+
+	b.runGateway(func() { b.wantConfirmed(wait, "valve 7 is open") })
+}
+
+func TestACommandTooLongToQuoteIsConfirmed(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3})
+	_, wait := b.send(strings.Repeat("\x01", 70_000))
+	b.runGateway(func() { b.wantConfirmed(wait, "not understood") })
 }
 
 func TestEachCommandMovesItsValveOnceThroughReboots(t *testing.T) {

@@ -35,7 +35,7 @@ var (
 	prefix     = flag.String("prefix", "meters/", "the topics to follow")
 	name       = flag.String("name", "ledger", "the position's name in the cluster")
 	follow     = flag.Bool("follow", false, "keep waiting for new records")
-	partial    = flag.Bool("partial", false, "begin a ledger even though the cluster has discarded earlier records")
+	partial    = flag.Bool("partial", false, "go on even though the cluster has discarded records that the ledger lacks")
 )
 
 type ledger struct {
@@ -72,10 +72,9 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	fresh := book.Cursor == ""
 	consumer, err := client.NewConsumer(client.ConsumerConfig{
 		Edges: strings.Split(*edges, ","), Credential: cred,
-		Prefix: *prefix, Name: *name, Cursor: &book.Cursor,
+		Prefix: *prefix, Name: *name, Cursor: &book.Cursor, SkipReleased: *partial,
 	})
 	if err != nil {
 		return err
@@ -84,11 +83,14 @@ func run() error {
 
 	for {
 		batch, err := consumer.Next(ctx)
-		if err != nil {
+		// Released counts in every run: a ledger may have been saved before one of its groups said so.
+		switch {
+		case errors.Is(err, client.ErrTruncated) || batch.Released && !*partial:
+			return errors.New("the cluster has discarded earlier records that this ledger lacks: put a newer one back, or give -partial")
+		case err != nil:
 			return err
-		}
-		if batch.Released && fresh && !*partial {
-			return errors.New("the cluster has discarded earlier records, so a new ledger would lack them: put the old one back, or give -partial")
+		case batch.Released:
+			log.Print("the cluster has discarded earlier records that this ledger lacks; counting those that remain")
 		}
 		for _, r := range batch.Records {
 			t := book.Topics[r.Topic]

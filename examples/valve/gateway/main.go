@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,10 @@ type plant struct {
 	Operations int             `json:"operations"`
 	Command    uint64          `json:"command"` // the commands through this commit number have run or expired
 	Reports    []report        `json:"reports"` // those that the cluster may not have yet
+	// Fresh says that no report has been sent, so the credential's last tag is some other program's.
+	Fresh bool `json:"fresh,omitempty"`
+
+	mu sync.Mutex // for changing and saving it, which the reporter does once
 }
 
 func main() {
@@ -85,6 +90,9 @@ func run() (err error) {
 	defer func() { _ = commands.Close() }()
 
 	reports := newReporter(writer, p.Reports)
+	if p.Fresh {
+		reports.begin = func() error { return p.change(func() { p.Fresh = false }) }
+	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return reports.run(ctx) })
 	both.Go(func() error { return listen(ctx, p, reports, commands) })
@@ -110,18 +118,29 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 			if command.Commit <= p.Command {
 				continue // it ran before a reboot
 			}
-			outcome := p.operate(string(command.Payload))
-			if err := p.record(ctx, reports, report{Commit: command.Commit, Topic: "done", Text: outcome}); err != nil {
+			r := report{Commit: command.Commit, Topic: "done"}
+			err := p.change(func() {
+				r.Text = p.operate(string(command.Payload))
+				p.note(reports, r)
+			})
+			if err != nil {
 				return err
 			}
-			fmt.Printf("command %d: %s\n", command.Commit, outcome)
+			fmt.Printf("command %d: %s\n", command.Commit, r.Text)
+			if err := reports.add(ctx, r); err != nil {
+				return err
+			}
 		}
 		if missed && !batch.CaughtUp || !missed && len(batch.Records) == 0 {
 			continue // the position passes a loss only once its report is saved, so a reboot cannot hide it
 		}
 		if missed && batch.Through > p.Command {
 			// Every command through here has now run, or never will.
-			if err := p.record(ctx, reports, report{Commit: batch.Through, Topic: "expired", Text: "commands have expired unread"}); err != nil {
+			r := report{Commit: batch.Through, Topic: "expired", Text: "commands have expired unread"}
+			if err := p.change(func() { p.note(reports, r) }); err != nil {
+				return err
+			}
+			if err := reports.add(ctx, r); err != nil {
 				return err
 			}
 		}
@@ -132,14 +151,17 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 	}
 }
 
-// record saves the valves and a report in one atomic write, and then has the report sent.
-func (p *plant) record(ctx context.Context, reports *reporter, r report) error {
+// change saves all that do changes, such as the valves and a report, in one atomic write.
+func (p *plant) change(do func()) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	do()
+	return p.save(*name + ".json")
+}
+
+func (p *plant) note(reports *reporter, r report) {
 	p.Command = r.Commit
 	p.Reports = append(slices.DeleteFunc(p.Reports, reports.isStored), r)
-	if err := p.save(*name + ".json"); err != nil {
-		return err
-	}
-	return reports.add(ctx, r)
 }
 
 func (p *plant) operate(command string) (outcome string) {
@@ -157,6 +179,7 @@ func load(file string) (*plant, error) {
 	p := &plant{Open: map[string]bool{}}
 	text, err := os.ReadFile(file)
 	if errors.Is(err, fs.ErrNotExist) {
+		p.Fresh = true
 		return p, nil
 	}
 	if err != nil {
