@@ -45,7 +45,7 @@ func fileText(path string) string {
 func (c *cluster) awaitStored(name string, record client.Result) {
 	c.t.Helper()
 	c.eventually("the position has moved", func() error {
-		if !slices.ContainsFunc(c.positionsIn(0, name), func(p admin.Consumer) bool { return uint64(p.Position) >= record.Commit }) {
+		if !slices.ContainsFunc(c.positionsIn(0, name), func(p admin.Consumer) bool { return p.Position >= record.Commit }) {
 			return fmt.Errorf("%s is before %d", name, record.Commit)
 		}
 		return nil

@@ -17,12 +17,12 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-// lines makes one read, and returns the whole lines that arrive, and whether the response ended well.
-func (w *webReader) lines(query string) (response *http.Response, commits []uint64, whole bool) {
+// lines makes one read. It returns whether that told of a loss, the whole lines that arrive, and whether the response ended well.
+func (w *webReader) lines(query string) (told bool, commits []uint64, whole bool) {
 	w.eventually("the read is answered", func() error {
 		request, err := http.NewRequestWithContext(w.ctx(), http.MethodGet, w.HTTP()[0]+"/v1/records?"+query, http.NoBody)
 		w.must(err)
-		response, err = (&http.Transport{TLSClientConfig: w.credential.ClientTLS(pki.RoleEdge), DisableKeepAlives: true}).RoundTrip(request)
+		response, err := (&http.Transport{TLSClientConfig: w.credential.ClientTLS(pki.RoleEdge), DisableKeepAlives: true}).RoundTrip(request)
 		w.must(err)
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusServiceUnavailable {
@@ -35,10 +35,10 @@ func (w *webReader) lines(query string) (response *http.Response, commits []uint
 				commits = append(commits, line.Commit)
 			}
 		}
-		whole = lines.Err() == nil
+		told, whole = response.StatusCode == http.StatusGone || response.Header.Get("Harrowgate-Released") != "", lines.Err() == nil
 		return nil
 	})
-	return response, commits, whole
+	return told, commits, whole
 }
 
 func TestAnHTTPSReaderGetsWhatLiesBeforeADiscardAndIsThenTruncated(t *testing.T) {
@@ -71,15 +71,15 @@ func TestAnHTTPSResponseDoesNotPassALossThatItsHeadersLack(t *testing.T) {
 	c.publish(gateway, "t", "later")
 	c.command(argv("topics junk --delete --discard"))
 
-	for query, told := since, false; !told; {
-		response, commits, whole := web.lines(query)
-		told = response.StatusCode == http.StatusGone || response.Header.Get("Harrowgate-Released") != ""
-		if !told && (whole || len(commits) == 0 || commits[len(commits)-1] > lost.Commit) {
+	for query := since; ; {
+		told, commits, whole := web.lines(query)
+		if told {
+			return
+		}
+		if whole || len(commits) == 0 || commits[len(commits)-1] > lost.Commit {
 			t.Fatalf("with no word of record %d, %s gave %v, and ended well: %t", lost.Commit, query, commits, whole)
 		}
-		if !told {
-			query = fmt.Sprint("after=", commits[len(commits)-1])
-		}
+		query = fmt.Sprint("after=", commits[len(commits)-1])
 	}
 }
 

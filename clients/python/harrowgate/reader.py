@@ -114,7 +114,9 @@ class Reader:
             )
         self._open(until)
         if cluster and cluster not in self._met:
-            raise OtherClusterError(f"the cursor is of cluster {cluster}, and this is {self._changes.cluster}")
+            raise OtherClusterError(
+                f"the cursor is of cluster {cluster}, and this is {self._changes.cluster}"
+            )
         try:
             self._operate(_ADVANCE, through, until)
         except OtherClusterError:
