@@ -61,7 +61,8 @@ func TestRotationWidensNothing(t *testing.T) {
 	fourth, err := pki.Load(file)
 	c.must(err)
 	expectSame(fourth)
-	c.issueByCommand("newcomer --role consumer")
+	c.commandFails(append(argv("credential issue newcomer --role consumer --out"), elsewhere), "no record of whether it was issued before")
+	c.issueByCommand("newcomer --role consumer --all-topics")
 }
 
 func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
@@ -170,4 +171,10 @@ func TestRotatingAListReadmitsNoRevokedName(t *testing.T) {
 	c.commandFails(issue(), "1 of the list's names", "stolen")
 	c.command(issue("--readmit"))
 	c.command(issue())
+}
+
+func TestAnMQTTGatewayIsKnownWithoutTheRegister(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.connectMQTT(c.issue("meter", pki.RoleGateway), 0)
+	c.command(argv("credential revoke meter"))
 }

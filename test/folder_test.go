@@ -1,15 +1,20 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -112,4 +117,52 @@ func TestARefusedOperatorDoesNotTakeReplicasForDead(t *testing.T) {
 	c.command(argv("renew admin"))
 	c.command([]string{"credential", "revoke", "admin", "--keep", filepath.Join(c.Dir, config.AdminFile)})
 	stale.commandFails(argv("replace 2"), "admin certificate is revoked")
+}
+
+func TestRewrittenFoldersBringBackNoKeyOrPort(t *testing.T) {
+	for _, command := range []string{"salvage 1-0", "move 1-0 --host 127.0.0.2"} {
+		t.Run(command, func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Groups: 2, Edges: 1})
+			operator := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
+			key := strings.Repeat("ab", 32)
+			c.must(os.WriteFile(filepath.Join(operator.Dir, "authority", "ticket.key"), []byte(key+"\n"), 0o600))
+			host, err := config.LoadEdge(c.Edges[0].Dir)
+			host.Listen.Metrics = ""
+			c.must(err, host.Save(), c.Edges[0].Kill(), c.Edges[0].Start())
+			c.ready()
+			args := argv(command)
+			if args[0] == "salvage" {
+				c.eventually("the survivor has a log", func() error {
+					if s, err := c.Groups[1].ReplicaStatus(c.ctx(), 0); err != nil || s.Commit == 0 {
+						return errors.Join(err, errors.New("it has none"))
+					}
+					return nil
+				})
+				c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+				args = append(args, "--data", c.Group(1)[0].Data)
+			}
+			operator.command(args)
+			copied, err := config.LoadEdge(filepath.Join(operator.Dir, "edge-0"))
+			if err != nil || copied.Listen != host.Listen || copied.TicketKey == host.TicketKey {
+				t.Errorf("copying edge-0 to its host would give it %+v, or the old key: %v", copied.Listen, err)
+			}
+		})
+	}
+}
+
+func TestAnExpiredAdminTakesNoRunningReplicaForDead(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	operator := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
+	expired, err := c.Authority.IssueFor(time.Second, pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
+	c.must(err, config.WritePrivate(filepath.Join(operator.Dir, config.AdminFile), expired.PEM()))
+	stale := admin.NewClient(c.Config, expired)
+	c.eventually("every replica refuses it", func() error {
+		defer stale.Close()
+		if slices.ContainsFunc(stale.Status(c.ctx()).Replicas, func(r admin.Replica) bool { return r.Error == "" }) {
+			return errors.New("one does not")
+		}
+		return nil
+	})
+	operator.commandFails(argv("replace 1"), "expired")
+	operator.commandFails(append(argv("salvage 0 --out"), filepath.Join(t.TempDir(), "new")), "expired")
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -16,10 +17,13 @@ func init() {
 }
 
 // nameSource is the flags that give credentials' names in a file.
-type nameSource struct{ file, column string }
+type nameSource struct {
+	cmd          *cobra.Command
+	file, column string
+}
 
 func newNameSource(cmd *cobra.Command) *nameSource {
-	s := new(nameSource)
+	s := &nameSource{cmd: cmd}
 	cmd.Flags().StringVar(&s.file, "list", "", "a `file` of names: one on each line, or a sheet saved as CSV")
 	cmd.Flags().StringVar(&s.column, "column", "", "the `heading` of the list's column of names (default \"name\")")
 	return s
@@ -33,6 +37,10 @@ func (s *nameSource) read(args []string) (namelist.List, error) {
 	case s.file == "":
 		return namelist.List{Names: args}, nil
 	default:
-		return namelist.Read(s.file, s.column)
+		list, err := namelist.Read(s.file, s.column)
+		if err == nil && len(list.Titles) > 0 {
+			fmt.Fprintf(s.cmd.ErrOrStderr(), "harrowgate: these rows above the list's heading are taken for titles, and not for names: %q\n", list.Titles)
+		}
+		return list, err
 	}
 }

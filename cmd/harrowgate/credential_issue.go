@@ -157,7 +157,7 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 	if err != nil {
 		return err
 	}
-	grants, _, err := is.rights.grants(ctx, is.operator, list, replaced)
+	grants, _, err := is.rights.grants(is.operator, list, replaced)
 	if err == nil {
 		err = is.checkTellable(ctx)
 	}
@@ -215,7 +215,7 @@ func fileName(name string) string {
 }
 
 func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
-	grants, rotated, err := is.rights.grants(ctx, is.operator, list, nil)
+	grants, rotated, err := is.rights.grants(is.operator, list, nil)
 	if err == nil {
 		err = is.checkTellable(ctx)
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,7 +37,7 @@ type rights struct {
 func newRights(flags *pflag.FlagSet) *rights {
 	r := &rights{flags: flags, lifetime: config.Duration{Duration: pki.DefaultLifetime}}
 	flags.StringVar(&r.role, "role", "", "gateway (writes), consumer (reads) or admin")
-	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before; a new gateway needs this or --all-topics, and a new consumer reads every topic)")
+	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before; a new gateway needs this or --all-topics, and so does a new consumer once any has fewer topics)")
 	flags.BoolVar(&r.allTopics, "all-topics", false, "allow every topic, whatever the name had before")
 	flags.StringSliceVar(&r.follow, "follow", nil, "topic `prefixes` that a gateway may also read, with {name} as in --topics (default as before, or none)")
 	flags.BoolVar(&r.noFollow, "no-follow", false, "let a gateway read nothing, whatever the name had before")
@@ -74,11 +73,17 @@ func (r *rights) topicsGiven() bool { return r.allTopics || len(r.topics) > 0 }
 
 // grants decides what each name gets, and counts those that were issued before.
 // replaced is the credential that the new file overwrites, or nil.
-func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, replaced *pki.Credential) (grants []config.Grant, rotated int, err error) {
+func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credential) (grants []config.Grant, rotated int, err error) {
 	for _, heading := range list.Ignored {
 		if word := strings.ToLower(heading); !r.topicsGiven() && (strings.Contains(word, "topic") || strings.Contains(word, "prefix")) {
 			return nil, 0, fmt.Errorf("the list's column %q is not read; give --topics, or --all-topics", heading)
 		}
+	}
+	if slices.Contains(list.Names, pki.AdminName) {
+		return nil, 0, fmt.Errorf("name %q is reserved for the cluster's own use; see \"harrowgate renew\"", pki.AdminName)
+	}
+	if err := op.checkApart(list.Names, slices.Concat(r.topics, r.follow)); err != nil {
+		return nil, 0, err
 	}
 	register, err := op.cluster.Register(list.Names)
 	if err != nil {
@@ -112,8 +117,8 @@ func (r *rights) grants(ctx context.Context, op *operator, list namelist.List, r
 		// Every topic would include the other gateways' commands.
 		err = fmt.Errorf("say what gateway %s may write, since this folder has no record of its topics: give --topics, such as --topics 'meters/{name}/', or --all-topics",
 			quote(unrecorded[0]))
-	case !register.Complete:
-		err = r.checkNew(ctx, op, unrecorded)
+	default:
+		err = r.checkNoneNarrower(op, unrecorded[0])
 	}
 	return grants, rotated, err
 }
@@ -151,27 +156,25 @@ func (r *rights) grant(name string, last *config.Grant) config.Grant {
 
 func prefixesFor(name string, patterns []string) (prefixes []string) {
 	for _, pattern := range patterns {
-		prefixes = append(prefixes, strings.ReplaceAll(strings.TrimSpace(pattern), "{name}", name))
+		prefixes = append(prefixes, prefixFor(name, pattern))
 	}
 	return prefixes
 }
 
-// checkNew asks the cluster whether names that an incomplete register lacks are new.
-func (r *rights) checkNew(ctx context.Context, op *operator, names []string) error {
-	const fix = "Give --topics, or --all-topics"
-	if err := op.connect(askTimeout); err != nil {
+// checkNoneNarrower lets a name that is not on record have every topic unasked only if all of its role
+// are known to have that. Otherwise it may be a narrower one that is mistyped, or older than the register.
+func (r *rights) checkNoneNarrower(op *operator, name string) error {
+	const fix = "give --topics, or --all-topics"
+	grants, complete, err := op.cluster.Grants("")
+	if err != nil {
 		return err
 	}
-	defer op.groups.Close()
-	used, err := op.rolesInUse(ctx, names)
-	if err != nil {
-		return fmt.Errorf("this folder has no record of whether %s was issued before, with fewer topics, and the cluster cannot say (%w). %s",
-			quote(names[0]), err, fix)
+	if !complete {
+		return fmt.Errorf("say what %s %s may read, since this folder has no record of whether it was issued before, with fewer topics: %s", r.role, quote(name), fix)
 	}
-	for _, name := range names {
-		if slices.Contains(used[name], pki.Role(r.role)) {
-			return fmt.Errorf("%s is in use, and this folder has no record of its topics. %s", quote(name), fix)
-		}
+	if at := slices.IndexFunc(grants, func(g config.Grant) bool { return g.Role == pki.Role(r.role) && len(g.Topics) > 0 }); at >= 0 {
+		return fmt.Errorf("say what %s %s may read, since the name is new here, and others such as %s may read only some topics: %s",
+			r.role, quote(name), quote(grants[at].Name), fix)
 	}
 	return nil
 }

@@ -86,5 +86,5 @@ func (op *operator) isRecorded(name string, register config.Register) bool {
 }
 
 func hasRegistered(c admin.Credential) bool {
-	return c.Session != nil || len(c.Receipts) > 0 || c.LastEnded != 0
+	return c.Session != nil || len(c.Receipts) > 0 || c.LastEnded != 0 || c.MQTT
 }

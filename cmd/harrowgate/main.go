@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand())
 	}
+	guardListFlags(root)
 	return root
 }
 

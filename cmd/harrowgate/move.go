@@ -178,7 +178,11 @@ func (op *operator) remakeFolders(ctx context.Context, hosts []string, rate conf
 		status := statuses[group.Index]
 		running, _ := op.in(op.groups[group.Index]).runningSettings(status, index)
 		share := max(config.MiB, rate/leaving[config.Host(op.cluster.Replicas[place].Peer)])
-		err := op.cluster.MoveReplica(place, host, share, status.Replicas[index].Moving != "")
+		// Only the edges' settings: a replica that has yet to move reports those of its old machine.
+		err := op.cluster.Adopt(config.Running{Edges: running.Edges})
+		if err == nil {
+			err = op.cluster.MoveReplica(place, host, share, status.Replicas[index].Moving != "")
+		}
 		if err == nil {
 			_, err = op.cluster.FitReplacement(place, running.Budget(), running)
 		}

@@ -63,10 +63,14 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		survivor := cmp.Or(*data, op.cluster.DataDir(op.place(index)))
 		running, _ := op.runningSettings(status, index)
 		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
+		listeners := op.cluster.Listeners(running)
 		if op.severalGroups() {
-			return op.salvageGroup(index, survivor)
+			return op.salvageGroup(index, survivor, listeners)
 		}
 		successor, report, err := salvage.Run(op.cluster, index, survivor, *out)
+		if err == nil {
+			err = successor.Adopt(listeners)
+		}
 		if err != nil {
 			return err
 		}
@@ -89,9 +93,12 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	})
 }
 
-func (op *operator) salvageGroup(index int, survivor string) error {
+func (op *operator) salvageGroup(index int, survivor string, listeners config.Running) error {
 	group := op.client.Group.Index
 	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor)
+	if err == nil {
+		err = op.cluster.Adopt(listeners)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -72,6 +74,7 @@ type fixture struct {
 	cluster  config.Cluster
 	issue    func(pki.Role) *pki.Credential
 	client   *Client
+	log      *os.File // of all the replicas
 }
 
 // serve starts five normal replicas, of which 0 is the primary.
@@ -88,6 +91,10 @@ func serve(t *testing.T) *fixture {
 		}
 		return c
 	}}
+	if f.log, err = os.Create(filepath.Join(t.TempDir(), "log")); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = f.log.Close() })
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
 	for i := range 5 {
@@ -97,7 +104,7 @@ func serve(t *testing.T) *fixture {
 		}
 		replica, own := &scripted{status: Status{Index: i}}, f.issue(pki.RoleReplica)
 		wg.Go(func() {
-			if err := Serve(t.Context(), listener, own, replica, slog.New(slog.DiscardHandler)); err != nil {
+			if err := Serve(t.Context(), listener, own, replica, slog.New(slog.NewTextHandler(f.log, nil))); err != nil {
 				t.Error(err)
 			}
 		})
@@ -278,4 +285,19 @@ func FuzzChange(f *testing.F) {
 			t.Fatalf("not reported as invalid: %v", err)
 		}
 	})
+}
+
+func TestAChangeIsLoggedBeforeItCanBeCommitted(t *testing.T) {
+	f := serve(t)
+	f.replicas[0].edit(func(s *scripted) {
+		s.onCommit = func() error {
+			if text, err := os.ReadFile(f.log.Name()); err != nil || !strings.Contains(string(text), "operator=x") || !strings.Contains(string(text), "billing") {
+				t.Errorf("the log has %q: %v", text, err)
+			}
+			return nil
+		}
+	})
+	if _, err := f.client.Commit(t.Context(), Change{DeleteConsumer: "billing"}); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -142,7 +142,7 @@ func (c *Client) awaitPrimary(ctx context.Context, fromView uint64) (Status, err
 		if found(overview) {
 			return overview.Replicas[*overview.Primary].Status, nil
 		}
-		if err := overview.Refusal(); err != nil {
+		if err := overview.failure(ErrForbidden); err != nil {
 			return Status{}, err
 		}
 		if ctx.Err() == nil {

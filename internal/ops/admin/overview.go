@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,10 +69,13 @@ func (o Overview) with(status string) (indexes []int) {
 	return indexes
 }
 
-// Refusal returns the error of a replica that refused the operator's credential.
-func (o Overview) Refusal() error {
+// Refusal returns the error of a replica that is running, and would not answer the operator.
+func (o Overview) Refusal() error { return cmp.Or(o.failure(ErrForbidden), o.failure(errHungUp)) }
+
+// failure returns a replica's error of some kind, or nil.
+func (o Overview) failure(kind error) error {
 	for _, r := range o.Replicas {
-		if errors.Is(r.err, ErrForbidden) {
+		if errors.Is(r.err, kind) {
 			return r.err
 		}
 	}

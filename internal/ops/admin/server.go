@@ -185,13 +185,20 @@ func (s *server) commit(ctx context.Context, c call[Change]) (Changed, error) {
 	if err := c.body.Validate(); err != nil {
 		return Changed{}, err
 	}
+	logged := c.body
+	if logged.Followers != nil {
+		logged.Followers = new(*logged.Followers)
+		logged.Followers.Gateways = nil // there may be thousands, and the register has them
+	}
+	text, _ := json.Marshal(logged)
+	log := s.log.With("operator", c.by, "change", json.RawMessage(text))
+	// This comes first, since a change can be committed after its command or this replica has gone.
+	log.Info("operator asks for a change")
 	changed, err := s.backend.Commit(ctx, c.body)
 	if err == nil {
-		if f := c.body.Followers; f != nil {
-			f.Gateways = nil // there may be thousands, and the register has them
-		}
-		text, _ := json.Marshal(c.body)
-		s.log.Info("operator's change committed", "operator", c.by, "commit", changed.Commit, "change", json.RawMessage(text))
+		log.Info("operator's change committed", "commit", changed.Commit)
+	} else {
+		log.Info("operator's change is not confirmed", "error", err)
 	}
 	return changed, err
 }

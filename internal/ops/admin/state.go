@@ -10,6 +10,7 @@ type Credential struct {
 	RevokedBefore uint64    `json:"revoked_before"` // Unix nanoseconds; 0 if never revoked
 	TableFull     bool      `json:"table_full"`     // no slot is free
 	DiskFull      bool      `json:"disk_full"`
+	MQTT          bool      `json:"mqtt,omitempty"` // some MQTT session of it is remembered
 	// LastTag is the tag of its latest record that has one: 0 if there is none, and
 	// nil if that is not known.
 	LastTag       *uint64 `json:"last_tag"`

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +27,9 @@ type Answer[T any] struct {
 	Value T
 	Err   error
 }
+
+// errHungUp is the error of a node that has proved who it is, and then ended the connection.
+var errHungUp = errors.New("is running, but hung up, as it does if admin.pem has expired")
 
 // remoteError carries a node's own words and the identity of its error.
 type remoteError struct {
@@ -66,12 +71,18 @@ func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Dur
 			return value, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, encoded)
+	// In TLS 1.3 a server refuses a certificate only after the client has finished its handshake.
+	var greeted atomic.Bool
+	trace := &httptrace.ClientTrace{TLSHandshakeDone: func(_ tls.ConnectionState, err error) { greeted.Store(err == nil) }}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, "https://"+address+path, encoded)
 	if err != nil {
 		return value, err
 	}
 	response, err := n.http.Do(request)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
+		if greeted.Load() && ctx.Err() == nil {
+			return value, fmt.Errorf("%s %w: %w", address, errHungUp, failed.Err)
+		}
 		return value, failed.Err
 	}
 	defer response.Body.Close()

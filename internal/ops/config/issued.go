@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -122,8 +124,11 @@ func (c Cluster) eachRegisterLine(visit func(line []byte) error) error {
 	lines := bufio.NewReaderSize(file, 1<<20)
 	for number := 1; ; number++ {
 		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) && isWhole(line) {
+			line, err = slices.Concat(line, []byte("\n")), nil
+		}
 		if errors.Is(err, io.EOF) {
-			return nil // a line without its end was never reported as written
+			return nil
 		} else if err != nil {
 			return fmt.Errorf("%s: line %d: %w", file.Name(), number, err)
 		}
@@ -176,5 +181,20 @@ func dropUnfinishedLine(file *os.File) error {
 	if _, err := file.ReadAt(tail, start); err != nil {
 		return err
 	}
-	return file.Truncate(start + int64(bytes.LastIndexByte(tail, '\n')+1))
+	last := bytes.LastIndexByte(tail, '\n') + 1
+	if isWhole(tail[last:]) {
+		_, err := file.WriteString("\n")
+		return err
+	}
+	return file.Truncate(start + int64(last))
+}
+
+// wholeRevocation ends a line of a list of revocations. Every time from 2001 to 2286 has 19 digits.
+var wholeRevocation = regexp.MustCompile(`"\t[0-9]{19}\s*$`)
+
+// isWhole reports whether a file's last line, which has no end, is a whole grant or revocation, as
+// an editor may leave it. Any other was cut short, and so was never reported as written.
+func isWhole(line []byte) bool {
+	_, text, _ := bytes.Cut(line, []byte("\t"))
+	return wholeRevocation.Match(line) || bytes.HasPrefix(text, []byte("{")) && json.Valid(text)
 }

@@ -140,9 +140,11 @@ func (c Cluster) readRevocations(stage RevocationStage) (list []Revocation, _ er
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, err
 		}
+		if last := bytes.LastIndexByte(text, '\n') + 1; !isWhole(text[last:]) {
+			text = text[:last]
+		}
 		number := 0
-		// A line without its end was never reported as written.
-		for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+		for line := range bytes.Lines(text) {
 			number++
 			quoted, digits, _ := bytes.Cut(bytes.TrimSpace(line), []byte("\t"))
 			name, nameErr := strconv.Unquote(string(quoted))

@@ -24,8 +24,27 @@ func (r Running) Budget() (budget Size) {
 	return budget
 }
 
+// Listeners returns where the nodes listen, and no budgets. For a node that has not
+// reported, that is what its node.toml in this folder says.
+func (c Cluster) Listeners(running Running) Running {
+	listeners := Running{Replicas: map[int]ReplicaAddresses{}, Edges: map[int]EdgeAddresses{}}
+	for i := range c.Replicas {
+		var r Replica
+		_ = load(filepath.Join(c.ReplicaDir(i), NodeFile), &r) // it may have been taken to its host
+		adopt(&r.Listen, running.Replicas[i], c.replica(i).Listen)
+		listeners.Replicas[i] = r.Listen
+	}
+	for i := range c.Edges {
+		var e Edge
+		_ = load(filepath.Join(c.EdgeDir(i), NodeFile), &e)
+		adopt(&e.Listen, running.Edges[i], c.edge(i, e.TicketKey).Listen)
+		listeners.Edges[i] = e.Listen
+	}
+	return listeners
+}
+
 // Adopt brings the cluster's folder up to the hosts' settings, so that copying a
-// node.toml from it undoes nothing. A setting that a host has not changed keeps its
+// node.toml from it undoes nothing. Every command that rewrites one calls it. A setting that a host has not changed keeps its
 // value here, which may be an edit that is yet to be deployed.
 func (c *Cluster) Adopt(running Running) error {
 	key, err := c.ticketKey()

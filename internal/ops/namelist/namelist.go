@@ -3,11 +3,11 @@
 package namelist
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -27,16 +27,11 @@ const (
 // headings name the column of names unless the caller names another.
 var headings = []string{"name", "names", "credential", "credentials", "gateway", "gateways"}
 
-// A spreadsheet shows, and saves, a long serial number like 1.23457E+14.
-var rounded = regexp.MustCompile(`^[0-9][.,][0-9]+[Ee]\+[0-9]+$`)
-
-// A sheet's last row may add up the others.
-var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|count):?$`)
-
 // A List is the names in a file, in order, each once.
 type List struct {
 	Names   []string
 	Ignored []string // the headings of the other columns
+	Titles  []string // the rows above the heading
 }
 
 type row struct {
@@ -76,23 +71,19 @@ func Parse(text, column string) (List, error) {
 	if at < 0 {
 		return bare(rows)
 	}
-	if column == "" && len(heading.cells) == 1 {
-		// A device may be named like a heading, and the names above it are no titles.
-		if at := slices.IndexFunc(rows, func(r row) bool { return r.line < heading.line && looksLikeName(r) }); at >= 0 {
-			return List{}, fmt.Errorf("line %d, %q, looks like a name, but line %d, %q, like the heading; begin the list with a line \"name\"",
-				rows[at].line, rows[at].cells[0], heading.line, heading.cells[0])
-		}
+	top := slices.IndexFunc(rows, func(r row) bool { return r.line == heading.line })
+	titles := slices.DeleteFunc(rows[:top], func(r row) bool { return strings.HasPrefix(r.cells[0], "sep=") })
+	body := slices.DeleteFunc(rows[top+1:], func(r row) bool { return slices.EqualFunc(r.cells, heading.cells, strings.EqualFold) })
+	if err := cmp.Or(checkTitles(titles, heading, body, at), checkHeading(heading, body, at)); err != nil {
+		return List{}, err
 	}
-	rows = slices.DeleteFunc(rows, func(r row) bool { return r.line <= heading.line || slices.Equal(r.cells, heading.cells) })
-	names, err := collect(rows, at, len(heading.cells))
-	ignored := slices.DeleteFunc(slices.Delete(heading.cells, at, at+1), func(cell string) bool { return cell == "" })
-	return List{Names: names, Ignored: ignored}, err
-}
-
-// looksLikeName reports whether a row is one word with a letter and a digit.
-func looksLikeName(r row) bool {
-	word := r.cells[0]
-	return len(r.cells) == 1 && !strings.Contains(word, " ") && strings.ContainsFunc(word, unicode.IsDigit) && strings.ContainsFunc(word, unicode.IsLetter)
+	var list List
+	for _, r := range titles {
+		list.Titles = append(list.Titles, strings.Join(r.cells, string(separator)))
+	}
+	list.Names, err = collect(body, at, len(heading.cells))
+	list.Ignored = slices.DeleteFunc(slices.Delete(heading.cells, at, at+1), func(cell string) bool { return cell == "" })
+	return list, err
 }
 
 // findHeading returns the separator under which one of the first rows has a
@@ -190,19 +181,10 @@ func collect(rows []row, column, width int) ([]string, error) {
 		if err := pki.CheckName(name); err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
-		if rounded.MatchString(name) {
-			return nil, fmt.Errorf("line %d: %q is a number that a spreadsheet has rounded; format the column as text and save it again", r.line, name)
-		}
-		if strings.HasPrefix(name, "# ") {
-			return nil, fmt.Errorf("line %d, %q, looks like a comment and not a name; remove it", r.line, name)
-		}
-		if totals.MatchString(name) {
-			return nil, fmt.Errorf("line %d, %q, looks like a row of totals and not a name; remove it", r.line, name)
-		}
 		if first, seen := lineOf[name]; seen {
 			return nil, fmt.Errorf("line %d repeats %q from line %d; two devices cannot share a name", r.line, name, first)
 		}
 		names[i], lineOf[name] = name, r.line
 	}
-	return names, nil
+	return names, checkNames(rows, names)
 }

@@ -34,6 +34,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"quoted":            "\"Name\"\n\"gw-1\"\n\"007\"\n\"Zürich-3\"\n",
 		"empty columns":     ";gw-1;;\n;007;;\n;Zürich-3;;\n",
 		"titles":            "Fleet, spring;;\n;;\nSite;NAME ;kW\n\"A; north\";gw-1;1,5\nB;007;2\nC;Zürich-3;\n",
+		"two titles":        "Fleet of 2031\n2031-05-01\nNorth region\nname\ngw-1\n007\nZürich-3\n",
 		"separator line":    "sep=;\nsite;gateway\nA;gw-1\nB;007\nC;Zürich-3\n",
 		"two sheets joined": "name,site\ngw-1,A\nname,site\n007,B\nZürich-3,\"two\nlines\"\n",
 		"pasted":            "```csv\ngw-1\n007\nZürich-3\n```\n",
@@ -43,6 +44,12 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		if list, err := read(t, text, ""); err != nil || !slices.Equal(list.Names, []string{"gw-1", "007", "Zürich-3"}) {
 			t.Errorf("%s: got %q, %v", form, list.Names, err)
 		}
+	}
+}
+
+func TestSkippedTitlesAreReported(t *testing.T) {
+	if list, err := Parse("Fleet,spring\nname,site,kW\ngw-1,A,2\n", ""); err != nil || !slices.Equal(list.Titles, []string{"Fleet,spring"}) {
+		t.Errorf("got %+v, %v", list, err)
 	}
 }
 
@@ -58,19 +65,32 @@ func TestChosenColumn(t *testing.T) {
 
 func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                           "no names",
-		"name,kW\ngw-1,2\nTotal,2\n": "line 3, \"Total\", looks like a row of totals",
-		"gw-1\n# south 2\ngw-2\n":    "line 2, \"# south 2\", looks like a comment",
-		"name\n\n":                   "no names",
-		"gw-1\n\ngw-2\ngw-1\n":       `line 4 repeats "gw-1" from line 1`,
-		"gw-1,north\ngw-2,south\n":   "line 1 has several columns",
-		"Serial\nA100\nA101\n":       `line 1, "Serial", looks like a heading`,
-		"Fleet 2031\nA100\nA101\n":   `line 1, "Fleet 2031", looks like a heading`,
-		"name,site\ngw-1,A\n,B\n":    "line 3 has no name",
-		"name\ngw-1\ngw,2\n":         "line 3 has more columns",
-		"name\n1.23457E+14\n":        "line 2: \"1.23457E+14\" is a number that a spreadsheet has rounded",
-		"name\nZ\xfcrich\n":          "line 2: name \"Z\\xfcrich\" is not UTF-8",
-		"name\ngw-1\n\"gw-2\ngw-3\n": "line 3",
+		"":                                     "no names",
+		"name,kW\ngw-1,2\nTotal,2\n":           "line 3, \"Total\", looks like a row of totals",
+		"gw-1\n# south 2\ngw-2\n":              "line 2, \"# south 2\", looks like a comment",
+		"100234\n100235\n\nGateways\n200011\n": `line 1, "100234", looks like a name`,
+		"Pump 7\nGateways\nPump 12\n":          `line 1, "Pump 7", looks like a name`,
+		"north\nsouth\ngateway\neast\n":        `line 2, "south", looks like a name`,
+		"Meter,Site\nm-1,North\n,\nGateway,Site\ngw-3,South\n": `line 2, "m-1", looks like a name`,
+		"Gateway,Site\ngw-4,North\nName,Site\ngw-6,South\n":    `line 2, "gw-4", looks like a name`,
+		"Name,Site\ngw-4,North\nSite,Gateway\nSouth,gw-6\n":    "line 3 looks like a heading",
+		"Name,North fleet\nDate,today\nname,site\ngw-1,A\n":    "line 3 looks like a heading",
+		"serial,type\nA1,gateway\nA2,meter\nA3,valve\n":        `line 2 has "gateway", like a heading, but also "A1"`,
+		"name\ngw-1\nTotal: 2 devices\n":                       "line 3, \"Total: 2 devices\", looks like a row of totals",
+		"name\ngw-1\n(2 rows)\n":                               "line 3, \"(2 rows)\", looks like a row of totals",
+		"name\ngw-1\nExported on Monday by SAP\n":              "looks like a footer",
+		"name\ngw-1\n#N/A\n":                                   `line 3, "#N/A", looks like a comment`,
+		"name\n1E+15\n":                                        "has rounded",
+		"name\n\n":                                             "no names",
+		"gw-1\n\ngw-2\ngw-1\n":                                 `line 4 repeats "gw-1" from line 1`,
+		"gw-1,north\ngw-2,south\n":                             "line 1 has several columns",
+		"Serial\nA100\nA101\n":                                 `line 1, "Serial", looks like a heading`,
+		"Fleet 2031\nA100\nA101\n":                             `line 1, "Fleet 2031", looks like a heading`,
+		"name,site\ngw-1,A\n,B\n":                              "line 3 has no name",
+		"name\ngw-1\ngw,2\n":                                   "line 3 has more columns",
+		"name\n1.23457E+14\n":                                  "line 2: \"1.23457E+14\" is a number that a spreadsheet has rounded",
+		"name\nZ\xfcrich\n":                                    "line 2: name \"Z\\xfcrich\" is not UTF-8",
+		"name\ngw-1\n\"gw-2\ngw-3\n":                           "line 3",
 	} {
 		if list, err := read(t, text, ""); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %q, %v; want an error with %q", text, list.Names, err, want)

@@ -80,10 +80,15 @@ type Credential struct {
 	Commit        wire.Commit // the state's
 	LastTag       wire.LastTag
 	RevokedBefore uint64 // Unix nanoseconds; 0 if never revoked
+	MQTT          bool   // some MQTT session of it is remembered
 }
 
 // Inspect returns what is known of the credential called name.
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
-	return Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before}
+	c := Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before}
+	for seat := range wire.MaxMQTTClients {
+		c.MQTT = c.MQTT || b.mqtt.table.Find(seatKey(&key, seat)) != 0
+	}
+	return c
 }

@@ -70,7 +70,7 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 		c := admin.Credential{
 			Commit: uint64(found.Commit), LastEnded: uint64(found.Latest), Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
-			LastTagCommit: uint64(found.LastTag.Commit),
+			LastTagCommit: uint64(found.LastTag.Commit), MQTT: found.MQTT,
 		}
 		if !found.LastTag.Forgotten {
 			c.LastTag = &found.LastTag.Tag

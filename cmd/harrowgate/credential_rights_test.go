@@ -1,0 +1,60 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func expectOfflineRefusal(t *testing.T, line, want string) {
+	t.Helper()
+	if out, err := offline(line); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("%s: got %q, %v; want an error with %q", line, out, err, want)
+	}
+}
+
+func TestNoDevicesPrefixCoversAnothers(t *testing.T) {
+	enterNewCluster(t)
+	const issue = "credential issue --dir grid --role gateway "
+	writeText(t, "fleet", "name\nPS12/1\nPS12-1\nPS12\n")
+	expectOfflineRefusal(t, issue+"--list fleet --topics meters/{name}/ --out out", `"meters/PS12/", which covers the "meters/PS12/1/"`)
+	if _, err := os.Stat("out"); err == nil {
+		t.Error("something was written")
+	}
+	mustOffline(t, issue+"--list fleet --topics meters/{name}: --out out")
+
+	for range 2 {
+		mustOffline(t, issue+"a/1 --all-topics --follow commands/{name}/ --out a.pem")
+	}
+	expectOfflineRefusal(t, issue+"a --all-topics --follow commands/{name}/ --out b.pem", "covers")
+	expectOfflineRefusal(t, issue+"a/1/x --all-topics --follow commands/{name}/ --out b.pem", "covers")
+	mustOffline(t, issue+"gw-1 --topics m/{name} --out b.pem")
+	expectOfflineRefusal(t, issue+"gw-17 --topics m/{name} --out c.pem", "covers")
+}
+
+func TestAConsumerIsNotWidenedUnasked(t *testing.T) {
+	enterNewCluster(t)
+	const issue = "credential issue --dir grid --role consumer "
+	mustOffline(t, issue+"first --out first.pem")
+	mustOffline(t, issue+"billing --topics meters/ --out billing.pem")
+	expectOfflineRefusal(t, issue+"biling --out new.pem", "--all-topics")
+	mustOffline(t, issue+"first --out again.pem")
+	if err := os.Remove("grid/authority/issued.txt"); err != nil {
+		t.Fatal(err)
+	}
+	expectOfflineRefusal(t, issue+"billing --out new.pem", "--all-topics")
+	mustOffline(t, issue+"audit --all-topics --out new.pem")
+}
+
+func TestTheNameAdminIsNotIssued(t *testing.T) {
+	enterNewCluster(t)
+	expectOfflineRefusal(t, "credential issue admin --dir grid --role admin --out second.pem", "reserved")
+}
+
+func TestAListFlagRefusesASecondLine(t *testing.T) {
+	root := newRootCommand()
+	root.SetArgs([]string{"credential", "issue", "gw", "--follow", "commands/gw/\ncommands/all/"})
+	if err := root.Execute(); err == nil || !strings.Contains(err.Error(), "several lines") {
+		t.Error(err)
+	}
+}

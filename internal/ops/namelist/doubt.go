@@ -1,0 +1,101 @@
+package namelist
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A list's heading and titles are found by guessing. These checks refuse a list in
+// which a wrong guess would leave out a device, or make one of a row that is none.
+
+var (
+	digits = regexp.MustCompile(`[0-9]+`)
+	date   = regexp.MustCompile(`^([0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})$`)
+	// A spreadsheet shows, and saves, a long serial number like 1.23457E+14.
+	rounded = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
+	// A sheet's last row may add up the others.
+	totals = regexp.MustCompile(`(?i)^(((grand |sub-?)?totals?|sum|count)(:.*| [0-9]+( .*)?)?|\(?[0-9]+ (rows?|records?|devices?)( \w+)?\)?)$`)
+)
+
+// shape is a cell with its numbers left out, so that "Pump 7" and "Pump 12" have the same.
+func shape(cell string) string { return digits.ReplaceAllString(cell, "0") }
+
+func (r row) cell(column int) string {
+	if column < len(r.cells) {
+		return r.cells[column]
+	}
+	return ""
+}
+
+// checkTitles refuses rows above the heading that may be devices.
+func checkTitles(titles []row, heading row, body []row, column int) error {
+	shapes := map[string]bool{}
+	for _, r := range body {
+		shapes[shape(r.cell(column))] = true
+	}
+	width, tabular := len(heading.cells), 0
+	for _, r := range titles {
+		value := r.cell(column)
+		if value == "" || date.MatchString(value) {
+			continue
+		}
+		word := !strings.Contains(value, " ")
+		if len(r.cells) >= width && (word || width > 1) {
+			tabular++ // one such row may be a title, but two are a table
+		}
+		if tabular > 1 || shapes[shape(value)] || word && digits.MatchString(value) {
+			return fmt.Errorf("line %d, %q, looks like a name, but line %d, %q, like the heading; a list has one heading, above all its names",
+				r.line, value, heading.line, heading.cells[column])
+		}
+	}
+	return nil
+}
+
+// checkHeading refuses a heading that may be a device's row, and a second heading that differs from it.
+func checkHeading(heading row, body []row, column int) error {
+	for i, cell := range heading.cells {
+		if len(body) > 0 && digits.MatchString(cell) && shape(cell) == shape(body[0].cell(i)) {
+			return fmt.Errorf("line %d has %q, like a heading, but also %q, like a device; head the column of names \"name\", or give its heading with --column",
+				heading.line, heading.cells[column], cell)
+		}
+	}
+	words := slices.Concat(headings, heading.cells)
+	for _, r := range body {
+		known := 0
+		for _, cell := range r.cells {
+			if cell != "" && slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(cell, word) }) {
+				known++
+			}
+		}
+		if known > 1 || strings.EqualFold(r.cell(column), heading.cells[column]) {
+			return fmt.Errorf("line %d looks like a heading, and so does line %d; a list has one heading, above all its names", r.line, heading.line)
+		}
+	}
+	return nil
+}
+
+// checkNames refuses what a sheet or an export holds beside its names.
+func checkNames(rows []row, names []string) error {
+	allMarked := !slices.ContainsFunc(names, func(name string) bool { return name[0] != '#' })
+	last := len(names) - 1
+	othersAreWords := last > 0 && !slices.ContainsFunc(names[:last], func(name string) bool { return strings.Contains(name, " ") })
+	for i, name := range names {
+		var what string
+		switch {
+		case rounded.MatchString(name):
+			return fmt.Errorf("line %d: %q is a number that a spreadsheet has rounded; format the column as text and save it again", rows[i].line, name)
+		case strings.HasPrefix(name, "# ") || name[0] == '#' && !allMarked:
+			what = "a comment or a spreadsheet's error"
+		case totals.MatchString(name):
+			what = "a row of totals"
+		case i == last && othersAreWords && strings.Count(name, " ") > 2:
+			what = "a footer"
+		default:
+			continue
+		}
+		return fmt.Errorf("line %d, %q, looks like %s and not a name; remove it", rows[i].line, name, what)
+	}
+	return nil
+}
