@@ -212,7 +212,7 @@ Next, in another terminal:
   harrowgate status --dir %[1]s
   echo 'open valve 7' | harrowgate publish valves/7 --dir %[1]s
   harrowgate consume valves/ --dir %[1]s
-  harrowgate credential issue billing --dir %[1]s --role consumer --out billing.pem
+  harrowgate credential issue billing --dir %[1]s --role consumer --all-topics --out billing.pem
   curl -sS --cert billing.pem --cacert billing.pem '%[2]s/v1/records?prefix=valves/'
 `, shellWords(f.dir), ready.HTTP[0])
 	_, err := io.WriteString(w, text.String())
