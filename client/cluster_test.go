@@ -22,7 +22,7 @@ func issue(t testing.TB, authority *pki.Authority, name string, role pki.Role) *
 	return cred
 }
 
-// A deafTransport drops answers on demand.
+// A deafTransport drops the answers to writes on demand.
 type deafTransport struct {
 	TLSTransport
 	deaf    atomic.Bool
@@ -40,7 +40,7 @@ func (d *deafTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn
 
 func (r deafReceiver) Frame(frame []byte) {
 	var a wire.Answer
-	if f := wire.Frame(frame); !r.deaf.Load() || f.Type() != wire.TypeAnswer || a.Decode(f.Body()) != nil {
+	if f := wire.Frame(frame); !r.deaf.Load() || f.Type() != wire.TypeAnswer || a.Decode(f.Body()) != nil || len(a.Replies) == 0 {
 		r.Receiver.Frame(frame)
 	} else if a.Next == 17 && len(r.applied) == 0 {
 		r.applied <- struct{}{}
@@ -90,14 +90,8 @@ func TestOnRealProcesses(t *testing.T) {
 		ctx := localtest.Context(t)
 		transport := &deafTransport{applied: make(chan struct{}, 4)}
 		transport.Config = issue(t, cluster.Authority, "gw", pki.RoleGateway).TLSConfig()
-		// An earlier run leaves a commit number, so the writes ride on the registration.
-		cfg := Config{Edges: edges, Transport: transport, Outbox: new(MemoryOutbox)}
-		earlier, err := Dial(ctx, cfg)
-		check(t, err)
-		_, err = earlier.Register(ctx)
-		check(t, errors.Join(err, earlier.Close(ctx)))
 		transport.deaf.Store(true)
-		c, err := Dial(ctx, cfg)
+		c, err := Dial(ctx, Config{Edges: edges, Transport: transport, Outbox: new(MemoryOutbox)})
 		check(t, err)
 		defer c.Kill()
 		j := new(journal)

@@ -1,17 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -34,10 +31,10 @@ type fake struct {
 
 type faults struct {
 	down                   map[string]bool // edges that refuse connections
-	loseAnswers            bool
-	followed, loseFollowed int // answers sent unasked, and which of them to lose
-	blockSends             bool
-	refusal                *wire.Error // sent in place of a greeting
+	loseAnswers            bool            // but for those to submits without writes
+	followed, loseFollowed int             // answers sent unasked, and which of them to lose
+	blockSends             bool            // likewise
+	refusal                *wire.Error     // sent in place of a greeting
 }
 
 func newFake(t *testing.T, limits func(*broker.Limits)) *fake {
@@ -54,19 +51,8 @@ func (f *fake) set(to faults) { f.with(func() { f.faults = to }) }
 
 func (f *fake) endSession() { f.with(func() { f.cluster.EndSession(time.Since(f.born), "gw") }) }
 
-// seen is an outbox's content once its client has seen a commit number, so
-// that its first writes ride on the registration.
-func (f *fake) seen() Snapshot {
-	return Snapshot{State: (&saved{session: gateway.State{Cluster: f.cluster.ID, Commit: 1}}).encode()}
-}
-
-// client lends an outbox to a client that has none, only to start it from seen.
 func (f *fake) client(cfg Config) *Client {
 	f.t.Helper()
-	lent := cfg.Outbox == nil
-	if lent {
-		cfg.Outbox, cfg.MaxQueued = &MemoryOutbox{content: f.seen()}, cmp.Or(cfg.MaxQueued, defaultMaxQueued)
-	}
 	if cfg.Transport = f; cfg.Edges == nil {
 		cfg.Edges = []string{"edge"}
 	}
@@ -76,12 +62,6 @@ func (f *fake) client(cfg Config) *Client {
 	}
 	f.t.Cleanup(c.Kill)
 	time.Sleep(2 * fakeTrip)
-	if lent {
-		synctest.Wait()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.outbox = nil
-	}
 	return c
 }
 
@@ -122,19 +102,21 @@ type fakeConn struct {
 }
 
 func (c *fakeConn) Send(frame []byte) error {
+	var submit wire.Submit
+	isSubmit := wire.Frame(frame).Type() == wire.TypeSubmit && submit.Decode(wire.Frame(frame).Body()) == nil
+	spared := isSubmit && len(submit.Writes) == 0
 	c.mu.Lock()
-	if c.blockSends {
+	if c.blockSends && !spared {
 		c.mu.Unlock()
 		<-c.closed
 		return errors.New("closed")
 	}
 	defer c.mu.Unlock()
-	var submit wire.Submit
-	if f := wire.Frame(frame); f.Type() == wire.TypeSubmit && submit.Decode(f.Body()) == nil {
+	if isSubmit {
 		c.submits = append(c.submits, len(submit.Writes))
 	}
 	answer := c.cluster.Handle(time.Since(c.born), "gw", frame)
-	if answers := c.follow(frame, answer); len(answers) > 0 && !c.loseAnswers {
+	if answers := c.follow(frame, answer); len(answers) > 0 && (spared || !c.loseAnswers) {
 		time.AfterFunc(fakeTrip, func() {
 			for _, answer := range answers {
 				c.receiver.Frame(answer)

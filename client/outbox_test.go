@@ -60,7 +60,6 @@ func (o *slowOutbox) Commit(c Change) error {
 func TestNothingIsSentBeforeItIsSavedAndWritesShareCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, outbox := newFake(t, nil), new(slowOutbox)
-		outbox.content = f.seen()
 		c := f.client(Config{Outbox: outbox})
 		new(journal).publish(t, c, names(100)...)
 		time.Sleep(time.Second - time.Millisecond)
@@ -77,10 +76,26 @@ func TestNothingIsSentBeforeItIsSavedAndWritesShareCommits(t *testing.T) {
 	})
 }
 
+func TestWritesAreSentWhileASlowOutboxIsKeptBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, j := newFake(t, nil), new(journal)
+		c := f.client(Config{Outbox: new(slowOutbox)})
+		for _, payload := range names(100) {
+			j.publish(t, c, payload)
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.with(func() {
+			if len(f.cluster.Records()) == 0 {
+				t.Error("nothing was stored in ten seconds")
+			}
+		})
+	})
+}
+
 func TestFailedCommitStopsTheClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, full := newFake(t, nil), errors.New("no space left")
-		c := f.client(Config{Outbox: &slowOutbox{MemoryOutbox: MemoryOutbox{content: f.seen()}, err: full}})
+		c := f.client(Config{Outbox: &slowOutbox{err: full}})
 		_, err := c.Publish(t.Context(), "t", []byte("1"))
 		wantError(t, err, MayHaveRun, full)
 		if err := c.Close(t.Context()); !errors.Is(err, full) {

@@ -105,16 +105,15 @@ type Core struct {
 	dirty    bool       // state differs from the last save in a way that matters
 
 	forecast forecast
-	newcomer newcomer
+	standing standing
 	format   wire.Format // as in the last greeting
 	vouched  bool        // the last visit was granted, and ended before it could write
 
-	commitAt  time.Duration // when state.Commit was last known to be recent
-	emptyDue  int           // registrations still to be made without writes
-	hold      bool          // Register wants a session, even with nothing to write
-	owesGrant bool          // Register has yet to be given its session, so pressure does not end the hold
-	leaving   bool          // Leave was called
-	goodbye   request       // the close that Leave waits to have confirmed
+	emptyDue  int     // registrations still to be made without writes
+	hold      bool    // Register wants a session, even with nothing to write
+	owesGrant bool    // Register has yet to be given its session, so pressure does not end the hold
+	leaving   bool    // Leave was called
+	goodbye   request // the close that Leave waits to have confirmed
 	granted   wire.SessionID
 	open      wire.SessionID // a session that may still hold off the credential's next client, or 0
 }
@@ -139,9 +138,6 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	}
 	c.visit.spoiled = saved.Session != 0 // its close may be on the way, if damage undid the last save
 	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
-	if saved.Commit == 0 {
-		c.emptyDue = 1 // a greeting may come from an edge that lags
-	}
 	for _, w := range writes {
 		c.Add(w)
 	}
@@ -228,15 +224,8 @@ func (c *Core) Leave() { c.leaving, c.hold = true, false }
 // Left reports that nothing is pending and the cluster has confirmed the close.
 func (c *Core) Left() bool { return c.Pending() == 0 && !c.state.active() && c.open == 0 }
 
-// State returns what Effects.Save asks the host to store. It has no commit
-// number while any empty registration is due, so that a reboot does not skip it.
-func (c *Core) State() State {
-	s := c.state
-	if c.emptyDue > 0 {
-		s.Commit = 0
-	}
-	return s
-}
+// State returns what Effects.Save asks the host to store.
+func (c *Core) State() State { return c.state }
 
 // Stats returns the core's counters.
 func (c *Core) Stats() Stats { return c.stats }
@@ -255,6 +244,7 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 		return effects
 	}
 	start := len(buf)
+	c.standing.begin(now)
 	c.tend(now)
 	path, moved, ok := c.route.Pick()
 	c.path = path
@@ -263,10 +253,10 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 			c.repeat(now)
 		}
 		buf = c.endTurn(now, buf)
-		c.beginTurn()
+		c.beginTurn(now)
+		c.confirmSession(now)
 		buf = c.transmit(now, buf)
 		buf = c.askClock(now, buf)
-		buf = c.askCommit(now, buf)
 		buf = c.keepAlive(now, buf)
 		buf = c.sayGoodbye(now, buf)
 	}
@@ -283,7 +273,7 @@ func (c *Core) Deadline() time.Duration {
 	if !c.route.HasPath() {
 		return min(c.route.Deadline(), c.expireAt())
 	}
-	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt(), c.expireAt(), c.askAgainAt(), c.newcomer.dueAt())
+	return min(c.route.Deadline(), c.resendAt(), c.idleAt(), c.goodbyeAt(), c.expireAt(), c.askAgainAt())
 }
 
 // jitter returns a random duration below d.

@@ -65,6 +65,7 @@ func TestReceiptTellsWhichWritesRan(t *testing.T) {
 			d.core.Register()
 			d.step()
 			w.run(time.Second)
+			d.giveStanding()
 		}
 		d.add("t", "ran")
 		d.add(standin.DeniedPrefix+"t", "refused")
@@ -304,6 +305,7 @@ func TestCopiedOutboxGetsUnknownAndMovesToANewSession(t *testing.T) {
 	w.wantStored("1")
 
 	// Both idle sessions were closed. Start one, copy it, and let the copies differ.
+	d.giveStanding()
 	d.unheard("2")
 	twin.saved, twin.stored = d.saved, nil
 	twin.add("t", "not 2")

@@ -161,11 +161,13 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 	}
 	if g.Cluster != c.state.Cluster {
 		c.changeCluster(g.Cluster)
-		c.clock, c.newcomer = clock{}, newcomer{}
+		c.clock = clock{}
 		c.route.DropTicket()
 	}
-	c.sawCommit(now, g.Commit)
-	c.welcome(now)
+	c.sawCommit(g.Commit)
+	if !c.path.Datagram {
+		c.standing = standing{} // the cluster may have been restored since the last connection
+	}
 }
 
 func (c *Core) setLease(lease time.Duration) {
@@ -174,8 +176,4 @@ func (c *Core) setLease(lease time.Duration) {
 	}
 }
 
-func (c *Core) sawCommit(now time.Duration, commit wire.Commit) {
-	if commit > 0 {
-		c.state.Commit, c.commitAt = max(c.state.Commit, commit), now
-	}
-}
+func (c *Core) sawCommit(commit wire.Commit) { c.state.Commit = max(c.state.Commit, commit) }

@@ -81,8 +81,9 @@ func TestAWindowIsNotRepeatedWhileItIsHeldAsLongAsTheLast(t *testing.T) {
 	f.run(2 * time.Minute)
 	submits, made := f.submits, f.made
 	f.run(5 * time.Minute)
-	if each := float64(f.submits-submits) / float64(f.made-made); each > 1.3 {
-		t.Errorf("each write took %.1f datagrams", each)
+	const requests = 2 // for a write that follows a pause
+	if each := float64(f.submits-submits) / float64(requests*(f.made-made)); each > 1.3 {
+		t.Errorf("each request took %.1f datagrams", each)
 	}
 	f.measure(0)
 }

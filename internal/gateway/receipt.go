@@ -14,7 +14,7 @@ func (c *Core) ended(m *wire.Answer) {
 	if !yielded && (a.Session != 0 || m.Known && m.Receipt.Through > 0) {
 		c.stats.SessionsLost++
 	}
-	if !m.Known && a.Session == 0 {
+	if !m.Known && a.Session == 0 && a.Numbered > 0 {
 		c.emptyDue = emptyRegistrations
 	}
 	if !m.Known || !c.agrees(&m.Receipt) {
@@ -46,6 +46,12 @@ func (c *Core) ended(m *wire.Answer) {
 	}
 	// Where writes wait longer than a lease, each session that is opened without any would end like this one.
 	unused := a.Session != 0 && r.Through == 0 && a.Numbered > 0 && c.visit.bare.sends > 0
+	switch {
+	case unused:
+		c.standing = standing{commit: wire.Commit(a.Session), life: unusedStandingLife}
+	case a.Session == 0:
+		c.standing = standing{} // the registration was outdated, perhaps by another program's
+	}
 	c.finishAnswered()
 	c.endAttempt()
 	c.vouched = c.vouched || unused
@@ -78,6 +84,7 @@ func (c *Core) giveUp() {
 	}
 	c.finishAnswered()
 	c.endAttempt()
+	c.standing = standing{}
 }
 
 // changeCluster forgets everything that another cluster said. A cluster that
@@ -87,7 +94,7 @@ func (c *Core) changeCluster(id [16]byte) {
 	if c.state.active() {
 		c.giveUp()
 	}
-	c.state, c.open, c.emptyDue = State{Cluster: id}, 0, max(c.emptyDue, 1)
+	c.state, c.open = State{Cluster: id}, 0
 	c.forecast, c.vouched = forecast{stay: Never}, false
 }
 

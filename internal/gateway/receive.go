@@ -62,8 +62,7 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		var p wire.Pong
 		if err = p.Decode(f.Body()); err == nil && trusted {
 			c.route.Heard(now, from, route.Pong, time.Duration(p.Token))
-			c.sawCommit(now, p.Commit)
-			c.takeCommit(now, &p)
+			c.sawCommit(p.Commit)
 			c.readClock(now, &p)
 		}
 	case wire.TypeHeld:
@@ -85,7 +84,7 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 }
 
 func (c *Core) answered(now time.Duration, m *wire.Answer) {
-	c.sawCommit(now, m.Commit)
+	c.sawCommit(m.Commit)
 	if m.Result == wire.Closed && m.Session == c.open {
 		c.open = 0
 	}
@@ -113,7 +112,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 	case wire.Invalid:
 		// The log has never reached the since, which is therefore of a history that was lost.
 		c.giveUp()
-		c.state.Commit, c.emptyDue = m.Commit, max(c.emptyDue, 1)
+		c.state.Commit = m.Commit
 	default:
 		c.pause(now, m)
 	}
@@ -137,7 +136,12 @@ func (c *Core) live(now time.Duration, m *wire.Answer) {
 			v.retry(now)
 		}
 	}
+	if v.confirming && c.lostRequests(m) {
+		c.giveUp()
+		return
+	}
 	c.forecast.hear(m)
+	c.standing, v.confirming = standingFrom(m), false
 	v.activeAt, v.trustUntil = now, now+c.lease
 	if m.Pressure && !v.pressure {
 		v.turnStart, v.turnLast = now, a.Done+turnWrites
@@ -182,13 +186,17 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	switch {
 	case busy:
 		c.pause(now, m)
-	case gap && m.Next <= a.Done && m.Commit >= c.state.Commit:
-		// The newest word is that the session awaits a request which has been answered. So the
-		// cluster has started from old copies of its disks, and no repeat will ever fill the gap.
+	case gap && c.lostRequests(m):
 		c.giveUp()
 	case gap:
 		c.fillGap(now)
 	}
+}
+
+// lostRequests reports that the newest word is that the session awaits a request which has been
+// answered. So the cluster has started from old copies of its disks, and no repeat will fill the gap.
+func (c *Core) lostRequests(m *wire.Answer) bool {
+	return m.Next <= c.state.Done && m.Commit >= c.state.Commit
 }
 
 // outcomeOf returns the outcome that a final reply gives.

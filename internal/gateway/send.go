@@ -15,9 +15,9 @@ const (
 	submitOverhead = wire.HeaderSize + 58
 )
 
-// awaiting reports whether a write or a registration is unanswered.
+// awaiting reports whether a write, a registration or a session's confirmation is unanswered.
 func (c *Core) awaiting() bool {
-	return c.state.Numbered > 0 || c.state.active() && c.state.Session == 0
+	return c.state.Numbered > 0 || c.state.active() && c.state.Session == 0 || c.visit.confirming
 }
 
 // resendAt returns when to repeat what is unanswered. The oldest numbered
@@ -66,7 +66,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	if from < a.Numbered {
 		return c.sendWrites(now, buf, from)
 	}
-	if a.Session == 0 && (repeat || !asked) {
+	if (a.Session == 0 || v.confirming) && (repeat || !asked) {
 		v.retrying = false
 		v.bare.sent(now)
 		return c.submit(now, buf, 0, 0)
@@ -76,7 +76,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 
 func (c *Core) number(now time.Duration) {
 	v, a := &c.visit, &c.state.Attempt
-	for a.Numbered < min(int(a.Window), c.queue.len()) && v.bytes < maxBytesInFlight && !c.turnOver(now) {
+	for a.Numbered < min(int(a.Window), c.queue.len()) && v.bytes < maxBytesInFlight && !c.turnOver(now) && !v.confirming {
 		if !c.fixDeadline(now, &c.queue.at(a.Numbered).Write) {
 			break
 		}

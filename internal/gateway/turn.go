@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -13,10 +12,8 @@ const (
 	// them or after turnTime, whichever comes first.
 	turnWrites = 64
 	turnTime   = 250 * time.Millisecond
-	// maxSinceAge is how old a commit number may be for writes to ride on it.
-	// If the cluster has forgotten that far back, their outcome is unknown.
-	maxSinceAge = 2 * route.IdlePing
-	// emptyRegistrations are made without writes after such a lapse.
+	// emptyRegistrations are made without writes once the cluster has forgotten as far back
+	// as a since on which writes rode.
 	emptyRegistrations = 64
 	// idleShare divides the lease into the idle time after which a session is
 	// closed, or kept alive if it is being held.
@@ -31,7 +28,8 @@ type visit struct {
 	trustUntil time.Duration
 	spoiled    bool          // someone else may have used this session's numbers, or closed it
 	activeAt   time.Duration // the last answer or keep-alive
-	bare       request       // the registration without writes
+	bare       request       // the registration without writes, or the keep-alive of confirming
+	confirming bool          // see confirmSession
 	bytes      int           // of the numbered writes
 
 	asksTag bool // it began after the latest AskTag, so its answer is recent enough for that
@@ -54,7 +52,7 @@ type visit struct {
 func (v *visit) retry(at time.Duration) { v.retrying, v.retryAt, v.paused = true, at, false }
 
 // beginTurn draws a nonce if there is work and no session.
-func (c *Core) beginTurn() {
+func (c *Core) beginTurn(now time.Duration) {
 	if c.state.active() || c.queue.len() == 0 && !c.hold && !c.askingTag {
 		return
 	}
@@ -66,10 +64,10 @@ func (c *Core) beginTurn() {
 	c.state.Attempt, c.visit, c.dirty = a, visit{tenure: c.chooseTenure(), asksTag: c.askingTag}, true
 	if c.emptyDue > 0 && !c.vouched {
 		c.emptyDue--
-	} else if a.Since > 0 {
-		c.visit.trustUntil = c.commitAt + c.forecast.sinceAge()
+	} else if c.standing.holds(now) {
+		c.state.Since, c.visit.trustUntil = c.standing.commit, c.standing.until
 	}
-	c.vouched, c.newcomer = false, newcomer{}
+	c.vouched = false
 }
 
 // turnOver reports that the session must take no more writes.
@@ -83,7 +81,7 @@ func (c *Core) turnOver(now time.Duration) bool {
 // One that has yielded needs no close: the next registration names it as finished.
 func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 	a := &c.state.Attempt
-	if a.Session == 0 || a.Numbered > 0 {
+	if a.Session == 0 || a.Numbered > 0 || c.visit.confirming && c.queue.len() > 0 {
 		return buf
 	}
 	stay := !c.turnOver(now)
@@ -120,7 +118,7 @@ func (c *Core) endAttempt() {
 }
 
 func (c *Core) idleAt() time.Duration {
-	if c.state.Session == 0 || c.state.Numbered > 0 || c.state.Yielded {
+	if c.state.Session == 0 || c.awaiting() || c.state.Yielded {
 		return Never
 	}
 	return c.visit.activeAt + c.lease/idleShare

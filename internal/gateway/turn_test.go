@@ -51,8 +51,12 @@ func TestIdleSessionIsClosedAndAHeldOneKeptAlive(t *testing.T) {
 		t.Errorf("the idle client sent %d keep-alives", n)
 	}
 	idle.write("2")
-	w.run(idle.rttMax)
+	held.write("3")
+	w.run(2 * idle.rttMax)
 	idle.wantOutcomes(Acknowledged, Acknowledged)
+	if held.wantOutcomes(Acknowledged); held.outcomes[0].Session != held.core.LastSession() || held.core.Stats().Registrations != 1 {
+		t.Errorf("the held session did not take the write: %+v", held.core.Stats())
+	}
 }
 
 func TestLeaveRepeatsItsCloseUntilConfirmed(t *testing.T) {

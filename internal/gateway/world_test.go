@@ -141,7 +141,7 @@ type device struct {
 	outcomes []Finished
 }
 
-// device returns a device that has seen a commit number, so its first writes ride.
+// device returns a device that has been in touch with the cluster before.
 func (w *world) device(name string, rtt time.Duration) *device {
 	d := &device{world: w, name: name, window: wire.MaxWindow, rttMin: rtt, rttMax: rtt}
 	d.saved = (&State{Cluster: w.cluster.ID, Commit: 1}).Append(nil)
@@ -149,11 +149,18 @@ func (w *world) device(name string, rtt time.Duration) *device {
 	return d
 }
 
-// connected returns a device that has been greeted.
+// connected returns a device that has been greeted, and whose first writes ride.
 func (w *world) connected(name string) *device {
 	d := w.device(name, 20*time.Millisecond)
 	w.run(100 * time.Millisecond)
+	d.giveStanding()
 	return d
+}
+
+// giveStanding makes it as if the device's last session had been answered just now.
+func (d *device) giveStanding() {
+	_, commit := d.cluster.Broker.Applied()
+	d.core.standing = standing{commit: commit, until: d.now + standingLife}
 }
 
 // reboot keeps only what was saved.

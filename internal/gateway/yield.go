@@ -6,33 +6,19 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const (
-	// slowTrip is a round trip beyond which a lease pays: with one, a write need
-	// not wait for the answer to the write before it.
-	slowTrip = time.Second
-	// roomySinceAge takes the place of maxSinceAge while the cluster says that it
-	// is far from forgetting any credential.
-	roomySinceAge = 6 * time.Hour
-)
+// slowTrip is a round trip beyond which a lease pays: with one, a write need
+// not wait for the answer to the write before it.
+const slowTrip = time.Second
 
 // A forecast is what the cluster last said of how long it keeps things.
 type forecast struct {
-	stay  time.Duration // of an idle session that has yielded; Never until it is heard
-	roomy bool
+	stay time.Duration // of an idle session that has yielded; Never until it is heard
 }
 
 func (f *forecast) hear(m *wire.Answer) {
-	f.roomy = m.Roomy
 	if m.Yielded || m.Ended {
 		f.stay = time.Duration(m.Stay) * time.Millisecond
 	}
-}
-
-func (f *forecast) sinceAge() time.Duration {
-	if f.roomy {
-		return roomySinceAge
-	}
-	return maxSinceAge
 }
 
 // chooseTenure returns what a new registration asks for.

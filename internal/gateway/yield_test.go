@@ -173,21 +173,6 @@ func TestRegisterTradesAYieldedSessionForALease(t *testing.T) {
 	}
 }
 
-func TestAnOldSinceCarriesWritesOnlyWhileTheClusterIsRoomy(t *testing.T) {
-	for receipts, frames := range map[int]int{1000: 1, 1: 2} {
-		w := newWorld(t, 1, func(l *broker.Limits) { l.Sessions, l.Receipts = 1, receipts })
-		w.connected("other").write("fills the one receipt")
-		w.run(time.Minute)
-		d := w.withTicket("gw")
-		d.timed("1")
-		w.run(5 * time.Minute)
-		d.sent = nil
-		if d.timed("2"); len(d.sent) != frames {
-			t.Errorf("with %d receipts it sent %d frames, want %d", receipts, len(d.sent), frames)
-		}
-	}
-}
-
 func TestAFirstBacklogGoesWithARegistrationOfItsOwn(t *testing.T) {
 	for writes, registrations := range map[int]int{1: 1, 9: 2} {
 		w := newWorld(t, 1, nil)

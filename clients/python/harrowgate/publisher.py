@@ -14,7 +14,10 @@ from .wire import Result, Tenure
 
 TURN_WRITES = 64
 TURN_SECONDS = 0.25
-FRESH_SECONDS = 60.0
+# For 5 s after an answer no other program can take the credential over. The next write needs some of that.
+STANDING_SECONDS = 4.0
+UNUSED_STANDING_SECONDS = 0.25  # A session that has run nothing holds no other program off.
+WARY_SECONDS = 60.0  # No write rides for so long after the cluster has forgotten a since on which some did.
 SLOW_TRIP_SECONDS = 1.0
 
 _RELEASED = wire.Write(0, b"")
@@ -52,6 +55,7 @@ class _Session:
     sent: int = 0  # How many of in_flight have gone out since the last repeat.
     yielded: bool = False  # It has no lease, and needs no close.
     used_at: float | None = None  # When its last submit was sent.
+    confirming: bool = False  # Its writes wait for the answer to a submit without any.
     pressure: bool = False
     turn_ends_at: float = math.inf
     last_request: float = math.inf
@@ -74,9 +78,12 @@ class Publisher:
         self._cluster = b""
         self._lease = 0.0
         self._seen = 0
-        self._seen_at = -math.inf
+        # The commit number at which this client was last known to have its credential's latest session,
+        # and until when writes may rely on that. Later, the cluster might be unable to say that a write
+        # had never run: other programs may have used up the receipts, or it may have been restored.
+        self._standing = 0
+        self._standing_until = -math.inf
         self._unknown_at = -math.inf
-        self._first = True  # No registration has been made with this cluster, and a greeting may lag.
         self._vouched = False  # The last session was granted, and yielded before it could write.
         self._stay = math.inf  # How long an idle session that has yielded will last.
         self._finished = wire.NO_NONCE
@@ -123,21 +130,17 @@ class Publisher:
     def connected(self, greeting: wire.Greeting, round_trip: float, now: float) -> None:
         if greeting.cluster != self._cluster:
             self._abandon("the edge now serves another cluster")
-            self._cluster, self._seen, self._first = greeting.cluster, 0, True
+            self._cluster, self._seen = greeting.cluster, 0
             self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
             self._clock = ClusterClock()
         self._lease = greeting.lease / 1000
         self.round_trip = RoundTrip(round_trip)
-        self.saw(greeting.commit, now)
+        self._seen, self._standing_until = max(self._seen, greeting.commit), -math.inf
         if not self._holding:
             self._repeat(now)
 
-    def saw(self, commit: int, now: float) -> None:
-        if commit:
-            self._seen, self._seen_at = max(self._seen, commit), now
-
     def ponged(self, pong: wire.Pong, now: float) -> None:
-        self.saw(pong.commit, now)
+        self._seen = max(self._seen, pong.commit)
         self._clock.read(pong.clock, now)
 
     def asks_clock(self, now: float) -> bool:
@@ -196,13 +199,14 @@ class Publisher:
             if not session.yielded:
                 frames.append(wire.close(session.number, quiet=True))
         if (self.waiting or self.asking_tag) and not self._session:
+            ride = now < self._standing_until and (self._vouched or now - self._unknown_at > WARY_SECONDS)
+            # With a higher since, the writes could wait behind another program while it uses up the receipts.
+            since = self._standing if ride else self._seen
             registration = wire.Registration(
-                secrets.token_bytes(16), self._seen, self._window, self._finished, self._tenure()
+                secrets.token_bytes(16), since, self._window, self._finished, self._tenure()
             )
-            fresh = now - self._seen_at < FRESH_SECONDS < now - self._unknown_at
-            ride = self._vouched or (fresh and not self._first)
             self._session = _Session(registration, ride, answered_at=now, asks_tag=self.asking_tag)
-            self._first = self._vouched = False
+            self._vouched = False
         request = self._submit(self._session, now) if self._session else self._goodbye()
         if request and not self.awaits_answer():
             self._repeat_at = now + self.round_trip.timeout()
@@ -219,7 +223,7 @@ class Publisher:
         return now - session.used_at >= self._stay * (0.9 if session.in_flight else 0.5)
 
     def _should_close(self, session: _Session, now: float) -> bool:
-        if session.in_flight or not session.number:
+        if session.in_flight or not session.number or (session.confirming and self.waiting):
             return False
         if self.waiting or self.asking_tag:
             return not self._may_number(session, now)
@@ -229,7 +233,7 @@ class Publisher:
 
     def _may_number(self, session: _Session, now: float) -> bool:
         return (
-            (session.number != 0 or session.writes_may_ride)
+            (session.number != 0 or (session.writes_may_ride and now < self._standing_until))
             and not self.asking_tag
             and len(session.in_flight) < self._window
             and not self._may_have_yielded(session, now)
@@ -238,7 +242,9 @@ class Publisher:
         )
 
     def _submit(self, session: _Session, now: float) -> list[bytes]:
-        while self.waiting and self._may_number(session, now):
+        if session.number and self.waiting and not session.in_flight and now >= self._standing_until:
+            session.confirming = True
+        while self.waiting and not session.confirming and self._may_number(session, now):
             if (entry := self.waiting[0]).due < math.inf:
                 if (deadline := self._clock.at(entry.due, now)) is None:
                     break
@@ -249,7 +255,7 @@ class Publisher:
             wire.marked(entry.write, entry.tag, entry.deadline)
             for entry in list(session.in_flight)[session.sent :]
         ]
-        if not unsent and (session.number or self.awaits_answer()):
+        if not unsent and ((session.number and not session.confirming) or self.awaits_answer()):
             return []
         first = session.done + session.sent + 1
         session.sent, session.used_at = len(session.in_flight), now
@@ -280,8 +286,7 @@ class Publisher:
             self._hold(now + max(answer.retry_after / 1000, self._backoff.next()) * random.uniform(1, 1.5))
 
     def answered(self, answer: wire.Answer, now: float) -> None:
-        self.saw(answer.commit, now)
-        self._seen = max(self._seen, answer.session)
+        self._seen = max(self._seen, answer.commit, answer.session)
         session = self._session
         if session is None:
             if answer.result is Result.CLOSED and answer.session == self._unconfirmed_close:
@@ -300,12 +305,17 @@ class Publisher:
                 self._fill_gap()
             elif answer.result is Result.INVALID:  # The log has never reached the since.
                 self._abandon(_LOST_HISTORY)
-                self._seen, self._unknown_at = answer.commit, now
+                self._seen = answer.commit
             elif answer.result is Result.RETRY_LATER:
                 self._wait(answer, now)
 
     def _take_replies(self, session: _Session, answer: wire.Answer, now: float) -> None:
-        granted = not session.number
+        if session.confirming and self._lost_requests(session, answer):
+            self._forget()
+            return
+        granted, session.confirming = not session.number or session.confirming, False
+        life = STANDING_SECONDS if session.done or answer.replies else UNUSED_STANDING_SECONDS
+        self._standing, self._standing_until = max(answer.commit, answer.session), now + life
         session.number, session.answered_at, session.pressure = answer.session, now, answer.pressure
         session.yielded = answer.yielded or answer.ended
         if session.yielded:
@@ -333,10 +343,14 @@ class Publisher:
                 self._repeat_at = now + self.round_trip.timeout()
         if Result.RETRY_LATER in not_final:
             self._wait(answer, now)
-        elif Result.GAP in not_final and 0 < answer.next <= session.done and answer.commit >= self._seen:
-            self._abandon(_LOST_HISTORY)  # It awaits a request that has been answered, so no repeat helps.
+        elif Result.GAP in not_final and self._lost_requests(session, answer):
+            self._abandon(_LOST_HISTORY)
         elif Result.GAP in not_final:
             self._fill_gap()
+
+    def _lost_requests(self, session: _Session, answer: wire.Answer) -> bool:
+        """Tell whether the session awaits a request that has been answered, so that no repeat helps."""
+        return 0 < answer.next <= session.done and answer.commit >= self._seen
 
     def _fill_gap(self) -> None:
         if not self._holding:
@@ -379,12 +393,15 @@ class Publisher:
     def _end(
         self, session: _Session, receipt: wire.Receipt | None, kept: dict[int, Outcome], now: float
     ) -> None:
-        if receipt is None:
+        if receipt is None or not (session.number or receipt.through):
+            self._standing_until = -math.inf  # Another program may have the credential.
+        if receipt is None and session.in_flight:
             self._unknown_at = now
-        elif receipt.through:
-            session.number = self._unconfirmed_close = (
-                receipt.session
-            )  # Its receipt holds off the next client.
+        elif receipt and receipt.through:  # Its receipt holds off the next client.
+            session.number = self._unconfirmed_close = receipt.session
+        elif receipt and session.number and session.in_flight and not session.writes_may_ride:
+            # Where writes wait longer than sessions last, each that opens without any would end like this.
+            self._standing_until = now + UNUSED_STANDING_SECONDS
         in_flight = [(entry.write.checksum, entry.reply) for entry in session.in_flight]
         outcomes = receipts.settle(receipt, session.done, session.digest, in_flight, kept)
         for entry, outcome in zip(session.in_flight, outcomes, strict=True):
@@ -394,6 +411,7 @@ class Publisher:
         self._forget()
 
     def _abandon(self, cause: str) -> None:
+        self._standing_until = -math.inf
         if self._session:
             self._session.number = 0  # Whoever else has used it may want its replies: it is not finished.
             for entry in self._session.in_flight:

@@ -25,7 +25,8 @@ class PublisherTest(unittest.TestCase):
         self.publisher.waiting.extend(self.entries)
         self.publisher.connected(GREETING, 0.01, now=0)
         self.nonce = self.publisher.poll(0)[0][NONCE]
-        self.answer(Result.STALE, session=0, commit=GREETING.commit, receipt=wire.Receipt(0, 0, 0, 0))
+        self.answer(Result.REGISTERED, 0, ended=True, receipt=wire.Receipt(0, 0, 0, 0))
+        self.finished = self.nonce
         self.sent = self.publisher.poll(0)
         self.nonce = self.sent[0][NONCE]
 
@@ -88,7 +89,7 @@ class PublisherTest(unittest.TestCase):
         self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
         sent = self.publisher.poll(0)
         self.assertNotEqual(sent[0][NONCE], self.nonce)
-        registration = wire.Registration(sent[0][NONCE], 110, 2, bytes(16), wire.Tenure.YIELD)
+        registration = wire.Registration(sent[0][NONCE], 110, 2, self.finished, wire.Tenure.YIELD)
         self.assertEqual(sent, list(wire.submit(registration, 0, [])))
 
     def test_no_write_rides_on_a_first_greeting(self) -> None:
@@ -99,6 +100,22 @@ class PublisherTest(unittest.TestCase):
         self.nonce = self.publisher.poll(0)[0][NONCE]
         self.answer(Result.STALE, session=0)
         self.assertIsNone(entry.outcome)
+
+    def test_after_a_pause_a_write_waits_for_word_of_its_session(self) -> None:
+        self.answer(Result.REGISTERED, 1, applied(1), applied(2))
+        self.assertEqual(self.publisher.poll(5), list(wire.submit(SESSION, 0, [])))
+        self.answer(Result.SESSION_ENDED, commit=200)  # Others have used the credential since.
+        sent = self.publisher.poll(5)
+        registration = wire.Registration(sent[0][NONCE], 200, 2, self.nonce, wire.Tenure.YIELD)
+        self.assertEqual(sent, list(wire.submit(registration, 0, [])))
+        self.assertEqual(self.outcomes(), [Ack, Ack, type(None)])
+
+    def test_on_a_new_connection_a_write_waits_for_word_of_its_session(self) -> None:
+        self.answer(Result.REGISTERED, 1, applied(1), applied(2))
+        self.publisher.connected(GREETING, 0.01, now=0)
+        self.assertEqual(self.publisher.poll(0), list(wire.submit(SESSION, 0, [])))
+        self.answer(Result.OK, 0, next=3)
+        self.assertEqual(self.publisher.poll(0), list(wire.submit(SESSION, 3, self.writes[2:])))
 
     def test_a_conflict_leaves_the_session(self) -> None:
         self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))

@@ -51,11 +51,10 @@ class YieldTest(unittest.TestCase):
 
     def test_a_visit_needs_no_close_and_the_next_names_it(self) -> None:
         self.grant(stay=400)
-        self.assertEqual(self.poll(60), [])
+        self.assertEqual(self.poll(3), [])
         self.assertFalse(self.publisher.has_work())
         before = self.nonce
-        self.publisher.saw(110, now=60)
-        self.assertEqual(self.write(now=60), self.registration(1, 1, finished=before))
+        self.assertEqual(self.write(now=3), self.registration(1, 1, finished=before))
 
     def test_a_session_that_will_stay_is_used_again(self) -> None:
         self.grant(stay=10_000)

@@ -55,6 +55,7 @@ type datagrams struct {
 	triedAt    time.Duration // the first to the present edge
 	heldAt     time.Duration // when an edge last said Held
 	heldSince  time.Duration // when it first said so of the present window; 0 if it has not
+	heldSent   time.Duration // when the datagram of which it said so was sent
 	lastHeld   time.Duration // how long the window before was held
 	held       bool          // that is the last thing heard
 	queued     bool          // it has been heard since nothing was unanswered
@@ -247,7 +248,7 @@ func (r *Router) Unreachable(now time.Duration, edge int) bool {
 func (d *datagrams) timeHold(now time.Duration, reply Reply, sentAt time.Duration) {
 	switch {
 	case reply == Held && d.heldSince == 0:
-		d.heldSince = now
+		d.heldSince, d.heldSent = now, sentAt
 	case reply == Answer && d.heldSince != 0 && now-d.heldSince > longestHold:
 		d.lastHeld, d.heldSince = 0, 0
 	case reply == Answer && d.heldSince != 0:
@@ -275,6 +276,8 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 	d, trip := &r.datagrams, now-sentAt
 	r.edges.answered(edge)
 	switch {
+	case reply == Answer && d.heldSince != 0 && sentAt < d.heldSent:
+		return // to a repeat of an earlier window, so it says nothing of the one that is held
 	case d.blocked, edge == r.edges.home:
 	case reply == Pong && edge == d.scout:
 		r.scouted(edge, trip)

@@ -9,8 +9,8 @@ const (
 	// While other edges refuse to greet, a silent one is probably only waiting for the replicas.
 	outagePatience = 5 * time.Minute
 	pingSteps      = 6
-	// IdlePing is the quiet time after which a ping checks a stream, refreshes
-	// any NAT's memory of it, and fetches a recent commit number.
+	// IdlePing is the quiet time after which a ping checks a stream, and refreshes
+	// any NAT's memory of it.
 	IdlePing = 30 * time.Second
 	// When a move to another stream has brought no answer, the next waits at
 	// least this long, doubled for each: the cluster is probably down.

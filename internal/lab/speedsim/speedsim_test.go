@@ -51,7 +51,8 @@ func printed(r *Report) string {
 func TestAHealthyClusterCarriesItsLoadInOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
-		r := run(t, smallFleet, Options{Replicas: replicas})
+		// A write that follows a pause of some seconds takes two.
+		r := run(t, strings.Replace(smallFleet, "interval = 1", "interval = 1\narrival = \"periodic\"", 1), Options{Replicas: replicas})
 		last := r.Seconds[len(r.Seconds)-1]
 		worst, _ := r.Worst(&r.Groups[0])
 		if len(r.Violations) > 0 || worst > 60*ms || math.Abs(last.Carried/100e3-1) > 0.15 || math.Abs(last.Consumed[0]/100e3-1) > 0.15 {

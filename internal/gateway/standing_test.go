@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/standin"
+)
+
+// oneOff has another program write once under a credential, and leave.
+func (w *world) oneOff(name, payload string) {
+	w.t.Helper()
+	d := w.device(name, 2*ms)
+	d.timed(payload)
+	d.core.Leave()
+	d.step()
+	w.run(10 * ms)
+	d.wantOutcomes(Acknowledged)
+}
+
+func TestAWriteIsStoredAfterOtherProgramsHaveUsedTheCredential(t *testing.T) {
+	for name, before := range map[string]func(*device){
+		"it keeps running":   func(*device) {},
+		"it holds a session": func(d *device) { d.core.Register(); d.step(); d.run(100 * ms) },
+		"it is started anew": func(d *device) { d.core.Leave(); d.step(); d.run(100 * ms); d.reboot() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachTransport(t, func(t *testing.T, tickets bool) {
+				w := newWorld(t, 1, nil)
+				w.tickets = tickets
+				d := w.connected("gw")
+				d.timed("first")
+				before(d)
+				for _, payload := range numbered("other", 5) {
+					w.oneOff("gw", payload)
+				}
+				d.timed("last")
+				d.wantOutcomes(Acknowledged, Acknowledged)
+				w.wantStored(append(append([]string{"first"}, numbered("other", 5)...), "last")...)
+			})
+		})
+	}
+}
+
+func TestProgramsThatShareACredentialAtOnceLoseNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, nil)
+		var programs []*device
+		for i := range 12 {
+			w.after(w.between(0, 100*ms), func() {
+				d := w.device("gw", w.between(2*ms, 10*ms))
+				d.onFinish = func(Finished) { d.core.Leave() }
+				d.write(fmt.Sprint(i))
+				programs = append(programs, d)
+			})
+		}
+		w.run(5 * time.Minute)
+		for _, d := range programs {
+			d.wantOutcomes(Acknowledged)
+		}
+	}
+}
+
+func TestAWriteMadeAfterARestoreOrASalvageIsStored(t *testing.T) {
+	for _, salvaged := range []bool{false, true} {
+		for name, meanwhile := range map[string]func(*device){
+			"it keeps running":   func(d *device) { d.run(5 * time.Second) },
+			"it is started anew": (*device).reboot,
+		} {
+			t.Run(fmt.Sprint(name, "/salvaged=", salvaged), func(t *testing.T) {
+				w := newWorld(t, 1, nil)
+				d := w.withTicket("gw")
+				d.timed("lost")
+				if w.cluster = standin.NewCluster(nil); salvaged {
+					w.cluster.ID[0]++
+					w.edges[0].keyless = true
+				}
+				meanwhile(d)
+				d.timed("new")
+				d.wantOutcomes(Acknowledged, Acknowledged)
+				w.wantStored("new")
+			})
+		}
+	}
+}
+
+func TestAWriteIsNotPutInASessionThatARestoreHasSetBack(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.timed("kept")
+	d.timed("lost")
+	w.cluster = standin.NewCluster(nil)
+	w.cluster.Handle(w.now, "gw", d.sent[0])
+	w.oneOff("other", "raises the commit number")
+	w.run(5 * time.Second)
+	d.timed("new")
+	d.wantOutcomes(times(3, Acknowledged)...)
+}
