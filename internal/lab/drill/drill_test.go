@@ -205,7 +205,7 @@ func TestWriteDoubledInARealClusterIsCaught(t *testing.T) {
 			primary, _ := cluster.Admin.Primary(ctx)
 			begun = primary.Topics > 0
 		}
-		if _, err := rogue.Publish(ctx, "g/0", p.Payload(nil, 0, 0)); err != nil {
+		if _, err := rogue.Publish(ctx, "$drill/g/0", p.Payload(nil, 0, 0)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -88,7 +88,7 @@ func (p *Plan) check() error {
 		return fmt.Errorf("table_cap is %d, and a cluster has at most %d slots", p.TableCap, config.MaxSessions)
 	}
 	for _, g := range p.Groups {
-		if err := pki.CheckName(fmt.Sprintf("drill-%s-%d", g.Name, g.Count)); err != nil {
+		if err := pki.CheckName(fmt.Sprintf("%s%s-%d", scenario.Root, g.Name, g.Count)); err != nil {
 			return fmt.Errorf("group %q cannot give its name to credentials: %w", g.Name, err)
 		}
 		for _, size := range g.Payload {

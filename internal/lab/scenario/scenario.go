@@ -53,8 +53,12 @@ type Group struct {
 	payloadTotals []float64
 }
 
+// Root begins every topic of every scenario, so that a drill on a cluster in use neither
+// writes to real topics nor keeps a position on them. MQTT's "#" does not match it.
+const Root = "$drill/"
+
 // Prefix is what all of the group's topics start with.
-func (g *Group) Prefix() string { return g.Name + "/" }
+func (g *Group) Prefix() string { return Root + g.Name + "/" }
 
 // Link is how a gateway's network treats each message. The zero value is an ideal link.
 type Link struct {

@@ -43,7 +43,7 @@ func TestCheckValues(t *testing.T) {
 	d := s.Gateway(0, 0)
 	at, _ := d.NextTick()
 	first := fmt.Sprintf("%.6f %s %d", at, s.Groups[0].Topics[s.Topic(d.ID, 0)], len(s.Payload(nil, d.ID, 0)))
-	if first != "16.465769 meters/205 271" {
+	if first != "16.465769 $drill/meters/205 271" {
 		t.Errorf("first write: %s", first)
 	}
 	for name, want := range map[string]uint64{"steady.toml": 25283, "pipeline.toml": 16840, "failover.toml": 38310} {

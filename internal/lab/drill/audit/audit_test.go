@@ -57,7 +57,7 @@ func newWorld(t *testing.T) *world {
 func (w *world) run(id scenario.ID, n uint64) {
 	i := uint64(len(w.log))
 	r := Record{
-		Commit: 1000 * (i + 1), Topic: "g/0", Offset: i, Credential: string(AppendCredential(nil, w.s, id)),
+		Commit: 1000 * (i + 1), Topic: "$drill/g/0", Offset: i, Credential: string(AppendCredential(nil, w.s, id)),
 		Session: 7, Request: i + 1, Payload: w.s.Payload(nil, id, n),
 	}
 	w.log, w.replies[write{id, n}] = append(w.log, r), Reply{r.Commit, r.Offset, r.Session, r.Request}
@@ -209,8 +209,8 @@ func TestPlantedViolations(t *testing.T) {
 		{"a write with an absurd number", Phantom, func(w *world) { w.run(0, 1<<60) }},
 		{"a gateway that does not exist", Phantom, func(w *world) { w.run(4, 0) }},
 		{"a flipped bit", Damaged, func(w *world) { w.log = spoil(w.log) }},
-		{"another gateway's credential", Damaged, func(w *world) { w.log[5].Credential = "g-0" }},
-		{"another topic", Damaged, func(w *world) { w.log[5].Topic = "g/1" }},
+		{"another gateway's credential", Damaged, func(w *world) { w.log[5].Credential = "$drill/g-0" }},
+		{"another topic", Damaged, func(w *world) { w.log[5].Topic = "$drill/g/1" }},
 		{"an offset is skipped", BadNumbering, func(w *world) { w.outcomes[last] = record.Unknown; w.log[39].Offset++ }},
 		{"an old session writes on", TwoSessions, func(w *world) { w.outcomes[last] = record.Unknown; w.log[39].Session-- }},
 		{"a replica has other bytes", ReplicasDisagree, func(w *world) { w.replica4 = spoil(w.log) }},

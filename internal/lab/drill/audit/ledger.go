@@ -87,9 +87,13 @@ func (l *Ledger) Add(r *Record) {
 	}
 	l.commit = r.Commit
 	id, n, ok := scenario.Identify(r.Payload)
-	name, _, _ := strings.Cut(r.Topic, "/")
+	inner, ours := strings.CutPrefix(r.Topic, scenario.Root)
+	if !ours {
+		return
+	}
+	name, _, _ := strings.Cut(inner, "/")
 	if !ok || !l.s.Has(id) || l.s.Groups[id.Group()].Name != name {
-		if g := slices.IndexFunc(l.s.Groups, func(g scenario.Group) bool { return g.Name == name }); g >= 0 && name != r.Topic {
+		if g := slices.IndexFunc(l.s.Groups, func(g scenario.Group) bool { return g.Name == name }); g >= 0 && name != inner {
 			Extend(&l.groups[g].sequence, r)
 			l.found.Add(Phantom, "commit %d in %q", r.Commit, r.Topic)
 		}

@@ -55,9 +55,10 @@ func (t *Tally) Ended(n uint64, outcome record.Outcome) {
 // FirstGroup ends the name of a device that has listeners, in a cluster of several replication groups.
 const FirstGroup = "@group-0"
 
-// AppendCredential appends the name of the credential that a device writes under.
+// AppendCredential appends the name of the credential that a device writes under. It is
+// under the scenario's root too, since a namesake would take a real gateway's session and tag.
 func AppendCredential(b []byte, s *scenario.Scenario, id scenario.ID) []byte {
-	b = append(append(b, s.Groups[id.Group()].Name...), '-')
+	b = append(append(append(b, scenario.Root...), s.Groups[id.Group()].Name...), '-')
 	return strconv.AppendInt(b, int64(id.Index()), 10)
 }
 

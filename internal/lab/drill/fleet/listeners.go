@@ -132,7 +132,7 @@ func (a *audience) start(ctx context.Context) error {
 	for i := 0; i < len(a.listeners) && err == nil; i++ {
 		l := a.listeners[i]
 		spec := &s.Listeners[l.table]
-		config := client.ConsumerConfig{Prefix: s.Groups[spec.Source].ListenerPrefix(l.index), Name: fmt.Sprintf("drill-%s-%d", spec.Name, l.index), After: after}
+		config := client.ConsumerConfig{Prefix: s.Groups[spec.Source].ListenerPrefix(l.index), Name: fmt.Sprintf("%s%s/%d", scenario.Root, spec.Name, l.index), After: after}
 		if spec.Gateways >= 0 {
 			config.KeepAlive = client.DefaultGatewayKeepAlive
 		}

@@ -9,12 +9,13 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/admin"
 )
 
 const (
 	positionInterval = 250 * time.Millisecond
-	positionPrefix   = "drill-"
+	positionPrefix   = scenario.Root
 	// witnessLead is how many intervals the positions trail the observer by, for the witnesses' sake.
 	// It is long because a replica that catches up by a checkpoint fetches the records before it afterwards.
 	witnessLead = 160
@@ -27,8 +28,7 @@ type position struct {
 }
 
 func isOfDrill(c admin.Consumer) bool {
-	group, ok := strings.CutPrefix(c.Name, positionPrefix)
-	return ok && c.Prefix == group+"/"
+	return strings.HasPrefix(c.Name, positionPrefix) && c.Prefix == c.Name+"/"
 }
 
 // openPositions opens one for each group. It also takes over those of earlier drills, which would pin the log.
@@ -61,7 +61,7 @@ func (o *Observer) openPositions(ctx context.Context) error {
 }
 
 func (o *Observer) openPosition(ctx context.Context, group string, at uint64) error {
-	keeper, err := o.reader(client.ConsumerConfig{Name: positionPrefix + group, Prefix: group + "/", After: at})
+	keeper, err := o.reader(client.ConsumerConfig{Name: positionPrefix + group, Prefix: positionPrefix + group + "/", After: at})
 	if err == nil {
 		o.positions = append(o.positions, position{group, keeper})
 		err = keeper.Commit(ctx, at)
@@ -124,7 +124,9 @@ func (o *Observer) releasePositions(ctx context.Context) {
 	// Whatever fails here shows in the cluster's status, and changes nothing in the audit.
 	others, _ := o.admin.Consumers(ctx)
 	for _, p := range o.positions[:o.ofGroups] {
-		if slices.ContainsFunc(others, func(c admin.Consumer) bool { return !isOfDrill(c) && strings.HasPrefix(p.group+"/", c.Prefix) }) {
+		if slices.ContainsFunc(others, func(c admin.Consumer) bool {
+			return !isOfDrill(c) && strings.HasPrefix(positionPrefix+p.group+"/", c.Prefix)
+		}) {
 			_ = o.deletePosition(ctx, p.group)
 		} else {
 			_ = p.keeper.Commit(ctx, o.end)
