@@ -115,11 +115,7 @@ func newDeleteConsumerCommand() *cobra.Command {
 			return fmt.Errorf("%d credentials have a position named %q; choose one with --owner", countOwners(consumers), args[0])
 		}
 		for _, c := range consumers {
-			change := admin.Change{DeleteConsumer: c.Name}
-			if c.Gateway {
-				change.Owner = c.Owner
-			}
-			if _, err := c.client.Commit(ctx, change); err != nil && !errors.Is(err, admin.ErrNotFound) {
+			if err := c.delete(ctx); err != nil {
 				return err
 			}
 		}
@@ -135,4 +131,16 @@ func newDeleteConsumerCommand() *cobra.Command {
 		}
 		return op.printf(map[string]any{"deleted": c}, "Deleted consumer %s, which had read %s through commit %d.", quote(c.Name), quote(c.Prefix), c.Position)
 	})
+}
+
+// delete succeeds only if the position is gone. It may have gone with another share of its name, or at an earlier try.
+func (p positionInGroup) delete(ctx context.Context) error {
+	if _, err := p.client.Commit(ctx, p.Deletion()); !errors.Is(err, admin.ErrNotFound) {
+		return err
+	}
+	left, err := p.client.ConsumersOf(ctx, p.Name, p.Owner)
+	if err == nil && len(left) > 0 {
+		err = fmt.Errorf("position %s was not deleted: its owner has made it anew; stop %s, and try again", quote(p.Name), quote(p.Owner))
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -23,11 +24,18 @@ type Change struct {
 	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
 	Followers      *Followers    `json:"followers,omitempty"`
 
+	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
+	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`
 	// Owner narrows DeleteConsumer to one credential's position. A gateway's needs it.
 	Owner string `json:"owner,omitempty"`
 	// Since is a commit number that the operator has seen. The change undoes nothing
 	// that was committed after it. [Client.Commit] sets it.
 	Since uint64 `json:"since,omitempty"`
+}
+
+// DeletedConsumer returns the name of the position that the change deletes, if any.
+func (c Change) DeletedConsumer() string {
+	return cmp.Or(c.DeleteConsumer, string(c.DeleteConsumerBytes))
 }
 
 // DeleteTopics forgets the topics that begin with Prefix and have no retained
@@ -105,8 +113,8 @@ func (c Change) Validate() error {
 	if c.EndSession != nil {
 		checks = append(checks, pki.CheckName(c.EndSession.Name))
 	}
-	if c.DeleteConsumer != "" {
-		checks = append(checks, validateConsumer(c.DeleteConsumer))
+	if name := c.DeletedConsumer(); name != "" {
+		checks = append(checks, validateConsumer(name))
 	}
 	if c.DeleteTopics != nil {
 		checks = append(checks, wire.CheckTopic([]byte(c.DeleteTopics.Prefix)))

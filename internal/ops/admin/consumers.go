@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/url"
+	"unicode/utf8"
 )
 
 const pathConsumers = "/v1/consumers"
@@ -37,6 +38,11 @@ func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Con
 		if err != nil {
 			return nil, err
 		}
+		for i, c := range page {
+			if c.NameBytes != nil {
+				page[i].Name = string(c.NameBytes)
+			}
+		}
 		all = append(all, page...)
 		if len(page) < ConsumerPage {
 			return all, nil
@@ -55,5 +61,19 @@ func (s *server) consumers(ctx context.Context, c call[struct{}]) ([]Consumer, e
 	if gateway := c.query.Get("after_gateway"); c.query.Has("after") {
 		query.After = &Consumer{Name: c.query.Get("after"), Share: c.query.Get("after_share"), Owner: gateway, Gateway: gateway != ""}
 	}
-	return s.backend.Consumers(ctx, query)
+	page, err := s.backend.Consumers(ctx, query)
+	for i, c := range page {
+		if !utf8.ValidString(c.Name) {
+			page[i].NameBytes = []byte(c.Name)
+		}
+	}
+	return page, err
+}
+
+// Deletion returns the change that deletes a listed position, and no other owner's of that name.
+func (c Consumer) Deletion() Change {
+	if c.NameBytes != nil {
+		return Change{DeleteConsumerBytes: c.NameBytes, Owner: c.Owner}
+	}
+	return Change{DeleteConsumer: c.Name, Owner: c.Owner}
 }

@@ -79,4 +79,6 @@ type Consumer struct {
 	Gateway   bool   `json:"gateway,omitempty"` // the owner is a gateway, whose names are its own
 	IdleMS    int64  `json:"idle_ms"`           // since it was made or last advanced
 	Truncated bool   `json:"truncated"`         // an age or size limit released records beyond Position
+	// NameBytes is set if the name is not UTF-8, since a JSON string cannot carry it then.
+	NameBytes []byte `json:"name_bytes,omitempty"`
 }

@@ -211,8 +211,8 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		return broker.AppendConfigure(nil, limits, fields), 1
 	case change.EndSession != nil:
 		return broker.AppendEndSession(nil, change.EndSession.Name, wire.SessionID(change.EndSession.Session)), 1
-	case change.DeleteConsumer != "":
-		return broker.AppendDropConsumer(nil, change.DeleteConsumer, change.Owner), 1
+	case change.DeletedConsumer() != "":
+		return broker.AppendDropConsumer(nil, change.DeletedConsumer(), change.Owner), 1
 	case change.Followers != nil:
 		return followCommand(change.Followers), 1
 	case change.DeleteTopics != nil:
