@@ -180,7 +180,7 @@ class ProcessTest(unittest.TestCase):
             """
             client = connect()
             for _ in range(50):
-                if not (child := os.fork()): time.sleep(60)
+                if not (child := os.fork()): time.sleep(20); os._exit(0)
                 os.kill(child, signal.SIGTERM)
                 assert os.waitpid(child, 0)[1] == signal.SIGTERM
             submit(client)""",
