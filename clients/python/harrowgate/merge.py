@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from .batches import Batch, FencedError, OtherClusterError, Place
+from .monitor import Monitor
 from .reader import Reader, Terms
 from .readlink import GroupCountError, InterruptedReadError
 
@@ -36,7 +37,7 @@ class Merge:
         terms = terms._replace(keep_alive=min(terms.keep_alive, _LONGEST_WAIT))
         self._parts = [_Part(Reader(terms, at, (group, len(after))), at) for group, at in enumerate(after)]
         self._named = bool(terms.name)
-        self._changed = threading.Condition()
+        self._changed = Monitor()
         self._threads: list[threading.Thread] = []
         self._turn = 0
         self._open_by = math.inf  # When the reading may begin, though a group has not answered.

@@ -34,7 +34,7 @@ func TestADrillKeepsApartFromRealRecordsAndGateways(t *testing.T) {
 		t.Fatalf("the drill left %d positions (%v)", len(positions), err)
 	}
 	for _, p := range positions {
-		if strings.HasPrefix("g/0", p.Prefix) {
+		if topic := "g/0"; strings.HasPrefix(topic, p.Prefix) {
 			t.Errorf("position %q releases the real record", p.Name)
 		}
 	}
