@@ -145,6 +145,18 @@ func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
 	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait(), in.Close())
 }
 
+func TestAFollowerThatStartsInAnOutageWaitsForItsEnd(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	last := c.publish(c.client("gw", 1), "t", "waiting")
+	c.must(c.Edges[0].Kill())
+	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n")
+	c.eventually("it has found no edge", func() error { return mentions(fileText(r.notes), []string{"still trying"}) })
+	time.Sleep(6 * time.Second) // that took 5 s, and the default timeout is 10
+	c.must(c.Edges[0].Start())
+	c.awaitStored("n", last)
+	c.must(r.Process.Signal(os.Interrupt), r.Wait())
+}
+
 func TestASlowOutputIsNotTakenForASilentGroup(t *testing.T) {
 	const records, size, timeout = 200, 100 << 10, 3 * time.Second
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})

@@ -98,7 +98,7 @@ func TestLatePositionCommandsChangeNothing(t *testing.T) {
 }
 
 // The request is late before its edge reads it, by when that edge is up to date.
-func TestDeleteThatLayUnreadSparesALaterPosition(t *testing.T) {
+func TestRequestsThatLayUnreadSpareALaterPosition(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 2})
 	reader := c.issue("reader", pki.RoleConsumer)
 	c.positionSucceeds(reader, 1, http.MethodPost, "billing")
@@ -128,6 +128,17 @@ func TestDeleteThatLayUnreadSparesALaterPosition(t *testing.T) {
 	// A caller that is still there means it.
 	if code := call(http.MethodDelete, "positions/billing"); code != http.StatusOK {
 		t.Errorf("its repeat gave %d", code)
+	}
+
+	c.positionSucceeds(reader, 1, http.MethodPost, "billing")
+	written := c.gateway("second").register(1).write(1, "edge 0 has heard of that", wire.Applied)
+	if code := call(http.MethodPut, fmt.Sprint("positions/billing?commit=", written.Commit)); code != http.StatusServiceUnavailable {
+		t.Errorf("a late raise gave %d", code)
+	}
+	c.positionSucceeds(reader, 1, http.MethodDelete, "billing")
+	c.gateway("third").register(1).write(1, "edge 0 has heard of that", wire.Applied)
+	if code := call(http.MethodPost, "positions/billing"); code != http.StatusServiceUnavailable {
+		t.Errorf("a late open gave %d", code)
 	}
 }
 

@@ -176,9 +176,9 @@ const writeBytes = 256 << 10
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to io.Writer, printed func(client.Cursor)) error {
 	terminal, heard, told := isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
 	var lines []byte
-	for count, reached := uint64(0), false; ; reached = true {
+	for count, patient := uint64(0), f.follow && !cmd.Flags().Changed("timeout"); ; patient = f.follow {
 		asked := time.Now()
-		batch, err := f.next(ctx, consumer, reached)
+		batch, err := f.next(ctx, consumer, patient)
 		heard.waited += time.Since(asked)
 		if err != nil {
 			if f.follow && ctx.Err() != nil {
@@ -225,9 +225,9 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 	}
 }
 
-// next gives up after the timeout, unless it follows a cluster that it has reached.
-func (f *follower) next(ctx context.Context, consumer *client.Consumer, reached bool) (client.Batch, error) {
-	if f.follow && reached {
+// next gives up after the timeout, unless it is patient.
+func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient bool) (client.Batch, error) {
+	if patient {
 		return consumer.Next(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)

@@ -73,7 +73,7 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 		summary: r.summary, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
 	}
-	if r.ousts {
+	if r.kind == wire.KindPosition {
 		cmd.heard = conn.knew // it may have lain unread since then, while its client went elsewhere
 	}
 	cred.pending++

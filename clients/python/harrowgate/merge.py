@@ -12,6 +12,7 @@ from .readlink import GroupCountError, InterruptedReadError
 
 _STOPPED_AFTER = 2.0  # Seconds that a commit, or the first batch, waits for one group.
 _LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up.
+_STALE_AFTER = 0.5  # Seconds that a batch may wait to be taken, and still say that it has caught up.
 
 
 class _Part:
@@ -21,8 +22,10 @@ class _Part:
         self.reader = reader
         self.place = place  # After the last batch that was taken. None stands for the named position.
         self.batch: Batch | None = None  # Read, and not yet taken.
+        self.arrived = 0.0  # When that was.
         self.error: Exception | None = None  # Ends the reading.
         self.caught_up = False  # It has said so since the merge last did.
+        self.ever_caught_up = False
         self.reading = self.storing = self.settled = False
         self.wanted = self.stored = 0  # For the named position.
         self.cluster = ""  # Of wanted.
@@ -114,7 +117,11 @@ class Merge:
                 continue
             for other in self._parts:
                 other.reader.joins_late = True
-            part.batch, part.place, part.caught_up = None, batch.through, part.caught_up or batch.caught_up
+            # The first to catch up speaks of when the reading started, which stays true.
+            stale = part.ever_caught_up and time.monotonic() - part.arrived > _STALE_AFTER
+            if batch.caught_up and not stale:
+                part.caught_up = part.ever_caught_up = True
+            part.batch, part.place = None, batch.through
             self._read(part)
             caught_up = all(other.caught_up for other in self._parts)
             for other in self._parts:
@@ -145,7 +152,8 @@ class Merge:
 
     def _read(self, part: _Part) -> None:
         def work() -> None:
-            part.batch = part.reader.next(math.inf)
+            batch = part.reader.next(math.inf)
+            part.arrived, part.batch = time.monotonic(), batch
 
         def done(error: Exception | None) -> None:
             part.reading, part.error = False, part.error or error

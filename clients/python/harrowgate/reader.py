@@ -198,6 +198,8 @@ class Reader:
             why = f"the position is {self._origin}, and this cluster has reached only {head}"
             self._rewind(OtherClusterError(why))
             return None
+        if self._name and caught_up and not self._made:
+            self._made = head  # Format 1 did not say, but any position that is made later is another one.
         records = list(_records(frame, _DELIVERY_HEAD.size, count))
         if (end := self._screen(records, through)) is not None:
             records, through, caught_up = [r for r in records if r.commit <= end], end, False

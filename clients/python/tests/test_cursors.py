@@ -3,6 +3,7 @@
 import shutil
 import signal
 import threading
+import time
 import unittest
 from collections.abc import Iterable
 
@@ -98,6 +99,14 @@ class GroupsTest(unittest.TestCase):
             named.commit("f" * 32 + read(self.consumer())[1].cursor[32:])
             named.flush()
         self.assertEqual(read(self.consumer("foreign"))[0], want)
+
+    def test_an_answer_that_was_read_ahead_long_ago_does_not_say_caught_up(self) -> None:
+        consumer = self.consumer()
+        read(consumer)
+        time.sleep(3)  # Each group's next answer comes after 2 s, and lies there.
+        want = self.report("a")
+        time.sleep(1)
+        self.assertEqual(read(consumer)[0], want)
 
     def test_shares_divide_the_gateways_and_a_second_reader_fences_the_first(self) -> None:
         want, first = self.report("a"), self.consumer("shared", share=(0, 2))

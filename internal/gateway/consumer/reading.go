@@ -160,6 +160,9 @@ func (l *track) delivered(frame wire.Frame) error {
 
 func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	l.succeeded(l.now - l.awaited)
+	if l.opened && l.made == 0 && m.CaughtUp {
+		l.made = m.Head // format 1 did not say, but any position that is made later is another one
+	}
 	void := l.screen(m)
 	if m.Count > 0 {
 		l.since = 0 // times never fall

@@ -53,7 +53,7 @@ type track struct {
 	opened     bool         // the named position has been made or found
 	everywhere bool         // see wire.Positioned.Everywhere
 	groups     int          // how many an edge has said there are, if the configuration has it wrong
-	made       wire.Commit  // when that one was made; 0 if a cluster in format 1 did not say
+	made       wire.Commit  // that one was made by then; 0 while that is not known
 }
 
 // failing reports whether its latest attempt failed.
