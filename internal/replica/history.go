@@ -37,6 +37,11 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 	return wire.Commit(min(clock-head.Clock, longestSkipMillis)) * numbersPerMilli, clock
 }
 
+// coldView is vsr.Config.ColdView: the date in milliseconds, which rises faster than views change.
+// A replica that was away during a restore would otherwise win the next cold start, if the
+// history that was abandoned had seen more primaries.
+func (n *Node) coldView() vsr.View { return vsr.View(max(0, n.Date().UnixMilli())) }
+
 // A LostHistory is evidence that the cluster started from old copies of its disks.
 type LostHistory struct {
 	Shared wire.Commit // the last commit number that those copies had

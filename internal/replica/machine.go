@@ -105,10 +105,10 @@ func LoadSnapshot(r io.Reader) (state *broker.Broker, digest uint64, err error) 
 	return state, digest, err
 }
 
-func (m *machine) Load(r io.Reader) (install func(), err error) {
-	loaded, digest, err := LoadSnapshot(r)
-	return func() {
-		m.broker.Replace(loaded)
+func (m *machine) Load(r io.Reader) (vsr.Loaded, error) {
+	state, digest, err := LoadSnapshot(r)
+	return vsr.Loaded{MayFollow: state.MayHaveReached, Install: func() {
+		m.broker.Replace(state)
 		m.digest = digest
-	}, err
+	}}, err
 }

@@ -13,11 +13,11 @@ func TestCheckpointKeepsTheReportedDigest(t *testing.T) {
 	if n, err := saved.Snapshot().WriteTo(&checkpoint); err != nil || n != int64(checkpoint.Len()) {
 		t.Fatalf("wrote %d bytes and reported %d, %v", checkpoint.Len(), n, err)
 	}
-	install, err := loaded.Load(&checkpoint)
+	state, err := loaded.Load(&checkpoint)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if install(); loaded.report().digest != saved.digest {
+	if state.Install(); loaded.report().digest != saved.digest {
 		t.Fatalf("the digest is %x after loading, and was %x", loaded.report().digest, saved.digest)
 	}
 }

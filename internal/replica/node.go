@@ -132,7 +132,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: func() bool { return n.vsr.Serving() },
 	}, host, disk)
 	n.setApplied(n.machine.report())
-	n.config.ColdSkip = n.coldSkip
+	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 	}, host.Now())

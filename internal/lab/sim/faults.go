@@ -25,8 +25,8 @@ var faults = []struct {
 	}},
 	{"stalled disk", func(w *World) { w.victim().stalledTil = w.now + w.while() }},
 	{"slow reads", func(w *World) { w.victim().slowTil = w.now + w.while() }},
-	{"wiped disk", func(w *World) { w.spoil(w.victim(), func(m *machine) { m.fs = vfs.NewMem(w.rand.Uint64()) }) }},
-	{"old disk", func(w *World) { w.spoil(w.victim(), w.rollBack) }},
+	{"wiped disk", func(w *World) { w.spoil(w.victim(), w.wipe) }},
+	{"old disk", func(w *World) { w.spoil(w.victim(), w.copyBack) }},
 	{"bit flip at rest", func(w *World) { w.spoil(w.victim(), w.flipBits) }},
 	{"bit flip in use", (*World).rot},
 	{"pause", func(w *World) { w.pause(w.victim().process) }},
@@ -204,12 +204,6 @@ func (w *World) swapDisks() {
 func (w *World) keepCopies(machines ...*machine) {
 	for _, m := range machines {
 		m.copies = append(m.copies[max(0, len(m.copies)-2):], m.fs.Clone(w.rand.Uint64()))
-	}
-}
-
-func (w *World) rollBack(m *machine) {
-	if len(m.copies) > 0 {
-		m.fs = pick(w.rand, m.copies...).Clone(w.rand.Uint64())
 	}
 }
 

@@ -44,19 +44,26 @@ type machine struct {
 	bad       bool
 	rotten    bool // it went bad during this run
 	sabotaged bool // a disk error is planted
+	abandoned bool // its log is of a history that a restore has left, of which the oracle knows nothing
 	borrowed  bool // it is one of a quorum that runs on empty disks
 	miscounts bool // its configuration has the other size of cluster
 	owed      int  // ops that were committed when this run began
 }
 
 func newMachine(w *World, index int) *machine {
-	m := &machine{w: w, index: index, fs: vfs.NewMem(w.rand.Uint64()), synced: map[uint64]bool{}}
-	if err := store.Format(m.fs, m.identity()); err != nil {
-		w.failf("format: %v", err)
-	}
+	m := &machine{w: w, index: index, synced: map[uint64]bool{}}
+	m.formatDisk()
 	m.process = &process{w: w, dead: true}
 	m.scheduleUpgrade()
 	return m
+}
+
+// formatDisk gives the machine the folder that init makes.
+func (m *machine) formatDisk() {
+	m.fs = vfs.NewMem(m.w.rand.Uint64())
+	if err := store.Format(m.fs, m.identity()); err != nil {
+		m.w.failf("format: %v", err)
+	}
 }
 
 func (m *machine) identity() store.Identity {
@@ -100,7 +107,11 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: p.DiskBudget, EntryBytes: p.EntryBytes,
 		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred,
-		Witness: func(e vsr.Entry, digest uint64) { w.oracle.applied(m.index, e, digest) },
+		Witness: func(e vsr.Entry, digest uint64) {
+			if !m.abandoned {
+				w.oracle.applied(m.index, e, digest)
+			}
+		},
 	}
 	config.Index, config.Replicas = m.index, p.Replicas
 	if m.miscounts {
@@ -116,7 +127,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		m.node.Tick()
 		if err := m.node.Err(); err != nil {
 			m.stopped(err)
-		} else if m.bad {
+		} else if m.bad && !m.abandoned {
 			m.watchRecovery()
 		}
 		if w.trace != nil {
@@ -154,6 +165,10 @@ func (m *machine) watchRecovery() {
 
 // stopped restarts a replica that has stopped itself for a cause that a fault gave it.
 func (m *machine) stopped(err error) {
+	if m.reportsFork(err) {
+		m.crash(false)
+		return
+	}
 	if m.miscounts && errors.As(err, new(*vsr.SizeError)) {
 		m.w.count("wrong size refused", 1)
 		m.reconfigure(false)
@@ -203,7 +218,9 @@ func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
 // Send implements vsr.Host. A message may reach a later run of its recipient.
 func (m *machine) Send(to int, message vsr.Message) {
 	w := m.w
-	m.checkMessage(message)
+	if !m.abandoned {
+		m.checkMessage(message)
+	}
 	if prepare, ok := message.(*vsr.Prepare); ok {
 		w.oracle.noteProposed(prepare.Entries)
 	}

@@ -28,16 +28,21 @@ func (w *World) backUpAll() {
 	}
 }
 
-// newestEntry returns the head of the newest log among copies.
-func (w *World) newestEntry(copies []*vfs.Mem) (newest vsr.Header) {
-	for i, fs := range copies {
-		fs = fs.Clone(1)
-		fs.SetCapacity(roomyDisk)
-		_, found, err := store.Open(fs, w.machines[i].identity(), store.Options{SegmentSize: w.plan.SegmentSize, Random: func() uint64 { return 1 }})
-		if err != nil {
-			w.failf("a copy of disk %d cannot be opened: %v", i, err)
-		}
-		if newest.Stamp().Before(found.Head.Stamp()) {
+// inspect opens a copy of one of the machine's disks.
+func (m *machine) inspect(fs *vfs.Mem) (*store.Store, vsr.Recovered) {
+	fs = fs.Clone(1)
+	fs.SetCapacity(roomyDisk)
+	disk, found, err := store.Open(fs, m.identity(), store.Options{SegmentSize: m.w.plan.SegmentSize, Random: func() uint64 { return 1 }})
+	if err != nil {
+		m.w.failf("a copy of disk %d cannot be opened: %v", m.index, err)
+	}
+	return disk, found
+}
+
+// newestEntry returns the head of the newest log among the copies, but for one machine's.
+func (w *World) newestEntry(except *machine) (newest vsr.Header) {
+	for i, m := range w.machines {
+		if _, found := m.inspect(w.backup[i]); m != except && newest.Stamp().Before(found.Head.Stamp()) {
 			newest = found.Head
 		}
 	}
@@ -46,14 +51,23 @@ func (w *World) newestEntry(copies []*vfs.Mem) (newest vsr.Header) {
 
 // restoreAll follows finish.
 func (w *World) restoreAll() {
+	w.restore(pick(w.rand, restoring{}, restoring{staggered: true},
+		restoring{absent: true, retention: w.chance(0.5), again: w.chance(0.5), powerCut: w.chance(0.5)}))
+}
+
+func (w *World) restore(how restoring) {
 	if w.backup == nil || w.plan.DiskBudget < 1<<20 {
 		return // no consumer will be left to make room on a small disk
 	}
 	w.runFor(6 * time.Second) // by when every fault has been undone, and revoked gateways replaced
-	head, old := w.newestEntry(w.backup), w.oracle
+	var absent *machine
+	if how.absent {
+		absent = pick(w.rand, w.machines...)
+	}
+	head, old := w.newestEntry(absent), w.oracle
 	// Copies whose last entries were never committed hold numbers that both histories use.
 	if wire.Format(head.Format) < wire.Format3 || int(head.Op) >= len(old.log) || old.log[head.Op-1].sum != head.Sum ||
-		old.log[len(old.log)-1].last == head.Last {
+		old.log[len(old.log)-1].last == head.Last || how.absent && !absent.wouldNotice(head) {
 		return
 	}
 	w.logf("every disk goes back to commit %d", head.Last)
@@ -68,12 +82,7 @@ func (w *World) restoreAll() {
 	w.oracle = newOracle(w)
 	w.oracle.log, w.oracle.lost = slices.Clone(old.log[:head.Op]), old.log[head.Op:]
 	w.oracle.credentials, w.oracle.writes = old.credentials, old.writes
-	for i, m := range w.machines {
-		m.crash(true)
-		m.fs, m.wallError = w.backup[i], 0
-		m.bad, m.rotten = false, false // The copies were made while no disk was bad.
-		w.self.after(time.Second+w.upTo(200*ms), m.start)
-	}
+	w.putBack(how, absent)
 	for _, e := range w.edges {
 		e.strandedWith = nil
 		e.proc.resume()
@@ -81,8 +90,19 @@ func (w *World) restoreAll() {
 			e.start()
 		}
 	}
+	if how.absent {
+		w.startAround(absent)
+	}
 	w.writeAfterRestore()
-	w.askAfterRestore(head.Last)
+	if how.absent {
+		w.bringBack(absent, how)
+	} else {
+		w.askAfterRestore(head.Last)
+	}
+	w.runFor(2 * time.Second)
+	for _, m := range w.machines {
+		m.checkRetained()
+	}
 }
 
 func (w *World) writeAfterRestore() {

@@ -16,7 +16,7 @@ func TestAGatewayLeavesASessionThatARestoreSetBack(t *testing.T) {
 		w.put()
 		w.put()
 		w.finish()
-		w.restoreAll()
+		w.restore(restoring{})
 		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
 	})
 }

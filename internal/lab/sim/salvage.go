@@ -33,6 +33,7 @@ func (w *World) salvageTwice() {
 	if m.bad {
 		return
 	}
+	m.checkRetained()
 	survivor, draw := m.fs.Clone(w.rand.Uint64()), w.rand.Uint64N(smallGap.Spread/2)
 	w.self.after(w.while(), func() {
 		first := w.salvage(m, survivor, draw)
@@ -58,29 +59,32 @@ func (w *World) salvageTwice() {
 	})
 }
 
-// salvage returns nil if the survivor is refused, as one that is still fetching old records is.
-func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor {
-	options := store.Options{SegmentSize: w.plan.SegmentSize, Random: func() uint64 { return 1 }}
-	open := func(fs *vfs.Mem) (*store.Store, vsr.Recovered) {
-		fs.SetCapacity(roomyDisk)
-		disk, found, err := store.Open(fs, m.identity(), options)
-		if err != nil {
-			w.failf("salvage cannot open a disk: %v", err)
-		}
-		return disk, found
-	}
-	source, found := open(survivor.Clone(1))
+// transplant returns a successor's disk, or nil if the survivor is refused, as one that is still fetching old records is.
+func (w *World) transplant(m *machine, survivor *vfs.Mem, random uint64) *vfs.Mem {
+	source, found := m.inspect(survivor)
 	fs := vfs.NewMem(1)
 	if err := store.Format(fs, m.identity()); err != nil {
 		w.failf("format: %v", err)
 	}
-	target, _ := open(fs)
+	target, _, err := store.Open(fs, m.identity(), store.Options{SegmentSize: w.plan.SegmentSize, Random: func() uint64 { return 1 }})
+	if err != nil {
+		w.failf("salvage cannot open a disk: %v", err)
+	}
 	if _, err := salvage.Transplant(source, found, target, salvage.Seam{Gap: smallGap, Random: random}); err != nil || found.Head.Op == 0 {
 		return nil
 	}
 	fs.PowerCut()
+	return fs
+}
 
-	disk, carried := open(fs)
+// salvage returns nil if the survivor is refused.
+func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor {
+	fs := w.transplant(m, survivor, random)
+	if fs == nil {
+		return nil
+	}
+	_, found := m.inspect(survivor)
+	disk, carried := m.inspect(fs)
 	s := &successor{w: w, state: broker.New(), head: carried.Checkpoint, sessions: map[wire.SessionID]*credential{}}
 	var err error
 	if s.head.Op > 0 {

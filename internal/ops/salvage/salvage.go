@@ -21,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A Report says what was saved.
@@ -38,6 +39,7 @@ type Report struct {
 	Postponed []string `json:"revocations_pending,omitempty"`
 
 	inForce []wire.Revocation // in the successor's log
+	view    vsr.View          // of the successor's last entry
 }
 
 // Run makes a successor of old in dir, from the data folder of old's replica
@@ -90,7 +92,7 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
-	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place))
+	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
 }
 
 // writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
@@ -130,10 +132,11 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, know
 
 // formatJustEnough formats the fewest other folders with which the cluster
 // starts. So it does not start, blank, if the salvaged folder goes astray.
-func formatJustEnough(c config.Cluster, place int) (err error) {
+func formatJustEnough(c config.Cluster, place int, view vsr.View) (err error) {
 	group, index := c.Seat(place)
 	for i := 1; i <= c.GroupSize()/2; i++ {
-		err = errors.Join(err, datadir.Format(c, c.Place(group.Index, (index+i)%c.GroupSize())))
+		other := c.Place(group.Index, (index+i)%c.GroupSize())
+		err = errors.Join(err, store.FormatInView(vfs.OS(c.DataDir(other)), datadir.Identity(c, other), view))
 	}
 	return err
 }

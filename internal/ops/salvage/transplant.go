@@ -68,7 +68,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	return Report{
 		Floor: uint64(stats.Floor), Through: uint64(found.Head.Last), Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
-		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(),
+		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: found.Head.View,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 

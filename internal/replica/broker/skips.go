@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
@@ -24,6 +26,15 @@ func (b *Broker) skipTo(e *vsr.Entry) {
 
 // Skips returns the commit numbers that the log has passed over.
 func (b *Broker) Skips() wire.Skips { return b.skips }
+
+// MayHaveReached reports whether this log can once have ended at a commit number. It has not
+// if it skipped that number, and nobody can say if the number is before the skips that are remembered.
+func (b *Broker) MayHaveReached(number wire.Commit) bool {
+	if number > 0 && len(b.skips) == maxSkips && number < b.skips[0].From {
+		return false
+	}
+	return !slices.ContainsFunc(b.skips, func(s wire.Skip) bool { return s.From < number && number < s.To })
+}
 
 // Foreign returns the last commit number of another history that a command has brought
 // since this process began to apply the log, or 0.

@@ -41,7 +41,7 @@ func (m *Mover) catchUp(ctx context.Context, state State) (err error) {
 		}
 		return setback{errors.New("it has yet to catch up")}
 	}
-	meta := vsr.Meta{View: max(m.held.Meta.View, m.held.Head.View), Keep: max(m.held.Meta.Keep, keep), Replicas: len(m.peers)}
+	meta := vsr.Meta{View: max(m.held.Meta.View, m.held.Head.View), Keep: keep, Replicas: len(m.peers)}
 	if meta == m.held.Meta {
 		return nil
 	}
@@ -85,6 +85,9 @@ func (m *Mover) installCheckpoint() error {
 	case err != nil:
 		return err
 	case at.Op <= m.held.Head.Op:
+		if own, err := m.Disk.Read(at.Op, 1); err == nil && own[0].Sum != at.Sum {
+			return otherHistory(at.Op)
+		}
 		err = m.Disk.WriteCheckpoint(at, &state)
 	default:
 		m.held.Head, err = at, m.Disk.InstallCheckpoint()
@@ -107,7 +110,11 @@ func (m *Mover) copyHistory(ctx context.Context, keep vsr.Op) error {
 			}
 			entries = entries[:min(vsr.Op(len(entries)), last-first+1)]
 			first += vsr.Op(len(entries))
-			return state.Keep <= first && first <= last, m.Disk.Fill(entries)
+			err := m.Disk.Fill(entries)
+			if errors.Is(err, vsr.ErrMissing) {
+				err = otherHistory(entries[0].Op)
+			}
+			return state.Keep <= first && first <= last, err
 		})
 		keep = state.Keep
 		// Entries that the source no longer retains are not needed.
@@ -135,7 +142,7 @@ func (m *Mover) extend(entries []vsr.Entry, state State) (more bool, err error) 
 	head := m.held.Head
 	for _, e := range entries {
 		if e.Op != head.Op+1 || e.Parent != head.Sum {
-			return false, fmt.Errorf("entry %d does not follow this disk's log: empty the data folder, and start again", e.Op)
+			return false, otherHistory(e.Op)
 		}
 		head = e.Header
 	}
@@ -148,6 +155,10 @@ func (m *Mover) extend(entries []vsr.Entry, state State) (more bool, err error) 
 	}
 	m.Tell(fmt.Sprintf("copying the log: entry %d of %d", head.Op, state.Applied))
 	return true, nil
+}
+
+func otherHistory(op vsr.Op) error {
+	return fmt.Errorf("entry %d does not follow this disk's log: empty the data folder, and start again", op)
 }
 
 // streamEntries passes pieces to store, at the mover's rate or at twice the rate at which they were

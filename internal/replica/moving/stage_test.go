@@ -133,6 +133,7 @@ func (d *newDisk) ReceiveCheckpoint(c vsr.Chunk) (err error) {
 func (d *newDisk) ReadReceived(func(io.Reader) error) (vsr.Header, error) { return d.received, nil }
 
 func (*newDisk) Hole(_, _ vsr.Op) (first, last vsr.Op, found bool) { return 0, 0, false }
+func (*newDisk) Read(vsr.Op, int) ([]vsr.Entry, error)             { return nil, vsr.ErrMissing }
 func (*newDisk) WriteCheckpoint(vsr.Header, io.WriterTo) error     { return nil }
 func (*newDisk) InstallCheckpoint() error                          { return nil }
 func (*newDisk) SaveMeta(vsr.Meta) error                           { return nil }

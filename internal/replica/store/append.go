@@ -48,12 +48,16 @@ func (s *Store) appendPiece(entries []vsr.Entry) error {
 		if err := s.applyCuts(); err != nil {
 			return err
 		}
-		if s.log.seg == nil || s.log.end() >= s.opts.SegmentSize {
+		fresh := s.log.seg == nil || s.log.end() >= s.opts.SegmentSize
+		if fresh {
 			if err := s.startSegment(&s.log, true); err != nil {
 				return err
 			}
 		}
 		start, err := s.write(&s.log, entries, func(*vsr.Entry) vsr.Op { return head.Op })
+		if err == nil && fresh {
+			err = s.seal(entries[len(entries)-1].Op) // no other file shows that this one exists
+		}
 		if err != nil {
 			return err
 		}
@@ -95,9 +99,9 @@ func (s *Store) fillPiece(entries []vsr.Entry) error {
 		if last, head := entries[len(entries)-1].Op, s.headOp(); last > head {
 			return fmt.Errorf("op %d is after the head, op %d", last, head)
 		}
-		entries = s.lacking(entries)
-		if len(entries) == 0 {
-			return nil
+		entries, err := s.lackingAndLinked(entries)
+		if err != nil || len(entries) == 0 {
+			return err
 		}
 		w := &s.patch
 		if w.seg == nil || w.end() >= s.opts.SegmentSize || entries[0].Op <= w.seg.last {
@@ -115,6 +119,17 @@ func (s *Store) fillPiece(entries []vsr.Entry) error {
 		s.hold(w, entries, start)
 		return nil
 	})
+}
+
+// lackingAndLinked returns the entries that are not held, once they link to their neighbours.
+// Looking at a neighbour may show that it is damaged or stale, and so lacking too.
+func (s *Store) lackingAndLinked(entries []vsr.Entry) ([]vsr.Entry, error) {
+	for {
+		lacking := s.lacking(entries)
+		if err := s.linkPatch(lacking); err != nil || len(s.lacking(entries)) == len(lacking) {
+			return lacking, err
+		}
+	}
 }
 
 func (s *Store) lacking(entries []vsr.Entry) (lacking []vsr.Entry) {

@@ -49,6 +49,15 @@ func folderOf(t testing.TB, files map[string][]byte) *vfs.Mem {
 	return mem
 }
 
+// withoutGeneration blanks the count of saves in each meta record, and the sum that covers it.
+func withoutGeneration(files map[string][]byte) map[string][]byte {
+	for _, name := range metaNames {
+		clear(files[name][:8])
+		clear(files[name][40:48])
+	}
+	return files
+}
+
 func TestGoldenFolder(t *testing.T) {
 	r := goldenRig(t)
 	if *update {
@@ -58,7 +67,7 @@ func TestGoldenFolder(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(goldenDir, name), b, 0o600))
 		}
 	}
-	if !maps.EqualFunc(goldenFiles(t), snapshot(r.fs), bytes.Equal) {
+	if !maps.EqualFunc(withoutGeneration(goldenFiles(t)), withoutGeneration(snapshot(r.fs)), bytes.Equal) {
 		t.Error("the files differ from the golden ones: a change of format needs a new version")
 	}
 	r.fs = folderOf(t, goldenFiles(t))

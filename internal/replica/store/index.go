@@ -29,12 +29,13 @@ type mark struct {
 
 // A run is a hash chain of entries that lie end to end in one segment.
 type run struct {
-	seg     *segment
-	marks   []mark // the first is the run's first entry
-	last    vsr.Op
-	lastSum uint64
-	end     int64
-	closed  bool // it will not grow
+	seg   *segment
+	marks []mark // the first is the run's first entry
+	last  vsr.Op
+	// The first entry's Parent and the last one's Sum, unless the run is what damage left of another.
+	parent, lastSum uint64
+	end             int64
+	closed          bool // it will not grow
 }
 
 func (r *run) first() vsr.Op { return r.marks[0].op }
@@ -55,10 +56,10 @@ func (r *run) offset(i int) int64 {
 // without returns what is left of r before and after span i.
 func (r *run) without(i int) (before, after index) {
 	if i > 0 {
-		before = index{{seg: r.seg, marks: r.marks[:i], last: r.marks[i].op - 1, end: r.marks[i].off, closed: true}}
+		before = index{{seg: r.seg, marks: r.marks[:i], parent: r.parent, last: r.marks[i].op - 1, end: r.marks[i].off, closed: true}}
 	}
 	if i+1 < len(r.marks) {
-		after = index{{seg: r.seg, marks: r.marks[i+1:], last: r.last, end: r.end, closed: true}}
+		after = index{{seg: r.seg, marks: r.marks[i+1:], last: r.last, lastSum: r.lastSum, end: r.end, closed: true}}
 	}
 	return before, after
 }
@@ -89,7 +90,7 @@ func (x *index) add(seg *segment, h *vsr.Header, off int64) {
 	}
 	switch {
 	case r == nil || r.closed || r.seg != seg || r.end != off || r.last+1 != h.Op || r.lastSum != h.Parent:
-		r = &run{seg: seg, marks: []mark{m}}
+		r = &run{seg: seg, marks: []mark{m}, parent: h.Parent}
 		*x = slices.Insert(*x, i, r)
 	case off-r.marks[len(r.marks)-1].off >= seg.stride:
 		r.marks = append(r.marks, m)
@@ -101,8 +102,12 @@ func (x *index) add(seg *segment, h *vsr.Header, off int64) {
 func (s *Store) Hole(from, through vsr.Op) (first, last vsr.Op, found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.index.hole(from, through)
+}
+
+func (x index) hole(from, through vsr.Op) (first, last vsr.Op, found bool) {
 	first, last = max(from, 1), through
-	for _, r := range s.index[s.index.search(first):] {
+	for _, r := range x[x.search(first):] {
 		if r.first() > first || first > through {
 			last = min(through, r.first()-1)
 			break

@@ -24,7 +24,7 @@ const (
 
 // metaRecord is the contents of a meta file.
 //
-//	| sum 8 | "HGMETA" | version 2 | cluster 16 | replica 4 | whole 1 | capped 1 | replicas 1 | zero 1 |
+//	| sum 8 | "HGMETA" | version 2 | cluster 16 | replica 4 | whole 1 | capped 1 | replicas 1 | unused 1 |
 //	| generation 8 | view 8 | keep 8 | sealed 8 | zero 56 |
 //
 // Little-endian. The sum is XXH3-64 of the other 120 bytes, in every version.
@@ -49,6 +49,9 @@ func (m *metaRecord) encode(b []byte) {
 		b[37] = 1
 	}
 	b[38] = byte(m.Replicas)
+	if m.Unused {
+		b[39] = 1
+	}
 	for i, v := range [...]uint64{m.generation, uint64(m.View), uint64(m.Keep), uint64(m.sealed)} {
 		le.PutUint64(b[40+8*i:], v)
 	}
@@ -64,7 +67,10 @@ func decodeMeta(b []byte) (metaRecord, error) {
 		return metaRecord{}, &versionError{"meta record", int(v), metaVersion}
 	}
 	return metaRecord{
-		Meta:       vsr.Meta{View: vsr.View(le.Uint64(b[48:])), Keep: vsr.Op(le.Uint64(b[56:])), Whole: b[36] == 1, Replicas: int(b[38])},
+		Meta: vsr.Meta{
+			View: vsr.View(le.Uint64(b[48:])), Keep: vsr.Op(le.Uint64(b[56:])),
+			Whole: b[36] == 1, Replicas: int(b[38]), Unused: b[39] == 1,
+		},
 		id:         Identity{Cluster: [16]byte(b[16:]), Replica: int(le.Uint32(b[32:]))},
 		generation: le.Uint64(b[40:]),
 		sealed:     vsr.Op(le.Uint64(b[64:])),
@@ -137,7 +143,7 @@ func createFile(fsys vfs.FS, name string, write func(vfs.File) error) error {
 // SaveMeta implements vsr.Disk.
 func (s *Store) SaveMeta(m vsr.Meta) error {
 	return s.change("saving the meta record", func() error {
-		s.meta.Meta = m
+		s.meta.Meta, s.meta.sealed = m, s.headOp()
 		return writeMeta(s.fs, &s.meta, 0)
 	})
 }

@@ -15,13 +15,16 @@ import (
 
 // Format makes the folder of a new cluster's replica: whole, with an empty
 // log. It refuses a folder that holds any file.
-func Format(fsys vfs.FS, id Identity) error {
+func Format(fsys vfs.FS, id Identity) error { return FormatInView(fsys, id, 0) }
+
+// FormatInView is Format for a cluster that starts from a log whose last entry is of that view.
+func FormatInView(fsys vfs.FS, id Identity, view vsr.View) error {
 	lock, names, err := claim(fsys)
 	if err == nil {
 		if len(names) > 0 {
 			err = fmt.Errorf("it is not empty: it holds %s", names[0])
 		} else {
-			err = writeMeta(fsys, &metaRecord{Meta: vsr.Meta{Whole: true, Replicas: id.Replicas}, id: id}, 0)
+			err = writeMeta(fsys, &metaRecord{Meta: vsr.Meta{View: view, Unused: view > 0, Whole: true, Replicas: id.Replicas}, id: id}, 0)
 		}
 		err = errors.Join(err, lock.Close())
 	}
@@ -102,11 +105,15 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	if err != nil {
 		return found, err
 	}
-	synced, replicas, err := s.scanLog()
+	scanned, err := s.scanLog()
 	if err != nil {
 		return found, err
 	}
 	found.Checkpoint = s.current().at
+	ambiguous, err := s.merge(scanned.runs, found.Checkpoint)
+	if err != nil {
+		return found, err
+	}
 	limit := vsr.Op(math.MaxUint64)
 	if meta.capped {
 		limit = meta.sealed
@@ -124,9 +131,9 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 
 	// The first copy of the meta record is complete before any other file is made.
 	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
-	found.Damaged = metaLost || len(badCheckpoints) > 0 || max(synced, meta.sealed) > found.Head.Op
+	found.Damaged = metaLost || ambiguous || len(badCheckpoints) > 0 || max(scanned.synced, meta.sealed) > found.Head.Op
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
-	meta.Replicas = cmp.Or(meta.Replicas, replicas)
+	meta.Replicas = cmp.Or(meta.Replicas, scanned.replicas)
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
 	if err := writeMeta(s.fs, &s.meta, expendable); err != nil {

@@ -370,7 +370,7 @@ func TestHiddenEntriesStayHiddenWhenTheLastGoodOneIsBeforeTheCheckpoint(t *testi
 			for _, op := range bad {
 				r.flip(op, 0)
 			}
-			r.crash(3, false)
+			r.crash(3, bad[0] == 4) // the first append to a segment is known to have been synced
 			writeFile(t, r.fs, file, good)
 			r.crash(3, false)
 		})

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,9 +17,8 @@ const (
 	parallelScanSize = 1 << 20
 )
 
-// scanLog verifies every segment and builds the index. It returns the highest
-// op that any frame says was synced, and the cluster's size if any entry shows it.
-func (s *Store) scanLog() (synced vsr.Op, replicas int, err error) {
+// scanLog verifies every segment, and returns what they hold together. Their runs may overlap.
+func (s *Store) scanLog() (all segmentScan, err error) {
 	var total int64
 	for _, seg := range s.segments {
 		total += seg.size
@@ -54,21 +51,18 @@ func (s *Store) scanLog() (synced vsr.Op, replicas int, err error) {
 		}
 		err = group.Wait()
 	}
-	if err != nil {
-		return 0, 0, err
-	}
-	var runs []*run
 	for _, scan := range scans {
-		runs, synced, replicas = append(runs, scan.runs...), max(synced, scan.synced), max(replicas, scan.replicas)
+		all.runs = append(all.runs, scan.runs...)
+		all.synced, all.replicas = max(all.synced, scan.synced), max(all.replicas, scan.replicas)
 	}
-	return synced, replicas, s.merge(runs)
+	return all, err
 }
 
 // A segmentScan is what one segment holds.
 type segmentScan struct {
 	runs     index
-	synced   vsr.Op
-	replicas int
+	synced   vsr.Op // the highest op that any frame says was synced
+	replicas int    // the cluster's size, if any entry shows it
 }
 
 // scan reads the file through buf, which is longer than it or than any frame.
@@ -104,27 +98,4 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) err
 		next := roundDown(frames.off, block)
 		base, have = next, copy(buf, buf[next-base:])
 	}
-}
-
-// merge makes an index of runs from all segments. They overlap only where a
-// hole was filled with committed entries and the originals read well again.
-func (s *Store) merge(runs []*run) error {
-	byFirst := func(a, b *run) int { return cmp.Compare(a.first(), b.first()) }
-	slices.SortStableFunc(runs, byFirst)
-	for covered := vsr.Op(0); len(runs) > 0; {
-		r := runs[0]
-		runs = runs[1:]
-		switch {
-		case r.first() > covered:
-			s.index, covered = append(s.index, r), r.last
-		case r.last > covered:
-			pieces, err := s.rescan(r, covered, covered)
-			if err != nil {
-				return err
-			}
-			runs = append(runs, pieces...)
-			slices.SortStableFunc(runs, byFirst)
-		}
-	}
-	return nil
 }

@@ -137,8 +137,8 @@ func (s *Store) InstallCheckpoint() error {
 			return err
 		}
 		s.mu.Lock()
-		defer s.mu.Unlock()
 		s.head, s.cache = c.at, cache{}
-		return nil
+		s.mu.Unlock()
+		return s.seal(c.at.Op)
 	})
 }

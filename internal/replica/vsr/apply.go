@@ -38,22 +38,24 @@ func (r *Replica) loadCheckpoint(at Header) {
 		return
 	}
 	r.applier.loading = true
-	var install func()
+	var loaded Loaded
 	r.run(LaneBulk, "load the checkpoint", func() error {
 		return r.disk.ReadCheckpoint(func(state io.Reader) (err error) {
-			install, err = r.machine.Load(state)
+			loaded, err = r.machine.Load(state)
 			return err
 		})
-	}, func() { r.replaceState(at, install) }, nil)
+	}, func() { r.replaceState(at, loaded.Install) }, nil)
 }
 
 func (r *Replica) replaceState(at Header, install func()) {
 	a := &r.applier
 	a.started, a.last = at.Op, at
+	var floor wire.Commit
 	r.run(LaneApply, "install a checkpoint", func() error {
 		install()
+		_, floor = r.machine.Summary()
 		return nil
-	}, func() { a.loading, a.finished = false, at.Op }, nil)
+	}, func() { a.loading, a.finished, a.floor = false, at.Op, floor }, nil)
 }
 
 // apply takes entries from memory, or from the disk when it is far behind.

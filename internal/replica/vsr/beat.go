@@ -5,9 +5,11 @@ import "time"
 // A peer is what this replica last heard from another.
 type peer struct {
 	Beat
-	heard   time.Duration
-	up      bool // it has been heard since its connection last closed
-	serving int  // reads running for it
+	heard time.Duration
+	up    bool // it has been heard since its connection last closed
+	// committed is the highest Commit that any run of it has announced, with the view in which its log then ended.
+	committed Stamp
+	serving   int // reads running for it
 }
 
 // pulse times this replica's own beats.
@@ -138,8 +140,10 @@ func (r *Replica) onBeat(from int, m *Beat) {
 		return
 	}
 	p.Beat, p.heard, p.up = *m, r.now, true
-	r.heardCommit = max(r.heardCommit, m.Commit)
-	r.saver.released = max(r.saver.released, m.Keep)
+	if m.Commit > p.committed.Op {
+		p.committed = Stamp{m.Head.View, m.Commit}
+	}
+	r.checkUnused(m.Head.View)
 	r.compareDigest(from, m)
 	r.onAck(from, m.View, m.Boot, m.Acked)
 	if from != r.cfg.primaryOf(m.View) || m.View < r.meta.View {

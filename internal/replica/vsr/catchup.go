@@ -59,7 +59,7 @@ func (r *Replica) holdsUnproved() bool { return r.log.head().Op > max(r.backup.m
 
 // offersCheckpoint reports whether a peer could send a checkpoint that this replica has yet to reach.
 func (r *Replica) offersCheckpoint(i int) bool {
-	return r.live(i) && r.peers[i].Member && r.peers[i].Checkpoint > r.commit
+	return r.live(i) && r.peerIsMember(i) && r.peers[i].Checkpoint > r.commit
 }
 
 // due returns how much of a gap is worth fetching. The rest is probably on its way,
@@ -80,7 +80,7 @@ func (r *Replica) reach(i int, p *peer) uint64 {
 	switch {
 	case i == r.cfg.primaryOf(r.meta.View):
 		return uint64(r.backup.head) + 1
-	case p.Member && p.View == r.meta.View:
+	case p.View == r.meta.View && r.peerIsMember(i):
 		return uint64(p.Commit) + 1
 	}
 	return 0

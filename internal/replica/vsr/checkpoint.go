@@ -16,7 +16,7 @@ const (
 // so that a large state does not take much of the disk's time.
 const logPerCheckpoint = 8
 
-// A saver takes checkpoints and trims the log behind them.
+// A saver takes checkpoints.
 type saver struct {
 	current, previous Op
 	owed              int64 // bytes applied since the last snapshot
@@ -32,11 +32,6 @@ type saver struct {
 	busy  bool // from the snapshot until it is on disk
 	at    Header
 	state io.WriterTo // a snapshot that waits for its entry to be synced
-
-	released Op // retention needs nothing before this, by any replica's word
-	due      time.Duration
-	trimmed  Op
-	trimming bool
 }
 
 // measured notes the size of a snapshot as it is written.
@@ -93,7 +88,7 @@ func (r *Replica) saveCheckpoint() {
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.size, s.busy = s.current, at.Op, state.size, false
 			s.olderLent, s.currentLent = s.currentLent, 0
-			s.due = 0 // a small disk can fill between two timed releases
+			r.retention.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {
 				s.previous, s.urgent = at.Op, at.Op < s.urgentThrough
@@ -113,23 +108,5 @@ func (r *Replica) saveCheckpoint() {
 			state = r.machine.Snapshot()
 			return nil
 		}, func() { s.state = state }, nil)
-	}
-}
-
-// release follows the retention floor. The log stays back to the checkpoint
-// before the current one, so that a backup that lags a little needs no transfer.
-func (r *Replica) release() {
-	s := &r.saver
-	if r.now >= s.due {
-		s.due = r.now + 4*r.cfg.Suspect // each change costs a sync
-		if floor := r.applier.floor; floor > 0 && !r.transfer.installing {
-			s.released = max(s.released, min(r.disk.Locate(floor+1), r.applier.finished))
-		}
-		r.meta.Keep = max(r.meta.Keep, s.released)
-	}
-	if before := min(r.writer.saved.Keep, s.previous+1); before > s.trimmed && !s.trimming {
-		s.trimming = true
-		r.run(LaneBulk, "trim the log", func() error { return r.disk.Trim(before) },
-			func() { s.trimming, s.trimmed = false, before }, nil)
 	}
 }

@@ -39,6 +39,9 @@ type Config struct {
 	// ColdSkip, if set, says how many commit numbers the entry that opens a cold start
 	// passes over, given the entry before it, and what Header.Clock that opening has.
 	ColdSkip func(head Header) (numbers wire.Commit, clock uint64)
+	// ColdView, if set, gives the lowest view that a cold start may open. If it rises with
+	// real time, a log from before that start is older than every log after it, whatever the disks forgot.
+	ColdView func() View
 	// Truncating, if set, is called when the replica gives up entries that its disk has yet to drop. It is for tests.
 	Truncating func()
 }

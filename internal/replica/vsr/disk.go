@@ -18,6 +18,8 @@ type Meta struct {
 	// Whole is false from when the disk is found empty or cut short by damage
 	// until the replica has rejoined. Formatting sets it.
 	Whole bool
+	// Unused says that formatting set View, and the replica has entered no view since.
+	Unused bool
 	// Replicas is the cluster's size, or 0 until the disk is formatted or has joined.
 	Replicas int
 }
@@ -64,7 +66,8 @@ type Disk interface {
 	// does not hold.
 	Hole(from, through Op) (first, last Op, found bool)
 	// Fill stores consecutive committed entries that lie in a hole, at or
-	// before the head. Any that it already holds are ignored.
+	// before the head. Any that it already holds are ignored. It gives ErrMissing
+	// if they do not link to the log after the hole, and may then enlarge the hole.
 	Fill(entries []Entry) error
 	// Locate returns a held op, as late as its index allows, whose First is at
 	// most the commit number; 0 if there is none. Reading on from that op

@@ -135,6 +135,9 @@ func (r *Replica) highestView() View {
 // stand begins this replica's next view, above any that it has heard of.
 func (r *Replica) stand(cold bool) {
 	v := r.highestView() + 1
+	if cold && r.cfg.ColdView != nil {
+		v = max(v, r.cfg.ColdView())
+	}
 	for r.cfg.primaryOf(v) != r.cfg.Index {
 		v++
 	}
@@ -161,6 +164,9 @@ func (r *Replica) onInvite(from int, m *Invite) {
 	}
 	if from != r.cfg.primaryOf(m.View) || m.Boots[r.cfg.Index] != r.boot || !m.Cold && !r.member() {
 		return
+	}
+	if r.unused() && r.peers[from].Boot != m.Boots[from] {
+		return // only the candidate's beat shows whether this disk is whole: see checkUnused
 	}
 	if m.View > r.meta.View {
 		r.enterView(m.View)

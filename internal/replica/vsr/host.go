@@ -50,6 +50,13 @@ type Machine interface {
 	// LaneBulk, while applying goes on.
 	Snapshot() io.WriterTo
 	// Load reads a snapshot on LaneBulk, without touching the current state.
-	// Its result, if called, is called on LaneApply and replaces that state.
-	Load(r io.Reader) (install func(), err error)
+	Load(r io.Reader) (Loaded, error)
+}
+
+// Loaded is a state that has been read from a snapshot.
+type Loaded struct {
+	// Install, if called, is called on LaneApply and replaces the current state.
+	Install func()
+	// MayFollow reports whether the state's history could include an entry with this Header.Last.
+	MayFollow func(last wire.Commit) bool
 }

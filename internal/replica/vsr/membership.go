@@ -11,6 +11,17 @@ func (r *Replica) member() bool { return r.since != Stamp{} }
 // admitted reports whether a committed entry has ever admitted this run.
 func (r *Replica) admitted() bool { return r.lastAdmitted == r.boot }
 
+// peerIsMember reports whether a peer is a member, as far as this replica can see. One that
+// ran on out of reach during a cold start still takes itself for one, with another history's log.
+func (r *Replica) peerIsMember(i int) bool {
+	p := &r.peers[i]
+	if r.mode == leading {
+		return p.Member && r.primary.roster[i].Boot == p.Boot
+	}
+	primary := r.primaryBeat()
+	return p.Member && (primary == nil || primary.Roster[i].Boot == p.Boot)
+}
+
 // join makes this run a member, by the entry that admits it.
 func (r *Replica) join(since Stamp) {
 	r.since, r.meta.Whole, r.meta.Replicas = since, true, r.cfg.Replicas

@@ -12,6 +12,7 @@ type repair struct {
 	from    Op   // the first that is missing
 	filling Op   // the lane is storing the entries before this one, if it is not 0
 	misses  int  // answers in a row without the entry
+	source  int  // the peer that last sent any
 	history bool // a checkpoint was received, and holes have remained ever since
 
 	scrubAt   Op
@@ -19,15 +20,21 @@ type repair struct {
 	scrubbing bool
 }
 
-// hole returns the first run of entries that the replica needs and lacks.
-func (r *Replica) hole() (first, last Op, found bool) {
-	from := max(1, min(max(r.meta.Keep, r.saver.released), max(r.applier.started, r.saver.current)+1))
+// hole returns the first run of entries that the replica needs, lacks and can hope to fetch.
+func (r *Replica) hole() (first, last Op, found bool) { return r.holeFrom(max(r.keep(), r.excused())) }
+
+// holeFrom returns the first run of missing entries that are at or after keep, or have yet to be applied.
+func (r *Replica) holeFrom(keep Op) (first, last Op, found bool) {
+	from := max(1, min(keep, r.unapplied()))
 	through := min(r.commit, r.writer.synced)
 	if from > through {
 		return 0, 0, false
 	}
 	return r.disk.Hole(from, through)
 }
+
+// unapplied returns the first op that the state machine still has to be given.
+func (r *Replica) unapplied() Op { return max(r.applier.started, r.saver.current) + 1 }
 
 func (r *Replica) mendHistory() {
 	m := &r.repair
@@ -42,7 +49,7 @@ func (r *Replica) mendHistory() {
 		m.history, m.window = m.history && m.filling != 0, window[Entry]{}
 		return
 	}
-	if first < r.saver.released && m.misses >= 2*r.cfg.Replicas && !r.transfer.active {
+	if first >= r.unapplied() && m.misses >= 2*r.cfg.Replicas && r.releasedByPeer(first) && !r.transfer.active {
 		r.stop(fmt.Errorf("op %d is damaged and the peers have released it: start this replica again, "+
 			"and it will fetch a checkpoint: %w", first, ErrMissing))
 		return
@@ -69,7 +76,13 @@ func (r *Replica) mendHistory() {
 // After a cold start the primary may hold an entry without knowing that it is committed, and
 // may be unable to commit until this replica has it. Once this log links to an entry of the
 // primary's view, the hash chain proves that the two agree before it.
+//
+// A piece is proved only when the hole closes, and a member's readers see it before that.
+// So a member fetches only from members, whose logs have been proved.
 func (r *Replica) repairLimit(peer int, view View, commit Op) Op {
+	if r.member() && !r.peerIsMember(peer) {
+		return 0
+	}
 	if view == r.meta.View && peer == r.cfg.primaryOf(view) && r.linked() {
 		return max(commit, r.backup.match)
 	}
@@ -93,6 +106,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 		// A late copy of what is already being stored could crowd out the next entry, which would be asked for without end.
 		if e.Op >= max(m.from, m.filling) {
 			m.window.add(item[Entry]{opSpan(e.Op, e.Op), e.Size(), e}, r.now)
+			m.source = from
 		}
 	}
 	m.window.shrink(2 * stashChunks * int64(r.cfg.ChunkBytes))
@@ -120,7 +134,11 @@ func (r *Replica) fillFrom(first Op) {
 			r.counts.DamageRepairs++
 		}
 		r.mendHistory()
-	}, nil)
+	}, func() {
+		// They are not the entries that this log follows from.
+		m.filling, m.window = 0, window[Entry]{}
+		m.window.fail(r, m.source)
+	})
 }
 
 // fill stores entries about so many bytes at a time, on a lane.
@@ -145,7 +163,7 @@ func (r *Replica) scrub() {
 	if m.scrubbing || r.now < m.scrubDue {
 		return
 	}
-	from, through := max(m.scrubAt, r.meta.Keep, 1), min(r.commit, r.writer.synced)
+	from, through := max(m.scrubAt, r.keep(), 1), min(r.commit, r.writer.synced)
 	m.scrubAt, m.scrubDue = 0, r.now+r.cfg.Scrub
 	if from > through {
 		return

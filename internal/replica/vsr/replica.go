@@ -44,28 +44,28 @@ type Replica struct {
 	inherited    View // the last that it began at its predecessor's wish
 	leave        Runs // from StartWithout
 
-	log         tail
-	commit      Op
-	heardCommit Op     // the highest that any peer has announced
-	roster      Roster // of the committed log, as far as this run has seen it
+	log    tail
+	commit Op
+	roster Roster // of the committed log, as far as this run has seen it
 
 	peers      [MaxReplicas]peer
 	entryBytes int64 // about the size of recent entries
 
-	pulse    pulse
-	election election
-	primary  primary
-	backup   backup
-	copies   copies
-	prover   prover
-	writer   writer
-	applier  applier
-	saver    saver
-	transfer transfer
-	repair   repair
-	digests  digests
-	checked  checked
-	counts   Counts
+	pulse     pulse
+	election  election
+	primary   primary
+	backup    backup
+	copies    copies
+	prover    prover
+	writer    writer
+	applier   applier
+	saver     saver
+	retention retention
+	transfer  transfer
+	repair    repair
+	digests   digests
+	checked   checked
+	counts    Counts
 }
 
 // New returns a replica that starts from what its disk held. Check Err.
@@ -200,7 +200,7 @@ func (r *Replica) run(lane Lane, what string, work func() error, done, missing f
 
 // enterView moves to a later view, in which nothing is known yet.
 func (r *Replica) enterView(v View) {
-	r.meta.View, r.mode = v, waiting
+	r.meta.View, r.meta.Unused, r.mode = v, false, waiting
 	r.backup = backup{match: r.commit, patience: r.now + r.timeout()}
 	r.election.invite, r.election.agreed = nil, false
 	r.reconsiderTransfer()

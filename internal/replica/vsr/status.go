@@ -85,7 +85,8 @@ func (r *Replica) Status() Status {
 		}
 	}
 	first, last, hole := r.hole()
-	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !hole
+	_, _, lacking := r.holeFrom(r.keep())
+	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !lacking
 	switch {
 	case r.err != nil:
 		s.State, s.Reason = StateStopped, r.err.Error()

@@ -170,17 +170,17 @@ func (r *Replica) loadReceived() {
 	t := &r.transfer
 	t.busy = true
 	var at Header
-	var install func()
+	var loaded Loaded
 	r.run(LaneBulk, "load a peer's checkpoint", func() (err error) {
 		at, err = r.disk.ReadReceived(func(state io.Reader) (err error) {
-			install, err = r.machine.Load(state)
+			loaded, err = r.machine.Load(state)
 			return err
 		})
 		return err
 	}, func() {
 		t.busy = false
 		if t.active {
-			r.moveTo(at, install)
+			r.moveTo(at, loaded)
 		}
 	}, r.rejectReceived)
 }
@@ -194,12 +194,19 @@ func (r *Replica) rejectReceived() {
 // moveTo makes a received checkpoint the head of the log. Entries not known to
 // be committed go, acknowledged or not. So a transfer runs only while none of them
 // can be needed: see holdsUnproved and reconsiderTransfer.
-func (r *Replica) moveTo(at Header, install func()) {
+//
+// No hash links the checkpoint to the committed entries. But each cold start skips the commit
+// numbers that a lost history may have used, so their last number shows whose they are.
+func (r *Replica) moveTo(at Header, loaded Loaded) {
 	t, w := &r.transfer, &r.writer
 	if at.Op <= r.commit || r.log.holds(at.Op) && r.log.at(at.Op).Sum == at.Sum {
 		r.backup.match = max(r.backup.match, at.Op)
 		r.commitThrough(at.Op)
 		t.abandon()
+		return
+	}
+	if own := r.log.header(r.commit); at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last) {
+		r.stop(&ForkError{own.Op})
 		return
 	}
 	r.commitThrough(r.backup.match)
@@ -213,7 +220,7 @@ func (r *Replica) moveTo(at Header, install func()) {
 		r.roster, r.since = Roster{}, Stamp{}
 	}
 	w.written, w.install = at.Op, true
-	t.installing, t.at, t.install = true, at, install
+	t.installing, t.at, t.install = true, at, loaded.Install
 	r.applier.loading = true
 }
 

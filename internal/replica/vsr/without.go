@@ -44,13 +44,25 @@ func (r *Replica) StartWithout(runs Runs) error {
 		return fmt.Errorf("%d of %d replicas are absent, or have an empty or damaged disk, "+
 			"so every copy of an acknowledged write may be gone", lacking, r.cfg.Replicas)
 	}
-	if known := max(r.commit, r.heardCommit); known > newest.Op {
+	if known := r.knownCommit(newest.View); known > newest.Op {
 		return fmt.Errorf("replica %d knows that op %d was committed, and the newest log ends at op %d, "+
 			"so acknowledged writes would be lost", r.cfg.Index, known, newest.Op)
 	}
 	r.leave = runs
 	r.proceed()
 	return nil
+}
+
+// knownCommit returns the highest op that is known to be committed in a log that reaches a view.
+// A longer log that ends in an earlier view is of a history that an earlier cold start abandoned.
+func (r *Replica) knownCommit(view View) Op {
+	known := r.commit
+	for i := range r.peers {
+		if c := r.peers[i].committed; c.View >= view {
+			known = max(known, c.Op)
+		}
+	}
+	return known
 }
 
 func (r *Replica) bootOf(i int) uint64 {
@@ -93,6 +105,17 @@ func (r *Replica) primaryBeat() *Beat {
 func (r *Replica) behindColdStart(primary *Beat) bool {
 	me := primary.Roster[r.cfg.Index]
 	return me.Cold && (r.writer.synced < me.Since.Op || r.log.head().Stamp().Before(me.Since))
+}
+
+// unused reports whether the disk is as it was formatted: it has yet to enter a view.
+func (r *Replica) unused() bool { return r.meta.View == 0 || r.meta.Unused }
+
+// checkUnused stops counting an unused disk as whole once a later view has opened without it.
+// It may be a copy of the first folder, in the place of a disk that held entries.
+func (r *Replica) checkUnused(opened View) {
+	if r.unused() && opened > r.meta.View {
+		r.meta.Whole = false
+	}
 }
 
 // checkHistory stops the replica if the primary has committed an entry of a later view in

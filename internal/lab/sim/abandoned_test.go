@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// restoreAfter takes copies, lets the cluster go on, and restores them. Unlike a script, it
+// ends there, since the absent replica never rejoins.
+func restoreAfter(t *testing.T, how restoring, meanwhile func(w *World)) {
+	t.Helper()
+	var trace strings.Builder
+	w := newWorld(rand.New(rand.NewPCG(1, 2)), calmPlan(), &trace)
+	w.guard(func() {
+		w.start()
+		w.put()
+		w.churn(20)
+		w.runFor(time.Second)
+		w.backUpAll()
+		meanwhile(w)
+		w.finish()
+		w.restore(how)
+		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
+		w.churn(200)
+		w.runFor(2 * time.Second)
+		for _, m := range w.machines {
+			w.expect(m.abandoned || m.claimsWhole(), "the restored replicas were whole")
+			m.checkRetained()
+		}
+	})
+	if w.Err != nil {
+		t.Fatalf("%s%v", trace.String(), w.Err)
+	}
+}
+
+func (w *World) trimTheLog() {
+	w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 4096}, broker.FieldMaxBytes))
+	w.churn(600)
+}
+
+func (w *World) changePrimaries() {
+	for range 20 {
+		m := w.primary()
+		m.run(func() { _ = m.node.Handover(-1) })
+		w.runFor(300 * ms)
+	}
+	w.churn(40)
+}
+
+func TestAnAbandonedHistorysFloorTrimsNobody(t *testing.T) {
+	restoreAfter(t, restoring{staggered: true}, (*World).trimTheLog)
+	restoreAfter(t, restoring{absent: true}, (*World).trimTheLog)
+}
+
+func TestAnAbandonedHistoryLosesAColdStart(t *testing.T) {
+	restoreAfter(t, restoring{absent: true, powerCut: true}, (*World).changePrimaries)
+}
+
+func TestAForkIsReportedAfterRetentionHasPassedIt(t *testing.T) {
+	restoreAfter(t, restoring{absent: true, retention: true}, (*World).changePrimaries)
+	restoreAfter(t, restoring{absent: true, retention: true, again: true}, func(w *World) { w.churn(40) })
+}
+
+func TestALaggardKeepsWhatItsOwnStateRetains(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.churn(200)
+		w.network.intercept = func(_, to int, m vsr.Message) bool { return to == cast[4].index && m.Channel() != vsr.ChannelControl }
+		w.trimTheLog()
+		w.expect(cast[0].node.Status().Keep > 200 && cast[4].claimsWhole(), "the others had trimmed, and it was whole")
+		cast[4].checkRetained()
+	})
+}
+
+// Release 0.3.0 saved a peer's floor as its own.
+func TestAStoredFloorIsWorkedOutAgain(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		m := cast[4]
+		m.crash(true)
+		disk, found, err := m.openDisk()
+		found.Meta.Keep = 1000
+		w.expect(err == nil && disk.SaveMeta(found.Meta) == nil && disk.Close() == nil, "the floor was saved")
+		m.start()
+		w.churn(200)
+		w.expect(m.claimsWhole() && m.node.Status().Keep < 100, "it had its own floor again")
+		m.checkRetained()
+	})
+}
+
+func TestAFirstFolderIsNotWholeOnceTheClusterHasRun(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		var gone [vsr.MaxReplicas]bool
+		w.isolate(cast[3].index, cast[4].index)
+		w.put()
+		own := cast[0].fs
+		for i, m := range cast {
+			m.crash(true)
+			m.bad, gone[m.index] = i < 3, i == 1 || i == 2
+		}
+		w.isolate()
+		cast[0].formatDisk()
+		for _, m := range slices.Concat(cast[:1], cast[3:]) {
+			m.start()
+		}
+		w.runFor(time.Second)
+		w.giveLeave(gone)
+		w.runFor(3 * time.Second)
+		w.expect(w.primary() == nil && !cast[0].node.Status().Whole, "it counted as an empty disk")
+		cast[0].restartOn(func(m *machine) { m.fs = own })
+	})
+}
