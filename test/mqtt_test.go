@@ -39,11 +39,16 @@ func (c *cluster) dialMQTT(credential *pki.Credential, edge int) mqttPeer {
 }
 
 // connectMQTT makes or resumes a persistent session. As any client does, it tries again if it is refused.
-func (c *cluster) connectMQTT(credential *pki.Credential, edge int) (p mqttPeer) {
+func (c *cluster) connectMQTT(credential *pki.Credential, edge int) mqttPeer {
+	c.t.Helper()
+	return c.connectMQTTAs(credential, edge, "device", true)
+}
+
+func (c *cluster) connectMQTTAs(credential *pki.Credential, edge int, client string, persistent bool) (p mqttPeer) {
 	c.t.Helper()
 	c.eventually("an MQTT client is connected", func() error {
 		p = c.dialMQTT(credential, edge)
-		_, err := p.Ask(p.Connect("device", true, 0), mqtt.ConnAck)
+		_, err := p.Ask(p.Connect(client, persistent, 0), mqtt.ConnAck)
 		return err
 	})
 	return p

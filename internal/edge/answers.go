@@ -40,6 +40,9 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		}
 		c.stats.Logged += uint64(cmd.writes)
 		c.stats.Applied += cred.account.refund(m)
+		if cmd.checks && m.Result == wire.OK {
+			cred.account.requests.refund(commandCost) // it lets records or a position pass
+		}
 		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
 		cred.inFlight.answered(now, cmd, m)
 		c.sequencer.learn(now, cred, m)

@@ -21,6 +21,7 @@ func (r *Request) SetMQTT(id *Identity, m *wire.Submit) {
 	r.buffer = spare.Sized(size)
 	r.frameType, r.body, r.forbidden, r.submit = wire.TypeSubmit, m.AppendBody(*r.buffer), false, *m
 	r.noteSubmit(id)
+	r.checks = wire.IsMQTTCheck(m.MQTT)
 	if id.mayWrite() != nil {
 		r.denied = 1<<len(m.Writes) - 1
 	}

@@ -20,6 +20,7 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
+	checks  bool        // see wire.MQTTCommand.Checks
 	ousts   bool        // it deletes a position, or takes a share from its reader
 	tenure  wire.Tenure // as the log will get it
 	taken   bool        // a registration that its credential's own session is known to be in the way of

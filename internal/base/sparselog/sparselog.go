@@ -42,3 +42,6 @@ func (l *Log) Warn(message string, args ...any) {
 	l.mu.Unlock()
 	l.log.Warn(message, append(args, "skipped", r.skipped)...)
 }
+
+// WarnAlways is for the few lines that must not be skipped, such as the only record of a loss.
+func (l *Log) WarnAlways(message string, args ...any) { l.log.Warn(message, args...) }

@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -9,10 +10,17 @@ import (
 
 // commands numbers what the connection puts into the log.
 type commands struct {
-	command      *command // nil if none is under way
-	number       uint64   // of the last
+	command *command // nil if none is under way
+	// writesAs is the session that they are of. Once the connection is ousted from the client's, it
+	// is 0, or a spare one that stores what is left of the messages.
+	writesAs     wire.SessionID
+	ousted       bool
+	number       uint64 // of the last
 	written      wire.RequestNum
-	dropsSession bool // the last is the one that ends the session
+	dropsSession bool // the last ends the session
+
+	awaited *wire.Submit // the command's or a check, if one has been sent and not answered
+	sentAt  time.Duration
 }
 
 type command struct {
@@ -21,32 +29,48 @@ type command struct {
 	messages []message // those that it acknowledges: its writes, and any refused among them
 	change   *change
 	listed   []*subscription // those whose positions wait for it
-	sent     bool
+	swept    bool
 	putOff   bool          // it has been told to retry later
-	at       time.Duration // when it was sent, or else when it may be
+	at       time.Duration // when it may be sent
 }
 
-// sendCommand sends the command that is under way if that is due, or else makes the next.
+// sendCommand sends the next command if that is due, or else a check if one is wanted.
 func (c *Conn) sendCommand() {
-	if c.command == nil && c.session != 0 && !c.dropsSession {
+	if c.ending && c.awaitsRelease() {
+		c.dropUnacknowledged() // no PUBREL will come, and messages at QoS 0 may be behind them
+	}
+	switch {
+	case c.command != nil:
+	case c.writesAs != 0:
 		c.nextCommand()
+	case c.ousted && len(c.waiting) > 0:
+		c.connectSpare()
 	}
 	switch cmd := c.command; {
-	case cmd == nil:
-	case cmd.sent && c.wakeAt(cmd.at+answerPatience):
-		c.abort(mqtt.Errorf(mqtt.Unavailable, "the cluster has not answered this edge for %v", answerPatience))
-	case !cmd.sent && c.wakeAt(cmd.at):
-		cmd.sent, cmd.at, c.out.Submit = true, c.now, &cmd.Submit
-		c.wakeAt(cmd.at + answerPatience)
+	case c.awaited != nil:
+	case cmd != nil && c.wakeAt(cmd.at) && !c.holdsConnect():
+		c.submit(&cmd.Submit)
+	case c.wantsCheck() && c.wakeAt(c.nextCheck):
+		c.submit(c.check())
 	}
+	if c.awaited != nil && c.wakeAt(c.sentAt+answerPatience) {
+		c.abort(errUnanswered)
+	}
+}
+
+var errUnanswered = mqtt.Errorf(mqtt.Unavailable, "the cluster has not answered this edge for %v", answerPatience)
+
+func (c *Conn) submit(s *wire.Submit) {
+	c.submits++
+	c.awaited, c.sentAt, c.out.Submit = s, c.now, s
 }
 
 func (c *Conn) nextCommand() {
-	var part wire.MQTTCommand
+	part := wire.MQTTCommand{Swept: c.sweptAll(), Ends: c.dropsSession}
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
 	change, listed := c.changeToStore(&part), c.listToStore(&part)
-	if len(part.Released) == 0 && len(messages) == 0 && change == nil && len(listed) == 0 {
+	if len(part.Released) == 0 && len(messages) == 0 && change == nil && len(listed) == 0 && !part.Subscribes && !part.Swept {
 		return
 	}
 	c.begin(&part, messages)
@@ -55,12 +79,14 @@ func (c *Conn) nextCommand() {
 
 // begin makes a command.
 func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
-	cmd := &command{Submit: wire.Submit{Session: c.session}, released: part.Released, messages: messages}
+	cmd := &command{Submit: wire.Submit{Session: c.writesAs}, released: part.Released, messages: messages, swept: part.Swept}
 	holds := false
 	for i := range messages {
 		if m := &messages[i]; m.refusal == nil {
 			cmd.Writes, part.IDs = append(cmd.Writes, m.Write), append(part.IDs, m.heldID())
 			holds = holds || m.heldID() != 0
+		} else if m.qos == 2 && c.config.Format() >= wire.Format4 {
+			part.Refuses = true
 		}
 	}
 	if !holds {
@@ -76,28 +102,64 @@ func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 
 // Answered takes the answer to Effects.Submit, and keeps none of it.
 func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
-	cmd := c.command
-	c.now = now
-	if cmd == nil || !cmd.sent || c.done {
+	cmd, sent := c.command, c.awaited
+	c.now, c.awaited = now, nil
+	if sent == nil || c.done {
 		return
 	}
-	if a.Result == wire.RetryLater {
-		cmd.sent, cmd.putOff, cmd.at = false, true, now+time.Duration(a.RetryAfter)*time.Millisecond
-		return
-	}
-	c.command = nil
+	isCheck, retryAt := cmd == nil || sent != &cmd.Submit, now+time.Duration(a.RetryAfter)*time.Millisecond
 	switch {
-	case c.session == 0:
+	case a.Result == wire.RetryLater && isCheck:
+		c.nextCheck = retryAt
+	case a.Result == wire.RetryLater:
+		cmd.putOff, cmd.at = true, retryAt
+	case sent.Session == 0:
+		c.command = nil
 		c.connected(a)
-	case a.Result != wire.OK || len(a.Replies) != len(cmd.Writes):
-		c.abort(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session, or the cluster has forgotten it"))
+	case a.Result != wire.OK && isCheck && cmd != nil:
+		c.oust() // the command may have run, and only its own answer can tell
+	case a.Result != wire.OK || len(a.Replies) != len(sent.Writes):
+		c.oust()
+		c.takeBack(len(a.Replies) > 0)
 	default:
-		c.stored(cmd, a.Replies)
-		for _, s := range cmd.listed {
-			s.unlisted = false
+		if !c.ousted {
+			c.passed, c.passedAt = c.submits, now
 		}
-		if cmd.change != nil {
-			c.changeStored(cmd.change, a.Commit)
+		if !isCheck {
+			c.committed(cmd, a)
 		}
 	}
+}
+
+func (c *Conn) committed(cmd *command, a *wire.Answer) {
+	c.command = nil
+	if c.aborted == nil {
+		c.drainedBy = c.now + answerPatience
+	}
+	c.stored(cmd, a.Replies)
+	c.learnLeftovers(cmd.swept, a.MQTT)
+	for _, s := range cmd.listed {
+		s.unlisted = false
+	}
+	if cmd.change != nil {
+		c.changeStored(cmd.change, a.Commit)
+	}
+}
+
+// oust gives up all that needs the client's session.
+func (c *Conn) oust() {
+	c.dismiss(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session, or the cluster has forgotten it"))
+	c.ousted, c.persistent, c.releases, c.leftovers = true, false, nil, leftovers{}
+}
+
+// takeBack has the messages of a command that lost its session wait for a spare one, unless it ran.
+func (c *Conn) takeBack(ran bool) {
+	if cmd := c.command; cmd != nil && !ran {
+		c.waiting = slices.Concat(cmd.messages, c.waiting)
+		for i := range cmd.messages {
+			c.waitingBytes += cmd.messages[i].size()
+		}
+	}
+	c.dropUnacknowledged()
+	c.command, c.writesAs, c.number, c.written, c.held, c.unnamed = nil, 0, 0, 0, nil, nil
 }

@@ -4,7 +4,8 @@
 // Whatever must outlive the connection is in the cluster: the session's held packet ids
 // and subscriptions (package broker), and a named position for each subscription. A
 // connection has one command at a time on its way through the log, and what arrives
-// meanwhile goes into the next.
+// meanwhile goes into the next. Records and acknowledgements pass only once the cluster has
+// said that the connection still has its session (check.go).
 //
 // After each call on a Conn the host calls Poll, and does what that returns. A Conn
 // is not safe for concurrent use. Times are on the host's monotonic clock.
@@ -30,8 +31,6 @@ const (
 	// answerPatience is how long a request may go unanswered. Then the client is sent away,
 	// since another edge may still reach the cluster.
 	answerPatience = 15 * time.Second
-	// drainPatience is how long a connection that is ending may take to store what it has received.
-	drainPatience = 10 * time.Second
 	// retryPause follows a read or a position that was told to retry later.
 	retryPause = 200 * time.Millisecond
 	// While maxUnsent bytes of answers wait for the host, no more is read.
@@ -51,6 +50,11 @@ type Config struct {
 	// connection of the same client is then logged above it, and so fences this one.
 	Since wire.Commit
 	Nonce wire.Nonce
+	// Format returns a format that the group which it writes to has reached.
+	Format func() wire.Format
+	// Waits reports whether the CONNECT of a client, by the hash of its identifier, should wait
+	// for another connection at this edge that is Storing. It is asked again and again.
+	Waits func(client uint64) bool
 	// Refusal, if set, answers the CONNECT.
 	Refusal *mqtt.Error
 	// Room is shared by all of an edge's connections.
@@ -83,6 +87,7 @@ type Effects struct {
 type Note struct {
 	What string
 	Why  *mqtt.Error
+	Loss bool // messages or records are gone, and this may be the only sign of it
 }
 
 // A Fetch is a read for one subscription.
@@ -108,12 +113,9 @@ type Conn struct {
 	inbox
 	orphans
 	subscriptions
-
-	ending    bool
-	farewell  *mqtt.Error   // why it ends, if the client is to be told
-	drainedBy time.Duration // when it ends at the latest
-	hungUp    bool
-	done      bool
+	checks
+	leftovers
+	departure
 }
 
 // New returns a connection whose TLS handshake has just ended.
@@ -128,15 +130,15 @@ func (c *Conn) Client() uint64 { return c.client }
 func (c *Conn) Session() wire.SessionID { return c.session }
 
 // WantsBytes reports whether the host should read from the client. Once the connection
-// is ending, what it reads is ignored.
+// takes no more packets, what it reads is ignored.
 func (c *Conn) WantsBytes() bool {
-	return c.ending || len(c.out.Write) < maxUnsent && len(c.changes) < maxChanges && c.inboxHasRoom()
+	return c.deaf || len(c.out.Write) < maxUnsent && len(c.changes) < maxChanges && c.inboxHasRoom()
 }
 
 // Receive takes bytes from the client, and keeps none of them.
 func (c *Conn) Receive(now time.Duration, data []byte) {
 	c.now, c.heard = now, now
-	if c.ending {
+	if c.deaf {
 		return
 	}
 	joined := len(c.partial) > 0
@@ -157,7 +159,7 @@ func (c *Conn) Receive(now time.Duration, data []byte) {
 }
 
 func (c *Conn) takePackets(data []byte) (rest []byte, err *mqtt.Error) {
-	for !c.ending {
+	for !c.deaf {
 		size, err := mqtt.Size(data, MaxPacket)
 		if err != nil || size == 0 || size > len(data) {
 			return data, err
@@ -182,6 +184,13 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	if c.greeted == (p.Type == mqtt.Connect) {
 		return mqtt.Errorf(mqtt.ProtocolError, "a connection begins with its only CONNECT")
 	}
+	if c.ending && p.Type != mqtt.Disconnect && (p.Type != mqtt.Publish || p.QoS > 0) {
+		return nil // the client sends it again on its next connection
+	}
+	c.spoke = c.session != 0
+	if c.now >= c.began+orphanPatience {
+		c.dropOrphans()
+	}
 	switch p.Type {
 	case mqtt.Connect:
 		return c.connect(p)
@@ -195,7 +204,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Subscribe, mqtt.Unsubscribe:
 		return c.queueChange(p)
 	case mqtt.PingReq:
-		c.pinged = true
+		c.pings++
 		c.dropOrphans()
 	case mqtt.Disconnect:
 		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
@@ -206,39 +215,13 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	return nil
 }
 
-// Closed reports that the socket has ended. Messages at QoS 0 are still stored. The client
-// sends any others again, unless it has said goodbye.
-func (c *Conn) Closed(now time.Duration) {
-	c.now, c.hungUp = now, true
-	if !c.ending {
-		c.dropUnacknowledged()
-		c.end(nil)
-	}
+func (c *Conn) note(what string, why *mqtt.Error) {
+	c.out.Notes = append(c.out.Notes, Note{What: what, Why: why})
 }
 
-// Abort ends the connection at once, and makes no more requests.
-func (c *Conn) Abort(now time.Duration, why *mqtt.Error) {
-	c.now = now
-	c.abort(why)
+func (c *Conn) noteLoss(what string, why *mqtt.Error) {
+	c.out.Notes = append(c.out.Notes, Note{what, why, true})
 }
-
-func (c *Conn) abort(why *mqtt.Error) {
-	c.end(why)
-	c.drainedBy = c.now
-}
-
-// end stops reading. The connection stores what it has taken, and then says why, if that is set.
-func (c *Conn) end(why *mqtt.Error) {
-	if c.ending {
-		return
-	}
-	c.ending, c.farewell, c.drainedBy, c.partial, c.changes = true, why, c.now+drainPatience, nil, nil
-	if why != nil {
-		c.note("closed a connection", why)
-	}
-}
-
-func (c *Conn) note(what string, why *mqtt.Error) { c.out.Notes = append(c.out.Notes, Note{what, why}) }
 
 // wakeAt reports whether a time has come, and otherwise has the host call Poll then.
 func (c *Conn) wakeAt(at time.Duration) bool {
@@ -258,11 +241,16 @@ func (c *Conn) Poll(now time.Duration) Effects {
 	if !c.ending || c.now < c.drainedBy {
 		c.changeSubscriptions()
 		c.runSubscriptions()
+		c.sweep()
+		c.stayInUse()
 		c.sendCommand()
 		c.watchOrphans()
 	}
-	if c.pinged && c.session != 0 {
-		c.pinged, c.out.Write = false, c.writer.PingResp(c.out.Write)
+	for ; c.pings > 0 && c.session != 0; c.pings-- {
+		c.out.Write = c.writer.PingResp(c.out.Write)
+	}
+	if c.hungUp {
+		c.out.Write = nil
 	}
 	if c.ending {
 		c.finish()
@@ -286,39 +274,5 @@ func (c *Conn) watchClient() {
 	case c.session != 0 && c.keepAlive > 0 && c.wakeAt(c.heard+c.keepAlive*3/2):
 		c.dropUnacknowledged()
 		c.end(mqtt.Errorf(mqtt.Silent, "nothing came for one and a half times the keep-alive of %v", c.keepAlive))
-	}
-}
-
-// finish hangs up once all is stored, and is done once a session that does not last has been dropped.
-func (c *Conn) finish() {
-	late := c.wakeAt(c.drainedBy)
-	stored := c.command == nil && !c.storingPositions()
-	if !late && !stored && !c.dropsSession {
-		return
-	}
-	if !c.hungUp {
-		c.hungUp, c.out.HangUp = true, true
-		c.sayFarewell()
-	}
-	if !late && stored && c.session != 0 && !c.persistent && !c.dropsSession {
-		c.dropsSession = true
-		c.begin(&wire.MQTTCommand{Ends: true}, nil)
-		c.sendCommand()
-	}
-	if late || c.command == nil {
-		for len(c.list) > 0 {
-			c.stop(c.list[0])
-		}
-		c.inbox, c.done, c.out.Done = inbox{}, true, true
-	}
-}
-
-func (c *Conn) sayFarewell() {
-	switch {
-	case c.farewell == nil:
-	case c.session == 0:
-		c.out.Write = c.writer.Refuse(c.out.Write, c.farewell)
-	default:
-		c.out.Write = c.writer.Disconnect(c.out.Write, c.farewell)
 	}
 }

@@ -26,12 +26,18 @@ type rig struct {
 	fetches   []Fetch
 	last      Effects
 	hungUp    bool
+	format    wire.Format
+	waits     bool // see Config.Waits
 }
 
 func newRig(t testing.TB, version mqtt.Version) *rig {
 	own := func(topic []byte) bool { return bytes.HasPrefix(topic, []byte("own/")) }
-	conn := New(0, Config{Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: new(Room)})
-	return &rig{Conn: conn, Codec: mqttclient.Codec{Version: version}, t: t}
+	r := &rig{Codec: mqttclient.Codec{Version: version}, t: t, format: wire.Format3}
+	r.Conn = New(0, Config{
+		Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: new(Room),
+		Format: func() wire.Format { return r.format }, Waits: func(uint64) bool { return r.waits },
+	})
+	return r
 }
 
 func connectedRig(t testing.TB, version mqtt.Version, found wire.MQTTSession) *rig {
@@ -85,13 +91,15 @@ func (r *rig) commit() (part wire.MQTTCommand, writes int) {
 
 var packetNames = strings.Fields("- - connack publish puback pubrec pubrel pubcomp - suback - unsuback - pingresp disconnect")
 
-// expect compares the packets since the last call, each as its name, any id, and any reasons other than 0.
+// expect compares the packets since the last call, each as its name, any id or topic, and any reasons other than 0.
 func (r *rig) expect(want string) {
 	r.t.Helper()
 	var got []string
 	for _, p := range r.got {
 		text := packetNames[p.Type]
-		if p.ID != 0 {
+		if p.Type == mqtt.Publish {
+			text += " " + p.Topic
+		} else if p.ID != 0 {
 			text += fmt.Sprint(" ", p.ID)
 		}
 		if slices.ContainsFunc(p.Reasons, func(reason byte) bool { return reason != 0 }) {
@@ -354,12 +362,13 @@ func TestAPositionPassesOnlyWhatTheClientHasAcknowledged(t *testing.T) {
 		t.Errorf("the session stores %+v", part)
 	}
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/1/v", "own/other", "own/2/v", "own/3/v")
-	r.expect("connack, suback 9 (01), publish 1, publish 2")
-	r.send(r.Ack(nil, mqtt.PubAck, 2))
-	if r.expect("publish 3"); len(r.positions) > 0 {
+	got := r.got
+	r.expect("connack, suback 9 (01), publish own/1/v, publish own/2/v")
+	r.send(r.Ack(nil, mqtt.PubAck, got[3].ID))
+	if r.expect("publish own/3/v"); len(r.positions) > 0 {
 		t.Fatalf("the position passes the first record: %+v", r.positions)
 	}
-	r.send(r.Ack(nil, mqtt.PubAck, 1), mqttclient.Goodbye)
+	r.send(r.Ack(nil, mqtt.PubAck, got[2].ID), mqttclient.Goodbye)
 	r.positioned(wire.PositionAdvance, 13)
 	if !r.last.Done || len(r.last.Stopped) != 1 {
 		t.Errorf("it ends with %+v", r.last)
@@ -372,7 +381,7 @@ func TestRecordsDoNotWaitForASubscriptionThatAFullDiskCannotStore(t *testing.T) 
 	r.positioned(wire.PositionOpen, 10)
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 100})
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/1")
-	r.expect("publish 1")
+	r.expect("publish own/1")
 }
 
 func TestASubscriptionGoesOnPastALossAndSaysSo(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 // as many messages that waited for them.
 const receiveMaximum = 2 * wire.MaxMQTTHeld
 
+// A CONNECT waits for an earlier connection that is still storing, so that the client's messages keep their order
+// and its acknowledgements count. It looks again after each holdPause, for at most holdPatience.
+const holdPause, holdPatience = 5 * time.Millisecond, 5 * time.Second
+
 // greeting is what the CONNECT has settled.
 type greeting struct {
 	began      time.Duration
@@ -23,12 +27,14 @@ type greeting struct {
 	assigned   string // the client's identifier, if it gave none
 	persistent bool
 	keepAlive  time.Duration
-	pinged     bool           // a PINGRESP is owed
+	bridge     bool
+	pings      int            // how many PINGRESPs are owed
+	spoke      bool           // a packet has come since the CONNACK
 	session    wire.SessionID // 0 until the cluster has granted it
 }
 
 func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
-	c.greeted, c.keepAlive = true, time.Duration(p.KeepAlive)*time.Second
+	c.greeted, c.bridge, c.keepAlive = true, p.Bridge, time.Duration(p.KeepAlive)*time.Second
 	c.writer.MaxSize, c.writer.Terse = p.MaxPacketSize, p.Terse
 	c.sendWindow = int(min(cmp.Or(p.ReceiveMaximum, maxUnacknowledged), maxUnacknowledged))
 	if err := cmp.Or(c.config.Refusal, c.checkConnect(p)); err != nil {
@@ -40,11 +46,26 @@ func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 		c.client = xxh3.HashString(c.assigned)
 	}
 	c.persistent = p.Version == mqtt.V311 && !p.Clean || p.SessionExpiry > 0
-	part := wire.MQTTCommand{Client: c.client, Clean: p.Clean, Persistent: c.persistent}
-	c.command = &command{Submit: wire.Submit{
-		Nonce: c.config.Nonce, Since: c.config.Since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil),
-	}}
+	c.register(c.config.Nonce, &wire.MQTTCommand{Client: c.client, Clean: p.Clean, Persistent: c.persistent})
 	return nil
+}
+
+func (c *Conn) register(nonce wire.Nonce, part *wire.MQTTCommand) {
+	c.command = &command{Submit: wire.Submit{Nonce: nonce, Since: c.config.Since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
+}
+
+// connectSpare asks for a session under an identifier that no client has.
+func (c *Conn) connectSpare() {
+	nonce := xxh3.Hash128Seed(c.config.Nonce[:], uint64(c.submits))
+	c.register(nonce.Bytes(), &wire.MQTTCommand{Client: nonce.Lo, Clean: true})
+}
+
+func (c *Conn) holdsConnect() bool {
+	holds := c.submits == 0 && c.now < c.began+holdPatience && c.config.Waits(c.client)
+	if holds {
+		c.wakeAt(c.now + holdPause)
+	}
+	return holds
 }
 
 func (c *Conn) checkConnect(p *mqtt.Packet) *mqtt.Error {
@@ -63,7 +84,7 @@ func (c *Conn) checkConnect(p *mqtt.Packet) *mqtt.Error {
 	return nil
 }
 
-// connected takes the last answer to the CONNECT.
+// connected takes the last answer to the CONNECT, or to the request for a spare session.
 func (c *Conn) connected(a *wire.Answer) {
 	var found wire.MQTTSession
 	switch {
@@ -75,11 +96,17 @@ func (c *Conn) connected(a *wire.Answer) {
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "another connection of this client may be newer; connect again"))
 		return
 	}
-	c.session, c.out.Connected = a.Session, true
+	c.writesAs, c.unswept = a.Session, found.Leftovers
+	if c.ousted {
+		return
+	}
+	c.session, c.passedAt, c.refusedSome, c.out.Connected = a.Session, c.now, found.Refused, true
 	c.inherit(found.Held)
+	// Only an absent session makes a client subscribe again, and so learn what it may no longer read.
+	// But the client would also forget its unfinished messages.
+	c.relist = !c.resume(found.Subscriptions) && len(found.Held) == 0
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
-		Present: found.Present, Persistent: c.persistent, Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
+		Present: found.Present && !c.relist, Persistent: c.persistent, Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
 	})
 	c.answerEarlyRepeats()
-	c.resume(found.Subscriptions)
 }

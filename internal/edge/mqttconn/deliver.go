@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -17,6 +19,10 @@ const (
 	gatewayBytes, consumerBytes = 8 << 10, 256 << 10
 	// fetchWait is how long a read waits at the edge for a record.
 	fetchWait = 20 * time.Minute
+	// cutOffGap is more than lies between two answers of an edge that stays cut off.
+	cutOffGap = 5 * time.Second
+	// gapHold bounds gap.holds, or a filter that seldom matches could hold the whole log.
+	gapHold = 4096
 )
 
 // The user properties of a message in MQTT 5.
@@ -31,69 +37,68 @@ type subscription struct {
 	reader  uint32
 	prefix  []byte
 	granted bool // the client has been told so
+	resumed bool // an earlier connection made it, and may have made its own position
+	ended   bool // by an UNSUBSCRIBE
+	putOff  bool // the making of its own position has been
 
-	// Of its named position, if it has one.
-	name        string
-	unlisted    bool // the session does not have the subscription yet, so the cluster would not make the position
-	opened      bool
-	made        wire.Commit
-	position    wire.Commit
-	asked       wire.Commit // by the last advance, which a full disk may grant without moving the position
-	positioning request
+	positions []position
+	unlisted  bool // the session does not have the subscription yet, so its own position must wait
+	// The positions may go as far as settled, and to claimed once its ticket has passed.
+	settled, claimed wire.Commit
+	claimTicket      ticket
 
+	started  bool // after and made are known
+	made     wire.Commit
 	fetching request
 	after    wire.Commit // the end of the last answer
 	onward   bool        // see wire.Delivery.Onward
 	records  []byte      // of that answer, and not yet sent
-	missed   bool        // records are gone, and no message has said so yet
+	ticket   ticket      // which they wait for
+	gap      gap
 	// taken is how far the records have been sent or passed over. Answers without records
 	// leave it alone, so that an idle subscription costs the log nothing.
 	taken          wire.Commit
 	unacknowledged []sent // in order
-	requests       uint32
 }
 
-// A request is a subscription's read or its operation on the position.
+// A gap is records that the client will not get, while no message has said so. The position stays
+// before it, so that a later connection finds it again.
+type gap struct {
+	open  bool
+	after wire.Commit // where it begins
+	holds int         // for how many more records that do not match the filter the position stays
+}
+
+// A request is a subscription's read, or an operation on a position.
 type request struct {
-	id uint64        // 0 unless it awaits its answer
-	at time.Duration // when it was sent, or else when the next may be
+	id     uint64        // 0 unless it awaits its answer
+	at     time.Duration // when it was sent, or else when the next may be
+	ticket ticket        // which the next waits for
 }
 
 type sent struct {
 	id     uint16
 	commit wire.Commit
+	after  wire.Commit // how far the position may go until it is acknowledged
 }
 
-func (s *subscription) send(r *request, now time.Duration) uint64 {
-	s.requests++
-	*r = request{id: uint64(s.reader)<<32 | uint64(s.requests), at: now}
+func (c *Conn) send(r *request) uint64 {
+	c.requests++
+	*r = request{id: c.requests, at: c.now}
 	return r.id
-}
-
-// delivered returns how far the position may go.
-func (s *subscription) delivered() wire.Commit {
-	if len(s.unacknowledged) > 0 {
-		return s.unacknowledged[0].commit - 1
-	}
-	return s.taken
-}
-
-func (s *subscription) positionLags() bool { return s.name != "" && s.delivered() > s.position }
-
-func (c *Conn) storingPositions() bool {
-	return slices.ContainsFunc(c.list, (*subscription).positionLags)
 }
 
 func (c *Conn) runSubscriptions() {
 	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
 	putOff := c.command != nil && c.command.putOff
 	for _, s := range c.list {
-		if (s.granted || putOff && s.name != "") && s.opened && !c.ending {
+		if (s.granted || putOff || s.putOff) && s.started && !s.ended && !c.ending {
 			c.sendRecords(s)
 			c.fetch(s)
 		}
-		c.keepPosition(s)
+		c.keepPositions(s)
 	}
+	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
 }
 
 func (c *Conn) fetch(s *subscription) {
@@ -105,7 +110,7 @@ func (c *Conn) fetch(s *subscription) {
 		size = gatewayBytes
 	}
 	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, wire.Fetch{
-		ID: s.send(&s.fetching, c.now), After: s.after, MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
+		ID: c.send(&s.fetching), After: s.after, MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
 		Onward: s.onward, Made: s.made, Prefix: s.prefix,
 	}})
 }
@@ -119,35 +124,55 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 	}
 	s := c.list[i]
 	s.fetching = request{}
-	switch {
-	case m.Result == wire.OK:
+	switch m.Result {
+	case wire.OK:
 		s.records, s.after, s.onward = slices.Concat(records...), max(s.after, m.Through), m.Onward
+		if len(s.records) > 0 {
+			s.ticket = c.askCheck()
+		}
 		if m.Released {
 			c.miss(s, "some of its records were gone before it had them")
 		}
 		if m.Released && len(s.records) == 0 {
 			s.taken = s.after
 		}
-	case m.Result == wire.Truncated:
+	case wire.Truncated:
 		s.onward = true // so the next answer passes over what is gone, and says so
-	case m.Result == wire.RetryLater && !m.Elsewhere:
+		c.miss(s, "some of its records were gone before it had them")
+	case wire.RetryLater:
 		s.fetching.at = now + retryPause
-	case m.Result == wire.RetryLater:
-		c.end(mqtt.Errorf(mqtt.Unavailable, "this edge is cut off from the cluster"))
+		if m.Elsewhere && !c.config.ReadsElsewhere {
+			c.cutOff()
+		}
 	default:
-		c.end(mqtt.Errorf(mqtt.Unsupported, "reading %q was answered %v", s.prefix, m.Result))
+		c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q was answered %v", s.prefix, m.Result))
+	}
+}
+
+// cutOff sends the client away once the edge has been so for longer than a failover takes.
+func (c *Conn) cutOff() {
+	if c.cutOffUntil == 0 || c.now > c.cutOffUntil+cutOffGap {
+		c.cutOffFrom = c.now
+	}
+	c.cutOffUntil = c.now
+	if c.now >= c.cutOffFrom+answerPatience {
+		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "this edge has been cut off from the cluster for %v", answerPatience))
 	}
 }
 
 func (c *Conn) miss(s *subscription, why string) {
-	if !s.missed {
-		c.note("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
+	if s.gap.open {
+		return
 	}
-	s.missed = true
+	c.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
+	s.gap = gap{open: true, after: s.taken}
+	if c.writer.Version == mqtt.V5 { // or no message can tell of it
+		s.gap.holds = gapHold
+	}
 }
 
 func (c *Conn) sendRecords(s *subscription) {
-	if len(s.records) == 0 {
+	if len(s.records) == 0 || !c.checked(s.ticket) {
 		return
 	}
 	var r wire.Record
@@ -155,17 +180,19 @@ func (c *Conn) sendRecords(s *subscription) {
 		rest, err := r.NextStamped(s.records)
 		switch {
 		case err != nil:
-			c.end(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
+			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
 			return
 		case !mqtt.Matches(s.Filter, r.Topic), s.Options&mqtt.OptionNoLocal != 0 && c.wrote(&r):
-		case mqtt.HasWildcard(r.Topic):
-			c.miss(s, fmt.Sprintf("MQTT cannot carry record %d, whose topic %q has a wildcard", r.Commit, r.Topic))
-		case s.Options&mqtt.OptionQoS > 0 && room == 0 || !c.sendRecord(s, &r):
+		case !mqtt.CanCarry(r.Topic):
+			c.miss(s, fmt.Sprintf("MQTT cannot carry the topic %+q of record %d", r.Topic, r.Commit))
+		case s.Options&mqtt.OptionQoS > 0 && room == 0:
 			return
+		case !c.sendRecord(s, &r):
+			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
 		default:
 			room -= int(s.Options & mqtt.OptionQoS)
 		}
-		s.records, s.taken = rest, r.Commit
+		s.records, s.taken, s.gap.holds = rest, r.Commit, max(0, s.gap.holds-1)
 	}
 	s.records, s.taken = nil, s.after
 }
@@ -182,44 +209,51 @@ func (c *Conn) sendRoom() int {
 	return room
 }
 
-// sendRecord ends the connection, and reports false, if the record is too large for the client.
+// sendRecord reports false if the record is too large for the client.
 func (c *Conn) sendRecord(s *subscription, r *wire.Record) (fits bool) {
 	var id uint16
 	if s.Options&mqtt.OptionQoS > 0 {
-		id = c.newID()
+		id = c.newID(s, r.Commit)
 	}
 	properties := []string{commitProperty, strconv.FormatUint(uint64(r.Commit), 10), releasedProperty, "true"}
-	if !s.missed {
+	if !s.gap.open {
 		properties = properties[:2]
 	}
 	c.out.Write, fits = c.writer.Publish(c.out.Write, id, r.Topic, r.Payload, properties...)
 	if !fits {
-		c.end(mqtt.Errorf(mqtt.TooLarge, "record %d is larger than the client's maximum packet size", r.Commit))
 		return false
 	}
-	s.missed = false
 	if id != 0 {
-		s.unacknowledged = append(s.unacknowledged, sent{id, r.Commit})
+		after := s.taken
+		if s.gap.holds > 0 {
+			after = s.gap.after
+		}
+		s.unacknowledged = append(s.unacknowledged, sent{id, r.Commit, after})
 	}
+	s.gap = gap{}
 	return true
 }
 
-// newID returns a packet id that is not in use.
-func (c *Conn) newID() uint16 {
-	for {
-		c.lastID++
-		inUse := func(s *subscription) bool { return s.awaits(c.lastID) >= 0 }
-		if c.lastID != 0 && !slices.ContainsFunc(c.list, inUse) {
-			return c.lastID
-		}
+// newID returns the packet id for a record. It depends on the record and the filter, so a message that comes again
+// has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
+// whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
+func (c *Conn) newID(s *subscription, commit wire.Commit) uint16 {
+	const half, recent = 1 << 15, 2 * maxUnacknowledged
+	seed := xxh3.HashString(s.Filter) + uint64(commit)
+	id := uint16(1 + seed%(half-1))
+	inUse := func(s *subscription) bool { return s.awaits(id) >= 0 }
+	for ; slices.Contains(c.recentIDs, id) || slices.ContainsFunc(c.list, inUse); seed++ {
+		id = half | uint16(xxh3.HashStringSeed(s.Filter, seed))
 	}
+	c.recentIDs = append(c.recentIDs[max(0, len(c.recentIDs)+1-recent):], id)
+	return id
 }
 
 func (s *subscription) awaits(id uint16) int {
 	return slices.IndexFunc(s.unacknowledged, func(m sent) bool { return m.id == id })
 }
 
-// acknowledged takes a PUBACK. One for a subscription that has ended means nothing.
+// acknowledged takes a PUBACK. One for an id that is not in use is a repeat, and means nothing.
 func (c *Conn) acknowledged(p *mqtt.Packet) {
 	for _, s := range c.list {
 		i := s.awaits(p.ID)
@@ -230,51 +264,5 @@ func (c *Conn) acknowledged(p *mqtt.Packet) {
 			c.note("a client refused a record", mqtt.Errorf(p.Reason, "its commit number is %d", s.unacknowledged[i].commit))
 		}
 		s.unacknowledged = slices.Delete(s.unacknowledged, i, i+1)
-	}
-}
-
-// keepPosition opens the position, or raises it over what the client has acknowledged.
-func (c *Conn) keepPosition(s *subscription) {
-	m := wire.Position{Op: wire.PositionAdvance, Commit: s.delivered(), Made: s.made}
-	switch {
-	case s.positioning.id != 0:
-		if c.wakeAt(s.positioning.at + answerPatience) {
-			c.abort(mqtt.Errorf(mqtt.Unavailable, "the cluster has not answered this edge for %v", answerPatience))
-		}
-		return
-	case s.unlisted:
-		return
-	case !s.opened && !c.ending:
-		m = wire.Position{Op: wire.PositionOpen, Made: wire.MadeWhenever}
-	case !s.positionLags():
-		return
-	}
-	if c.wakeAt(s.positioning.at) {
-		m.ID, m.Name, m.Prefix, s.asked = s.send(&s.positioning, c.now), []byte(s.name), s.prefix, m.Commit
-		c.out.Positions = append(c.out.Positions, m)
-		c.wakeAt(c.now + answerPatience)
-	}
-}
-
-// Positioned takes the answer to one of Effects.Positions.
-func (c *Conn) Positioned(now time.Duration, m *wire.Positioned) {
-	c.now = now
-	i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.positioning.id == m.ID })
-	if i < 0 {
-		return
-	}
-	s := c.list[i]
-	s.positioning = request{}
-	switch {
-	case m.Result == wire.OK && !s.opened:
-		s.opened, s.made, s.position, s.after = true, m.Made, m.Commit, m.Commit
-	case m.Result == wire.OK:
-		s.position = max(s.position, s.asked)
-	case m.Result == wire.RetryLater:
-		s.positioning.at = now + retryPause
-	case m.Result == wire.Refused:
-		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions", c.config.Name))
-	default:
-		c.refuse(s, mqtt.Errorf(mqtt.Unsupported, "position %q was answered %v", s.name, m.Result))
 	}
 }

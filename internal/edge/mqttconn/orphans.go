@@ -8,20 +8,24 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A client that restarts without its state never releases the packet ids that its session
-// holds. If those leave no room, its new messages would wait for ever. Silence cannot show
-// that, since the link may have died before the client could name them. A PINGREQ can: it
-// comes behind all that the client had to send again.
+// A client that restarts without its state never releases the packet ids that its session holds.
+// Nothing tells it from one that has yet to send those messages again: a client may do so in any
+// order, and slowly. So ids that a connection has not named stay, and do not stand in its way.
+//
+// Only when the session can hold no more are the oldest dropped, and only on a sign that the link
+// works: a PINGREQ, or any packet that comes long after the CONNECT.
 const (
 	// resendTime is how long after its CONNECT a client may still be sending earlier packets again.
 	resendTime = 5 * time.Second
-	// orphanPatience is how long a client that sends no pings waits, before it is told what to do.
+	// orphanPatience is how long a client that sends no pings waits.
 	orphanPatience = 30 * time.Second
 )
 
 type orphans struct {
 	unnamed []uint16 // held since an earlier connection, and not yet named by this one
 	dropped []uint16 // being released, though the client has not asked
+	crowded bool     // there were enough to have filled a connection's window
+	movedOn bool     // this connection has stored a message at QoS 2
 }
 
 func (c *Conn) inherit(held []wire.MQTTHeld) {
@@ -36,6 +40,13 @@ func (c *Conn) inherit(held []wire.MQTTHeld) {
 			c.drop(h.ID)
 		}
 	}
+	c.crowded = len(c.unnamed) >= wire.MaxMQTTHeld
+}
+
+// seemsForgotten reports whether a client has gone on without a whole window of earlier messages, this id's
+// among them. It may then use the id for an equal message, and only the DUP flag tells that from a repeat.
+func (c *Conn) seemsForgotten(id uint16) bool {
+	return c.crowded && c.movedOn && slices.Contains(c.unnamed, id)
 }
 
 // drop releases an id that the client has forgotten. It is sure to have, if it uses the id for another message.
@@ -47,14 +58,14 @@ func (c *Conn) named(id uint16) {
 	c.unnamed = slices.DeleteFunc(c.unnamed, func(other uint16) bool { return other == id })
 }
 
-// dropOrphans follows a PINGREQ.
 func (c *Conn) dropOrphans() {
-	if len(c.unnamed) == 0 || !c.awaitsRelease() || c.now < c.began+resendTime {
+	if len(c.unnamed) == 0 || len(c.held) < c.heldLimit() || !c.awaitsRelease() || c.now < c.began+resendTime {
 		return
 	}
-	c.note("released packet ids that a client has forgotten", mqtt.Errorf(mqtt.Success, "they are %v", c.unnamed))
-	c.drop(c.unnamed...)
-	c.unnamed = nil
+	oldest := c.unnamed[:min(len(c.unnamed), wire.MaxMQTTHeld)]
+	c.note("released packet ids that a client has forgotten", mqtt.Errorf(mqtt.Success, "they are %v", oldest))
+	c.drop(oldest...)
+	c.unnamed = c.unnamed[len(oldest):]
 }
 
 // wasDropped reports, once, that a release was not the client's.
@@ -67,7 +78,7 @@ func (c *Conn) wasDropped(id uint16) bool {
 }
 
 func (c *Conn) watchOrphans() {
-	if c.keepAlive == 0 && len(c.unnamed) == wire.MaxMQTTHeld && c.awaitsRelease() && c.wakeAt(c.heard+orphanPatience) {
-		c.end(mqtt.Errorf(mqtt.OverQuota, "the session holds %d packet ids that the client does not release; set a keep-alive, or connect once with a clean start", wire.MaxMQTTHeld))
+	if c.keepAlive == 0 && len(c.unnamed) >= c.heldLimit() && c.awaitsRelease() && c.wakeAt(c.heard+orphanPatience) {
+		c.end(mqtt.Errorf(mqtt.OverQuota, "the session holds %d packet ids that the client does not release; set a keep-alive, or connect once with a clean start", len(c.unnamed)))
 	}
 }

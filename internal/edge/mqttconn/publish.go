@@ -12,6 +12,8 @@ const (
 	readAhead = 32 << 10
 	// messageOverhead is about the memory that a waiting message takes beside its topic and payload.
 	messageOverhead = 128
+	// repeatSearch is how many waiting messages are searched for the first copy of a repeat at QoS 1.
+	repeatSearch = 1024
 )
 
 // inbox is what the client has published and released.
@@ -23,6 +25,8 @@ type inbox struct {
 	held []wire.MQTTHeld
 	// unstored has the checksums of the QoS 2 messages that wait or are under way, by packet id.
 	unstored map[uint16]uint64
+	// refusedSome says that the session has had a message at QoS 2 refused.
+	refusedSome bool
 }
 
 type message struct {
@@ -60,13 +64,17 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		m.Topic, m.Payload = text[:len(p.Topic)], text[len(p.Topic):]
 		m.Checksum = wire.Checksum(m.Topic, m.Payload)
 	}
+	if m.qos == 1 && p.Dup && c.awaitsStorage(&m) {
+		return nil // the first copy's PUBACK answers it
+	}
 	if m.heldID() != 0 {
+		reused := !p.Dup && c.seemsForgotten(m.id)
 		c.named(m.id)
 		// A repeat must never wait: its PUBREL could overtake it, and it would then be stored again.
 		if _, known := c.unstored[m.id]; known {
 			return c.checkUnstoredRepeat(&m)
 		}
-		if c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {
+		if !reused && c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {
 			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
 			return nil
 		}
@@ -80,6 +88,14 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 	}
 	c.waiting, c.waitingBytes = append(c.waiting, m), c.waitingBytes+m.size()
 	return nil
+}
+
+// awaitsStorage reports whether a copy of a message is under way or waits.
+func (c *Conn) awaitsStorage(m *message) bool {
+	same := func(other message) bool {
+		return other.id == m.id && other.qos == m.qos && other.Checksum == m.Checksum
+	}
+	return c.command != nil && slices.ContainsFunc(c.command.messages, same) || slices.ContainsFunc(c.waiting[:min(len(c.waiting), repeatSearch)], same)
 }
 
 func (c *Conn) checkMessage(p *mqtt.Packet) *mqtt.Error {
@@ -133,11 +149,21 @@ func (c *Conn) answerEarlyRepeats() {
 // on in the stream. It stays so until all have come, or each would have a command to itself.
 func (c *Conn) inboxHasRoom() bool {
 	return len(c.releases) < 4*wire.MaxMQTTReleases && (c.waitingBytes < readAhead ||
-		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.holds(h.ID) }))
+		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.blocks(h.ID) }))
 }
 
+// blocks reports whether the release of a held id would make room for a message.
+func (c *Conn) blocks(id uint16) bool {
+	return (len(c.held) >= c.heldLimit() || !slices.Contains(c.unnamed, id)) && c.holds(id)
+}
+
+func (c *Conn) heldLimit() int { return wire.MQTTHeldLimit(c.config.Format()) }
+
+// heldRoom returns how many ids may be held before this connection has to wait. Those that it has not named do not count against it.
+func (c *Conn) heldRoom() int { return min(wire.MaxMQTTHeld+len(c.unnamed), c.heldLimit()) }
+
 func (c *Conn) waitsForAnID() bool {
-	return len(c.held) == wire.MaxMQTTHeld && len(c.waiting) > 0 && c.waiting[0].heldID() != 0
+	return len(c.waiting) > 0 && c.waiting[0].heldID() != 0 && len(c.held) >= c.heldRoom()
 }
 
 func (c *Conn) awaitsRelease() bool {
@@ -165,13 +191,13 @@ func (c *Conn) takeMessages(released []uint16) []message {
 			held++
 		}
 	}
-	n, bytes := 0, 0
+	n, bytes, room := 0, 0, c.heldRoom()
 	for ; n < min(len(c.waiting), wire.MaxWindow); n++ {
 		m := &c.waiting[n]
 		if m.heldID() != 0 {
 			held++
 		}
-		if held > wire.MaxMQTTHeld || n > 0 && bytes+m.size() > wire.MaxPayload {
+		if m.heldID() != 0 && held > room || n > 0 && bytes+m.size() > wire.MaxPayload {
 			break
 		}
 		bytes += m.size()
@@ -184,16 +210,23 @@ func (c *Conn) takeMessages(released []uint16) []message {
 	return taken
 }
 
-func (c *Conn) release(id uint16) {
+// release returns what the PUBCOMP must say. An id that is not held was either released before, and the client
+// missed the answer, or its message was refused. Some clients report only the PUBCOMP to their programs.
+func (c *Conn) release(id uint16) *mqtt.Error {
+	before := len(c.held)
 	c.held = slices.DeleteFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id })
+	if len(c.held) == before && c.refusedSome && c.writer.Version == mqtt.V5 {
+		return mqtt.Errorf(mqtt.UnknownID, "no message is held under packet id %d: it was refused, or has been released before", id)
+	}
+	return nil
 }
 
 // stored acknowledges all that a committed command has done.
 func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 	for _, id := range cmd.released {
-		c.release(id)
+		unknown := c.release(id)
 		if !c.wasDropped(id) {
-			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, nil)
+			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, unknown)
 		}
 	}
 	for i := range cmd.messages {
@@ -229,8 +262,10 @@ func (c *Conn) acknowledge(m *message) {
 		c.end(m.refusal)
 		return
 	case m.refusal != nil:
+		c.refusedSome = c.refusedSome || m.qos == 2
 		c.note("refused a message", m.refusal)
 	case m.qos == 2:
+		c.movedOn = true
 		c.held = append(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
 	}
 	if m.qos > 0 {

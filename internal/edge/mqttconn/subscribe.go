@@ -1,11 +1,9 @@
 package mqttconn
 
 import (
-	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -19,15 +17,20 @@ type subscriptions struct {
 	list       []*subscription
 	changes    []*change // the first is under way
 	lastReader uint32
-	resumed    bool // the session had some before this connection
+	resumed    bool   // the session had some before this connection
+	relist     bool   // the session has some that the credential may no longer read, and the client has been told
+	requests   uint64 // reads and operations on positions so far
 
-	sendWindow int // how many messages at QoS 1 may be unacknowledged
-	lastID     uint16
+	sendWindow int      // how many messages at QoS 1 may be unacknowledged
+	recentIDs  []uint16 // see newID
+
+	// The edge has said again and again that it is cut off, from the one time to the other.
+	cutOffFrom, cutOffUntil time.Duration
 }
 
 // A change is a SUBSCRIBE or an UNSUBSCRIBE. First the positions of its new subscriptions are
-// opened, then the session's new list is committed, and then it is answered. A consumer's
-// list is also committed before, so that no position exists which the session does not know of.
+// opened, then the session's new list is committed, and then it is answered. The list is
+// also committed before a position of the session's own is made, so that none exists which it does not know of.
 type change struct {
 	answer  mqtt.Type
 	id      uint16
@@ -46,6 +49,9 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 	}
 	ch := &change{answer: p.Type + 1, id: p.ID}
 	for _, f := range p.Filters {
+		if c.bridge {
+			f.Options |= mqtt.OptionNoLocal
+		}
 		// One byte over the limit is enough to refuse it.
 		ch.filters = append(ch.filters, wire.MQTTSubscription{Filter: string(f.Text[:min(len(f.Text), wire.MaxTopic+1)]), Options: f.Options})
 	}
@@ -54,29 +60,28 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 }
 
 // resume goes on with the subscriptions of an earlier connection. They have their positions
-// even if the session is to end with this one.
-func (c *Conn) resume(stored []wire.MQTTSubscription) {
+// even if the session is to end with this one. It reports whether all are still allowed.
+func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 	c.resumed = len(stored) > 0
 	for _, wanted := range stored {
 		if s, err := c.subscribe(wanted, true); err != nil {
 			c.note("dropped a stored subscription", err)
 		} else {
 			s.granted, s.unlisted = true, false
+			s.resumed = !slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter))
 		}
 	}
+	return len(c.list) == len(stored)
 }
 
 func (c *Conn) find(filter string) *subscription {
-	if i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.Filter == filter }); i >= 0 {
+	if i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.Filter == filter && !s.ended }); i >= 0 {
 		return c.list[i]
 	}
 	return nil
 }
 
 func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscription, *mqtt.Error) {
-	if wanted.Options&mqtt.OptionQoS > 1 {
-		wanted.Options-- // QoS 1 is granted in place of 2
-	}
 	prefix, valid := mqtt.Prefix(wanted.Filter)
 	s := c.find(wanted.Filter)
 	switch {
@@ -87,36 +92,43 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	case !c.config.MayRead([]byte(prefix)):
 		return nil, mqtt.Errorf(mqtt.NotAuthorized, "%q may not read all the topics that begin with %q", c.config.Name, prefix)
 	case s != nil:
-		s.Options = wanted.Options
+		s.setOptions(wanted.Options)
 		return s, nil
-	case len(c.list) == wire.MaxMQTTSubscriptions:
+	case len(c.current()) == wire.MaxMQTTSubscriptions:
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
 	}
 	c.lastReader++
-	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), name: c.positionName(wanted.Filter, stored)}
-	s.opened, s.unlisted = s.name == "", s.name != "" && !c.config.Gateway
+	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix)}
+	c.namePositions(s, stored)
+	s.setOptions(wanted.Options)
 	c.list = append(c.list, s)
 	return s, nil
 }
 
-// positionName returns "" for a subscription that begins at the present and keeps no position. A
-// gateway's position outlives its sessions, so that no way of connecting can lose a command.
-func (c *Conn) positionName(filter string, stored bool) string {
-	const mark = "mqtt "
-	switch {
-	case c.config.Gateway && len(mark)+len(filter) <= wire.MaxName:
-		return mark + filter
-	case c.config.Gateway:
-		return fmt.Sprintf("mqtt-%x", xxh3.HashString(filter))
-	case stored:
-		return wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, filter)
+// setOptions grants QoS 1 in place of 2, and also of 0 if the subscription has a position. Only a
+// PUBACK shows that a record has arrived, and the cluster may delete what a position has passed.
+func (s *subscription) setOptions(wanted uint8) {
+	s.Options = wanted
+	if wanted&mqtt.OptionQoS > 1 || len(s.positions) > 0 {
+		s.Options = wanted&^mqtt.OptionQoS | 1
 	}
-	return ""
+}
+
+// current returns the subscriptions that the client has.
+func (c *Conn) current() (list []wire.MQTTSubscription) {
+	for _, s := range c.list {
+		if !s.ended {
+			list = append(list, s.MQTTSubscription)
+		}
+	}
+	return list
 }
 
 func (c *Conn) stop(s *subscription) {
 	c.list = slices.DeleteFunc(c.list, func(other *subscription) bool { return other == s })
-	c.out.Stopped = append(c.out.Stopped, s.reader)
+	if !s.ended {
+		c.out.Stopped = append(c.out.Stopped, s.reader)
+	}
 }
 
 // changeSubscriptions begins the first change.
@@ -142,7 +154,9 @@ func (c *Conn) unsubscribe(filter string) mqtt.Reason {
 	if s == nil {
 		return mqtt.NoSubscription
 	}
-	c.stop(s)
+	// It stays in the list until the messages on their way are acknowledged, and a gateway's shared position has passed them.
+	s.ended, s.records, s.fetching, c.out.Stopped = true, nil, request{}, append(c.out.Stopped, s.reader)
+	s.positions = slices.DeleteFunc(s.positions, func(p position) bool { return p.own || !p.opened })
 	return mqtt.Success
 }
 
@@ -154,8 +168,11 @@ func (c *Conn) refuseFilter(ch *change, i int, err *mqtt.Error) {
 // refuse ends a subscription whose position cannot be had. One that the client believes in takes the connection with it.
 func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 	c.stop(s)
+	if s.ended {
+		return
+	}
 	if s.granted || len(c.changes) == 0 {
-		c.end(err)
+		c.dismiss(err)
 		return
 	}
 	for i, added := range c.changes[0].added {
@@ -165,9 +182,10 @@ func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 	}
 }
 
-// changeToStore puts the first change into a command, if all its positions are open.
+// changeToStore puts the first change into a command, if all positions are open, and those of ended subscriptions are up to date.
 func (c *Conn) changeToStore(part *wire.MQTTCommand) *change {
-	if len(c.changes) == 0 || c.changes[0].reasons == nil || slices.ContainsFunc(c.list, func(s *subscription) bool { return !s.opened }) {
+	waits := func(s *subscription) bool { return !s.opened() || s.ended && c.positionLags(s) }
+	if len(c.changes) == 0 || c.changes[0].reasons == nil || slices.ContainsFunc(c.list, waits) {
 		return nil
 	}
 	c.putList(part)
@@ -181,17 +199,14 @@ func (c *Conn) listToStore(part *wire.MQTTCommand) (listed []*subscription) {
 			listed = append(listed, s)
 		}
 	}
-	if len(listed) > 0 {
+	if len(listed) > 0 || c.relist && c.spoke && !c.ending {
 		c.putList(part)
 	}
 	return listed
 }
 
 func (c *Conn) putList(part *wire.MQTTCommand) {
-	part.Subscribes = c.persistent || c.resumed
-	for _, s := range c.list {
-		part.Subscriptions = append(part.Subscriptions, s.MQTTSubscription)
-	}
+	part.Subscribes, part.Subscriptions, c.relist = c.persistent || c.resumed, c.current(), false
 }
 
 // changeStored answers a change. A new subscription without a position begins after its commit number.
@@ -205,8 +220,8 @@ func (c *Conn) changeStored(ch *change, commit wire.Commit) {
 			continue
 		}
 		s.granted = true
-		if s.name == "" {
-			s.after = commit
+		if len(s.positions) == 0 {
+			s.started, s.after = true, commit
 		}
 	}
 	c.changes = c.changes[1:]

@@ -37,7 +37,7 @@ func TestASessionsLastConnectionGoesOnFromItsPositions(t *testing.T) {
 
 // Each group numbers its sessions by itself, so a command's may have the number of its reader's connection.
 func TestOnlyARecordOfItsOwnGroupIsAClientsOwn(t *testing.T) {
-	for elsewhere, want := range map[bool]string{false: "", true: "publish 1"} {
+	for elsewhere, want := range map[bool]string{false: "", true: "publish own/open"} {
 		r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1 | mqtt.OptionNoLocal}}})
 		r.config.ReadsElsewhere = elsewhere
 		r.positioned(wire.PositionOpen, 10)

@@ -38,6 +38,9 @@ type client struct {
 	socket   *polled.Socket
 	conn     *edge.Conn  // nil if the core refused it
 	ended    atomic.Bool // its socket is closed
+	// What its logic last said, for other connections of its credential.
+	storing atomic.Bool
+	hash    atomic.Uint64
 
 	mu     sync.Mutex
 	logic  *mqttconn.Conn
@@ -126,7 +129,9 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 		c.logic.Closed(now)
 	}
 	*effects, c.due = c.logic.Poll(now), false
+	c.storing.Store(c.logic.Storing())
 	if effects.Connected {
+		c.hash.Store(c.logic.Client())
 		c.key, c.session = sessionKey{c.identity.Name, c.logic.Client()}, c.logic.Session()
 	}
 	c.readOn()
@@ -137,7 +142,11 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 // It reports whether the caller still drives the client.
 func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	for _, note := range effects.Notes {
-		c.home.hub.Sparse.Warn(fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), "credential", c.identity.Name, "why", note.Why.Text)
+		warn := c.home.hub.Sparse.Warn
+		if note.Loss {
+			warn = c.home.hub.Sparse.WarnAlways
+		}
+		warn(fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), "credential", c.identity.Name, "why", note.Why.Text)
 	}
 	for i := range effects.Positions {
 		pause += c.position(&effects.Positions[i])
@@ -183,7 +192,7 @@ func (c *client) finish(effects *mqttconn.Effects, writeErr error) bool {
 		c.accepted.Dismiss()
 		_ = c.tls.CloseWrite() // the socket is closed next in any case
 	}
-	if effects.HangUp || writeErr != nil {
+	if (effects.Done || writeErr != nil) && !c.ended.Load() {
 		time.AfterFunc(lingerTime, c.End)
 	}
 	if effects.Done {
@@ -201,8 +210,8 @@ func (c *client) ask(r *edge.Request) edge.Outcome {
 
 func (c *client) position(m *wire.Position) (pause time.Duration) {
 	r := new(edge.Request)
-	if err := r.SetPosition(&c.identity, m); err != nil {
-		c.Close(edge.Reason(err))
+	if r.SetPosition(&c.identity, m) != nil {
+		c.Answer(&wire.Positioned{ID: m.ID, Result: wire.Forbidden})
 		return 0
 	}
 	out := c.ask(r)
@@ -210,7 +219,9 @@ func (c *client) position(m *wire.Position) (pause time.Duration) {
 		return out.Pause
 	}
 	pause, refusal := c.guest.Position(r, c)
-	if refusal != nil {
+	if refusal != nil && refusal.Code == wire.CodeBusy {
+		c.Answer(&wire.Positioned{ID: m.ID, Result: wire.RetryLater}) // that group is away, and the client's own may not be
+	} else if refusal != nil {
 		c.Close(refusal)
 	}
 	return pause
@@ -227,6 +238,7 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 	c.served = 0
 	c.mu.Unlock()
 	now := c.home.hub.Lock()
+	c.home.learnFormat()
 	c.home.hub.Core.ReadsServed(c.conn, served)
 	out := c.home.hub.Core.Receive(now, c.conn, r, c)
 	c.home.hub.Unlock()

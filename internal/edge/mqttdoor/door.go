@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,7 @@ type Door struct {
 
 	mu       sync.Mutex
 	clients  map[*client]struct{}
+	byName   map[string][]*client // by credential
 	sessions map[sessionKey]*client
 }
 
@@ -42,7 +44,11 @@ type Door struct {
 type home struct {
 	outlet
 	poller *polled.Poller[*client]
+	format atomic.Uint32 // that the group was last seen to have
 }
+
+// learnFormat is called with the hub locked.
+func (h *home) learnFormat() { h.format.Store(uint32(h.hub.Core.Uplink.Format())) }
 
 type sessionKey struct {
 	credential string
@@ -53,7 +59,7 @@ type sessionKey struct {
 func New(set groups.Set) *Door {
 	d := &Door{
 		groups: set, homes: make([]home, len(set)), samplers: make([]sampler, len(set)),
-		began: time.Now(), clients: map[*client]struct{}{}, sessions: map[sessionKey]*client{},
+		began: time.Now(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
 	}
 	for i := range set {
 		d.homes[i].hub, d.samplers[i].hub = set[i].Hub, set[i].Hub
@@ -132,12 +138,14 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		Name: identity.Name, Gateway: identity.Role == edge.Gateway, ReadsElsewhere: home != 0, Since: since[home], Room: &d.room,
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
+		Format:   func() wire.Format { return wire.Format(c.home.format.Load()) },
+		Waits:    func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
 	}
 	rand.Read(config.Nonce[:])
 	d.workers.Add(2) // until its logic is done, and its socket closed
 	socket.Charge(identity.Name, c.End)
 	d.mu.Lock()
-	d.clients[c] = struct{}{}
+	d.clients[c], d.byName[identity.Name] = struct{}{}, append(d.byName[identity.Name], c)
 	d.mu.Unlock()
 
 	now := c.home.hub.Lock()
@@ -154,6 +162,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 // open has the core admit the client, or returns why its CONNECT must be refused. The hub is locked.
 func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.home.hub.Core
+	c.home.learnFormat()
 	switch {
 	case core.Uplink.Commit() != 0 && core.Uplink.Format() < wire.Format3:
 		return mqtt.Errorf(mqtt.Unavailable, "MQTT needs cluster format 3, and the cluster's upgrade is not finished")
@@ -176,8 +185,28 @@ func reasonOf(err *wire.Error, busy mqtt.Reason) *mqtt.Error {
 	return &mqtt.Error{Reason: mqtt.NotAuthorized, Text: err.Text}
 }
 
+// mustWait reports whether a CONNECT would get in the way of a connection that is still storing: by replacing
+// it, or because the credential's next connection would leave it no room at this edge.
+func (d *Door) mustWait(credential string, hash uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	storing := 0
+	for _, other := range d.byName[credential] {
+		if !other.storing.Load() {
+			continue
+		}
+		if other.hash.Load() == hash {
+			return true
+		}
+		if other.identity.Role == edge.Gateway {
+			storing++
+		}
+	}
+	return storing >= wire.MaxMQTTClients-1
+}
+
 // takeOver ends whichever of two connections of one client the cluster has fenced. One
-// at another edge learns of that only from its next command.
+// at another edge learns of that from its next command or check.
 func (d *Door) takeOver(c *client) {
 	d.mu.Lock()
 	fenced := d.sessions[c.key]
@@ -188,7 +217,7 @@ func (d *Door) takeOver(c *client) {
 	}
 	d.mu.Unlock()
 	if fenced != nil {
-		fenced.abort(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session"))
+		fenced.post(func(now time.Duration) { fenced.logic.Replaced(now) })
 	}
 }
 
@@ -196,6 +225,11 @@ func (d *Door) forget(c *client) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.clients, c)
+	name := c.identity.Name
+	d.byName[name] = slices.DeleteFunc(d.byName[name], func(other *client) bool { return other == c })
+	if len(d.byName[name]) == 0 {
+		delete(d.byName, name)
+	}
 	if d.sessions[c.key] == c {
 		delete(d.sessions, c.key)
 	}

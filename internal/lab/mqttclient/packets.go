@@ -46,6 +46,12 @@ func (c Codec) Publish(b []byte, qos uint8, id uint16, topic string, payload []b
 	return mqtt.AppendPacket(b, byte(mqtt.Publish<<4)|qos<<1, head, c.properties(), payload)
 }
 
+// MarkRepeat sets the DUP flag of a PUBLISH, and returns it.
+func MarkRepeat(publish []byte) []byte {
+	publish[0] |= 8
+	return publish
+}
+
 // Ack appends a PUBACK or a PUBREL.
 func (c Codec) Ack(b []byte, t mqtt.Type, id uint16) []byte {
 	first := byte(t << 4)

@@ -127,7 +127,11 @@ func (c *mqttClient) send(m *mqttMessage) {
 		payload = binary.LittleEndian.AppendUint32(payload, uint32(m.number))
 	}
 	m.sent++
-	c.link.send(c.Publish(nil, c.qos, m.id, "a/0", payload))
+	packet := c.Publish(nil, c.qos, m.id, "a/0", payload)
+	if m.sent > 1 {
+		mqttclient.MarkRepeat(packet)
+	}
+	c.link.send(packet)
 }
 
 func (c *mqttClient) opened() {

@@ -68,6 +68,7 @@ func (l *mqttLink) admit(since wire.Commit) {
 		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: new(mqttconn.Room),
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
+		Format:   core.Uplink.Format, Waits: func(uint64) bool { return false },
 	}
 	wire.AppendU64(config.Nonce[:1], l.w.rand.Uint64())
 	if core.Uplink.Format() >= wire.Format3 {

@@ -60,9 +60,13 @@ func (c *mqttClient) checkStored(wr *write) {
 	c.lastStored = m.number
 }
 
+func isMQTTPosition(name string) bool {
+	return name == mqttPosition || wire.IsMQTTSessionPosition(name)
+}
+
 // checkSubscriber follows an entry, and requires that a subscription's position has passed only what its client has.
 func (o *oracle) checkSubscriber(position *broker.Consumer) {
-	if wr := o.w.mqtt[1].missed(o.positions[mqttPosition], position.Position); wr != nil {
+	if wr := o.w.mqtt[1].missed(o.positions[position.Name], position.Position); wr != nil {
 		o.w.failf("the position of an MQTT subscription passed record %d, which its client has not had", wr.commit)
 	}
 }

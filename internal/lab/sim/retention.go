@@ -21,7 +21,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	known := map[string]wire.Commit{}
 	for _, c := range positions {
 		known[c.Name] = c.Position
-		if c.Name == mqttPosition {
+		if isMQTTPosition(c.Name) {
 			o.checkSubscriber(&c)
 		} else if o.positions[c.Name] == 0 && c.Name != crewName {
 			o.w.follower(c.Name).guarded = wire.Format(e.Format) >= wire.Format2
@@ -43,7 +43,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	// and in format 1 one of another prefix. Either truncates that position.
 	for _, c := range positions {
 		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
-		if c.Name != mqttPosition && c.Name != crewName && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
+		if !isMQTTPosition(c.Name) && c.Name != crewName && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
 			o.w.follower(c.Name).expose(e.Last)
 		}
 	}

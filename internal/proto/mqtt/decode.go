@@ -18,6 +18,9 @@ const (
 	V5   Version = 5
 )
 
+// bridgeMark is what Mosquitto adds to the protocol level when it connects as a bridge.
+const bridgeMark = 0x80
+
 // A Type is the high half of a packet's first byte.
 type Type uint8
 
@@ -49,6 +52,7 @@ type Packet struct {
 
 	// Of a CONNECT.
 	Version           Version
+	Bridge            bool // it is another broker, which must not be sent its own messages
 	Clean             bool
 	Will, HasPassword bool
 	KeepAlive         uint16 // seconds
@@ -56,7 +60,7 @@ type Packet struct {
 
 	// Of a PUBLISH.
 	QoS            uint8
-	Retain         bool
+	Retain, Dup    bool
 	Topic, Payload []byte
 
 	// Of a SUBSCRIBE or an UNSUBSCRIBE.
@@ -133,6 +137,9 @@ func (p *Packet) Decode(packet []byte, v Version) *Error {
 
 func (p *Packet) connect(r *reader) *Error {
 	name, level := r.binary(), Version(r.byte())
+	if level == V311|bridgeMark {
+		level, p.Bridge = V311, true
+	}
 	if string(name) != "MQTT" || level != V311 && level != V5 {
 		return Errorf(BadVersion, "protocol %.10q of level %d is not served; use MQTT 3.1.1 or 5", name, level)
 	}
@@ -157,7 +164,7 @@ func (p *Packet) connect(r *reader) *Error {
 }
 
 func (p *Packet) publish(r *reader, flags uint8) *Error {
-	p.QoS, p.Retain, p.Topic = flags>>1&3, flags&1 != 0, r.text()
+	p.QoS, p.Retain, p.Dup, p.Topic = flags>>1&3, flags&1 != 0, flags&8 != 0, r.text()
 	if p.QoS > 2 {
 		return Errorf(Malformed, "a message has QoS 3")
 	}

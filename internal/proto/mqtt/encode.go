@@ -27,6 +27,7 @@ const (
 	TakenOver       Reason = 0x8e
 	BadFilter       Reason = 0x8f
 	BadTopic        Reason = 0x90
+	UnknownID       Reason = 0x92
 	TooManyInFlight Reason = 0x93
 	BadAlias        Reason = 0x94
 	TooLarge        Reason = 0x95

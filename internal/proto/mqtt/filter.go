@@ -3,6 +3,7 @@ package mqtt
 import (
 	"bytes"
 	"strings"
+	"unicode"
 )
 
 // Prefix returns what every topic that matches a filter begins with: all that comes
@@ -43,3 +44,11 @@ func Matches(filter string, topic []byte) bool {
 
 // HasWildcard reports whether a topic has a character that only a filter may have.
 func HasWildcard(topic []byte) bool { return bytes.ContainsAny(topic, "+#") }
+
+// CanCarry reports whether a topic may be sent to any client. It may not have a wildcard, and a client
+// may close its connection at a control character or one of Unicode's noncharacters.
+func CanCarry(topic []byte) bool {
+	return !HasWildcard(topic) && !bytes.ContainsFunc(topic, func(r rune) bool {
+		return r >= 0x80 && (unicode.IsControl(r) || unicode.Is(unicode.Noncharacter_Code_Point, r))
+	})
+}

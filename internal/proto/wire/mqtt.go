@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -17,14 +18,25 @@ const MaxMQTTClients = 8
 
 // The limits of one MQTT session.
 const (
-	MaxMQTTHeld          = 16 // packet ids of QoS 2 messages that are stored and not yet released
 	MaxMQTTSubscriptions = 8
 	MaxMQTTReleases      = 64 // in one command
+	MaxMQTTLeftovers     = 64 // see MQTTSession.Leftovers
+	// MaxMQTTHeld bounds the packet ids of QoS 2 messages that one connection has stored and not yet released.
+	MaxMQTTHeld = 16
 )
+
+// MQTTHeldLimit bounds a session's held packet ids, with those that earlier connections have left.
+func MQTTHeldLimit(format Format) int {
+	if format < Format4 {
+		return MaxMQTTHeld
+	}
+	return 15 * MaxMQTTHeld
+}
 
 // An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
 //
-//	| flags 1: clean 1, persistent 2, subscribes 4, ends 8 | client 8, in a CONNECT, or number |
+//	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64 |
+//	| client 8, in a CONNECT or a check, or else number |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes |
 type MQTTCommand struct {
 	// Of a CONNECT.
@@ -32,8 +44,14 @@ type MQTTCommand struct {
 	Clean      bool   // an earlier session of this client is dropped
 	Persistent bool   // the session outlives the connection
 
+	// Checks, from format 4 on, only asks whether the connection may still act for its client.
+	// It has the Client and Persistent of the CONNECT and no Number, so it may run at any time.
+	Checks bool
+
 	// Of a later command. Its parts run in this order.
 	Number        uint64   // counts the connection's commands, from 1
+	Swept         bool     // from format 4 on: the session's Leftovers have been deleted
+	Refuses       bool     // from format 4 on: the edge refuses a message at QoS 2
 	Released      []uint16 // packet ids that are no longer held
 	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
 	Subscribes    bool     // Subscriptions replaces the session's
@@ -49,9 +67,14 @@ type MQTTSubscription struct {
 	Options uint8
 }
 
-// Append appends the part, which is that of a CONNECT if Number is 0.
+const mqttChecks = 16
+
+// IsMQTTCheck reports whether the MQTT part of a submit has Checks set.
+func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks != 0 }
+
+// Append appends the part, which is that of a CONNECT or a check if Number is 0.
 func (m *MQTTCommand) Append(b []byte) []byte {
-	b = append(b, Flag(m.Clean, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends, 8))
+	b = append(b, Flag(m.Clean, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends, 8)|Flag(m.Checks, mqttChecks)|Flag(m.Swept, 32)|Flag(m.Refuses, 64))
 	if m.Number == 0 {
 		b = le.AppendUint64(b, m.Client)
 	} else {
@@ -74,7 +97,8 @@ func (m *MQTTCommand) Decode(s *Submit) error {
 	c := NewCursor(s.MQTT)
 	flags := c.U8()
 	*m = MQTTCommand{Clean: flags&1 != 0, Persistent: flags&2 != 0, Subscribes: flags&4 != 0, Ends: flags&8 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
-	if s.Session == 0 {
+	m.Checks, m.Swept, m.Refuses = flags&mqttChecks != 0, flags&32 != 0, flags&64 != 0
+	if s.Session == 0 || m.Checks {
 		m.Client = c.U64()
 	} else {
 		m.Number = c.Varint()
@@ -87,7 +111,7 @@ func (m *MQTTCommand) Decode(s *Submit) error {
 	if m.Subscribes {
 		m.Subscriptions = c.subscriptions()
 	}
-	if s.Session == 0 && len(s.Writes) > 0 || s.Session != 0 && m.Number == 0 || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
+	if m.Number == 0 && len(s.Writes) > 0 || m.Checks != (s.Session != 0 && m.Number == 0) || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
 		len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
 		return fmt.Errorf("%w: an MQTT command does not fit its submit or its limits", ErrMalformed)
 	}
@@ -115,34 +139,66 @@ type MQTTHeld struct {
 	Checksum uint64
 }
 
-// An MQTTSession is the MQTT part of the Answer that grants a CONNECT.
+// An MQTTSession is the MQTT part of the Answer that grants a CONNECT. The answer to
+// a later command has one only to tell of Leftovers.
 //
-//	| present 1 | count 1 | (id 2 | checksum 8)... | count 1 | subscriptions |
+//	| flags 1: present 1, refused 2 | count 1 | (id 2 | checksum 8)... | count 1 | subscriptions | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
 	Held          []MQTTHeld
 	Subscriptions []MQTTSubscription
+
+	// From format 4 on.
+	Refused bool // one of its messages at QoS 2 has been refused
+	// Leftovers are the MQTTSessionPositions of a gateway's subscriptions that have ended. They may be in
+	// another group than the session, so an edge deletes them, and the session lists them until it has.
+	Leftovers []MQTTSessionPosition
 }
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
-	b = append(b, Flag(m.Present, 1), byte(len(m.Held)))
+	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2), byte(len(m.Held)))
 	for _, h := range m.Held {
 		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
 	}
-	return appendSubscriptions(b, m.Subscriptions)
+	b = appendSubscriptions(b, m.Subscriptions)
+	for _, position := range m.Leftovers {
+		b = le.AppendUint64(b, uint64(position))
+	}
+	return b
 }
 
 // Decode reads the part.
 func (m *MQTTSession) Decode(part []byte) error {
 	c := NewCursor(part)
-	*m = MQTTSession{Present: c.U8() != 0}
+	flags := c.U8()
+	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0}
 	for range c.U8() {
 		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})
 	}
 	m.Subscriptions = c.subscriptions()
+	for c.Len() >= 8 && !c.Short() {
+		m.Leftovers = append(m.Leftovers, MQTTSessionPosition(c.U64()))
+	}
 	return c.Finish("MQTT session")
 }
+
+// An MQTTSessionPosition stands for the position that a gateway's persistent session has for one
+// subscription, from format 4 on. It is apart from the one that all the gateway's sessions move.
+type MQTTSessionPosition uint64
+
+const mqttSessionMark = "mqtt-session-"
+
+// MQTTSessionPositionOf returns that of a client and a filter.
+func MQTTSessionPositionOf(client uint64, filter string) MQTTSessionPosition {
+	return MQTTSessionPosition(xxh3.HashStringSeed(filter, client))
+}
+
+// Name returns the position's name.
+func (p MQTTSessionPosition) Name() string { return fmt.Sprintf("%s%016x", mqttSessionMark, uint64(p)) }
+
+// IsMQTTSessionPosition reports whether a name of a gateway's position begins as those do.
+func IsMQTTSessionPosition(name string) bool { return strings.HasPrefix(name, mqttSessionMark) }
 
 // MQTTPosition names the position of a consumer's persistent subscription. The cluster makes
 // that position only while the session has the subscription, and deletes it when that ends.

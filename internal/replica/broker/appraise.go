@@ -156,6 +156,9 @@ func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 // peekPosition answers an operation on a position that is not being logged.
 func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 	a := wire.Positioned{ID: p.ID, Result: wire.RetryLater}
+	if b.lacksSessionPosition(p) {
+		a.Result = wire.NotFound
+	}
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
 		a.Result, a.Commit = wire.OK, c.position
 		c.describe(&a, p)

@@ -28,6 +28,8 @@ func (a consumerName) withIndex(index uint16) consumerName {
 	return a
 }
 
+func (a consumerName) ofSession() bool { return a.gateway != "" && wire.IsMQTTSessionPosition(a.name) }
+
 func (a consumerName) compare(b consumerName) int {
 	return cmp.Or(strings.Compare(a.gateway, b.gateway), strings.Compare(a.name, b.name), cmp.Compare(a.index, b.index))
 }
@@ -55,10 +57,11 @@ func (a consumerName) shelf() uint64 {
 // consumers holds the named positions. No operation's cost grows faster than the
 // logarithm of their number, apart from the search of one shelf.
 type consumers struct {
-	pool    flat.Pool[consumer]
-	byName  map[consumerName]flat.Ref
-	owned   map[string]int     // how many each owner has
-	holders map[wire.Claim]int // of how many names each reader has each share; written under Broker.mu
+	pool       flat.Pool[consumer]
+	byName     map[consumerName]flat.Ref
+	owned      map[string]int     // how many each owner has
+	ofSessions map[string]int     // how many of those are of a gateway's MQTT sessions
+	holders    map[wire.Claim]int // of how many names each reader has each share; written under Broker.mu
 	// ofGateway has the prefixes of each gateway's positions.
 	ofGateway map[string][]string
 	// shelves divides the positions alike on every replica, though their numbers differ after
@@ -76,10 +79,13 @@ func (c *consumers) len() int { return len(c.byName) }
 func (c *consumers) add(v consumer) flat.Ref {
 	if c.byName == nil {
 		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
-		c.ofGateway, c.shelves = map[string][]string{}, make([][]flat.Ref, shelfCount)
+		c.ofGateway, c.ofSessions, c.shelves = map[string][]string{}, map[string]int{}, make([][]flat.Ref, shelfCount)
 	}
 	if v.gateway != "" {
 		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], v.prefix)
+	}
+	if v.ofSession() {
+		c.ofSessions[v.owner]++
 	}
 	ref := c.pool.Alloc()
 	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
@@ -114,6 +120,9 @@ func (c *consumers) remove(ref flat.Ref) {
 		delete(c.ofGateway, v.gateway)
 	}
 	uncount(c.owned, v.owner)
+	if v.ofSession() {
+		uncount(c.ofSessions, v.owner)
+	}
 	c.lengths[len(v.prefix)]--
 	*v = consumer{}
 	c.pool.Free(ref)

@@ -43,17 +43,26 @@ type mqttSession struct {
 	number     uint64         // of the connection's last command
 	refused    uint16         // bit i: write i of that command was refused
 	used       time.Duration
+	ended      bool // from format 4 on: only its fence is left
 	persistent bool
 	// fences is set once the client has had a persistent session. A late CONNECT could then
 	// bring a message that a later connection has delivered, so that must be remembered.
 	fences bool
+	// ousted is the connection that had the seat before, from format 4 on. Its edge stores what is left
+	// of its messages in another session, and must know whether its last command ran.
+	ousted mqttOusted
 	// The slices are replaced and never changed, so a snapshot may share them.
 	wire.MQTTSession
 }
 
+type mqttOusted struct {
+	connection wire.SessionID
+	number     uint64
+}
+
 // pinned is also true in a session's last connection if that has subscriptions, whose positions would otherwise be left behind.
 func (s *mqttSession) pinned() bool {
-	return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0
+	return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0
 }
 
 // fence returns the connection that a CONNECT must know of once s is forgotten.
@@ -74,14 +83,21 @@ func seatKey(credential *wire.Key, seat int) *wire.Key {
 // mqttSubmit runs a submit that has an MQTT part.
 func (b *Broker) mqttSubmit(out *[]byte) {
 	w, m := b.walk, &b.mqtt
-	if b.format < wire.Format3 || m.command.Decode(&w.submit) != nil {
+	if b.format < wire.Format3 || m.command.Decode(&w.submit) != nil || m.command.Checks && b.format < wire.Format4 {
 		b.skip(out)
 		return
 	}
 	a := wire.Answer{Session: w.submit.Session, Commit: w.end(), Nonce: w.submit.Nonce, First: w.submit.First}
-	if w.submit.Session == 0 {
+	switch {
+	case w.submit.Session == 0:
 		a.Result = b.mqttConnect(&a)
-	} else {
+	case m.command.Checks:
+		var ref flat.Ref
+		a.Result, ref = b.mqttCheck()
+		if ref != 0 {
+			b.mqttUsed(ref)
+		}
+	default:
 		a.Result = b.mqttCommand(&a)
 	}
 	b.fold(uint64(a.Session)+uint64(a.Result), uint64(w.at))
@@ -116,15 +132,21 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	default:
 		own = victim
 		b.setSubscriptions(m.table.Edit(own), nil)
-		old.horizon = m.table.At(own).fence()
+		old.horizon, old.Leftovers = m.table.At(own).fence(), m.table.At(own).Leftovers
 	}
 	if cmd.Clean || !old.persistent {
 		b.setSubscriptions(&old, nil)
-		old.Held = nil
+		old.Held, old.Refused = nil, false
 	}
 	old.Present = old.persistent && !cmd.Clean
 	s := m.table.Edit(own)
+	var ousted mqttOusted
+	if b.format >= wire.Format4 && s.connection != 0 && !s.ended {
+		// The seat then outlasts the new session, so that the earlier connection can learn what became of it.
+		ousted, old.fences = mqttOusted{s.connection, s.number}, true
+	}
 	*s = mqttSession{
+		ousted: ousted,
 		client: cmd.Client, nonce: w.submit.Nonce, connection: wire.SessionID(w.at), horizon: old.horizon,
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession,
 	}
@@ -133,47 +155,11 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	return wire.Registered
 }
 
-// mqttSeats looks through the running command's credential's sessions. It returns the client's
-// own, the key of a free seat, the session that can best give way, and the horizon.
-func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim flat.Ref, horizon wire.SessionID) {
-	m, cmd := &b.mqtt, &b.walk.command
-	horizon = m.horizon
-	for seat := range wire.MaxMQTTClients {
-		key := seatKey(&cmd.Key, seat)
-		ref := m.table.Find(key)
-		if ref == 0 {
-			if free == nil {
-				free = key
-			}
-			continue
-		}
-		s := m.table.At(ref)
-		horizon = max(horizon, s.horizon)
-		// A gateway's positions do not end with its subscriptions, so it loses nothing with them.
-		needed := s.persistent && (len(s.Held) > 0 || len(s.Subscriptions) > 0 && !cmd.Gateway)
-		switch {
-		case s.client == client:
-			own = ref
-		case needed && b.time-s.used < mqttAbandoned:
-		case victim == 0 || s.givesWayBefore(m.table.At(victim)):
-			victim = ref
-		}
-	}
-	return own, free, victim, horizon
-}
-
-func (s *mqttSession) givesWayBefore(other *mqttSession) bool {
-	if s.persistent != other.persistent {
-		return other.persistent
-	}
-	return s.used < other.used
-}
-
 func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	w, m, cmd := b.walk, &b.mqtt, &b.mqtt.command
 	ref := m.find(&w.command.Key, w.submit.Session)
 	if ref == 0 {
-		return wire.SessionEnded
+		return b.mqttRefuseOusted(a)
 	}
 	s := m.table.Edit(ref)
 	a.Next, a.Replies = w.submit.First+wire.RequestNum(len(w.submit.Writes)), m.replies[:len(w.submit.Writes)]
@@ -184,14 +170,21 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 				a.Replies[i].Result = wire.Refused
 			}
 		}
+		a.MQTT = s.leftovers()
 		return wire.OK
 	}
-	held, fits := heldAfterReleases(s.Held, cmd)
+	held, fits := heldAfterReleases(s.Held, cmd, wire.MQTTHeldLimit(b.format))
 	if cmd.Number != s.number+1 || !fits {
 		a.Next, a.Replies = 0, nil
 		return wire.Stale
 	}
 	s.number, s.refused, s.Held = cmd.Number, 0, held
+	if b.format >= wire.Format4 {
+		s.Refused = s.Refused || cmd.Refuses
+		if cmd.Swept {
+			s.Leftovers = nil
+		}
+	}
 	for i := range a.Replies {
 		a.Replies[i] = b.mqttPublish(s, i)
 	}
@@ -203,12 +196,23 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 		s.Held, s.persistent = nil, false
 	}
 	b.fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
-	if cmd.Ends && s.fence() == 0 {
+	a.MQTT = s.leftovers()
+	ended := cmd.Ends && len(s.Leftovers) == 0
+	s.ended = ended && b.format >= wire.Format4
+	if ended && s.fence() == 0 {
 		m.table.Remove(ref)
 	} else {
 		b.mqttUsed(ref)
 	}
 	return wire.OK
+}
+
+// leftovers returns the MQTT part of the answer to a command.
+func (s *mqttSession) leftovers() []byte {
+	if len(s.Leftovers) == 0 {
+		return nil
+	}
+	return (&wire.MQTTSession{Leftovers: s.Leftovers}).Append(nil)
 }
 
 // find returns the session that a connection of a credential still has, or 0.
@@ -223,11 +227,11 @@ func (m *mqttSessions) find(credential *wire.Key, connection wire.SessionID) fla
 
 // heldAfterReleases returns the ids that a command leaves held before its writes, as a copy
 // if it may change them. It also reports whether the ids of those writes will fit.
-func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand) (left []wire.MQTTHeld, fits bool) {
+func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand, limit int) (left []wire.MQTTHeld, fits bool) {
 	if len(cmd.Released)+len(cmd.IDs) == 0 {
 		return held, true
 	}
-	left = make([]wire.MQTTHeld, 0, min(len(held)+len(cmd.IDs), wire.MaxMQTTHeld))
+	left = make([]wire.MQTTHeld, 0, min(len(held)+len(cmd.IDs), limit))
 	count := 0
 	for _, h := range held {
 		if slices.Contains(cmd.Released, h.ID) {
@@ -241,7 +245,7 @@ func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand) (left []wire
 	for _, id := range cmd.IDs {
 		count += int(min(id, 1))
 	}
-	return left, count <= wire.MaxMQTTHeld
+	return left, count <= limit
 }
 
 // mqttPublish stores write i, and with it the packet id if it has one. It is never a repeat:
@@ -252,6 +256,7 @@ func (b *Broker) mqttPublish(s *mqttSession, i int) wire.Reply {
 	value, refused := b.write(at, s.connection, i)
 	if refused {
 		s.refused |= 1 << i
+		s.Refused = s.Refused || b.format >= wire.Format4 && len(ids) > 0 && ids[i] != 0
 		return wire.Reply{Result: wire.Refused, Commit: at, Offset: value}
 	}
 	b.mqtt.records++
@@ -262,7 +267,7 @@ func (b *Broker) mqttPublish(s *mqttSession, i int) wire.Reply {
 	return wire.Reply{Result: wire.Applied, Commit: at, Offset: value}
 }
 
-// setSubscriptions also deletes a consumer's positions for those that end.
+// setSubscriptions also deletes a consumer's positions for those that end, and lists a gateway's as leftovers.
 func (b *Broker) setSubscriptions(s *mqttSession, list []wire.MQTTSubscription) {
 	cmd := &b.walk.command
 	for _, old := range s.Subscriptions {
@@ -272,6 +277,10 @@ func (b *Broker) setSubscriptions(s *mqttSession, list []wire.MQTTSubscription) 
 		ref := b.consumers.byName[consumerName{name: wire.MQTTPosition(&cmd.Key, s.client, old.Filter)}]
 		if ref != 0 && b.consumers.pool.At(ref).owner == string(cmd.Name) {
 			b.dropConsumer(ref)
+		}
+		own := wire.MQTTSessionPositionOf(s.client, old.Filter)
+		if cmd.Gateway && b.format >= wire.Format4 && !slices.Contains(s.Leftovers, own) && len(s.Leftovers) < wire.MaxMQTTLeftovers {
+			s.Leftovers = append(slices.Clip(s.Leftovers), own) // an edge makes no new position while there are any
 		}
 	}
 	s.Subscriptions = list
@@ -297,31 +306,4 @@ func (b *Broker) lacksSubscription(position string) bool {
 		}
 	}
 	return true
-}
-
-// mqttUsed makes a session the last to be forgotten, and forgets others if there are too many.
-func (b *Broker) mqttUsed(ref flat.Ref) {
-	m := &b.mqtt
-	if m.table.At(ref).pinned() {
-		m.table.SetAside(ref).used = b.time
-	} else {
-		m.table.Use(ref).used = b.time
-	}
-	// Two at a time, so that a lowered limit is reached in the end.
-	for range 2 {
-		oldest := m.table.Oldest()
-		if m.table.Len() <= min(b.limits.Receipts, MaxMQTTSessions) || oldest == 0 || oldest == ref {
-			return
-		}
-		m.horizon = max(m.horizon, m.table.At(oldest).fence())
-		m.table.Remove(oldest)
-	}
-}
-
-// disownMQTT forgets every session, for a cluster that has lost the end of its log. A packet
-// id that was released in the lost part would otherwise swallow the next message that is like it.
-func (b *Broker) disownMQTT() {
-	if b.mqtt.table.Len() > 0 {
-		b.mqtt = mqttSessions{horizon: wire.SessionID(b.walk.at), records: b.mqtt.records}
-	}
 }

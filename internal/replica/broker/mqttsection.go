@@ -12,11 +12,11 @@ import (
 //
 //	| horizon | records | sessions, least recently used first |
 //	session: | key 16 | client 8 | nonce 16 | connection | horizon | number | refused | used |
-//	         | persistent | fences | the wire.MQTTSession |
+//	         | persistent | fences | the wire.MQTTSession | ended, and the ousted connection and number, from format 4 on |
 var mqttSection = section{
 	name: "mqtt", since: wire.Format3,
 	capture: func(b *Broker) image {
-		horizon, records := b.mqtt.horizon, b.mqtt.records
+		horizon, records, format := b.mqtt.horizon, b.mqtt.records, b.format
 		if b.mqtt.table.Len() == 0 && horizon == 0 && records == 0 {
 			return image{}
 		}
@@ -33,6 +33,10 @@ var mqttSection = section{
 				e.Bool(s.fences)
 				part = s.Append(part[:0])
 				e.Bytes(part)
+				if format >= wire.Format4 {
+					e.Bool(s.ended)
+					e.Uints(uint64(s.ousted.connection), s.ousted.number)
+				}
 			}
 		}}
 	},
@@ -49,11 +53,10 @@ var mqttSection = section{
 				d.Fail("an MQTT session is malformed, or appears twice")
 				return
 			}
-			ref, added := m.table.Add(&key)
-			*added = s
-			if s.pinned() {
-				m.table.SetAside(ref)
+			if b.format >= wire.Format4 {
+				s.ended, s.ousted = d.Bool(), mqttOusted{wire.SessionID(d.Uint()), d.Uint()}
 			}
+			m.restore(&key, &s)
 		}
 	},
 }

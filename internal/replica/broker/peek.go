@@ -74,7 +74,7 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 		return dst
 	}
 	if w.submit.MQTT != nil {
-		return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
+		return b.peekMQTT(dst)
 	}
 	o, id := answer.Outcome{Commit: b.commit, Requests: b.decided[:0]}, w.submit.Session
 	// A session above the commit number may have been registered in a view that this replica has not seen.

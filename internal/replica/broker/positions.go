@@ -14,6 +14,8 @@ const (
 	MaxConsumers        = 1 << 22 // in all; the upper half is only for a credential's first
 	MaxOwnedConsumers   = 1024    // of one consumer or admin, and in all in format 1
 	MaxGatewayConsumers = 16      // of one gateway
+	// From format 4 on, those of a gateway's MQTT sessions are counted apart. Half may await their deletion.
+	maxSessionPositions = 2 * wire.MaxMQTTClients * wire.MaxMQTTSubscriptions
 )
 
 func (b *Broker) position(out *[]byte) {
@@ -112,7 +114,7 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 		return wire.Forbidden, 0
 	case !whole:
 		return wire.Truncated, b.gone()
-	case !b.hasPositionRoom(cmd, int(count)):
+	case !b.hasPositionRoom(cmd, name, int(count)):
 		return wire.Refused, 0
 	}
 	ref := b.makePosition(name, p, position, waived)
@@ -146,13 +148,19 @@ func (b *Broker) makePosition(name consumerName, p *wire.Position, position, wai
 }
 
 // hasPositionRoom reports whether the running command's credential may make so many positions.
-func (b *Broker) hasPositionRoom(cmd *wire.Command, count int) bool {
+func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int) bool {
 	all, owned, most := b.consumers.len()+count, b.consumers.owned[string(cmd.Name)]+count, MaxOwnedConsumers
 	if b.format < wire.Format2 {
 		return all <= MaxOwnedConsumers
 	}
 	if cmd.Gateway {
 		most = MaxGatewayConsumers
+	}
+	if ofSessions := b.consumers.ofSessions[name.gateway]; b.format >= wire.Format4 {
+		most += ofSessions
+		if name.ofSession() {
+			most = owned - count - ofSessions + maxSessionPositions
+		}
 	}
 	return owned == 1 && all <= MaxConsumers || owned <= most && all <= MaxConsumers/2
 }

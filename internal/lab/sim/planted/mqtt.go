@@ -17,7 +17,7 @@ var mqttBugs = []bug{
 	{"mqtt: a message is stored without its packet id", mqttState, "if len(ids) > 0 && ids[i] != 0 {", "if len(ids) > 16 {"},
 	{
 		"mqtt: any message with a held id is a repeat", mqttPublish,
-		"if c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {", "if c.holds(m.id) {",
+		"c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {", "c.holds(m.id) {",
 	},
 	{"mqtt: a repeat that comes before the CONNACK is stored", "internal/edge/mqttconn/connect.go", "\tc.answerEarlyRepeats()\n", ""},
 	{
@@ -30,9 +30,9 @@ var mqttBugs = []bug{
 		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.dropped = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
-	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0", "return false"},
-	{"mqtt: forgetting a session does not raise the horizon", mqttState, "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
-	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/conn.go", "\t\tc.dropOrphans()\n", ""},
+	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
+	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/broker/mqttseats.go", "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
+	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/orphans.go", "if len(c.unnamed) == 0 ||", "if true ||"},
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", " && string(cmd.Name) != t.subscriber", ""},
-	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/deliver.go", "return s.unacknowledged[0].commit - 1", "return s.taken"},
+	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/position.go", "return s.unacknowledged[0].after", "return s.taken"},
 }

@@ -1,0 +1,50 @@
+package mqttconn
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Reads and positions know nothing of sessions, and may be in another group. So the connection
+// asks the cluster whether it still has its session: after records have come and before it sends
+// them, and after the client has acknowledged them and before it moves a position. Any command
+// that is sent later answers that question. If there is none, a check is sent in its place.
+
+// A ticket is the number of the first submit that can answer such a question. The zero ticket needs none.
+type ticket uint64
+
+// checkEvery is how often a connection that has nothing else to say shows that its session is in use.
+const checkEvery = time.Hour
+
+type checks struct {
+	submits, wanted, passed ticket
+	passedAt                time.Duration
+	nextCheck               time.Duration // none is sent before then
+}
+
+// askCheck returns a ticket. Before format 4 the cluster cannot be asked.
+func (c *Conn) askCheck() ticket {
+	if c.config.Format() < wire.Format4 {
+		return 0
+	}
+	c.wanted = c.submits + 1
+	return c.wanted
+}
+
+func (c *Conn) checked(t ticket) bool { return t <= c.passed }
+
+func (c *Conn) stayInUse() {
+	if c.session != 0 && !c.ending && c.now >= c.passedAt+checkEvery {
+		c.passedAt = c.now
+		c.askCheck()
+	}
+	c.wakeAt(c.passedAt + checkEvery)
+}
+
+func (c *Conn) wantsCheck() bool { return c.wanted > c.passed && !c.ousted }
+
+func (c *Conn) check() *wire.Submit {
+	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.persistent || c.resumed}
+	return &wire.Submit{Session: c.session, MQTT: part.Append(nil)}
+}

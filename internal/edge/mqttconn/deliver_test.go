@@ -1,0 +1,151 @@
+package mqttconn
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// listeningRig has a gateway's subscription to own/#, with its shared position at a commit number.
+func listeningRig(t *testing.T, qos uint8, position wire.Commit, properties ...byte) *rig {
+	t.Helper()
+	r := newRig(t, mqtt.V5)
+	r.send(mqttclient.Codec{Version: mqtt.V5, Properties: properties}.Connect("c", false, 0), r.Subscribe(1, qos, "own/#"))
+	r.grant(wire.MQTTSession{})
+	r.positioned(wire.PositionOpen, position)
+	r.commit()
+	r.got = nil
+	return r
+}
+
+func (r *rig) expectNoAdvance(why string) {
+	r.t.Helper()
+	if len(r.positions) > 0 {
+		r.t.Fatalf("the position goes to %d, though %s", r.positions[0].Commit, why)
+	}
+}
+
+func TestAPubackFromBeforeAReconnectionMeansItsOwnRecord(t *testing.T) {
+	first := listeningRig(t, 1, 10)
+	first.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
+	late := first.Ack(nil, mqtt.PubAck, first.got[1].ID)
+
+	r := listeningRig(t, 1, 11)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/b", "own/c")
+	r.send(late, r.Ack(nil, mqtt.PubAck, r.got[0].ID))
+	r.positioned(wire.PositionAdvance, 12)
+}
+
+func TestARepeatedPubackDoesNotPassARecordWithTheSameID(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
+	twice := r.Ack(nil, mqtt.PubAck, r.got[0].ID)
+	r.send(twice)
+	r.positioned(wire.PositionAdvance, 11)
+	record := wire.Record{Commit: 11 + math.MaxInt16, Topic: []byte("own/b")}
+	r.Delivered(r.now, &wire.Delivery{ID: r.fetches[1].ID, Result: wire.OK, Through: record.Commit}, record.AppendStamped(nil))
+	r.poll()
+	r.send(twice)
+	r.expect("publish own/a, publish own/b")
+	r.expectNoAdvance("the second record is not acknowledged")
+}
+
+func TestAPositionWaitsForAPubackThoughQoS0WasAskedFor(t *testing.T) {
+	r := listeningRig(t, 0, 10)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
+	r.expectNoAdvance("the record may not have arrived")
+	r.send(r.Ack(nil, mqtt.PubAck, r.got[0].ID))
+	r.positioned(wire.PositionAdvance, 11)
+}
+
+func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.Delivered(r.now, &wire.Delivery{ID: r.fetches[0].ID, Result: wire.OK, Released: true, Through: 20})
+	r.poll()
+	r.expectNoAdvance("no message has told of the gap")
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
+	r.expectNoAdvance("the message that tells of the gap may not have arrived")
+	r.send(r.Ack(nil, mqtt.PubAck, r.got[0].ID))
+	r.positioned(wire.PositionAdvance, 21)
+}
+
+func TestRecordsThatAClientCannotTakeArePassedOver(t *testing.T) {
+	const maxPacketSize = 0x27
+	for _, topic := range []string{"own/\u0096", "own/\ufffe", "own/" + string(bytes.Repeat([]byte("x"), 200))} {
+		r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
+		r.deliver(wire.Delivery{Result: wire.OK}, topic, "own/a")
+		got := r.got
+		r.expect("publish own/a")
+		if !bytes.Contains(got[0].Properties, []byte(releasedProperty)) || len(r.notes) != 1 {
+			t.Errorf("after %+q the client got %+v, and the log %v", topic, got, r.notes)
+		}
+	}
+}
+
+func TestAcknowledgementsCountBeforeAndAfterAnUnsubscribe(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
+	got := r.got
+	r.send(r.Ack(nil, mqtt.PubAck, got[0].ID), r.Unsubscribe(2, "own/#"))
+	if r.submit != nil {
+		t.Error("the UNSUBSCRIBE goes ahead of the position")
+	}
+	r.positioned(wire.PositionAdvance, 11)
+	r.commit()
+	r.expect("publish own/a, publish own/b, unsuback 2")
+	r.send(r.Ack(nil, mqtt.PubAck, got[1].ID))
+	r.positioned(wire.PositionAdvance, 12)
+}
+
+func TestOnlyAnEdgeThatStaysCutOffSendsASubscriberAway(t *testing.T) {
+	for elsewhere, want := range map[bool]string{false: "disconnect (89)", true: ""} {
+		r := listeningRig(t, 1, 10)
+		r.config.ReadsElsewhere = elsewhere
+		for r.now = time.Second; r.now <= time.Second+answerPatience; r.now += time.Second {
+			r.expect("")
+			r.poll()
+			r.deliver(wire.Delivery{Result: wire.RetryLater, Elsewhere: true})
+		}
+		r.expect(want)
+	}
+}
+
+func TestAPositionInAGroupThatIsDownDoesNotEndPublishing(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.config.ReadsElsewhere = true
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
+	r.send(r.Ack(nil, mqtt.PubAck, r.got[0].ID))
+	r.now, r.positions = answerPatience, nil
+	r.send(r.message(1, 1))
+	r.commit()
+	r.expect("publish own/a, puback 1")
+	r.positioned(wire.PositionAdvance, 11)
+}
+
+// An edge drops a read whose id is not above the last.
+func TestTheIDsOfReadsDoNotWrap(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.requests = math.MaxUint32
+	r.deliver(wire.Delivery{Result: wire.OK})
+	if r.fetches[1].ID <= r.fetches[0].ID {
+		t.Errorf("read %d follows read %d", r.fetches[1].ID, r.fetches[0].ID)
+	}
+}
+
+func TestASubscriptionThatIsNoLongerAllowedMakesTheSessionAbsent(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.send(r.Connect("c", true, 0))
+	r.grant(wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "+/energy", Options: 1}}})
+	if r.got[0].Present {
+		t.Error("the client has no reason to subscribe again")
+	}
+	r.send(mqttclient.Ping)
+	if part, _ := r.commit(); !part.Subscribes || len(part.Subscriptions) > 0 {
+		t.Errorf("the session keeps the subscription and its position: %+v", part)
+	}
+}

@@ -1,0 +1,136 @@
+package mqttconn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Nobody sends a message at QoS 0 twice. So a connection that ends stores those that it has, for as
+// long as the cluster keeps answering. One that is dismissed also takes those that are still on their way.
+const (
+	// farewellPatience is how long a client that keeps sending goes without being told that it is dismissed.
+	farewellPatience = 10 * time.Second
+	// closePatience is how long it then has to close the socket, and readOnLimit how long it is read in all.
+	closePatience, readOnLimit = time.Second, 2 * time.Minute
+)
+
+// departure is how far the connection's end has got.
+type departure struct {
+	ending    bool          // it delivers no more, and takes only messages at QoS 0
+	deaf      bool          // it takes no packets at all
+	farewell  *mqtt.Error   // why it ends, if the client is to be told
+	aborted   *mqtt.Error   // why it makes no more requests
+	endedAt   time.Duration // when it began to end
+	drainedBy time.Duration // when it gives up, unless more is stored by then
+	hungUp    bool
+	hungUpAt  time.Duration
+	done      bool
+}
+
+// Closed reports that the socket has ended. Messages at QoS 0 are still stored. The client
+// sends any others again, unless it has said goodbye.
+func (c *Conn) Closed(now time.Duration) {
+	c.now, c.hungUp = now, true
+	if !c.ending {
+		c.dropUnacknowledged()
+	}
+	c.end(nil)
+}
+
+// Replaced reports that a later connection of the same client has been granted.
+func (c *Conn) Replaced(now time.Duration) {
+	c.now = now
+	c.dismiss(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session"))
+}
+
+// Abort ends the connection at once, and makes no more requests.
+func (c *Conn) Abort(now time.Duration, why *mqtt.Error) {
+	c.now = now
+	c.abort(why)
+}
+
+// Storing reports whether messages or acknowledgements of the client are on their way into the log.
+func (c *Conn) Storing() bool {
+	return !c.done && (c.command != nil && len(c.command.messages) > 0 || c.storingPositions())
+}
+
+func (c *Conn) abort(why *mqtt.Error) {
+	c.end(why)
+	c.aborted, c.drainedBy = why, c.now
+}
+
+// end stops reading. The connection stores what it has taken, and then says why, if that is set.
+func (c *Conn) end(why *mqtt.Error) {
+	c.beginToEnd(why)
+	c.deaf, c.partial = true, nil
+}
+
+// dismiss is end for a client that has done nothing wrong, and cannot know yet that it must stop sending.
+func (c *Conn) dismiss(why *mqtt.Error) {
+	if !c.ending {
+		c.dropUnacknowledged()
+		c.beginToEnd(why)
+	}
+}
+
+func (c *Conn) beginToEnd(why *mqtt.Error) {
+	if c.ending {
+		return
+	}
+	c.ending, c.farewell, c.endedAt, c.drainedBy, c.changes = true, why, c.now, c.now+answerPatience, nil
+	if why != nil {
+		c.note("closed a connection", why)
+	}
+}
+
+// finish hangs up once all is stored, and is done once a session that does not last has been dropped.
+func (c *Conn) finish() {
+	late := c.wakeAt(c.drainedBy)
+	stored := c.dropsSession || c.command == nil && !c.storingPositions()
+	if !c.hungUp && (late || stored && len(c.partial) == 0 || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {
+		c.hungUp, c.hungUpAt, c.out.HangUp = true, c.now, true
+		c.sayFarewell()
+	}
+	if !c.deaf && (c.hungUp && stored && c.wakeAt(c.hungUpAt+closePatience) || c.wakeAt(c.endedAt+readOnLimit)) {
+		c.end(nil)
+	}
+	if !late && stored && c.deaf && c.writesAs != 0 && !c.persistent && !c.dropsSession {
+		c.dropsSession = true
+		c.begin(&wire.MQTTCommand{Ends: true}, nil)
+		c.sendCommand()
+	}
+	if late || stored && c.deaf && c.command == nil && len(c.unswept) == 0 {
+		c.noteDropped()
+		for len(c.list) > 0 {
+			c.stop(c.list[0])
+		}
+		c.inbox, c.partial, c.done, c.out.Done = inbox{}, nil, true, true
+	}
+}
+
+// noteDropped tells of the messages at QoS 0 that the connection takes with it.
+func (c *Conn) noteDropped() {
+	left := c.waiting
+	if c.command != nil {
+		left = slices.Concat(c.command.messages, left)
+	}
+	left = slices.DeleteFunc(left, func(m message) bool { return m.qos > 0 })
+	if len(left) > 0 && c.session != 0 {
+		why := cmp.Or(c.aborted, mqtt.Errorf(mqtt.Unavailable, "the cluster has stored nothing for %v", answerPatience))
+		c.noteLoss("dropped messages at QoS 0", mqtt.Errorf(why.Reason, "%d had been read and are not known to be stored: %s", len(left), why.Text))
+	}
+}
+
+func (c *Conn) sayFarewell() {
+	switch {
+	case c.farewell == nil:
+	case c.session == 0:
+		c.out.Write = c.writer.Refuse(c.out.Write, c.farewell)
+	default:
+		c.out.Write = c.writer.Disconnect(c.out.Write, c.farewell)
+	}
+}

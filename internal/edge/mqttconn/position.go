@@ -1,0 +1,211 @@
+package mqttconn
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A gateway has one position for each filter, which outlives its sessions, so that no way of connecting
+// can lose a command. Each of its sessions moves that. A persistent session has a position of its own
+// as well, so that it misses nothing that another has acknowledged. A consumer's has only its own.
+type position struct {
+	name    string
+	own     bool // it ends with the session's subscription
+	opened  bool
+	fromOld bool // it is made at the oldest record, since some beyond the shared position are gone
+	made    wire.Commit
+	commit  wire.Commit
+	asked   wire.Commit // by the last advance, which a full disk may grant without moving the position
+	request request
+}
+
+// namePositions gives none to a subscription that begins at the present. A shared one comes first.
+func (c *Conn) namePositions(s *subscription, stored bool) {
+	const mark = "mqtt "
+	switch {
+	case c.config.Gateway && len(mark)+len(s.Filter) <= wire.MaxName:
+		s.positions = []position{{name: mark + s.Filter}}
+	case c.config.Gateway:
+		s.positions = []position{{name: fmt.Sprintf("mqtt-%x", xxh3.HashString(s.Filter))}}
+	case stored:
+		s.positions, s.unlisted = []position{{name: wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, s.Filter), own: true}}, true
+	}
+	if c.config.Gateway && stored && c.config.Format() >= wire.Format4 {
+		s.positions, s.unlisted = append(s.positions, position{name: wire.MQTTSessionPositionOf(c.client, s.Filter).Name(), own: true}), true
+	}
+}
+
+func (s *subscription) opened() bool {
+	return !slices.ContainsFunc(s.positions, func(p position) bool { return !p.opened })
+}
+
+// start decides where reading begins, once it can. A new subscription of a gateway need not wait for its own position.
+func (s *subscription) start() {
+	if s.started || len(s.positions) == 0 || !s.positions[0].opened || s.resumed && !s.opened() {
+		return
+	}
+	s.started, s.after, s.made = true, s.positions[0].commit, s.positions[0].made
+	if last := s.positions[len(s.positions)-1]; s.resumed && !last.fromOld {
+		s.after = min(s.after, last.commit)
+	}
+	s.settled = s.after
+}
+
+// delivered returns how far the client has acknowledged the records, and any word of a gap among them.
+func (s *subscription) delivered() wire.Commit {
+	switch {
+	case len(s.unacknowledged) > 0:
+		return s.unacknowledged[0].after
+	case s.gap.holds > 0:
+		return s.gap.after
+	}
+	return s.taken
+}
+
+func (c *Conn) positionLags(s *subscription) bool {
+	return slices.ContainsFunc(s.positions, func(p position) bool {
+		return p.opened && (s.settled > p.commit || !c.ousted && s.delivered() > p.commit)
+	})
+}
+
+func (c *Conn) storingPositions() bool { return slices.ContainsFunc(c.list, c.positionLags) }
+
+// keepPositions opens the positions, or raises them over what the client acknowledged while it had the session.
+func (c *Conn) keepPositions(s *subscription) {
+	for len(s.positions) > 0 && s.started && c.checked(s.claimTicket) {
+		s.settled = max(s.settled, s.claimed)
+		if s.delivered() <= s.settled {
+			break
+		}
+		s.claimed, s.claimTicket = s.delivered(), c.askCheck()
+	}
+	for i := range s.positions {
+		p := &s.positions[i]
+		m := wire.Position{Op: wire.PositionAdvance, Commit: s.settled, Made: p.made}
+		if !p.opened {
+			m = wire.Position{Op: wire.PositionOpen, Made: wire.MadeWhenever}
+		}
+		if !p.opened && i > 0 && !p.fromOld {
+			m.Commit = max(s.positions[0].commit, s.settled)
+		}
+		wanted := p.opened && s.settled > p.commit || !p.opened && c.mayOpen(s, i)
+		if c.mayAsk(&p.request, wanted) {
+			m.ID, m.Name, m.Prefix, p.asked = c.send(&p.request), []byte(p.name), s.prefix, m.Commit
+			c.ask(&m)
+		}
+	}
+}
+
+func (c *Conn) mayOpen(s *subscription, i int) bool {
+	switch {
+	case c.ending || s.positions[i].own && s.unlisted:
+		return false
+	case i == 0:
+		return true
+	}
+	return s.positions[0].opened && (s.resumed || len(c.unswept) == 0)
+}
+
+// mayAsk reports whether an operation on a position can be sent now. If the last has had no answer,
+// that ends the connection only if its messages go to the same group.
+func (c *Conn) mayAsk(r *request, wanted bool) bool {
+	switch {
+	case r.id == 0:
+		return wanted && c.checked(r.ticket) && c.wakeAt(r.at)
+	case !c.wakeAt(r.at + answerPatience):
+		return false
+	case !c.config.ReadsElsewhere:
+		c.abort(errUnanswered)
+		return false
+	}
+	*r = request{}
+	return wanted
+}
+
+func (c *Conn) ask(m *wire.Position) {
+	c.out.Positions = append(c.out.Positions, *m)
+	c.wakeAt(c.now + answerPatience)
+}
+
+// Positioned takes the answer to one of Effects.Positions.
+func (c *Conn) Positioned(now time.Duration, m *wire.Positioned) {
+	c.now = now
+	if c.sweeping.id == m.ID {
+		c.swept(m)
+		return
+	}
+	for _, s := range c.list {
+		if i := slices.IndexFunc(s.positions, func(p position) bool { return p.request.id == m.ID }); i >= 0 {
+			c.positioned(s, i, m)
+			return
+		}
+	}
+}
+
+func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
+	p := &s.positions[i]
+	p.request = request{}
+	switch {
+	case m.Result == wire.OK && !p.opened:
+		p.opened, p.made, p.commit = true, m.Made, m.Commit
+		s.start()
+	case m.Result == wire.OK:
+		p.commit = max(p.commit, p.asked)
+	case i > 0 && !p.opened && (m.Result == wire.RetryLater || m.Result == wire.NotFound):
+		// The check is for a later connection, which may have deleted it for good.
+		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
+		if m.Result == wire.NotFound { // it does not exist, and a full disk has no room for it
+			s.resumed = false
+			s.start()
+		}
+	case m.Result == wire.RetryLater:
+		p.request.at = c.now + retryPause
+	case m.Result == wire.Truncated && i > 0 && !p.fromOld:
+		p.fromOld = true
+	case m.Result == wire.Refused:
+		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions", c.config.Name))
+	default:
+		c.refuse(s, mqtt.Errorf(mqtt.Unsupported, "position %q was answered %v", p.name, m.Result))
+	}
+}
+
+// leftovers are the positions that the connection must delete: see wire.MQTTSession.Leftovers.
+type leftovers struct {
+	unswept  []wire.MQTTSessionPosition // as the session lists them
+	deleted  int                        // how many of the first are gone
+	sweeping request
+}
+
+func (c *Conn) sweptAll() bool { return c.deleted > 0 && c.deleted == len(c.unswept) }
+
+func (c *Conn) sweep() {
+	if c.mayAsk(&c.sweeping, c.deleted < len(c.unswept)) {
+		c.ask(&wire.Position{ID: c.send(&c.sweeping), Op: wire.PositionDelete, Name: []byte(c.unswept[c.deleted].Name())})
+	}
+}
+
+func (c *Conn) swept(m *wire.Positioned) {
+	c.sweeping = request{}
+	if m.Result == wire.RetryLater {
+		c.sweeping = request{at: c.now + retryPause, ticket: c.askCheck()} // a later connection may have made it anew
+	} else {
+		c.deleted++
+	}
+}
+
+// learnLeftovers takes the MQTT part of a command's answer. The list only grows, until a command says that it is swept.
+func (c *Conn) learnLeftovers(swept bool, part []byte) {
+	var found wire.MQTTSession
+	if swept {
+		c.leftovers = leftovers{}
+	}
+	if len(part) > 0 && found.Decode(part) == nil {
+		c.unswept = found.Leftovers
+	}
+}

@@ -1,0 +1,59 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func (e *mqttEdge) check(connect wire.MQTTCommand) *wire.Command {
+	connect.Checks, connect.Clean = true, false
+	return e.pack(&wire.Submit{Session: e.session, MQTT: connect.Append(nil)})
+}
+
+func TestAnMQTTCheckFailsForAReplacedConnectionAndNotForAForgottenCleanOne(t *testing.T) {
+	p, clean := mqttPrimary4(), wire.MQTTCommand{Client: 1, Clean: true}
+	replaced := p.dial(t, "screen", clean).log(wire.Registered)
+	next := p.dial(t, "screen", clean).log(wire.Registered)
+	next.run(next.next(wire.MQTTCommand{Ends: true}), wire.OK, 0)
+	replaced.run(replaced.check(clean), wire.SessionEnded, 0)
+
+	forgotten := p.dial(t, "screen", clean).log(wire.Registered)
+	for client := range uint64(wire.MaxMQTTClients) {
+		p.now += time.Second
+		p.dial(t, "screen", wire.MQTTCommand{Client: 2 + client, Clean: true}).log(wire.Registered)
+	}
+	forgotten.run(forgotten.next(wire.MQTTCommand{}), wire.SessionEnded, 0)
+	forgotten.run(forgotten.check(clean), wire.OK, 0)
+}
+
+func TestAnMQTTSessionThatIsCheckedIsNotAbandoned(t *testing.T) {
+	p := mqttPrimary4()
+	var readers []*mqttEdge
+	for client := range uint64(wire.MaxMQTTClients) {
+		e := p.dial(t, "billing", wire.MQTTCommand{Client: 100 + client, Persistent: true}).log(wire.Registered)
+		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+		readers = append(readers, e)
+	}
+	p.now += mqttAbandoned
+	for i, e := range readers {
+		e.run(e.check(wire.MQTTCommand{Client: 100 + uint64(i), Persistent: true}), wire.OK, 0)
+	}
+	p.dial(t, "billing", persistent).log(wire.Refused)
+}
+
+func TestAnOustedMQTTConnectionLearnsWhetherItsLastCommandRan(t *testing.T) {
+	p := mqttPrimary4()
+	e := p.dial(t, "gw", persistent).log(wire.Registered)
+	ran := e.next(wire.MQTTCommand{IDs: []uint16{0}, Refuses: true})
+	e.run(ran, wire.OK, 1)
+	if !p.dial(t, "gw", persistent).log(wire.Registered).Refused {
+		t.Error("the next connection does not know that a message was refused")
+	}
+	for cmd, want := range map[*wire.Command]int{ran: 1, e.next(wire.MQTTCommand{IDs: []uint16{0}}): 0} {
+		if a := e.answered(t, cmd); a.Result != wire.SessionEnded || len(a.Replies) != want {
+			t.Errorf("the answer is %+v, and should have %d replies", a, want)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package broker
+
+import (
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// This file decides which MQTT sessions are forgotten.
+
+// mqttSeats looks through the running command's credential's sessions. It returns the client's
+// own, the key of a free seat, the session that can best give way, and the horizon.
+func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim flat.Ref, horizon wire.SessionID) {
+	m, cmd := &b.mqtt, &b.walk.command
+	horizon = m.horizon
+	for seat := range wire.MaxMQTTClients {
+		key := seatKey(&cmd.Key, seat)
+		ref := m.table.Find(key)
+		if ref == 0 {
+			if free == nil {
+				free = key
+			}
+			continue
+		}
+		s := m.table.At(ref)
+		horizon = max(horizon, s.horizon)
+		// A gateway's shared positions do not end with its subscriptions, so it loses nothing that it has not read.
+		needed := s.persistent && (len(s.Held) > 0 || len(s.Subscriptions) > 0 && !cmd.Gateway)
+		switch {
+		case s.client == client:
+			own = ref
+		case needed && b.time-s.used < mqttAbandoned:
+		case victim == 0 || s.givesWayBefore(m.table.At(victim), b.format):
+			victim = ref
+		}
+	}
+	return own, free, victim, horizon
+}
+
+func (s *mqttSession) givesWayBefore(other *mqttSession, format wire.Format) bool {
+	if s.ended != other.ended {
+		return s.ended
+	}
+	if format < wire.Format4 && s.persistent != other.persistent {
+		return other.persistent
+	}
+	return s.used < other.used
+}
+
+// mqttUsed makes a session the last to be forgotten, and forgets others if there are too many.
+func (b *Broker) mqttUsed(ref flat.Ref) {
+	m := &b.mqtt
+	if m.table.At(ref).pinned() {
+		m.table.SetAside(ref).used = b.time
+	} else {
+		m.table.Use(ref).used = b.time
+	}
+	// Two at a time, so that a lowered limit is reached in the end.
+	for range 2 {
+		oldest := m.table.Oldest()
+		if m.table.Len() <= min(b.limits.Receipts, MaxMQTTSessions) || oldest == 0 || oldest == ref {
+			return
+		}
+		m.horizon = max(m.horizon, m.table.At(oldest).fence())
+		m.table.Remove(oldest)
+	}
+}
+
+// disownMQTT forgets every connection and packet id, for a cluster that has lost the end of its log. An
+// id that was released in the lost part would otherwise swallow the next message that is like it. From
+// format 4 on a session that has positions stays, since nothing else would ever delete them.
+func (b *Broker) disownMQTT() {
+	if b.mqtt.table.Len() == 0 {
+		return
+	}
+	m := &b.mqtt
+	view := m.table.Freeze()
+	var keys []wire.Key
+	var kept []mqttSession
+	for key, s := range view.All() {
+		if b.format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers) > 0 {
+			keys, kept = append(keys, *key), append(kept, *s)
+		}
+	}
+	view.Release()
+	*m = mqttSessions{horizon: wire.SessionID(b.walk.at), records: m.records}
+	for i, s := range kept {
+		s.nonce, s.connection, s.ousted, s.Held = wire.Nonce{}, m.horizon, mqttOusted{}, nil
+		m.restore(&keys[i], &s)
+	}
+}
+
+// restore adds a session as the most recently used.
+func (m *mqttSessions) restore(key *wire.Key, s *mqttSession) {
+	ref, added := m.table.Add(key)
+	*added = *s
+	if s.pinned() {
+		m.table.SetAside(ref)
+	}
+}

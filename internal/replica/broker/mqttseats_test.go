@@ -1,0 +1,48 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func mqttPrimary4() *primary {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format4)
+	return p
+}
+
+func TestTheLongestUnusedMQTTSessionGivesWay(t *testing.T) {
+	p := mqttPrimary4()
+	connect := func(part wire.MQTTCommand) *mqttEdge {
+		p.now += time.Second
+		return p.dial(t, "gw", part).log(wire.Registered)
+	}
+	for client := range uint64(wire.MaxMQTTClients - 1) {
+		connect(wire.MQTTCommand{Client: 100 + client, Persistent: true})
+	}
+	meter := connect(wire.MQTTCommand{Client: 1, Clean: true})
+	for client := range uint64(2 * wire.MaxMQTTClients) {
+		e := connect(wire.MQTTCommand{Client: 2 + client, Clean: true})
+		e.run(e.next(wire.MQTTCommand{Ends: true}), wire.OK, 0)
+	}
+	meter.run(meter.next(wire.MQTTCommand{IDs: []uint16{0}}), wire.OK, 1)
+	if !connect(wire.MQTTCommand{Client: 101, Persistent: true}).Present {
+		t.Error("a persistent session gave way before one that had ended")
+	}
+}
+
+func TestASalvageLeavesNoMQTTPositionWithoutItsSession(t *testing.T) {
+	p := mqttPrimary4()
+	e := p.dial(t, "billing", persistent).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{IDs: []uint16{1}, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 1)
+	p.positioned(t, p.positionNow("billing", wire.PositionOpen, wire.MQTTPosition(new(wire.KeyOf("billing")), 1, "a/#"), 0))
+	p.commitEntry(AppendDisown(nil))
+	if next := p.dial(t, "billing", persistent).log(wire.Registered); len(next.Held) > 0 {
+		t.Errorf("the session holds %v", next.Held)
+	}
+	if p.dial(t, "billing", wire.MQTTCommand{Client: 1, Clean: true}).log(wire.Registered); p.Stats().Consumers > 0 {
+		t.Error("a clean start leaves the position")
+	}
+}

@@ -1,0 +1,115 @@
+package test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const valveFilter = "commands/gw/#"
+
+// valveAndControl returns a gateway of the last group that follows its commands, and a way to send it one.
+func (c *cluster) valveAndControl(groups int) (valve *pki.Credential, send func(payload string)) {
+	issue := func(id pki.Identity, group int) *pki.Credential {
+		for wire.GroupOf(id.Name, groups) != group {
+			id.Name += "x"
+		}
+		credential, err := c.Authority.Issue(id)
+		c.must(err)
+		return credential
+	}
+	control := c.connectMQTT(issue(pki.Identity{Name: "control", Role: pki.RoleGateway}, 0), 0)
+	return issue(pki.Identity{Name: "gw", Role: pki.RoleGateway, Follow: []string{"commands/gw/"}}, groups-1), func(payload string) {
+		control.ask(control.Publish(nil, 1, 1, "commands/gw/valve", []byte(payload)), mqtt.PubAck)
+	}
+}
+
+func (p mqttPeer) send(packet []byte) {
+	p.c.t.Helper()
+	_, err := p.Write(packet)
+	p.c.must(err)
+}
+
+func (p mqttPeer) take(payload string) {
+	p.c.t.Helper()
+	p.send(p.Ack(nil, mqtt.PubAck, p.expectMessage(payload)))
+}
+
+func TestMQTTConnectionThatIsReplacedElsewhereGetsNothing(t *testing.T) {
+	for _, groups := range []int{1, 2} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Groups: groups})
+			valve, send := c.valveAndControl(groups)
+			old := c.connectMQTT(valve, 0)
+			old.ask(old.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+			current := c.connectMQTT(valve, 1)
+			send("close")
+			old.expectRefusal(nil, mqtt.Disconnect, mqtt.TakenOver)
+			current.expectMessage("close")
+		})
+	}
+}
+
+func TestMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
+	for _, groups := range []int{1, 2} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Groups: groups})
+			valve, send := c.valveAndControl(groups)
+			subscribed := func(client string, persistent bool) mqttPeer {
+				p := c.connectMQTTAs(valve, 0, client, persistent)
+				p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+				return p
+			}
+			subscribed("valve", true).leave()
+			logger := subscribed("logger", true)
+			send("close")
+			logger.take("close")
+			logger.leave()
+			p := c.connectMQTTAs(valve, 0, "valve", true)
+			p.take("close")
+
+			// A new session begins after what any other has acknowledged.
+			send("open")
+			subscribed("new", false).expectMessage("open")
+
+			p.expectMessage("open")
+			p.ask(p.Unsubscribe(2, valveFilter), mqtt.UnsubAck)
+			c.connectMQTTAs(valve, 1, "logger", false)
+			c.eventually("only the gateway's shared position is left", func() error {
+				list, err := c.Admin.Consumers(c.ctx())
+				if err == nil && (len(list) != 1 || list[0].Name != "mqtt "+valveFilter) {
+					err = fmt.Errorf("the positions are %+v", list)
+				}
+				return err
+			})
+		})
+	}
+}
+
+func TestMQTTMessagesAtQoS0OutlastTheNextConnect(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential := c.issue("gw", pki.RoleGateway)
+	for next, topic := range []string{"here", "elsewhere"} {
+		p, want, packets := c.connectMQTTAs(credential, 0, "gw", false), []string(nil), []byte(nil)
+		for i := range 2000 {
+			want = append(want, strconv.Itoa(i))
+			packets = p.Publish(packets, 0, 0, topic, []byte(want[i]))
+		}
+		p.send(append(packets, mqttclient.Goodbye...))
+		c.connectMQTTAs(credential, next, "gw", false).leave()
+		c.eventually("the last message is stored", func() error {
+			if stored := strings.Count(c.command(argv("consume "+topic)), "\n"); stored < len(want) {
+				return fmt.Errorf("%d are", stored)
+			}
+			return nil
+		})
+		c.expectRecords(topic, want...)
+	}
+}
