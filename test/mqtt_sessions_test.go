@@ -42,6 +42,17 @@ func (p mqttPeer) take(payload string) {
 	p.send(p.Ack(nil, mqtt.PubAck, p.expectMessage(payload)))
 }
 
+func (c *cluster) awaitOnlyTheSharedPosition() {
+	c.t.Helper()
+	c.eventually("only the gateway's shared position is left", func() error {
+		list, err := c.Admin.Consumers(c.ctx())
+		if err == nil && (len(list) != 1 || list[0].Name != "mqtt "+valveFilter) {
+			err = fmt.Errorf("the positions are %+v", list)
+		}
+		return err
+	})
+}
+
 func TestMQTTConnectionThatIsReplacedElsewhereGetsNothing(t *testing.T) {
 	for _, groups := range []int{1, 2} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
@@ -82,13 +93,7 @@ func TestMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
 			p.expectMessage("open")
 			p.ask(p.Unsubscribe(2, valveFilter), mqtt.UnsubAck)
 			c.connectMQTTAs(valve, 1, "logger", false)
-			c.eventually("only the gateway's shared position is left", func() error {
-				list, err := c.Admin.Consumers(c.ctx())
-				if err == nil && (len(list) != 1 || list[0].Name != "mqtt "+valveFilter) {
-					err = fmt.Errorf("the positions are %+v", list)
-				}
-				return err
-			})
+			c.awaitOnlyTheSharedPosition()
 		})
 	}
 }
@@ -112,4 +117,33 @@ func TestMQTTMessagesAtQoS0OutlastTheNextConnect(t *testing.T) {
 		})
 		c.expectRecords(topic, want...)
 	}
+}
+
+func TestMQTTPositionsEndWhenTheirSessionExpires(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	valve, _ := c.valveAndControl(1)
+	for _, credential := range []*pki.Credential{valve, c.issue("screen", pki.RoleConsumer)} {
+		p := c.connectMQTT(credential, 0)
+		p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+		const sessionExpiry = 0x11
+		p.send(mqtt.AppendPacket(nil, byte(mqtt.Disconnect<<4), []byte{0, 5, sessionExpiry, 0, 0, 0, 1}))
+	}
+	c.awaitOnlyTheSharedPosition()
+}
+
+func TestMQTTRefusalsOfEachCredentialAreLogged(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	names := []string{"refused-1", "refused-2", "refused-3"}
+	for _, name := range names {
+		p := c.connectMQTT(c.issue(name, pki.RoleConsumer), 0)
+		p.expectRefusal(p.Publish(nil, 1, 1, "t", nil), mqtt.PubAck, mqtt.NotAuthorized)
+	}
+	c.eventually("the log names each", func() error {
+		for _, name := range names {
+			if !strings.Contains(c.Edges[0].LogTail(), name) {
+				return fmt.Errorf("it lacks %s", name)
+			}
+		}
+		return nil
+	})
 }

@@ -16,6 +16,9 @@ type Log struct {
 	log      *slog.Logger
 	mu       sync.Mutex
 	messages map[string]repeats
+
+	told      map[[2]string]bool // the parties and messages of WarnAbout
+	toldSince time.Time
 }
 
 type repeats struct {
@@ -43,5 +46,18 @@ func (l *Log) Warn(message string, args ...any) {
 	l.log.Warn(message, append(args, "skipped", r.skipped)...)
 }
 
-// WarnAlways is for the few lines that must not be skipped, such as the only record of a loss.
-func (l *Log) WarnAlways(message string, args ...any) { l.log.Warn(message, args...) }
+// WarnAbout is Warn for what a known party causes, such as a credential. Others do not crowd out its line.
+func (l *Log) WarnAbout(party, message string, args ...any) {
+	l.mu.Lock()
+	if time.Since(l.toldSince) >= logInterval {
+		l.told, l.toldSince = map[[2]string]bool{}, time.Now()
+	}
+	again := l.told[[2]string{party, message}]
+	l.told[[2]string{party, message}] = true
+	l.mu.Unlock()
+	if again {
+		l.Warn(message, args...)
+	} else {
+		l.log.Warn(message, args...)
+	}
+}

@@ -13,11 +13,11 @@ type commands struct {
 	command *command // nil if none is under way
 	// writesAs is the session that they are of. Once the connection is ousted from the client's, it
 	// is 0, or a spare one that stores what is left of the messages.
-	writesAs     wire.SessionID
-	ousted       bool
-	number       uint64 // of the last
-	written      wire.RequestNum
-	dropsSession bool // the last ends the session
+	writesAs wire.SessionID
+	ousted   bool
+	number   uint64 // of the last
+	written  wire.RequestNum
+	saidLast bool // see lastWord
 
 	awaited *wire.Submit // the command's or a check, if one has been sent and not answered
 	sentAt  time.Duration
@@ -66,7 +66,7 @@ func (c *Conn) submit(s *wire.Submit) {
 }
 
 func (c *Conn) nextCommand() {
-	part := wire.MQTTCommand{Swept: c.sweptAll(), Ends: c.dropsSession}
+	part := wire.MQTTCommand{Swept: c.sweptAll(), Ends: c.saidLast && !c.persistent}
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
 	change, listed := c.changeToStore(&part), c.listToStore(&part)

@@ -208,6 +208,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		c.dropOrphans()
 	case mqtt.Disconnect:
 		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
+		c.setExpiry(p)
 		c.end(nil)
 	default:
 		return mqtt.Errorf(mqtt.ProtocolError, "a packet of type %d answers a message at QoS 2, and this server sends none", p.Type)

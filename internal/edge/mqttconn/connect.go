@@ -3,6 +3,7 @@ package mqttconn
 import (
 	"cmp"
 	"encoding/hex"
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -26,6 +27,7 @@ type greeting struct {
 	client     uint64
 	assigned   string // the client's identifier, if it gave none
 	persistent bool
+	expiry     uint32 // see wire.MQTTCommand.Expiry
 	keepAlive  time.Duration
 	bridge     bool
 	pings      int            // how many PINGRESPs are owed
@@ -46,8 +48,16 @@ func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 		c.client = xxh3.HashString(c.assigned)
 	}
 	c.persistent = p.Version == mqtt.V311 && !p.Clean || p.SessionExpiry > 0
-	c.register(c.config.Nonce, &wire.MQTTCommand{Client: c.client, Clean: p.Clean, Persistent: c.persistent})
+	c.setExpiry(p)
+	c.register(c.config.Nonce, &wire.MQTTCommand{Client: c.client, Clean: p.Clean, Persistent: c.persistent, Expiry: c.expiry})
 	return nil
+}
+
+// setExpiry takes the Session Expiry Interval of a CONNECT or a DISCONNECT.
+func (c *Conn) setExpiry(p *mqtt.Packet) {
+	if p.HasSessionExpiry && c.config.Format() >= wire.Format4 {
+		c.expiry = p.SessionExpiry
+	}
 }
 
 func (c *Conn) register(nonce wire.Nonce, part *wire.MQTTCommand) {
@@ -106,7 +116,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	// But the client would also forget its unfinished messages.
 	c.relist = !c.resume(found.Subscriptions) && len(found.Held) == 0
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
-		Present: found.Present && !c.relist, Persistent: c.persistent, Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
+		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
 	})
 	c.answerEarlyRepeats()
 }

@@ -87,10 +87,10 @@ func (c *Conn) beginToEnd(why *mqtt.Error) {
 	}
 }
 
-// finish hangs up once all is stored, and is done once a session that does not last has been dropped.
+// finish hangs up once all is stored, and is done once the cluster has had the last word.
 func (c *Conn) finish() {
 	late := c.wakeAt(c.drainedBy)
-	stored := c.dropsSession || c.command == nil && !c.storingPositions()
+	stored := c.saidLast || c.command == nil && !c.storingPositions()
 	if !c.hungUp && (late || stored && len(c.partial) == 0 || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {
 		c.hungUp, c.hungUpAt, c.out.HangUp = true, c.now, true
 		c.sayFarewell()
@@ -98,9 +98,9 @@ func (c *Conn) finish() {
 	if !c.deaf && (c.hungUp && stored && c.wakeAt(c.hungUpAt+closePatience) || c.wakeAt(c.endedAt+readOnLimit)) {
 		c.end(nil)
 	}
-	if !late && stored && c.deaf && c.writesAs != 0 && !c.persistent && !c.dropsSession {
-		c.dropsSession = true
-		c.begin(&wire.MQTTCommand{Ends: true}, nil)
+	if last := c.lastWord(); !late && stored && c.deaf && c.writesAs != 0 && !c.saidLast && (last.Ends || last.Expiry != 0) {
+		c.saidLast = true
+		c.begin(&last, nil)
 		c.sendCommand()
 	}
 	if late || stored && c.deaf && c.command == nil && len(c.unswept) == 0 {
@@ -110,6 +110,14 @@ func (c *Conn) finish() {
 		}
 		c.inbox, c.partial, c.done, c.out.Done = inbox{}, nil, true, true
 	}
+}
+
+// lastWord returns the command that ends a session which does not last, or starts the time of one that expires.
+func (c *Conn) lastWord() wire.MQTTCommand {
+	if c.persistent && len(c.list) > 0 {
+		return wire.MQTTCommand{Expiry: c.expiry}
+	}
+	return wire.MQTTCommand{Ends: !c.persistent}
 }
 
 // noteDropped tells of the messages at QoS 0 that the connection takes with it.

@@ -3,6 +3,7 @@ package mqttdoor
 import (
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,11 +143,7 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 // It reports whether the caller still drives the client.
 func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	for _, note := range effects.Notes {
-		warn := c.home.hub.Sparse.Warn
-		if note.Loss {
-			warn = c.home.hub.Sparse.WarnAlways
-		}
-		warn(fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), "credential", c.identity.Name, "why", note.Why.Text)
+		c.log(note)
 	}
 	for i := range effects.Positions {
 		pause += c.position(&effects.Positions[i])
@@ -168,6 +165,18 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 		return false
 	}
 	return c.finish(effects, c.write(effects.Write))
+}
+
+// log names each credential that has lost something or been refused. A link's or the cluster's trouble may
+// end a whole fleet's connections at once, so that is only sampled.
+func (c *client) log(note mqttconn.Note) {
+	message, args := fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), []any{"credential", c.identity.Name, "why", note.Why.Text}
+	passing := []mqtt.Reason{mqtt.Unavailable, mqtt.Busy, mqtt.ShuttingDown, mqtt.Silent, mqtt.TakenOver}
+	if !note.Loss && slices.Contains(passing, note.Why.Reason) {
+		c.home.hub.Sparse.Warn(message, args...)
+	} else {
+		c.home.hub.Sparse.WarnAbout(c.identity.Name, message, args...)
+	}
 }
 
 // finishSlowly waits until the client has taken what is written, and for a pause.

@@ -35,14 +35,18 @@ func MQTTHeldLimit(format Format) int {
 
 // An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
 //
-//	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64 |
-//	| client 8, in a CONNECT or a check, or else number |
+//	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64, expires 128 |
+//	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes |
 type MQTTCommand struct {
 	// Of a CONNECT.
 	Client     uint64 // a hash of the client identifier
 	Clean      bool   // an earlier session of this client is dropped
 	Persistent bool   // the session outlives the connection
+
+	// Expiry, from format 4 on, is how many seconds a persistent session's subscriptions outlast
+	// its connection, or 0 or the highest number for no limit. In a later command it says that the connection is ending.
+	Expiry uint32
 
 	// Checks, from format 4 on, only asks whether the connection may still act for its client.
 	// It has the Client and Persistent of the CONNECT and no Number, so it may run at any time.
@@ -74,11 +78,14 @@ func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks 
 
 // Append appends the part, which is that of a CONNECT or a check if Number is 0.
 func (m *MQTTCommand) Append(b []byte) []byte {
-	b = append(b, Flag(m.Clean, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends, 8)|Flag(m.Checks, mqttChecks)|Flag(m.Swept, 32)|Flag(m.Refuses, 64))
+	b = append(b, Flag(m.Clean, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends, 8)|Flag(m.Checks, mqttChecks)|Flag(m.Swept, 32)|Flag(m.Refuses, 64)|Flag(m.Expiry != 0, 128))
 	if m.Number == 0 {
 		b = le.AppendUint64(b, m.Client)
 	} else {
 		b = binary.AppendUvarint(b, m.Number)
+	}
+	if m.Expiry != 0 {
+		b = le.AppendUint32(b, m.Expiry)
 	}
 	for _, ids := range [...][]uint16{m.Released, m.IDs} {
 		b = append(b, byte(len(ids)))
@@ -102,6 +109,9 @@ func (m *MQTTCommand) Decode(s *Submit) error {
 		m.Client = c.U64()
 	} else {
 		m.Number = c.Varint()
+	}
+	if flags&128 != 0 {
+		m.Expiry = c.U32()
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
 		for range c.U8() {

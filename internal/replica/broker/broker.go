@@ -160,6 +160,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	} else {
 		b.continueDeletions(deletionStep / 8)
 	}
+	b.expireMQTT()
 	b.retain(elapsed, e.Size(), empty)
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type mqttSessions struct {
 	horizon wire.SessionID
 	records uint64 // that MQTT clients have written
 
+	reviews mqttReviews
+
 	command wire.MQTTCommand // scratch
 	replies [wire.MaxWindow]wire.Reply
 }
@@ -51,6 +54,7 @@ type mqttSession struct {
 	// ousted is the connection that had the seat before, from format 4 on. Its edge stores what is left
 	// of its messages in another session, and must know whether its last command ran.
 	ousted mqttOusted
+	term   mqttTerm
 	// The slices are replaced and never changed, so a snapshot may share them.
 	wire.MQTTSession
 }
@@ -150,6 +154,10 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		client: cmd.Client, nonce: w.submit.Nonce, connection: wire.SessionID(w.at), horizon: old.horizon,
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession,
 	}
+	if b.format >= wire.Format4 {
+		s.term = mqttTerm{expiry: cmd.Expiry % math.MaxUint32, review: old.term.review}
+		b.watchExpiry(s)
+	}
 	a.Session, a.MQTT = s.connection, s.Append(nil)
 	b.mqttUsed(own)
 	return wire.Registered
@@ -196,6 +204,12 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 		s.Held, s.persistent = nil, false
 	}
 	b.fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
+	if b.format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {
+		if cmd.Expiry != 0 {
+			s.term.expiry, s.term.left = cmd.Expiry%math.MaxUint32, true
+		}
+		b.watchExpiry(s)
+	}
 	a.MQTT = s.leftovers()
 	ended := cmd.Ends && len(s.Leftovers) == 0
 	s.ended = ended && b.format >= wire.Format4

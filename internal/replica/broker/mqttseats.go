@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"container/heap"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -93,6 +95,9 @@ func (b *Broker) disownMQTT() {
 func (m *mqttSessions) restore(key *wire.Key, s *mqttSession) {
 	ref, added := m.table.Add(key)
 	*added = *s
+	if s.term.review != 0 {
+		heap.Push(&m.reviews, mqttReview{s.term.review, *key})
+	}
 	if s.pinned() {
 		m.table.SetAside(ref)
 	}

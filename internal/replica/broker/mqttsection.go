@@ -12,7 +12,8 @@ import (
 //
 //	| horizon | records | sessions, least recently used first |
 //	session: | key 16 | client 8 | nonce 16 | connection | horizon | number | refused | used |
-//	         | persistent | fences | the wire.MQTTSession | ended, and the ousted connection and number, from format 4 on |
+//	         | persistent | fences | the wire.MQTTSession |
+//	         | from format 4 on: ended | ousted connection | its number | expiry | review | left | owner | gateway |
 var mqttSection = section{
 	name: "mqtt", since: wire.Format3,
 	capture: func(b *Broker) image {
@@ -35,7 +36,10 @@ var mqttSection = section{
 				e.Bytes(part)
 				if format >= wire.Format4 {
 					e.Bool(s.ended)
-					e.Uints(uint64(s.ousted.connection), s.ousted.number)
+					e.Uints(uint64(s.ousted.connection), s.ousted.number, uint64(s.term.expiry), uint64(s.term.review))
+					e.Bool(s.term.left)
+					e.Bytes([]byte(s.term.owner))
+					e.Bool(s.term.gateway)
 				}
 			}
 		}}
@@ -55,6 +59,9 @@ var mqttSection = section{
 			}
 			if b.format >= wire.Format4 {
 				s.ended, s.ousted = d.Bool(), mqttOusted{wire.SessionID(d.Uint()), d.Uint()}
+				s.term = mqttTerm{
+					expiry: uint32(d.AtMost("an expiry", math.MaxUint32)), review: time.Duration(bounded(d)), left: d.Bool(), owner: string(text(d)), gateway: d.Bool(),
+				}
 			}
 			m.restore(&key, &s)
 		}

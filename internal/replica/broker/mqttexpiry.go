@@ -1,0 +1,133 @@
+package broker
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 4 on a session that has subscriptions ends when its client said that it should, since
+// their positions hold the log. Any other costs little, and is kept for the sake of its packet ids.
+const (
+	// mqttVanished is how long a connection is unused before it counts as ended, if its edge has not
+	// said so. A connection that lives is used each hour.
+	mqttVanished = 3 * time.Hour
+	// mqttReviewEvery bounds the time between two reviews of a session, and so how long a void one stays queued.
+	mqttReviewEvery = time.Hour
+	// mqttReviewStep is how many sessions one entry reviews.
+	mqttReviewStep = 64
+)
+
+// An mqttTerm says when a session ends.
+type mqttTerm struct {
+	expiry uint32 // see wire.MQTTCommand.Expiry
+	left   bool   // its connection ended when it was last used
+	// review is when it is next looked at, or 0. owner and gateway then describe its credential.
+	review  time.Duration
+	owner   string
+	gateway bool
+}
+
+func (s *mqttSession) expires() bool {
+	return len(s.Subscriptions) > 0 && (!s.persistent || s.term.expiry != 0)
+}
+
+// grace returns how long a session lasts after its last use.
+func (s *mqttSession) grace() time.Duration {
+	grace := time.Duration(s.term.expiry) * time.Second
+	if !s.term.left {
+		grace += mqttVanished
+	}
+	return grace
+}
+
+// watchExpiry sees to it that a session which the running command uses is reviewed in time.
+func (b *Broker) watchExpiry(s *mqttSession) {
+	cmd := &b.walk.command
+	if !s.expires() {
+		s.term.review = 0
+		return
+	}
+	s.term.owner, s.term.gateway = string(cmd.Name), cmd.Gateway
+	at := b.time + min(s.grace(), mqttReviewEvery)
+	if s.term.review != 0 && s.term.review <= at {
+		return
+	}
+	s.term.review = at
+	for seat := range wire.MaxMQTTClients {
+		key := seatKey(&cmd.Key, seat)
+		if ref := b.mqtt.table.Find(key); ref != 0 && b.mqtt.table.At(ref).connection == s.connection {
+			heap.Push(&b.mqtt.reviews, mqttReview{at, *key})
+		}
+	}
+}
+
+// expireMQTT follows each entry's commands. Void reviews are not counted, since a replica that has restarted lacks them.
+func (b *Broker) expireMQTT() {
+	m := &b.mqtt
+	for reviewed := 0; reviewed < mqttReviewStep && len(m.reviews) > 0 && m.reviews[0].at <= b.time; {
+		due := heap.Pop(&m.reviews).(mqttReview)
+		ref := m.table.Find(&due.key)
+		if ref == 0 || m.table.At(ref).term.review != due.at {
+			continue
+		}
+		reviewed++
+		s := m.table.Edit(ref)
+		if b.table.Frozen() && !s.term.left {
+			s.used = b.time // a full disk logs no checks
+		}
+		if left := s.grace() - (b.time - s.used); left > 0 {
+			s.term.review = b.time + min(left, mqttReviewEvery)
+			heap.Push(&m.reviews, mqttReview{s.term.review, due.key})
+		} else {
+			b.endExpired(ref)
+		}
+	}
+}
+
+// endExpired acts as the session's own last command would. No edge is there to delete a gateway's
+// positions, so it deletes those that are in this group. Any others wait for the seat's next connection.
+func (b *Broker) endExpired(ref flat.Ref) {
+	s := b.mqtt.table.Edit(ref)
+	owner := s.term.owner
+	b.walk = &step{at: b.commit, command: wire.Command{Key: wire.KeyOf(owner), Name: []byte(owner), Gateway: s.term.gateway}}
+	b.setSubscriptions(s, nil)
+	s.Leftovers = slices.DeleteFunc(slices.Clone(s.Leftovers), func(p wire.MQTTSessionPosition) bool {
+		position := b.consumers.byName[consumerName{gateway: owner, name: p.Name()}]
+		if position != 0 {
+			b.dropConsumer(position)
+		}
+		return position != 0
+	})
+	s.Held, s.persistent, s.ended, s.term = nil, false, true, mqttTerm{}
+	b.fold(uint64(s.connection), uint64(b.commit))
+	b.mqttUsed(ref)
+}
+
+// An mqttReview is void unless the session at its key has that time in its term.
+type mqttReview struct {
+	at  time.Duration
+	key wire.Key
+}
+
+// mqttReviews implements heap.Interface, earliest first.
+type mqttReviews []mqttReview
+
+func (h mqttReviews) Len() int      { return len(h) }
+func (h mqttReviews) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *mqttReviews) Push(x any)   { *h = append(*h, x.(mqttReview)) }
+
+func (h mqttReviews) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].at, h[j].at), bytes.Compare(h[i].key[:], h[j].key[:])) < 0
+}
+
+func (h *mqttReviews) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,15 @@
+# An MQTT session that should have expired held the log
+
+**Found by** a review of the documents, and shown by an independent tester (a model).
+
+**How it showed.** A consumer asked for a session of one second. Its position was still there, and holding records, 75 s later.
+
+**Cause.** The Session Expiry Interval was not used.
+
+**Fix.** The edge logs the end of the connection, and the broker ends the session that much log time later. If the edge has died, three hours without a check count as the end. Only sessions that have subscriptions expire: the others hold no records, and forgetting their packet ids would double messages. Reviews wait in a heap, and an entry does at most 64.
+
+One case is left. A gateway outside the first group has its session in one group and its positions in another, so those wait until an edge next connects to that seat. They hold only that gateway's commands.
+
+**Test.** `TestMQTTPositionsEndWhenTheirSessionExpires` in `test`, and `TestAnMQTTSessionExpiresOnlyOnceItsConnectionIsGone` in `internal/replica/broker`.
+
+**Cost.** Format 4. One more command at the end of a connection of MQTT 5 that has subscriptions. A client that set a short interval and relied on its being ignored now loses its subscriptions.
