@@ -185,11 +185,15 @@ func TestARevocationFromAFastClockHidesNoOther(t *testing.T) {
 	}
 }
 
-func TestAnotherCommandDoesNotShutOutARunningReplica(t *testing.T) {
+func TestAnAbandonedReplacementShutsNobodyOut(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	c.must(c.Config.RecordRevocations(config.RevocationAsked, []config.Revocation{{Name: "replica-1", IssuedBefore: uint64(time.Now().UnixNano())}}))
+	_, backups := c.roles()
+	r := backups[0]
+	c.must(c.Config.RecordRevocations(config.RevocationAsked, []config.Revocation{{Name: r.Name, IssuedBefore: uint64(time.Now().UnixNano())}}))
+	c.commandFails(argv("credential revoke --again"), "NOT revoked")
+	c.must(r.Kill())
 	c.command(argv("limits"))
-	if seen, err := c.Admin.InspectPrimary(c.ctx(), "replica-1"); err != nil || seen.RevokedBefore != 0 {
+	if seen, err := c.Admin.InspectPrimary(c.ctx(), r.Name); err != nil || seen.RevokedBefore != 0 {
 		t.Errorf("it is revoked before %d: %v", seen.RevokedBefore, err)
 	}
 }

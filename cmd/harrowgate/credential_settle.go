@@ -76,7 +76,7 @@ func (op *operator) settleRevocations(ctx context.Context, insist bool) (done se
 		if overview.Primary == nil && !insist {
 			return groupSettlement{}, nil
 		}
-		return op.settleGroup(ctx, overview, recorded, insist)
+		return op.settleGroup(ctx, overview, recorded)
 	})
 	done = settlement{names: len(recorded), commit: groups[0].commit}
 	for _, g := range groups {
@@ -109,7 +109,7 @@ type groupSettlement struct {
 	commit    uint64
 }
 
-func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, recorded []config.RevokedName, insist bool) (groupSettlement, error) {
+func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, recorded []config.RevokedName) (groupSettlement, error) {
 	names := make([]string, len(recorded))
 	for i, r := range recorded {
 		names[i] = r.Name
@@ -131,10 +131,11 @@ func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, re
 			g.applied[i] = due
 		case due > g.limit:
 			problems = append(problems, fmt.Errorf("that of %s is dated %s, which the cluster's clock has not reached", quote(r.Name), formatIssued(due)))
-		case !insist && op.runsWithOlder(ctx, r.Name, due):
-			problems = append(problems, fmt.Errorf("%s is running with a certificate that one of them ends; give it %s, or shut it out with \"harrowgate credential revoke --again\"",
-				r.Name, op.cluster.CredentialPath(r.Name)))
 		default:
+			if err := op.spareRunning(ctx, r, due); err != nil {
+				problems = append(problems, err)
+				continue
+			}
 			lacking, g.applied[i] = append(lacking, admin.Revocation{Name: r.Name, IssuedBefore: due}), due
 		}
 	}
@@ -171,15 +172,27 @@ func (op *operator) isOtherGroupsReplica(name string) bool {
 	return found && group.Index != op.client.Group.Index
 }
 
-// runsWithOlder reports whether a name is that of a replica which answers at its address with an older
-// certificate, as when a whole machine is restored. A command with other work must not shut that out.
-func (op *operator) runsWithOlder(ctx context.Context, name string, issuedBefore uint64) bool {
-	_, index, found := op.seatOf(name)
+// spareRunning fails if a revocation would shut out a replica that answers at its address: its machine
+// was restored with an old certificate, or came back after "replace". That could stop the cluster.
+// It strikes out the pending ones, or they would be committed while the replica is next restarted.
+func (op *operator) spareRunning(ctx context.Context, r config.RevokedName, issuedBefore uint64) error {
+	_, index, found := op.seatOf(r.Name)
 	if !found {
-		return false
+		return nil
 	}
-	status, err := op.client.ReplicaStatus(ctx, index)
-	return err == nil && status.CertificateIssued < issuedBefore
+	status, _ := op.client.ReplicaStatus(ctx, index)
+	if status.CertificateIssued == 0 || status.CertificateIssued >= issuedBefore {
+		return nil // it is down, or has a newer certificate
+	}
+	var abandoned []config.Revocation
+	for _, t := range r.Pending {
+		if t > status.CertificateIssued {
+			abandoned = append(abandoned, config.Revocation{Name: r.Name, IssuedBefore: t})
+		}
+	}
+	file := shellWords(op.cluster.CredentialPath(r.Name))
+	return errors.Join(fmt.Errorf("%s is running with its old certificate, so that was NOT revoked. Give it %s, and then run: harrowgate credential revoke %[1]s --keep %[2]s", r.Name, file),
+		op.cluster.RecordRevocations(config.RevocationRefused, abandoned))
 }
 
 // recordOutcomes records the pending revocations that every group now has. It strikes out those that

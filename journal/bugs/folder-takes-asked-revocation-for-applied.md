@@ -8,8 +8,8 @@
 
 **Fix.** Two more lists say which were applied and which refused. The rest are pending. Every command that reaches the cluster asks it what it has, and commits what it lacks. It does not ask again while the same primaries run. Times in the future are struck out, with an error. `credential list` takes the cluster's word when it can.
 
-One exception guards availability: only `revoke --again` shuts out a replica that answers at its address. Otherwise `status` could stop a cluster whose machines were restored with their old certificates.
+One exception guards availability: a replica that answers at its address is never shut out in this way. Another tester had stopped a cluster with `revoke --again`, after three replacements that were abandoned when the old machines came back. Such a pending revocation is struck out, with the command that makes it again.
 
-**Tests.** In `test`: `TestAPendingRevocationIsShownAsSuchAndThenCommitted`, `TestARevocationFromAFastClockHidesNoOther`, `TestRevocationsThatARestoreLostAreCommittedAgain`, `TestAnotherCommandDoesNotShutOutARunningReplica`. Two tests of a restore had required the revoked certificate to work until `--again`. They now require the opposite.
+**Tests.** In `test`: `TestAPendingRevocationIsShownAsSuchAndThenCommitted`, `TestARevocationFromAFastClockHidesNoOther`, `TestRevocationsThatARestoreLostAreCommittedAgain`, `TestAnAbandonedReplacementShutsNobodyOut`. Two tests of a restore had required the revoked certificate to work until `--again`. They now require the opposite.
 
 **Cost.** A command from a folder that has revocations reads them, and asks the replicas for their status once more.

@@ -160,7 +160,7 @@ func codeOf(err error) int {
 func (s *server) status(ctx context.Context, _ call[struct{}]) (Status, error) {
 	status, err := s.backend.Status(ctx)
 	status.Version, status.CertificateExpires = telemetry.Version(), s.own.Expires
-	status.PeakMemory, status.CertificateIssued = telemetry.PeakMemory(), s.own.Issued
+	status.PeakMemory = telemetry.PeakMemory()
 	return status, err
 }
 

@@ -102,7 +102,9 @@ type Status struct {
 	Version            string    `json:"version"`
 	PeakMemory         uint64    `json:"peak_memory_bytes,omitempty"` // the most resident since it started; Linux only
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
-	CertificateIssued  uint64    `json:"certificate_issued,omitempty,string"` // Unix nanoseconds
+
+	// CertificateIssued is in Unix nanoseconds. A [Client] takes it from the connection.
+	CertificateIssued uint64 `json:"-"`
 }
 
 // A Copy is a process that has a replica's certificate, and is not the one at its address.

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 const (
@@ -91,6 +93,10 @@ func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Dur
 		return value, decodeError(response, decoder)
 	}
 	err = decoder.Decode(&value)
+	if status, ok := any(&value).(*Status); ok {
+		peer, _ := pki.PeerIdentity(*response.TLS) // the handshake has read it
+		status.CertificateIssued = peer.Issued
+	}
 	return value, err
 }
 

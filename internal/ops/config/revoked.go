@@ -22,7 +22,7 @@ type RevocationStage string
 const (
 	RevocationAsked   RevocationStage = "revoked.txt"
 	RevocationApplied RevocationStage = "revoked-applied.txt" // by every group
-	RevocationRefused RevocationStage = "revoked-refused.txt" // by every group
+	RevocationRefused RevocationStage = "revoked-refused.txt" // by every group, or struck out
 )
 
 // revocationsCheckedFile names the runs of the primaries that were last found to have all the folder's revocations.
