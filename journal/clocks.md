@@ -32,7 +32,7 @@ clients allow for drift. A step is believed after 5 s, or at once if it undoes t
 If every replica and every edge stops, only the wall clocks can say for how long. If they have been set back behind the log meanwhile, the outage counts as a day. If they have been
 set back by less than the outage, nothing can know, and deadlines from before it last that much longer.
 
-Reading from a time used to bisect one rising sequence. It now bisects each stretch between falls, and passes over a stretch that ended before the time asked for, whatever its dates say.
+Reading from a time used to bisect one rising sequence. It now bisects each stretch between falls.
 
 ## The gateway's clocks
 

@@ -32,7 +32,7 @@ be stopped at any time: its clients move to another.`,
 		if err != nil {
 			return err
 		}
-		options := edgeserver.Options{Logger: log.With("node", edge.Credential.Name), MaxConnections: int(*most)}
+		options := edgeserver.Options{Logger: nodeLogger(log, edge.Credential), MaxConnections: int(*most)}
 		if err := adjust(edge, &options); err != nil {
 			return err
 		}

@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/base/heap"
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // asNode completes a command that runs a node from its folder until it is signalled.
@@ -31,4 +33,15 @@ func asNode(cmd *cobra.Command, run func(dir string, log *slog.Logger) error) *c
 		return run(*dir, log)
 	}
 	return cmd
+}
+
+// nodeLogger names the node in each line. A certificate that has ended gets only a warning,
+// since this machine's clock may be wrong: the cluster's date decides.
+func nodeLogger(log *slog.Logger, own *pki.Credential) *slog.Logger {
+	log = log.With("node", own.Name)
+	if time.Now().After(own.Expires) {
+		log.Warn(`the certificate has expired by this machine's clock; if that is right, run "harrowgate renew" and copy the new node.pem here`,
+			"expired", own.Expires.Format(time.DateOnly))
+	}
+	return log
 }

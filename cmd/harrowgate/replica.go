@@ -31,7 +31,7 @@ the others, or with all of them if no majority kept running.`,
 		if err != nil {
 			return err
 		}
-		options := replicaserver.Options{Logger: log.With("node", replica.Credential.Name)}
+		options := replicaserver.Options{Logger: nodeLogger(log, replica.Credential)}
 		if err := adjust(replica, &options); err != nil {
 			return err
 		}

@@ -67,9 +67,10 @@ func (n *Node) checkClock() {
 	case !c.known || !n.vsr.Serving() || !n.vsr.StartedCold():
 		c.servingFrom = now
 	case n.term != nil:
-		c.origin, c.checked = max(c.origin, n.dateOrigin(now)+n.loggedLead()), true
+		c.origin, c.checked = max(c.origin, n.latestOrigin(now)+n.loggedLead()), true
 	default:
-		c.checked = now-c.servingFrom >= checkSpreads && n.wallClocksHeard() == n.config.Replicas && n.leadError() >= -broker.LeadTolerance
+		c.checked = now-c.servingFrom >= checkSpreads && n.wallClocksHeard() == n.config.Replicas &&
+			c.origin >= n.latestOrigin(now)+n.loggedLead()-broker.LeadTolerance
 	}
 }
 
@@ -98,7 +99,7 @@ func (n *Node) startClock() {
 	last := time.Duration(head.Clock) * time.Millisecond
 	if !n.clock.known {
 		now := n.config.Elapsed()
-		guess := n.clockOrigin(now) + now
+		guess := n.latestOrigin(now) + n.loggedLead() + now
 		if last-guess > broker.LeadTolerance && wire.Format(head.Format) >= wire.Format3 {
 			guess = last + unknownOutage
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -11,19 +12,22 @@ import (
 const (
 	// readingSpan is how long a reading of a peer's wall clock counts, at least.
 	readingSpan = 500 * time.Millisecond
+	// readingLife is how long it counts at most. A peer that is in reach gives several a second.
+	readingLife = 3 * time.Second
 	// believeAfter is how long a step of the wall clocks must last before the date follows it.
 	believeAfter = 5 * time.Second
 )
 
-// A calendar follows the median of the replicas' wall clocks, so that no minority
-// of them can set the date. Its origins are dates at which Config.Elapsed was 0.
+// A calendar follows the median of all the replicas' wall clocks, so that no minority of them can set the
+// date. While some are not heard, it moves only as far as that median must have. Its origins are dates at which Config.Elapsed was 0.
 type calendar struct {
 	peers [vsr.MaxReplicas]peerClock
 
-	settled bool          // origin has been set since the last peer was first heard
-	ran     time.Duration // since then, without the time in which the node was frozen
-	origin  time.Duration
-	agreed  time.Duration // when the median was last near it
+	anchored bool          // origin has been set by a majority's clocks
+	settled  bool          // origin has been set since the last peer was first heard
+	ran      time.Duration // since then, without the time in which the node was frozen
+	origin   time.Duration
+	agreed   time.Duration // when the median was last near it
 
 	step      time.Duration // the last one that was believed
 	steppedAt time.Duration
@@ -38,6 +42,8 @@ type peerClock struct {
 	known          bool
 }
 
+func (c *peerClock) counts(now time.Duration) bool { return c.known && now-c.began <= readingLife }
+
 // PeerClock takes a reading of a peer's wall clock.
 func (n *Node) PeerClock(peer int, wall time.Time) {
 	c, now := &n.calendar.peers[peer], n.config.Elapsed()
@@ -45,6 +51,8 @@ func (n *Node) PeerClock(peer int, wall time.Time) {
 	case !c.known:
 		*c = peerClock{origin: origin, before: origin, began: now, known: true}
 		n.calendar.settled, n.calendar.ran = false, 0
+	case !c.counts(now):
+		c.origin, c.before, c.began = origin, origin, now
 	case now-c.began >= readingSpan:
 		c.origin, c.before, c.began = origin, c.origin, now
 	default:
@@ -52,17 +60,56 @@ func (n *Node) PeerClock(peer int, wall time.Time) {
 	}
 }
 
-// medianOrigin is over this node and the peers that it has heard from.
-func (n *Node) medianOrigin(now time.Duration) time.Duration {
+// A median is what a node knows of the median origin of all the replicas' wall clocks. It lies from
+// low to high, whatever those say that are not heard. Without a majority, they span those that are.
+type median struct {
+	low, high time.Duration
+	majority  bool
+	// plausible is the lowest of the clocks from low to high that is not behind the log, or else high.
+	plausible time.Duration
+}
+
+func (n *Node) median(now time.Duration) median {
 	var buffer [vsr.MaxReplicas + 1]time.Duration
 	origins := append(buffer[:0], time.Duration(n.config.Wall().UnixNano())-now)
-	for _, c := range n.calendar.peers {
-		if c.known {
+	for i := range n.calendar.peers {
+		if c := &n.calendar.peers[i]; c.counts(now) {
 			origins = append(origins, max(c.origin, c.before))
 		}
 	}
 	slices.Sort(origins)
-	return origins[(len(origins)-1)/2]
+	middle, unheard := n.config.Replicas/2, max(0, n.config.Replicas-len(origins))
+	m := median{majority: unheard <= middle}
+	if m.majority {
+		origins = origins[middle-unheard : middle+1]
+	}
+	logged := time.Duration(n.vsr.Head().Clock)*time.Millisecond - n.loggedLead() - now
+	first, _ := slices.BinarySearch(origins, logged-broker.LeadTolerance)
+	m.low, m.high, m.plausible = origins[0], origins[len(origins)-1], origins[min(first, len(origins)-1)]
+	return m
+}
+
+// wantedOrigin returns the origin that the wall clocks allow and that is nearest to the cluster's date.
+// It also reports whether the log has that date, so that there is no reason to doubt it.
+func (n *Node) wantedOrigin(now time.Duration, m median) (origin time.Duration, logged bool) {
+	c := &n.calendar
+	switch {
+	case c.anchored && !m.majority:
+		return c.origin, false
+	case n.term == nil && n.clock.known && n.Format() >= wire.Format3:
+		theirs := n.clock.origin - n.loggedLead()
+		origin = min(max(theirs, m.low), m.high)
+		return origin, (origin - theirs).Abs() <= broker.LeadTolerance
+	case c.anchored:
+		return min(max(c.origin, m.low), m.high), false
+	}
+	return m.plausible, false
+}
+
+// latestOrigin is the date's, or the highest that the median can be if that is later. A cold start sets
+// the clock by it: a deadline must be judged by the latest that the time can be.
+func (n *Node) latestOrigin(now time.Duration) time.Duration {
+	return max(n.dateOrigin(now), n.median(now).high)
 }
 
 // dateMayRaiseClock reports whether this node's date may move the clock ahead, which nothing undoes.
@@ -86,23 +133,25 @@ func (n *Node) dateOrigin(now time.Duration) time.Duration {
 	if n.calendar.settled {
 		return n.calendar.origin
 	}
-	return n.medianOrigin(now)
+	origin, _ := n.wantedOrigin(now, n.median(now))
+	return origin
 }
 
 func (n *Node) tickDate(now time.Duration) {
-	c, median := &n.calendar, n.medianOrigin(now)
+	c, m := &n.calendar, n.median(now)
+	wanted, logged := n.wantedOrigin(now, m)
 	c.ran += min(now-c.agreed, readingSpan/10)
-	step := median - c.origin
+	step := wanted - c.origin
 	// A peer's first readings may have waited while the node was frozen. What follows them is no step.
 	wasStale := c.ran < readingSpan && step > 0 && step < believeAfter
-	if c.settled && !wasStale && step.Abs() > broker.LeadTolerance {
+	if c.settled && c.anchored && !wasStale && step.Abs() > broker.LeadTolerance {
 		undoes := !c.undone && (step+c.step).Abs() < c.step.Abs()/2
-		if now-c.agreed < believeAfter && !undoes {
+		if now-c.agreed < believeAfter && !undoes && !logged {
 			return
 		}
 		c.step, c.steppedAt, c.undone = step, now, undoes
 	}
-	c.settled, c.origin, c.agreed = true, median, now
+	c.settled, c.anchored, c.origin, c.agreed = true, c.anchored || m.majority, wanted, now
 }
 
 // Date returns the cluster's date, by which records are dated and certificates judged.

@@ -192,6 +192,6 @@ class ProcessTest(unittest.TestCase):
             """
             client = connect()
             def work(): submit(client); signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
-            threading.Timer(0.1, work).start(); time.sleep(20); os._exit(0)""",
+            threading.Timer(0.1, work).start(); signal.alarm(30); threading.Event().wait()""",
             -signal.SIGTERM,
         )

@@ -63,7 +63,7 @@ func (a *Answer) Frame() wire.Frame {
 func (c *Core) answer(r *reader, a *Answer) {
 	a.Result, a.Through, a.CaughtUp = wire.OK, r.After, c.caughtUp(r)
 	if a.Count > 0 {
-		r.Since = 0 // times never fall
+		r.Since = 0 // it only says where to begin
 	}
 	a.Released, a.Onward, r.released = r.released, r.Onward, false
 	if r.Bookmarked && (r.Onward || a.Released) {

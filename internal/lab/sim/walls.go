@@ -80,13 +80,16 @@ func (w *World) noteWalls() {
 	o.wallError = median
 }
 
-// dateMayFall returns how far a record's time may be behind an earlier one's. A step
+// dateMayFall returns how far a record's time may be behind an earlier one's. Before format 3 a step
 // ahead counts too, since a primary that has followed it may be replaced by one that has not.
-func (c *clockFaults) dateMayFall() time.Duration {
-	if !c.stepped {
+func (o *oracle) dateMayFall() time.Duration {
+	switch {
+	case !o.stepped:
 		return 0
+	case o.w.plan.UpgradeBy != 0 && o.w.plan.UpgradeFrom < wire.Format3:
+		return o.setBack + o.setAhead + 2*broker.LeadTolerance
 	}
-	return c.setBack + c.setAhead + 2*broker.LeadTolerance
+	return o.setBack + 2*broker.LeadTolerance
 }
 
 // stepClocks sets the wall clocks of a majority, or of all, and may correct them later.

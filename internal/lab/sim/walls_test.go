@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,14 +43,17 @@ func (m *machine) since(date time.Time) (records []wire.Record) {
 	}
 }
 
-// expectRightDate requires that a new record has the true date, and that a reader who starts now gets it alone.
+// expectRightDate requires that a new record has the true date, and that a reader who starts
+// now gets the log from the first record that is not older, which may be one that was dated ahead.
 func (w *World) expectRightDate() {
 	w.runFor(time.Second)
 	from := w.wall().Add(-400 * ms)
 	w.put()
-	records := w.primary().since(from)
-	w.expect(len(records) == 1, "a reader who starts now gets only the new record")
-	w.expect(time.Unix(0, records[0].Time).Sub(w.wall()).Abs() < time.Second, "the new record has the true date")
+	all, records := w.primary().since(time.Unix(0, 1)), w.primary().since(from)
+	first := slices.IndexFunc(all, func(r wire.Record) bool { return r.Time >= from.UnixNano() })
+	w.expect(first >= 0 && slices.EqualFunc(records, all[first:], func(a, b wire.Record) bool { return a.Commit == b.Commit }),
+		"a reader who starts now gets exactly the records from the first that is not older")
+	w.expect(time.Unix(0, records[len(records)-1].Time).Sub(w.wall()).Abs() < time.Second, "the new record has the true date")
 }
 
 func TestDeadlinesHoldAfterClocksAreCorrected(t *testing.T) {

@@ -24,6 +24,7 @@ type scripted struct {
 	status   Status
 	frozen   bool
 	revoked  bool
+	ahead    time.Duration // the cluster's date, of this machine's clock
 	onCommit func() error
 	changes  []Change
 	giveWay  func(to int)
@@ -44,7 +45,10 @@ func (s *scripted) Status(ctx context.Context) (status Status, err error) {
 	return status, ctx.Err()
 }
 
-func (*scripted) Date() time.Time { return time.Now() }
+func (s *scripted) Date() (date time.Time) {
+	s.edit(func(s *scripted) { date = time.Now().Add(s.ahead) })
+	return date
+}
 
 func (*scripted) Opening() bool { return false }
 
@@ -299,5 +303,17 @@ func TestAChangeIsLoggedBeforeItCanBeCommitted(t *testing.T) {
 	})
 	if _, err := f.client.Commit(t.Context(), Change{DeleteConsumer: "billing"}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The connection is open before the certificate ends, so no handshake refuses it.
+func TestAnAdminIsJudgedByTheClustersDate(t *testing.T) {
+	f := serve(t)
+	if _, err := f.client.InspectAt(t.Context(), 0, ""); errors.Is(err, ErrForbidden) {
+		t.Fatal(err)
+	}
+	f.replicas[0].edit(func(s *scripted) { s.ahead = 100 * 365 * 24 * time.Hour })
+	if _, err := f.client.InspectAt(t.Context(), 0, ""); !errors.Is(err, ErrForbidden) {
+		t.Errorf("an admin whose certificate has ended got %v", err)
 	}
 }

@@ -109,7 +109,7 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 		if err != nil || s.backend.Revoked(operator) {
 			return nil, fmt.Errorf("%w: this admin certificate is revoked", ErrForbidden)
 		}
-		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
+		if s.backend.Date().After(r.TLS.PeerCertificates[0].NotAfter) {
 			return nil, fmt.Errorf("%w: this admin certificate has expired", ErrForbidden)
 		}
 		if r.URL.Path != pathStatus && s.backend.Opening() {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -114,10 +113,6 @@ func checkCredential(dir string, c *pki.Credential, cluster ID, name string) err
 	if c.Cluster != cluster || c.Name != name {
 		return fmt.Errorf("%s: %s is for %s of cluster %v, but %s is for %s of cluster %v",
 			dir, NodeFile, name, cluster, CredentialFile, c.Name, ID(c.Cluster))
-	}
-	if time.Now().After(c.Expires) {
-		return fmt.Errorf("%s: the certificate expired on %s; run \"harrowgate renew\" and copy the new %s here",
-			dir, c.Expires.Format(time.DateOnly), CredentialFile)
 	}
 	return nil
 }

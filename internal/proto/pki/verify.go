@@ -32,3 +32,8 @@ func (c *Credential) verifyServer(chain []*x509.Certificate, config *tls.Config)
 	}
 	return nil
 }
+
+// ValidAt reports whether a server whose clock says t would take c for valid.
+func (c *Credential) ValidAt(t time.Time) bool {
+	return !t.Before(time.Unix(0, int64(c.Issued)).Add(-backdate)) && !t.After(c.Expires)
+}

@@ -7,7 +7,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -33,7 +32,7 @@ type era struct {
 // dates is never changed, only replaced.
 type dates struct {
 	eras  []era // oldest first; none while the lead has always been 0
-	falls []logread.Fall
+	falls []wire.Commit
 }
 
 // AppendLead appends the command that gives the lead from its own entry on. It needs format 3.
@@ -70,8 +69,7 @@ func datesOf(eras []era) dates {
 	d := dates{eras: eras}
 	for i := 1; i < len(eras); i++ {
 		if e := eras[i]; e.lead > eras[i-1].lead {
-			// The date of a fall may itself have been wrong, and been put right since.
-			d.falls = append(d.falls, logread.Fall{After: e.after, Time: int64(e.clock - min(e.lead, eras[len(eras)-1].lead))})
+			d.falls = append(d.falls, e.after)
 		}
 	}
 	return d

@@ -168,7 +168,8 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 	first := sort.Search(len(parcels), func(i int) bool { return parcels[i].Last > a.Through })
 	for i := first; i < len(parcels) && parcels[i].First <= min(end, q.newest); i++ {
 		p := &parcels[i]
-		if p.Time < q.Since || p.lacks(topics) {
+		fell := slices.ContainsFunc(r.view.Falls, func(after wire.Commit) bool { return p.First <= after && after < p.Last })
+		if q.tooOld(p.Time) && !fell || p.lacks(topics) {
 			continue
 		}
 		a.Through = max(a.Through, p.First-1)

@@ -90,10 +90,13 @@ func (q *Query) refuse(result wire.Result) {
 	q.Answer.Result, q.Answer.Through, q.done = result, q.After, true
 }
 
+// tooOld reports whether Since passes over a time. It passes over nothing after the first record, since dates can fall.
+func (q *Query) tooOld(time int64) bool { return time < q.Since && q.Answer.Count == 0 }
+
 // take adds a record of a matching topic, if it is one of those asked for.
 func (q *Query) take(r *wire.Record) {
 	a := &q.Answer
-	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || r.Time < q.Since {
+	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || q.tooOld(r.Time) {
 		return
 	}
 	if r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {

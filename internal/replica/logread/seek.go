@@ -7,10 +7,7 @@ import "corvale.example/harrowgate/internal/proto/wire"
 func (r *Reader) seek(q *Query) error {
 	a := &q.Answer
 	for _, fall := range r.view.Falls {
-		end := min(fall.After, q.end)
-		if a.Through < end && fall.Time < q.Since {
-			a.Through, a.Released = end, false
-		}
+		end := min(fall, q.end)
 		if err := r.bisect(q, end); err != nil || a.Through < end {
 			return err
 		}

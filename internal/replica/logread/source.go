@@ -32,18 +32,10 @@ type View struct {
 	// below the floor are kept.
 	Gone    wire.Commit // no record above this commit number has been released; at least Floor
 	Ledger  Ledger
-	Parcels []Parcel // in order of their records
-	Falls   []Fall   // oldest first
+	Parcels []Parcel      // in order of their records
+	Falls   []wire.Commit // the last commit numbers before the date fell, oldest first
 
 	Discards Discards
-}
-
-// A Fall is a place in the log at which the date was set back.
-type Fall struct {
-	After wire.Commit // the last commit number before it
-	// Time is the latest that it may have been, in Unix nanoseconds. Records before it
-	// are no newer, whatever their dates say.
-	Time int64
 }
 
 // A Decoder is all that a Reader knows of the state machine and of what it puts

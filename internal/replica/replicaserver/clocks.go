@@ -12,7 +12,11 @@ import (
 )
 
 // watchClocksEvery is how often the node's times are copied.
-const watchClocksEvery = 50 * time.Millisecond
+const (
+	watchClocksEvery = 50 * time.Millisecond
+	// expiryRecheck bounds how long a connection outlives its certificate when the date is set ahead.
+	expiryRecheck = time.Minute
+)
 
 // clocks are the node's times, for goroutines that must not wait for its lock. Each is
 // what it was when the server began, in nanoseconds, or 0 if that is not known.
@@ -47,7 +51,6 @@ func (s *server) watchClocks(ctx context.Context) {
 	})
 }
 
-// date is for judging certificates, so that this machine's own clock shuts nobody out.
 func (s *server) date() time.Time {
 	origin := s.clocks.date.Load()
 	if origin == 0 {
@@ -56,8 +59,34 @@ func (s *server) date() time.Time {
 	return time.Unix(0, origin).Add(time.Since(s.began))
 }
 
+// certificateTime is the date, so that this machine's own clock shuts nobody out and lets nobody in.
+// But a date at which this replica's own certificate is not valid refuses the very peers whose
+// clocks could correct it. The machine's clock then stands in.
+func (s *server) certificateTime() time.Time {
+	if date := s.date(); s.config.Credential.ValidAt(date) {
+		return date
+	}
+	return time.Now()
+}
+
+// endWith calls end once certificateTime has passed a certificate's last moment, unless ctx ends first.
+// It waits before it looks, so that a replica with a wrong clock can first hear those of its peers.
+func (s *server) endWith(ctx context.Context, last time.Time, end func()) {
+	for wait := pulseTimeout; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		if wait = min(last.Sub(s.certificateTime()), expiryRecheck); wait <= 0 {
+			end()
+			return
+		}
+	}
+}
+
 // Date implements [admin.Backend].
-func (b backend) Date() time.Time { return b.date() }
+func (b backend) Date() time.Time { return b.certificateTime() }
 
 func (s *server) pulse(c *conn) []byte {
 	pulse := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(time.Now().UnixNano()))

@@ -66,7 +66,7 @@ func (l listeners) close() {
 func (s *server) accept(ctx context.Context, l net.Listener, role pki.Role, serve func(context.Context, *conn) error) {
 	settings := s.config.Credential.ServerTLS(role)
 	settings.SessionTicketsDisabled, settings.DynamicRecordSizingDisabled = true, true
-	settings.Time = s.date
+	settings.Time = s.certificateTime
 	strangers := lobby.New()
 	for {
 		raw, err := l.Accept()

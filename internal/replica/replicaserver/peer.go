@@ -39,7 +39,7 @@ const (
 // keepDialling keeps a route's outgoing connection up until ctx ends.
 func (s *server) keepDialling(ctx context.Context, r *route) {
 	config := s.config.Credential.ClientTLS(pki.RoleReplica)
-	config.DynamicRecordSizingDisabled = true
+	config.DynamicRecordSizingDisabled, config.Time = true, s.certificateTime
 	pause, reported, failures := firstRedial, false, 0
 	for {
 		began := time.Now()

@@ -67,8 +67,9 @@ func (s *server) shutOutRevoked() {
 // returns, its certificate is revoked, either side's expires, or ctx ends.
 func (s *server) hold(ctx context.Context, c *conn, serve func(context.Context, *conn) error) error {
 	ends := []time.Time{s.config.Credential.Expires, c.tls.ConnectionState().PeerCertificates[0].NotAfter}
-	ctx, cancel := context.WithDeadline(ctx, slices.MinFunc(ends, time.Time.Compare))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.running.Go(func() { s.endWith(ctx, slices.MinFunc(ends, time.Time.Compare), cancel) })
 	context.AfterFunc(ctx, c.close)
 	s.revocations.conns.Store(c, nil)
 	defer s.revocations.conns.Delete(c)

@@ -1,0 +1,8 @@
+# A record's time fell though no clock was set back
+
+- **Found by:** the simulator.
+- **How it showed:** Three clocks of five stepped ahead. The next primary had not heard one of them, and dated records a minute earlier again.
+- **Cause:** A peer's last reading counted for ever, and each replica kept a date of its own, whatever the log said.
+- **Fix:** A reading counts for 3 s. A backup takes the log's date at once, unless a majority's clocks rule it out. The simulator's oracle no longer excuses a fall after a step ahead.
+- **Test:** `TestNoRecordsTimeFallsAfterAStepThatSomeReplicasMissed` in `internal/lab/sim`.
+- **Cost:** None.
