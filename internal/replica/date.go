@@ -91,7 +91,7 @@ func (n *Node) median(now time.Duration) median {
 
 // wantedOrigin returns the origin that the wall clocks allow and that is nearest to the cluster's date.
 // It also reports whether the log has that date, so that there is no reason to doubt it.
-func (n *Node) wantedOrigin(now time.Duration, m median) (origin time.Duration, logged bool) {
+func (n *Node) wantedOrigin(m median) (origin time.Duration, logged bool) {
 	c := &n.calendar
 	switch {
 	case c.anchored && !m.majority:
@@ -133,13 +133,13 @@ func (n *Node) dateOrigin(now time.Duration) time.Duration {
 	if n.calendar.settled {
 		return n.calendar.origin
 	}
-	origin, _ := n.wantedOrigin(now, n.median(now))
+	origin, _ := n.wantedOrigin(n.median(now))
 	return origin
 }
 
 func (n *Node) tickDate(now time.Duration) {
 	c, m := &n.calendar, n.median(now)
-	wanted, logged := n.wantedOrigin(now, m)
+	wanted, logged := n.wantedOrigin(m)
 	c.ran += min(now-c.agreed, readingSpan/10)
 	step := wanted - c.origin
 	// A peer's first readings may have waited while the node was frozen. What follows them is no step.

@@ -5,4 +5,5 @@
 - **Cause:** The date was the median of the clocks that were heard, and of an even number the lower one. A cold start set the clock for deadlines from it.
 - **Fix:** A replica now works out between which two times the median of *all* clocks must lie. A cold start sets the clock to the higher. The date stays where the cluster has it for as long as that is between the two, and a backup takes it from the log. With nothing to go by, it is the earliest clock in that range that is not behind the log.
 - **Test:** `TestNoMinorityOfClocksStretchesADeadlineAfterAStartWithout` and `TestNoMinorityOfClocksSetsTheDateWhileAReplicaIsDown` in `internal/lab/sim`.
+- **Oracle:** It took the clock for the true time unless a majority was set. It now compares the date. Its check by true time is unchanged.
 - **Cost:** After a cold start without a replica, a minority of fast clocks can end earlier deadlines too soon. Nothing can tell that from a longer outage.

@@ -68,7 +68,9 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	case o.lostClock:
 		slack += o.setBack
 	}
-	if logged.Deadline == 0 || late || !jumped && !o.stepped && time.Duration(e.Clock)*ms > epoch+wr.due+slack {
+	// A start without some replicas may have to set the clock ahead, and the log then says by how much.
+	date := time.Duration(e.Clock)*ms - max(0, o.reference.Lead())
+	if logged.Deadline == 0 || late || !jumped && !o.stepped && date > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}
 	if made := o.proposed[e.Sum]; !jumped && made != 0 && made > wr.due+slack {
