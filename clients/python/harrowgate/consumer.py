@@ -11,13 +11,15 @@ from typing import Self, TypeVar
 from . import wire
 from .batches import Batch, GroupsError, OtherClusterError, Place
 from .connection import load_credential, parse_address
-from .merge import Merge
+from .merge import Merge, OutrankedError
 from .reader import Reader, Terms
 from .readlink import GroupCountError
 
 _MAX_KEEP_ALIVE = 1500
 _MAX_NAME = 128
 _MAX_SHARES = 256
+_HOLDER_STEP = 2**49  # About two minutes.
+_MAX_CLAIMS = 8  # After so many steps, no holder that refused the first claim is later.
 
 _T = TypeVar("_T")
 
@@ -84,6 +86,8 @@ class Consumer:
             keep_alive=keep_alive,
             met=set(),
         )
+        self._start: Sequence[int | None] = place.after  # In each group, once several are known.
+        self._claims = 0  # Of its share, after the first.
         self._source: Reader | Merge = (
             Merge(self._terms, place.after) if len(place.after) > 1 else Reader(self._terms, self._after)
         )
@@ -152,14 +156,27 @@ class Consumer:
     def _discovering(self, call: Callable[[], _T]) -> _T:
         """Make a call, and again for every group if an edge says that there are several."""
         try:
-            return call()
+            return self._claiming(call)
         except GroupCountError as found:
             if not self._takes_cursor:
                 raise GroupsError(f"{found}, so give the consumer a cursor, or all_groups=True") from None
             if self._after:
                 raise OtherClusterError(f"the position is of one group, and {found}") from None
-            self._source = Merge(self._terms, [self._after] * found.count)
-        return call()
+            self._start = [self._after] * found.count
+            self._source = Merge(self._terms, self._start)
+        return self._claiming(call)
+
+    def _claiming(self, call: Callable[[], _T]) -> _T:
+        """Make a call, and again as a later holder while its share is refused."""
+        while True:
+            try:
+                return call()
+            except OutrankedError:
+                if self._claims == _MAX_CLAIMS:
+                    raise
+            self._source.close()
+            self._terms = self._terms._replace(holder=(self._terms.holder + _HOLDER_STEP) % 2**64)
+            self._source, self._claims = Merge(self._terms, self._start), self._claims + 1
 
 
 def _deadline(timeout: float | None) -> float:

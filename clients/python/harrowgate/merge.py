@@ -15,6 +15,14 @@ _LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up
 _STALE_AFTER = 0.5  # Seconds that a batch may wait to be taken, and still say that it has caught up.
 
 
+class OutrankedError(FencedError):
+    """A later holder has refused the open of a share, before the merge had done anything for its caller.
+
+    Every open gives way to a later holder, or two workers that start together could each fence the other
+    in some group. That holder may only have had a clock that was ahead, so the consumer claims again.
+    """
+
+
 class _Part:
     """One group's reader, and what the merge knows of it."""
 
@@ -39,7 +47,8 @@ class Merge:
     def __init__(self, terms: Terms, after: Sequence[int | None]) -> None:
         terms = terms._replace(keep_alive=min(terms.keep_alive, _LONGEST_WAIT))
         self._parts = [_Part(Reader(terms, at, (group, len(after))), at) for group, at in enumerate(after)]
-        self._named = bool(terms.name)
+        self._named, self._shared = bool(terms.name), bool(terms.share)
+        self._begun = False  # It has given a batch, or has taken a commit.
         self._changed = Monitor()
         self._threads: list[threading.Thread] = []
         self._turn = 0
@@ -68,6 +77,7 @@ class Merge:
                 self._store(part)
             while awaited := self._awaited(time.monotonic() - _STOPPED_AFTER):
                 self._wait(until, min(part.storing_since for part in awaited) + _STOPPED_AFTER)
+            self._begun = True
 
     def flush(self, until: float) -> None:
         with self._changed:
@@ -99,11 +109,12 @@ class Merge:
         """Tell whether every group has the named position. One that lacks it could release records.
 
         A reader that goes by its name also waits a little for each group, since its cursors need them all.
+        So does that of a share, which any group may refuse.
         """
         if not all(part.reader.opened for part in self._parts):
             if any(part.reader.everywhere for part in self._parts):
-                by_name = any(part.place is None for part in self._parts)
-                self._open_by = min(self._open_by, time.monotonic() + _STOPPED_AFTER * by_name)
+                waits = self._shared or any(part.place is None for part in self._parts)
+                self._open_by = min(self._open_by, time.monotonic() + _STOPPED_AFTER * waits)
             return time.monotonic() >= self._open_by
         for part in self._parts:
             self._store(part)
@@ -115,8 +126,7 @@ class Merge:
             part = self._parts[self._turn]
             if (batch := part.batch) is None:
                 continue
-            for other in self._parts:
-                other.reader.joins_late = True
+            self._begun = True
             # The first to catch up speaks of when the reading started, which stays true.
             stale = part.ever_caught_up and time.monotonic() - part.arrived > _STALE_AFTER
             if batch.caught_up and not stale:
@@ -160,7 +170,7 @@ class Merge:
 
         if not part.reading and part.batch is None:
             part.reading = True
-            self._spawn(work, done)
+            self._spawn(part, work, done)
 
     def _store(self, part: _Part) -> None:
         """Begin the part's next change to the named position, unless one is under way."""
@@ -182,9 +192,9 @@ class Merge:
 
         if not part.storing and part.refusal is None and (settles or wanted != part.stored):
             part.storing, part.storing_since = True, time.monotonic()
-            self._spawn(work, done)
+            self._spawn(part, work, done)
 
-    def _spawn(self, work: Callable[[], None], done: Callable[[Exception | None], None]) -> None:
+    def _spawn(self, part: _Part, work: Callable[[], None], done: Callable[[Exception | None], None]) -> None:
         """Run work on a thread, and then done with the merge locked. An interruption is no error."""
 
         def run() -> None:
@@ -200,7 +210,8 @@ class Merge:
             with self._changed:
                 done(failure)
                 if isinstance(failure, FencedError):
-                    self._give_up(failure)
+                    refused = not self._begun and not part.reader.opened
+                    self._give_up(self._fenced or (OutrankedError(*failure.args) if refused else failure))
                 self._changed.notify_all()
 
         thread = threading.Thread(target=run, name="harrowgate consumer", daemon=True)

@@ -78,7 +78,7 @@ class Reader:
         self._since = 0 if terms.since is None else _nanoseconds(terms.since)
         self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
         self._position, self.opened = self._after, not terms.name
-        self.joins_late = False  # The merge has begun to read, whether or not this group had answered.
+        self._gives_way = bool(terms.share and choice)  # Its opens do, to a later holder: see merge.py.
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
@@ -154,7 +154,7 @@ class Reader:
         """Return the answer's commit, and when the position was made, or 0 if it does not say."""
 
         def attempt(left: float) -> bytes:
-            late = operation == _OPEN and self.joins_late and bool(self._claim)
+            late = operation == _OPEN and self._gives_way
             body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit)
             body += _text(self._name) + _text(self._prefix)
             body += struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim

@@ -1,11 +1,14 @@
 """Cursors, shares and restores, on real clusters."""
 
+import contextlib
 import shutil
 import signal
 import threading
 import time
 import unittest
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 from harrowgate import (
     Batch,
@@ -119,6 +122,35 @@ class GroupsTest(unittest.TestCase):
         self.assertRaises(FencedError, first.next, 60)
         with self.assertRaisesRegex(ReadError, "number of shares"):
             self.consumer("shared", share=(0, 3)).next(60)
+
+    def test_one_of_two_workers_that_start_together_survives(self) -> None:
+        def survives(worker: Consumer) -> bool:
+            try:
+                worker.commit(read(worker)[1].cursor)
+                worker.flush()
+            except FencedError:
+                return False
+            return True
+
+        def start(worker: Consumer) -> None:
+            with contextlib.suppress(FencedError):
+                worker.next(60)
+
+        with ThreadPoolExecutor(2) as pool:
+            for attempt in range(20):
+                name = f"rivals{attempt}"
+                with self.consumer(name, share=(0, 1)) as one, self.consumer(name, share=(0, 1)) as other:
+                    list(pool.map(start, (one, other)))
+                    self.report("a", [0])
+                    self.assertTrue(survives(one) or survives(other))
+
+    def test_a_worker_replaces_one_whose_clock_was_ahead(self) -> None:
+        want = self.report("a")
+        with mock.patch("time.time_ns", return_value=time.time_ns() + 60 * 10**9):
+            first = self.consumer("skewed", share=(0, 1))
+        cursor = read(first)[1].cursor
+        self.assertEqual(read(self.consumer("skewed", share=(0, 1)))[0], want)
+        self.assertRaises(FencedError, first.commit, cursor)
 
     def test_a_stopped_group_holds_up_only_its_own_records(self) -> None:
         running = self.consumer("steady")

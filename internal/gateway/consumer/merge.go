@@ -40,6 +40,7 @@ type Merge struct {
 	open        bool          // the reading may begin
 	openBy      time.Duration // when it may, though a group has not answered; 0 until one has
 	turn        int
+	claims      int // of its share, after the first: see claim.go
 	err         error
 	ended       error // of the reading alone
 }
@@ -82,7 +83,9 @@ func (m *Merge) divide(after []wire.Commit) {
 		if len(after) >= manyGroups {
 			config.StretchBytes = 0
 		}
-		m.parts = append(m.parts, &part{Core: New(config), place: place})
+		core := New(config)
+		core.tracks[0].claiming = len(after) > 1 && config.Claim.Holder != 0
+		m.parts = append(m.parts, &part{Core: core, place: place})
 	}
 	m.open = len(after) == 1 || m.config.Name == ""
 	if m.started {
@@ -115,11 +118,11 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 		return false, deadline
 	}
 	again = m.watchOpening(now)
+	again = m.watchClaim() || again
 	if !m.open && m.openBy != 0 {
 		deadline = m.openBy
 	}
 	for _, p := range m.parts {
-		p.tracks[0].joinsLate = m.open
 		again = p.store(now) || again
 		if due := p.commitAt + stoppedAfter; p.commit != nil && due > now {
 			deadline = min(deadline, due)
@@ -164,7 +167,7 @@ func (m *Merge) Err() error { return m.err }
 // watchOpening lets the reading begin once every group has the named position. Until then a group
 // that lacks it could release the records that its owner takes to be held. The groups are then
 // told, so that a later run need not wait for one that has stopped. Such a run still waits
-// a little for the others, since its cursors must say where the name stands in each.
+// a little for the others, since its cursors must say where the name stands in each, and any may refuse its share.
 func (m *Merge) watchOpening(now time.Duration) (again bool) {
 	all := true
 	for _, p := range m.parts {
@@ -173,7 +176,7 @@ func (m *Merge) watchOpening(now time.Duration) (again bool) {
 			m.openBy = now + stoppedAfter
 		}
 	}
-	m.open = m.open || m.openBy != 0 && (now >= m.openBy || !m.config.byName())
+	m.open = m.open || m.openBy != 0 && (now >= m.openBy || !m.config.byName() && m.config.Claim.Holder == 0)
 	if !all || m.err != nil {
 		return false
 	}

@@ -74,7 +74,7 @@ func (l *track) sendOperation() {
 		if m.Op == wire.PositionOpen && l.opened {
 			m.Op, m.Commit = wire.PositionAdvance, 0 // an open would make it anew if it has been deleted
 		}
-		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.joinsLate
+		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count != 0
 		l.send(&m)
 	}
 }
@@ -115,7 +115,10 @@ func (l *track) positioned(body []byte) error {
 		l.found(op, &m)
 		l.finish(nil)
 	case wire.Fenced:
-		l.fenced()
+		l.outranked = l.claiming && !l.opened
+		if !l.outranked {
+			l.fenced()
+		}
 	case wire.RetryLater:
 		op.id = 0
 		l.refused(false)

@@ -79,7 +79,7 @@ func (l *track) finished() bool { return l.until != 0 && l.position >= l.until }
 func (l *track) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
 
 func (l *track) wantsRecords() bool {
-	return l.placed && l.err == nil && len(l.batches) < window && !l.finished()
+	return l.placed && !l.claiming && l.err == nil && len(l.batches) < window && !l.finished()
 }
 
 func (l *track) sendFetch() {

@@ -29,8 +29,6 @@ const (
 
 // A track is one of a consumer's connections, and what it reads there.
 type track struct {
-	joinsLate bool // its Merge has begun to read, whether or not this group had answered
-
 	config   Config
 	pinned   bool // to the cluster that its owner named
 	looksOut bool // see lookout.go
@@ -49,6 +47,7 @@ type track struct {
 	foreign, puzzled             int // edges of another cluster, and those that did not understand
 
 	reading
+	contest
 	operations []*Operation // in order; only the first is sent
 	opened     bool         // the named position has been made or found
 	everywhere bool         // see wire.Positioned.Everywhere

@@ -144,7 +144,7 @@ func (k *worker) tick() {
 	k.drive()
 }
 
-// end takes an error. Two workers that start together may fence each other, so the newer is started again.
+// end takes an error. Of two workers that start together the older may stay, so the newer is started again.
 func (k *worker) end(err error) {
 	c, share := k.crew, int(k.claim.Share.Index)
 	if !errors.Is(err, consumer.ErrFenced) || !k.lost {

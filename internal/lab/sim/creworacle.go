@@ -11,6 +11,7 @@ import (
 type crewHistory struct {
 	crewPositions [wire.MaxShares]wire.Commit
 	crewHolders   [wire.MaxShares]*worker
+	crewClaims    [wire.MaxShares]uint64 // the holders under which they have them
 	crewMade      bool
 }
 
@@ -21,14 +22,18 @@ func (o *oracle) learnHolder(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 	if cmd.Kind != wire.KindPosition || p.Decode(cmd.Body) != nil || p.Holder == 0 || a.Decode(frame.Body()) != nil {
 		return
 	}
-	k, holder := o.w.crew.workers[p.Holder-1], &o.crewHolders[p.Share.Index]
-	if p.Late && *holder != nil && (*holder).claim.Holder > p.Holder { // a worker that began later was here first
+	k, holder := o.w.crew.workers[uint32(p.Holder)-1], &o.crewHolders[p.Share.Index]
+	if p.Late && p.Holder < o.crewClaims[p.Share.Index] { // a later holder was here first
 		if a.Result == wire.OK {
 			o.w.failf("op %d lets the late open of the worker %+v fence its successor", e.Op, k.claim)
 		}
 		k.lost = k.lost || a.Result == wire.Fenced
 	}
-	if a.Result != wire.OK || *holder == k {
+	if a.Result != wire.OK {
+		return
+	}
+	o.crewClaims[p.Share.Index] = p.Holder
+	if *holder == k {
 		return
 	}
 	if p.Op != wire.PositionOpen {

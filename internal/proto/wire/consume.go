@@ -73,7 +73,7 @@ type Position struct {
 	// Made asks for Positioned.Made. An advance takes a position that was made after it for deleted.
 	Made  Commit `format:"2"`
 	Claim `format:"3"`
-	// Late marks the open of a share by a reader that has begun without this group. It
+	// Late marks the open of a share by a reader of several groups, which may hear its rivals first. It
 	// does not take the share from a reader that began later: see Claim.Precedes.
 	Late bool `format:"3"`
 }
