@@ -21,7 +21,6 @@ type summary struct {
 	kind    wire.Kind
 	quiet   bool
 	checks  bool        // see wire.MQTTCommand.Checks
-	ousts   bool        // it deletes a position, or takes a share from its reader
 	tenure  wire.Tenure // as the log will get it
 	taken   bool        // a registration that its credential's own session is known to be in the way of
 	crowded bool        // one that offered to yield, and has to wait for a lease
@@ -179,7 +178,6 @@ func (r *Request) noteClose(m *wire.Close) {
 
 func (r *Request) notePosition(id *Identity, m *wire.Position) {
 	r.summary = summary{kind: wire.KindPosition, id: m.ID}
-	r.ousts = m.Op == wire.PositionDelete || m.Op == wire.PositionOpen && m.Holder != 0
 	r.needs = m.Format()
 	// A deletion names no prefix; the cluster allows it only to the owner.
 	r.forbidden = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix)
