@@ -220,3 +220,23 @@ func TestAWildcardThatMatchesNothingGetsAHint(t *testing.T) {
 		}
 	})
 }
+
+// A narrowPath says nothing on a connection with large segments, as if it dropped them.
+type narrowPath struct{ *fake }
+
+func (p narrowPath) Dial(ctx context.Context, addr string, r Receiver) (Conn, error) {
+	if ctx.Value(wideSegments{}) != nil {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return p.fake.Dial(ctx, addr, r)
+}
+
+func TestANewConsumerFindsANarrowPathWithinTenSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := NewConsumer(ConsumerConfig{Edges: []string{"edge"}, Transport: narrowPath{newFake(t, nil)}, OnTrouble: func(error) {}})
+		check(t, err)
+		_, err = c.Next(within(t, 10*time.Second))
+		check(t, errors.Join(err, c.Close()))
+	})
+}

@@ -21,6 +21,7 @@ const (
 )
 
 // After narrowAfter silent connections, a consumer suspects a path that drops large packets.
+// One that has yet to get any suspects it after the first.
 const narrowAfter = 2
 
 // largeFrames holds the memory of consumers' frames of largeFrame bytes or more.
@@ -41,6 +42,8 @@ type consumerLink struct {
 	bulk   bool      // it is no gateway, and may read enough to gain by large segments
 	timer  *time.Timer
 	due    time.Duration // when the timer fires
+
+	gotLarge bool // a frame of several segments has come
 
 	reportAt time.Duration // when its trouble is next reported; 0 while it has none
 	reported bool
@@ -137,7 +140,7 @@ func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		l := tracks[i]
-		if c.bulk && l.silences < narrowAfter {
+		if c.bulk && (l.silences == 0 || c.gotLarge && l.silences < narrowAfter) {
 			ctx = context.WithValue(ctx, wideSegments{}, true)
 		}
 		addr := l.edges.next()
@@ -273,7 +276,7 @@ func (s *stream) Frame(frame []byte) {
 	core := c.merge.Core(s.group)
 	core.Receive(c.now(), s.track, buf)
 	if len(frame) > segment.Narrow {
-		c.groups[s.group][s.track].silences = 0
+		c.groups[s.group][s.track].silences, c.gotLarge = 0, true
 	}
 	if edges := &c.groups[s.group][s.track].edges; wire.Frame(frame).Type() == wire.TypeGreeting || !core.Failing() {
 		trouble := edges.trouble
