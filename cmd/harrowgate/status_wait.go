@@ -45,11 +45,16 @@ func (op *operator) probe(ctx context.Context) (*probe, error) {
 	return &probe{op: primary.Op, commit: changed.Commit, at: time.Now()}, nil
 }
 
+// excepts reports whether a replica is not to be waited for: by its name, or because of its full disk.
+func (s clusterStatus) excepts(except []string, r admin.Replica) bool {
+	return slices.Contains(except, s.name(r.Index)) || r.NoRoom && slices.Contains(except, exceptDisk)
+}
+
 // missedBy names the replicas that have yet to sync and apply the probe.
 func (p *probe) missedBy(s clusterStatus, except []string) (err error) {
 	for _, r := range s.Replicas {
 		switch name := s.name(r.Index); {
-		case slices.Contains(except, name):
+		case s.excepts(except, r):
 		case r.Synced != nil && *r.Synced < p.op && r.Op >= p.op:
 			err = errors.Join(err, fmt.Errorf("the disk of %s has not synced the newest entries", name))
 		case r.Commit < p.commit || r.Op < p.op:
@@ -101,7 +106,7 @@ func (s clusterStatus) unsound(except []string) (err error) {
 	}
 	for _, r := range s.Replicas {
 		switch name := s.name(r.Index); {
-		case slices.Contains(except, name):
+		case s.excepts(except, r):
 		case r.Status.Status != admin.Normal:
 			err = errors.Join(err, fmt.Errorf("not every replica is normal: %s is %s", name, r.Status.Status))
 		case r.Moving != "":

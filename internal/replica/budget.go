@@ -94,6 +94,17 @@ func (n *Node) space(more int64) space {
 	return s
 }
 
+// room returns how many more bytes a backup may store. It stops well inside its reserve, where the
+// primary has long been refusing writes unless other backups have more room.
+func (n *Node) room() int64 {
+	b, limit := &n.budget, n.config.DiskBudget
+	room := limit - reserve(limit)/8 - b.used
+	if b.measured {
+		room = min(room, b.Free-reserve(limit)/2-max(0, b.used-b.usedThen))
+	}
+	return room
+}
+
 // statDisk has spare files given up well before they could make the disk full.
 func (n *Node) statDisk(now time.Duration, limit int64) {
 	b := &n.budget
@@ -150,6 +161,7 @@ func (n *Node) watchDisk() {
 	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.Stats().IndexBytes, 0, n.disk.Checkpoints()
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
+	n.vsr.SetRoom(n.room())
 	short := b.full
 	if t := n.term; t != nil {
 		n.watchCluster()

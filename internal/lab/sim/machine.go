@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -35,7 +36,8 @@ type machine struct {
 	format    wire.Format // the newest that its build knows
 	wallError time.Duration
 
-	preferred *int // the replica that its configuration would have lead
+	budget    int64 // if it differs from the plan's
+	preferred *int  // the replica that its configuration would have lead
 
 	synced map[uint64]bool // the sums of all entries that it has ever synced
 	copies []*vfs.Mem      // of its disk, from earlier
@@ -105,7 +107,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	}
 	m.savedView = found.Meta.View
 	config := replica.Config{
-		Config: p.VSR, Limits: p.Limits, DiskBudget: p.DiskBudget, EntryBytes: p.EntryBytes,
+		Config: p.VSR, Limits: p.Limits, DiskBudget: cmp.Or(m.budget, p.DiskBudget), EntryBytes: p.EntryBytes,
 		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred,
 		Witness: func(e vsr.Entry, digest uint64) {
 			if !m.abandoned {

@@ -14,6 +14,8 @@ type Standing struct {
 	LagMS int64 `json:"lag_ms"`
 	// Trouble is why it could not, and empty if it is in step.
 	Trouble string `json:"trouble,omitempty"`
+	// NoRoom says that the trouble is a disk that may hold no more.
+	NoRoom bool `json:"no_room,omitempty"`
 	// Degraded says that it runs and has rejoined, but lags. CatchUpMS is then how long
 	// it needs at its present pace, and nil if it is not gaining.
 	Degraded  bool   `json:"degraded"`

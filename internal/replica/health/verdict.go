@@ -35,6 +35,8 @@ type Verdict struct {
 	// it needs at its present pace, or -1 if it is not gaining.
 	Degraded bool
 	CatchUp  time.Duration
+	// NoRoom says that it is behind because its disk may hold no more.
+	NoRoom bool
 	// Starved says that it is kept from running for much of the time. It may still be in step.
 	Starved bool
 
@@ -73,12 +75,14 @@ func (m *Monitor) judge() {
 			v.Trouble = "it has yet to rejoin"
 		case p.Stalled:
 			v.Trouble = stalled
+		case v.behind && p.Roomless:
+			v.Trouble, v.NoRoom = "its disk has no room", true
 		case v.behind:
 			v.Trouble, v.Degraded, v.CatchUp = lagging, true, p.trend.catchUp(lag)
 		case !p.Governed:
 			v.Trouble = "it does not hear the primary"
 		}
-		if v.Starved || v.Degraded || v.Trouble == stalled {
+		if v.Starved || v.Degraded || v.NoRoom || v.Trouble == stalled {
 			p.ailingTo = m.now + ailingMemory
 		}
 		if v.inStep() {

@@ -53,3 +53,23 @@ func (s *Store) reuseOlderCheckpoint() error {
 	}
 	return s.fs.SyncDir()
 }
+
+// makeRoomForIncoming deletes the checkpoint before the current one, if space is short.
+func (s *Store) makeRoomForIncoming() error {
+	if err := s.reuseOlderCheckpoint(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	surplus := s.lean && s.scratchSize > 0
+	if surplus {
+		s.scratchSize = 0
+	}
+	s.mu.Unlock()
+	if !surplus {
+		return nil
+	}
+	if err := s.fs.Remove(scratchName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

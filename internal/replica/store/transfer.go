@@ -78,6 +78,9 @@ func (s *Store) startIncoming(c vsr.Chunk) error {
 	if err := s.dropIncoming(); err != nil {
 		return err
 	}
+	if err := s.makeRoomForIncoming(); err != nil {
+		return err
+	}
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
 	s.received = nil

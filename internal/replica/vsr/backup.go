@@ -114,7 +114,7 @@ func (r *Replica) accept(e Entry) bool {
 		return false
 	}
 	if e.Op > head || r.log.at(e.Op).Sum != e.Sum {
-		if r.backlogged() || e.Op <= head && r.primaryBeat() == nil {
+		if r.backlogged() || e.Op <= head && r.primaryBeat() == nil || e.Op > head && r.waitsForRoom() {
 			return false
 		}
 		if e.Op <= head {
@@ -123,6 +123,7 @@ func (r *Replica) accept(e Entry) bool {
 			r.truncate(e.Op - 1)
 		}
 		r.log.push(e, nil)
+		r.room.left -= int64(e.Size())
 	}
 	b.match = e.Op
 	return true

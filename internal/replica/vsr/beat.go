@@ -86,7 +86,7 @@ func (r *Replica) beat() {
 		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Note: r.health.Note(),
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
-		Far: r.backup.far, Stalled: r.diskStalled(), Done: r.done(), Asks: p.asks,
+		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks,
 	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())

@@ -28,17 +28,23 @@ func (r *Replica) catchUp() {
 	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
 	// Far behind, it only fetches. New entries would queue on its link until it fetched them too.
 	behind := max(float64(lacks)/float64(r.cfg.PipelineBytes), r.health.Lateness(b.match))
-	b.far = r.transfer.active || behind > 1 || b.far && behind > 0.5
+	waits, through := r.waitsForRoom(), b.head
+	if waits {
+		through = min(through, r.log.head().Op) // it still proves what it holds
+	}
+	b.far = r.transfer.active || waits || behind > 1 || b.far && behind > 0.5
 	if b.far {
 		b.overdue = b.head
 	}
 	needed := b.overdue > b.match && r.spares() < 0
 	switch {
-	case r.transfer.active && r.transfer.optional && r.transfer.op == 0 && !needed:
+	case r.transfer.active && r.transfer.optional && r.transfer.op == 0 && !needed && !waits:
 		// A replica that was cut off takes a beat or two to hear who else is in step.
 		r.transfer.abandon()
 		b.skipped = false
 	case r.transfer.active || r.backlogged():
+	case waits && !r.holdsUnproved():
+		r.seekRoom()
 	case r.log.head().Op == 0 && r.peers[r.cfg.primaryOf(r.meta.View)].Checkpoint > 0:
 		r.startTransfer(2 * r.cfg.Heartbeat) // it has just started, and has yet to hear from every peer
 	case needed && r.member() && !r.holdsUnproved() && lacks > r.cfg.CheckpointBytes && !b.skipped && r.offersCheckpoint(r.cfg.primaryOf(r.meta.View)):
@@ -47,7 +53,7 @@ func (r *Replica) catchUp() {
 		b.skipped, r.transfer.optional = true, true
 	default:
 		b.window.pull(r, &want{
-			span: opSpan(b.match+1, b.head), unit: r.entryBytes, room: r.cfg.PipelineBytes, urgent: needed, background: b.far,
+			span: opSpan(b.match+1, through), unit: r.entryBytes, room: r.cfg.PipelineBytes, urgent: needed, background: b.far,
 			due: r.due, reach: r.reach, request: r.requestEntries,
 		})
 	}
@@ -58,8 +64,10 @@ func (r *Replica) catchUp() {
 func (r *Replica) holdsUnproved() bool { return r.log.head().Op > max(r.backup.match, r.commit) }
 
 // offersCheckpoint reports whether a peer could send a checkpoint that this replica has yet to reach.
+// It writes a new one for a replica that has no room.
 func (r *Replica) offersCheckpoint(i int) bool {
-	return r.live(i) && r.peerIsMember(i) && r.peers[i].Checkpoint > r.commit
+	p := &r.peers[i]
+	return r.live(i) && r.peerIsMember(i) && (p.Checkpoint > r.commit || r.waitsForRoom() && !p.Roomless && p.Done > r.commit)
 }
 
 // due returns how much of a gap is worth fetching. The rest is probably on its way,

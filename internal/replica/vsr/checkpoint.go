@@ -3,6 +3,8 @@ package vsr
 import (
 	"io"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A checkpoint is stale once CheckpointBytes/staleShare of log follow it, but
@@ -19,8 +21,9 @@ const logPerCheckpoint = 8
 // A saver takes checkpoints.
 type saver struct {
 	current, previous Op
-	owed              int64 // bytes applied since the last snapshot
-	size              int64 // of the last that it wrote
+	owed              int64       // bytes applied since the last snapshot
+	size              int64       // of the last that it wrote
+	floor             wire.Commit // the last snapshot has at least this one
 	urgent            bool
 	urgentThrough     Op            // what had been applied when that was asked
 	wanted            bool          // a peer waits for a new one
@@ -52,8 +55,10 @@ func (r *Replica) Checkpoint() { r.saver.urgent, r.saver.urgentThrough = true, r
 // refreshing reports whether a peer should wait for a new checkpoint, and asks
 // for that. The peer would have to fetch and apply all the log after an old one
 // before its state was current. It waits only once, however late it comes back.
-func (r *Replica) refreshing() bool {
+// One that has no room needs the newest floor, however little log has raised it.
+func (r *Replica) refreshing(peer int) bool {
 	s := &r.saver
+	s.wanted = s.wanted || !s.promised && r.peers[peer].Roomless && r.applier.floor > s.floor && r.applier.started > s.current
 	if s.promised {
 		s.promised, s.freshUntil = false, r.now+freshTimeouts*r.timeout()
 	}
@@ -102,7 +107,7 @@ func (r *Replica) saveCheckpoint() {
 			s.previous, s.urgent = s.current, false
 		}
 	case s.urgent || s.wanted || s.owed >= limit && r.now >= s.olderLent:
-		s.busy, s.at, s.owed = true, a.last, 0
+		s.busy, s.at, s.owed, s.floor = true, a.last, 0, a.floor
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {
 			state = r.machine.Snapshot()

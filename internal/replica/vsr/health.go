@@ -43,6 +43,7 @@ type Sight struct {
 	Governed bool // it is in this view, and hears its primary
 	Able     bool // it could lead at once
 	Stalled  bool // a write to its disk has hung
+	Roomless bool // its disk may hold no more
 	Head     Op   // its log ends here
 	Done     Op   // it has synced and applied the log through here
 	Unsynced Op   // how many entries wait for its disk
@@ -55,14 +56,14 @@ func (r *Replica) Sight(i int) Sight {
 	if i == r.cfg.Index {
 		return Sight{
 			Live: true, Member: r.member(), Leading: r.mode == leading, Governed: !r.complaining(), Able: r.able(),
-			Stalled: r.diskStalled(), Head: r.log.head().Op, Done: r.done(), Unsynced: r.log.head().Op - r.writer.synced,
+			Stalled: r.diskStalled(), Roomless: r.roomless(), Head: r.log.head().Op, Done: r.done(), Unsynced: r.log.head().Op - r.writer.synced,
 		}
 	}
 	p := &r.peers[i]
 	current := p.View == r.meta.View
 	s := Sight{
 		Live: r.live(i), Member: p.Member, Leading: p.Leading && current, Governed: current && !p.Complaining,
-		Able: p.Able, Stalled: p.Stalled, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Note: p.Note,
+		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Note: p.Note,
 	}
 	if p.Acked > 0 {
 		s.Unsynced = p.Head.Op - min(p.Acked, p.Head.Op)

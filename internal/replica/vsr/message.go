@@ -39,6 +39,7 @@ type Beat struct {
 	Able        bool // it could lead at once
 	Whole       bool // Meta.Whole
 	Far         bool // it is too far behind to use new entries
+	Roomless    bool // its disk may hold no more
 	Stalled     bool // a write to its disk has hung
 	Asks        bool // a barrier waits for the answers to this beat; earlier versions ignore that
 

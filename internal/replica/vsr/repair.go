@@ -8,12 +8,13 @@ import (
 // repair finds and fills holes in the committed log: damage, and the history
 // before a received checkpoint.
 type repair struct {
-	window  window[Entry]
-	from    Op   // the first that is missing
-	filling Op   // the lane is storing the entries before this one, if it is not 0
-	misses  int  // answers in a row without the entry
-	source  int  // the peer that last sent any
-	history bool // a checkpoint was received, and holes have remained ever since
+	window       window[Entry]
+	from         Op // the first that is missing
+	filling      Op // the lane is storing the entries before this one, if it is not 0
+	fillingBytes int64
+	misses       int  // answers in a row without the entry
+	source       int  // the peer that last sent any
+	history      bool // a checkpoint was received, and holes have remained ever since
 
 	scrubAt   Op
 	scrubDue  time.Duration
@@ -52,6 +53,10 @@ func (r *Replica) mendHistory() {
 	if first >= r.unapplied() && m.misses >= 2*r.cfg.Replicas && r.releasedByPeer(first) && !r.transfer.active {
 		r.stop(fmt.Errorf("op %d is damaged and the peers have released it: start this replica again, "+
 			"and it will fetch a checkpoint: %w", first, ErrMissing))
+		return
+	}
+	// Damage is mended all the same, since that takes little room. No commit needs a member's old entries.
+	if first < r.unapplied() && r.roomless() && (m.history && r.member() || !r.member() && r.waitsForRoom()) {
 		return
 	}
 	if m.filling == 0 {
@@ -116,7 +121,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 // fillFrom stores the stashed entries that begin a hole.
 func (r *Replica) fillFrom(first Op) {
 	m := &r.repair
-	entries, end := m.window.take(uint64(first), r.cfg.ChunkBytes)
+	entries, end := m.window.take(uint64(first), r.fillLimit())
 	if len(entries) == 0 {
 		return
 	}
@@ -127,16 +132,20 @@ func (r *Replica) fillFrom(first Op) {
 		piece /= 8
 	}
 	m.filling = Op(end)
+	for i := range entries {
+		m.fillingBytes += int64(entries[i].Size())
+	}
+	r.room.left -= m.fillingBytes
 	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries, piece) }, func() {
 		r.counts.Repairs++
-		m.filling = 0
+		m.filling, m.fillingBytes = 0, 0
 		if !m.history {
 			r.counts.DamageRepairs++
 		}
 		r.mendHistory()
 	}, func() {
 		// They are not the entries that this log follows from.
-		m.filling, m.window = 0, window[Entry]{}
+		m.filling, m.fillingBytes, m.window = 0, 0, window[Entry]{}
 		m.window.fail(r, m.source)
 	})
 }

@@ -61,6 +61,7 @@ type Replica struct {
 	applier   applier
 	saver     saver
 	retention retention
+	room      room
 	transfer  transfer
 	repair    repair
 	digests   digests

@@ -42,7 +42,7 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 // onFetchChunk answers only as a member. Its own admission is then in the roster
 // that it sends, or in an entry after the checkpoint.
 func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
-	if m.Op == 0 && r.member() && r.refreshing() {
+	if m.Op == 0 && r.member() && r.refreshing(from) {
 		return // the peer asks again
 	}
 	var chunk Chunk

@@ -97,6 +97,8 @@ func (r *Replica) Status() Status {
 		s.Reason, s.Waiting = r.stallReason()
 	case r.Serving():
 		s.State = StateNormal
+	case r.waitsForRoom() && !r.transfer.active:
+		s.Reason = "its disk has no room for the retained log: release records, free space or raise disk_budget"
 	case r.transfer.active:
 		s.Reason = fmt.Sprintf("fetching a checkpoint: %d of %d bytes", r.transfer.offset, r.transfer.size)
 	case hole:

@@ -3,6 +3,8 @@ package main
 const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chain.go"
 
 var historyBugs = []bug{
+	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
+	{"history: a backup outgrows its budget", vsrDir + "room.go", "return r.room.known && r.room.left <= 0 }", "return false }"},
 	{"history: a replica trims by a peer's floor", vsrDir + "beat.go", "	r.compareDigest(from, m)\n", "	r.retention.released = max(r.retention.released, m.Keep)\n	r.compareDigest(from, m)\n"},
 	{"history: a stored floor is trusted", vsrDir + "retention.go", "t.checked, r.meta.Keep = true, t.released", "t.checked = true"},
 	{"history: any checkpoint is installed", vsrDir + "transfer.go", "at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last)", "false"},

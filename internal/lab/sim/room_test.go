@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+const smallBudget = 64 << 10
+
+// shrink restarts replicas with a small budget, one at a time.
+func (w *World) shrink(machines ...*machine) {
+	for _, m := range machines {
+		m.crash(false)
+		m.budget = smallBudget
+		m.start()
+		w.settle()
+	}
+}
+
+func (w *World) releaseAll() {
+	w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 4096}, broker.FieldMaxBytes))
+}
+
+func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
+	p := calmPlan()
+	p.VSR.CheckpointBytes = 1 << 20 // so no peer has one with the release unless it is asked
+	script(t, p, func(w *World, cast []*machine) {
+		small := cast[4]
+		w.shrink(small)
+		w.churn(1000)
+		s := small.node.Status()
+		w.expect(s.DiskUsed <= smallBudget && s.Head < cast[0].node.Status().Head/2, "it stopped within its budget")
+		w.expect(cast[0].node.Status().Health.Verdicts[small.index].NoRoom, "the primary knew why")
+		w.releaseAll()
+		w.put()
+		w.settle()
+		w.expect(small.node.Status().DiskUsed < smallBudget/2, "it had trimmed its log")
+	})
+}
+
+func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
+	for name, fault := range map[string]func(w *World, m *machine){
+		"a crash":        func(_ *World, m *machine) { m.crash(true) },
+		"a stalled disk": func(w *World, m *machine) { m.stalledTil = w.now + 30*time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, calmPlan(), func(w *World, cast []*machine) {
+				w.shrink(cast[3], cast[4])
+				w.churn(1000)
+				fault(w, cast[2])
+				w.releaseAll()
+				w.until("the release was committed", func() bool { return cast[0].node.Status().Keep > 500 })
+				w.put()
+			})
+		})
+	}
+}
