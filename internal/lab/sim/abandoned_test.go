@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -112,5 +113,34 @@ func TestAFirstFolderIsNotWholeOnceTheClusterHasRun(t *testing.T) {
 		w.runFor(3 * time.Second)
 		w.expect(w.primary() == nil && !cast[0].node.Status().Whole, "it counted as an empty disk")
 		cast[0].restartOn(func(m *machine) { m.fs = own })
+	})
+}
+
+func TestAPrimaryThatLostItsFloorLearnsWhereToFetchFrom(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.trimTheLog()
+		w.command(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
+		w.put()
+		w.churn(200)
+		w.runFor(3 * time.Second)
+		m, keep := cast[0], cast[0].node.Status().Keep
+		w.network.intercept = func(int, int, vsr.Message) bool { return true }
+		w.churn(1) // so its log is the newest
+		for _, other := range cast {
+			other.crash(false)
+		}
+		w.network.intercept = nil
+		for disk, _ := m.inspect(m.fs); disk.Locate(w.oracle.reference.Floor()+1) > 0; disk, _ = m.inspect(m.fs) {
+			w.expect(errors.Join(m.fs.Remove(m.segments()[0]), m.fs.SyncDir()) == nil, "a segment was removed")
+		}
+		m.restartOn(func(m *machine) {
+			w.expect(errors.Join(m.fs.Remove("meta-a"), m.fs.Remove("meta-b"), m.fs.SyncDir()) == nil, "the meta record was removed")
+		})
+		for _, other := range cast {
+			other.start()
+		}
+		w.settle()
+		w.expect(m.leads(), "it led")
+		w.until("it had found its floor", func() bool { return m.node.Status().Keep >= keep })
 	})
 }

@@ -9,10 +9,15 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
+// segments lists the log's files, oldest first.
+func (m *machine) segments() []string {
+	names, _ := m.fs.List()
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
+}
+
 // wipe leaves a stopped machine an empty disk, the folder that init made, or its own without the newest segment.
 func (w *World) wipe(m *machine) {
-	names, _ := m.fs.List()
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
+	names := m.segments()
 	switch choice := w.rand.IntN(4); {
 	case choice == 0:
 		m.formatDisk()

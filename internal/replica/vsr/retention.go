@@ -63,13 +63,18 @@ func (r *Replica) locateFloor() {
 	t.floor, t.at = a.floor, a.finished
 }
 
-// excused returns the op before which this replica fetches nothing, because its primary has
-// released it. A replica that lacks those entries cannot tell which op its own floor is at.
-func (r *Replica) excused() Op {
-	if p := r.primaryBeat(); p != nil && r.linked() {
-		return p.Keep
+// excused returns the op before which this replica fetches nothing, because a member of its view
+// has released it. A replica that lacks those entries cannot tell which op its own floor is at.
+func (r *Replica) excused() (op Op) {
+	if r.mode != leading && !r.linked() {
+		return 0
 	}
-	return 0
+	for i := range r.cfg.Replicas {
+		if p := &r.peers[i]; p.View == r.meta.View && r.peerIsMember(i) {
+			op = max(op, p.Keep)
+		}
+	}
+	return op
 }
 
 // releasedByPeer reports whether a live peer no longer retains an op.

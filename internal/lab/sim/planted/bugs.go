@@ -260,7 +260,7 @@ var bugs = []bug{
 	},
 	{
 		"a laggard gives up its last entries for a short cut", "internal/replica/vsr/catchup.go",
-		" && !r.holdsUnproved()", "",
+		"r.member() && !r.holdsUnproved()", "r.member()",
 	},
 	{
 		"a laggard gives up retained entries because earlier ones are released", "internal/replica/vsr/catchup.go",

@@ -3,6 +3,7 @@ package main
 const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chain.go"
 
 var historyBugs = []bug{
+	{"history: a primary asks for released entries for ever", vsrDir + "retention.go", "r.mode != leading && !r.linked()", "!r.linked()"},
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
 	{"history: a backup outgrows its budget", vsrDir + "room.go", "return r.room.known && r.room.left <= 0 }", "return false }"},
 	{"history: a replica trims by a peer's floor", vsrDir + "beat.go", "	r.compareDigest(from, m)\n", "	r.retention.released = max(r.retention.released, m.Keep)\n	r.compareDigest(from, m)\n"},
