@@ -77,7 +77,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("MaxQueued is %d, and cannot be negative", cfg.MaxQueued)
 	}
 	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), credential: cfg.Credential, privateTags: cfg.PrivateTags}
-	c.steady = steady.New(cmp.Or(cfg.machine, steady.This()))
+	c.steady = steady.New(cmp.Or(cfg.machine, steady.Unslewed()))
 	c.timetable = gateway.NewTimetable(c.steady.Start(), nil)
 	if cfg.Outbox != nil {
 		c.maxQueued = cmp.Or(cfg.MaxQueued, defaultMaxStored)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/gateway"
 )
 
@@ -28,7 +29,7 @@ func (c *Client) toStore(deadline time.Time) time.Time {
 	if deadline.IsZero() {
 		return deadline
 	}
-	return time.Unix(0, int64(c.timetable.Stored(c.now()+c.steady.Until(deadline))))
+	return time.Unix(0, int64(c.timetable.Stored(gateway.DueIn(c.now(), c.steady.Until(deadline)))))
 }
 
 // forCore returns a call's write, given the deadline that toStore returned for it.
@@ -46,6 +47,8 @@ func (c *Client) forCore(k *call, deadline time.Time) gateway.Write {
 // loadTimetable follows the decoding of the saved state, in an outbox with so many writes.
 func (c *Client) loadTimetable(writes int) {
 	c.timetable = gateway.NewTimetable(c.steady.Start(), c.saved.timetable)
+	former, present := steady.New(steady.This()), steady.New(steady.Unslewed())
+	c.timetable.Adopt(former.Start(), present.Start())
 	c.timetable.Found(uint64(writes))
 }
 

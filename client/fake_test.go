@@ -33,6 +33,7 @@ type faults struct {
 	down                   map[string]bool // edges that refuse connections
 	loseAnswers            bool            // but for those to submits without writes
 	followed, loseFollowed int             // answers sent unasked, and which of them to lose
+	holdWrites             time.Duration   // passes for the cluster before it takes any
 	blockSends             bool            // likewise
 	refusal                *wire.Error     // sent in place of a greeting
 }
@@ -112,6 +113,9 @@ func (c *fakeConn) Send(frame []byte) error {
 		return errors.New("closed")
 	}
 	defer c.mu.Unlock()
+	if len(submit.Writes) > 0 {
+		c.born = c.born.Add(-c.holdWrites)
+	}
 	if isSubmit {
 		c.submits = append(c.submits, len(submit.Writes))
 	}

@@ -142,8 +142,12 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 		c.Add(w)
 	}
 	for i := range saved.Numbered {
-		c.queue.at(i).sends = 1 // it may have been, before the reboot
-		c.visit.bytes += writes[i].Size()
+		e := c.queue.at(i)
+		e.sends = 1 // it may have been, before the reboot
+		if e.Due != 0 {
+			e.Deadline, c.visit.unstamped = unstamped, true
+		}
+		c.visit.bytes += e.Size()
 	}
 	return c, nil
 }

@@ -10,13 +10,16 @@ import (
 // any amount. So the core takes a reading of the cluster's from a Pong, and counts
 // on from there. A reading is old by its way here, which only makes deadlines earlier.
 const (
-	// readingLife is how long a reading is used.
-	readingLife = 5 * time.Minute
+	// readingLife is how long a reading is used, on a quick link. It is short because
+	// a restore can set the cluster's clock back without breaking any connection.
+	readingLife = 10 * time.Second
 	// driftShare of a reading's age is taken off it, for a clock that runs fast.
 	driftShare = 5000
 
 	// Expired is a wire.Write.Deadline that has always passed.
 	Expired = 1
+	// unstamped is another that has, for a write that may yet get a later one.
+	unstamped = 2
 )
 
 type clock struct {
@@ -26,10 +29,14 @@ type clock struct {
 	doubt  time.Duration
 	readAt time.Duration
 	ping   request // that asks for a reading
+
+	used     bool // a write has just been stamped
+	renewing bool // a ping has gone for the next reading
 }
 
+// fresh allows a slow link the few round trips that may lie between a reading and its write.
 func (k *clock) fresh(now time.Duration) bool {
-	return k.known && now-k.readAt < readingLife
+	return k.known && now-k.readAt < readingLife+4*min(k.doubt, readingLife)
 }
 
 func (k *clock) originAt(now time.Duration) time.Duration {
@@ -38,11 +45,11 @@ func (k *clock) originAt(now time.Duration) time.Duration {
 
 // read takes a reading that was made at some time between askedAt and now.
 func (k *clock) read(askedAt, now time.Duration, millis uint64) {
-	if millis == 0 {
-		return // the transport did not offer wire.ALPN
+	if millis == 0 || askedAt > now {
+		return // the transport did not offer wire.ALPN, or the pong answers no ping and may be of any age
 	}
 	reading := time.Duration(millis) * time.Millisecond
-	lowest, highest := reading-now, reading-min(askedAt, now)+time.Millisecond
+	lowest, highest := reading-now, reading-askedAt+time.Millisecond
 	if earlier := k.originAt(now); k.fresh(now) && earlier <= highest {
 		lowest = max(lowest, earlier) // both may be right, and this one was delayed for longer
 	}
@@ -52,11 +59,12 @@ func (k *clock) read(askedAt, now time.Duration, millis uint64) {
 // serves reports whether the reading is good enough for a write. One that was
 // delayed, say by a suspend, would refuse a write that still has time.
 func (k *clock) serves(now time.Duration, w *Write) bool {
-	return k.fresh(now) && (w.Deadline != 0 || w.Due <= now || w.Due-now > k.doubt)
+	return k.fresh(now) && (w.Due <= now || w.Due-now > k.doubt)
 }
 
 // DoubtClock makes the next write with a deadline read the cluster's clock again.
 // A host calls it after a suspend, which some machines measure only to the second.
+// The core does at any sign that the cluster has been restarted or restored.
 func (c *Core) DoubtClock() { c.clock.known = false }
 
 // checkRefusal doubts the reading if it has made the cluster refuse a write that was not yet due.
@@ -66,6 +74,9 @@ func (c *Core) checkRefusal(now time.Duration, e *entry) {
 	}
 }
 
+// DueIn returns the Due of a write that has so much time left. It allows for a host's clock that runs slow.
+func DueIn(now, left time.Duration) time.Duration { return now + left - max(left, 0)/driftShare }
+
 // origin returns the cluster's time since 1970 at the host's time 0, or a little
 // less, and whether that is known.
 func (c *Core) origin(now time.Duration) (time.Duration, bool) {
@@ -74,18 +85,34 @@ func (c *Core) origin(now time.Duration) (time.Duration, bool) {
 
 func (w *Write) timed() bool { return w.Due != 0 || w.Deadline != 0 }
 
-// fixDeadline reports whether a write may be numbered, and gives it its Deadline.
-func (c *Core) fixDeadline(now time.Duration, w *Write) bool {
-	if !w.timed() {
-		return true
-	}
-	if !c.clock.serves(now, w) {
+// stamp sets a write's Deadline from its Due, and reports whether it could. Each copy is stamped
+// anew, so that one which is sent after its time is refused whatever the cluster's clock says.
+func (c *Core) stamp(now time.Duration, w *Write) bool {
+	switch {
+	case w.Due == 0:
+		return w.Deadline == 0 || c.clock.fresh(now)
+	case now >= w.Due:
+		w.Deadline = Expired
+	case c.clock.serves(now, w):
+		w.Deadline = uint64(max(unstamped, (c.clock.originAt(now) + w.Due).Milliseconds()))
+		c.clock.used = true
+	default:
 		return false
 	}
-	if w.Deadline == 0 {
-		w.Deadline = uint64(max(Expired, (c.clock.originAt(now) + w.Due).Milliseconds()))
-	}
 	return true
+}
+
+// stampRecovered stamps the writes that were in flight at a restart. They are not repeated until it has.
+func (c *Core) stampRecovered(now time.Duration) {
+	if !c.visit.unstamped {
+		return
+	}
+	c.visit.unstamped = false
+	for i := range c.state.Numbered {
+		if w := &c.queue.at(i).Write; w.Due != 0 && !c.stamp(now, w) {
+			c.visit.unstamped = true
+		}
+	}
 }
 
 // expireAt returns when the oldest write is refused without being sent.
@@ -113,7 +140,7 @@ func (c *Core) expire(now time.Duration) {
 
 func (c *Core) wantsClock(now time.Duration) bool {
 	next := c.state.Numbered
-	return next < c.queue.len() && c.queue.at(next).timed() && !c.clock.serves(now, &c.queue.at(next).Write)
+	return c.visit.unstamped || next < c.queue.len() && c.queue.at(next).timed() && !c.clock.serves(now, &c.queue.at(next).Write)
 }
 
 // askAgainAt returns when the ping for a reading is overdue.
@@ -124,15 +151,28 @@ func (c *Core) askAgainAt() time.Duration {
 	return c.route.RepeatAt(c.clock.ping.sentAt)
 }
 
+// askClock pings for a reading that a write awaits. It also renews one that is in use, in good
+// time. That ping is not repeated, since its loss costs only a round trip.
 func (c *Core) askClock(now time.Duration, buf []byte) []byte {
-	if !c.wantsClock(now) {
-		c.clock.ping = request{}
+	k, ping := &c.clock, wire.Ping{Token: uint64(now)}
+	if c.wantsClock(now) {
+		if k.ping.sends > 0 {
+			return buf
+		}
+		k.ping.sent(now)
+		return c.sent(now, buf, ping.Append(buf), 0)
+	}
+	used := k.used
+	k.ping, k.used = request{}, false
+	if !used || k.renewing || now-k.readAt < readingLife/2 {
 		return buf
 	}
-	if c.clock.ping.sends > 0 {
-		return buf
-	}
-	c.clock.ping.sent(now)
+	k.renewing = true
 	c.stats.FramesSent++
-	return (&wire.Ping{Token: uint64(now)}).Append(buf)
+	return ping.Append(buf)
+}
+
+func (c *Core) readClock(now time.Duration, p *wire.Pong) {
+	c.dirty = c.dirty || c.clock.ping.sends > 0 // a host saves its Timetable for the writes that wait for it
+	c.clock.read(time.Duration(p.Token), now, p.Clock)
 }

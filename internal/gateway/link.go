@@ -167,6 +167,7 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 	c.sawCommit(g.Commit)
 	if !c.path.Datagram {
 		c.standing = standing{} // the cluster may have been restored since the last connection
+		c.DoubtClock()
 	}
 }
 

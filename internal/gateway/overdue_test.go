@@ -18,3 +18,35 @@ func TestAWriteThatWasDueBeforeARestartHasExpired(t *testing.T) {
 		t.Fatalf("they are scheduled as %+v and %+v", overdue, timely)
 	}
 }
+
+func TestAWriteThatWasDueBeforeItsClientBeganHasExpired(t *testing.T) {
+	table := NewTimetable(steady.Start{Wall: 1000 * time.Hour}, nil)
+	var w Write
+	if table.Schedule(&w, 1, table.Stored(-time.Hour)); w.Deadline != Expired || w.Due != 0 {
+		t.Fatalf("it is scheduled as %+v", w)
+	}
+}
+
+func TestARunOnTheFormerClockOfUptimeKeepsItsDeadlines(t *testing.T) {
+	former, present := steady.Start{Boot: steady.Boot{1}, Uptime: time.Hour}, steady.Start{Boot: steady.Boot{2}, Uptime: 2 * time.Hour}
+	table := Timetable{start: present, runs: []run{{through: 1, skew: unknownSkew, boot: former.Boot}}}
+	table.Adopt(former, present)
+	var w Write
+	if table.Schedule(&w, 1, time.Hour+time.Minute); w.Due != time.Minute {
+		t.Fatalf("it is scheduled as %+v", w)
+	}
+}
+
+func TestAWriteThatAwaitsAReadingLeavesADeadEdge(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	w.edges = make([]fakeEdge, 2)
+	d := w.withTicket("gw")
+	d.timed("first")
+	w.edges[d.core.Memory().Edge-1].dead = true
+	d.core.DoubtClock()
+	d.add("t", "second")
+	d.core.queue.at(0).Due = w.now + 15*time.Second
+	d.step()
+	w.run(2 * time.Second)
+	d.wantOutcomes(Acknowledged, Acknowledged)
+}

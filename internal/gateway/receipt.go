@@ -85,6 +85,7 @@ func (c *Core) giveUp() {
 	c.finishAnswered()
 	c.endAttempt()
 	c.standing = standing{}
+	c.DoubtClock()
 }
 
 // changeCluster forgets everything that another cluster said. A cluster that

@@ -25,7 +25,7 @@ func (c *Core) awaiting() bool {
 func (c *Core) resendAt() time.Duration {
 	v := &c.visit
 	switch {
-	case !c.awaiting():
+	case !c.awaiting() || v.unstamped:
 		return Never
 	case v.retrying:
 		return v.retryAt
@@ -46,7 +46,8 @@ func (c *Core) resendAt() time.Duration {
 // whatever is due to be repeated.
 func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	v, a := &c.visit, &c.state.Attempt
-	if !a.active() {
+	c.stampRecovered(now)
+	if !a.active() || v.unstamped {
 		return buf
 	}
 	asked := a.Numbered > 0 || v.bare.sends > 0
@@ -77,7 +78,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 func (c *Core) number(now time.Duration) {
 	v, a := &c.visit, &c.state.Attempt
 	for a.Numbered < min(int(a.Window), c.queue.len()) && v.bytes < maxBytesInFlight && !c.turnOver(now) && !v.confirming {
-		if !c.fixDeadline(now, &c.queue.at(a.Numbered).Write) {
+		if !c.stamp(now, &c.queue.at(a.Numbered).Write) {
 			break
 		}
 		size := c.queue.at(a.Numbered).Size()
@@ -114,6 +115,7 @@ func (c *Core) sendWrites(now time.Duration, buf []byte, from int) []byte {
 	size, frames := submitOverhead, 0 // of the frame being filled, and how many went before it
 	for i := from; i < end; i++ {
 		e := c.queue.at(i)
+		c.stamp(now, &e.Write) // without a reading, it keeps the deadline that it had
 		if i > from && size+e.Size() > c.maxFrame() {
 			frames += wire.PiecesOf(size, c.maxFrame())
 			if c.path.Datagram && frames >= c.route.Window() && c.route.Window() < route.MaxDatagrams {

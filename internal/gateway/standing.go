@@ -53,7 +53,7 @@ func (s *standing) holds(now time.Duration) bool { return now < s.until }
 // confirmSession has a keep-alive sent, if there is a session and its writes wait for standing.
 func (c *Core) confirmSession(now time.Duration) {
 	v, a := &c.visit, &c.state.Attempt
-	if a.Session != 0 && a.Numbered == 0 && c.queue.len() > 0 && !c.standing.holds(now) && !v.confirming {
+	if a.Session != 0 && a.Numbered == 0 && c.queue.len() > 0 && !c.standing.holds(now) && !v.confirming && c.clock.ping.sends == 0 {
 		v.confirming, v.bare = true, request{}
 	}
 }

@@ -1,10 +1,6 @@
 package gateway
 
-import (
-	"time"
-
-	"corvale.example/harrowgate/internal/proto/wire"
-)
+import "corvale.example/harrowgate/internal/proto/wire"
 
 // AskTag asks for the tag of the credential's latest record that has one. The answer
 // comes with a registration that is drawn after this call, so no write of an earlier
@@ -19,9 +15,4 @@ func (c *Core) takeTag(m *wire.Answer) {
 	if c.askingTag && c.visit.asksTag && m.HasLastTag {
 		c.askingTag, c.lastTag = false, new(m.LastTag)
 	}
-}
-
-func (c *Core) readClock(now time.Duration, p *wire.Pong) {
-	c.dirty = c.dirty || c.clock.ping.sends > 0 // a host saves its Timetable for the writes that wait for it
-	c.clock.read(time.Duration(p.Token), now, p.Clock)
 }

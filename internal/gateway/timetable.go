@@ -10,9 +10,9 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// maxRuns bounds a Timetable. Beyond it the two oldest runs are treated as one,
-// which can only make their deadlines earlier.
-const maxRuns = 32
+// maxRuns bounds a Timetable, so that it fits an outbox's state beside the longest name
+// and ticket. Beyond it two runs are treated as one, which can only make deadlines earlier.
+const maxRuns = 18
 
 // unknownSkew says that nothing is known of when a run's writes were made.
 const unknownSkew time.Duration = math.MinInt64
@@ -39,8 +39,8 @@ type run struct {
 	through uint64 // its last write with a deadline
 	// skew is what to add to a stored deadline, for a time on the cluster's clock.
 	skew time.Duration
-	// boot is set if the run never read that clock, so that skew may be far too low.
-	// Adding toUptime to a stored deadline then gives an uptime of that boot.
+	// Adding toUptime to a stored deadline gives an uptime of boot. That serves better while
+	// the boot lasts: skew may be far too low, and the cluster's clock may have been set back.
 	boot     steady.Boot
 	toUptime time.Duration
 }
@@ -73,6 +73,16 @@ func (t *Timetable) Found(writes uint64) {
 	}
 }
 
+// Adopt takes over the runs that version 0.3.0 saved in this boot, on another clock of uptime.
+// former and present are what that clock and the timetable's say at one moment.
+func (t *Timetable) Adopt(former, present steady.Start) {
+	for i := range t.runs {
+		if r := &t.runs[i]; r.boot != (steady.Boot{}) && r.boot == former.Boot {
+			r.boot, r.toUptime = present.Boot, r.toUptime+present.Uptime-former.Uptime
+		}
+	}
+}
+
 // Added notes that this run has given a write a deadline.
 func (t *Timetable) Added(number uint64) { t.newest = number }
 
@@ -83,19 +93,24 @@ func (t *Timetable) Stored(due time.Duration) time.Duration { return t.start.Wal
 func (t *Timetable) Schedule(w *Write, number uint64, stored time.Duration) {
 	at := slices.IndexFunc(t.runs, func(r run) bool { return number <= r.through })
 	if at < 0 {
-		w.Due = max(1, stored-t.start.Wall)
+		w.setDue(stored - t.start.Wall)
 		return
 	}
 	switch r := &t.runs[at]; {
 	case t.sameBoot(r):
-		w.Due = stored + r.toUptime - t.start.Uptime
-		if w.Due <= 0 { // it passed before this run began, perhaps long before
-			w.Due, w.Deadline = 0, Expired
-		}
+		w.setDue(stored + r.toUptime - t.start.Uptime)
 	case r.skew == unknownSkew:
 		w.Deadline = Expired
 	default:
 		w.Deadline = uint64(max(Expired, (stored + r.skew).Milliseconds()))
+	}
+}
+
+func (w *Write) setDue(due time.Duration) {
+	if due > 0 {
+		w.Due = due
+	} else {
+		w.Deadline = Expired // it passed before this run began, perhaps long before
 	}
 }
 
@@ -122,7 +137,7 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 		passed = origin + now
 		for i := range runs {
 			if r := &runs[i]; t.sameBoot(r) || i == len(runs)-1 {
-				*r = run{through: r.through, skew: r.toUptime - t.start.Uptime + origin}
+				r.skew = r.toUptime - t.start.Uptime + origin
 			}
 		}
 	}
@@ -132,13 +147,39 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 		covered = max(covered, r.through)
 		return empty
 	})
-	for ; len(runs) > maxRuns; runs = runs[1:] {
-		runs[1] = run{through: runs[1].through, skew: min(runs[0].skew, runs[1].skew)}
+	for len(runs) > maxRuns {
+		runs = t.mergeClosest(runs)
 	}
 	if passed == 0 && len(runs) == 0 {
 		return b
 	}
 	return appendRuns(b, passed, runs, removed)
+}
+
+// mergeClosest makes one run of the two neighbours whose deadlines lose least by it.
+func (t *Timetable) mergeClosest(runs []run) []run {
+	best := 0
+	for i := range len(runs) - 1 {
+		if t.lossOfMerging(&runs[i], &runs[i+1]) < t.lossOfMerging(&runs[best], &runs[best+1]) {
+			best = i
+		}
+	}
+	a, b := &runs[best], &runs[best+1]
+	b.skew, b.toUptime = min(a.skew, b.skew), min(a.toUptime, b.toUptime)
+	if a.boot != b.boot {
+		b.boot = steady.Boot{}
+	}
+	return slices.Delete(runs, best, best+1)
+}
+
+func (t *Timetable) lossOfMerging(a, b *run) time.Duration {
+	switch {
+	case t.sameBoot(a) && t.sameBoot(b):
+		return (a.toUptime - b.toUptime).Abs()
+	case t.sameBoot(a) || t.sameBoot(b) || (a.skew == unknownSkew) != (b.skew == unknownSkew):
+		return Never
+	}
+	return (a.skew - b.skew).Abs()
 }
 
 func appendRuns(b []byte, passed time.Duration, runs []run, removed uint64) []byte {

@@ -30,6 +30,7 @@ type visit struct {
 	activeAt   time.Duration // the last answer or keep-alive
 	bare       request       // the registration without writes, or the keep-alive of confirming
 	confirming bool          // see confirmSession
+	unstamped  bool          // see stampRecovered
 	bytes      int           // of the numbered writes
 
 	asksTag bool // it began after the latest AskTag, so its answer is recent enough for that

@@ -10,7 +10,7 @@ from types import TracebackType
 from typing import Self
 
 from . import process, wire
-from .clock import real_time
+from .clock import due_in
 from .connection import load_credential
 from .driver import Driver
 from .outcomes import Ack, DidNotRunError, MayHaveRunError, WriteError
@@ -119,7 +119,7 @@ class Client:
             raise DidNotRunError(f"the tag is {tag!r}; it must be a whole number from 0 to 2**64 - 1")
         if deadline is not None and not deadline < _FURTHEST_SECONDS:
             raise DidNotRunError(f"the deadline is {deadline}; it counts seconds from now, and is not a date")
-        due = math.inf if deadline is None else real_time() + deadline
+        due = math.inf if deadline is None else due_in(deadline)
         try:
             entry = Entry(wire.write(topic, payload), tag, due)
         except ValueError as error:

@@ -4,7 +4,7 @@ import math
 import threading
 import time
 
-_READING_SECONDS = 300.0
+_READING_SECONDS = 10.0  # On a quick link. A restore can set the cluster's clock back at any time.
 _DRIFT = 1 / 5000  # Of a reading's age, taken off it for a clock that runs fast.
 _NOISE_SECONDS = 0.05  # Two clocks that are read one after the other may seem to move this far apart.
 
@@ -27,14 +27,30 @@ class _WithJumps:
             return running + self._slept
 
 
-_with_jumps = _WithJumps()
+class _Unslewed:
+    """Linux's raw clock, plus its suspends. A time daemon may run the other clocks a tenth fast or slow."""
+
+    def __init__(self) -> None:
+        self._slept = -math.inf
+
+    def now(self) -> float:
+        # A delay between these two readings can only make their difference too small.
+        slept = time.clock_gettime(time.CLOCK_BOOTTIME) - time.clock_gettime(time.CLOCK_MONOTONIC)
+        self._slept = slept = max(self._slept, slept)
+        return time.clock_gettime(time.CLOCK_MONOTONIC_RAW) + slept
+
+
+_clock = _Unslewed() if hasattr(time, "CLOCK_BOOTTIME") else _WithJumps()
 
 
 def real_time() -> float:
     """Like time.monotonic, but go on counting while the machine is suspended."""
-    if hasattr(time, "CLOCK_BOOTTIME"):
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-    return _with_jumps.now()
+    return _clock.now()
+
+
+def due_in(seconds: float) -> float:
+    """Give the real_time of a deadline, allowing for a clock that runs slow."""
+    return real_time() + seconds * (1 - _DRIFT)
 
 
 class ClusterClock:
@@ -69,7 +85,8 @@ class ClusterClock:
         self._read_at = -math.inf
 
     def _origin_at(self, now: float) -> float | None:
-        if self._origin is None or now - self._read_at >= _READING_SECONDS:
+        life = _READING_SECONDS + 4 * min(self._doubt, _READING_SECONDS)
+        if self._origin is None or now - self._read_at >= life:
             return None
         return self._origin - (now - self._read_at) * _DRIFT
 

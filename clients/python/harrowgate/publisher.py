@@ -25,6 +25,7 @@ _LOST_HISTORY = "the cluster has started from old copies of its disks"
 _FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSED)
 _REFUSALS = {1: "the credential has no right to the topic", 2: "there is no room for a new topic"}
 _REFUSED_LATE = 3
+_EXPIRED = 1  # A deadline that has passed whatever the cluster's clock says.
 _LATE = "its deadline has passed"
 
 
@@ -132,7 +133,7 @@ class Publisher:
             self._abandon("the edge now serves another cluster")
             self._cluster, self._seen = greeting.cluster, 0
             self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
-            self._clock = ClusterClock()
+        self._clock.forget()  # The cluster may have been restarted or restored.
         self._lease = greeting.lease / 1000
         self.round_trip = RoundTrip(round_trip)
         self._seen, self._standing_until = max(self._seen, greeting.commit), -math.inf
@@ -243,7 +244,7 @@ class Publisher:
 
     def _submit(self, session: _Session, now: float) -> list[bytes]:
         if session.number and self.waiting and not session.in_flight and now >= self._standing_until:
-            session.confirming = True
+            session.confirming |= self._clock.asked_at in (None, now)  # Or else it follows the pong.
         while self.waiting and not session.confirming and self._may_number(session, now):
             if (entry := self.waiting[0]).due < math.inf:
                 if (deadline := self._clock.at(entry.due, now)) is None:
@@ -252,7 +253,7 @@ class Publisher:
             entry.sent_once_at = now
             session.in_flight.append(self.waiting.popleft())
         unsent = [
-            wire.marked(entry.write, entry.tag, entry.deadline)
+            wire.marked(entry.write, entry.tag, _EXPIRED if now >= entry.due else entry.deadline)
             for entry in list(session.in_flight)[session.sent :]
         ]
         if not unsent and ((session.number and not session.confirming) or self.awaits_answer()):

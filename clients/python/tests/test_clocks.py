@@ -6,7 +6,7 @@ import unittest
 from unittest import mock
 
 from harrowgate import Client, LateError
-from harrowgate.clock import ClusterClock
+from harrowgate.clock import ClusterClock, real_time
 from harrowgate.connection import Connection, load_credential, parse_address
 
 from .link import Link
@@ -50,6 +50,18 @@ class CertificateTest(ClusterCase):
 
 
 class ReadingTest(unittest.TestCase):
+    @unittest.skipUnless(hasattr(time, "CLOCK_BOOTTIME"), "only Linux has a raw clock")
+    def test_a_slew_does_not_move_real_time(self) -> None:
+        read, before = time.clock_gettime, real_time()
+        with mock.patch("time.clock_gettime", lambda c: read(c) + DAY * (c != time.CLOCK_MONOTONIC_RAW)):
+            self.assertLess(real_time() - before, DAY / 2)
+
+    def test_a_reading_is_soon_too_old(self) -> None:
+        clock = ClusterClock()
+        clock.ask(0)
+        clock.read(1_000_000, now=0)
+        self.assertIsNone(clock.at(20, now=15))
+
     def test_a_delayed_reading_serves_only_distant_deadlines(self) -> None:
         clock = ClusterClock()
         clock.ask(0)

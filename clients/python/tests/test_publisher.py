@@ -117,6 +117,14 @@ class PublisherTest(unittest.TestCase):
         self.answer(Result.OK, 0, next=3)
         self.assertEqual(self.publisher.poll(0), list(wire.submit(SESSION, 3, self.writes[2:])))
 
+    def test_a_repeat_after_its_deadline_cannot_run_by_any_clock(self) -> None:
+        self.answer(Result.REGISTERED, 1, applied(1))
+        self.publisher.waiting.clear()
+        self.entries[1].due, self.entries[1].deadline = 2, 1_002_000
+        self.assertEqual(
+            self.publisher.poll(3), list(wire.submit(SESSION, 2, [wire.marked(self.writes[1], 0, 1)]))
+        )
+
     def test_a_conflict_leaves_the_session(self) -> None:
         self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))
         self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])

@@ -13,10 +13,14 @@ func (m machine) Now() (running, wall time.Duration) {
 }
 
 func (m machine) Uptime() (time.Duration, Boot, bool) {
-	// Under testing/synctest times have no monotonic reading, and the kernel's
-	// clocks have nothing to do with them.
-	if m.born == m.born.Round(0) { //nolint:staticcheck // == also compares the monotonic readings
+	if m.simulated() {
 		return 0, Boot{}, false
 	}
 	return uptime()
+}
+
+// simulated reports that the program runs under testing/synctest. Times then have no
+// monotonic reading, and the kernel's clocks have nothing to do with them.
+func (m machine) simulated() bool {
+	return m.born == m.born.Round(0) //nolint:staticcheck // == also compares the monotonic readings
 }
