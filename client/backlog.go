@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -254,7 +255,10 @@ func (c *Client) saveBacklog(remove int, revocable bool) error {
 		b.retryAt = 0
 	}
 	if n := len(change.Add); n > 0 && err == nil {
-		c.storedThrough(c.stored+uint64(n), change.Add[n-1].Tag)
+		for _, w := range change.Add {
+			c.lastTag = cmp.Or(w.Tag, c.lastTag)
+		}
+		c.storedThrough(c.stored + uint64(n))
 	}
 	return b.file.explain("write", err)
 }

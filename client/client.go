@@ -86,9 +86,8 @@ func New(cfg Config) (*Client, error) {
 	if c.edges, err = newEdges(cfg.Edges, cfg.Credential, pki.RoleGateway, cfg.Transport); err != nil {
 		return nil, err
 	}
-	if cfg.Credential != nil {
-		c.saved.owner = cfg.Credential.Name()
-	}
+	identity := identityOf(c.edges.transport, cfg.Credential)
+	c.saved.owner = identity.Name
 	writes, err := c.load(cfg.Recovered)
 	if err != nil {
 		return nil, err
@@ -103,7 +102,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.restoreTicket(cfg.Credential)
+	c.restoreTicket(identity.Issued)
 	c.kick()
 	return c, nil
 }
@@ -175,7 +174,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	return c.await(ctx, func() bool { return c.reported >= target || c.drained() })
 }
 
-// LastTag returns the Tag of the newest write that the outbox has stored.
+// LastTag returns the Tag of the newest write that the outbox has stored, passing over those without one.
 func (c *Client) LastTag() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

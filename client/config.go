@@ -9,7 +9,9 @@ type Config struct {
 	// Edges are host:port addresses of the edges' binary listeners. The client
 	// starts at a random one, and moves on when that is silent.
 	Edges []string
-	// Credential is the gateway's identity. It is not needed with a Transport.
+	// Credential is the gateway's identity. It is not needed with a Transport that is or
+	// embeds a [TLSTransport]. With any other, it lets the client refuse another credential's
+	// outbox, and use the ticket in its own.
 	Credential *Credential
 	// Window is the most writes in flight, 1 to 16. The default is 16.
 	Window int

@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,21 @@ func (c *Credential) TLSConfig() *tls.Config {
 	config := c.inner.ClientTLS(pki.RoleEdge)
 	config.Time = c.now
 	return config
+}
+
+// identityOf returns who a client is to the edges, or the zero Identity if that cannot be told.
+// The certificate of a [TLSTransport], also an embedded one, is the one that they see. cred may be nil.
+func identityOf(transport Transport, cred *Credential) pki.Identity {
+	if t, is := transport.(interface{ tlsConfig() *tls.Config }); is && t.tlsConfig() != nil {
+		if cert, err := x509.ParseCertificate(ownCertificate(t.tlsConfig())); err == nil {
+			id, _ := pki.IdentityOf(cert) // the edges refuse one that has none
+			return id
+		}
+	}
+	if cred == nil {
+		return pki.Identity{}
+	}
+	return cred.inner.Identity
 }
 
 // now returns the time by which an edge's certificate may have expired. Only a clock that is

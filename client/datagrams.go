@@ -29,14 +29,12 @@ func (c *Client) clock() seal.Clock {
 	return seal.Clock{Now: now, Unix: uint32(wall / time.Second)}
 }
 
-// restoreTicket follows the making of the core.
-func (c *Client) restoreTicket(cred *Credential) {
+// restoreTicket follows the making of the core. A ticket writes under the name and with the rights
+// of the certificate that got it, so none is taken up unless it is known when the client's was issued.
+func (c *Client) restoreTicket(issued uint64) {
 	d := &c.datagrams
-	d.Core, d.Random = c.core, fillRandom
-	if cred != nil {
-		d.Issued = cred.inner.Issued
-	}
-	if d.transport != nil {
+	d.Core, d.Random, d.Issued = c.core, fillRandom, issued
+	if d.transport != nil && issued != 0 {
 		d.Restore(c.clock(), c.saved.ticket)
 	}
 }

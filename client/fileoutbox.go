@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"corvale.example/harrowgate/internal/gateway/outbox"
@@ -44,14 +45,32 @@ func (o *FileOutbox) Load() (s Snapshot, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s.State, s.LastTag = o.log.State(), o.log.LastTag()
-	for i := range uint64(o.log.Len()) {
-		w, err := o.log.Read(o.log.First() + i)
+	for w, err := range o.writes {
 		if err != nil {
-			return Snapshot{}, o.explain("read", err)
+			return Snapshot{}, err
 		}
-		s.Writes = append(s.Writes, fromStored(w))
+		s.Writes = append(s.Writes, w)
 	}
 	return s, nil
+}
+
+// Writes yields the unfinished writes one at a time, oldest first, and an error for each
+// that cannot be read. The outbox is locked meanwhile.
+func (o *FileOutbox) Writes() iter.Seq2[Write, error] {
+	return func(yield func(Write, error) bool) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.writes(yield)
+	}
+}
+
+func (o *FileOutbox) writes(yield func(Write, error) bool) {
+	for i := range uint64(o.log.Len()) {
+		w, err := o.log.Read(o.log.First() + i)
+		if !yield(fromStored(w), o.explain("read", err)) {
+			return
+		}
+	}
 }
 
 // Commit implements [Outbox].

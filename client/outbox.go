@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 )
@@ -20,7 +21,7 @@ type Outbox interface {
 type Snapshot struct {
 	State   []byte  // opaque; empty in a new outbox
 	Writes  []Write // unfinished, oldest first
-	LastTag uint64  // of the newest write ever added
+	LastTag uint64  // of the newest write ever added whose Tag is not 0
 }
 
 // A Change is one step of an [Outbox]: append Add, then drop the oldest Remove
@@ -33,8 +34,8 @@ type Change struct {
 
 func (s *Snapshot) apply(c Change) {
 	s.Writes = append(s.Writes, c.Add...)
-	if len(c.Add) > 0 {
-		s.LastTag = c.Add[len(c.Add)-1].Tag
+	for _, w := range c.Add {
+		s.LastTag = cmp.Or(w.Tag, s.LastTag)
 	}
 	clear(s.Writes[:c.Remove])
 	s.Writes = s.Writes[c.Remove:]

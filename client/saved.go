@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -156,7 +157,10 @@ func (c *Client) save(remove int, givesUp bool) {
 		err = c.outbox.Commit(change)
 		c.mu.Lock()
 		if err == nil && len(change.Add) > 0 {
-			c.storedThrough(newest, change.Add[len(change.Add)-1].Tag)
+			for _, w := range change.Add {
+				c.lastTag = cmp.Or(w.Tag, c.lastTag)
+			}
+			c.storedThrough(newest)
 		}
 	}
 	if err != nil {
@@ -164,8 +168,8 @@ func (c *Client) save(remove int, givesUp bool) {
 	}
 }
 
-func (c *Client) storedThrough(seq, tag uint64) {
-	c.stored, c.lastTag = seq, tag
+func (c *Client) storedThrough(seq uint64) {
+	c.stored = seq
 	c.changed.broadcast()
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 
@@ -32,4 +33,25 @@ func TestTheLastAppliedTagCountsWritesThatTheOutboxStillHolds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLastTagPassesOverUntaggedWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, err := OpenOutbox(filepath.Join(t.TempDir(), "outbox"))
+		check(t, err)
+		defer func() { check(t, file.Close()) }()
+		for _, box := range []Outbox{new(MemoryOutbox), file} {
+			f := newFake(t, nil)
+			c := f.client(Config{Outbox: box})
+			for _, tag := range []uint64{7, 0} {
+				_, err := c.PublishWrite(t.Context(), Write{Topic: "t", Tag: tag})
+				check(t, err)
+			}
+			check(t, c.Close(t.Context()))
+			next := f.client(Config{Outbox: box})
+			if next.Kill(); c.LastTag() != 7 || next.LastTag() != 7 {
+				t.Errorf("with a %T the last tag is %d, and after a restart %d", box, c.LastTag(), next.LastTag())
+			}
+		}
+	})
 }

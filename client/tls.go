@@ -32,6 +32,8 @@ type TLSTransport struct {
 	ticket lastTicket
 }
 
+func (t *TLSTransport) tlsConfig() *tls.Config { return t.Config }
+
 // Dial implements [Transport].
 func (t *TLSTransport) Dial(ctx context.Context, addr string, r Receiver) (Conn, error) {
 	conn, err := t.open(ctx, addr)

@@ -14,6 +14,6 @@ func TestPublishCountsTheTimeSpentConnecting(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	c.must(c.Edges[0].Resume())
 	p.exits(1, "deadline has passed")
-	c.pipe("publish", "valves/7", "--deadline", "1m").send("close\nopen").end().exits(0)
+	c.pipe("publish", "valves/7", "--deadline", "1m", "--complete").send("close\nopen").end().exits(0)
 	c.awaitPayloads("valves/", "close\nopen\n")
 }

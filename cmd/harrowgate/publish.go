@@ -6,8 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -38,10 +38,26 @@ type publisher struct {
 	outbox      string
 	resume      bool
 	complete    bool
-	tag         uint64
+	tag         firstTag
 	deadline    time.Duration
 	json        bool
 }
+
+// A firstTag is the value of --tag. It is decimal even with leading zeros, as a padded batch number has.
+type firstTag uint64
+
+func (t *firstTag) Set(text string) error {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || n == 0 {
+		return errors.New("a tag is a decimal number of at least 1, since 0 means none")
+	}
+	*t = firstTag(n)
+	return nil
+}
+
+func (t *firstTag) String() string { return strconv.FormatUint(uint64(*t), 10) }
+
+func (*firstTag) Type() string { return "uint" }
 
 func newPublishCommand() *cobra.Command {
 	var p publisher
@@ -71,8 +87,8 @@ order only within each share.`,
 	flags.IntVar(&p.window, "window", wire.MaxWindow, "lines in flight for each credential, 1 to 16")
 	flags.StringVar(&p.outbox, "outbox", "", "a file that keeps lines until they are acknowledged; the next run finishes what it holds")
 	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input and topic that --outbox has already taken")
-	flags.BoolVar(&p.complete, "complete", false, "with --resume: the file will not grow, so publish its last line even if that has no line end")
-	flags.Uint64Var(&p.tag, "tag", 0, "tag the first line's record with this `number`, the second line's with the next, and so on")
+	flags.BoolVar(&p.complete, "complete", false, "the input is whole, so publish its last line even if that has no line end")
+	flags.Var(&p.tag, "tag", "tag the first line's record with this `number`, the second line's with the next, and so on")
 	flags.DurationVar(&p.deadline, "deadline", 0, "a line that has not taken effect this long after it was read never does")
 	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
 	return cmd
@@ -115,8 +131,11 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		defer func() { _ = file.Close() }()
 		input = file
 	}
-	if p.deadline > 0 {
-		input = readEarly(input)
+	reading, stopReading := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stopReading(nil)
+	f, began := feeder{publisher: p, topic: topic, stderr: cmd.ErrOrStderr(), stopReading: stopReading}, time.Now()
+	if p.deadline > 0 && !isRegularFile(input) {
+		f.input = newStream(reading, input) // lines that arrive while the clients connect are timed
 	}
 	tally := newTally(cmd.OutOrStdout(), p.json)
 	cfg := client.Config{Window: p.window, Recovered: tally.recovered, PrivateTags: p.tag == 0}
@@ -139,39 +158,42 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	return tally.conclude(topic, p.deliver(cmd, clients, topic, input, tally))
+	if isRegularFile(input) {
+		f.input = &fileSource{file: input, timed: p.deadline > 0, connecting: time.Since(began)}
+	} else if f.input == nil {
+		f.input = newStream(reading, input)
+	}
+	f.shares = newShares(clients, tally)
+	return tally.conclude(topic, f.deliver(cmd))
 }
 
 // deliver publishes the input, and closes the clients.
-func (p *publisher) deliver(cmd *cobra.Command, clients []*client.Client, topic string, input io.Reader, tally *tally) (err error) {
+func (f *feeder) deliver(cmd *cobra.Command) error {
+	clients, tally := f.shares.clients, f.shares.tally
 	sending, giveUp := context.WithCancelCause(context.WithoutCancel(cmd.Context()))
-	reading, stopReading := context.WithCancelCause(sending)
-	w := watcher{tally: tally, clients: clients, stderr: cmd.ErrOrStderr(), stopReading: stopReading, giveUp: giveUp}
+	queuing, stopQueuing := context.WithCancelCause(sending)
+	f.queuing, f.sending = queuing, sending
+	context.AfterFunc(queuing, func() { f.stopReading(context.Cause(queuing)) })
+	w := watcher{tally: tally, clients: clients, stderr: f.stderr, stopReading: stopQueuing, giveUp: giveUp}
 	if cmd.Flags().Changed("timeout") {
-		w.patience = p.timeout
+		w.patience = f.timeout
 	}
 	var watching sync.WaitGroup
 	watching.Go(func() { w.run(sending) })
 	defer watching.Wait()
 	defer giveUp(nil)
-	// A signal is how an endless input ends, so the lines in flight get a moment to finish.
+	// A signal is how an endless input ends, so the lines that were read get a moment to finish.
 	defer context.AfterFunc(cmd.Context(), func() {
-		stopReading(errInterrupted)
+		if f.isStream() {
+			f.stopReading(errInterrupted)
+		} else {
+			stopQueuing(errInterrupted)
+		}
 		time.AfterFunc(interruptGrace, func() { giveUp(errInterrupted) })
 	})()
 
-	// A read of standard input cannot be interrupted, so it is left behind.
-	fed, shares := make(chan error, 1), newShares(clients, tally)
-	go func() { fed <- p.feed(reading, sending, shares, topic, input, w.stderr) }()
-	select {
-	case err = <-fed:
-	case <-reading.Done():
-		err = reading.Err()
-		shares.wait()
-	}
-	if errors.Is(err, context.Canceled) {
-		err = context.Cause(reading)
-	}
+	err := f.feed()
+	defer tally.neverQueued(f.unqueued, err)
 	tally.ended.Store(true)
 	for _, c := range clients {
 		closeErr := c.Close(sending)
@@ -219,62 +241,4 @@ func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*
 		clients = append(clients, c)
 	}
 	return clients, nil
-}
-
-// feed queues the input's lines on the clients.
-func (p *publisher) feed(reading, sending context.Context, shares *shares, topic string, input io.Reader, stderr io.Writer) error {
-	clients, tally, lines := shares.clients, shares.tally, newLineReader(input)
-	lines.beforeRead = func() error { return shares.queue(reading, sending) }
-	lines.bind(topic)
-	if p.resume {
-		tag := clients[0].LastTag()
-		earlier := tally.outbox.resumeAfter(tag)
-		resumed, err := lines.skipThrough(tag)
-		if err != nil {
-			return err
-		}
-		if resumed.bare {
-			fmt.Fprintf(stderr, "harrowgate: an older version took the first %d lines, and kept neither their topic nor their outcomes\n", lineOf(tag))
-		}
-		if resumed.cutAt > 0 {
-			fmt.Fprintf(stderr, "harrowgate: an earlier run took only the first %d bytes of line %d as a record; the whole line follows it now\n", resumed.cutAt, lineOf(tag))
-		}
-		tally.skip(resumed.skipped, earlier)
-	}
-	mayGrow := p.resume && !p.complete && isRegularFile(input)
-	for lines.next() {
-		if mayGrow && lines.open {
-			return fmt.Errorf("line %d has no line end, so it may still be being written, and is left for the next run; "+
-				"if the file is finished, add --complete", lines.number)
-		}
-		line := lines.number
-		w := client.Write{Topic: topic, Payload: lines.text, Tag: lines.tag()}
-		if p.tag != 0 {
-			w.Tag = p.tag + line - 1
-		}
-		if p.deadline > 0 {
-			w.Deadline = readAt(input).Add(p.deadline)
-		}
-		if len(clients) > 1 {
-			shares.hold(line, w)
-			continue
-		}
-		tally.queued.Add(1)
-		if err := clients[0].PublishAsync(reading, w, tally.of(line)); err != nil {
-			return fmt.Errorf("stopped at line %d: %w", line, err)
-		}
-	}
-	return cmp.Or(shares.queue(reading, sending), lines.err())
-}
-
-func isRegularFile(input io.Reader) bool {
-	if early, is := input.(*earlyInput); is {
-		input = early.input
-	}
-	file, isFile := input.(*os.File)
-	if !isFile {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
 }

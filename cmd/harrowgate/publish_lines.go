@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -31,6 +32,8 @@ var lineEnd = []byte("\n")
 type lineReader struct {
 	// beforeRead is called whenever the input may keep the reader waiting. Its error ends the lines.
 	beforeRead func() error
+	// arrived returns the time of the input's latest read.
+	arrived func() time.Time
 
 	input   *bufio.Reader
 	scanner *bufio.Scanner // nil until the input's first byte is here
@@ -40,8 +43,9 @@ type lineReader struct {
 
 	number  uint64 // of the current line, counting blank ones
 	text    []byte
-	open    bool // the input ended before this line did
-	again   bool // next yields this line once more
+	at      time.Time // when its end arrived, or earlier
+	open    bool      // the input ended before this line did
+	again   bool      // next yields this line once more
 	tooLong bool
 	sum     uint32
 	// sumBefore is sum without the current line.
@@ -52,7 +56,7 @@ type lineReader struct {
 }
 
 func newLineReader(r io.Reader) *lineReader {
-	return &lineReader{input: bufio.NewReader(r), beforeRead: func() error { return nil }}
+	return &lineReader{input: bufio.NewReader(r), beforeRead: func() error { return nil }, arrived: time.Now}
 }
 
 // start decodes the input only if it may be UTF-16, since the decoder holds back
@@ -72,6 +76,10 @@ func (l *lineReader) start() {
 		}
 		n, err := text.Read(b)
 		l.noteFailure(err)
+		// Until it is known how lines end, any that end in CR are held back with the first read's.
+		if n > 0 && (l.at.IsZero() || l.sawLF || l.endsCR || bytes.Contains(b[:n], lineEnd)) {
+			l.at = l.arrived()
+		}
 		return n, err
 	}))
 	l.scanner.Buffer(make([]byte, readSize), readSize)
@@ -152,6 +160,13 @@ func endLine(sum uint32) uint32 { return crc32.Update(sum, crc32.IEEETable, line
 func (l *lineReader) tag() uint64 { return l.tagWith(l.sum) }
 
 func (l *lineReader) tagWith(sum uint32) uint64 { return uint64(sum)<<lineBits | l.number }
+
+// beginsInput reports whether a line's tag is that of the first in its input that is not blank.
+func beginsInput(w client.Write) bool {
+	l := lineReader{number: lineOf(w.Tag)}
+	l.bind(w.Topic)
+	return w.Tag == l.tagWith(endLine(crc32.Update(l.sum, crc32.IEEETable, w.Payload)))
+}
 
 func lineOf(tag uint64) uint64 { return tag & (1<<lineBits - 1) }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/gateway/outbox"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -19,6 +20,8 @@ const (
 	// maxFailedRuns bounds that list. Beyond it, the last run grows to cover all later failures.
 	maxFailedRuns = 1000
 	shownFailures = 10
+	// mostLeadingBlanks bounds the lines that are tested for being an input's first, since a tag can match by chance.
+	mostLeadingBlanks = 1000
 )
 
 // A failedRun is lines of the input that left the outbox without being stored.
@@ -44,30 +47,59 @@ type publishOutbox struct {
 	dirty  bool
 	anew   bool // the next line added begins another input
 	moved  bool // that has happened, so the lines found in the outbox are not this input's
+	// foreign is how many of those, still to be reported, were of earlier inputs already.
+	foreign int
 }
 
 func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
-	outbox, err := client.OpenOutbox(path)
+	store, err := client.OpenOutbox(path)
 	if err != nil {
 		return nil, err
 	}
-	o := &publishOutbox{store: outbox, file: path + failuresSuffix, anew: !resume}
-	outbox.AroundCommit = o.aroundCommit
+	o := &publishOutbox{store: store, file: failuresFile(path), anew: !resume, foreign: countForeign(store)}
+	store.AroundCommit = o.aroundCommit
 	text, err := os.ReadFile(o.file)
 	if err == nil {
 		err = json.Unmarshal(text, &o.failed)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, errors.Join(fmt.Errorf("read the list of failed lines, %s: %w", o.file, err), outbox.Close())
+		return nil, errors.Join(fmt.Errorf("read the list of failed lines, %s: %w", o.file, err), store.Close())
 	}
 	return o, nil
+}
+
+// failuresFile returns where the list is kept. If path is a link, that is beside its target,
+// since the link's own folder may not outlast a reboot. Version 0.3.0 kept it beside the link.
+func failuresFile(path string) string {
+	if _, err := os.Stat(path + failuresSuffix); err != nil {
+		path = outbox.Target(path)
+	}
+	return path + failuresSuffix
+}
+
+// countForeign returns how many of an outbox's oldest lines are not of its latest input.
+// An input begins where the line numbers stop rising, or at a line whose tag covers nothing before it.
+func countForeign(store *client.FileOutbox) (foreign int) {
+	var seen, lastRead int
+	var previous uint64
+	for w, err := range store.Writes() {
+		if seen++; err != nil {
+			continue // the client reports it
+		}
+		if lineOf(w.Tag) <= previous || previous <= mostLeadingBlanks && beginsInput(w) {
+			foreign = lastRead
+		}
+		previous, lastRead = lineOf(w.Tag), seen
+	}
+	return foreign
 }
 
 // note records a line's outcome, if it is a failure that takes it out of the outbox.
 func (o *publishOutbox) note(line uint64, recovered bool, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if recovered && o.moved {
+	if recovered && (o.moved || o.foreign > 0) {
+		o.foreign--
 		return
 	}
 	damaged := errors.Is(err, client.ErrOutboxDamaged)

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,8 +42,6 @@ type shares struct {
 	dealer  dealer
 	lines   [][]heldLine // by client
 	text    []byte       // their payloads
-
-	queuing sync.Mutex
 }
 
 type heldLine struct {
@@ -63,16 +60,11 @@ func (s *shares) hold(number uint64, w client.Write) {
 	s.lines[i] = append(s.lines[i], heldLine{number, w})
 }
 
-// queue takes none of the held lines if reading has ended, and otherwise gives each an
-// outcome. So an interrupted run leaves no line out before the last that it published.
-func (s *shares) queue(reading, sending context.Context) error {
-	s.queuing.Lock()
-	defer s.queuing.Unlock()
+// queue gives each of the held lines an outcome. So an interrupted run leaves no line
+// out before the last that it published.
+func (s *shares) queue(sending context.Context) error {
 	if len(s.text) == 0 {
 		return nil
-	}
-	if err := reading.Err(); err != nil {
-		return err
 	}
 	var group errgroup.Group
 	for i, lines := range s.lines {
@@ -96,10 +88,4 @@ func (s *shares) queue(reading, sending context.Context) error {
 	}
 	s.text = s.text[:0]
 	return group.Wait()
-}
-
-// wait returns when the last lines have been queued. Reading must have ended.
-func (s *shares) wait() {
-	s.queuing.Lock()
-	defer s.queuing.Unlock()
 }

@@ -62,6 +62,22 @@ func (t *tally) of(line uint64) func(client.Result, error) {
 func (t *tally) add(line uint64, recovered bool, r client.Result, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.outbox != nil {
+		t.outbox.note(line, recovered, err)
+	}
+	t.record(line, recovered, r, err)
+}
+
+// neverQueued gives an outcome to lines that no client was given.
+func (t *tally) neverQueued(lines []uint64, why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, line := range lines {
+		t.record(line, false, client.Result{}, &client.Error{Outcome: client.DidNotRun, Err: why})
+	}
+}
+
+func (t *tally) record(line uint64, recovered bool, r client.Result, err error) {
 	o := lineOutcome{Line: line, Recovered: recovered, Result: t.count(r, err), Session: r.Session, Request: r.Request}
 	t.outcomes++
 	if !recovered {
@@ -69,9 +85,6 @@ func (t *tally) add(line uint64, recovered bool, r client.Result, err error) {
 	}
 	if recovered && err == nil {
 		t.fromOutbox++
-	}
-	if t.outbox != nil {
-		t.outbox.note(line, recovered, err)
 	}
 	t.refused = t.refused || !recovered && errors.Is(err, client.ErrRefused)
 	if t.firstDoubt == nil && errors.Is(err, client.ErrUnknown) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -110,6 +111,16 @@ func (s shell) fails(want, stdin string, args ...string) {
 	}
 }
 
+// deafEdge returns an address that takes connections and says nothing.
+func deafEdge(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.Addr().String()
+}
+
 func TestPublishAndConsume(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{})
 	dir, files := cluster.Dir, t.TempDir()
@@ -153,15 +164,44 @@ func TestPublishAndConsume(t *testing.T) {
 		args := []string{"publish", "own/r", "--credential", gw1, "--outbox", outbox, "--resume"}
 		s.run("1\n2\n", args...)
 		s.run("1\n2\n3\n", args...)
+		s.fails("left for the next run", "1\n2\n3\n4", args...)
 		s.fails("are not those", "1\nx\n3\n4\n", args...)
 		s.fails("shorter", "1\n", args...)
 		s.fails(`belongs to credential "gw1"`, "", "publish", "own/r", "--credential", gw2, "--outbox", outbox)
 		s.want("1\n2\n3\n", "consume", "own/r")
 	})
 
+	t.Run("tags are decimal", func(t *testing.T) {
+		s := shell{t, dir}
+		s.run("a\n", "publish", "tagged", "--credential", gw2, "--tag", "004411")
+		if got := s.run("", "consume", "tagged", "--json"); !strings.Contains(got, `"tag":4411`) {
+			t.Errorf("the record is %s", got)
+		}
+		s.fails("at least 1", "a\n", "publish", "tagged", "--credential", gw2, "--tag", "0")
+		s.fails("above the highest", "a\nb\n", "publish", "tagged", "--credential", gw2, "--tag", "18446744073709551615")
+	})
+
+	t.Run("an earlier input's failures are not the next one's", func(t *testing.T) {
+		s := shell{t, dir}
+		for i, second := range []string{"b1\nb2\n", "\n\n\nb1\n"} {
+			args := []string{"--credential", gw1, "--outbox", filepath.Join(files, fmt.Sprint("two-inputs", i))}
+			offline := append([]string{"--edges", deafEdge(t), "--timeout", "50ms"}, args...)
+			s.fails("left in the outbox", "a1\na2\n", append([]string{"publish", "forbidden"}, offline...)...)
+			s.fails("left in the outbox", second, append([]string{"publish", "own/b"}, offline...)...)
+			resume := append([]string{"publish", "own/b", "--resume"}, args...)
+			s.fails("no right", second, resume...)
+			s.run(second, resume...)
+		}
+	})
+
 	t.Run("bad input", func(t *testing.T) {
 		s := shell{t, dir}
 		s.fails("no right to the topic", "1\n", "publish", "other", "--credential", gw1)
+		s.fails("line 2 has no line end", "41500\n41", "publish", "cut")
+		s.fails("line 2 has no line end", "41600\n41", "publish", "cut", "--parallel", "2")
+		s.run("41700\n41800", "publish", "cut", "--complete")
+		s.run("41900", "publish", "cut")
+		s.want("41500\n41600\n41700\n41800\n41900\n", "consume", "cut")
 		s.fails("stopped at line 2", "kept\n"+strings.Repeat("x", 1<<20), "publish", "long")
 		s.want("kept\n", "consume", "long")
 		s.fails("control character", "", "publish", "a\tb")

@@ -14,6 +14,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -132,7 +133,7 @@ func (l *Log) chooseRoot(stored []byte) error {
 // State returns the state of the last commit.
 func (l *Log) State() []byte { return slices.Clone(l.root.state) }
 
-// LastTag returns the tag of the newest write ever added.
+// LastTag returns the tag of the newest write ever added that had one.
 func (l *Log) LastTag() uint64 { return l.root.lastTag }
 
 // First returns the number of the oldest write.
@@ -211,7 +212,7 @@ func (l *Log) nextRoot(c Change) (next root, moved []byte, places []extent, err 
 	}
 	for i := range c.Add {
 		next.tail = appendWrite(next.tail, &c.Add[i], next.salt, cursor{next.first + uint64(next.count), next.end()})
-		next.count, next.lastTag = next.count+1, c.Add[i].Tag
+		next.count, next.lastTag = next.count+1, cmp.Or(c.Add[i].Tag, next.lastTag)
 		if int(next.count) == c.Remove {
 			stay = next.end()
 		}

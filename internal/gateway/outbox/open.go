@@ -16,6 +16,9 @@ import (
 // lockWait is how long Open waits for another process to let go.
 const lockWait = time.Second
 
+// maxLinks is more symbolic links than a kernel follows, so a loop of them fails to open.
+const maxLinks = 255
+
 // ErrInUse reports that another process has the outbox open.
 var ErrInUse = errors.New("it is in use by another client")
 
@@ -25,14 +28,32 @@ var errReplaced = errors.New("the file has been replaced")
 // file, and converts one of version 1. Either is done under another name, so a
 // file at path is never half made, and an empty one is damaged.
 func Open(path string) (*Log, error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
+	path = Target(path)
 	for {
 		if l, err := tryOpen(path); !errors.Is(err, errReplaced) {
 			return l, err
 		}
 	}
+}
+
+// Target returns the file to which path leads through any symbolic links, whether or not that file exists.
+func Target(path string) string {
+	for range maxLinks {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) {
+			dir, _ := filepath.Split(path)
+			target = dir + target // cleaning would take ".." by its text, though dir may be a link too
+		}
+		path = target
+	}
+	dir, name := filepath.Split(path)
+	if dir, err := filepath.EvalSymlinks(dir + "."); err == nil {
+		return filepath.Join(dir, name)
+	}
+	return path
 }
 
 func tryOpen(path string) (*Log, error) {

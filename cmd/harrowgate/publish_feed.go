@@ -1,0 +1,134 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"corvale.example/harrowgate/client"
+)
+
+// wholeWrite is what a producer's buffer holds. A producer that dies has seldom written part of less.
+const wholeWrite = 4096
+
+// A feeder queues an input's lines on the clients.
+type feeder struct {
+	*publisher
+	topic  string
+	input  source
+	shares *shares
+	stderr io.Writer
+
+	// queuing ends when no more lines are to be queued, and sending when the queued ones are given up.
+	queuing, sending context.Context
+	stopReading      context.CancelCauseFunc
+
+	unqueued []uint64 // lines that were taken from a stream, and came after the queuing had ended
+}
+
+func (f *feeder) feed() error {
+	lines := newLineReader(f.input)
+	lines.beforeRead, lines.arrived = f.beforeRead, f.input.arrived
+	lines.bind(f.topic)
+	if f.resume {
+		if err := f.skipTaken(lines); err != nil {
+			return err
+		}
+	}
+	var failure error
+	for lines.next() {
+		if err := f.checkWhole(lines); err != nil {
+			return cmp.Or(failure, f.beforeRead(), err)
+		}
+		if failure == nil {
+			failure = f.queue(lines)
+		}
+		if failure == nil {
+			continue
+		}
+		if !f.isStream() {
+			break
+		}
+		f.stopReading(failure)
+		f.unqueued = append(f.unqueued, lines.number)
+	}
+	return cmp.Or(failure, f.beforeRead(), lines.err())
+}
+
+// isStream reports that a line which has been read cannot be read again, and so is owed an outcome.
+func (f *feeder) isStream() bool {
+	_, is := f.input.(*stream)
+	return is
+}
+
+// beforeRead queues the lines that are held for several clients.
+func (f *feeder) beforeRead() error {
+	if f.isStream() {
+		// It ends by itself, once it has given what it has read.
+		if err := f.shares.queue(f.sending); err != nil {
+			f.stopReading(err)
+		}
+		return nil
+	}
+	if f.queuing.Err() != nil {
+		return context.Cause(f.queuing)
+	}
+	return f.shares.queue(f.sending)
+}
+
+func (f *feeder) skipTaken(lines *lineReader) error {
+	tally, tag := f.shares.tally, f.shares.clients[0].LastTag()
+	earlier := tally.outbox.resumeAfter(tag)
+	resumed, err := lines.skipThrough(tag)
+	if err != nil {
+		return err
+	}
+	if resumed.bare {
+		fmt.Fprintf(f.stderr, "harrowgate: an older version took the first %d lines, and kept neither their topic nor their outcomes\n", lineOf(tag))
+	}
+	if resumed.cutAt > 0 {
+		fmt.Fprintf(f.stderr, "harrowgate: an earlier run took only the first %d bytes of line %d as a record; the whole line follows it now\n", resumed.cutAt, lineOf(tag))
+	}
+	tally.skip(resumed.skipped, earlier)
+	return nil
+}
+
+// checkWhole refuses a last line that may be only the start of one.
+func (f *feeder) checkWhole(lines *lineReader) error {
+	switch {
+	case !lines.open || f.complete:
+		return nil
+	case f.resume:
+		return fmt.Errorf("line %d has no line end, so it may still be being written, and is left for the next run; "+
+			"if the input is finished, add --complete", lines.number)
+	case f.isStream() && (lines.number > 1 || len(lines.text) >= wholeWrite):
+		return fmt.Errorf("line %d has no line end, so its producer may have died in the middle of it, and it was not published; "+
+			"if this input always ends so, add --complete", lines.number)
+	}
+	return nil
+}
+
+func (f *feeder) queue(lines *lineReader) error {
+	line, clients, tally := lines.number, f.shares.clients, f.shares.tally
+	w := client.Write{Topic: f.topic, Payload: lines.text, Tag: lines.tag()}
+	if f.tag != 0 {
+		if line-1 > math.MaxUint64-uint64(f.tag) {
+			return fmt.Errorf("stopped at line %d: its tag would be above the highest, %d", line, uint64(math.MaxUint64))
+		}
+		w.Tag = uint64(f.tag) + line - 1
+	}
+	if f.deadline > 0 {
+		w.Deadline = lines.at.Add(f.deadline)
+	}
+	if len(clients) > 1 {
+		f.shares.hold(line, w)
+		return nil
+	}
+	tally.queued.Add(1)
+	if err := clients[0].PublishAsync(f.queuing, w, tally.of(line)); err != nil {
+		return fmt.Errorf("stopped at line %d: %w", line, cmp.Or(context.Cause(f.queuing), err))
+	}
+	return nil
+}

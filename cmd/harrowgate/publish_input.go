@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A stream is read ahead by up to aheadBytes, in which each read counts for at least leastChunk.
+	aheadBytes = 64 << 10
+	leastChunk = 16
+	// timedReadSize keeps the lines of a file from waiting long between their read and the queue.
+	timedReadSize = 4 << 10
+)
+
+// A source is publish's input.
+type source interface {
+	io.Reader
+	// arrived returns the time from which the deadlines of the bytes last read count.
+	arrived() time.Time
+}
+
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+// A fileSource is a regular file. Its lines were all there while the clients
+// connected, so that time counts for each.
+type fileSource struct {
+	file       io.Reader
+	timed      bool
+	connecting time.Duration
+	readAt     time.Time
+}
+
+func (f *fileSource) Read(b []byte) (int, error) {
+	if f.timed {
+		b, f.readAt = b[:min(len(b), timedReadSize)], time.Now()
+	}
+	return f.file.Read(b)
+}
+
+func (f *fileSource) arrived() time.Time { return f.readAt.Add(-f.connecting) }
+
+// A stream is a pipe or a terminal. A goroutine reads it, so that the time at which each part
+// arrived is known even while the lines wait, and so that the wait for more can be interrupted.
+type stream struct {
+	ctx    context.Context
+	chunks chan chunk
+	ahead  atomic.Int64  // the weight of those
+	taken  chan struct{} // signalled when that falls
+	last   chunk         // what is left of the one being taken
+}
+
+type chunk struct {
+	data []byte
+	err  error
+	at   time.Time
+}
+
+func (c *chunk) weight() int64 { return int64(max(len(c.data), leastChunk)) }
+
+// newStream begins to read at once. When ctx ends, the stream gives what it has read, and then fails
+// with the cause. It leaves a goroutine behind if the input stays silent, since a read cannot be interrupted.
+func newStream(ctx context.Context, input io.Reader) *stream {
+	s := &stream{ctx: ctx, chunks: make(chan chunk, aheadBytes/leastChunk+1), taken: make(chan struct{}, 1)}
+	go s.fill(input)
+	return s
+}
+
+func (s *stream) fill(input io.Reader) {
+	buf := make([]byte, readSize) // so that each read empties a pipe
+	var stalled time.Duration
+	for {
+		n, err := input.Read(buf)
+		// What came while nothing was read may have waited for all of that time.
+		c := chunk{slices.Clone(buf[:n]), err, time.Now().Add(-stalled)}
+		s.ahead.Add(c.weight())
+		s.chunks <- c
+		began := time.Now()
+		if err != nil || !s.awaitRoom() {
+			return
+		}
+		stalled = time.Since(began)
+	}
+}
+
+func (s *stream) awaitRoom() bool {
+	for s.ahead.Load() >= aheadBytes && s.ctx.Err() == nil {
+		select {
+		case <-s.taken:
+		case <-s.ctx.Done():
+		}
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *stream) take() (c chunk) {
+	select {
+	case c = <-s.chunks:
+	case <-s.ctx.Done():
+		if len(s.chunks) == 0 {
+			return chunk{err: context.Cause(s.ctx)}
+		}
+		c = <-s.chunks
+	}
+	s.ahead.Add(-c.weight())
+	select {
+	case s.taken <- struct{}{}:
+	default:
+	}
+	return c
+}
+
+func (s *stream) Read(b []byte) (int, error) {
+	if len(s.last.data) == 0 && s.last.err == nil {
+		s.last = s.take()
+	}
+	n := copy(b, s.last.data)
+	if s.last.data = s.last.data[n:]; len(s.last.data) > 0 {
+		return n, nil
+	}
+	return n, s.last.err
+}
+
+func (s *stream) arrived() time.Time { return s.last.at }
