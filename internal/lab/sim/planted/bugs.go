@@ -42,7 +42,7 @@ var bugs = []bug{
 	},
 	{
 		"a gateway waits for a restored session to fill its gap", "internal/gateway/receive.go",
-		"case gap && m.Next <= a.Done &&", "case false && m.Next <= a.Done &&",
+		"return m.Next <= c.state.Done &&", "return false &&",
 	},
 	{
 		"a backup acknowledges before it syncs", "internal/replica/vsr/backup.go",
