@@ -53,9 +53,9 @@ var uptimeOffset = sync.OnceValue(func() time.Duration {
 func parseUptimeOffset(text string) time.Duration {
 	for line := range strings.Lines(text) {
 		var clock string
-		var seconds, nanoseconds time.Duration
+		var seconds, nanoseconds int64
 		if _, err := fmt.Sscan(line, &clock, &seconds, &nanoseconds); err == nil && (clock == "boottime" || clock == "7") {
-			return seconds*time.Second + nanoseconds
+			return time.Duration(seconds)*time.Second + time.Duration(nanoseconds)
 		}
 	}
 	return 0
