@@ -1,9 +1,11 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -207,4 +209,19 @@ func TestAReadFromATimeIsToldOfNewerDiscardedRecordsOnly(t *testing.T) {
 			t.Errorf("of the times %v, a read since %d gets %+v: %v", times, since, q.Answer, err)
 		}
 	}
+}
+
+// Once the topics and their log are gone, one number stands for the last record of them all.
+func TestAReaderThatHadEveryRecordOfADeletedTopicIsNotTruncated(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format4)
+	after := p.put(t, "m/a")
+	p.put(t, "m/b")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/", true)))
+	p.dropLog(t)
+	var shown error
+	if _, last := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")}); last.Result != wire.OK {
+		shown = fmt.Errorf("a reader that missed nothing is told %v", last.Result)
+	}
+	knownbug.Expect(t, shown)
 }
