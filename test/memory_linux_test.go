@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -145,5 +146,18 @@ func TestConsumersThatStopReadingDoNotFillAnEdge(t *testing.T) {
 			}
 			t.Logf("a consumer that reads took %v", time.Since(began).Round(time.Millisecond))
 		})
+	}
+}
+
+func TestMQTTSubscribersThatStopReadingDoNotFillAnEdge(t *testing.T) {
+	const records = 16
+	c := startCapped(t)
+	for i := range *crowd / 2 {
+		p := c.connectMQTTAs(c.issue(fmt.Sprint("crowd-", i), pki.RoleConsumer), 0, "reader", false)
+		p.ask(p.Subscribe(1, 0, "#"), mqtt.SubAck)
+	}
+	c.publishAt(c.Gateways()[0], "writer", records, 250<<10)
+	if n, err := readToEnd(c.ctx(), c.consumer(client.ConsumerConfig{})); n != records || err != nil {
+		t.Errorf("beside them a consumer read %d of %d records: %v", n, records, err)
 	}
 }

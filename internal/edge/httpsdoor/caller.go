@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"slices"
+	"syscall"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -27,6 +28,7 @@ type caller struct {
 	heard      []wire.Commit   // by group, before its handshake
 	tls        *tls.Conn
 	socket     *gatherer
+	raw        syscall.RawConn
 	identity   edge.Identity
 	conn       *edge.Conn // nil if the core refused it
 	refusal    error
@@ -41,6 +43,7 @@ func (d *Door) newCaller(conn *tls.Conn, heard []wire.Commit) *caller {
 	c.hub, c.guests = d.Groups[d.Groups.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
+	c.raw, _ = socket.SyscallConn() // it fails only for a nil connection
 	socket.Divert(c.socket)
 	socket.Charge(c.identity.Name, c.hangUp)
 	c.open()

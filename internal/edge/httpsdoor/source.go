@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -46,6 +47,9 @@ func (s *source) Drop() {
 		l.hangUp()
 	})
 }
+
+// Acked implements reads.Sink.
+func (s *source) Acked() uint64 { return acked.Bytes(s.listing.raw) }
 
 // ask makes the next fetch. The first includes every write that was acknowledged before the call.
 func (s *source) ask() error {

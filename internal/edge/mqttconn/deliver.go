@@ -149,6 +149,11 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 	}
 }
 
+// HasUnsent reports whether records that a reader was delivered have yet to be given to Effects.Write.
+func (c *Conn) HasUnsent(reader uint32) bool {
+	return slices.ContainsFunc(c.list, func(s *subscription) bool { return s.reader == reader && len(s.records) > 0 })
+}
+
 // cutOff sends the client away once the edge has been so for longer than a failover takes.
 func (c *Conn) cutOff() {
 	if c.cutOffUntil == 0 || c.now > c.cutOffUntil+cutOffGap {

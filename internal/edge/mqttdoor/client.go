@@ -50,7 +50,11 @@ type client struct {
 	driven bool // some goroutine drives it, or the logic is done
 	served int  // reads that brought records, since the last was asked for
 
+	answers []answer // whose records the logic has yet to send
+	done    bool     // the logic is
+
 	// These belong to the goroutine that drives it.
+	sent    []*reads.Answer // whose last records are in the present write
 	key     sessionKey
 	session wire.SessionID
 	readers map[uint32]*reads.Client
@@ -131,6 +135,7 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 	}
 	*effects, c.due = c.logic.Poll(now), false
 	c.storing.Store(c.logic.Storing())
+	c.noteSent(effects.Done)
 	if effects.Connected {
 		c.hash.Store(c.logic.Client())
 		c.key, c.session = sessionKey{c.identity.Name, c.logic.Client()}, c.logic.Session()
@@ -197,6 +202,7 @@ func (c *client) write(packets []byte) (err error) {
 
 // finish follows the write, and reports false if the logic is done.
 func (c *client) finish(effects *mqttconn.Effects, writeErr error) bool {
+	c.releaseSent()
 	if effects.HangUp && writeErr == nil {
 		c.accepted.Dismiss()
 		_ = c.tls.CloseWrite() // the socket is closed next in any case
@@ -258,7 +264,7 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 		c.readers = map[uint32]*reads.Client{}
 	}
 	if c.readers[m.Reader] == nil {
-		c.readers[m.Reader] = reads.NewClient(c)
+		c.readers[m.Reader] = reads.NewClient(sink{c, m.Reader})
 	}
 	out.Read.Bookmarked = false // the logic says for itself how it goes on
 	c.door.groups[0].Relay.Ask(c.readers[m.Reader], out.Read)
@@ -309,17 +315,3 @@ func (c *client) Answer(m wire.Message) {
 
 // Close implements edge.Closer.
 func (c *client) Close(reason *wire.Error) { c.abort(reasonOf(reason, mqtt.Busy)) }
-
-// Deliver implements reads.Sink.
-func (c *client) Deliver(a *reads.Answer) {
-	c.home.hub.Workers.Go(func() {
-		c.post(func(now time.Duration) {
-			c.served++
-			c.logic.Delivered(now, &a.Delivery, a.Records()...)
-		})
-		c.door.groups[0].Relay.Taken(a)
-	})
-}
-
-// Drop implements reads.Sink.
-func (c *client) Drop() { c.abort(&mqtt.Error{Reason: mqtt.Busy, Text: reads.WhyDropped}) }

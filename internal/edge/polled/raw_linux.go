@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/nowait"
 )
@@ -60,6 +61,8 @@ func (d *rawSocket) acknowledge() {
 	})
 }
 
+func (d *rawSocket) acked() uint64 { return acked.Bytes(d) }
+
 // writeAll fails if the peer takes nothing for as long as timeout.
 func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 	writable := make(chan struct{}, 1)
@@ -67,7 +70,7 @@ func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 	defer d.writable.Store(nil)
 	expired := time.NewTimer(timeout)
 	defer expired.Stop()
-	for {
+	for before := d.acked(); ; {
 		n, err := d.tryWrite(p)
 		p = p[n:]
 		if err != nil || len(p) == 0 {
@@ -79,7 +82,12 @@ func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 		select {
 		case <-writable:
 		case <-expired.C:
-			return os.ErrDeadlineExceeded
+			now := d.acked()
+			if now <= before {
+				return os.ErrDeadlineExceeded
+			}
+			before = now
+			expired.Reset(timeout)
 		}
 	}
 }

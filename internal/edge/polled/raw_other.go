@@ -48,4 +48,6 @@ func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 
 func (d *rawSocket) acknowledge() {}
 
+func (d *rawSocket) acked() uint64 { return 0 }
+
 func (d *rawSocket) close() error { return d.tcp.Close() }

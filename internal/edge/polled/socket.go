@@ -61,6 +61,9 @@ func Take(conn *tls.Conn, accepted *accept.Socket, failed func()) (*Socket, erro
 // Acknowledge has TCP acknowledge what has arrived, when no answer will do so.
 func (s *Socket) Acknowledge() { s.raw.acknowledge() }
 
+// Acked returns how many bytes the peer has acknowledged.
+func (s *Socket) Acked() uint64 { return s.raw.acked() }
+
 // Backlogged reports whether some of what was written still waits for the kernel.
 func (s *Socket) Backlogged() bool {
 	s.mu.Lock()

@@ -17,8 +17,6 @@ const (
 	smallAnswer = 8 << 10
 	// usualAnswer is the size of an answer while there is room.
 	usualAnswer = 1 << 20
-	// dropAfter is how long a client may leave an answer untaken while others wait for room.
-	dropAfter = 2 * time.Second
 )
 
 // WhyDropped is the reason behind Sink.Drop.
@@ -36,6 +34,9 @@ type Answer struct {
 	bytes   int
 	since   time.Duration
 	untaken *list.Element // nil once its client has been dropped
+	slow    bool          // it is in the slow room
+	acked   uint64        // Sink.Acked at the last look
+	until   time.Duration // when it has stalled, unless more is acknowledged
 }
 
 // Records returns the answer's records, in runs that Record.NextStamped reads.
@@ -45,6 +46,9 @@ func (a *Answer) Records() [][]byte {
 	}
 	return a.parts
 }
+
+// Small reports that the answer is no larger than what a client may have without room.
+func (a *Answer) Small() bool { return a.bytes <= smallAnswer }
 
 // Frame returns the frame to send. It may be called once, and needs no lock.
 func (a *Answer) Frame() wire.Frame {
@@ -84,6 +88,9 @@ func (c *Core) deliver(r *reader, a *Answer) {
 	a.ID, a.Floor, a.Head = r.ID, r.floor, max(r.head, c.proof.commit)
 	a.client, a.since, a.untaken = r.client, c.now, c.untaken.PushBack(a)
 	c.held += a.bytes
+	if !a.Small() {
+		a.acked, a.until = a.client.sink.Acked(), c.now
+	}
 	r.client.answer = a
 	r.ID++
 	if !a.More() || r.Ahead == 0 || r.reachedUntil() {
@@ -95,10 +102,14 @@ func (c *Core) deliver(r *reader, a *Answer) {
 // Taken reports that an answer has left the edge's memory, one way or another.
 func (c *Core) Taken(now time.Duration, a *Answer) {
 	defer c.begin(now)()
-	if a.untaken != nil {
-		c.untaken.Remove(a.untaken)
+	waits, bytes := &c.untaken, &c.held
+	if a.slow {
+		waits, bytes = &c.slow.answers, &c.slow.bytes
 	}
-	c.held -= a.bytes
+	if a.untaken != nil {
+		waits.Remove(a.untaken)
+	}
+	*bytes -= a.bytes
 	a.client.answer = nil
 	if r := a.client.reader; r != nil {
 		c.step(r)
@@ -130,19 +141,5 @@ func (c *Core) admitQueued() {
 		r.queued, r.admitted = false, true
 		c.step(r)
 		r.admitted = false
-	}
-}
-
-// dropStalled makes room for those who wait, at the cost of those who do not read.
-func (c *Core) dropStalled() {
-	for freed := 0; len(c.queued) > 0 && c.held-freed > wire.MaxFetchRoom*3/4 && c.untaken.Len() > 0; {
-		a := c.untaken.Front().Value.(*Answer)
-		if c.now-a.since < dropAfter {
-			return
-		}
-		c.untaken.Remove(a.untaken)
-		a.untaken, freed = nil, freed+a.bytes
-		c.stats.Dropped++
-		a.client.sink.Drop()
 	}
 }

@@ -50,6 +50,8 @@ type Sink interface {
 	// Drop ends the connection of a client that takes too long over an answer.
 	// The door still calls Taken and Close.
 	Drop()
+	// Acked returns how many bytes the client's connection has carried to it.
+	Acked() uint64
 }
 
 // Config describes a Core.
@@ -94,7 +96,8 @@ type Core struct {
 	queued  []*reader // await memory, in order
 	held    int       // bytes: see Stats.HeldBytes
 	untaken list.List // of *Answer, oldest first
-	frames  []byte    // scratch space
+	slow    slowRoom
+	frames  []byte // scratch space
 }
 
 // New returns a core that knows of no replica until Tick.
@@ -264,7 +267,7 @@ func (c *Core) forgetHistory() {
 // Stats describes the core.
 func (c *Core) Stats() Stats {
 	s := c.stats
-	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.subscriptions.Len(), c.held, c.proof.asked
+	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.subscriptions.Len(), c.held+c.slow.bytes, c.proof.asked
 	return s
 }
 

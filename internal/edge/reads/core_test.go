@@ -145,6 +145,8 @@ type client struct {
 	fetch            wire.Fetch
 	waiting          *Answer
 	stalled, dropped bool
+	rate             int           // bytes a second that its link carries; 0 is any number
+	began            time.Duration // when its answer came
 	records          int
 	last             wire.Delivery
 }
@@ -161,7 +163,9 @@ func (c *client) ask() {
 	c.w.core.Ask(c.w.now, c.Client, &Request{Fetch: c.fetch})
 }
 
-func (c *client) Deliver(a *Answer) { c.waiting = a }
+func (c *client) Deliver(a *Answer) { c.waiting, c.began = a, c.w.now }
+
+func (c *client) Acked() uint64 { return uint64(c.w.now.Seconds() * float64(c.rate)) }
 
 func (c *client) Drop() { c.dropped = true }
 
@@ -170,8 +174,17 @@ func (c *client) take() {
 	if a == nil || c.stalled && !c.dropped {
 		return
 	}
+	if c.rate > 0 && !c.dropped && (c.w.now-c.began).Seconds()*float64(c.rate) < float64(a.bytes) {
+		return
+	}
 	if c.waiting = nil; c.dropped {
 		c.w.core.Close(c.w.now, c.Client)
+	}
+	if c.dropped && c.rate > 0 { // it connects again, and begins at the first byte
+		c.w.core.Taken(c.w.now, a)
+		c.Client, c.dropped = NewClient(c), false
+		c.ask()
+		return
 	}
 	c.last, c.records, c.fetch.After = a.Delivery, c.records+int(a.Count), a.Through
 	if c.w.core.Taken(c.w.now, a); a.CaughtUp {

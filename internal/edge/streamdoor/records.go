@@ -62,3 +62,6 @@ func (st *stream) Drop() {
 		st.End()
 	})
 }
+
+// Acked implements reads.Sink.
+func (st *stream) Acked() uint64 { return st.socket.Acked() }

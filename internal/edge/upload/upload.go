@@ -163,6 +163,12 @@ func (u *Upload) stalled(now time.Time) bool {
 	return now.After(u.until)
 }
 
+// Patience returns how much longer a transfer may pause before it has stalled, given what was left of that
+// and the bytes that have moved since. It holds for answers too.
+func Patience(left time.Duration, moved int) time.Duration {
+	return min(left+time.Duration(moved)*slowestByte, slack)
+}
+
 // Write adds bytes, which must not exceed the size. It fails if the upload has ended.
 func (u *Upload) Write(p []byte) (int, error) {
 	u.mu.Lock()
@@ -175,7 +181,7 @@ func (u *Upload) Write(p []byte) (int, error) {
 	}
 	*u.data = append(*u.data, p...)
 	now := time.Now()
-	u.until = now.Add(min(u.until.Sub(now)+time.Duration(len(p))*slowestByte, slack))
+	u.until = now.Add(Patience(u.until.Sub(now), len(p)))
 	return len(p), nil
 }
 

@@ -61,3 +61,6 @@ func TestAReaderThatBeginsAfterADiscardIsToldOfIt(t *testing.T) {
 		})
 	}
 }
+
+// Acked implements reads.Sink. A simulated answer arrives all at once.
+func (*bareReader) Acked() uint64 { return 0 }

@@ -175,3 +175,6 @@ func (e *edgeHost) strand(m *machine) {
 	}
 	e.reads.sever(func(l reads.Link) bool { return l.Replica != m.index })
 }
+
+// Acked implements reads.Sink. A simulated answer arrives all at once.
+func (*sink) Acked() uint64 { return 0 }

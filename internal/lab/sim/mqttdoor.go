@@ -195,3 +195,6 @@ func (l *mqttLink) Deliver(a *reads.Answer) {
 
 // Drop implements reads.Sink.
 func (l *mqttLink) Drop() { l.Close(&wire.Error{Text: reads.WhyDropped}) }
+
+// Acked implements reads.Sink. A simulated answer arrives all at once.
+func (*mqttLink) Acked() uint64 { return 0 }

@@ -150,3 +150,6 @@ func (c *consumer) Drop() {
 	c.conn.hangUp()
 	side.process.later(0, func() { side.core.Close(c.w.now, client) })
 }
+
+// Acked implements reads.Sink. A simulated answer arrives all at once.
+func (*consumer) Acked() uint64 { return 0 }

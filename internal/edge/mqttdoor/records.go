@@ -1,0 +1,68 @@
+package mqttdoor
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/reads"
+)
+
+// A sink takes the answers of one subscription. An answer counts against the memory for
+// reading until its records have left the socket, so that subscribers take turns as other readers do.
+type sink struct {
+	*client
+	reader uint32
+}
+
+type answer struct {
+	*reads.Answer
+	reader uint32
+}
+
+// Deliver implements reads.Sink.
+func (s sink) Deliver(a *reads.Answer) {
+	s.home.hub.Workers.Go(func() {
+		held := false
+		s.post(func(now time.Duration) {
+			s.served++
+			s.logic.Delivered(now, &a.Delivery, a.Records()...)
+			if held = !a.Small() && !s.done; held {
+				s.answers = append(s.answers, answer{a, s.reader})
+			}
+		})
+		if !held {
+			s.door.groups[0].Relay.Taken(a)
+		}
+	})
+}
+
+// Drop implements reads.Sink. A last packet could not pass the records that wait.
+func (s sink) Drop() {
+	s.home.hub.Workers.Go(func() {
+		s.home.hub.Sparse.Warn("closed a connection", "credential", s.identity.Name, "reason", reads.WhyDropped)
+		s.End()
+	})
+}
+
+// Acked implements reads.Sink.
+func (s sink) Acked() uint64 { return s.socket.Acked() }
+
+// noteSent follows a Poll, with c locked.
+func (c *client) noteSent(done bool) {
+	c.done = done
+	c.answers = slices.DeleteFunc(c.answers, func(a answer) bool {
+		sent := done || !c.logic.HasUnsent(a.reader)
+		if sent {
+			c.sent = append(c.sent, a.Answer)
+		}
+		return sent
+	})
+}
+
+// releaseSent follows the write of what that Poll gave.
+func (c *client) releaseSent() {
+	for _, a := range c.sent {
+		c.door.groups[0].Relay.Taken(a)
+	}
+	c.sent = nil
+}
