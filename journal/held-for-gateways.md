@@ -22,7 +22,7 @@ or restored cluster is told again, and a second copy of the folder is noticed. E
 On separate machines, a gateway that is issued while the cluster is out of reach is not held for until the next such command. At first `issue` only warned of that, and a test as a user then lost a command.
 No cluster can know of a certificate that it was never told of, so the only sound rule is to refuse. Refusing always would break every script that issues a fleet between `init` and the first start.
 So `issue` refuses once a command from the folder has found the cluster running, unless it is given `--offline`.
-What is left open: a folder that never reaches its cluster gets only the warning, and the credentials of 0.2.0 are held for only from the first command after the upgrade.
+That guess lost commands in five ways, and [has been removed](bugs/commands-were-not-held.md).
 
 A hold is a count for each prefix, not a position. A prefix that 300,000 gateways share then costs the sweep one lookup.
 The price is that a gateway which may follow a prefix, and never keeps a position on it, holds it until a limit, a revocation or a new certificate.

@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -52,49 +53,61 @@ func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T)
 	c.commandFails(argv("consume commands/nobody/ --after 1"), "--skip-released")
 }
 
-func TestIssuingAFollowerWarnsOnlyIfTheClusterCannotBeTold(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	issue := func(name string) string {
-		args := c.folderArgs("credential", "issue", name, "--role", "gateway", "--topics", "reports/", "--follow", "commands/{name}/",
-			"--out", filepath.Join(t.TempDir(), "gateway.pem"))
-		out, err := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput()
-		c.must(err)
-		return string(out)
+// documentedBackup makes an operator's folder of what the manual says to back up.
+func (c *cluster) documentedBackup() *cluster { return c.copyFolder("cluster.toml", "authority/*") }
+
+func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	far, out := c.documentedBackup(), t.TempDir()
+	issue := func(name, file string, more ...string) []string {
+		return append(argv("credential issue --role gateway --topics reports/ --follow commands/{name}/ "+name), append(more, "--out", filepath.Join(out, file))...)
 	}
-	c.unlessElecting("a running cluster is told", func() error {
-		if out := issue("told"); strings.Contains(out, "could not be told") {
-			return errors.New(out)
-		}
-		return nil
-	})
+	c.command(issue("told", "told.pem"))
+	c.command(issue("stolen", "stolen.pem"))
+	c.command(argv("credential revoke stolen"))
+	c.command(issue("stolen", "stolen.pem"))
+	f := c.billedLoad()
+	for _, name := range []string{"told", "stolen", "nobody"} {
+		c.publish(f.gateway, "commands/"+name+"/valves", "open "+name)
+	}
+	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
+	c.must(audit.Commit(c.ctx(), through))
+	f.releaseMuch()
+	c.command(argv("consume commands/"), "open told\nopen stolen\n")
+
+	c.command(argv("credential revoke stolen"))
 	c.must(c.EachReplica((*local.Replica).Kill))
-	c.must(mentions(issue("untold"), []string{"could not be told", "can be deleted", "harrowgate status"}))
+	register := c.Config.RegisterSize()
+	far.commandFails(issue("new", "refused"), "nothing was issued")            // it has never seen the cluster
+	c.commandFails(issue("new", "refused", "--offline"), "nothing was issued") // it has replicas' logs
+	c.commandFails(issue("stolen", "refused"), "nothing was issued")
+	if _, err := os.Stat(filepath.Join(out, "refused")); err == nil || c.Config.RegisterSize() != register {
+		t.Error("a refusal has written something")
+	}
 }
 
-func TestAFollowerIsNotIssuedBehindTheBackOfAClusterThatHasRun(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	far, file := c.Config, filepath.Join(t.TempDir(), "gateway.pem")
-	far.Dir = t.TempDir()
-	c.must(os.CopyFS(filepath.Join(far.Dir, "authority"), os.DirFS(filepath.Join(c.Dir, "authority"))), far.Save())
-	run := func(args string) (string, error) {
-		out, err := exec.CommandContext(c.ctx(), c.folderArgs("status")[0], append(strings.Fields(args), "--dir", far.Dir)...).CombinedOutput()
-		return string(out), err
-	}
-	_, err := run("status --wait")
-	c.must(err, os.Remove(filepath.Join(far.Dir, "authority", "started")))
-	_, err = run("credential issue first --role gateway --topics reports/ --follow commands/first/ --out " + file + ".first")
-	c.must(err, c.EachReplica((*local.Replica).Kill))
+func TestAFolderFromBeforeThePrimaryMovedTellsOfFollowers(t *testing.T) {
+	m := startRemoval(t, local.Options{Replicas: 3, Edges: 1})
+	stale := m.Config
+	stale.Dir = m.documentedBackup().Dir
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.arrive(m.Replicas[2])
+	m.settle()
+	m.recordFollower(stale, "far")
+	m.unlessElecting("the moved primary is told", func() error {
+		m.operator.command(argv("handover --to 2"))
+		unaware, err := admin.Open(stale)
+		m.must(err)
+		defer unaware.Close()
+		return unaware.TellFollowers(m.ctx(), stale)
+	})
+}
 
-	issue := "credential issue gw --role gateway --topics reports/ --follow commands/gw/ --out " + file
-	out, err := run(issue)
-	if _, missing := os.Stat(file); err == nil || missing == nil {
-		t.Fatalf("it was issued: %s", out)
-	}
-	c.must(mentions(out, []string{"nothing was issued", "--offline"}))
-	out, err = run(issue + " --offline")
-	c.must(err, mentions(out, []string{"could not be told"}))
-	_, err = run(issue) // a rotation asks for no new hold
-	c.must(err)
+func TestStatusDoesNotSayAllIsWellWhileAHoldIsMissing(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	far := c.documentedBackup()
+	c.must(os.WriteFile(filepath.Join(far.Dir, "authority", "issued.txt"), []byte("gw\t{\"role\":\"gateway\",\"follow\":[\n"), 0o600))
+	far.commandFails(argv("status --wait --timeout 50s"), "could not be told", "line 1")
 }
 
 func TestAfterADiscardConsumersStopUnlessTheySkip(t *testing.T) {

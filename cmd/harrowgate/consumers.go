@@ -102,6 +102,10 @@ func newDeleteConsumerCommand() *cobra.Command {
 		if *all == (len(args) == 1) || !*all && args[0] == "" || *all && *owner == "" {
 			return errors.New("give a consumer's name, or --all with --owner")
 		}
+		began, err := op.commitNumbers(ctx)
+		if err != nil {
+			return err
+		}
 		consumers, err := op.consumers(ctx, strings.Join(args, ""), *owner)
 		if err != nil {
 			return err
@@ -114,9 +118,17 @@ func newDeleteConsumerCommand() *cobra.Command {
 		case countOwners(consumers) > 1 && *owner == "":
 			return fmt.Errorf("%d credentials have a position named %q; choose one with --owner", countOwners(consumers), args[0])
 		}
+		type name struct {
+			group int
+			name  string
+		}
+		deleted := map[name]bool{} // one deletion removes all the shares of a name
 		for _, c := range consumers {
-			if err := c.delete(ctx); err != nil {
-				return err
+			if n := (name{c.client.Group.Index, c.Name}); c.Share == "" || !deleted[n] {
+				deleted[n] = deleted[n] || c.Share != ""
+				if err := c.delete(ctx, began[n.group]); err != nil {
+					return err
+				}
 			}
 		}
 		if *all {
@@ -133,9 +145,11 @@ func newDeleteConsumerCommand() *cobra.Command {
 	})
 }
 
-// delete succeeds only if the position is gone. It may have gone with another share of its name, or at an earlier try.
-func (p positionInGroup) delete(ctx context.Context) error {
-	if _, err := p.client.Commit(ctx, p.Deletion()); !errors.Is(err, admin.ErrNotFound) {
+// delete succeeds only if the position is gone, perhaps at an earlier try. It leaves one that was made after the commit number since.
+func (p positionInGroup) delete(ctx context.Context, since uint64) error {
+	deletion := p.Deletion()
+	deletion.Since = since
+	if _, err := p.client.Commit(ctx, deletion); !errors.Is(err, admin.ErrNotFound) {
 		return err
 	}
 	left, err := p.client.ConsumersOf(ctx, p.Name, p.Owner)

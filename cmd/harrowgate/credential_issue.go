@@ -31,7 +31,6 @@ type issuer struct {
 	rights    *rights
 	out       string
 	readmit   bool
-	offline   bool
 	requests  string
 	keys      map[string]crypto.PublicKey // by name, from those requests
 }
@@ -46,11 +45,12 @@ A credential is one PEM file: certificate, key and the cluster's authority.
 A new gateway may write only what --topics or --all-topics gives it.
 To rotate one, issue the same name again: the holder keeps its session, and the
 old certificate works until it expires or is revoked. Topics, priority and
-lifetime stay as they were, unless given. The cluster need not be running.
+lifetime stay as they were, unless given.
 
 The cluster holds the records of a --follow prefix until that gateway has read
 them under a named position, is revoked, or is issued again without the prefix.
-So a new prefix is refused while a cluster that has run cannot be reached.
+So a gateway that follows a prefix is issued only while the cluster is running.
+Any other credential needs no cluster.
 
 For a device whose key never leaves it, give its certificate signing request with
 --csr. Only its key is used, and the file that is written has no private key.`,
@@ -64,8 +64,9 @@ For a device whose key never leaves it, give its certificate signing request wit
 	cmd.Flags().StringVar(&is.out, "out", "", "the file to write or, with --list, a new folder")
 	cmd.Flags().StringVar(&is.requests, "csr", "", "certify the key in this signing request `file` or, with --list, in NAME.csr in this folder")
 	cmd.Flags().BoolVar(&is.readmit, "readmit", false, "with --list, also issue names that have been revoked")
-	cmd.Flags().BoolVar(&is.offline, "offline", false, "with --follow, issue though the cluster cannot be told")
-	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
+	cmd.Flags().Bool("offline", false, "")
+	_ = cmd.Flags().MarkDeprecated("offline", "and does nothing: --follow needs the cluster, and nothing else does")
+	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		if err := is.rights.check(); err != nil {
 			return err
 		}
@@ -88,10 +89,10 @@ For a device whose key never leaves it, give its certificate signing request wit
 		} else {
 			err = is.issueAll(ctx, list)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			is.tell(ctx, cmd.ErrOrStderr())
 		}
-		return is.tell(ctx, cmd.ErrOrStderr())
+		return err
 	})
 }
 
@@ -159,7 +160,7 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 	}
 	grants, _, err := is.rights.grants(is.operator, list, replaced)
 	if err == nil {
-		err = is.checkTellable(ctx)
+		err = is.hold(ctx, grants)
 	}
 	if err != nil {
 		return err
@@ -216,9 +217,6 @@ func fileName(name string) string {
 
 func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	grants, rotated, err := is.rights.grants(is.operator, list, nil)
-	if err == nil {
-		err = is.checkTellable(ctx)
-	}
 	if err != nil {
 		return err
 	}
@@ -227,13 +225,16 @@ func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 			return err
 		}
 	}
-	if err := vfs.MakeDir(is.out); err != nil {
-		return err
-	}
-	if files, err := os.ReadDir(is.out); err != nil {
+	if files, err := os.ReadDir(is.out); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	} else if len(files) > 0 {
 		return fmt.Errorf("%s is not empty; give --out a new folder", is.out)
+	}
+	if err := is.hold(ctx, grants); err != nil {
+		return err
+	}
+	if err := vfs.MakeDir(is.out); err != nil {
+		return err
 	}
 	if err := is.writeAll(ctx, grants); err != nil {
 		return fmt.Errorf("%w; %s is incomplete, so remove it and run this again", err, is.out)

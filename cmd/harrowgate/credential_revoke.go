@@ -69,6 +69,9 @@ So does a salvage. --again does only this, and fails unless it succeeds.`,
 		if err := op.checkLockout(revocations, len(*keep) > 0); err != nil {
 			return err
 		}
+		if len(*keep) > 0 {
+			_ = op.tellFollowers(ctx) // so that the hold passes to the kept certificate; a failure is reported afterwards
+		}
 		changed, err := op.revoke(ctx, cmd.ErrOrStderr(), revocations)
 		if err == nil && len(*keep) == 0 {
 			err = checkCovered(revocations, register)

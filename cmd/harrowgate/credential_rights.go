@@ -30,12 +30,12 @@ type rights struct {
 	priority  bool
 	lifetime  config.Duration
 
-	affectsFollowing bool // some grant has prefixes to follow, or the one before it had
-	addsFollowing    bool // some grant follows what the one before it did not
+	affectsFollowing bool                    // some grant has prefixes to follow, or the one before it had
+	before           map[string]config.Grant // the last grant of each name that is to follow something
 }
 
 func newRights(flags *pflag.FlagSet) *rights {
-	r := &rights{flags: flags, lifetime: config.Duration{Duration: pki.DefaultLifetime}}
+	r := &rights{flags: flags, before: map[string]config.Grant{}, lifetime: config.Duration{Duration: pki.DefaultLifetime}}
 	flags.StringVar(&r.role, "role", "", "gateway (writes), consumer (reads) or admin")
 	flags.StringSliceVar(&r.topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before; a new gateway needs this or --all-topics, and so does a new consumer once any has fewer topics)")
 	flags.BoolVar(&r.allTopics, "all-topics", false, "allow every topic, whatever the name had before")
@@ -106,9 +106,9 @@ func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credenti
 			return nil, 0, err
 		}
 		r.affectsFollowing = r.affectsFollowing || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
-		r.addsFollowing = r.addsFollowing || slices.ContainsFunc(g.Follow, func(prefix string) bool {
-			return last == nil || !slices.Contains(last.Follow, prefix)
-		})
+		if last != nil && len(g.Follow) > 0 {
+			r.before[name] = *last
+		}
 		grants = append(grants, g)
 	}
 	switch {

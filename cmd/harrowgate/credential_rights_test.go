@@ -24,7 +24,7 @@ func TestNoDevicesPrefixCoversAnothers(t *testing.T) {
 	mustOffline(t, issue+"--list fleet --topics meters/{name}: --out out")
 
 	for range 2 {
-		mustOffline(t, issue+"a/1 --all-topics --follow commands/{name}/ --out a.pem")
+		mustOffline(t, issue+"a/1 --topics commands/{name}/ --out a.pem")
 	}
 	expectOfflineRefusal(t, issue+"a --all-topics --follow commands/{name}/ --out b.pem", "covers")
 	expectOfflineRefusal(t, issue+"a/1/x --all-topics --follow commands/{name}/ --out b.pem", "covers")

@@ -5,83 +5,83 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
-// tellFollowers has the cluster hold records for the gateways that this folder has
-// issued with --follow. Credentials can be issued while the cluster is stopped, or were
-// issued by an earlier version, so every command that reaches the cluster ends with this.
+// tellFollowers has the cluster hold records for the gateways that this folder has issued with
+// --follow. It lacks those that an earlier version issued without it, and those of a history that
+// a restore or a salvage has lost. So every command that reaches the cluster ends with this.
 func (op *operator) tellFollowers(ctx context.Context) error {
 	if found, err := op.cluster.HasFollowers(); err != nil || !found {
 		return err
 	}
-	client, err := admin.Open(op.cluster)
-	if err != nil {
-		return err
+	if err := op.groups[0].TellFollowers(ctx, op.cluster); err != nil {
+		return fmt.Errorf("the cluster could not be told which prefixes gateways follow (%w). "+
+			"If it has been restored, salvaged or upgraded, a command for a gateway that has no position yet can be deleted once another consumer has read it. "+
+			"Before you send any, run \"harrowgate status --wait\" from this folder", err)
 	}
-	defer client.Close()
-	if err := client.TellFollowers(ctx, op.cluster); err != nil {
-		return err
-	}
-	op.noteStarted()
 	return nil
 }
 
-func (op *operator) noteStarted() {
-	_ = op.cluster.NoteStarted() // a folder that cannot be written cannot issue credentials either
+// catchUpFollowers is tellFollowers for a command with other work. One that has failed has said so itself if the cluster is down.
+func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer, failed bool) {
+	err := op.tellFollowers(ctx)
+	if err != nil && ctx.Err() == nil && (!failed || !errors.Is(err, admin.ErrNoPrimary)) {
+		fmt.Fprintf(stderr, "harrowgate: %v.\n", err)
+	}
 }
 
-// mustTell reports whether these credentials are unsafe to use until the cluster has been told of them.
-func (is *issuer) mustTell() bool {
-	return is.rights.addsFollowing && !is.offline && is.cluster.MustBeTold()
-}
-
-// checkTellable refuses, before anything is written, to issue followers that the cluster would not know.
-func (is *issuer) checkTellable(ctx context.Context) error {
-	if !is.mustTell() {
+// hold has the cluster hold what these grants follow, before any of their certificates exists. Until those
+// are recorded, it also goes on holding what the names followed before, in case the command gets no further.
+func (is *issuer) hold(ctx context.Context, grants []config.Grant) error {
+	var followers []admin.Follower
+	now := uint64(time.Now().UnixNano())
+	for _, g := range grants {
+		if len(g.Follow) == 0 {
+			continue
+		}
+		before := is.rights.before[g.Name]
+		if before.Issued > now { // the cluster goes by a name's newest certificate
+			return fmt.Errorf("nothing was issued: the last certificate of %s is dated %s, which this machine's clock has not reached",
+				quote(g.Name), formatIssued(before.Issued))
+		}
+		prefixes := slices.Concat(g.Follow, before.Follow)
+		slices.Sort(prefixes)
+		follower := admin.Follower{Name: g.Name, Issued: now, Follow: slices.Compact(prefixes)}
+		if follower.Validate() != nil { // too many together
+			follower.Follow = g.Follow
+		}
+		followers = append(followers, follower)
+	}
+	if len(followers) == 0 {
 		return nil
 	}
 	client, err := admin.Open(is.cluster)
-	if err != nil {
-		return err
+	if err == nil {
+		defer client.Close()
+		err = client.Hold(ctx, followers, askTimeout)
 	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	if _, err := client.Primary(ctx); err != nil {
-		return fmt.Errorf("nothing was issued, because the cluster must be told to hold records for --follow, and cannot be reached (%w). "+
-			"Try again when it can. Or add --offline, and run \"harrowgate status\" from this folder before you send any command", err)
+	if err != nil {
+		return fmt.Errorf("nothing was issued, because the cluster must first agree to hold the records of --follow (%w). Try again when it is running", err)
 	}
 	return nil
 }
 
-// tell follows the issuing.
-func (is *issuer) tell(ctx context.Context, stderr io.Writer) error {
+// tell follows the issuing. It ends the holds on prefixes that are no longer followed, which is safe to leave to a later command.
+func (is *issuer) tell(ctx context.Context, stderr io.Writer) {
 	if !is.rights.affectsFollowing {
-		return nil
+		return
 	}
-	err := is.tellFollowers(ctx)
-	if err != nil && is.mustTell() {
-		return fmt.Errorf("the credentials were written, but the cluster could not be told to hold records for them (%w). "+
-			"Run \"harrowgate status --wait\" from this folder before you send any command", err)
+	err := is.connect(askTimeout)
+	if err == nil {
+		defer is.groups.Close()
+		err = is.client.TellFollowers(ctx, is.cluster)
 	}
-	warnOfFollowers(stderr, err)
-	return nil
-}
-
-// catchUpFollowers is tellFollowers for a command with other work, which has said
-// so itself if the cluster is down.
-func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer) {
-	if err := op.tellFollowers(ctx); !errors.Is(err, admin.ErrNoPrimary) && ctx.Err() == nil {
-		warnOfFollowers(stderr, err)
-	}
-}
-
-func warnOfFollowers(stderr io.Writer, err error) {
 	if err != nil {
-		fmt.Fprintf(stderr, "harrowgate: the cluster could not be told which prefixes gateways follow (%v). "+
-			"Until it is, a command for a gateway that has no position yet can be deleted once another consumer has read it. "+
-			"Before you send any, run a command from this folder that reaches the cluster, such as \"harrowgate status\".\n", err)
+		fmt.Fprintf(stderr, "harrowgate: the cluster goes on holding any prefix that these names no longer follow, until a command from this folder reaches it (%v).\n", err)
 	}
 }

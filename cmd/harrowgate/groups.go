@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -24,6 +25,14 @@ func (op *operator) in(group *admin.Client) *operator {
 // eachGroup does the same in all groups at once.
 func eachGroup[T any](op *operator, do func(*operator) (T, error)) ([]T, error) {
 	return admin.AskGroups(op.groups, func(group *admin.Client) (T, error) { return do(op.in(group)) })
+}
+
+// commitNumbers returns how far each group has got. A deletion reads them before it does anything else, and touches nothing newer.
+func (op *operator) commitNumbers(ctx context.Context) ([]uint64, error) {
+	return eachGroup(op, func(op *operator) (uint64, error) {
+		primary, err := op.client.Primary(ctx)
+		return primary.Commit, err
+	})
 }
 
 // place returns where a replica of the operator's group is in the cluster's list.

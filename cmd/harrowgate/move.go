@@ -34,7 +34,7 @@ func newMoveCommand() *cobra.Command {
 	}
 	host := cmd.Flags().String("host", "", "the new machine")
 	rate := addCopyRateFlag(cmd)
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		place, err := op.replicaPlace(args[0])
 		if err != nil {
 			return err
@@ -72,7 +72,7 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 	readSites := addSiteFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "list the moves, and change nothing")
 	rate := addCopyRateFlag(cmd)
-	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+	return onCluster(alone(cmd), func(ctx context.Context, op *operator, _ []string) error {
 		hosts, sites, err := readSites(*given)
 		switch {
 		case err != nil:

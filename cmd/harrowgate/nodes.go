@@ -28,7 +28,7 @@ func newAddEdgeCommand() *cobra.Command {
 		Args:    oneArgument("the edge's host"),
 	}
 	basePort := cmd.Flags().Int("base-port", 0, "as for init; the edge takes the host's first unused ports (default: the cluster's)")
-	return onFolder(cmd, func(_ context.Context, op *operator, args []string) error {
+	return onFolder(alone(cmd), func(_ context.Context, op *operator, args []string) error {
 		if err := config.CheckHost(args[0]); err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ Copy each node.pem to its host, and restart the nodes one at a time. Old
 certificates work until they expire, so there is no hurry between the steps.`,
 		Example: "  harrowgate renew --dir grid\n  harrowgate renew edge-0 admin --dir grid",
 	}
-	return onFolder(cmd, func(_ context.Context, op *operator, names []string) error {
+	return onFolder(alone(cmd), func(_ context.Context, op *operator, names []string) error {
 		members := op.cluster.Members()
 		for _, name := range names {
 			if !slices.Contains(members, name) {

@@ -27,6 +27,14 @@ type operator struct {
 
 type operation func(ctx context.Context, op *operator, args []string) error
 
+const changesFolder = "changes-folder"
+
+// alone marks a command that changes the cluster's folder. Such commands run one at a time.
+func alone(cmd *cobra.Command) *cobra.Command {
+	cmd.Annotations = map[string]string{changesFolder: ""}
+	return cmd
+}
+
 // onFolder completes a command that works on the cluster's folder.
 func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 	op := &operator{output: newOutput(cmd)}
@@ -38,6 +46,15 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 		}
 		if op.cluster, err = config.LoadCluster(*dir); err != nil {
 			return err
+		}
+		if _, changes := cmd.Annotations[changesFolder]; changes {
+			lock, err := op.cluster.Lock(cmd.Context(), func() {
+				fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: waiting for another command that is changing %s\n", *dir)
+			})
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
 		}
 		return run(cmd.Context(), op, args)
 	}
@@ -63,12 +80,9 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 			return err
 		}
 		defer op.groups.Close()
-		defer op.catchUpFollowers(ctx, cmd.ErrOrStderr())
-		defer op.catchUpRevocations(ctx, cmd.ErrOrStderr())
 		err := run(ctx, op, args)
-		if err == nil {
-			op.noteStarted()
-		}
+		op.catchUpFollowers(ctx, cmd.ErrOrStderr(), err != nil) // first, since revoking the last certificate that it knows of ends a hold
+		op.catchUpRevocations(ctx, cmd.ErrOrStderr())
 		return err
 	})
 }

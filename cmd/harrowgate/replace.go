@@ -45,7 +45,7 @@ it votes or answers.`,
 	}
 	host := cmd.Flags().String("host", "", "the new machine, if it does not take over the old one's name")
 	budget := addBudgetFlag(cmd, "the new replica's disk budget (default the running replicas')")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		index, err := op.replicaIndex(args[0])
 		if err != nil {
 			return err

@@ -38,7 +38,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
 	budget := addBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		index, err := op.replicaIndex(args[0])
 		if err != nil {
 			return err

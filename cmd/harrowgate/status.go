@@ -80,7 +80,11 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		}
 		look := func(op *operator) (clusterStatus, error) {
 			if *wait {
-				return op.awaitSound(ctx, except)
+				status, err := op.awaitSound(ctx, except)
+				if err == nil && op.client.Group.Index == 0 && status.Format >= int(wire.Format3) {
+					err = op.tellFollowers(ctx)
+				}
+				return status, err
 			}
 			status := op.survey(ctx)
 			if status.Primary == nil {

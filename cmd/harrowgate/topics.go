@@ -34,12 +34,12 @@ records no longer hold the log. A topic that is written again starts at offset 0
 		if *remove && prefix == "" || *discard && !*remove {
 			return errors.New("--delete needs a prefix, and --discard needs --delete")
 		}
+		if *remove {
+			return op.deleteTopics(ctx, admin.DeleteTopics{Prefix: prefix, Discard: *discard})
+		}
 		topics, err := op.topics(ctx, prefix)
 		if err != nil {
 			return err
-		}
-		if *remove {
-			return op.deleteTopics(ctx, admin.DeleteTopics{Prefix: prefix, Discard: *discard}, len(topics))
 		}
 		return op.print(map[string]any{"topics": topics}, func(w io.Writer) {
 			tableRow(w, op.heading("TOPIC", "RECORDS", "LAST COMMIT")...)
@@ -73,11 +73,20 @@ func (op *operator) topics(ctx context.Context, prefix string) ([]topicInGroup, 
 	return topics, err
 }
 
-func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics, found int) error {
+func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics) error {
+	began, err := op.commitNumbers(ctx)
+	if err != nil {
+		return err
+	}
+	topics, err := op.topics(ctx, what.Prefix)
+	if err != nil {
+		return err
+	}
+	found := len(topics)
 	if found == 0 {
 		return fmt.Errorf("no topic begins with %q", what.Prefix)
 	}
-	if _, err := op.groups.Commit(ctx, admin.Change{DeleteTopics: &what}); err != nil {
+	if _, err := op.groups.CommitSince(ctx, admin.Change{DeleteTopics: &what}, began); err != nil {
 		return err
 	}
 	left, err := op.topics(ctx, what.Prefix)

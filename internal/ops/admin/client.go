@@ -86,18 +86,23 @@ func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
 
 // Status asks every replica at once, and waits for each to answer or time out.
 func (c *Client) Status(ctx context.Context) Overview {
-	for {
-		moves := c.moves.Load()
-		overview := c.survey(ctx, func(Overview) bool { return false })
-		if c.moves.Load() == moves {
-			return overview
-		}
-	}
+	return c.surveyMoved(ctx, func(Overview) bool { return false })
 }
 
 // Glance is Status that stops waiting for the other replicas once it has found the primary.
 func (c *Client) Glance(ctx context.Context) Overview {
-	return c.survey(ctx, func(o Overview) bool { return o.Primary != nil })
+	return c.surveyMoved(ctx, func(o Overview) bool { return o.Primary != nil })
+}
+
+// surveyMoved repeats a survey that has learnt of a move.
+func (c *Client) surveyMoved(ctx context.Context, enough func(Overview) bool) Overview {
+	for {
+		moves := c.moves.Load()
+		overview := c.survey(ctx, enough)
+		if c.moves.Load() == moves {
+			return overview
+		}
+	}
 }
 
 // survey collects the replicas' statuses until enough is satisfied.

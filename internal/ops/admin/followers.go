@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -25,9 +27,14 @@ type Follower struct {
 	Follow []string `json:"follow"`
 }
 
+// Validate reports a name or prefixes that no certificate could have.
+func (f Follower) Validate() error {
+	return pki.Identity{Name: f.Name, Role: pki.RoleGateway, Follow: f.Follow}.Validate()
+}
+
 func (f *Followers) validate() error {
 	for _, g := range f.Gateways {
-		if err := (pki.Identity{Name: g.Name, Role: pki.RoleGateway, Follow: g.Follow}).Validate(); err != nil {
+		if err := g.Validate(); err != nil {
 			return err
 		}
 	}
@@ -61,10 +68,35 @@ func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) erro
 	if overview.Primary == nil {
 		return ErrNoPrimary
 	}
-	return TellFollowers(cluster, &overview.Replicas[*overview.Primary].Status, func(change Change) error {
-		ctx, cancel := context.WithTimeout(ctx, 2*workTimeout)
-		defer cancel()
-		_, err := c.Commit(ctx, change)
-		return err
-	})
+	return TellFollowers(cluster, &overview.Replicas[*overview.Primary].Status, func(change Change) error { return c.commitPiece(ctx, change) })
+}
+
+func (c *Client) commitPiece(ctx context.Context, change Change) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*workTimeout)
+	defer cancel()
+	_, err := c.Commit(ctx, change)
+	return err
+}
+
+// holdBytes is about the most names and prefixes in one change of Hold.
+const holdBytes = 64 << 10
+
+// Hold tells the cluster of followers that are not in the register yet. It waits so long for a primary.
+func (c *Client) Hold(ctx context.Context, followers []Follower, wait time.Duration) error {
+	finding, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	primary, err := c.Primary(finding)
+	if err == nil && primary.Format < int(wire.Format3) {
+		err = ErrUpgrading
+	}
+	for err == nil && len(followers) > 0 {
+		count := 0
+		for size := 0; count < len(followers) && size < holdBytes; count++ {
+			size += len(fmt.Sprint(followers[count]))
+		}
+		// A piece from beyond any register leaves the cluster's mark where it is.
+		err = c.commitPiece(ctx, Change{Followers: &Followers{From: math.MaxUint64, Gateways: followers[:count]}})
+		followers = followers[count:]
+	}
+	return err
 }

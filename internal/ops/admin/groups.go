@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,10 +56,19 @@ func AskGroups[T any](gs Groups, ask func(*Client) (T, error)) ([]T, error) {
 // Commit has every group commit a change, and succeeds only if all do. It returns
 // the first group's answer.
 func (gs Groups) Commit(ctx context.Context, change Change) (Changed, error) {
+	return gs.CommitSince(ctx, change, make([]uint64, len(gs)))
+}
+
+// CommitSince is Commit with a [Change.Since] for each group.
+func (gs Groups) CommitSince(ctx context.Context, change Change, since []uint64) (Changed, error) {
 	if err := change.Validate(); err != nil {
 		return Changed{}, err
 	}
-	changed, err := AskGroups(gs, func(c *Client) (Changed, error) { return c.Commit(ctx, change) })
+	changed, err := AskGroups(gs, func(c *Client) (Changed, error) {
+		own := change
+		own.Since = cmp.Or(since[c.Group.Index], change.Since)
+		return c.Commit(ctx, own)
+	})
 	if err != nil && len(gs) > 1 {
 		err = fmt.Errorf("%w; any other group has the change, so run this again until all do", err)
 	}

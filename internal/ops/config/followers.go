@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
-	"os"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,25 +37,6 @@ func (c Cluster) HasFollowers() (bool, error) {
 		return true, nil
 	}
 	return false, err
-}
-
-// startedFile, in the authority's folder, says that a command from here has found the cluster running.
-const startedFile = "started"
-
-// NoteStarted records that the cluster has run.
-func (c Cluster) NoteStarted() error {
-	if _, err := os.Stat(c.authorityFile(startedFile)); err == nil {
-		return nil
-	}
-	return WritePrivate(c.authorityFile(startedFile), nil)
-}
-
-// MustBeTold reports whether the cluster is known to have run, and learns of new followers only
-// from a command. A replica that runs inside this folder reads the register by itself.
-func (c Cluster) MustBeTold() bool {
-	_, err := os.Stat(c.authorityFile(startedFile))
-	logs, _ := fs.Glob(os.DirFS(c.Dir), "replica-*/data/log-*") // the pattern is valid
-	return err == nil && len(logs) == 0
 }
 
 // Followers goes through the grants that give a gateway prefixes to follow, or take

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -85,14 +86,32 @@ func (c Cluster) CheckReplica(index int) error {
 	return nil
 }
 
+// lockData fails if a replica runs on its data in this folder.
+func (c Cluster) lockData(index int) (io.Closer, error) {
+	lock, err := vfs.OS(c.DataDir(index)).Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		err = fmt.Errorf("%s is %w; stop that replica first", c.DataDir(index), err)
+	}
+	return lock, err
+}
+
+func (c Cluster) checkStopped(index int) error {
+	if _, err := os.Stat(c.DataDir(index)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	lock, err := c.lockData(index)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 // emptyData moves a replica's data aside, since it may be the last copy of something.
 func (c Cluster) emptyData(index int) error {
 	data := c.DataDir(index)
 	folder := vfs.OS(data)
-	lock, err := folder.Lock()
-	if errors.Is(err, vfs.ErrLocked) {
-		return fmt.Errorf("%s is %w; stop that replica first", data, err)
-	} else if err != nil {
+	lock, err := c.lockData(index)
+	if err != nil {
 		return err
 	}
 	defer lock.Close()

@@ -144,6 +144,10 @@ func formatJustEnough(c config.Cluster, place int, view vsr.View) (err error) {
 func carryOver(from string, id store.Identity, c config.Cluster, place int, seam Seam) (report Report, err error) {
 	options := store.Options{SegmentSize: store.SegmentSizeFor(int64(c.DiskBudget))}
 	source, found, err := store.Open(vfs.OS(from), id, options)
+	if history, other := store.OtherCluster(err); other && c.GroupCount() > 1 && config.SameGroup(history, id.Cluster) {
+		id.Cluster = history // the group has been salvaged before
+		source, found, err = store.Open(vfs.OS(from), id, options)
+	}
 	if err != nil {
 		return report, err
 	}

@@ -1,6 +1,9 @@
 package store
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // A versionError refuses a file that another release wrote.
 type versionError struct {
@@ -17,4 +20,12 @@ type clusterError struct{ got, want [16]byte }
 
 func (e *clusterError) Error() string {
 	return fmt.Sprintf("it belongs to another cluster, %x, and this is cluster %x", e.got, e.want)
+}
+
+// OtherCluster returns the id that a folder has, if that is why it could not be opened.
+func OtherCluster(err error) (id [16]byte, found bool) {
+	if other, ok := errors.AsType[*clusterError](err); ok {
+		return other.got, true
+	}
+	return id, false
 }

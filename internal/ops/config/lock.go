@@ -1,0 +1,34 @@
+package config
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	lockRetry    = 10 * time.Millisecond
+	lockPatience = 2 * time.Second
+)
+
+// Lock waits until no other command is changing the cluster's folder, and reads cluster.toml again.
+// It calls waiting if that takes long. The lock ends with Close, or with the process.
+func (c *Cluster) Lock(ctx context.Context, waiting func()) (io.Closer, error) {
+	// The lock is on the authority's folder: that needs no file to be made, and "harrowgate up" locks the whole.
+	lock := flock.New(c.authorityFile(""), flock.SetFlag(os.O_RDONLY))
+	slow := time.AfterFunc(lockPatience, waiting)
+	_, err := lock.TryLockContext(ctx, lockRetry)
+	slow.Stop()
+	if err != nil {
+		return nil, fmt.Errorf("lock the cluster's folder: %w", err)
+	}
+	if *c, err = LoadCluster(c.Dir); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}

@@ -1,0 +1,66 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestCommandsSideBySideUndoNothingOfEachOther(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	operator := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
+	lines := []string{"move 1 --host 127.0.0.2", "move 2 --host 127.0.0.3"}
+	for i := range 6 {
+		lines = append(lines, fmt.Sprint("add-edge 127.0.1.", i+1))
+	}
+	c.must(local.Each(lines, func(line string) error {
+		_, err := operator.tryCommand(argv(line)...)
+		return err
+	}))
+	after, err := config.LoadCluster(operator.Dir)
+	c.must(err)
+	if len(after.Edges) != 7 || config.Host(after.Replicas[1].Peer) != "127.0.0.2" || config.Host(after.Replicas[2].Peer) != "127.0.0.3" {
+		t.Errorf("cluster.toml has %v and %v", after.Replicas, after.Edges)
+	}
+}
+
+func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	operator, group := c.documentedBackup(), c.Group(1)
+	meter := c.gateway(inGroup("meter", 1)).register(1)
+	meter.write(1, "older", wire.Applied)
+	lagging := group[(c.primaryOf(1).Index+1)%3]
+	c.command(argv("status --wait --timeout 50s"))
+	c.must(lagging.Kill())
+	meter.retry(2, "newer")
+	best := group[c.primaryOf(1).Index]
+	c.must(local.Each(group, (*local.Replica).Kill), local.Each(c.Group(0), (*local.Replica).Kill))
+
+	first := commandJSON[salvage.Report](operator, "salvage", lagging.Name, "--data", lagging.Data)
+	second := commandJSON[salvage.Report](operator, "salvage", best.Name, "--data", best.Data)
+	if second.Through <= first.Through {
+		t.Errorf("after %+v came %+v", first, second)
+	}
+	operator.commandFails([]string{"salvage", best.Name, "--data", c.Group(0)[best.Index].Data}, "another cluster")
+
+	after, err := config.LoadCluster(operator.Dir)
+	c.must(err)
+	toml, err := os.ReadFile(filepath.Join(after.EdgeDir(0), config.NodeFile))
+	c.must(err, mentions(string(toml), []string{after.Groups[1].String()}))
+}
+
+func TestARefusedSalvageMovesNoData(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	group := c.Group(1)
+	c.must(local.Each(group[:2], (*local.Replica).Kill))
+	c.commandFails([]string{"salvage", group[0].Name}, "stop that replica first")
+	if _, err := os.Stat(filepath.Join(c.Dir, config.ReplacedFolder)); err == nil {
+		t.Error("data was set aside")
+	}
+}
