@@ -47,7 +47,7 @@ func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
 	if second.Through <= first.Through {
 		t.Errorf("after %+v came %+v", first, second)
 	}
-	operator.commandFails([]string{"salvage", best.Name, "--data", c.Group(0)[best.Index].Data}, "another cluster")
+	operator.commandFails([]string{"salvage", best.Name, "--data", c.Group(0)[best.Index%3].Data}, "another cluster")
 
 	after, err := config.LoadCluster(operator.Dir)
 	c.must(err)

@@ -118,7 +118,11 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, know
 	}
 	group, _ := successor.Seat(place)
 	for index := range successor.GroupSize() {
-		list, _, err := blocklist.Open(successor.ReplicaDir(successor.Place(group.Index, index)))
+		dir := successor.ReplicaDir(successor.Place(group.Index, index))
+		if err := vfs.MakeDir(dir); err != nil { // a folder from a backup has none
+			return err
+		}
+		list, _, err := blocklist.Open(dir)
 		if err != nil {
 			return err
 		}
