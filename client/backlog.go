@@ -38,16 +38,18 @@ type backlog struct {
 	leftBytes int      // counted for those among the queued bytes
 	waiters   []waiter // for the others in the file
 	unsure    int      // of the oldest in the file: sent beside one that is now lost, so not to be sent again
+	condemned int      // of the oldest in the file: lost, and never to be sent even if a later read succeeds
 	blocked   bool     // the oldest write in the file is lost, and waits its turn to be reported
 
 	fresh    []*call        // new
 	content  []outbox.Write // of the same writes
 	newBytes int
 
-	adding  []outbox.Write // have room in the file, and are part of the next commit
-	dropped int            // lost writes that the next commit removes
-	full    error          // why the oldest new write has no room
-	retryAt time.Duration
+	adding     []outbox.Write // have room in the file, and are part of the next commit
+	dropped    int            // lost writes that the next commit removes
+	condemning bool           // no commit has recorded condemned yet
+	full       error          // why the oldest new write has no room
+	retryAt    time.Duration
 }
 
 // A waiter is all that is kept in memory of a write that is only in the file.
@@ -59,7 +61,9 @@ type waiter struct {
 
 func (b *backlog) filed() int { return b.leftOver + len(b.waiters) }
 
-func (b *backlog) changed() bool { return b != nil && (len(b.adding) > 0 || b.dropped > 0) }
+func (b *backlog) changed() bool {
+	return b != nil && (len(b.adding) > 0 || b.dropped > 0 || b.condemning)
+}
 
 func (b *backlog) deadline() time.Duration {
 	if b == nil || b.full == nil {
@@ -80,7 +84,7 @@ func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, err
 	log := file.log
 	b := &backlog{file: file, recovered: recovered, offset: log.First() - 1, next: 1, leftOver: log.Len()}
 	err := c.saved.decode(log.State())
-	c.backlog, c.lastTag = b, log.LastTag()
+	c.backlog, c.lastTag, b.condemned = b, log.LastTag(), min(c.saved.condemned, b.leftOver)
 	file.mu.Unlock()
 	if err != nil {
 		return nil, err
@@ -91,6 +95,8 @@ func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, err
 	for i := range b.leftOver {
 		w, err := b.read(uint64(i + 1))
 		switch {
+		case i < b.condemned:
+			lost++
 		case err == nil:
 			b.leftBytes += len(w.Topic) + len(w.Payload)
 		case !errors.Is(err, ErrOutboxDamaged):
@@ -156,7 +162,7 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 // next commit. It reports whether step must begin again.
 func (c *Client) feed() (again bool) {
 	b := c.backlog
-	for b.filed() > 0 && b.next <= c.stored && c.coreHasRoom() && (!b.blocked || c.core.Pending() == 0) {
+	for b.filed() > 0 && b.next <= c.stored && c.coreHasRoom() && !b.condemning && (!b.blocked || c.core.Pending() == 0) {
 		c.feedFiled()
 		if c.saveFailed || c.core.HasFinished() {
 			return true
@@ -175,6 +181,11 @@ func (c *Client) coreHasRoom() bool {
 // feedFiled gives the core the oldest write in the file, or reports it as lost.
 func (c *Client) feedFiled() {
 	b := c.backlog
+	if b.condemned > 0 {
+		b.condemned--
+		c.dropFiled(Write{}, &Error{Outcome: DidNotRun, Err: b.file.explain("read", ErrOutboxDamaged)})
+		return
+	}
 	c.mu.Unlock()
 	w, err := b.read(b.next)
 	c.mu.Lock()
@@ -188,10 +199,24 @@ func (c *Client) feedFiled() {
 		b.unsure--
 		c.dropFiled(w, &Error{Outcome: MayHaveRun, Err: b.file.explain("read", ErrOutboxDamaged)})
 	case lost:
-		c.dropFiled(w, &Error{Outcome: DidNotRun, Err: b.file.explain("read", err)})
+		c.condemn()
 	default:
 		c.core.Add(c.takeFiled(w))
 	}
+}
+
+// condemn has the next commit record the lost writes at the head of the file. They are
+// reported only then: damage can come and go, and the next client might otherwise send them.
+func (c *Client) condemn() {
+	b, last, lost := c.backlog, c.stored, uint64(1)
+	c.mu.Unlock()
+	for ; b.next+lost <= last; lost++ {
+		if _, err := b.read(b.next + lost); !errors.Is(err, ErrOutboxDamaged) {
+			break
+		}
+	}
+	c.mu.Lock()
+	b.condemned, b.condemning = int(lost), true
 }
 
 func (c *Client) dropFiled(w Write, err error) {
@@ -244,8 +269,9 @@ func (c *Client) feedFresh() {
 // remove a write, and then the commit waits for that room.
 func (c *Client) saveBacklog(remove int, revocable bool) error {
 	b := c.backlog
-	change := outbox.Change{Add: b.adding, Remove: remove + b.dropped, State: c.saved.encode(), Revocable: revocable}
-	b.adding, b.dropped = nil, 0
+	c.saved.condemned = b.condemned
+	change := outbox.Change{Add: b.adding, Remove: remove + b.dropped, State: c.saved.encode(), Revocable: revocable && !b.condemning}
+	b.adding, b.dropped, b.condemning = nil, 0, false
 	full := b.full
 	c.mu.Unlock()
 	err := b.file.commit(change, c.awaitRoom)

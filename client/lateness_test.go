@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -81,5 +82,29 @@ func TestDeadlinesOutlastManyStartsInOneOutage(t *testing.T) {
 		time.Sleep(time.Minute)
 		check(t, f.client(Config{Outbox: box, machine: m}).Close(t.Context()))
 		f.wantStored(want...)
+	})
+}
+
+func TestATimelyWriteOutlastsAJumpOfTheClustersClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, j := newFake(t, nil), new(journal)
+		c := f.client(Config{Outbox: new(MemoryOutbox)})
+		_, err := c.PublishWrite(t.Context(), dueIn("first", time.Minute))
+		check(t, err)
+		jumpUnder := func(writes ...Write) {
+			f.setFull(true)
+			for _, w := range writes {
+				check(t, c.PublishAsync(t.Context(), w, func(r Result, err error) { j.note(w, r, err) }))
+			}
+			time.Sleep(time.Second)
+			f.setClockBack(-time.Hour)
+			f.setFull(false)
+			check(t, c.Flush(t.Context()))
+		}
+		jumpUnder(dueIn("second", time.Minute), dueIn("third", time.Minute))
+		check(t, errors.Join(j.errs...))
+		jumpUnder(dueIn("overtaken", time.Minute), Write{Topic: "t", Payload: []byte("last")})
+		wantError(t, j.errs[2], DidNotRun, ErrLate)
+		f.wantStored("first", "second", "third", "last")
 	})
 }

@@ -23,6 +23,7 @@ type saved struct {
 	owner     string // the name of the credential that the session belongs to, if known
 	route     route.Memory
 	timetable []byte // see gateway.Timetable
+	condemned int    // see backlog
 	ticket    []byte // what datagrams need, if anything
 }
 
@@ -36,6 +37,7 @@ const (
 	routeSection     = 4 // | round trip in microseconds 4 | edge 2 | blocked 1 |
 	skewSection      = 5 // | nanoseconds 8 |; the second release's timetable
 	timetableSection = 6 // without it every deadline has passed
+	condemnedSection = 7 // | writes 4 |
 	routeSize        = 7
 )
 
@@ -56,6 +58,9 @@ func (s *saved) encode() []byte {
 	section(routeSection, m[:])
 	if len(s.timetable) > 0 {
 		section(timetableSection, s.timetable)
+	}
+	if s.condemned > 0 {
+		section(condemnedSection, binary.LittleEndian.AppendUint32(nil, uint32(s.condemned)))
 	}
 	return b
 }
@@ -91,6 +96,9 @@ func (s *saved) decode(b []byte) (err error) {
 		s.route = route.Memory{Trip: trip, Edge: int(binary.LittleEndian.Uint16(m[4:])), Blocked: m[6] != 0}
 	}
 	s.ticket, s.timetable = sections[ticketSection], sections[timetableSection]
+	if n := sections[condemnedSection]; len(n) == 4 {
+		s.condemned = int(binary.LittleEndian.Uint32(n))
+	}
 	if skew := sections[skewSection]; len(skew) == 8 {
 		s.timetable = gateway.AppendOneSkew(nil, time.Duration(binary.LittleEndian.Uint64(skew)))
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A piped command has its standard input held open by the test.
@@ -158,6 +159,44 @@ func TestPublishGivesUpAtItsTimeout(t *testing.T) {
 	c.must(c.Replicas[0].Resume(), c.Replicas[1].Resume())
 	c.command(append(boxed, os.DevNull))
 	c.awaitPayloads("boxed", "kept\n")
+}
+
+func TestPublishWithAnOutboxEndsWhenItCannotSend(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	boxed := func(credential string, more ...string) *piped {
+		return c.pipe(append([]string{"publish", "boxed", "--credential", credential, "--outbox", credential + ".outbox"}, more...)...)
+	}
+	authority, err := pki.NewAuthority(false)
+	c.must(err)
+	issued, err := authority.Issue(pki.Identity{Name: "stranger", Role: pki.RoleGateway})
+	c.must(err)
+	stranger := filepath.Join(t.TempDir(), "stranger.pem")
+	c.must(os.WriteFile(stranger, issued.PEM(), 0o600))
+	boxed(stranger).send("kept\n").end().exits(1, "does not accept", "left in the outbox")
+
+	_, credential := c.issueByCommand("gw --role gateway --all-topics")
+	c.must(c.Edges[0].Pause())
+	boxed(credential, "--timeout", "100ms").send("kept\n").end().exits(1, "left in the outbox")
+	boxed(credential, "--timeout", "100ms").exits(1, "gave up") // its input stays open and quiet
+}
+
+func TestAParallelRunConnectsBesideASilentEdge(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	c.must(c.Edges[0].Pause())
+	c.pipe("publish", "many", "--parallel", "64").send("line\n").end().exits(0)
+}
+
+func TestRunsOfPublishToOneTopicStayInOrderOnSeveralGroups(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	var want string
+	for i := range 16 {
+		line := fmt.Sprintln("step", i)
+		c.pipe("publish", "valves/7").send(line).end().exits(0)
+		want += line
+	}
+	if got := c.command(argv("consume valves/")); got != want {
+		t.Errorf("they are read as %q", got)
+	}
 }
 
 func TestAPlusInATopicIsNeverStoredAsASpace(t *testing.T) {

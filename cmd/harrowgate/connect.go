@@ -22,6 +22,7 @@ type access struct {
 	edges   []string
 	timeout time.Duration
 	writes  string // the topic, for a credential that is issued on the spot
+	ordered bool   // that credential's group follows from the topic, so that one run's records come after the last one's
 }
 
 func (a *access) addFlags(cmd *cobra.Command) {
@@ -78,6 +79,8 @@ func (a *access) credential(file, name string, role pki.Role) (*client.Credentia
 	}
 	if cluster.IsCommand(a.writes) {
 		name += wire.GroupSuffix + "0"
+	} else if groups := cluster.GroupCount(); a.ordered && groups > 1 {
+		name += fmt.Sprint(wire.GroupSuffix, wire.GroupOf(a.writes, groups))
 	}
 	issued, err := authority.Issue(pki.Identity{Name: name, Role: role})
 	if err != nil {

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -24,6 +26,8 @@ func init() { register(newPublishCommand) }
 const (
 	// maxParallel bounds --parallel.
 	maxParallel = 1024
+	// maxDials is how many clients connect at once.
+	maxDials = 64
 	// interruptGrace is how long lines that were read may still take after a signal.
 	interruptGrace = 2 * time.Second
 )
@@ -116,7 +120,7 @@ func (p *publisher) check(topic string) error {
 
 func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	ctx, topic, input := cmd.Context(), args[0], cmd.InOrStdin()
-	p.writes = topic
+	p.writes, p.ordered = topic, p.parallel == 1
 	if err := p.check(topic); err != nil {
 		return err
 	}
@@ -146,8 +150,8 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		if tally.outbox, err = openPublishOutbox(p.outbox, p.resume); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, tally.outbox.store.Close()) }()
-		cfg.Outbox = tally.outbox.store
+		defer func() { err = errors.Join(err, tally.outbox.close()) }()
+		cfg.Outbox, tally.found = tally.outbox.store, uint64(tally.outbox.found)
 	}
 	clients, err := p.connect(ctx, cfg)
 	defer func() {
@@ -205,40 +209,56 @@ func (f *feeder) deliver(cmd *cobra.Command) error {
 	return err
 }
 
-func (p *publisher) connect(ctx context.Context, cfg client.Config) (clients []*client.Client, err error) {
-	ctx, cancel := context.WithTimeout(ctx, p.timeout)
-	defer cancel()
+// connect returns the clients that it has made, even with an error.
+func (p *publisher) connect(ctx context.Context, cfg client.Config) ([]*client.Client, error) {
+	credentials, err := p.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Outbox != nil {
+		cfg.Credential = credentials[0]
+		c, err := client.New(cfg) // it stores lines while the cluster is out of reach
+		if err != nil {
+			return nil, err
+		}
+		return []*client.Client{c}, nil
+	}
+	if len(credentials) > 1 {
+		cfg.MaxQueued = turnLines // deeper queues would only move the input into memory
+	}
+	clients := make([]*client.Client, len(credentials))
+	dials, ctx := errgroup.WithContext(ctx)
+	dials.SetLimit(maxDials)
+	for i, credential := range credentials {
+		cfg := cfg
+		// There is nowhere to keep a ticket, and a connection tells of a revocation even while the input is quiet.
+		cfg.Credential, cfg.Transport = credential, &client.TLSTransport{Config: credential.TLSConfig()}
+		dials.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, p.timeout)
+			defer cancel()
+			clients[i], err = client.Dial(ctx, cfg)
+			return err
+		})
+	}
+	err = dials.Wait()
+	return slices.DeleteFunc(clients, func(c *client.Client) bool { return c == nil }), err
+}
+
+func (p *publisher) loadCredentials() (credentials []*client.Credential, err error) {
 	files := p.credentials
 	if len(files) == 0 {
 		files = make([]string, p.parallel)
 	}
-	if len(files) > 1 {
-		cfg.MaxQueued = turnLines // deeper queues would only move the input into memory
-	}
 	run, names := strings.ToLower(rand.Text()[:8]), map[string]bool{}
 	for i, file := range files {
-		if cfg.Credential, err = p.credential(file, fmt.Sprintf("publish-%s-%d", run, i), pki.RoleGateway); err != nil {
-			return clients, err
-		}
-		if cfg.Outbox == nil {
-			// There is nowhere to keep a ticket, and a connection tells of a revocation even while the input is quiet.
-			cfg.Transport = &client.TLSTransport{Config: cfg.Credential.TLSConfig()}
-		}
-		name := cfg.Credential.Name()
-		if names[name] {
-			return clients, fmt.Errorf("credential %q is given twice, and has only one session", name)
-		}
-		names[name] = true
-		var c *client.Client
-		if cfg.Outbox != nil {
-			c, err = client.New(cfg) // it stores lines while the cluster is out of reach
-		} else {
-			c, err = client.Dial(ctx, cfg)
-		}
+		credential, err := p.credential(file, fmt.Sprintf("publish-%s-%d", run, i), pki.RoleGateway)
 		if err != nil {
-			return clients, err
+			return nil, err
 		}
-		clients = append(clients, c)
+		if names[credential.Name()] {
+			return nil, fmt.Errorf("credential %q is given twice, and has only one session", credential.Name())
+		}
+		names[credential.Name()], credentials = true, append(credentials, credential)
 	}
-	return clients, nil
+	return credentials, nil
 }

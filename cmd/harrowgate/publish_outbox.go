@@ -2,22 +2,16 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/gateway/outbox"
-	"corvale.example/harrowgate/internal/ops/config"
 )
 
 const (
-	// failuresSuffix makes the name of an outbox's list of failed lines.
-	failuresSuffix = ".failed"
-	// maxFailedRuns bounds that list. Beyond it, the last run grows to cover all later failures.
+	// maxFailedRuns bounds the list of failed lines. Beyond it, the last run grows to cover all later failures.
 	maxFailedRuns = 1000
 	shownFailures = 10
 	// mostLeadingBlanks bounds the lines that are tested for being an input's first, since a tag can match by chance.
@@ -39,7 +33,8 @@ type failedRun struct {
 // write before it has the outbox forget it, and the list is saved in between.
 type publishOutbox struct {
 	store *client.FileOutbox
-	file  string
+	list  *failureFile
+	found int // lines in it at the start
 
 	mu     sync.Mutex
 	failed []failedRun
@@ -56,31 +51,19 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &publishOutbox{store: store, file: failuresFile(path), anew: !resume, foreign: countForeign(store)}
+	o := &publishOutbox{store: store, list: newFailureFile(path), anew: !resume}
+	o.found, o.foreign = countLines(store)
 	store.AroundCommit = o.aroundCommit
-	text, err := os.ReadFile(o.file)
-	if err == nil {
-		err = json.Unmarshal(text, &o.failed)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, errors.Join(fmt.Errorf("read the list of failed lines, %s: %w", o.file, err), store.Close())
+	if o.failed, err = o.list.load(); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	return o, nil
 }
 
-// failuresFile returns where the list is kept. If path is a link, that is beside its target,
-// since the link's own folder may not outlast a reboot. Version 0.3.0 kept it beside the link.
-func failuresFile(path string) string {
-	if _, err := os.Stat(path + failuresSuffix); err != nil {
-		path = outbox.Target(path)
-	}
-	return path + failuresSuffix
-}
-
-// countForeign returns how many of an outbox's oldest lines are not of its latest input.
+// countLines returns how many lines an outbox holds, and how many of the oldest are not of its latest input.
 // An input begins where the line numbers stop rising, or at a line whose tag covers nothing before it.
-func countForeign(store *client.FileOutbox) (foreign int) {
-	var seen, lastRead int
+func countLines(store *client.FileOutbox) (seen, foreign int) {
+	var lastRead int
 	var previous uint64
 	for w, err := range store.Writes() {
 		if seen++; err != nil {
@@ -91,7 +74,14 @@ func countForeign(store *client.FileOutbox) (foreign int) {
 		}
 		previous, lastRead = lineOf(w.Tag), seen
 	}
-	return foreign
+	return seen, foreign
+}
+
+// close also moves the list to its own file, if the outbox has made room for that by now.
+func (o *publishOutbox) close() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return errors.Join(o.list.settle(o.failed), o.store.Close())
 }
 
 // note records a line's outcome, if it is a failure that takes it out of the outbox.
@@ -158,8 +148,7 @@ func (o *publishOutbox) aroundCommit(adds int, commit func() error) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.dirty {
-		text, _ := json.Marshal(o.failed)
-		if err := config.WritePrivate(o.file, text); err != nil {
+		if err := o.list.save(o.failed); err != nil {
 			return err
 		}
 		o.dirty = false
@@ -168,10 +157,7 @@ func (o *publishOutbox) aroundCommit(adds int, commit func() error) error {
 		return err
 	}
 	o.anew, o.moved, o.failed, o.latest = false, true, nil, 0
-	if err := os.Remove(o.file); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
+	return o.list.remove()
 }
 
 // resumeAfter returns an error that names the failed lines up to the last one taken.
@@ -199,5 +185,5 @@ func (o *publishOutbox) resumeAfter(tag uint64) error {
 		}
 	}
 	return fmt.Errorf("--resume skipped lines that an earlier run failed to store: %s. %s lists them all; "+
-		"publish those that are missing, then delete that file", strings.Join(runs, ", "), o.file)
+		"publish those that are missing, then delete that file", strings.Join(runs, ", "), o.list.name())
 }

@@ -21,8 +21,8 @@ type tally struct {
 	out           *bufio.Writer
 	json          bool
 	outbox        *publishOutbox // or nil
-	finished      uint64         // of queued
-	outcomes      uint64         // those, and of lines found in the outbox
+	found         uint64         // lines in the outbox at the start
+	outcomes      uint64         // of those, and of the queued ones
 	ran           uint64
 	fromOutbox    uint64 // of ran
 	notRun, doubt uint64
@@ -80,9 +80,6 @@ func (t *tally) neverQueued(lines []uint64, why error) {
 func (t *tally) record(line uint64, recovered bool, r client.Result, err error) {
 	o := lineOutcome{Line: line, Recovered: recovered, Result: t.count(r, err), Session: r.Session, Request: r.Request}
 	t.outcomes++
-	if !recovered {
-		t.finished++
-	}
 	if recovered && err == nil {
 		t.fromOutbox++
 	}
@@ -137,7 +134,7 @@ func (t *tally) flush() progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_ = t.out.Flush() // the writer keeps its error for conclude
-	return progress{t.outcomes, t.ended.Load() || t.finished < t.queued.Load(), t.refused, t.firstDoubt}
+	return progress{t.outcomes, t.ended.Load() || t.outcomes < t.found+t.queued.Load(), t.refused, t.firstDoubt}
 }
 
 // skip notes the lines that --resume passed over, and any failure among them.

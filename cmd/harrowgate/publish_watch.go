@@ -68,7 +68,7 @@ func (w watcher) run(ctx context.Context) {
 		why := cmp.Or(trouble, errors.New("the cluster has not answered"))
 		switch {
 		case errors.Is(trouble, client.ErrRejected):
-			w.stopReading(trouble)
+			w.giveUp(trouble) // with an outbox, the client would go on trying
 		case w.patience > 0 && time.Since(moved) > w.patience:
 			w.giveUp(fmt.Errorf("gave up, with no line acknowledged in %v: %w", w.patience, why))
 		case p.refused && time.Since(refusedAt) > refusalGrace:

@@ -16,6 +16,9 @@ const (
 	// driftShare of a reading's age is taken off it, for a clock that runs fast.
 	driftShare = 5000
 
+	// maxRetries bounds how often a write that was refused early is tried again.
+	maxRetries = 2
+
 	// Expired is a wire.Write.Deadline that has always passed.
 	Expired = 1
 	// unstamped is another that has, for a write that may yet get a later one.
@@ -67,10 +70,25 @@ func (k *clock) serves(now time.Duration, w *Write) bool {
 // The core does at any sign that the cluster has been restarted or restored.
 func (c *Core) DoubtClock() { c.clock.known = false }
 
-// checkRefusal doubts the reading if it has made the cluster refuse a write that was not yet due.
-func (c *Core) checkRefusal(now time.Duration, e *entry) {
-	if e.outcome.Reason == wire.RefusedLate && now < e.Due {
-		c.DoubtClock()
+// refusedEarly reports that the cluster has refused a write as late while it still has time.
+// So the reading was wrong, or the cluster's clock has jumped ahead since.
+func (e *entry) refusedEarly(now time.Duration) bool {
+	return e.outcome.Reason == wire.RefusedLate && now < e.Due
+}
+
+// retryRefused puts the writes in flight back in the queue if all were refused early. None of
+// them ran, nor any write behind them, so under new numbers they still run once and in order.
+func (c *Core) retryRefused(now time.Duration) {
+	a := &c.state.Attempt
+	for i := range a.Numbered {
+		if e := c.queue.at(i); !e.refusedEarly(now) || e.retries == maxRetries {
+			return
+		}
+	}
+	for i := range a.Numbered {
+		e := c.queue.at(i)
+		c.retire(e)
+		e.request, e.outcome, e.retries = request{}, Outcome{}, e.retries+1
 	}
 }
 

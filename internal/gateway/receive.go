@@ -166,7 +166,9 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 		switch r.Result {
 		case wire.Applied, wire.Replayed, wire.AlreadyApplied, wire.Refused:
 			e.outcome = outcomeOf(r)
-			c.checkRefusal(now, e)
+			if e.refusedEarly(now) {
+				c.DoubtClock()
+			}
 		case wire.Conflict, wire.Stale:
 			// Only a copy of this client's outbox can have used the number, and
 			// it may have run this very write under another.
@@ -180,7 +182,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 	if timed != nil {
 		c.route.Sample(now - timed.sentAt)
 	}
-	if c.finishAnswered() {
+	if c.finishOrRetry(now) {
 		v.refusals = 0
 	}
 	switch {
@@ -216,18 +218,35 @@ func (c *Core) fillGap(now time.Duration) {
 }
 
 // finishAnswered finishes the oldest writes, as far as they have outcomes.
-func (c *Core) finishAnswered() (progress bool) {
-	a := &c.state.Attempt
-	for a.Numbered > 0 && c.queue.at(0).outcome.Status != 0 {
-		e := c.queue.at(0)
-		a.Done, a.Numbered, a.Digest = a.Done+1, a.Numbered-1, extendDigest(a.Digest, e.Checksum)
-		e.outcome.Session, e.outcome.Request = a.Session, a.Done
-		c.visit.bytes -= e.Size()
-		c.finished = append(c.finished, Finished{Write: e.Write, Outcome: e.outcome})
-		c.queue.pop()
-		c.dirty, progress = true, true
+func (c *Core) finishAnswered() {
+	for c.state.Numbered > 0 && c.queue.at(0).outcome.Status != 0 {
+		c.finishOldest()
 	}
-	return progress
+}
+
+// finishOrRetry is finishAnswered for a session that is live. It reports whether any number was retired.
+func (c *Core) finishOrRetry(now time.Duration) (progress bool) {
+	before := c.state.Done
+	for c.retryRefused(now); c.state.Numbered > 0 && c.queue.at(0).outcome.Status != 0; c.retryRefused(now) {
+		c.finishOldest()
+	}
+	return c.state.Done != before
+}
+
+func (c *Core) finishOldest() {
+	e := c.queue.at(0)
+	c.retire(e)
+	e.outcome.Session, e.outcome.Request = c.state.Session, c.state.Done
+	c.finished = append(c.finished, Finished{Write: e.Write, Outcome: e.outcome})
+	c.queue.pop()
+}
+
+// retire ends the oldest request number, which is e's.
+func (c *Core) retire(e *entry) {
+	a := &c.state.Attempt
+	a.Done, a.Numbered, a.Digest = a.Done+1, a.Numbered-1, extendDigest(a.Digest, e.Checksum)
+	c.visit.bytes -= e.Size()
+	c.dirty = true
 }
 
 // pause stops all sending until the time that the cluster named, plus up to

@@ -367,6 +367,15 @@ func TestTheLargestWriteCrossesASlowLink(t *testing.T) {
 	}
 }
 
+func TestTheOnlyEdgeIsNotLeftBetweenALongUploadAndItsAnswer(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.byteTime, d.reports, w.commitTime = time.Second/3000, true, 50*ms
+	if took := d.timed(strings.Repeat("x", 250_000)); took > 85*time.Second || d.dials != 1 {
+		t.Errorf("it took %v, and %d dials", took, d.dials)
+	}
+}
+
 func TestAnUploadLeavesADeadEdge(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	w.edges = make([]fakeEdge, 3)

@@ -58,6 +58,7 @@ type entry struct {
 	Write
 	request
 	outcome Outcome
+	retries uint8 // see retryRefused
 }
 
 // keptEntries is the most capacity that an empty queue holds on to.

@@ -19,6 +19,7 @@ STANDING_SECONDS = 4.0
 UNUSED_STANDING_SECONDS = 0.25  # A session that has run nothing holds no other program off.
 WARY_SECONDS = 60.0  # No write rides for so long after the cluster has forgotten a since on which some did.
 SLOW_TRIP_SECONDS = 1.0
+MAX_RETRIES = 2
 
 _RELEASED = wire.Write(0, b"")
 _LOST_HISTORY = "the cluster has started from old copies of its disks"
@@ -41,6 +42,7 @@ class Entry:
     outcome: Outcome | None = None
     sent_once_at: float | None = None
     reported: bool = False
+    retries: int = 0  # After a refusal as late that came while it still had time.
 
 
 @dataclass(slots=True)
@@ -332,7 +334,7 @@ class Publisher:
         if Result.CONFLICT in not_final or Result.STALE in not_final:
             self._abandon("another client has used this session's request numbers")
             return
-        progressed = self._finish_answered(session)
+        progressed = self._finish_answered(session, now)
         if progressed or granted:
             self.obstacle = ""
             self._backoff.reset()
@@ -374,14 +376,17 @@ class Publisher:
             self.round_trip.sample(now - sent_at)
         return not_final
 
-    def _finish_answered(self, session: _Session) -> bool:
+    def _finish_answered(self, session: _Session, now: float) -> bool:
         before = session.done
         while session.in_flight and (reply := session.in_flight[0].reply):
-            entry = session.in_flight.popleft()
-            session.digest = receipts.extend(session.digest, entry.write.checksum)
-            self._finish(entry, reply)
-            session.done += 1
-            session.sent = max(session.sent - 1, 0)
+            if all(_may_retry(entry, now) for entry in session.in_flight):
+                # None of these ran, nor any behind them, so under new numbers they run once and in order.
+                self.waiting.extendleft(reversed(session.in_flight))
+                while session.in_flight:
+                    entry = _retire(session)
+                    entry.reply, entry.retries = None, entry.retries + 1
+            else:
+                self._finish(_retire(session), reply)
         return session.done > before
 
     def _finish(self, entry: Entry, outcome: Outcome) -> None:
@@ -424,6 +429,19 @@ class Publisher:
             self._finished = session.registration.nonce
             self._vouched = session.yielded and not session.done
         self._session, self._holding, self._repeat_at = None, False, math.inf
+
+
+def _retire(session: _Session) -> Entry:
+    """End the oldest request number, and return its write."""
+    entry = session.in_flight.popleft()
+    session.digest = receipts.extend(session.digest, entry.write.checksum)
+    session.done += 1
+    session.sent = max(session.sent - 1, 0)
+    return entry
+
+
+def _may_retry(entry: Entry, now: float) -> bool:
+    return isinstance(entry.reply, LateError) and now < entry.due and entry.retries < MAX_RETRIES
 
 
 def _outcome(final: wire.Reply) -> Outcome:

@@ -3,7 +3,7 @@
 import unittest
 from typing import Any
 
-from harrowgate import Ack, DidNotRunError, MayHaveRunError, wire
+from harrowgate import Ack, DidNotRunError, LateError, MayHaveRunError, wire
 from harrowgate.publisher import Entry, Publisher
 from harrowgate.wire import Reply, Result
 
@@ -124,6 +124,16 @@ class PublisherTest(unittest.TestCase):
         self.assertEqual(
             self.publisher.poll(3), list(wire.submit(SESSION, 2, [wire.marked(self.writes[1], 0, 1)]))
         )
+
+    def test_a_write_that_is_refused_as_late_before_its_time_is_tried_again(self) -> None:
+        self.entries[1].due = 60
+        self.answer(Result.REGISTERED, 1, applied(1), Reply(Result.REFUSED, 103, 3))
+        self.assertEqual(list(self.publisher.waiting), self.entries[1:])
+
+    def test_it_is_not_tried_again_behind_a_later_write(self) -> None:
+        self.entries[0].due = 60
+        self.answer(Result.REGISTERED, 1, Reply(Result.REFUSED, 102, 3), applied(2))
+        self.assertEqual(self.outcomes(), [LateError, Ack, type(None)])
 
     def test_a_conflict_leaves_the_session(self) -> None:
         self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))

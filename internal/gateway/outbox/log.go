@@ -249,8 +249,31 @@ func (l *Log) writeRoot(i int, page []byte) error {
 	return l.file.Sync()
 }
 
-// readFile reads zeros for what a file that was cut short has lost.
+// readFile reads zeros for what the file has lost: by being cut short, or in a page that stays unreadable.
 func (l *Log) readFile(b []byte, at int64) error {
+	if err := l.readOnce(b, at); !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for len(b) > 0 {
+		page := b[:min(int64(len(b)), rootSize-at%rootSize)]
+		err := error(syscall.EIO)
+		for try := 0; try < pageTries && errors.Is(err, syscall.EIO); try++ {
+			err = l.readOnce(page, at)
+		}
+		if errors.Is(err, syscall.EIO) {
+			clear(page)
+		} else if err != nil {
+			return err
+		}
+		b, at = b[len(page):], at+int64(len(page))
+	}
+	return nil
+}
+
+// pageTries is how many reads of a page must fail before it counts as lost.
+const pageTries = 3
+
+func (l *Log) readOnce(b []byte, at int64) error {
 	n, err := l.file.ReadAt(b, at)
 	clear(b[n:])
 	if errors.Is(err, io.EOF) {

@@ -85,6 +85,9 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	if reply != Pong {
 		return
 	}
+	if s.uploading() { // no answer is due before the edge has the whole window
+		r.stallAt = max(r.stallAt, now+leastStall)
+	}
 	d.silences = min(d.silences, 1)
 	if !r.need.Awaiting {
 		d.silences, d.refusals = 0, 0

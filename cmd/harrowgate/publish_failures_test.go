@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+)
+
+func TestFailedLinesAreListedEvenOnAFullDisk(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "outbox")
+	open := func(full bool) (*failureFile, []failedRun) {
+		f := newFailureFile(path)
+		if full {
+			f.write = func(string, []byte) error { return syscall.ENOSPC }
+		}
+		list, err := f.load()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f, list
+	}
+	open(false)
+	var list []failedRun
+	for line := uint64(1); line < 200; line += 2 {
+		list = append(list, failedRun{First: line, Last: line})
+	}
+	if f, _ := open(true); f.save(list) != nil {
+		t.Fatal("the list was not saved, so no line could leave the outbox")
+	}
+	_, kept := open(true)
+	if n := len(kept) - 1; n < 1 || !slices.Equal(kept[:n], list[:n]) || kept[n] != (failedRun{First: list[n].First, Last: 199, Unknown: true}) {
+		t.Fatalf("the list is %v", kept)
+	}
+	if f, got := open(false); !slices.Equal(got, kept) || os.Remove(path+failuresSuffix) != nil {
+		t.Fatalf("with room again, %s has %v", f.name(), got)
+	}
+	if _, got := open(false); got != nil {
+		t.Errorf("after its file was deleted, the list is %v", got)
+	}
+}
