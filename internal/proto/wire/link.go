@@ -151,6 +151,9 @@ func (m *State) Decode(body []byte) error {
 		if m.Format >= Format3 {
 			m.Lead = int64(c.U64())
 		}
+		if m.Replicas == 0 {
+			return fmt.Errorf("%w: a state of a cluster without replicas", ErrMalformed)
+		}
 	}
 	return c.Finish("state")
 }

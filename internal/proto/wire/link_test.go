@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -120,4 +121,13 @@ func FuzzFraming(f *testing.F) {
 			t.Errorf("Split gave %x, and ReadFrame %x, %v", split, read, err)
 		}
 	})
+}
+
+// Append leaves those fields out of a State without replicas, so it would not come back the same.
+func TestAStateThatHasTheLaterFieldsNamesItsReplicas(t *testing.T) {
+	body := Frame((&State{Replicas: 5, Clock: 1}).Append(nil)).Body()
+	body[len(body)-11] = 0
+	if err := new(State).Decode(body); !errors.Is(err, ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
 }
