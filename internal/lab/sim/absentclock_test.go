@@ -26,6 +26,7 @@ func TestNoMinorityOfClocksStretchesADeadlineAfterAStartWithout(t *testing.T) {
 			w.giveLeave(gone)
 			w.until("the late command was answered", func() bool { return late.told })
 			w.expect(late.commit == 0, "the late command did not run")
+			w.expectNoTimeLost()
 			w.runFor(time.Second)
 			w.expect(w.runs(time.Minute), "a timely one ran")
 		})

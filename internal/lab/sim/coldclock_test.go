@@ -55,7 +55,13 @@ func loseTheFirstPrimary(t *testing.T, before, apart func(w *World, cast []*mach
 		w.edges[0].start()
 		w.until("the late command was answered", func() bool { return late.told })
 		w.expect(late.commit == 0, "the late command did not run")
+		w.expectNoTimeLost()
 	})
+}
+
+// expectNoTimeLost looks at the clock itself. A gateway that kept running hides a slow one, since it marks its overdue writes.
+func (w *World) expectNoTimeLost() {
+	w.expect(epoch+w.now-time.Duration(w.primary().node.Counted()) < time.Second, "the cluster's clock lost no time")
 }
 
 func TestCountThatWaitedLosesNoTimeIfTheFirstPrimaryDies(t *testing.T) {

@@ -10,7 +10,11 @@ var bugs = []bug{
 	},
 	{
 		"a backup takes a low count of the clock as checked", "internal/replica/clock.go",
-		" && n.leadError() >= -broker.LeadTolerance\n", "\n",
+		" &&\n\t\t\tc.origin >= n.latestOrigin(now)+n.loggedLead()-broker.LeadTolerance\n", "\n",
+	},
+	{
+		"a cold start sets the clock by the date", "internal/replica/date.go",
+		"max(n.dateOrigin(now), n.median(now).high)", "n.dateOrigin(now)",
 	},
 	{
 		"a backup raises the clock after a cold start", "internal/replica/clock.go",
