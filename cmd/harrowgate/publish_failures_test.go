@@ -1,11 +1,16 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+
+	"corvale.example/harrowgate/client"
 )
 
 func TestFailedLinesAreListedEvenOnAFullDisk(t *testing.T) {
@@ -38,5 +43,19 @@ func TestFailedLinesAreListedEvenOnAFullDisk(t *testing.T) {
 	}
 	if _, got := open(false); got != nil {
 		t.Errorf("after its file was deleted, the list is %v", got)
+	}
+}
+
+func TestLostLinesAreNamedByTheirNeighbours(t *testing.T) {
+	tally := newTally(io.Discard, false)
+	for _, line := range []uint64{0, 4, 5, 0, 0, 8, 0} {
+		var err error
+		if line == 0 {
+			err = &client.Error{Outcome: client.DidNotRun, Err: client.ErrOutboxDamaged}
+		}
+		tally.recovered(client.Write{Tag: line}, client.Result{}, err)
+	}
+	if err := tally.conclude("t", nil); !strings.Contains(fmt.Sprint(err), "1 up to line 3; 2 from line 6 up to line 7; 1 from line 9") {
+		t.Errorf("it says: %v", err)
 	}
 }

@@ -29,6 +29,7 @@ type tally struct {
 	kept          uint64 // left in the outbox
 	last          client.Result
 	firstFailure  error
+	losses        lostLines
 	firstDoubt    error
 	refused       bool   // a line of this run was
 	skipped       uint64 // by --resume
@@ -80,6 +81,9 @@ func (t *tally) neverQueued(lines []uint64, why error) {
 func (t *tally) record(line uint64, recovered bool, r client.Result, err error) {
 	o := lineOutcome{Line: line, Recovered: recovered, Result: t.count(r, err), Session: r.Session, Request: r.Request}
 	t.outcomes++
+	if recovered {
+		t.losses.note(line, err)
+	}
 	if recovered && err == nil {
 		t.fromOutbox++
 	}
@@ -173,5 +177,5 @@ func (t *tally) conclude(topic string, stopped error) error {
 	if t.kept > 0 {
 		failure = errors.Join(failure, fmt.Errorf("lines left in the outbox for the next run: %d", t.kept))
 	}
-	return errors.Join(stopped, t.earlier, failure, t.out.Flush())
+	return errors.Join(stopped, t.earlier, failure, t.losses.err(), t.out.Flush())
 }
