@@ -20,7 +20,13 @@ func (h *hooks) Upgrade() {
 	}
 }
 
-// Upgrade gives today's rules to a table that was loaded from a snapshot of version 1.
+func (h *hooks) Revise() {
+	if !h.revised {
+		h.revised, h.revisedAt = true, h.logTime
+	}
+}
+
+// Upgrade gives the rules of version 2 to a table that was loaded from a snapshot of version 1.
 //
 // Deprecated: a table from New has them already.
 func (t *Table) Upgrade() { (*hooks)(t).Upgrade() }

@@ -42,11 +42,21 @@ func (t *Table) Advance(now time.Duration) {
 }
 
 // SetFrozen stops or restarts the clock that leases run on. Freeze it while
-// clients' requests are kept out of the log through no fault of theirs.
+// clients' requests are kept out of the log through no fault of theirs. Those of priority
+// credentials are taken to go on, so such a credential can still replace its own idle session.
 func (t *Table) SetFrozen(frozen bool) { t.frozen = frozen }
 
 // Frozen reports whether leases are frozen.
 func (t *Table) Frozen() bool { return t.frozen }
+
+// LeaseUsed returns how much of its lease session id has used, if it is live and has not yielded.
+func (t *Table) LeaseUsed(credential Key, id ID) (used time.Duration, leased bool) {
+	r := t.find(&credential, id)
+	if r == 0 || t.slots.At(r).yielded {
+		return 0, false
+	}
+	return t.idle(t.slots.At(r)), true
+}
 
 func (t *Table) idle(s *slot) time.Duration { return t.clock - s.lastUse }
 
@@ -67,11 +77,19 @@ func (t *Table) renew(r flat.Ref) *slot {
 
 // stamp starts the lease of r, which has just become the newest session.
 func (t *Table) stamp(r flat.Ref, s *slot) {
-	s.lastCommit, s.lastUse = t.commit, t.clock
+	s.lastCommit, s.lastUse, s.usedAt = t.commit, t.clock, t.usedNow()
 	if t.lapse.next == 0 && !s.yielded {
 		t.lapse.next = r
 	}
 	t.fold(uint64(s.id)+uint64(t.clock), uint64(t.commit))
+}
+
+// usedNow returns the usedAt of what is used now. Earlier versions' snapshots have no place for it.
+func (t *Table) usedNow() time.Duration {
+	if !t.revised {
+		return 0
+	}
+	return t.logTime
 }
 
 // uncount prepares for r to leave its place in the order of activity.

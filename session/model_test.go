@@ -16,9 +16,11 @@ type model struct {
 	known   []*modelCredential // by when a session last ended, or protection began or ended
 	horizon session.ID
 
-	upgraded bool
-	passing  *modelSession // has no slot
-	toPass   int           // requests until it ends
+	upgraded       bool
+	revised        bool
+	now, revisedAt time.Duration // in log time
+	passing        *modelSession // has no slot
+	toPass         int           // requests until it ends
 
 	all []*modelSession // the truth, against which receipts are checked
 }
@@ -30,6 +32,7 @@ type modelSession struct {
 	window     int
 	ran        []session.Held
 	lastUse    time.Duration
+	usedAt     time.Duration // in log time
 	lastCommit session.Commit
 	yielded    bool
 }
@@ -40,6 +43,7 @@ type modelCredential struct {
 	receipts        []*modelSession // oldest first
 	protected       bool
 	asked           time.Duration // while protected
+	askedAt         time.Duration // the same in log time
 	replies         int           // of the newest receipt
 }
 
@@ -78,7 +82,7 @@ func (m *model) end(s *modelSession, waiting, protect bool) {
 	c.latest = s.id
 	if len(s.ran) > 0 {
 		c.receipts = append(c.receipts, s)
-		c.protected, c.asked = protect && s.yielded, s.lastUse
+		c.protected, c.asked, c.askedAt = protect && s.yielded, s.lastUse, s.usedAt
 		if c.replies = 0; m.upgraded && waiting {
 			c.replies = min(len(s.ran), s.window)
 		}
@@ -120,7 +124,7 @@ func (c *modelCredential) newest() *modelSession {
 
 func (m *model) askAfter(key session.Key, id session.ID) {
 	if c := m.credential(key); c.protected && c.newest().id == id {
-		c.asked, m.known = m.clock, append(without(m.known, c), c)
+		c.asked, c.askedAt, m.known = m.clock, m.now, append(without(m.known, c), c)
 	}
 }
 
@@ -164,13 +168,19 @@ func (m *model) advance(by time.Duration) {
 
 func (m *model) register(at session.Commit, r session.Registration) session.Admission {
 	s, c := m.live[r.Credential], m.credential(r.Credential)
+	wait := func(onClock, inLogTime time.Duration) time.Duration {
+		if m.revised && r.Priority {
+			return min(onClock-m.clock, max(inLogTime, m.revisedAt)-m.now) + 5*time.Second
+		}
+		return onClock - m.clock + 5*time.Second
+	}
 	switch since := session.ID(r.Since); {
 	case r.Window < 1 || r.Window > 16:
 		return session.Admission{Decision: session.BadWindow}
 	case r.Since >= at:
 		return session.Admission{Decision: session.SinceAhead}
 	case s != nil && s.nonce == r.Nonce:
-		s.lastUse, s.lastCommit = m.clock, at
+		s.lastUse, s.usedAt, s.lastCommit = m.clock, m.now, at
 		return session.Admission{Decision: session.Resumed, Session: s.id, Window: s.window, Yielded: s.yielded}
 	case since < c.latest || since < c.horizon || s != nil && since < s.id:
 		a := session.Admission{Decision: session.Outdated, Receipt: session.Receipt{Known: since >= c.horizon}}
@@ -181,10 +191,10 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 			}
 		}
 		return a
-	case s != nil && r.Finished != s.nonce && len(s.ran) > 0 && m.clock-s.lastUse < 5*time.Second:
-		return session.Admission{Decision: session.Busy, RetryAfter: s.lastUse + 5*time.Second - m.clock}
-	case c.protected && r.Finished != c.newest().nonce && m.clock-c.asked < 5*time.Second:
-		return session.Admission{Decision: session.Busy, RetryAfter: c.asked + 5*time.Second - m.clock}
+	case s != nil && r.Finished != s.nonce && len(s.ran) > 0 && wait(s.lastUse, s.usedAt) > 0:
+		return session.Admission{Decision: session.Busy, RetryAfter: wait(s.lastUse, s.usedAt)}
+	case c.protected && r.Finished != c.newest().nonce && wait(c.asked, c.askedAt) > 0:
+		return session.Admission{Decision: session.Busy, RetryAfter: wait(c.asked, c.askedAt)}
 	}
 
 	a, victim := m.place(r)
@@ -195,14 +205,17 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 	if s != nil {
 		m.end(s, r.Finished != s.nonce, false)
 	}
-	if victim != nil {
+	if surplus := m.surplus(r); victim != nil {
 		m.end(victim, true, true)
+		for i := 0; i < surplus && !a.Yielded; i++ {
+			m.end(m.victim(), true, true)
+		}
 	}
 	a.Session, a.Window = session.ID(at), r.Window
 	if s != nil && a.Decision == session.Opened {
 		a.Decision = session.TookOver
 	}
-	s = &modelSession{key: r.Credential, nonce: r.Nonce, id: a.Session, window: r.Window, lastUse: m.clock, lastCommit: at, yielded: a.Yielded}
+	s = &modelSession{key: r.Credential, nonce: r.Nonce, id: a.Session, window: r.Window, lastUse: m.clock, usedAt: m.now, lastCommit: at, yielded: a.Yielded}
 	if m.all = append(m.all, s); a.Decision != session.Passing {
 		m.live[s.key] = s
 		return a
@@ -250,13 +263,32 @@ func (m *model) place(r session.Registration) (_ session.Admission, victim *mode
 	}
 }
 
+// surplus returns how many leases there are beyond what a credential may lease.
+func (m *model) surplus(r session.Registration) int {
+	if _, leased := m.oldest(false); m.revised && !r.Priority {
+		return max(0, leased+m.limits.Slots/64-m.limits.Slots)
+	}
+	return 0
+}
+
 // lease keeps a 64th of the slots from ordinary credentials. They may still
-// replace a lease, their own or one that has lapsed.
+// replace a lease, their own or one that has lapsed, if the surplus has too.
 func (m *model) lease(r session.Registration) (_ session.Admission, victim *modelSession) {
 	own := m.live[r.Credential]
 	oldest, leased := m.oldest(false)
 	if m.upgraded && !r.Priority {
 		leased += m.limits.Slots / 64
+	}
+	for range m.surplus(r) {
+		var next *modelSession
+		for _, s := range m.live {
+			if !s.yielded && s.lastCommit > oldest.lastCommit && (next == nil || s.lastCommit < next.lastCommit) {
+				next = s
+			}
+		}
+		if m.lapsed(oldest) {
+			oldest = next
+		}
 	}
 	switch mayAdd := leased < m.limits.Slots; {
 	case own != nil && !own.yielded, mayAdd && (own != nil || len(m.live) < m.limits.Slots):
@@ -275,7 +307,7 @@ func (m *model) use(at session.Commit, key session.Key, id session.ID) *modelSes
 	if s == nil || s.id != id {
 		return nil
 	}
-	s.lastUse, s.lastCommit = m.clock, at
+	s.lastUse, s.usedAt, s.lastCommit = m.clock, m.now, at
 	return s
 }
 

@@ -243,12 +243,20 @@ func (x *trial) upgrade() {
 	}
 }
 
+func (x *trial) revise() {
+	x.model.revised, x.model.revisedAt = true, x.now
+	for _, table := range x.tables {
+		tablehook.Of(table).Revise()
+	}
+}
+
 func (x *trial) wait(t *rapid.T) {
 	x.advance(time.Duration(rapid.IntRange(0, 8).Draw(t, "seconds")) * time.Second)
 }
 
 func (x *trial) advance(by time.Duration) {
 	x.now += by
+	x.model.now = x.now
 	if x.frozen {
 		by = 0
 	}
@@ -349,9 +357,13 @@ func TestAgainstModel(t *testing.T) {
 			x.model = model{limits: x.drawLimits(t, receipts), live: map[session.Key]*modelSession{}}
 			x.tables = [2]*session.Table{newTable(t, x.model.limits), newTable(t, x.model.limits)}
 			upgradeAt := rapid.IntRange(0, c.rounds-2).Draw(t, "upgrade")
+			reviseAt := rapid.IntRange(upgradeAt, c.rounds-1).Draw(t, "revise")
 			for round := range c.rounds {
 				if round == upgradeAt {
 					x.upgrade()
+				}
+				if round == reviseAt {
+					x.revise()
 				}
 				x.fill(t)
 				t.Repeat(map[string]func(*rapid.T){

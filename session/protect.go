@@ -41,12 +41,12 @@ func (t *Table) Roomy() bool { return t.upgraded && t.history.Len() < t.promiseL
 func (t *Table) Protected() int { return t.protected }
 
 // protect protects the newest receipt of r for a lease from lastUse, and returns r for writing.
-func (t *Table) protect(r flat.Ref, lastUse time.Duration) *memory {
+func (t *Table) protect(r flat.Ref, lastUse, usedAt time.Duration) *memory {
 	m := t.history.SetAside(r)
 	if !m.protected {
 		t.protected++
 	}
-	m.protected, m.lastUse = true, lastUse
+	m.protected, m.lastUse, m.usedAt = true, lastUse, usedAt
 	t.fold(uint64(lastUse), uint64(t.protected))
 	return m
 }
@@ -56,7 +56,7 @@ func (t *Table) protect(r flat.Ref, lastUse time.Duration) *memory {
 func (t *Table) askedAfter(credential *Key, id ID) {
 	r := t.history.Find(credential)
 	if m := t.memoryAt(r); m.protected && m.kept[0].id == id {
-		t.protect(r, t.clock)
+		t.protect(r, t.clock, t.usedNow())
 	}
 }
 
@@ -65,7 +65,7 @@ func (t *Table) askedAfter(credential *Key, id ID) {
 func (t *Table) release(r flat.Ref, finished bool) {
 	if t.history.At(r).protected {
 		m := t.history.Use(r)
-		m.protected, m.lastUse = false, 0
+		m.protected, m.lastUse, m.usedAt = false, 0, 0
 		t.protected--
 		t.fold(uint64(m.latest), uint64(t.protected))
 	}

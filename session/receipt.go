@@ -42,6 +42,7 @@ type memory struct {
 	protected bool  // it is not forgotten, nor are its replies
 	last      outcome
 	lastUse   time.Duration // while it is protected
+	usedAt    time.Duration // likewise; see slot.usedAt
 }
 
 // stub is a stored receipt, less the bits in memory.refused, which pack better there.
@@ -111,7 +112,7 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	}
 	var m *memory
 	if protect {
-		m = t.protect(r, s.lastUse)
+		m = t.protect(r, s.lastUse, s.usedAt)
 	} else {
 		m = t.history.Use(r)
 	}

@@ -73,6 +73,8 @@ type occupants struct {
 	own    flat.Ref // in slots: the credential's live session
 	victim flat.Ref // in slots: another's session, which must make room
 	memory flat.Ref // in history: the credential's
+
+	surplus int // so many more leases, which have run out, must end with the victim
 }
 
 // Register decides a committed registration.
@@ -120,6 +122,9 @@ func (t *Table) makeRoom(r *Registration, o occupants) {
 	}
 	if o.victim != 0 {
 		t.evict(o.victim)
+		for range o.surplus {
+			t.evict(t.slots.Oldest())
+		}
 	}
 }
 
@@ -189,9 +194,9 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 	// credential, and so does the receipt of one that has yielded.
 	idle := TakeoverIdle
 	if s != nil && s.watermark > 0 && !r.finishes(&s.nonce) {
-		idle = t.idle(s)
+		idle = t.unusedFor(r, s.lastUse, s.usedAt)
 	} else if m.protected && !r.finishes(&m.kept[0].nonce) {
-		idle = t.clock - m.lastUse
+		idle = t.unusedFor(r, m.lastUse, m.usedAt)
 	}
 	if idle < TakeoverIdle {
 		return ruling{Decision: Busy, RetryAfter: TakeoverIdle - idle}, o
@@ -202,6 +207,16 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 		return t.decideYield(r, o)
 	}
 	return t.decideLease(r, o)
+}
+
+// unusedFor returns how long the session that a registration would replace has been idle. A priority
+// credential's requests are logged while leases are frozen, so for it that time counts too.
+func (t *Table) unusedFor(r *Registration, lastUse, usedAt time.Duration) time.Duration {
+	idle := t.clock - lastUse
+	if r.Priority && t.revised {
+		idle = max(idle, t.logTime-max(usedAt, t.revisedAt))
+	}
+	return idle
 }
 
 // decideLease finds a slot for a session that is to keep it.
@@ -220,16 +235,30 @@ func (t *Table) decideLease(r *Registration, o occupants) (ruling, occupants) {
 	if t.leased() < limit && (o.own != 0 || t.slots.Len() < t.limits.Slots) {
 		return granted, o
 	}
-	// At the limit, only another lease can make room.
-	if v := t.victim(); v != 0 && t.slots.Len() <= t.limits.Slots && (t.leased() < limit || !t.slots.At(v).yielded) {
+	// At the limit, only another lease can make room. Beyond it, which priority credentials
+	// may go, the leases that are too many must have run out as well.
+	if t.revised {
+		o.surplus = max(0, t.leased()-limit)
+	}
+	awaited := t.oldestAfterLapsed(o.surplus)
+	if v := t.victim(); v != 0 && t.slots.Len() <= t.limits.Slots && (t.leased() < limit || awaited != 0 && t.lapsed(awaited)) {
 		o.victim = v
 		return granted, o
 	}
 	full := ruling{Decision: Full, RetryAfter: MinLease}
-	if oldest := t.slots.Oldest(); oldest != 0 {
-		full.RetryAfter = max(MinLease, t.limits.Lease-t.idle(t.slots.At(oldest)))
+	if awaited != 0 {
+		full.RetryAfter = max(MinLease, t.limits.Lease-t.idle(t.slots.At(awaited)))
 	}
 	return full, o
+}
+
+// oldestAfterLapsed returns the longest idle lease but for at most so many that have run out, or 0.
+func (t *Table) oldestAfterLapsed(most int) flat.Ref {
+	r := t.slots.Oldest()
+	for ; most > 0 && r != 0 && t.lapsed(r); most-- {
+		r = t.slots.Newer(r)
+	}
+	return r
 }
 
 // victim returns the session that is next to lose its slot: one whose lease has

@@ -31,9 +31,16 @@ import (
 //	a session:    | yielded | last ran | name's length | name |
 //	a credential: | protected | last use, if so | replies kept | commit and value of the last, if any |
 //	the whole:    | e | e times: session, place, length, and a piece of its packed replies (see replies.go) |
+//
+// Version 3 adds log times to the end of:
+//
+//	the counts:             | revised at |
+//	a session:              | used at |
+//	a protected credential: | used at |
 const (
 	firstVersion    = 1
 	upgradedVersion = 2
+	revisedVersion  = 3
 )
 
 // Snapshot is an unchanging image of a Table. Any one goroutine may use it.
@@ -77,6 +84,9 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		if s.upgraded {
 			live.encodeTenure(e, &s.names)
 		}
+		if s.revised {
+			e.Uint(uint64(live.usedAt))
+		}
 	}
 	e.Uint(uint64(s.history.Len()))
 	for key, m := range s.history.All() {
@@ -84,6 +94,9 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		m.encode(e)
 		if s.upgraded {
 			m.encodeProtection(e)
+		}
+		if s.revised && m.protected {
+			e.Uint(uint64(m.usedAt))
 		}
 	}
 	if s.upgraded {
@@ -103,6 +116,9 @@ func Load(r *bufio.Reader) (*Table, error) {
 		if t.upgraded && r != 0 {
 			t.decodeTenure(d, r, s)
 		}
+		if t.revised {
+			s.usedAt = duration(d)
+		}
 		if s.yielded && !previous.yielded {
 			previous = slot{}
 		}
@@ -117,6 +133,9 @@ func Load(r *bufio.Reader) (*Table, error) {
 		m.decode(d)
 		if t.upgraded && r != 0 {
 			t.decodeProtection(d, r, m)
+		}
+		if t.revised && m.protected {
+			m.usedAt = duration(d)
 		}
 	}
 	if t.upgraded {
@@ -147,9 +166,12 @@ func duration(d *flat.Decoder) time.Duration {
 func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusals", math.MaxUint16)) }
 
 func (h *header) encode(e *flat.Encoder) {
-	if h.upgraded {
+	switch {
+	case h.revised:
+		e.Uint(revisedVersion)
+	case h.upgraded:
 		e.Uint(upgradedVersion)
-	} else {
+	default:
 		e.Uint(firstVersion)
 	}
 	e.Uint(uint64(h.limits.Slots))
@@ -168,13 +190,17 @@ func (h *header) encode(e *flat.Encoder) {
 	if h.upgraded {
 		e.Uints(h.counts.Yielded, h.counts.Passed, uint64(h.upgradedAt))
 	}
+	if h.revised {
+		e.Uint(uint64(h.revisedAt))
+	}
 }
 
 func (h *header) decode(d *flat.Decoder) {
 	version := d.Uint()
-	h.upgraded = version == upgradedVersion
+	h.revised = version == revisedVersion
+	h.upgraded = version == upgradedVersion || h.revised
 	if !h.upgraded && version != firstVersion {
-		d.Fail("format version %d is not supported; this build reads versions %d and %d", version, firstVersion, upgradedVersion)
+		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, revisedVersion)
 	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
 	h.limits.Lease = duration(d)
@@ -194,6 +220,9 @@ func (h *header) decode(d *flat.Decoder) {
 	}
 	if h.upgraded {
 		h.counts.Yielded, h.counts.Passed, h.upgradedAt = d.Uint(), d.Uint(), duration(d)
+	}
+	if h.revised {
+		h.revisedAt = duration(d)
 	}
 }
 

@@ -54,6 +54,9 @@ type header struct {
 
 	upgraded   bool
 	upgradedAt time.Duration // on the table's clock
+
+	revised   bool          // it follows the rules of snapshot version 3
+	revisedAt time.Duration // in log time
 }
 
 // slot is a live session.
@@ -64,6 +67,7 @@ type slot struct {
 	digest     Digest
 	lastCommit Commit
 	lastUse    time.Duration // on the table's clock
+	usedAt     time.Duration // the same in log time; 0 if before revisedAt
 	latest     held          // the reply to request watermark
 	ring       flat.Ref      // 0 until a second reply must be kept
 	refused    uint16        // bit i: request watermark-i was refused
@@ -92,6 +96,7 @@ func New(limits Limits) (*Table, error) {
 		return nil, err
 	}
 	(*hooks)(t).Upgrade()
+	(*hooks)(t).Revise()
 	return t, nil
 }
 

@@ -55,7 +55,7 @@ func decidePassing(r *Registration) ruling {
 // pass opens a session that ends after the registration's requests.
 func (t *Table) pass(r *Registration) ID {
 	t.passing = passing{
-		slot:       slot{nonce: r.Nonce, id: ID(t.commit), window: uint8(r.Window), yielded: true, lastUse: t.clock},
+		slot:       slot{nonce: r.Nonce, id: ID(t.commit), window: uint8(r.Window), yielded: true, lastUse: t.clock, usedAt: t.usedNow()},
 		credential: r.Credential, requests: r.Requests,
 	}
 	t.counts.Registered++

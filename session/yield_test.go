@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/session"
 )
 
@@ -145,7 +146,12 @@ func TestEveryReceiptMayKeepAWindowOfReplies(t *testing.T) {
 }
 
 func goldenUpgradedTable(t failer) *session.Table {
-	d := upgraded(t, session.Limits{Slots: 3, Lease: time.Second, Receipts: 16})
+	d := &driver{Table: newTable(t, session.Limits{Slots: 3, Lease: time.Second, Receipts: 16})}
+	tablehook.Of(d.Table).Upgrade()
+	return d.fillGolden()
+}
+
+func (d *driver) fillGolden() *session.Table {
 	for i := range 12 {
 		d.Advance(time.Duration(i) * 200 * time.Millisecond)
 		d.ask(i*i%7+i%3, i, session.Registration{Tenure: session.Tenure(min(i%5, 1))})
@@ -155,8 +161,11 @@ func goldenUpgradedTable(t failer) *session.Table {
 }
 
 func TestGoldenUpgradedSnapshot(t *testing.T) {
-	const file = "testdata/snapshot-v2.bin"
-	table := goldenUpgradedTable(t)
+	expectGolden(t, "testdata/snapshot-v2.bin", goldenUpgradedTable(t))
+	expectGolden(t, "testdata/snapshot-v3.bin", upgraded(t, session.Limits{Slots: 3, Lease: time.Second, Receipts: 16}).fillGolden())
+}
+
+func expectGolden(t *testing.T, file string, table *session.Table) {
 	if s := table.Stats(); s.Yielded == 0 || s.Yielded == s.Sessions || s.Protected == 0 {
 		t.Fatalf("it lacks a kind of record: %+v", s)
 	}

@@ -43,7 +43,7 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		if cmd.checks && m.Result == wire.OK {
 			cred.account.requests.refund(commandCost) // it lets records or a position pass
 		}
-		conn.refused.note(now, c.Uplink.Full() && conn.terms.Pipelined, m)
+		conn.refused.note(now, time.Duration(c.Uplink.Lease())*time.Millisecond, c.Uplink.Full() && conn.terms.Pipelined, m)
 		cred.inFlight.answered(now, cmd, m)
 		c.sequencer.learn(now, cred, m)
 		if conn.terms.Pipelined && conn.identity.Speaks >= wire.Format2 {

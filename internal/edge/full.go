@@ -7,7 +7,8 @@ import (
 )
 
 // recheckFull is how long the edge repeats a refusal by a full cluster before it
-// asks again. That bounds the wait for a reply to a copy that ran by another way.
+// asks again. That bounds the wait for a reply to a copy that ran by another way. It asks
+// at least three times in a lease, which the primary renews only if it hears of the client.
 const recheckFull = 10 * time.Second
 
 // A diskRefusal is the primary's last word on a connection, if that was that the disk has
@@ -20,14 +21,14 @@ type diskRefusal struct {
 }
 
 // note takes each of the primary's answers on the connection.
-func (r *diskRefusal) note(now time.Duration, full bool, a *wire.Answer) {
+func (r *diskRefusal) note(now, lease time.Duration, full bool, a *wire.Answer) {
 	*r = diskRefusal{}
 	if !full {
 		return
 	}
 	for i := range a.Replies {
 		if a.Replies[i].Result == wire.RetryLater {
-			*r = diskRefusal{session: a.Session, first: a.First + wire.RequestNum(i), until: now + recheckFull}
+			*r = diskRefusal{session: a.Session, first: a.First + wire.RequestNum(i), until: now + min(recheckFull, lease/3)}
 			return
 		}
 	}

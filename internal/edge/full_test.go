@@ -2,6 +2,7 @@ package edge
 
 import (
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -12,6 +13,10 @@ func (w *world) settleFull() int {
 	state := w.primary.State(w.view)
 	state.Full, state.Credits, state.PriorityCredits = true, 0, 0
 	w.fromReplica(w.leader(), state.Append(nil))
+	return w.refuseAll()
+}
+
+func (w *world) refuseAll() int {
 	batches := w.take()
 	for _, b := range batches {
 		w.fromReplica(w.leader(), wire.End(w.primary.Broker.Peek(wire.BeginAnswers(nil, b.ID), b.Commands), 0))
@@ -64,4 +69,22 @@ func TestARefusedWriteThatRanElsewhereIsAnsweredWhileFull(t *testing.T) {
 	g.submit(1)
 	w.settleFull()
 	g.expect("1:replayed")
+}
+
+// The primary renews the lease of a client that it refuses, but only if it hears of it.
+func TestARefusedClientReachesThePrimaryWithinItsLease(t *testing.T) {
+	const lease = 3 * time.Second
+	w := newWorld(t, 100, Config{})
+	g := w.registered("g")
+	for range 3 {
+		state := w.primary.State(w.view)
+		state.Full, state.Lease = true, uint32(lease.Milliseconds())
+		w.fromReplica(w.leader(), state.Append(nil))
+		g.submit(1)
+		if w.refuseAll() == 0 {
+			t.Fatal("the edge repeated a refusal for a third of a lease")
+		}
+		g.expect("1:retry_later")
+		w.now += lease / 3
+	}
 }

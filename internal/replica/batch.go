@@ -94,7 +94,7 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		n.counts.Shed++
 		return n.peek(from, b, nil, (*broker.Broker).Peek)
 	case b.Control:
-		return n.takeControl(from, b)
+		return n.appraise(from, b)
 	}
 	return n.takeWrites(from, b, r.survey)
 }

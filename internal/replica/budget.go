@@ -47,6 +47,8 @@ type budget struct {
 	unwritten int64 // commands that are queued or proposed, and not yet applied
 	cramped   bool  // the file system itself is nearly full
 	full      bool  // this replica's disk is
+	// usedWhenFull is used, as of when the cluster last became full or this process started.
+	usedWhenFull int64
 
 	statDue  time.Duration
 	statting bool
@@ -88,10 +90,28 @@ func (n *Node) space(more int64) space {
 		s.overdraft = max(s.overdraft, float64(-room)/float64(reserve(limit)))
 	}
 	if t := n.term; t != nil && t.full && !b.full {
-		s.overdraft = max(s.overdraft, float64(used-t.usedWhenFull)/float64(reserve(limit)))
+		s.overdraft = max(s.overdraft, float64(used-b.usedWhenFull)/float64(reserve(limit)))
+		if n.needsRoomlessBackup() {
+			s.overdraft = max(s.overdraft, readersShare)
+		}
 	}
 	s.capacity = used + s.room
 	return s
+}
+
+// needsRoomlessBackup reports whether commits need a backup that has all but used up its reserve.
+func (n *Node) needsRoomlessBackup() bool {
+	roomy, roomless := 1, 0
+	for i := range n.config.Replicas {
+		switch p := n.vsr.Sight(i); {
+		case i == n.config.Index || !p.Live || !p.Member:
+		case p.Roomless:
+			roomless++
+		default:
+			roomy++
+		}
+	}
+	return roomless > 0 && roomy <= n.config.Replicas/2
 }
 
 // room returns how many more bytes a backup may store. It stops well inside its reserve, where the
@@ -162,6 +182,9 @@ func (n *Node) watchDisk() {
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
 	n.vsr.SetRoom(n.room())
+	if b.usedWhenFull == 0 || !n.applied.Full && (n.term == nil || !n.term.full) {
+		b.usedWhenFull = b.used
+	}
 	short := b.full
 	if t := n.term; t != nil {
 		n.watchCluster()
@@ -175,10 +198,21 @@ func (n *Node) watchDisk() {
 func (n *Node) watchCluster() {
 	t, was := n.term, n.term.refusing
 	if full := n.budget.full || n.health.FullBackupsDenyQuorum(); full != t.full {
-		t.full, t.usedWhenFull = full, n.budget.used
+		t.full = full
 		n.enqueue(sender{numbers: 1}, broker.AppendFull(nil, full))
 		n.hurrySweep(full)
 	}
 	t.refusing = t.full || len(n.refusedHolders()) > 0
 	n.hurrySweep(t.refusing && !was)
+
+	// Records that have been read must not keep anybody from writing. A full disk keeps none by itself.
+	// Otherwise the limit goes with the disk budget, which an operator may have changed.
+	limits := n.config.Limits
+	if t.refusing && !t.full {
+		limits.KeepBytes = 0
+	}
+	if !t.full && limits.KeepBytes != t.keepBytes {
+		t.keepBytes = limits.KeepBytes
+		n.enqueue(sender{numbers: 1}, broker.AppendConfigure(nil, limits, broker.FieldKeepBytes))
+	}
 }

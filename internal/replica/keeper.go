@@ -188,7 +188,7 @@ func (s *keepStep) survey() (fits bool, err error) {
 	behind := s.Behind(s.Through)
 	end := min(max(s.Reaching(behind-2*int64(s.room)), s.Through+1), s.Swept)
 	length := max(1, behind-s.Behind(end))
-	var unread, examined int64
+	var unread float64 // the part of the stretch
 	for i := range int64(surveySamples) {
 		// Evenly by bytes: by commit numbers, small records would count for too much.
 		after := min(max(s.Reaching(behind-(length*i+int64(s.random%uint64(length)))/surveySamples), s.Through), end-1)
@@ -196,9 +196,10 @@ func (s *keepStep) survey() (fits bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		unread, examined = unread+int64(len(r.Records)), examined+int64(r.Examined)
+		// Each sample counts alike, though one that falls in a large record examines all of it.
+		unread += float64(len(r.Records)) / float64(max(1, r.Examined)) / surveySamples
 	}
-	fits = float64(unread)*float64(length) <= surveyDoubt*float64(s.room)*float64(examined)
+	fits = unread*float64(length) <= surveyDoubt*float64(s.room)
 	if fits {
 		s.surveyed = end
 	}

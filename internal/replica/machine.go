@@ -34,6 +34,7 @@ type applied struct {
 	answered          []*proposal // by that job
 	unreleased        []broker.Sample
 	passes            uint64
+	passBytes         int64
 	sweeping, expired bool
 	deleting          bool
 	// digest is of the state when it first reached commit, since idle entries
@@ -49,7 +50,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
-	a.lead = m.broker.Lead()
+	a.lead, a.passBytes = m.broker.Lead(), m.broker.PassBytes()
 	m.answered = nil
 	return a
 }

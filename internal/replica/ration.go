@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -15,17 +14,21 @@ import (
 //
 //  1. When the room for writes is nearly gone: the writes of the largest holders.
 //  2. When it is gone, and the reserve begins: all writes but those of priority credentials.
-//  3. Beyond positionsShare of the reserve: closes, and positions that free nothing.
-//  4. Beyond priorityShare: priority writes, and gateways' word that they have read them.
+//  3. Beyond positionsShare of the reserve: what neither frees space nor lets a reader go on.
+//  4. Beyond priorityShare: all that priority credentials send.
+//  5. Beyond deliveryShare: what gateways need in order to read those writes.
+//  6. Beyond readersShare: all but a trickle of what takes more space than it frees.
 //
 // The rest of the reserve is for what frees space, and for restarts and elections.
 // Nothing waits for room, so that nothing can stand in the way of a remedy.
 const (
 	positionsShare = 0.3
 	priorityShare  = 0.6
-	// Beyond priorityShare one new position is logged in each turnPause, and beyond
-	// positionsShare ten. In format 2 the same holds for each edge's barriers.
-	turnPause = 10 * time.Second
+	deliveryShare  = 0.7
+	readersShare   = 0.8
+	// A commit frees more than it takes if it passes leastGain times its own size. It brings
+	// entries of the sweep after it, and the log is trimmed only by whole segments.
+	leastGain = 4
 )
 
 // A Holder is a credential whose writes are refused, because its commands take
@@ -92,118 +95,126 @@ func (n *Node) refusedHolders() (list []Holder) {
 
 // takeWrites logs a batch of submits and closes, as far as the disk has room for its senders.
 func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
-	t, s := n.term, n.space(n.budget.unwritten)
+	if from.appraising > 0 || n.refusesAny(b) { // it must not overtake an earlier one
+		return n.appraise(from, b)
+	}
+	n.log(from, b, survey, nil)
+	return nil
+}
+
+func (n *Node) refusesAny(b *wire.Batch) bool {
+	s := n.space(n.budget.unwritten)
 	if !n.isRationed(s) {
-		n.log(from, b, survey, nil)
-		return nil
+		return false
 	}
+	var cmd wire.Command
+	for commands := b.Commands; len(commands) > 0; {
+		commands, _ = cmd.Next(commands) // Parse has checked them
+		if !n.hasRoomFor(&cmd, s) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRoomFor reports whether a submit or a close is logged whatever it may be worth.
+func (n *Node) hasRoomFor(cmd *wire.Command, s space) bool {
+	if !n.isRationed(s) {
+		return true
+	}
+	t := n.term
 	t.holders.count(n.applied.unreleased)
-	shed := false
-	var subscribers []string
-	err := n.divide(from, b, func(_ int, cmd *wire.Command) bool {
-		room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare
-		refused := !room || cmd.Kind != wire.KindClose && t.holders.holdsTooMuch(t.holders.byName[string(cmd.Name)], s)
-		if refused && opensMQTT(cmd) {
-			refused = s.overdraft >= positionsShare && string(cmd.Name) != t.subscriber
-			if refused {
-				subscribers = append(subscribers, string(cmd.Name))
-			}
-		}
-		shed = shed || refused
-		return !refused
-	})
-	if shed {
-		n.counts.Shed++
-	}
-	if len(subscribers) > 0 {
-		n.appraiseSubscribers(subscribers)
-	}
-	return err
-}
-
-// opensMQTT reports whether a command connects or subscribes an MQTT client. That is
-// worth as much as a position, since the client can read nothing without it.
-func opensMQTT(cmd *wire.Command) bool {
-	var s wire.Submit
-	return cmd.Kind == wire.KindSubmit && cmd.DecodeSubmit(&s) == nil && s.MQTT != nil && len(s.Writes) == 0
-}
-
-// appraiseSubscribers looks among MQTT clients that have been refused for one whose reading
-// would free space. That one is let in when it asks again, and keeps the right for a turn.
-func (n *Node) appraiseSubscribers(names []string) {
-	t, reach := n.term, n.reach()
-	var remedy string
-	var behind wire.Commit
-	n.host.Run(vsr.LaneApply, func() {
-		for _, name := range names {
-			switch position, frees := n.machine.broker.AppraiseReader(name, reach); {
-			case frees:
-				remedy = name
-			case position != 0:
-				behind = min(cmp.Or(behind, position), position)
-			}
-		}
-	}, func() {
-		if n.term != t {
-			return
-		}
-		n.makeWayFor(behind)
-		if now := n.host.Now(); remedy != "" && (t.subscriber == "" || now-t.subscriberSince >= turnPause/10) {
-			t.subscriber, t.subscriberSince = remedy, now
-		}
-	})
+	room := !t.full && s.room > 0 || cmd.Priority && s.overdraft < priorityShare
+	return room && (cmd.Kind == wire.KindClose || !t.holders.holdsTooMuch(t.holders.byName[string(cmd.Name)], s))
 }
 
 // reach returns how near to the oldest record that holds the log a position must be, to count as freeing space.
 func (n *Node) reach() int64 { return reserve(n.config.DiskBudget) / 8 }
 
-// takeControl logs those positions, closes and barriers of a batch that are worth their room.
-func (n *Node) takeControl(from *Edge, b *wire.Batch) error {
+// appraise asks the broker what each command of a batch is worth, and then logs those that are worth their room.
+func (n *Node) appraise(from *Edge, b *wire.Batch) error {
 	t, kept, reach := n.term, *b, n.reach()
 	if err := from.addPeek(b); err != nil {
 		return err
 	}
 	kept.Commands = bytes.Clone(b.Commands)
-	var uses []broker.Use
-	var behind wire.Commit
-	n.host.Run(vsr.LaneApply, func() { uses, behind = n.machine.broker.Appraise(nil, kept.Commands, reach) }, func() {
+	if !kept.Control {
+		from.appraising++
+	}
+	var worth []broker.Appraisal
+	n.host.Run(vsr.LaneApply, func() { worth = n.machine.broker.Appraise(kept.Commands, reach) }, func() {
 		from.endPeek(&kept)
-		if n.term != t {
-			return // the edge sends it again when it hears of the next view
+		if !kept.Control {
+			from.appraising--
 		}
-		overdraft := n.space(n.budget.unwritten).overdraft
-		if overdraft >= positionsShare {
-			n.makeWayFor(behind)
+		if n.term == t { // or else the edge sends it again when it hears of the next view
+			n.ration(from, &kept, worth)
 		}
-		// That cannot flood the link, since as many bytes have just left it.
-		_ = n.divide(from, &kept, func(i int, _ *wire.Command) bool { return n.isWorthLogging(from, uses[i], overdraft) })
 	})
 	return nil
 }
 
-func (n *Node) isWorthLogging(from *Edge, use broker.Use, overdraft float64) bool {
-	t, now := n.term, n.host.Now()
-	switch {
-	case use == broker.NoUse:
+func (n *Node) ration(from *Edge, b *wire.Batch, worth []broker.Appraisal) {
+	s, shed := n.space(n.budget.unwritten), false
+	// That cannot flood the link, since as many bytes have just left it.
+	_ = n.divide(from, b, func(i int, cmd *wire.Command) bool {
+		a := &worth[i]
+		if s.overdraft >= positionsShare {
+			n.makeWayFor(a.Behind)
+		}
+		if !b.Control && n.hasRoomFor(cmd, s) || n.isWorthLogging(from, cmd, a, s.overdraft) {
+			return true
+		}
+		if a.Waning != 0 && !n.term.full {
+			n.renew(cmd, a.Waning)
+		}
+		shed = shed || !b.Control
 		return false
-	case use == broker.Frees:
-		n.hurrySweep(t.refusing)
-		return true
-	case use == broker.Acknowledges:
-		return overdraft < priorityShare
-	case use == broker.Confirms: // see barrier.go
-		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
-	case use == broker.Begins && overdraft >= positionsShare:
-		return takeTurn(&t.begun, now, overdraft)
+	})
+	if shed {
+		n.counts.Shed++
 	}
-	return overdraft < positionsShare
+	n.propose()
 }
 
-// takeTurn paces a kind of command that readers cannot do without, and may send without end.
-func takeTurn(last *time.Duration, now time.Duration, overdraft float64) bool {
-	due := now-*last >= turnPause || overdraft < priorityShare && now-*last >= turnPause/10
-	if due {
-		*last = now
+// renew logs a keep-alive in place of a request that is refused while leases still run. A
+// client that waits for an answer sends none itself.
+func (n *Node) renew(refused *wire.Command, id wire.SessionID) {
+	cmd := wire.Command{
+		Kind: wire.KindSubmit, Priority: refused.Priority, Gateway: refused.Gateway, Heard: refused.Heard,
+		Key: wire.KeyOf(string(refused.Name)), Name: refused.Name, Body: (&wire.Submit{Session: id}).AppendBody(nil),
 	}
-	return due
+	n.enqueue(sender{numbers: 1}, cmd.Append(nil))
+}
+
+func (n *Node) isWorthLogging(from *Edge, cmd *wire.Command, a *broker.Appraisal, overdraft float64) bool {
+	t, now := n.term, n.host.Now()
+	cost := int64(cmd.Size() + vsr.HeaderSize)
+	allowed := func() bool { return t.allowances.spend(now, string(cmd.Name), cost, n.mostAtOnce(cmd.Gateway)) }
+	switch {
+	case a.Use == broker.NoUse:
+		return false
+	case a.Use == broker.Confirms: // see barrier.go
+		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
+	case a.Use == broker.Frees:
+		logged := overdraft < readersShare || a.Passes >= leastGain*cost || allowed()
+		if logged {
+			n.notePassed(a.Passes)
+		}
+		return logged
+	case overdraft < positionsShare || cmd.Priority && overdraft < priorityShare:
+		return true
+	case a.Use == broker.Unblocks:
+		return allowed()
+	case a.Use == broker.Acknowledges:
+		return overdraft < deliveryShare
+	case a.Use == broker.Delivers:
+		return overdraft < deliveryShare && allowed()
+	case a.Use == broker.Begins:
+		inTurn := overdraft < readersShare && t.allowances.inTurn(now, string(cmd.Name))
+		return inTurn && allowed() || t.allowances.awaitTurn(now, string(cmd.Name), overdraft)
+	case a.Use == broker.Renews:
+		return t.allowances.renewals.spend(now, cost, n.mostAtOnce(false))
+	}
+	return false
 }

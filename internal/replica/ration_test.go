@@ -284,9 +284,16 @@ func TestAReaderWithoutAPositionCanBeginOnAFullDisk(t *testing.T) {
 	late := follower{name: "late", prefix: "kept/"}
 	l.pass(turnPause)
 	expect(t, "deleting a position that is gone", late.do(l, wire.PositionDelete, 1), wire.OK)
-	expect(t, "opening it at once", late.do(l, wire.PositionOpen, 0), wire.RetryLater)
-	l.pass(turnPause)
-	expect(t, "opening it in its turn", late.do(l, wire.PositionOpen, 0), wire.OK)
+	expect(t, "opening it in the same turn", late.do(l, wire.PositionOpen, 0), wire.OK)
+
+	first, eager := follower{name: "first", prefix: "kept/"}, follower{name: "eager", prefix: "kept/"}
+	expect(t, "another consumer", first.do(l, wire.PositionOpen, 0), wire.RetryLater)
+	for l.pass(time.Second); eager.do(l, wire.PositionOpen, 0) == wire.RetryLater; l.pass(time.Second) {
+		if first.do(l, wire.PositionOpen, 0) == wire.OK {
+			return
+		}
+	}
+	t.Fatal("a consumer got its turn before one that had waited longer")
 }
 
 func TestAnIdlePrimaryFinishesADeletionOfManyTopics(t *testing.T) {

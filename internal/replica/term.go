@@ -37,14 +37,11 @@ type term struct {
 	sweep     sweeping
 	unapplied *proposal // the last to be proposed, until it is applied
 
-	full         bool  // as last put in the queue
-	usedWhenFull int64 // the disk's bytes at that moment
-	refusing     bool  // it is full, or refuses the largest holders
-	holders      holders
-	begun        time.Duration // when a command on a position that does not exist last got its turn on a full disk
-
-	subscriber      string // see appraiseSubscribers
-	subscriberSince time.Duration
+	full       bool  // as last put in the queue
+	refusing   bool  // it is full, or refuses the largest holders
+	keepBytes  int64 // Limits.KeepBytes, as last put in the queue
+	holders    holders
+	allowances allowances
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
@@ -73,7 +70,7 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, usedWhenFull: n.budget.used, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
+		n.term = &term{view: view, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
 		n.term.grants.Most = n.config.EdgeQueueBytes / 2
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}
@@ -81,9 +78,7 @@ func (n *Node) followView() {
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
-		} else if n.applied.Limits.KeepBytes != n.config.Limits.KeepBytes {
-			// It goes with the disk budget, which an operator may have changed.
-			n.enqueue(sender{numbers: 1}, broker.AppendConfigure(nil, n.config.Limits, broker.FieldKeepBytes))
+			n.term.keepBytes = n.config.Limits.KeepBytes
 		}
 	}
 }
@@ -144,7 +139,8 @@ func (n *Node) propose() {
 		p.paused, t.joined = min(now-p.begun, n.pause()), len(p.senders) > 1
 		n.seal(p, now)
 	}
-	if (n.wantsIdleEntry(now) || n.leadIsWrong()) && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
+	n.watchSweep(now)
+	if n.vsr.InFlight() == 0 && n.vsr.CanPropose() && (n.leadIsWrong() || n.wantsIdleEntry(now)) {
 		n.seal(t.newProposal(now), now)
 	}
 }

@@ -25,6 +25,9 @@ type Hooks interface {
 	UseFirstRules()
 	// Upgrade ends the first rules for good. Every replica must call it at the same place in the log.
 	Upgrade()
+	// Revise gives an upgraded table the rules of cluster format 4, likewise: a priority credential's
+	// takeover goes by log time, and a lapsed lease gives no ordinary credential a reserved slot.
+	Revise()
 }
 
 // Of returns the hooks of a *session.Table. Package session sets it.

@@ -32,6 +32,7 @@ type command struct {
 	swept    bool
 	putOff   bool          // it has been told to retry later
 	at       time.Duration // when it may be sent
+	began    time.Duration
 }
 
 // sendCommand sends the next command if that is due, or else a check if one is wanted.
@@ -56,9 +57,15 @@ func (c *Conn) sendCommand() {
 	if c.awaited != nil && c.wakeAt(c.sentAt+answerPatience) {
 		c.abort(errUnanswered)
 	}
+	if cmd := c.command; cmd != nil && cmd.putOff && len(cmd.Writes) > 0 && c.wakeAt(cmd.began+answerPatience) {
+		c.abort(errPutOff)
+	}
 }
 
-var errUnanswered = mqtt.Errorf(mqtt.Unavailable, "the cluster has not answered this edge for %v", answerPatience)
+var (
+	errUnanswered = mqtt.Errorf(mqtt.Unavailable, "the cluster has not answered this edge for %v", answerPatience)
+	errPutOff     = mqtt.Errorf(mqtt.Unavailable, "the cluster has had no room for this client's message for %v", answerPatience)
+)
 
 func (c *Conn) submit(s *wire.Submit) {
 	c.submits++
@@ -79,7 +86,7 @@ func (c *Conn) nextCommand() {
 
 // begin makes a command.
 func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
-	cmd := &command{Submit: wire.Submit{Session: c.writesAs}, released: part.Released, messages: messages, swept: part.Swept}
+	cmd := &command{Submit: wire.Submit{Session: c.writesAs}, released: part.Released, messages: messages, swept: part.Swept, began: c.now}
 	holds := false
 	for i := range messages {
 		if m := &messages[i]; m.refusal == nil {

@@ -330,6 +330,20 @@ func TestSilenceEndsAConnection(t *testing.T) {
 	}
 }
 
+func TestAMessageThatIsPutOffAgainAndAgainEndsItsConnection(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	r.send(r.message(1, 1))
+	for ; r.now < answerPatience; r.now += time.Second {
+		r.send(mqttclient.Ping)
+		r.expect("pingresp")
+		r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
+	}
+	r.poll()
+	r.now += farewellPatience
+	r.poll()
+	r.expect("disconnect (89)")
+}
+
 func (r *rig) positioned(op wire.PositionOp, commit wire.Commit) {
 	r.t.Helper()
 	if len(r.positions) != 1 || r.positions[0].Op != op || op == wire.PositionAdvance && r.positions[0].Commit != commit {

@@ -17,8 +17,7 @@ func (w *World) readLimit() time.Duration {
 	return comebackLimit + keepAlive + time.Duration(len(w.oracle.records))*trip
 }
 
-// finishReading requires that every reader gets to the end, and that none stands still on the way
-// while the disk has room.
+// finishReading requires that every reader gets to the end, and that none stands still on the way.
 func (w *World) finishReading() {
 	type progress struct {
 		position wire.Commit
@@ -32,7 +31,7 @@ func (w *World) finishReading() {
 			case what == "":
 				delete(seen, f)
 				continue
-			case !known || position != last.position || w.oracle.reference.Stats().Full:
+			case !known || position != last.position:
 				seen[f] = progress{position, w.now}
 			case w.now-last.at > comebackLimit+f.config.KeepAlive:
 				w.failf("a reader has stood still for %v: %s", w.now-last.at, what)

@@ -2,55 +2,138 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 	"sort"
+	"strings"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/session"
 )
 
-// A Use says what logging a position, a close or a barrier would achieve. The
+// A Use says what logging a command would achieve, apart from storing its writes. The
 // primary logs only what is of some use, and asks for more as its disk fills.
+//
+// A reader frees space, or gets a priority command, only after several steps: it connects,
+// opens its position and reads. So each of those is rated by what its sender has yet to read.
 type Use uint8
 
 // The uses, least first.
 const (
-	// NoUse means that the command would change nothing, and Peek answers it.
+	// NoUse means that Peek answers the command as well as it can be answered without storing a write.
 	NoUse Use = iota + 1
 	// SomeUse means that the command may change something.
 	SomeUse
-	// Begins means that the command is on a position that does not exist, or is not its sender's at present.
-	// Its reader cannot go on until it has the answer, and may be the one that would free kept records.
+	// Renews is the use of a keep-alive that would lengthen a lease.
+	Renews
+	// Begins means that a consumer cannot go on until it has the answer. It may be the one that would free kept records.
 	Begins
 	// Confirms is the use of a barrier.
 	Confirms
+	// Delivers means that a gateway that has an unread record cannot go on until it has the answer.
+	Delivers
 	// Acknowledges means that a gateway says that it has read a record.
 	Acknowledges
+	// Unblocks means that a reader that holds the oldest part of the log cannot go on until it has the answer.
+	Unblocks
 	// Frees means that the command lets the oldest part of the log go.
 	Frees
 )
 
-// Appraise appends the use of each command, and changes nothing. A position frees
-// space only if it lies within about reach bytes of the oldest record that holds the log.
-// behind is the lowest of the other positions that hold a record, or 0.
-func (b *Broker) Appraise(uses []Use, commands []byte, reach int64) (_ []Use, behind wire.Commit) {
-	oldest := b.reached(reach)
+// An Appraisal is what one command is worth.
+type Appraisal struct {
+	Use Use
+	// Passes is about how many bytes of log a command that Frees lets go.
+	Passes int64
+	// Behind is a position of its sender that holds a record, though not the oldest part of the log; or 0.
+	Behind wire.Commit
+	// Waning is the session of a submit that is no keep-alive, if a third of its lease has passed.
+	Waning wire.SessionID
+}
+
+// Appraise appraises each command, and changes nothing. A position holds the oldest part
+// of the log if it lies within about reach bytes of the oldest record that holds it.
+func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
+	near := b.bytesAt(b.heldFrom()) + reach
 	for b.ahead.over(commands); b.next(); {
-		cmd, use := &b.walk.command, SomeUse
+		cmd, a := &b.walk.command, Appraisal{Use: SomeUse}
 		var p wire.Position
 		var c wire.Close
 		switch {
+		case b.walk.wellFormed:
+			a = b.appraiseSubmit(near)
 		case cmd.Kind == wire.KindBarrier:
-			use = Confirms
+			a.Use = Confirms
 		case cmd.Kind == wire.KindPosition && p.Decode(cmd.Body) == nil:
-			use = b.appraisePosition(&p, oldest)
-			if c := b.ownPosition(&p); use != Frees && use != NoUse && c != nil && b.holdsRecord(c) {
-				behind = min(cmp.Or(behind, c.position), c.position)
-			}
+			a = b.appraisePosition(&p, near)
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
-			use = NoUse
+			a.Use = NoUse
 		}
-		uses = append(uses, use)
+		list = append(list, a)
 	}
-	return uses, behind
+	return list
+}
+
+func (b *Broker) appraiseSubmit(near int64) Appraisal {
+	w, a := b.walk, Appraisal{Use: NoUse}
+	switch s := &w.submit; {
+	case s.MQTT == nil && b.needsRenewal():
+		a.Use = Renews
+	case s.MQTT == nil:
+		id := s.Session
+		if id == 0 {
+			id = b.table.PeekRegister(b.commit, *w.registration(new(session.Registration))).Session
+		}
+		if used, leased := b.table.LeaseUsed(w.command.Key, id); leased && used >= b.limits.Lease/3 {
+			a.Waning = id
+		}
+	case len(s.Writes) == 0 && (!b.table.Frozen() || !wire.IsMQTTCheck(s.MQTT)):
+		return b.appraiseReader(near)
+	}
+	return a
+}
+
+// appraiseReader rates a step that the running command's credential must take before it can read.
+func (b *Broker) appraiseReader(near int64) Appraisal {
+	name := string(b.walk.command.Name)
+	if !b.walk.command.Gateway {
+		if f := b.retention.sweep.done; f.topic != 0 {
+			if c := b.consumers.slowestOf(b.topics.name(f.topic)); c != nil && c.owner == name {
+				return Appraisal{Use: Unblocks}
+			}
+		}
+		return Appraisal{Use: Begins}
+	}
+	a := Appraisal{Use: b.appraiseHold(name)}
+	for _, ref := range b.consumers.ofGateway[name] {
+		switch c := b.consumers.pool.At(ref); {
+		case !b.holdsRecord(c):
+		case b.bytesAt(c.position) <= near:
+			return Appraisal{Use: Unblocks}
+		default:
+			a.Use, a.Behind = max(a.Use, Delivers), min(cmp.Or(a.Behind, c.position), c.position)
+		}
+	}
+	return a
+}
+
+// appraiseHold rates a gateway by the prefixes that it follows and has no position over.
+func (b *Broker) appraiseHold(gateway string) Use {
+	ref, use := b.follows.byName[gateway], SomeUse
+	if ref == 0 {
+		return use
+	}
+	positions := b.consumers.prefixesOf(gateway)
+	for _, prefix := range b.follows.pool.At(ref).Prefixes {
+		switch {
+		case slices.ContainsFunc(positions, func(position string) bool { return strings.HasPrefix(prefix, position) }):
+		case prefix != "" && prefix == b.pin().Followed:
+			return Unblocks
+		case b.hasRecord([]byte(prefix)):
+			use = Delivers
+		}
+	}
+	return use
 }
 
 // holdsRecord reports whether a position has yet to pass a record that the sweep has seen.
@@ -58,48 +141,69 @@ func (b *Broker) holdsRecord(c *consumer) bool {
 	return b.release.ledger.prefix([]byte(c.prefix)).newest > c.position
 }
 
-func (b *Broker) appraisePosition(p *wire.Position, oldest wire.Commit) Use {
+// hasRecord reports whether a prefix has a record that the sweep has seen and not released.
+func (b *Broker) hasRecord(prefix []byte) bool { return b.release.ledger.prefix(prefix).oldest != none }
+
+func (b *Broker) appraisePosition(p *wire.Position, near int64) Appraisal {
+	if b.format < wire.Format2 {
+		return Appraisal{Use: Frees, Passes: int64(b.retained())} // any position holds the whole log
+	}
 	c := b.ownPosition(p)
 	switch {
-	case b.format < wire.Format2:
-		return Frees // any position holds the whole log
 	case c == nil && b.namesPin(p):
-		return Frees
-	case c == nil && !b.walk.command.Gateway:
-		return Begins
+		return Appraisal{Use: Unblocks}
 	case c == nil:
-		return SomeUse
-	case p.Op == wire.PositionAdvance && p.Commit != 0 && b.isSettled(c, p):
-		return NoUse
-	case p.Op == wire.PositionOpen && !b.isSettled(c, p) && c.position <= oldest:
-		return Frees // its consumer cannot begin otherwise
-	case p.Op == wire.PositionOpen || p.Op == wire.PositionAdvance && p.Commit <= c.position:
-		return SomeUse // it asks where the position is, which only the log can say for certain
-	case !b.holdsRecord(c):
-		return SomeUse
-	case c.position <= oldest:
-		return Frees
-	case c.gateway != "":
-		return Acknowledges
-	}
-	return SomeUse
-}
-
-// AppraiseReader returns a gateway's lowest position that holds a record and is the slowest of its
-// prefix, or 0. frees says that Appraise would find an advance of it to free space.
-func (b *Broker) AppraiseReader(gateway string, reach int64) (position wire.Commit, frees bool) {
-	for _, prefix := range b.consumers.ofGateway[gateway] {
-		if c := b.consumers.pool.At(b.consumers.followers[prefix][0]); c.gateway == gateway && b.holdsRecord(c) {
-			position = min(cmp.Or(position, c.position), c.position)
+		a := b.appraiseReader(near)
+		if cmd := &b.walk.command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && b.hasRecord(p.Prefix) {
+			a.Use = max(a.Use, Delivers)
 		}
+		return a
+	case p.Op == wire.PositionAdvance && p.Commit != 0 && b.isSettled(c, p):
+		return Appraisal{Use: NoUse}
 	}
-	return position, position != 0 && position <= b.reached(reach)
+	a, isNear := Appraisal{Use: SomeUse}, b.bytesAt(c.position) <= near
+	// Only the log can say for certain where a position is.
+	asks := p.Op == wire.PositionOpen || p.Op == wire.PositionAdvance && p.Commit <= c.position
+	switch {
+	case asks && b.isSettled(c, p):
+	case asks && isNear:
+		return Appraisal{Use: Unblocks}
+	case asks:
+		a.Use = b.appraiseReader(near).Use
+	case !b.holdsRecord(c):
+	case isNear:
+		return Appraisal{Use: Frees, Passes: b.passes(c, p)}
+	case c.gateway != "":
+		a.Use = Acknowledges
+	}
+	if b.holdsRecord(c) {
+		a.Behind = c.position
+	}
+	return a
 }
 
-// reached returns the commit number that lies about so many bytes beyond the oldest record that holds the log.
-func (b *Broker) reached(bytes int64) wire.Commit {
-	return b.heldFrom() + wire.Commit(float64(b.commit-b.Floor())*min(1, float64(bytes)/float64(b.retained()+1)))
+// passes returns about how many bytes of log a position would cease to hold.
+func (b *Broker) passes(c *consumer, p *wire.Position) int64 {
+	to := p.Commit
+	if p.Op == wire.PositionDelete || to >= b.release.ledger.prefix([]byte(c.prefix)).newest {
+		to = b.commit
+	}
+	return max(0, b.bytesAt(to)-b.bytesAt(max(c.position, b.heldFrom())))
 }
+
+// bytesAt estimates the bytes of log up to a commit number, from the marks on either side of it.
+func (b *Broker) bytesAt(commit wire.Commit) int64 {
+	marks, next := b.retention.marks, mark{commit: b.commit, bytes: b.bytes}
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].commit > commit }); i < len(marks) {
+		next = marks[i]
+	}
+	last := b.retention.before(commit)
+	part := float64(b.skips.Between(last.commit, commit)) / float64(max(1, b.skips.Between(last.commit, next.commit)))
+	return int64(last.bytes) + int64(min(1, part)*float64(next.bytes-last.bytes))
+}
+
+// PassBytes returns the log that a pass of the sweep takes, if it is made of empty entries.
+func (b *Broker) PassBytes() int64 { return int64(b.topics.slots/sweepStep+1) * vsr.HeaderSize }
 
 // namesPin reports whether an operation is on the position that holds the log, or would
 // make one for the topic that does. Its sender must learn its outcome in order to go on.

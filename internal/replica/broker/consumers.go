@@ -59,11 +59,10 @@ func (a consumerName) shelf() uint64 {
 type consumers struct {
 	pool       flat.Pool[consumer]
 	byName     map[consumerName]flat.Ref
-	owned      map[string]int     // how many each owner has
-	ofSessions map[string]int     // how many of those are of a gateway's MQTT sessions
-	holders    map[wire.Claim]int // of how many names each reader has each share; written under Broker.mu
-	// ofGateway has the prefixes of each gateway's positions.
-	ofGateway map[string][]string
+	owned      map[string]int        // how many each owner has
+	ofSessions map[string]int        // how many of those are of a gateway's MQTT sessions
+	holders    map[wire.Claim]int    // of how many names each reader has each share; written under Broker.mu
+	ofGateway  map[string][]flat.Ref // each gateway's positions
 	// shelves divides the positions alike on every replica, though their numbers differ after
 	// a restart. So work on all of them can be spread over many entries.
 	shelves [][]flat.Ref
@@ -79,15 +78,15 @@ func (c *consumers) len() int { return len(c.byName) }
 func (c *consumers) add(v consumer) flat.Ref {
 	if c.byName == nil {
 		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
-		c.ofGateway, c.ofSessions, c.shelves = map[string][]string{}, map[string]int{}, make([][]flat.Ref, shelfCount)
-	}
-	if v.gateway != "" {
-		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], v.prefix)
+		c.ofGateway, c.ofSessions, c.shelves = map[string][]flat.Ref{}, map[string]int{}, make([][]flat.Ref, shelfCount)
 	}
 	if v.ofSession() {
 		c.ofSessions[v.owner]++
 	}
 	ref := c.pool.Alloc()
+	if v.gateway != "" {
+		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], ref)
+	}
 	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
 	shelf := &c.shelves[v.shelf()]
 	*shelf = append(*shelf, ref)
@@ -113,9 +112,9 @@ func (c *consumers) remove(ref flat.Ref) {
 	delete(c.byName, v.consumerName)
 	shelf := &c.shelves[v.shelf()]
 	*shelf = slices.DeleteFunc(*shelf, func(other flat.Ref) bool { return other == ref })
-	if prefixes := c.ofGateway[v.gateway]; len(prefixes) > 1 {
-		i := slices.Index(prefixes, v.prefix)
-		c.ofGateway[v.gateway] = slices.Delete(prefixes, i, i+1)
+	if refs := c.ofGateway[v.gateway]; len(refs) > 1 {
+		i := slices.Index(refs, ref)
+		c.ofGateway[v.gateway] = slices.Delete(refs, i, i+1)
 	} else {
 		delete(c.ofGateway, v.gateway)
 	}
@@ -126,6 +125,14 @@ func (c *consumers) remove(ref flat.Ref) {
 	c.lengths[len(v.prefix)]--
 	*v = consumer{}
 	c.pool.Free(ref)
+}
+
+// prefixesOf returns the prefixes of a gateway's positions.
+func (c *consumers) prefixesOf(gateway string) (prefixes []string) {
+	for _, ref := range c.ofGateway[gateway] {
+		prefixes = append(prefixes, c.pool.At(ref).prefix)
+	}
+	return prefixes
 }
 
 func uncount[K comparable](counts map[K]int, key K) {

@@ -157,7 +157,7 @@ func (b *Broker) heldSince(gateway, prefix string) wire.Commit {
 	overlaps := func(position string) bool {
 		return strings.HasPrefix(prefix, position) || strings.HasPrefix(position, prefix)
 	}
-	if b.format < wire.Format4 || ref == 0 || slices.ContainsFunc(b.consumers.ofGateway[gateway], overlaps) {
+	if b.format < wire.Format4 || ref == 0 || slices.ContainsFunc(b.consumers.prefixesOf(gateway), overlaps) {
 		return 0
 	}
 	h := b.follows.pool.At(ref)
@@ -184,7 +184,7 @@ func (b *Broker) countWaiting(gateway string, sign int) {
 	if ref == 0 {
 		return
 	}
-	positions := b.consumers.ofGateway[gateway]
+	positions := b.consumers.prefixesOf(gateway)
 	for _, prefix := range s.pool.At(ref).Prefixes {
 		if slices.ContainsFunc(positions, func(position string) bool { return strings.HasPrefix(prefix, position) }) {
 			continue

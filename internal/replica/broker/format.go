@@ -53,6 +53,7 @@ func (b *Broker) enterFormat3() {
 // It carries the state of format 3 over to the new rules.
 func (b *Broker) enterFormat4() {
 	b.format = wire.Format4
+	tablehook.Of(b.table).Revise()
 	b.follows.beginAll(b.commit)
 	b.fold(uint64(b.format), uint64(b.commit))
 }

@@ -48,7 +48,7 @@ func (m *mixture) step() {
 // run also has the command answered in each way that does without the log.
 func (m *mixture) run(cmd *wire.Command) {
 	commands := cmd.Append(nil)
-	m.Appraise(nil, commands, 100)
+	m.Appraise(commands, 100)
 	m.Peek(m.Probe(nil, commands), commands)
 	m.commitEntry(commands)
 }

@@ -68,6 +68,17 @@ func (b *Broker) isLive(id wire.SessionID) bool {
 	return b.table.Expected(b.walk.command.Key, id) != 0
 }
 
+// needsRenewal reports whether the running submit is a keep-alive that only the log can
+// answer. Only a frozen lease that has been renewed since it froze has nothing to gain.
+func (b *Broker) needsRenewal() bool {
+	w := b.walk
+	if len(w.submit.Writes) > 0 {
+		return false
+	}
+	used, leased := b.table.LeaseUsed(w.command.Key, w.submit.Session)
+	return leased && (used > 0 || !b.table.Frozen())
+}
+
 func (b *Broker) peekSubmit(dst []byte) []byte {
 	w, applied := b.walk, b.commit
 	if b.refuseForeign(&dst, applied) {
@@ -83,7 +94,7 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 		o.Admission = b.table.PeekRegister(applied, *w.registration(new(session.Registration)))
 		id, undecided = o.Admission.Session, o.Admission.Decision != session.Resumed && o.Admission.Decision != session.Outdated
 	}
-	if undecided {
+	if undecided || b.needsRenewal() {
 		return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
 	}
 	o.Ended = !b.isLive(id)

@@ -288,7 +288,7 @@ var bugs = []bug{
 	},
 	{
 		"the keeper and a reader wait for each other on a full disk", "internal/replica/ration.go",
-		"			n.makeWayFor(behind)\n		}\n", "			_ = behind\n		}\n",
+		"n.makeWayFor(a.Behind)", "_ = a.Behind",
 	},
 	{
 		"an outage of unknown length stretches a deadline", "internal/replica/clock.go",
@@ -409,7 +409,7 @@ var bugs = []bug{
 	},
 	{
 		"a yielded session's receipt does not hold off its credential", "session/register.go",
-		"		idle = t.clock - m.lastUse\n", "",
+		"		idle = t.unusedFor(r, m.lastUse, m.usedAt)\n", "",
 	},
 	{
 		"a protected receipt is forgotten", "session/protect.go",
@@ -635,6 +635,6 @@ var bugs = []bug{
 	},
 	{
 		"a full disk refuses the commit that would free it", "internal/replica/ration.go",
-		"n.hurrySweep(t.refusing)\n\t\treturn true", "return overdraft < positionsShare",
+		"overdraft < readersShare || a.Passes >= leastGain*cost || allowed()", "overdraft < positionsShare",
 	},
 }

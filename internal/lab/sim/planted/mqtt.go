@@ -33,6 +33,6 @@ var mqttBugs = []bug{
 	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/broker/mqttseats.go", "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/orphans.go", "if len(c.unnamed) == 0 ||", "if true ||"},
-	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", " && string(cmd.Name) != t.subscriber", ""},
+	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", "case a.Use == broker.Unblocks:", "case a.Use == broker.Unblocks && cmd.Kind != wire.KindSubmit:"},
 	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/position.go", "return s.unacknowledged[0].after", "return s.taken"},
 }

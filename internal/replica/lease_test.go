@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/session"
+)
+
+const shortLease = 3 * time.Second
+
+func (l *link) ask(c wire.Command) (a wire.Answer) {
+	expect(l.t.(*testing.T), "decoding an answer", a.Decode(l.answers[l.settle(c)].Body()), nil)
+	return a
+}
+
+func keepAliveOf(name string, id wire.SessionID) wire.Command {
+	return wire.Command{Kind: wire.KindSubmit, Name: []byte(name), Body: (&wire.Submit{Session: id}).AppendBody(nil)}
+}
+
+func TestAHolderKeepsItsLeaseWhileItsWritesAreRefused(t *testing.T) {
+	for _, sign := range []string{"keep-alives", "its refused write"} {
+		t.Run("it sends "+sign, func(t *testing.T) {
+			l, _ := stoppedConsumer(t, 16<<20, 0)
+			limits := broker.Limits{Sessions: 1, Lease: shortLease}
+			expect(t, "the limits", l.operate(broker.AppendConfigure(nil, limits, broker.FieldSessions|broker.FieldLease)), nil)
+			id, request := l.ask(submitOf("holder", 0, 0)).Session, wire.RequestNum(1)
+			for ; l.write("holder", request, 100_000) == wire.Applied; request++ {
+				l.pass(TickInterval)
+			}
+			for range 20 {
+				if sign == "keep-alives" {
+					expect(t, "a keep-alive", l.ask(keepAliveOf("holder", id)).Result, wire.OK)
+				} else {
+					expect(t, "the write", l.write("holder", request, 100_000), wire.RetryLater)
+				}
+				l.pass(shortLease / 4)
+				expect(t, "another gateway's registration", l.ask(submitOf("newcomer", 0, 0)).Result, wire.RetryLater)
+			}
+			expect(t, "leases are frozen", l.node.applied.Full, false)
+		})
+	}
+}
+
+func TestAKeepAliveOnAFullDiskRenewsTheLeaseOnce(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	id := l.ask(submitOf("idle", 0, 0)).Session
+	l.fill()
+	for i := range 3 {
+		before := l.node.Status().Number
+		expect(t, "a keep-alive", l.ask(keepAliveOf("idle", id)).Result, wire.OK)
+		expect(t, "it is logged", l.node.Status().Number > before, i == 0)
+		l.pass(time.Second)
+	}
+}
+
+func TestAKeepAliveThatFindsNoRoomInTheQueueIsPutOff(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.EdgeQueueBytes = 1 })
+	l := c.connect(c.primary())
+	id := l.ask(submitOf("idle", 0, 0)).Session
+	c.stalled = true
+	for request := wire.RequestNum(1); l.write("busy", request, 10) == 0; request++ {
+		c.now += TickInterval
+	}
+	expect(t, "a keep-alive", l.ask(keepAliveOf("idle", id)).Result, wire.RetryLater)
+}
+
+func TestAPrioritySenderRestartsOnAFullDisk(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.fill()
+	expect(t, "its first command", l.command(1, "valves/7"), wire.Applied)
+	l.pass(session.TakeoverIdle + 2*linger)
+	s := wire.Submit{Nonce: wire.Nonce{1}, Since: l.state.Commit, Window: 1}
+	restarted := wire.Command{Kind: wire.KindSubmit, Priority: true, Name: []byte("control"), Body: s.AppendBody(nil)}
+	probe := l.sendCommands(wire.Batch{Probe: true}, restarted)
+	l.drain()
+	expect(t, "a probe, which is not logged, holds it back", l.outcome(probe), 0)
+	a := l.ask(restarted)
+	expect(t, "its registration", a.Result, wire.Registered)
+
+	l.useReserve(positionsShare)
+	id := l.sendCommands(wire.Batch{Control: true}, wire.Command{
+		Kind: wire.KindClose, Priority: true, Name: restarted.Name, Body: wire.Frame((&wire.Close{Session: a.Session}).Append(nil)).Body(),
+	})
+	l.drain()
+	expect(t, "its close", l.outcome(id), wire.Closed)
+}

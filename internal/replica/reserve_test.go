@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// useReserve has a priority credential write until a share of the reserve is used, or it is refused.
+func (l *link) useReserve(share float64) {
+	for request := wire.RequestNum(1); l.node.space(0).overdraft < share; request++ {
+		c := submitOf("alarms", request, int(l.node.config.DiskBudget/4000), "t/alarm")
+		c.Priority = true
+		if l.outcome(l.settle(c)) != wire.Applied {
+			break
+		}
+		l.pass(TickInterval)
+	}
+	l.pass(turnPause)
+}
+
+// connectMQTT returns what the follower's CONNECT is told.
+func (f follower) connectMQTT(l *link) wire.Result {
+	s := wire.Submit{Nonce: wire.KeyOf(fmt.Sprint(l.lastID)), Since: l.node.Status().Number, Window: 1, MQTT: (&wire.MQTTCommand{Client: 1}).Append(nil)}
+	return l.ask(wire.Command{Kind: wire.KindSubmit, Gateway: f.gateway, Name: []byte(f.name), Body: s.AppendBody(nil)}).Result
+}
+
+func TestAGatewayGetsTheLastPriorityCommandThatIsTaken(t *testing.T) {
+	l, _ := stoppedConsumer(t, 4<<20, 0)
+	known, idle := follower{"known", "valves/1/", true}, follower{"idle", "valves/2/", true}
+	unknown, issued := follower{"unknown", "valves/3/", true}, follower{"issued", "valves/4/", true}
+	follows := broker.AppendFollow(nil, 0, broker.RegisterMark{}, []broker.Follower{{Name: issued.name, Issued: 1, Prefixes: []string{issued.prefix}}})
+	expect(t, "the register", l.operate(follows), nil)
+	l.fill()
+	for _, f := range []follower{known, idle} {
+		expect(t, "an open", f.do(l, wire.PositionOpen, l.state.Commit), wire.OK)
+	}
+	for i, f := range []follower{known, unknown, issued} {
+		expect(t, "a command", l.command(wire.RequestNum(i+1), f.prefix+"open"), wire.Applied)
+	}
+	l.useReserve(priorityShare)
+
+	expect(t, "the first open of a gateway that has a command", unknown.do(l, wire.PositionOpen, 0), wire.OK)
+	expect(t, "the CONNECT of one with a position", known.connectMQTT(l), wire.Registered)
+	expect(t, "the CONNECT of one without", issued.connectMQTT(l), wire.Registered)
+	expect(t, "the CONNECT of one that has no command", idle.connectMQTT(l), wire.RetryLater)
+}
+
+func TestAReaderThatReconnectsWithoutEndTakesOnlyItsAllowance(t *testing.T) {
+	l, billing := stoppedConsumer(t, 4<<20, 0)
+	valve := follower{"valve", "valves/", true}
+	l.fill()
+	expect(t, "an open", valve.do(l, wire.PositionOpen, l.state.Commit), wire.OK)
+	expect(t, "a command", l.command(1, "valves/open"), wire.Applied)
+	l.useReserve(positionsShare)
+	for range 2000 {
+		billing.connectMQTT(l)
+		valve.connectMQTT(l)
+		l.pass(TickInterval)
+	}
+	expect(t, "another command", l.command(2, "valves/open"), wire.Applied)
+}
+
+func TestTheMQTTConsumerThatHoldsAFullDiskConnects(t *testing.T) {
+	l, billing := stoppedConsumer(t, 2<<20, 0)
+	l.fill()
+	l.useReserve(priorityShare)
+	expect(t, "another consumer, which takes the turn", follower{name: "audit"}.connectMQTT(l), wire.Registered)
+	expect(t, "billing", billing.connectMQTT(l), wire.Registered)
+}
+
+func TestAllSharesOpenInOneTurn(t *testing.T) {
+	const shares = 16
+	l, _ := stoppedConsumer(t, 4<<20, 0)
+	l.fill()
+	l.useReserve(priorityShare)
+	for i := range uint16(shares) {
+		p := wire.Position{Op: wire.PositionOpen, Name: []byte("workers"), Prefix: []byte("other/"), Made: 1, Claim: wire.Claim{Share: wire.Share{Index: i, Count: shares}, Holder: 1}}
+		id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindPosition, Name: p.Name, Body: wire.Frame(p.Append(nil)).Body()})
+		l.pass(100 * time.Millisecond)
+		var a wire.Positioned
+		expect(t, "decoding", a.Decode(l.answers[id].Body()), nil)
+		expect(t, fmt.Sprint("share ", i), a.Result, wire.OK)
+	}
+}
+
+func TestASlowConsumerOfManyTopicsKeepsTheLogWithinItsBudget(t *testing.T) {
+	const budget = 16 << 20
+	l, billing := stoppedConsumer(t, budget, 0)
+	l.makeTopics(48_000)
+	l.fill()
+	before, position := l.node.Status().Head, l.node.applied.floor
+	for range 40 {
+		position++
+		expect(t, "a commit", billing.do(l, wire.PositionAdvance, position), wire.OK)
+		l.pass(500 * time.Millisecond)
+	}
+	if entries := l.node.Status().Head - before; entries > 300 {
+		t.Fatalf("40 commits in 20 s took %d entries", entries)
+	}
+}
+
+func TestCommitsThatTakeMoreThanTheyFreeLeaveRoomForRemedies(t *testing.T) {
+	const budget = 2 << 20
+	l, billing := stoppedConsumer(t, budget, 0)
+	first := l.node.Status().Number
+	for request := wire.RequestNum(1); request < 4000; request += wire.MaxWindow {
+		topics := make([]string, wire.MaxWindow)
+		for i := range topics {
+			topics[i] = "t/tiny"
+		}
+		l.settle(submitOf("tiny", request, 0, topics...))
+	}
+	l.fill()
+	for i := range wire.Commit(4000) {
+		billing.do(l, wire.PositionAdvance, first+i)
+		l.pass(TickInterval)
+		if used := l.node.Status().DiskUsed; used > budget {
+			t.Fatalf("after %d commits the log takes %d bytes of %d", i, used, budget)
+		}
+	}
+	expect(t, "a commit that frees more", billing.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
+	l.pass(5 * time.Second)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+}
+
+func TestANewPrimaryDoesNotRenewItsBackupsReserve(t *testing.T) {
+	const budget = 4 << 20
+	c := newCluster(t, func(c *Config) { c.DiskBudget = budget })
+	l := c.connect(c.primary())
+	for _, i := range []int{c.backup(1), c.backup(2)} {
+		c.disks[i].free = reserve(budget) * 9 / 10
+	}
+	c.pass(time.Second)
+	l.useReserve(priorityShare)
+	expect(t, "a command", l.command(1, "valves/7"), wire.RetryLater)
+	l.node.term = nil // the next tick begins another
+	c.pass(time.Second)
+	expect(t, "a command in the next term", l.command(1, "valves/7"), wire.RetryLater)
+}
+
+func TestCommandsStopWhenTheBackupsThatCommitThemHaveNoRoom(t *testing.T) {
+	const budget = 4 << 20
+	c := newCluster(t, func(c *Config) { c.DiskBudget = budget })
+	l := c.connect(c.primary())
+	for _, i := range []int{c.backup(1), c.backup(2)} {
+		c.disks[i].free = reserve(budget) / 10
+	}
+	c.pass(time.Second)
+	expect(t, "a command", l.command(1, "valves/7"), wire.RetryLater)
+}
