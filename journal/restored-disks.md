@@ -29,6 +29,8 @@ reads from "the newest record less 50", as any tool might, so the last 65,536 nu
 
 ## How far to skip
 
+The rule below has since been replaced by [numbers that belong to a date](bugs/commit-numbers-reused-or-lowered.md), and remains as the least that is skipped.
+
 A salvage skips a random stretch. That keeps two histories apart, but a second restore may then lie *below* the first, and every client
 keeps the highest number that it has seen. So a cold start skips 2,048 numbers for each millisecond since the log's last entry, which is more than
 a group can use. Each history then lies above all that came before it in real time, however often disks go back, and the
@@ -50,6 +52,6 @@ The skip is part of the entry that opens the view. A separate entry would need a
 ## What it cannot tell
 
 - A snapshot whose last entries were never committed, because it was taken during a failover. Those few numbers belong to both histories.
-- Snapshots from before format 3, or of folders that had never run. They skip nothing.
+- Snapshots from before format 3. They skip nothing.
 - A clock at the restore that is slow by most of the snapshot's age, and yet ahead of the log.
 - A write whose `since` and session are older than the snapshot, and which ran only in the lost history. Its repeat runs, once, in the history that remains.

@@ -80,6 +80,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		}{successor.ID, report}, func(w io.Writer) {
 			fmt.Fprintf(w, "Made cluster %v in %s, with %d topics and %d named consumers.\n", successor.ID, *out, report.Topics, report.Consumers)
 			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes are lost.\n", report.Floor, report.Through)
+			writeRenumbered(w, report)
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			writePostponed(w, report)
 			if report.Damaged {
@@ -107,6 +108,7 @@ func (op *operator) salvageGroup(index int, survivor string, listeners config.Ru
 		salvage.Report
 	}{op.inGroup(), report}, func(w io.Writer) {
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
+		writeRenumbered(w, report)
 		writePostponed(w, report)
 		if report.Damaged {
 			fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
@@ -123,5 +125,11 @@ func writePostponed(w io.Writer, report salvage.Report) {
 	if names := report.Postponed; len(names) > 0 {
 		fmt.Fprintf(w, "%d revocations are dated after this machine's time, such as those of %q, and are NOT in force. Check the clock, and revoke those names again.\n",
 			len(names), names[:min(len(names), shownNames)])
+	}
+}
+
+func writeRenumbered(w io.Writer, report salvage.Report) {
+	if report.Renumbered > 0 {
+		fmt.Fprintf(w, "It also has the survivor's last %d operations, which may not have been committed, under new numbers. A consumer may get those records twice.\n", report.Renumbered)
 	}
 }

@@ -9,12 +9,17 @@ import (
 
 // A cold start cannot tell current disks from old copies of them all. If they are copies,
 // the log went on after their last entry, and clients hold commit numbers from that lost
-// history. So every cold start skips as many numbers as the log could have used since its
-// last entry. No number is then used twice, and each history lies above all earlier ones.
+// history. A first start cannot tell that it is the first, either. So each millisecond has
+// its own commit numbers, and every start skips to those of the present one. No number is then
+// used twice, and each history lies above all earlier ones, whichever copies it began from.
 const (
 	// numbersPerMilli is several times what one group can use. At this rate the numbers
 	// stay exact in JSON for over a century.
 	numbersPerMilli = 2048
+	// firstMillis, the start of 2020, has number 0. That puts the present above any gap that a salvage by 0.3.0 drew.
+	firstMillis = 1_577_836_800_000
+	// lastMillis, in 2089, is the last with numbers of its own, so that no wrong clock can use them all up.
+	lastMillis = firstMillis + 1<<41
 	// longestSkipMillis, about a year, bounds what a clock that is far ahead can waste.
 	longestSkipMillis = 1 << 35
 	// A clock that is behind the log says nothing of how long ago that was written. Then the
@@ -31,10 +36,32 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 		return 0, 0
 	}
 	clock = n.clockMillis()
+	return SkipAfter(head, clock, n.host.Random), clock
+}
+
+// SkipAfter returns how many commit numbers to pass over after an entry, in a history that
+// begins at a time of the cluster's clock. That is at least as many as could have been used since.
+func SkipAfter(head vsr.Header, clock uint64, random func() uint64) wire.Commit {
 	if clock <= head.Clock {
-		return wire.Commit(blindSkipMillis+n.host.Random()%(3*blindSkipMillis)) * numbersPerMilli, clock
+		return skipToDate(head, clock) + wire.Commit(blindSkipMillis+random()%(3*blindSkipMillis))*numbersPerMilli
 	}
-	return wire.Commit(min(clock-head.Clock, longestSkipMillis)) * numbersPerMilli, clock
+	return max(wire.Commit(min(clock-head.Clock, longestSkipMillis))*numbersPerMilli, skipToDate(head, clock))
+}
+
+// skipToDate returns how many commit numbers lie between an entry's and those of a time.
+func skipToDate(head vsr.Header, clock uint64) wire.Commit {
+	dated := wire.Commit(min(max(clock, firstMillis), lastMillis)-firstMillis) * numbersPerMilli
+	return dated - min(dated, head.Last)
+}
+
+// beginNumbers has a new cluster's first command take a number of the present time. Its
+// folders may have been installed before, and clients may hold numbers from that run.
+func (n *Node) beginNumbers() {
+	if format := n.term.format; format >= wire.Format3 {
+		clock := n.clockMillis()
+		n.vsr.Mark(uint8(format), clock)
+		n.vsr.Skip(skipToDate(n.vsr.Head(), clock))
+	}
 }
 
 // coldView is vsr.Config.ColdView: the date in milliseconds, which rises faster than views change.

@@ -77,6 +77,7 @@ func (n *Node) followView() {
 		}
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
+			n.beginNumbers()
 			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
 			n.term.keepBytes = n.config.Limits.KeepBytes
 		}

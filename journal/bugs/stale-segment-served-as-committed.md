@@ -9,6 +9,6 @@
 **Fix.** `store/chain.go`. Opening builds the index backwards from the checkpoint, and so chooses between overlapping runs by their links. Filling a hole checks both neighbours.
 A member, whose readers see a piece before the hole closes, fetches only from members. Others still mend each other from unproved entries, which a cold start may need.
 
-**Tests.** `internal/replica/store/chain_test.go`. The simulator's "old disk" now also lays old files over newer ones.
+**Tests.** `internal/replica/store/chain_test.go`, and `TestWithdrawnEntriesDoNotComeBackWithAnOldFile` in `internal/lab/sim`. The simulator's "old disk" now also lays old files over newer ones.
 
 **Cost.** A few small reads at each start, and one for each hole that closes.

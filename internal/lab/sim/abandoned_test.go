@@ -144,3 +144,38 @@ func TestAPrimaryThatLostItsFloorLearnsWhereToFetchFrom(t *testing.T) {
 		w.until("it had found its floor", func() bool { return m.node.Status().Keep >= keep })
 	})
 }
+
+func TestFirstFoldersThatStartAgainUseNewNumbers(t *testing.T) {
+	old := script(t, calmPlan(), func(*World, []*machine) {})
+	w := newWorld(rand.New(rand.NewPCG(1, 2)), calmPlan(), nil)
+	w.guard(func() {
+		w.runFor(old.now)
+		w.start()
+		w.put()
+		w.expect(w.oracle.reference.Skips().Holds(old.oracle.lastRecord()), "the first run's numbers were skipped")
+	})
+	if w.Err != nil {
+		t.Fatal(w.Err)
+	}
+}
+
+func TestWithdrawnEntriesDoNotComeBackWithAnOldFile(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		m := cast[0]
+		w.isolate(m.index)
+		w.churn(5)
+		m.crash(true)
+		old := m.fs.Clone(1)
+		w.put()
+		w.isolate()
+		m.start()
+		w.churn(200)
+		m.restartOn(func(m *machine) { w.overlay(m, old) })
+		w.settle()
+		disk, _ := m.inspect(m.fs)
+		for op := w.oracle.firstRetained(); op < 100; op++ {
+			entries, err := disk.Read(op, 1)
+			w.expect(err == nil && entries[0].Sum == w.oracle.log[op-1].sum, "it held the committed entries")
+		}
+	})
+}

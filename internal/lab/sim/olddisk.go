@@ -44,7 +44,11 @@ func (w *World) copyBack(m *machine) {
 		w.rollBack(m)
 		return
 	}
-	old := pick(w.rand, m.copies...).Clone(w.rand.Uint64())
+	w.overlay(m, pick(w.rand, m.copies...).Clone(w.rand.Uint64()))
+}
+
+// overlay copies old files into a stopped machine's folder, without emptying it first.
+func (w *World) overlay(m *machine, old *vfs.Mem) {
 	m.fs.SetCapacity(roomyDisk)
 	names, err := old.List()
 	for _, name := range names {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"io"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -12,9 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
-
-// smallGap is far more commit numbers than a run uses, in a few entries.
-var smallGap = salvage.Gap{Least: 1 << 32, Spread: 1 << 34}
 
 // A successor is the state of a salvaged cluster, as its disk gives it.
 type successor struct {
@@ -34,13 +32,13 @@ func (w *World) salvageTwice() {
 		return
 	}
 	m.checkRetained()
-	survivor, draw := m.fs.Clone(w.rand.Uint64()), w.rand.Uint64N(smallGap.Spread/2)
+	survivor := m.fs.Clone(w.rand.Uint64())
 	w.self.after(w.while(), func() {
-		first := w.salvage(m, survivor, draw)
+		first := w.salvage(m, survivor, time.Minute)
 		if first == nil {
 			return
 		}
-		second := w.salvage(m, survivor, draw+smallGap.Spread/2)
+		second := w.salvage(m, survivor, time.Hour)
 		for _, s := range []*successor{first, second} {
 			for _, cred := range w.oracle.credentials {
 				s.visit(cred)
@@ -60,7 +58,7 @@ func (w *World) salvageTwice() {
 }
 
 // transplant returns a successor's disk, or nil if the survivor is refused, as one that is still fetching old records is.
-func (w *World) transplant(m *machine, survivor *vfs.Mem, random uint64) *vfs.Mem {
+func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) *vfs.Mem {
 	source, found := m.inspect(survivor)
 	fs := vfs.NewMem(1)
 	if err := store.Format(fs, m.identity()); err != nil {
@@ -70,7 +68,7 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, random uint64) *vfs.Me
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	if _, err := salvage.Transplant(source, found, target, salvage.Seam{Gap: smallGap, Random: random}); err != nil || found.Head.Op == 0 {
+	if _, err := salvage.Transplant(source, found, target, salvage.Seam{Survivor: m.index, Now: w.wall().Add(delay), Random: w.rand.Uint64}); err != nil || found.Head.Op == 0 {
 		return nil
 	}
 	fs.PowerCut()
@@ -78,8 +76,8 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, random uint64) *vfs.Me
 }
 
 // salvage returns nil if the survivor is refused.
-func (w *World) salvage(m *machine, survivor *vfs.Mem, random uint64) *successor {
-	fs := w.transplant(m, survivor, random)
+func (w *World) salvage(m *machine, survivor *vfs.Mem, delay time.Duration) *successor {
+	fs := w.transplant(m, survivor, delay)
 	if fs == nil {
 		return nil
 	}
@@ -113,6 +111,13 @@ func (s *successor) checkRecords(disk *store.Store, survived vsr.Header) {
 	o := s.w.oracle
 	if int(survived.Op) > len(o.log) || o.log[survived.Op-1].sum != survived.Sum {
 		return // its last entries were never committed, and salvage keeps them too
+	}
+	if kept, err := disk.Read(survived.Op, 1); err == nil && kept[0].Sum != survived.Sum {
+		// It did not know that they were committed, so they have new numbers or their deadlines were judged again.
+		if survived.Commit > 0 {
+			s.checkReadable(disk, o.log[survived.Commit-1].last)
+		}
+		return
 	}
 	s.checkReadable(disk, survived.Last)
 	for t := range s.state.Topics("") {
@@ -156,6 +161,6 @@ func (s *successor) visit(cred *credential) {
 // requireUnknown asks after another cluster's session, as an HTTPS caller may.
 func (s *successor) requireUnknown(cred *credential, session wire.SessionID) {
 	if a := s.ask(cred, &wire.Submit{Session: session}); a.Result != wire.SessionEnded || a.Known {
-		s.w.failf("P7: a successor claims to know a session of %s that another cluster granted", cred.name)
+		s.w.failf("P7: a successor claims to know a session of %s that another cluster granted, %d, at commit %d: %+v", cred.name, session, s.head.Last, a)
 	}
 }

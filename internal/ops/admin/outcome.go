@@ -49,8 +49,8 @@ func (c Credential) Outcome(session, request uint64) Outcome {
 		o.Result, o.Reply = c.Session.outcome(request)
 	case receipt >= 0:
 		o.Result, o.Reply = c.Receipts[receipt].outcome(request), appliedReply(c.Receipts[receipt].Replies, request)
-	case session > c.Horizon && session <= max(latest, c.LastEnded):
-		// The lack of a receipt is proof only where none can have been forgotten.
+	case session > c.Horizon && session <= max(latest, c.LastEnded) && !c.skips(session):
+		// The lack of a receipt is proof only where none can have been forgotten, or lost.
 		o.Result = NotApplied
 	case c.Current:
 		o.Result, o.Why = Unknown, NoRecord
@@ -61,6 +61,10 @@ func (c Credential) Outcome(session, request uint64) Outcome {
 		o.Result, o.Why = Unknown, Behind
 	}
 	return o
+}
+
+func (c Credential) skips(session uint64) bool {
+	return slices.ContainsFunc(c.Skipped, func(s Skip) bool { return s.From < session && session <= s.To })
 }
 
 // outcomeInLatest guesses the session. An operator who hears that a request did

@@ -1,16 +1,24 @@
 package admin
 
+// A Skip is the commit numbers above From and through To.
+type Skip struct {
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+}
+
 // Credential is what one replica remembers of a credential's name.
 type Credential struct {
-	Commit        uint64    `json:"commit"`  // the replica had applied through here
-	Session       *Session  `json:"session"` // nil if it has no live session
-	Receipts      []Receipt `json:"receipts"`
-	LastEnded     uint64    `json:"last_ended"`     // its last session to end, whether or not that ran anything
-	Horizon       uint64    `json:"horizon"`        // sessions at or below this number may have been forgotten
-	RevokedBefore uint64    `json:"revoked_before"` // Unix nanoseconds; 0 if never revoked
-	TableFull     bool      `json:"table_full"`     // no slot is free
-	DiskFull      bool      `json:"disk_full"`
-	MQTT          bool      `json:"mqtt,omitempty"` // some MQTT session of it is remembered
+	Commit    uint64    `json:"commit"`  // the replica had applied through here
+	Session   *Session  `json:"session"` // nil if it has no live session
+	Receipts  []Receipt `json:"receipts"`
+	LastEnded uint64    `json:"last_ended"` // its last session to end, whether or not that ran anything
+	Horizon   uint64    `json:"horizon"`    // sessions at or below this number may have been forgotten
+	// Skipped are the numbers above Horizon that the log has passed over. A session among them is of a lost history.
+	Skipped       []Skip `json:"skipped,omitempty"`
+	RevokedBefore uint64 `json:"revoked_before"` // Unix nanoseconds; 0 if never revoked
+	TableFull     bool   `json:"table_full"`     // no slot is free
+	DiskFull      bool   `json:"disk_full"`
+	MQTT          bool   `json:"mqtt,omitempty"` // some MQTT session of it is remembered
 	// LastTag is the tag of its latest record that has one: 0 if there is none, and
 	// nil if that is not known.
 	LastTag       *uint64 `json:"last_tag"`

@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -11,26 +10,13 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A Gap is how many commit numbers a successor skips: at least Least, which
-// clears whatever the old cluster used after the survivor's last entry, and a
-// random part below Spread. That part keeps apart the numbers of two successors
-// of one cluster, which know nothing of each other.
-type Gap struct{ Least, Spread uint64 }
-
-// DefaultGap skips over a year of use at 450,000 numbers a second. Two
-// successors that each ran so for a day share a number once in 3,600 cases.
-var DefaultGap = Gap{Least: 1 << 44, Spread: 1 << 48}
-
-// maxExact is the highest number that JSON keeps exact. Thirty gaps fit below it.
-const maxExact = 1 << 53
-
 // revocationsPerEntry keeps each entry of a seam quick to apply.
 const revocationsPerEntry = 1024
 
 // A Seam is what a successor's log adds to the survivor's.
 type Seam struct {
-	Gap         Gap
-	Random      uint64
+	Survivor    int // its index in its group
+	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
 }
@@ -54,22 +40,19 @@ func (s Seam) due(head vsr.Header, lead time.Duration) (due []config.Revocation,
 	return due, later
 }
 
-// entries returns those that follow the survivor's last. The first passes over the gap and
-// disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
-func (s Seam) entries(head vsr.Header, lead time.Duration, revocations []config.Revocation) ([]vsr.Entry, error) {
-	if head.Last+wire.Commit(2*s.Gap.Least)+wire.Commit(s.Gap.Spread) > maxExact {
-		return nil, errors.New("the cluster has been salvaged too often: another gap would take its commit numbers past 2^53")
-	}
+// entries returns those that follow the survivor's last. The first skips so many commit numbers,
+// and disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
+func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
-	add := func(skipped uint64, numbers int, buf []byte) {
+	add := func(skipped wire.Commit, numbers int, buf []byte) {
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
-			Last: head.Last + wire.Commit(skipped) + wire.Commit(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch,
+			Last: head.Last + skipped + wire.Commit(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch,
 			Format: max(head.Format, uint8(wire.Format3)), Clock: s.clock(head, lead),
 		}, buf)
 		entries, head = append(entries, e), e.Header
 	}
-	add(s.Gap.Least+s.Random%s.Gap.Spread, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
+	add(skip, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
 	for chunk := range slices.Chunk(revocations, revocationsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, r := range chunk {
@@ -77,5 +60,5 @@ func (s Seam) entries(head vsr.Header, lead time.Duration, revocations []config.
 		}
 		add(0, len(chunk), buf)
 	}
-	return entries, nil
+	return entries
 }

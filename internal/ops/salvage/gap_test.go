@@ -19,12 +19,9 @@ func TestSeamCommitsRevocationsWhateverTheSurvivorsLead(t *testing.T) {
 		}, broker.AppendLead(make([]byte, vsr.HeaderSize), lead))
 		state.Apply(head, nil)
 		revoked := uint64(backup.Add(time.Hour).UnixNano())
-		seam := Seam{Gap: DefaultGap, Now: backup.Add(2 * time.Hour), Revocations: []config.RevokedName{{Name: "thief", Pending: []uint64{revoked}}}}
+		seam := Seam{Now: backup.Add(2 * time.Hour), Revocations: []config.RevokedName{{Name: "thief", Pending: []uint64{revoked}}}}
 		due, later := seam.due(head.Header, state.Lead())
-		entries, err := seam.entries(head.Header, state.Lead(), due)
-		if err == nil {
-			err = checkRevoked(state, entries, due)
-		}
+		err := checkRevoked(state, seam.entries(head.Header, 1000, state.Lead(), due), due)
 		if got := state.RevokedBefore(wire.KeyOf("thief"), seam.Now); err != nil || got != revoked || len(later) > 0 || state.Lead() != lead {
 			t.Errorf("with a lead of %v it is revoked before %d, and %q are put off: %v", state.Lead(), got, later, err)
 		}

@@ -26,13 +26,15 @@ import (
 
 // A Report says what was saved.
 type Report struct {
-	Floor     uint64 `json:"floor"`   // records at or below this commit number were already released
-	Through   uint64 `json:"through"` // the survivor's last commit number
-	Resumes   uint64 `json:"resumes"` // new commit numbers are above this one
-	Damaged   bool   `json:"damaged"` // the survivor had lost part of what it once held
-	Topics    int    `json:"topics"`
-	Consumers int    `json:"consumers"`
-	Sessions  int    `json:"sessions_ended"`
+	Floor   uint64 `json:"floor"`   // records at or below this commit number were already released
+	Through uint64 `json:"through"` // the last commit number that the successor shares with the old cluster
+	// Renumbered counts the survivor's numbers after Through, which it did not know to be committed. Their records follow the gap.
+	Renumbered uint64 `json:"renumbered,omitempty"`
+	Resumes    uint64 `json:"resumes"` // new commit numbers are above this one
+	Damaged    bool   `json:"damaged"` // the survivor had lost part of what it once held
+	Topics     int    `json:"topics"`
+	Consumers  int    `json:"consumers"`
+	Sessions   int    `json:"sessions_ended"`
 	// Revocations counts those of the old folder, which the successor has whether or not the survivor did.
 	Revocations int `json:"revocations"`
 	// Postponed names the others, which no cluster has accepted and which are dated in the future. They stay pending.
@@ -80,7 +82,7 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 		return report, fmt.Errorf("%s: %w", data, err)
 	}
 	defer lock.Close()
-	seam := Seam{Gap: DefaultGap, Random: rand.Uint64(), Now: time.Now()}
+	seam := Seam{Survivor: datadir.Identity(old, place).Replica, Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = old.Revocations(); err != nil {
 		return report, err
 	}

@@ -17,8 +17,8 @@ import (
 
 const chunkBytes = 4 << 20
 
-// Transplant copies the checkpoint and the retained log, entry for entry, and
-// adds the seam. It applies the log on the way, to learn what is retained.
+// Transplant copies the checkpoint and the retained log, entry for entry but for its [ending],
+// and adds the seam. It applies the log on the way, to learn what is retained.
 func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, seam Seam) (Report, error) {
 	state, base := broker.New(), found.Checkpoint.Op
 	if base > 0 {
@@ -36,9 +36,11 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
+	end := newEnding(found, seam)
 	err := scan(source, base+1, found.Head.Op, func(entries []vsr.Entry) error {
-		for _, e := range entries {
-			state.Apply(e, nil)
+		for i := range entries {
+			entries[i] = end.take(entries[i], state.Lead())
+			state.Apply(entries[i], nil)
 		}
 		return target.Append(entries)
 	})
@@ -54,11 +56,9 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	due, later := seam.due(found.Head, state.Lead())
-	added, err := seam.entries(found.Head, state.Lead(), due)
-	if err == nil {
-		err = checkRevoked(state, added, due)
-	}
+	due, later := seam.due(end.head, state.Lead())
+	added := seam.entries(end.head, end.skip(state.Lead()), state.Lead(), due)
+	err = checkRevoked(state, added, due)
 	if err == nil {
 		err = target.Append(added)
 	}
@@ -66,7 +66,8 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		return Report{}, err
 	}
 	return Report{
-		Floor: uint64(stats.Floor), Through: uint64(found.Head.Last), Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
+		Floor: uint64(stats.Floor), Through: uint64(end.shared), Renumbered: uint64(found.Head.Last - end.shared),
+		Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: found.Head.View,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})

@@ -15,6 +15,7 @@ type Skips []Skip
 
 // lookBack is how many of a skip's last numbers serve as positions all the same, up to half of it.
 // A reader may work out "a little before the newest record", and a lost history never gets that far.
+// As many at the start of a new cluster's first skip serve too, as positions before every record.
 const lookBack = 1 << 16
 
 // Find returns the skip that holds a number, if the number is of another history.
@@ -23,6 +24,9 @@ func (s Skips) Find(number Commit) (Skip, bool) {
 		return Skip{}, false
 	}
 	skip := s[sort.Search(len(s), func(i int) bool { return s[i].To > number })]
+	if skip.From == 0 && number < lookBack {
+		return skip, false
+	}
 	return skip, number > skip.From && number < skip.To-min(lookBack, (skip.To-skip.From)/2)
 }
 

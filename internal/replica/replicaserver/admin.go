@@ -72,6 +72,11 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
 			LastTagCommit: uint64(found.LastTag.Commit), MQTT: found.MQTT,
 		}
+		for _, s := range state.Skips() {
+			if uint64(s.To) > c.Horizon {
+				c.Skipped = append(c.Skipped, admin.Skip{From: uint64(s.From), To: uint64(s.To)})
+			}
+		}
 		if !found.LastTag.Forgotten {
 			c.LastTag = &found.LastTag.Tag
 		}

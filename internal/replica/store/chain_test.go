@@ -46,6 +46,19 @@ func TestWithdrawnEntriesBeforeTheCheckpointAreNeverRead(t *testing.T) {
 	r.holds(1, 17)
 }
 
+func TestAStaleSegmentThatFitsAGapIsAHole(t *testing.T) {
+	r := memRig(t)
+	r.add(10)
+	stale := r.log.seg.name
+	files, _ := r.withdraw(5, 10)
+	r.checkpoint(15, "state")
+	check(t, r.fs.Remove(r.files(segmentPrefix)[1]))
+	writeFile(t, r.fs, stale, files[stale])
+	check(t, r.fs.SyncDir())
+	r.crash(15, false)
+	r.wantHole(6, 10)
+}
+
 func TestAStaleSegmentAfterTheCheckpointIsDamage(t *testing.T) {
 	r := memRig(t)
 	r.add(5)

@@ -104,6 +104,9 @@ func (r *Replica) Stop(err error) { r.stop(err) }
 // follow them, at least this Header.Format and Header.Clock.
 func (r *Replica) Mark(format uint8, clock uint64) { r.primary.format, r.primary.clock = format, clock }
 
+// Skip has the next entry that this view proposes pass over so many commit numbers.
+func (r *Replica) Skip(numbers wire.Commit) { r.primary.skip = numbers }
+
 func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.assert(r.mode == leading, "only a primary proposes")
 	head := r.log.head()

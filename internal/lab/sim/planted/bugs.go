@@ -432,8 +432,8 @@ var bugs = []bug{
 		"kept := a.Done + 1 + wire.RequestNum(i) - m.First", "kept := wire.RequestNum(i)",
 	},
 	{
-		"two successors skip the same commit numbers", "internal/ops/salvage/gap.go",
-		"+s.Random%s.Gap.Spread,", ",",
+		"two successors skip the same commit numbers", "internal/replica/history.go",
+		"+random()%(3*blindSkipMillis)", "",
 	},
 	{
 		"a successor keeps the survivor's receipts", "internal/replica/broker/control.go",

@@ -3,6 +3,10 @@ package main
 const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chain.go"
 
 var historyBugs = []bug{
+	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
+	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, skipToDate(head, clock))", "numbersPerMilli, 0)"},
+	{"history: a salvage runs late writes", "internal/ops/salvage/ending.go", "if hasDeadlines(e) {", "if false {"},
+	{"history: a salvage keeps a deposed primary's numbers", "internal/ops/salvage/ending.go", "n.deposed && n.gap == 0", "false"},
 	{"history: a primary asks for released entries for ever", vsrDir + "retention.go", "r.mode != leading && !r.linked()", "!r.linked()"},
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
 	{"history: a backup outgrows its budget", vsrDir + "room.go", "return r.room.known && r.room.left <= 0 }", "return false }"},
@@ -11,5 +15,5 @@ var historyBugs = []bug{
 	{"history: any checkpoint is installed", vsrDir + "transfer.go", "at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last)", "false"},
 	{"history: a cold start uses a lost history's views", vsrDir + "election.go", "cold && r.cfg.ColdView != nil", "false"},
 	{"history: a first folder is always whole", vsrDir + "without.go", "r.unused() && opened > r.meta.View", "false"},
-	{"history: a stale segment is indexed", storeChain, "r.last < op || r.lastSum == sum", "r.last <= op || r.lastSum == sum"},
+	{"history: a stale segment is indexed", storeChain, "err := s.mergeBackwards(before, checkpoint)", "_, err := s.mergeForwards(before, 0)"},
 }

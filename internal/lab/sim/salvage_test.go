@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		deposed, d := cast[0], w.devices[0]
+		w.runFor(time.Second)
+		w.put()
+		// It has just committed an entry, so it gives the write its time at once.
+		w.network.intercept = func(from, _ int, m vsr.Message) bool {
+			p, ok := m.(*vsr.Prepare)
+			if ok && len(p.Entries) > 0 && len(p.Entries[0].Body()) > 0 && bytes.Contains(p.Entries[0].Body(), []byte(topics[1])) {
+				w.isolate(deposed.index)
+				return from == deposed.index
+			}
+			return false
+		}
+		late := d.queue(w.oracle.newWrite(d, topics[1]), 100*ms)
+		w.until("the write was reported", func() bool { return late.told })
+		w.expect(late.not, "it was too late")
+		_, found := deposed.inspect(deposed.fs)
+		w.expect(found.Head.Last > w.oracle.log[found.Head.Commit-1].last, "the old primary had logged it")
+		for topic := range w.salvage(deposed, deposed.fs, time.Minute).state.Topics(topics[1]) {
+			w.expect(topic.Records == 0, "the successor had no record of it")
+		}
+	})
+}
+
+func TestALaterSuccessorHasHigherNumbersWhicheverCopyItBeginsFrom(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		var copies []*vfs.Mem
+		for range 8 {
+			copies = append(copies, cast[0].fs.Clone(1))
+			w.put()
+			w.runFor(time.Second)
+		}
+		last := w.oracle.lastRecord()
+		for i, survivor := range copies {
+			s := w.salvage(cast[0], survivor, time.Minute+time.Duration(i)*10*ms)
+			w.expect(s.head.Last > last, "the numbers rose")
+			last = s.head.Last
+		}
+	})
+}
+
+func TestASalvageRefusesAPositionThatADeposedPrimaryAlsoUsed(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		deposed := cast[0]
+		w.isolate(deposed.index)
+		for range 20 {
+			w.command(broker.AppendEndSession(nil, "nobody", 0))
+		}
+		w.put()
+		_, found := deposed.inspect(deposed.fs)
+		position := w.oracle.lastRecord()
+		w.expect(position < found.Head.Last, "a record of the next primary had a number that the old one had logged")
+		w.expect(w.salvage(deposed, deposed.fs, time.Minute).state.Skips().Holds(position), "the successor took that for another history's")
+	})
+}
