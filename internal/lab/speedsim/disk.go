@@ -265,3 +265,6 @@ func (d *disk) Folder() vfs.FS { return d.folder }
 func (d *disk) Free() (int64, error) { return 1 << 50, nil }
 
 func (d *disk) MakeRoom(int64, int64) error { return nil }
+
+// Reread implements vsr.Disk.
+func (d *disk) Reread(from vsr.Op, maxBytes int) ([]vsr.Entry, error) { return d.Read(from, maxBytes) }

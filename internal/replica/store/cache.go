@@ -8,8 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// maxCached bounds the number of cached entries, so that on a quiet cluster
-// too a scrub soon reads an entry from the disk.
+// maxCached bounds the number of cached entries, however small they are.
 const maxCached = 4096
 
 // A cache holds the latest appended entries, consecutive and oldest first, so

@@ -23,6 +23,15 @@ const (
 
 // Read implements vsr.Disk. It may stop well short of maxBytes.
 func (s *Store) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	return s.read(from, maxBytes, true)
+}
+
+// Reread implements vsr.Disk.
+func (s *Store) Reread(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	return s.read(from, maxBytes, false)
+}
+
+func (s *Store) read(from vsr.Op, maxBytes int, cached bool) ([]vsr.Entry, error) {
 	for {
 		s.mu.Lock()
 		r, err := s.index.find(from), s.err
@@ -33,7 +42,7 @@ func (s *Store) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 			s.mu.Unlock()
 			return nil, err
 		}
-		if entries := s.cache.read(from, maxBytes); entries != nil {
+		if entries := s.cache.read(from, maxBytes); cached && entries != nil {
 			s.mu.Unlock()
 			return entries, nil
 		}

@@ -21,6 +21,7 @@ const logPerCheckpoint = 8
 // A saver takes checkpoints.
 type saver struct {
 	current, previous Op
+	damaged           Op          // a checkpoint that no longer reads well
 	owed              int64       // bytes applied since the last snapshot
 	size              int64       // of the last that it wrote
 	floor             wire.Commit // the last snapshot has at least this one
@@ -106,7 +107,7 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || s.owed >= limit && r.now >= s.olderLent:
+	case s.urgent || s.wanted || s.damaged == s.current && s.current > 0 || s.owed >= limit && r.now >= s.olderLent:
 		s.busy, s.at, s.owed, s.floor = true, a.last, 0, a.floor
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {

@@ -62,6 +62,8 @@ type Disk interface {
 	// is not held or is found damaged; Hole reports that damage from then on.
 	// The entries' bytes are never changed afterwards.
 	Read(from Op, maxBytes int) ([]Entry, error)
+	// Reread is Read from the device itself, whatever memory holds.
+	Reread(from Op, maxBytes int) ([]Entry, error)
 	// Hole returns the first range of ops within [from, through] that the disk
 	// does not hold.
 	Hole(from, through Op) (first, last Op, found bool)

@@ -1,9 +1,6 @@
 package vsr
 
-import (
-	"fmt"
-	"time"
-)
+import "fmt"
 
 // repair finds and fills holes in the committed log: damage, and the history
 // before a received checkpoint.
@@ -15,10 +12,6 @@ type repair struct {
 	misses       int  // answers in a row without the entry
 	source       int  // the peer that last sent any
 	history      bool // a checkpoint was received, and holes have remained ever since
-
-	scrubAt   Op
-	scrubDue  time.Duration
-	scrubbing bool
 }
 
 // hole returns the first run of entries that the replica needs, lacks and can hope to fetch.
@@ -163,25 +156,4 @@ func (r *Replica) fill(entries []Entry, piece int) error {
 		entries = entries[n:]
 	}
 	return nil
-}
-
-// scrub reads the retained log round and round, slowly, so that damage is found
-// while peers can still mend it.
-func (r *Replica) scrub() {
-	m := &r.repair
-	if m.scrubbing || r.now < m.scrubDue {
-		return
-	}
-	from, through := max(m.scrubAt, r.keep(), 1), min(r.commit, r.writer.synced)
-	m.scrubAt, m.scrubDue = 0, r.now+r.cfg.Scrub
-	if from > through {
-		return
-	}
-	m.scrubbing = true
-	var entries []Entry
-	done := func() { m.scrubbing, m.scrubAt = false, from+Op(max(1, len(entries))) }
-	r.run(LaneRead, "check the log", func() (err error) {
-		entries, err = r.read(from, through, r.cfg.ChunkBytes)
-		return err
-	}, done, done)
 }

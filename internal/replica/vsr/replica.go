@@ -63,6 +63,7 @@ type Replica struct {
 	retention retention
 	room      room
 	transfer  transfer
+	scrubber  scrubber
 	repair    repair
 	digests   digests
 	checked   checked

@@ -3,6 +3,8 @@ package main
 const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chain.go"
 
 var historyBugs = []bug{
+	{"history: the scrub reads the cache", vsrDir + "scrub.go", "r.disk.Reread(", "r.disk.Read("},
+	{"history: the scrub leaves the checkpoint out", vsrDir + "scrub.go", "s.rounds%checkpointTurn == 0", "false"},
 	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
 	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, skipToDate(head, clock))", "numbersPerMilli, 0)"},
 	{"history: a salvage runs late writes", "internal/ops/salvage/ending.go", "if hasDeadlines(e) {", "if false {"},
