@@ -17,7 +17,7 @@ const (
 	// and beyond positionsShare ten. In format 2 the same holds for each edge's barriers.
 	turnPause = 10 * time.Second
 	// A consumer that has not asked for turnPatience is passed over, and keeps its place.
-	turnPatience = 2 * time.Second
+	turnPatience = turnPause
 	// maxAllowances bounds the credentials that are remembered. The one that has been silent longest starts afresh.
 	maxAllowances = 1 << 16
 )

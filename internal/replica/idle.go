@@ -74,6 +74,8 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 		return t.unapplied == nil
 	case a.passes < s.hurry:
 		return waited >= idleEvery
+	case len(n.edges.list) == 0 && !a.Full:
+		return false // leases would run out while nobody can renew them
 	case a.passes < s.until && waited >= idleEvery && n.maySweep(now):
 		return true
 	case a.Full:

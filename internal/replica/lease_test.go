@@ -87,3 +87,15 @@ func TestAPrioritySenderRestartsOnAFullDisk(t *testing.T) {
 	l.drain()
 	expect(t, "its close", l.outcome(id), wire.Closed)
 }
+
+func TestNoLeaseRunsOutWhileNoEdgeIsLinked(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Limits.Sessions, c.Limits.Lease, c.Limits.MaxAge = 1, shortLease, time.Hour })
+	l := c.connect(c.primary())
+	expect(t, "the holder's write", l.write("holder", 1, 10), wire.Applied)
+	l.node.Disconnect(l.edge)
+	c.pass(5 * shortLease)
+	l = c.connect(c.primary())
+	expect(t, "a newcomer", l.write("newcomer", 1, 10), wire.RetryLater)
+	c.pass(shortLease)
+	expect(t, "the newcomer, once the holder has had its time", l.write("newcomer", 1, 10), wire.Applied)
+}

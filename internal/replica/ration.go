@@ -95,18 +95,15 @@ func (n *Node) refusedHolders() (list []Holder) {
 
 // takeWrites logs a batch of submits and closes, as far as the disk has room for its senders.
 func (n *Node) takeWrites(from *Edge, b *wire.Batch, survey wire.Survey) error {
-	if from.appraising > 0 || n.refusesAny(b) { // it must not overtake an earlier one
+	// While writes are rationed, a batch does not overtake one that is being appraised.
+	if s := n.space(n.budget.unwritten); n.isRationed(s) && (from.appraising > 0 || n.refusesAny(b, s)) {
 		return n.appraise(from, b)
 	}
 	n.log(from, b, survey, nil)
 	return nil
 }
 
-func (n *Node) refusesAny(b *wire.Batch) bool {
-	s := n.space(n.budget.unwritten)
-	if !n.isRationed(s) {
-		return false
-	}
+func (n *Node) refusesAny(b *wire.Batch, s space) bool {
 	var cmd wire.Command
 	for commands := b.Commands; len(commands) > 0; {
 		commands, _ = cmd.Next(commands) // Parse has checked them
