@@ -30,7 +30,7 @@ func TestADeviceKeepsItsOwnKey(t *testing.T) {
 	}
 	connect := func(file string, key []byte) {
 		certificates, err := os.ReadFile(file)
-		if c.must(err); strings.Contains(string(certificates), "KEY") {
+		if c.must(err); strings.Contains(string(certificates), "KEY-----") {
 			t.Fatalf("%s has a key", file)
 		}
 		credential, err := pki.Parse(append(certificates, key...))
