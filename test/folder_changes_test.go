@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -44,7 +45,7 @@ func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
 
 	first := commandJSON[salvage.Report](operator, "salvage", lagging.Name, "--data", lagging.Data)
 	second := commandJSON[salvage.Report](operator, "salvage", best.Name, "--data", best.Data)
-	if second.Through <= first.Through {
+	if second.Through+second.Renumbered <= first.Through+first.Renumbered {
 		t.Errorf("after %+v came %+v", first, second)
 	}
 	operator.commandFails([]string{"salvage", best.Name, "--data", c.Group(0)[best.Index%3].Data}, "another cluster")
@@ -63,4 +64,38 @@ func TestARefusedSalvageMovesNoData(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(c.Dir, config.ReplacedFolder)); err == nil {
 		t.Error("data was set aside")
 	}
+}
+
+func TestWaitingForTheClusterOvertakesNoChangeOfLimits(t *testing.T) {
+	c := start(t, smallCluster)
+	since := c.agree().Commit
+	c.command(argv("status --wait --timeout 50s"))
+	_, err := c.Admin.Commit(c.ctx(), admin.Change{Configure: &admin.Configure{Sessions: new(77)}, Since: since})
+	c.must(err)
+}
+
+func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
+	operator, folder := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key"), c.Config
+	folder.Dir, folder.DiskBudget = operator.Dir, config.GiB // as an earlier replacement leaves it
+	c.must(folder.Save(), c.EachReplica((*local.Replica).Kill))
+	for _, r := range c.Replicas[:2] {
+		host, err := config.LoadReplica(r.Dir)
+		host.DiskBudget = config.GiB
+		c.must(err, host.Save(), r.Start())
+		c.status(r)
+	}
+	operator.command(argv("replace 2"), fmt.Sprint("budget is ", config.GiB))
+}
+
+func TestAReplacementBeforeFormat3CanBeRolledBack(t *testing.T) {
+	old := buildRelease(t, release2)
+	c := old.start(t)
+	_, backups := c.roles()
+	dead := backups[0]
+	c.must(dead.Kill())
+	c.command([]string{"replace", dead.Name, "--host", "localhost"}, "give each its new node.toml")
+	c.must(dead.Start())
+	c.status(dead)
+	old.run(c, "status")
 }

@@ -44,7 +44,7 @@ and "harrowgate spread" moves them to more. Their number cannot change.`,
 	}
 	out := newOutput(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&dir, "dir", "", "the `folder` to make")
+	addDirFlag(cmd, &dir, "the `folder` to make")
 	flags.StringSliceVar(&replicaHosts, "replicas", nil, "the `hosts` of 5 replicas, or of 3, as other machines reach them; with --groups, any number")
 	readSites := addSiteFlag(cmd)
 	flags.IntVar(&spec.Groups, "groups", 1, "replication groups, for the cluster's whole life")
@@ -155,6 +155,10 @@ func replicaFolder(c config.Cluster, i int) nodeFolder {
 	return nodeFolder{c.ReplicaName(i), c.ReplicaDir(i), config.Host(c.Replicas[i].Peer), c.Replicas[i]}
 }
 
+func describeAddresses(r config.ReplicaAddresses) string {
+	return r.Peer + " (peer), " + r.Link + " (link), " + r.Admin + " (admin)"
+}
+
 func edgeFolder(c config.Cluster, i int) nodeFolder {
 	return nodeFolder{pki.EdgeName(i), c.EdgeDir(i), config.Host(c.Edges[i].Binary), c.Edges[i]}
 }
@@ -175,8 +179,7 @@ func printCluster(out *output, c config.Cluster) error {
 		fmt.Fprintf(w, "Made cluster %v in %s.\n\n", c.ID, c.Dir)
 		tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
 		for i, node := range result.Replicas {
-			r := c.Replicas[i]
-			tableRow(w, node.Dir, node.Host, "harrowgate replica --dir "+node.Name, r.Peer+" (peer), "+r.Link+" (link), "+r.Admin+" (admin)")
+			tableRow(w, node.Dir, node.Host, "harrowgate replica --dir "+node.Name, describeAddresses(c.Replicas[i]))
 		}
 		for i, node := range result.Edges {
 			e := c.Edges[i]

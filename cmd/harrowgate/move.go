@@ -1,16 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() {
@@ -42,15 +43,20 @@ func newMoveCommand() *cobra.Command {
 		if *host == "" {
 			return errors.New("give the new machine with --host")
 		}
-		if strings.EqualFold(*host, config.Host(op.cluster.Replicas[place].Peer)) {
+		statuses := op.surveyGroups(ctx)
+		pending := op.pendingMoves(statuses)
+		switch {
+		case op.callsOff(place, *host, pending):
+		case strings.EqualFold(*host, config.Host(op.cluster.Replicas[place].Peer)) && !slices.Contains(pending, place):
 			return fmt.Errorf("the folder of %s is already for %s", op.cluster.ReplicaName(place), *host)
-		}
-		if err := op.cluster.CheckSite(place, *host); err != nil {
-			return err
+		default:
+			if err := cmp.Or(op.cluster.CheckMachine(place, *host, pending...), op.cluster.CheckSite(place, *host, pending...)); err != nil {
+				return err
+			}
 		}
 		hosts := make([]string, len(op.cluster.Replicas))
 		hosts[place] = *host
-		return op.move(ctx, hosts, *rate, false)
+		return op.move(ctx, statuses, hosts, *rate, false)
 	})
 }
 
@@ -82,7 +88,8 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 		case sites == nil && op.cluster.Sites != nil:
 			return errors.New("this cluster has sites, so give its machines with --site")
 		}
-		spread, err := op.cluster.Spread(hosts, sites)
+		statuses := op.surveyGroups(ctx)
+		spread, err := op.cluster.Spread(hosts, sites, op.pendingMoves(statuses)...)
 		if err != nil {
 			return err
 		}
@@ -92,7 +99,7 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 			}
 		}
 		op.cluster.Sites = sites
-		return op.move(ctx, spread, *rate, *dryRun)
+		return op.move(ctx, statuses, spread, *rate, *dryRun)
 	})
 }
 
@@ -105,15 +112,18 @@ func addCopyRateFlag(cmd *cobra.Command) *config.Size {
 // A move is a replica's new folder, and the host that it leaves.
 type move struct {
 	nodeFolder
-	From string `json:"from"`
+	From      string `json:"from"`
+	CalledOff bool   `json:"called_off,omitempty"` // the replica stays on Host, and was to go to From
+
+	place int
 }
 
 // move remakes the folder of each replica that has a new host.
-func (op *operator) move(ctx context.Context, hosts []string, rate config.Size, dryRun bool) error {
+func (op *operator) move(ctx context.Context, statuses []clusterStatus, hosts []string, rate config.Size, dryRun bool) error {
 	if rate < config.MiB {
 		return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", rate)
 	}
-	moves := []move{}
+	moves, pending := []move{}, op.pendingMoves(statuses)
 	for place, host := range hosts {
 		if host == "" {
 			continue
@@ -121,76 +131,50 @@ func (op *operator) move(ctx context.Context, hosts []string, rate config.Size, 
 		if err := config.CheckHost(host); err != nil {
 			return err
 		}
-		m := move{replicaFolder(op.cluster, place), config.Host(op.cluster.Replicas[place].Peer)}
+		m := move{replicaFolder(op.cluster, place), config.Host(op.cluster.Replicas[place].Peer), op.callsOff(place, host, pending), place}
+		if slices.Contains(pending, place) && !m.CalledOff {
+			m.From = config.Host(op.cluster.Former[m.Name].Peer)
+		}
 		m.Host, m.Addresses = host, nil
 		moves = append(moves, m)
 	}
 	if !dryRun {
-		if err := op.remakeFolders(ctx, hosts, rate); err != nil {
+		if err := op.remakeFolders(ctx, statuses, moves, rate); err != nil {
 			return err
 		}
+		for i, m := range moves {
+			moves[i].Addresses = op.cluster.Replicas[m.place]
+		}
 	}
-	return op.print(map[string]any{"moves": moves}, func(w io.Writer) {
-		if len(moves) == 0 {
-			fmt.Fprintln(w, "No replica needs to move.")
-			return
-		}
-		tableRow(w, "COPY", "TO", "AND RUN THERE", "AFTERWARDS STOP IT ON")
-		for _, m := range moves {
-			tableRow(w, m.Dir, m.Host, "harrowgate replica --dir "+m.Name, m.From)
-		}
-		if dryRun {
-			fmt.Fprintln(w, "\nNothing has been changed. Leave --dry-run out to make these folders.")
-		} else {
-			fmt.Fprintf(w, "\nLeave the old ones running until this returns: harrowgate status --wait --timeout 1d --dir %s\n", shellWords(op.cluster.Dir))
-		}
-	})
+	return op.print(map[string]any{"moves": moves}, func(w io.Writer) { op.writeMoves(w, moves, dryRun) })
 }
 
-func (op *operator) remakeFolders(ctx context.Context, hosts []string, rate config.Size) error {
-	statuses, err := eachGroup(op, func(op *operator) (clusterStatus, error) {
-		status := op.survey(ctx)
-		first := op.place(0)
-		switch {
-		case strings.Join(hosts[first:first+op.cluster.GroupSize()], "") == "":
-			return status, nil
-		case status.Primary == nil:
-			return status, fmt.Errorf("a move needs a primary (%s); for a replica that is dead, see \"harrowgate replace\"", status.Problem)
-		case status.Format < int(wire.Format3):
-			return status, errors.New("a move needs cluster format 3, and \"harrowgate status\" says what the cluster waits for")
-		}
-		return status, nil
-	})
-	if err != nil {
-		return err
+func (op *operator) writeMoves(w io.Writer, moves []move, dryRun bool) {
+	if len(moves) == 0 {
+		fmt.Fprintln(w, "No replica needs to move.")
+		return
 	}
-	leaving := map[string]config.Size{} // the replicas that leave each machine, which share its rate
-	for place, host := range hosts {
-		if host != "" {
-			leaving[config.Host(op.cluster.Replicas[place].Peer)]++
+	for _, m := range moves {
+		if m.CalledOff {
+			fmt.Fprintf(w, "%s stays on %s. Stop it on %s, and delete its folder there.\n", m.Name, m.Host, m.From)
 		}
 	}
-	for place, host := range hosts {
-		if host == "" {
-			continue
-		}
-		group, index := op.cluster.Seat(place)
-		status := statuses[group.Index]
-		running, _ := op.in(op.groups[group.Index]).runningSettings(status, index)
-		share := max(config.MiB, rate/leaving[config.Host(op.cluster.Replicas[place].Peer)])
-		// Only the edges' settings: a replica that has yet to move reports those of its old machine.
-		err := op.cluster.Adopt(config.Running{Edges: running.Edges})
-		if err == nil {
-			err = op.cluster.MoveReplica(place, host, share, status.Replicas[index].Moving != "")
-		}
-		if err == nil {
-			_, err = op.cluster.FitReplacement(place, running.Budget(), running)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w; the folders before it are made, and it is safe to run this again", op.cluster.ReplicaName(place), err)
-		}
+	moves = slices.DeleteFunc(slices.Clone(moves), func(m move) bool { return m.CalledOff })
+	if len(moves) > 0 {
+		tableRow(w, "COPY", "TO", "AND RUN THERE", "AFTERWARDS STOP IT ON", "IT ANSWERS AT")
 	}
-	return op.cluster.Save()
+	for _, m := range moves {
+		addresses := "-"
+		if !dryRun {
+			addresses = describeAddresses(op.cluster.Replicas[m.place])
+		}
+		tableRow(w, m.Dir, m.Host, "harrowgate replica --dir "+m.Name, m.From, addresses)
+	}
+	if dryRun {
+		fmt.Fprintln(w, "\nNothing has been changed. Leave --dry-run out to make these folders.")
+	} else if len(moves) > 0 {
+		fmt.Fprintf(w, "\nLeave the old ones running until this returns: harrowgate status --wait --timeout 1d --dir %s\n", shellWords(op.cluster.Dir))
+	}
 }
 
 // moveWarnings names the replicas that were told to move, and have not yet.

@@ -57,7 +57,7 @@ Copy each node.pem to its host, and restart the nodes one at a time. Old
 certificates work until they expire, so there is no hurry between the steps.`,
 		Example: "  harrowgate renew --dir grid\n  harrowgate renew edge-0 admin --dir grid",
 	}
-	return onFolder(alone(cmd), func(_ context.Context, op *operator, names []string) error {
+	return onFolder(alone(cmd), func(ctx context.Context, op *operator, names []string) error {
 		members := op.cluster.Members()
 		for _, name := range names {
 			if !slices.Contains(members, name) {
@@ -66,6 +66,9 @@ certificates work until they expire, so there is no hurry between the steps.`,
 		}
 		if len(names) == 0 {
 			names = members
+		}
+		if err := op.checkNoneMoving(ctx, names); err != nil {
+			return err
 		}
 		authority, err := op.cluster.Authority()
 		if err != nil {

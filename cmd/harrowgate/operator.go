@@ -27,6 +27,11 @@ type operator struct {
 
 type operation func(ctx context.Context, op *operator, args []string) error
 
+func addDirFlag(cmd *cobra.Command, dir *string, usage string) {
+	cmd.Flags().StringVar(dir, "dir", os.Getenv(dirVariable), usage+" (default $"+dirVariable+")")
+	cmd.Flags().Lookup("dir").DefValue = ""
+}
+
 const changesFolder = "changes-folder"
 
 // alone marks a command that changes the cluster's folder. Such commands run one at a time.
@@ -38,8 +43,8 @@ func alone(cmd *cobra.Command) *cobra.Command {
 // onFolder completes a command that works on the cluster's folder.
 func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 	op := &operator{output: newOutput(cmd)}
-	dir := cmd.Flags().String("dir", os.Getenv(dirVariable), "the cluster's `folder` (default $"+dirVariable+")")
-	cmd.Flags().Lookup("dir").DefValue = ""
+	dir := new(string)
+	addDirFlag(cmd, dir, "the cluster's `folder`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *dir == "" {
 			return errors.New("give the cluster's folder with --dir, or set " + dirVariable)

@@ -70,6 +70,13 @@ func TestInitAndAddEdgeReportTheirFolders(t *testing.T) {
 	}
 }
 
+func TestTheVariableNamesTheFolderForEveryCommand(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv(dirVariable, "grid")
+	mustOffline(t, "init --replicas a,b,c --edges x")
+	expectOfflineRefusal(t, "up --edges 7", "grid already holds")
+}
+
 func TestIssueFromAList(t *testing.T) {
 	enterNewCluster(t)
 	want := map[string]string{"%2E.%2F..%2Fescape1.pem": "../../escape1", "a%252F1.pem": "a%2F1", "a%2F1.pem": "a/1"}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type replacement struct {
 	DiskBudget int64    `json:"disk_budget"`
 	Unasked    []string `json:"settings_unknown"` // nodes that did not report theirs
 
+	untold       bool // the new replica does not tell the others its address
 	older        bool // some nodes may be of an earlier version
 	moved, blind bool // blind: no replica reported a budget, and none was given
 }
@@ -54,11 +56,20 @@ it votes or answers.`,
 			return fmt.Errorf("--disk-budget is %v; it must be at least %v", *budget, config.MinDiskBudget)
 		}
 		status := op.survey(ctx)
+		if status.Primary == nil { // an election takes only a moment, and so does the start of a replica
+			election, cancel := context.WithTimeout(ctx, electionWait)
+			_, _ = op.client.Primary(election)
+			cancel()
+			status = op.survey(ctx)
+		}
 		if err := status.Refusal(); err != nil {
 			return err // replicas that refuse the operator are not dead
 		}
 		if r := status.Replicas[index]; r.Error == "" {
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first, or see \"harrowgate move\"", index, r.Status.Status)
+		}
+		if err := op.cluster.CheckMachine(op.place(index), *host); err != nil {
+			return err
 		}
 		running, unasked := op.runningSettings(status, index)
 		if err := op.cluster.Adopt(running); err != nil {
@@ -68,19 +79,23 @@ it votes or answers.`,
 		if err != nil {
 			return err
 		}
-		folder, err := op.cluster.FitReplacement(op.place(index), *budget, running)
+		// Such a cluster may yet be rolled back. Without a primary, format 1 means only that no replica has applied anything.
+		untold := status.Format == int(wire.Format2) || status.Primary != nil && status.Format < int(wire.Format2)
+		if untold {
+			if err := op.cluster.ForgetMove(op.place(index)); err != nil {
+				return err
+			}
+		}
+		folder, err := op.cluster.FitReplacement(op.place(index), cmp.Or(*budget, running.Budget()), running)
 		if err != nil {
 			return err
 		}
 		done := replacement{
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
-			older: status.Format < int(wire.Format3), moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
+			older: status.Format < int(wire.Format3), untold: untold, moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
 		op.recordRevocations(cmd.ErrOrStderr(), config.RevocationAsked, []admin.Revocation{{Name: credential.Name, IssuedBefore: credential.Issued}})
-		// With no primary, the cluster may be waiting for this very replacement. But an election takes only a moment.
-		election, cancel := context.WithTimeout(ctx, electionWait)
-		defer cancel()
-		if status.Primary != nil || op.hasPrimary(election) {
+		if status.Primary != nil { // otherwise the cluster may be waiting for this very replacement
 			err = op.client.Supersede(ctx, credential)
 			done.Revoked = err == nil
 		}
@@ -90,11 +105,6 @@ it votes or answers.`,
 
 // electionWait is how long replace waits for a primary, before it leaves the revocation to the operator.
 const electionWait = 2 * time.Second
-
-func (op *operator) hasPrimary(ctx context.Context) bool {
-	_, err := op.client.Primary(ctx)
-	return err == nil
-}
 
 func addBudgetFlag(cmd *cobra.Command, usage string) *config.Size {
 	budget := new(config.Size)
@@ -134,10 +144,13 @@ func (r replacement) write(w io.Writer, c config.Cluster) {
 		fmt.Fprintln(w, "No replica answered, so that is this folder's figure. If the hosts have another, put it in its node.toml.")
 	}
 	if r.moved {
+		fmt.Fprintf(w, "It answers at %s.\n", describeAddresses(r.Addresses.(config.ReplicaAddresses)))
+	}
+	if r.moved && !r.untold {
 		fmt.Fprintln(w, "It tells the other nodes its address, so none needs a restart.")
 	}
 	if r.moved && r.older {
-		fmt.Fprintln(w, "Nodes of an earlier version cannot be told: give each its new node.toml, and restart them one at a time.")
+		fmt.Fprintln(w, "Before cluster format 3, the other nodes cannot be told of it: give each its new node.toml, and restart them one at a time.")
 		if len(r.Unasked) > 0 {
 			fmt.Fprintf(w, "These did not report their settings, so change only the address in the node.toml on their hosts: %s.\n", strings.Join(r.Unasked, ", "))
 		}

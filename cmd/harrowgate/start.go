@@ -109,7 +109,7 @@ func startWarnings(s clusterStatus) (warnings []string) {
 	var absent []int
 	cold := false
 	for _, r := range s.Replicas {
-		if r.Error != "" {
+		if r.Absent() {
 			absent = append(absent, r.Index)
 		}
 		cold = cold || r.Status.Status == admin.ColdStart

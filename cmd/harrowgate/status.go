@@ -142,6 +142,11 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	if own, err := op.cluster.Admin(); err == nil {
 		expiring(own.Name, own.Expires)
 	}
+	for _, e := range o.Edges {
+		if e.Status != nil && o.group.Index == 0 { // all groups have the same edges
+			expiring(pki.EdgeName(e.Index), e.CertificateExpires)
+		}
+	}
 	normal, largest, stepped := 0, int64(0), false
 	for _, r := range o.Replicas {
 		largest = max(largest, r.Log.Budget)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -36,5 +37,12 @@ func TestStatusWarnsOfWrongClocks(t *testing.T) {
 		if !slices.EqualFunc(got, c.want, strings.HasPrefix) {
 			t.Errorf("with clocks %+v, status warns %q, want %q", c.clocks, got, c.want)
 		}
+	}
+}
+
+func TestStatusWarnsThatAnEdgesCertificateEnds(t *testing.T) {
+	s := clusterStatus{Edges: []edgeStatus{{Index: 1, Status: &edgeserver.Status{CertificateExpires: time.Now().Add(time.Hour)}}}}
+	if got := new(operator).warnings(s); len(got) != 1 || !strings.Contains(got[0], "certificate of edge-1 expires") {
+		t.Errorf("status warns %q", got)
 	}
 }

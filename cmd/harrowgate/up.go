@@ -54,7 +54,7 @@ reported with the command that restarts it, and is not restarted.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, f) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.dir, "dir", "", "the cluster's folder, made if it is new")
+	addDirFlag(cmd, &f.dir, "the cluster's `folder`, made if it is new")
 	flags.IntVar(&f.limits.Sessions, "sessions", f.limits.Sessions, "slots in the session table")
 	flags.Var(&f.limits.Lease, "lease", "how long a silent session is safe from eviction")
 	flags.IntVar(&f.replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")

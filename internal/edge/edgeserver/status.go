@@ -3,6 +3,7 @@ package edgeserver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +25,8 @@ type Status struct {
 
 	Listen config.EdgeAddresses `json:"listen,omitzero"` // from its node.toml
 
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+
 	edge.Stats
 	accept.Counts
 	Reading   reads.Stats         `json:"reading"`
@@ -38,6 +41,7 @@ type Status struct {
 // otherwise a load balancer would drop every edge when one group stops.
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
+	status.CertificateExpires = s.config.Credential.Expires
 	status.MQTTConnections = s.mqtt.Connections()
 	for index := range s.groups {
 		status.add(index, s.groupStatus(index))

@@ -234,6 +234,9 @@ func (h moveHost) State() moving.State {
 
 func (h moveHost) IsShutOut(replica int, since uint64) bool { return h.m.shutsOut(replica, since-1) }
 
+// CheckMove passes, since a simulated move is never called off, and has no firewall in its way.
+func (moveHost) CheckMove(context.Context, int, uint64, string) error { return nil }
+
 // CheckOthers asks less than the server's does, so moves also end while other replicas are in trouble.
 func (h moveHost) CheckOthers(context.Context, int) error {
 	if !h.m.node.Status().IsPrimary {

@@ -78,6 +78,18 @@ func (c *Client) commitPiece(ctx context.Context, change Change) error {
 	return err
 }
 
+// noRegister is the From of a piece that leaves the cluster's mark where it is.
+const noRegister = math.MaxUint64
+
+// NoChange returns a change that does nothing in a cluster format. The one that
+// is left before format 3 counts as a change of the limits, and can overtake a real one.
+func NoChange(format int) Change {
+	if format < int(wire.Format3) {
+		return Change{Configure: &Configure{}}
+	}
+	return Change{Followers: &Followers{From: noRegister}}
+}
+
 // holdBytes is about the most names and prefixes in one change of Hold.
 const holdBytes = 64 << 10
 
@@ -94,8 +106,7 @@ func (c *Client) Hold(ctx context.Context, followers []Follower, wait time.Durat
 		for size := 0; count < len(followers) && size < holdBytes; count++ {
 			size += len(fmt.Sprint(followers[count]))
 		}
-		// A piece from beyond any register leaves the cluster's mark where it is.
-		err = c.commitPiece(ctx, Change{Followers: &Followers{From: math.MaxUint64, Gateways: followers[:count]}})
+		err = c.commitPiece(ctx, Change{Followers: &Followers{From: noRegister, Gateways: followers[:count]}})
 		followers = followers[count:]
 	}
 	return err

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -89,4 +90,32 @@ func (c *Client) statusWherever(ctx context.Context, index int) (Status, error) 
 		old.Value.Moving = "its new machine, " + config.Host(address) + ", is " + status.Waiting
 	}
 	return old.Value, nil
+}
+
+// Arrived returns the latest residence of a replica that any replica has told of.
+func (o Overview) Arrived(index int) (at config.Residence) {
+	for _, r := range o.Replicas {
+		if index < len(r.Moves) && r.Moves[index].Since > at.Since {
+			at = r.Moves[index]
+		}
+	}
+	return at
+}
+
+// MovesOf returns the name under which a replica's moves are revoked. One from before that time cannot take over.
+func MovesOf(replica string) string { return replica + " (its moves)" }
+
+// CallOffMove sees to it that the move with this [config.Residence.Since] never takes over, and fails if it has.
+func (c *Client) CallOffMove(ctx context.Context, replica string, since uint64) error {
+	// A take-over may be proposed until the first commit is applied, and then precedes the second.
+	for range 2 {
+		if _, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: MovesOf(replica), IssuedBefore: since + 1}}}); err != nil {
+			return err
+		}
+	}
+	seen, err := c.InspectPrimary(ctx, replica)
+	if err == nil && seen.RevokedBefore >= since {
+		err = fmt.Errorf("the old machine of %s has been shut out already; let that move finish, or see \"harrowgate replace\"", replica)
+	}
+	return err
 }

@@ -34,6 +34,9 @@ func (s *server) start(ctx context.Context, c call[startRequest]) (none struct{}
 	return none, err
 }
 
+// Absent reports whether the replica does not answer. A new machine that has yet to take over is not the replica.
+func (r Replica) Absent() bool { return r.Error != "" || r.Arriving }
+
 // CheckStartWithout says why a cluster in this state must not start without some replicas.
 // Seen is the highest commit number that anyone else is known to have seen, and by is who that is.
 func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error {
@@ -47,11 +50,13 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	for _, r := range o.Replicas {
 		named := slices.Contains(absent, r.Index)
 		switch {
-		case named && r.Error == "":
+		case named && !r.Absent():
 			return fmt.Errorf("replica %d is running (its status is %s), so the cluster need not start without it", r.Index, r.Status.Status)
 		case named:
 		case r.Error != "":
 			return fmt.Errorf("replica %d does not answer either (%s); start it, or name it too", r.Index, r.Error)
+		case r.Arriving:
+			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too", r.Index)
 		case r.Opening:
 			return fmt.Errorf("replica %d is still %s; try again when it has finished", r.Index, r.Waiting)
 		case r.Run == "":

@@ -35,19 +35,35 @@ func (s Sites) Of(host string) string {
 }
 
 // A layout says which host has each replica. Its rules are that a host has at most one
-// replica of a group, and a site less than half of them. Within those, it evens out the
+// replica of a group, and a site less than half of them, in whatever order the replicas move. Within those, it evens out the
 // replicas and the preferred primaries, which are those of index 0.
 type layout struct {
-	hosts []string // a host that is named twice counts as two
+	hosts []string
 	sites []string // of each host; "" if there are none
 	size  int      // of a group
 	on    []int    // the host of each replica, group by group; nowhere if it has none yet
+	// from has where each replica runs until it has moved, or may if an earlier move goes through.
+	from [][]location
+}
+
+type location struct{ host, site string }
+
+// sameMachine reports whether two replicas of a group must not be on these hosts. A
+// cluster on 127.0.0.1 is meant to share its machine.
+func sameMachine(a, b string) bool {
+	return strings.EqualFold(a, b) && a != loopback && a != "localhost"
 }
 
 const nowhere = -1
 
 func newLayout(hosts []string, sites Sites, groups, size int) (*layout, error) {
 	l := &layout{hosts: hosts, sites: collect(hosts, sites.Of), size: size, on: slices.Repeat([]int{nowhere}, groups*size)}
+	l.from = make([][]location, len(l.on))
+	for i, host := range hosts {
+		if slices.ContainsFunc(hosts[:i], func(other string) bool { return sameMachine(host, other) }) {
+			return nil, fmt.Errorf("host %s is given twice", host)
+		}
+	}
 	if len(hosts) < size {
 		return nil, fmt.Errorf("a group of %d replicas needs %d hosts, and %d were given", size, size, len(hosts))
 	}
@@ -72,17 +88,27 @@ func newLayout(hosts []string, sites Sites, groups, size int) (*layout, error) {
 
 // allows reports whether the replica at a place may be on a host.
 func (l *layout) allows(place, host int) bool {
-	first, atSite := place-place%l.size, 0
+	site, first, atSite := l.sites[host], place-place%l.size, 0
 	for other := first; other < first+l.size; other++ {
 		switch at := l.on[other]; {
-		case other == place || at == nowhere:
-		case at == host:
+		case other == place:
+		case at == host || l.isOn(other, l.hosts[host]) && !l.isOn(place, l.hosts[host]):
 			return false
-		case l.sites[at] != "" && l.sites[at] == l.sites[host]:
+		case at != nowhere && site != "" && l.sites[at] == site:
+			atSite++
+		case l.isIn(other, site) && !l.isIn(place, site): // it may leave only after this one has come
 			atSite++
 		}
 	}
 	return atSite < l.size/2
+}
+
+func (l *layout) isOn(place int, host string) bool {
+	return slices.ContainsFunc(l.from[place], func(at location) bool { return sameMachine(at.host, host) })
+}
+
+func (l *layout) isIn(place int, site string) bool {
+	return site != "" && slices.ContainsFunc(l.from[place], func(at location) bool { return at.site == site })
 }
 
 // loads counts each host's replicas, and its preferred primaries.
@@ -99,19 +125,20 @@ func (l *layout) loads() (replicas, primaries []int) {
 	return replicas, primaries
 }
 
-// fill gives a host to each replica that has none, the preferred primaries first.
-func (l *layout) fill() {
+// fill gives a host to each replica that has none, the preferred primaries first. With
+// withinSite it places only those that can stay in their site.
+func (l *layout) fill(withinSite bool) {
 	for index := range l.size {
 		for place := index; place < len(l.on); place += l.size {
 			if l.on[place] == nowhere {
-				l.on[place] = l.best(place)
+				l.on[place] = l.best(place, withinSite)
 			}
 		}
 	}
 }
 
-// best returns the host that should take a replica. newLayout has checked that one may.
-func (l *layout) best(place int) int {
+// best returns the host that should take a replica, or nowhere if none may.
+func (l *layout) best(place int, withinSite bool) int {
 	replicas, primaries := l.loads()
 	if place%l.size != 0 {
 		clear(primaries)
@@ -123,6 +150,9 @@ func (l *layout) best(place int) int {
 	}
 	for step := range l.hosts {
 		host := (start + step) % len(l.hosts)
+		if withinSite && !l.isIn(place, l.sites[host]) {
+			continue
+		}
 		if l.allows(place, host) && (best == nowhere || cmp.Or(primaries[host]-primaries[best], replicas[host]-replicas[best]) < 0) {
 			best = host
 		}
@@ -161,17 +191,22 @@ func Deal(hosts []string, sites Sites, groups, size int) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.fill()
+	l.fill(false)
 	l.even()
 	return collect(l.on, func(host int) string { return hosts[host] }), nil
 }
 
 // Spread returns the host that each replica should have if the cluster is to use
-// these hosts and no others. It moves few.
-func (c Cluster) Spread(hosts []string, sites Sites) ([]string, error) {
+// these hosts and no others. It moves few. pending has the places of those that have yet to finish a move.
+func (c Cluster) Spread(hosts []string, sites Sites, pending ...int) ([]string, error) {
 	l, err := newLayout(hosts, sites, c.GroupCount(), c.GroupSize())
 	if err != nil {
 		return nil, err
+	}
+	for place := range c.Replicas {
+		for _, host := range c.possibleHosts(place, pending) {
+			l.from[place] = append(l.from[place], location{host, cmp.Or(sites.Of(host), c.Sites.Of(host))})
+		}
 	}
 	for place, r := range c.Replicas {
 		for host, name := range hosts {
@@ -180,13 +215,46 @@ func (c Cluster) Spread(hosts []string, sites Sites) ([]string, error) {
 			}
 		}
 	}
-	l.fill()
+	l.fill(true)
+	l.fill(false)
+	if place := slices.Index(l.on, nowhere); place >= 0 {
+		return nil, fmt.Errorf("%s has nowhere to go until other replicas of its group have moved; spread in steps, and let each finish", c.ReplicaName(place))
+	}
 	l.even()
 	return collect(l.on, func(host int) string { return hosts[host] }), nil
 }
 
-// CheckSite refuses a move that would let the loss of one site stop a group.
-func (c Cluster) CheckSite(place int, host string) error {
+// possibleHosts lists where a replica is, or is going.
+func (c Cluster) possibleHosts(place int, pending []int) []string {
+	hosts := []string{Host(c.Replicas[place].Peer)}
+	if slices.Contains(pending, place) {
+		hosts = append(hosts, Host(c.Former[c.ReplicaName(place)].Peer))
+	}
+	return hosts
+}
+
+// othersOn lists the other replicas of a replica's group that are, or are going to be, on a host that matches.
+func (c Cluster) othersOn(place int, pending []int, matches func(host string) bool) (others []int) {
+	group, _ := c.Seat(place)
+	for other := c.Place(group.Index, 0); other < c.Place(group.Index+1, 0); other++ {
+		if other != place && slices.ContainsFunc(c.possibleHosts(other, pending), matches) {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// CheckMachine refuses a host that has another replica of the group. pending is as for Spread.
+func (c Cluster) CheckMachine(place int, host string, pending ...int) error {
+	others := c.othersOn(place, pending, func(other string) bool { return sameMachine(other, host) })
+	if len(others) > 0 && !strings.EqualFold(host, Host(c.Replicas[place].Peer)) {
+		return fmt.Errorf("%s has %s, and its loss would then cost the group two replicas", host, c.ReplicaName(others[0]))
+	}
+	return nil
+}
+
+// CheckSite refuses a move that would let the loss of one site stop a group. pending is as for Spread.
+func (c Cluster) CheckSite(place int, host string, pending ...int) error {
 	if len(c.Sites) == 0 {
 		return nil
 	}
@@ -194,13 +262,7 @@ func (c Cluster) CheckSite(place int, host string) error {
 	if site == "" {
 		return fmt.Errorf("no site has the host %s: add it to [sites] in %s", host, ClusterFile)
 	}
-	group, index := c.Seat(place)
-	there := 0
-	for i, r := range c.replicasOf(group.Index) {
-		if i != index && c.Sites.Of(Host(r.Peer)) == site {
-			there++
-		}
-	}
+	there := len(c.othersOn(place, pending, func(other string) bool { return c.Sites.Of(other) == site }))
 	if there >= c.GroupSize()/2 {
 		return fmt.Errorf("site %s already has %d of the group's %d replicas, and with one more its loss would stop the group", site, there, c.GroupSize())
 	}

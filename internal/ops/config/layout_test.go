@@ -110,3 +110,41 @@ func TestSpreadingMovesNoMoreThanItMust(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostIsNotGivenTwice(t *testing.T) {
+	_, err := Deal([]string{"r0", "r1", "R0"}, nil, 2, 3)
+	wantError(t, err, "given twice")
+}
+
+func TestASpreadKeepsTheRulesInAnyOrderOfMoves(t *testing.T) {
+	before := Sites{"a": {"r0", "r1"}, "b": {"r2", "r3"}, "c": {"r4"}}
+	for _, after := range []Sites{
+		{"a": {"r0", "r5"}, "b": {"r3", "r6"}, "c": {"r4"}},
+		{"a": {"r0", "r1", "r6"}, "b": {"r2", "r3", "r7"}, "c": {"r4", "r5", "r8"}},
+		{"a": {"r5"}, "b": {"r6", "r7"}, "c": {"r8", "r9"}},
+		{"a": {"r1", "r5"}, "c": {"r4", "r6"}, "d": {"r7", "r8"}},
+	} {
+		for groups := 1; groups <= 8; groups++ {
+			dealt := must(Deal(before.Hosts(), before, groups, 5))
+			var spec Spec
+			if err := spec.Place(dealt, nil, 1, DefaultBasePort); err != nil {
+				t.Fatal(err)
+			}
+			c := Cluster{Groups: make([]ID, groups), Replicas: spec.Replicas, Sites: before}
+			spread, all := must(c.Spread(after.Hosts(), after)), Sites{}
+			for _, site := range []string{"a", "b", "c", "d"} {
+				all[site] = slices.Concat(before[site], after[site])
+			}
+			checkLayout(t, spread, after.Hosts(), after, 5)
+			for done := range 1 << 5 { // the indexes that have moved
+				between := slices.Clone(dealt)
+				for place := range between {
+					if done>>(place%5)&1 == 1 {
+						between[place] = spread[place]
+					}
+				}
+				checkLayout(t, between, all.Hosts(), all, 5)
+			}
+		}
+	}
+}

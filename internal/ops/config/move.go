@@ -44,6 +44,38 @@ func (c *Cluster) MoveReplica(place int, host string, rate Size, pending bool) e
 	return nil
 }
 
+// IsMoving reports whether a replica was told to move later than it is known to have last arrived.
+func (c Cluster) IsMoving(place int, arrived Residence) bool {
+	_, told := c.Former[c.ReplicaName(place)]
+	return told && c.MovedAt[c.ReplicaName(place)] > arrived.Since
+}
+
+// CallOffMove puts a replica's addresses and its folder back to where it is, which is where it last arrived.
+func (c *Cluster) CallOffMove(place int, arrived Residence) error {
+	authority, err := c.Authority()
+	if err != nil {
+		return err
+	}
+	name, next := c.ReplicaName(place), *c
+	next.Replicas, next.Former, next.MovedAt = slices.Clone(c.Replicas), maps.Clone(c.Former), maps.Clone(c.MovedAt)
+	next.Replicas[place] = c.Former[name]
+	delete(next.Former, name)
+	delete(next.MovedAt, name)
+	folder := next.replica(place)
+	if arrived.Since > 0 {
+		next.MovedAt[name] = arrived.Since
+		folder.Moved = &Moved{Since: arrived.Since, Link: arrived.Link, Admin: arrived.Admin}
+	}
+	if _, err := next.Renew(authority, name); err != nil {
+		return err
+	}
+	if err := errors.Join(folder.Save(), next.spreadAddresses(), next.Save()); err != nil {
+		return err
+	}
+	*c = next
+	return nil
+}
+
 // former lists an address of each of some replicas from before its last move, or "". It is nil if none has moved.
 func (c Cluster) former(first, end int, address func(ReplicaAddresses) string) (addresses []string) {
 	for place := first; place < end; place++ {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,13 +34,18 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 	next := *c
 	next.Groups = slices.Clone(c.Groups)
 	rand.Read(next.Groups[group][lineageBytes:])
+	first, end := c.Place(group, 0), c.Place(group+1, 0)
+	next.Former, next.MovedAt = maps.Clone(c.Former), maps.Clone(c.MovedAt)
+	for place := first; place < end; place++ { // the new history knows of no move
+		delete(next.Former, c.ReplicaName(place))
+		delete(next.MovedAt, c.ReplicaName(place))
+	}
 	scratch := next
 	scratch.Dir = filepath.Join(c.Dir, "salvaging")
 	if err := os.RemoveAll(scratch.Dir); err != nil { // of a run that was killed
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Dir)) }()
-	first, end := c.Place(group, 0), c.Place(group+1, 0)
 	for place := first; place < end; place++ {
 		if err := errors.Join(c.checkStopped(place), vfs.MakeDir(scratch.DataDir(place))); err != nil {
 			return err

@@ -78,6 +78,14 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 	return credential, nil
 }
 
+// ForgetMove takes out of the files that a replica has moved, and leaves its new addresses. Versions
+// from before format 3 can then read them, and learn the addresses only from their own node.toml.
+func (c *Cluster) ForgetMove(index int) error {
+	delete(c.MovedAt, c.ReplicaName(index))
+	r := Replica{Dir: c.ReplicaDir(index)}
+	return errors.Join(rewrite(r.Dir, &r, func() { r.Moved = nil }), c.Save())
+}
+
 // CheckReplica reports an index that is not a replica's.
 func (c Cluster) CheckReplica(index int) error {
 	if index < 0 || index >= len(c.Replicas) {

@@ -14,6 +14,13 @@ import (
 // catchUp copies until the disk has all that the source retains. Its checkpoint is then a
 // recent one, so that the replica has little to apply while the group is without it.
 func (m *Mover) catchUp(ctx context.Context, state State) (err error) {
+	// A source keeps a checkpoint, and the entries after it, for only so long. So each try that fails after it has spent time on one doubles their pace.
+	defer func() {
+		if err != nil && m.paced {
+			m.hurry++
+		}
+		m.paced = false
+	}()
 	// The source holds all that follows its checkpoint, also what is no longer retained. It may have no checkpoint yet.
 	if m.held.Head.Op < state.Checkpoint && (m.held.Head.Op+1 < state.Keep || m.held.Head.Op == 0) {
 		err = m.copyCheckpoint(ctx)
@@ -60,9 +67,9 @@ func (m *Mover) copyCheckpoint(ctx context.Context) error {
 			}
 			// One that the source has replaced is not paced, since it is dropped with the next.
 			if a.Checkpoint <= a.Chunk.Op {
-				cost = m.timeFor(len(a.Chunk.Data))
+				cost = m.timeFor(len(a.Chunk.Data)) >> m.hurry
 			}
-			r = r.following(&a)
+			r, m.paced = r.following(&a), true
 			whole = r.Offset >= a.Chunk.Size
 			return cost, !whole, m.Disk.ReceiveCheckpoint(a.Chunk)
 		})
@@ -127,11 +134,40 @@ func (m *Mover) copyHistory(ctx context.Context, keep vsr.Op) error {
 // copyTail appends entries until it has all that the source had applied a moment ago.
 func (m *Mover) copyTail(ctx context.Context) (State, error) {
 	for {
-		state, err := m.streamEntries(ctx, m.held.Head.Op+1, m.extend)
-		if err != nil || m.held.Head.Op >= state.Applied {
+		before := m.held.Head.Op
+		state, err := m.streamEntries(ctx, before+1, m.extend)
+		switch {
+		case err != nil:
 			return state, err
+		case m.held.Head.Op < state.Applied:
+		case m.held.Head.Op == before:
+			return state, m.checkHead(ctx, state)
+		default:
+			return state, nil
 		}
 	}
+}
+
+// checkHead is for a copy that has had nothing to append. It may be of a history that a restore has left behind.
+func (m *Mover) checkHead(ctx context.Context, state State) error {
+	head := m.held.Head
+	if head.Op > state.Applied {
+		m.nextSource() // this one may have been cut off, or shut out
+		return setback{errors.New("this copy is ahead of its source; if the cluster has been restored, empty the data folder, and start again")}
+	}
+	if head.Op == 0 || head.Op < state.Keep {
+		return nil
+	}
+	_, err := m.streamEntries(ctx, head.Op, func(entries []vsr.Entry, _ State) (bool, error) {
+		switch {
+		case len(entries) == 0:
+			return false, setback{errors.New("the source is behind this copy")}
+		case entries[0].Sum != head.Sum:
+			return false, otherHistory(head.Op)
+		}
+		return false, nil
+	})
+	return err
 }
 
 // extend appends entries, and reports whether the source had more.

@@ -19,7 +19,7 @@ func (s *stage) move(t *testing.T, limit time.Duration) (took time.Duration, err
 		defer cancel()
 		s.began = time.Now()
 		s.mover = &Mover{Index: 1, Since: 1, Rate: s.rate, Book: s, Clock: SystemClock{}, Disk: &newDisk{stage: s}, Dial: s.dial, Tell: func(string) {}}
-		_, err = s.mover.Run(ctx, vsr.Recovered{})
+		_, err = s.mover.Run(ctx, s.found)
 		took = time.Since(s.began)
 		s.serving.Wait()
 	})
@@ -80,5 +80,22 @@ func TestACopyThatNeverPausesCanBeStopped(t *testing.T) {
 	s := &stage{roundTrip: 10 * time.Millisecond, rate: 1 << 40, behind: time.Minute}
 	if took, err := s.move(t, 100*time.Millisecond); !errors.Is(err, context.DeadlineExceeded) || took > time.Second {
 		t.Fatalf("it ended after %v: %v", took, err)
+	}
+}
+
+func TestASlowCopyHurriesAfterItHasLostACheckpoint(t *testing.T) {
+	s := &stage{roundTrip: 10 * time.Millisecond, rate: 1 << 20, behind: time.Second, checkpointBytes: 6 << 20, checkpointEvery: 500 * time.Millisecond}
+	if _, err := s.move(t, 30*time.Second); err != nil {
+		t.Fatalf("it did not catch up: %v", err)
+	}
+}
+
+func TestACopyOfAnotherHistoryNeverTakesOver(t *testing.T) {
+	for _, ahead := range []vsr.Op{0, 7} {
+		s := &stage{rate: 1 << 20, behind: 10 * entryEvery, ended: true}
+		s.found.Head = vsr.Header{Op: 10 + ahead, Sum: 1}
+		if _, err := s.move(t, 10*time.Second); err == nil {
+			t.Errorf("it took over, %d entries ahead", ahead)
+		}
 	}
 }

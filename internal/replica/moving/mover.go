@@ -32,10 +32,12 @@ type Book interface {
 type Mover struct {
 	Index int
 	Since uint64 // of the move: see config.Residence
-	Rate  int64  // bytes a second
-	Book  Book
-	Clock Clock
-	Disk  vsr.Disk
+	// Address is where the peers will dial this machine. It must accept their connections meanwhile.
+	Address string
+	Rate    int64 // bytes a second
+	Book    Book
+	Clock   Clock
+	Disk    vsr.Disk
 	// Dial connects to the replica at an address, as one that is moving.
 	Dial func(ctx context.Context, replica int, address string) (net.Conn, error)
 	// Tell is given a phrase whenever there is news, such as "copying the log".
@@ -46,6 +48,8 @@ type Mover struct {
 	source  int
 	turned  time.Time // when it last took another source
 	primary int
+	paced   bool      // this try has copied some of a checkpoint
+	hurry   int       // how often the pace of checkpoints has been doubled
 	due     time.Time // when the pace allows the piece after those that it has taken
 }
 
@@ -89,7 +93,7 @@ func (m *Mover) attempt(ctx context.Context) error {
 		err = m.catchUp(ctx, state)
 	}
 	if err == nil {
-		_, err = m.ask(ctx, m.primary, request{Want: wantTakeOver})
+		_, err = m.ask(ctx, m.primary, request{Want: wantTakeOver, Address: m.Address})
 	}
 	if err == nil {
 		err = setback{errors.New("the primary has yet to shut the old machine out")}

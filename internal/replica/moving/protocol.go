@@ -36,6 +36,8 @@ type request struct {
 	Op     vsr.Op
 	Offset int64
 	Since  uint64 // of the asker's move
+	// Address is where its peers will dial the asker. Version 0.3.0 gives none.
+	Address string
 }
 
 // following returns the request for the piece after the one that answered r.

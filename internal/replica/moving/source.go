@@ -22,6 +22,8 @@ type Replica interface {
 	IsShutOut(replica int, since uint64) bool
 	// CheckOthers fails unless this is the primary, and all replicas but one are in step.
 	CheckOthers(ctx context.Context, but int) error
+	// CheckMove fails if a move was called off, or would not leave the group with that replica at this address.
+	CheckMove(ctx context.Context, replica int, since uint64, address string) error
 	// ShutOut commits the revocation of a replica's certificates from before a time.
 	ShutOut(ctx context.Context, replica int, since uint64) error
 	// StepDown begins a handover.
@@ -78,6 +80,9 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 		return err
 	case a.Primary != s.Index:
 		return fmt.Errorf("replica %d is not the primary", s.Index)
+	}
+	if err := s.Replica.CheckMove(ctx, mover, r.Since, r.Address); err != nil {
+		return err
 	}
 	if err := s.giveTurn(mover, a.View); err != nil {
 		return err

@@ -30,6 +30,7 @@ type stage struct {
 	behind          time.Duration // how long the log had been written when the move began
 	ended           bool          // it was written no further
 	checkpointBytes int64
+	found           vsr.Recovered // on the mover's disk at first
 	checkpointEvery time.Duration // or 0 for none
 
 	mover   *Mover

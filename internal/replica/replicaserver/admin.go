@@ -151,19 +151,19 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 	if change.Since != 0 {
 		commands = broker.Knowing(wire.Commit(change.Since), commands)
 	}
-	changed, err := b.commit(ctx, change, commands, count)
+	changed, err := b.commit(ctx, func() error { return b.check(change) }, commands, count)
 	if err == nil && change.DeleteTopics != nil {
 		err = b.awaitDeletions(ctx)
 	}
 	return changed, err
 }
 
-// commit logs the commands of a change, and waits until they are applied.
-func (s *server) commit(ctx context.Context, change admin.Change, commands []byte, count int) (admin.Changed, error) {
+// commit logs commands if check passes, which it calls while it holds the node. It waits until they are applied.
+func (s *server) commit(ctx context.Context, check func() error, commands []byte, count int) (admin.Changed, error) {
 	var commit wire.Commit
 	outcome := make(chan error, 1)
 	s.enter(func() {
-		if err := (backend{s}).check(change); err != nil {
+		if err := check(); err != nil {
 			outcome <- err
 			return
 		}

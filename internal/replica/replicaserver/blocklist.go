@@ -101,7 +101,7 @@ func (s *server) commitAgain(ctx context.Context, list []wire.Revocation) error 
 		for _, r := range chunk {
 			commands = broker.AppendRevokeKey(commands, r, names[r.Key])
 		}
-		if _, err := s.commit(ctx, admin.Change{}, commands, len(chunk)); err != nil {
+		if _, err := s.commit(ctx, func() error { return backend{s}.check(admin.Change{}) }, commands, len(chunk)); err != nil {
 			return err
 		}
 	}

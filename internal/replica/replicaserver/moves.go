@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -22,13 +23,13 @@ const moverRoute = 255
 
 // arrive comes before the node exists. If node.toml says that the replica has moved here, it
 // waits for the old machine to be shut out, and from then on tells the others.
-func (s *server) arrive(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (_ vsr.Recovered, err error) {
+func (s *server) arrive(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (vsr.Recovered, error) {
 	own := s.config.Residence()
 	if own.Since > s.book.Residence(s.config.Index).Since && s.config.Moved.CopyRate > 0 && !found.Meta.Whole {
 		var told time.Time
 		mover := moving.Mover{
 			Index: s.config.Index, Since: own.Since, Rate: int64(s.config.Moved.CopyRate), Book: s.book, Disk: disk, Dial: s.dialAsMover,
-			Clock: moving.SystemClock{},
+			Address: own.Peer, Clock: moving.SystemClock{},
 			Tell: func(doing string) {
 				s.opening.moving.Store(&doing)
 				if time.Since(told) > progressEvery {
@@ -37,12 +38,36 @@ func (s *server) arrive(ctx context.Context, disk vsr.Disk, found vsr.Recovered)
 				}
 			},
 		}
-		if found, err = mover.Run(ctx, found); err != nil {
+		stop, err := acceptProbes(ctx, s.config.Listen.Peer)
+		if err != nil {
+			return found, err
+		}
+		found, err = mover.Run(ctx, found)
+		stop()
+		if err != nil {
 			return found, err
 		}
 		s.log.Info("the old machine is shut out, and this one takes over")
 	}
 	return found, s.book.Settle(s.config.Index, own)
+}
+
+// acceptProbes hangs up on all who connect to an address, until stop. That shows the primary that it can reach this machine.
+func acceptProbes(ctx context.Context, address string) (stop func(), err error) {
+	listener, err := listenAt(ctx, "peer", address)
+	if err != nil {
+		return nil, err
+	}
+	var accepting sync.WaitGroup
+	accepting.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_ = conn.Close()
+		}
+	})
+	return func() {
+		_ = listener.Close()
+		accepting.Wait()
+	}, nil
 }
 
 func (s *server) dialAsMover(ctx context.Context, peer int, address string) (net.Conn, error) {
@@ -150,10 +175,42 @@ func (h host) CheckOthers(ctx context.Context, but int) error {
 	return nil
 }
 
+func (h host) CheckMove(ctx context.Context, replica int, since uint64, address string) (err error) {
+	h.enter(func() { err = h.checkStillWanted(replica, since) })
+	if err != nil || address == "" {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
+	defer cancel()
+	probe, err := h.options.Dial(ctx, "tcp", address)
+	if err != nil {
+		return fmt.Errorf("the primary cannot reach it at %s, so check its name and its firewall: %w", address, err)
+	}
+	return probe.Close()
+}
+
+// checkStillWanted fails if a move was called off, or if its take-over would not shut the old machine out. The caller holds the node.
+func (h host) checkStillWanted(replica int, since uint64) error {
+	if h.node.Revoked(admin.MovesOf(h.name(replica)), since) {
+		return errors.New("this move was called off, so stop this machine")
+	}
+	var issued uint64
+	if replica == h.config.Index {
+		issued = h.config.Credential.Issued
+	} else if old := h.peers[replica].routes[vsr.ChannelControl].in; old != nil {
+		issued = old.peer.Issued
+	}
+	if issued >= since {
+		return errors.New("the old machine's certificate is newer than this move, so run \"harrowgate move\" again")
+	}
+	return nil
+}
+
 // ShutOut revokes by key alone. The old machine is not stolen, and new ticket keys would cost every gateway a handshake.
 func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
 	change := admin.Change{Revoke: []admin.Revocation{{Name: h.name(replica), IssuedBefore: since}}}
-	_, err := h.commit(ctx, change, broker.AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf(h.name(replica)), IssuedBefore: since}, ""), 1)
+	check := func() error { return errors.Join(backend(h).check(change), h.checkStillWanted(replica, since)) }
+	_, err := h.commit(ctx, check, broker.AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf(h.name(replica)), IssuedBefore: since}, ""), 1)
 	return err
 }
 

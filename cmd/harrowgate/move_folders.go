@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func (op *operator) surveyGroups(ctx context.Context) []clusterStatus {
+	statuses, _ := eachGroup(op, func(op *operator) (clusterStatus, error) { return op.survey(ctx), nil })
+	return statuses
+}
+
+// pendingMoves returns the places of the replicas that were told to move, and that are still on their old machines by
+// what their group says. A group of which no replica answers has none.
+func (op *operator) pendingMoves(statuses []clusterStatus) (places []int) {
+	for place := range op.cluster.Replicas {
+		group, index := op.cluster.Seat(place)
+		status := statuses[group.Index]
+		r := status.Replicas[index]
+		atNewAddress := !r.Absent() && r.Moving == ""
+		known := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return !r.Absent() && !r.Opening })
+		if known && !atNewAddress && op.cluster.IsMoving(place, status.Arrived(index)) {
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
+// callsOff reports whether a host is the one that a replica has yet to leave.
+func (op *operator) callsOff(place int, host string, pending []int) bool {
+	return slices.Contains(pending, place) && strings.EqualFold(host, config.Host(op.cluster.Former[op.cluster.ReplicaName(place)].Peer))
+}
+
+func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus, moves []move, rate config.Size) error {
+	leaving := map[string]config.Size{} // the replicas that leave each machine, which share its rate
+	for _, m := range moves {
+		group, _ := op.cluster.Seat(m.place)
+		switch status := statuses[group.Index]; {
+		case status.Primary == nil:
+			return fmt.Errorf("the move of %s needs a primary (%s); for a replica that is dead, see \"harrowgate replace\"", m.Name, status.Problem)
+		case status.Format < int(wire.Format3):
+			return fmt.Errorf("the move of %s needs cluster format 3, and \"harrowgate status\" says what the cluster waits for", m.Name)
+		}
+		leaving[m.From]++
+	}
+	pending := op.pendingMoves(statuses)
+	for _, m := range moves {
+		group, _ := op.cluster.Seat(m.place)
+		share := max(config.MiB, rate/leaving[m.From])
+		if err := op.remakeFolder(ctx, statuses[group.Index], m, share, slices.Contains(pending, m.place)); err != nil {
+			return fmt.Errorf("%s: %w; the folders before it are made, and it is safe to run this again", m.Name, err)
+		}
+	}
+	return op.cluster.Save()
+}
+
+func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m move, rate config.Size, pending bool) error {
+	group, index := op.cluster.Seat(m.place)
+	client := op.groups[group.Index]
+	if pending {
+		if err := client.CallOffMove(ctx, m.Name, op.cluster.MovedAt[m.Name]); err != nil {
+			return err
+		}
+	}
+	running, _ := op.in(client).runningSettings(status, index)
+	// Only the edges' settings: a replica that has yet to move reports those of its old machine.
+	err := op.cluster.Adopt(config.Running{Edges: running.Edges})
+	switch {
+	case err != nil:
+	case m.CalledOff:
+		err = op.cluster.CallOffMove(m.place, status.Arrived(index))
+	default:
+		err = op.cluster.MoveReplica(m.place, m.Host, rate, pending)
+	}
+	if err == nil {
+		_, err = op.cluster.FitReplacement(m.place, running.Budget(), running)
+	}
+	return err
+}
+
+// checkNoneMoving refuses to renew a replica that has yet to move. A take-over shuts out
+// the certificates from before the move, so it would miss an old machine with a new one.
+func (op *operator) checkNoneMoving(ctx context.Context, names []string) error {
+	if !slices.ContainsFunc(names, func(name string) bool { return op.cluster.Former[name].Peer != "" }) {
+		return nil
+	}
+	if err := op.connect(askTimeout); err != nil {
+		return err
+	}
+	defer op.groups.Close()
+	for _, place := range op.pendingMoves(op.surveyGroups(ctx)) {
+		if name := op.cluster.ReplicaName(place); slices.Contains(names, name) {
+			return fmt.Errorf("nothing was renewed, because %s has yet to move; let that finish, call it off, or name only other nodes", name)
+		}
+	}
+	return nil
+}

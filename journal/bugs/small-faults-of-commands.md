@@ -1,0 +1,13 @@
+# Five small faults of the operator's commands
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `status` did not warn of an edge's ending certificate. `status --wait` made a `limits` beside it fail. A second `replace` gave an outdated budget. `replace --host` before format 3 wrote keys that 0.2.0 refuses. `up` ignored `HARROWGATE_DIR`.
+
+**Cause.** In that order: edges did not report the date, the probe counted as a change of limits, a folder's budget changed only if the hosts differed from `cluster.toml`, the keys were always written, and the flag was declared apart.
+
+**Fix.** Edges report it. From format 3 the probe is an empty list of followers. The replacement always gets the largest budget in use. The keys are left out while the replicas report an older format. One function declares `--dir`.
+
+**Tests.** `TestStatusWarnsThatAnEdgesCertificateEnds`, `TestWaitingForTheClusterOvertakesNoChangeOfLimits`, `TestEachReplacementGetsTheBudgetInUse`, `TestAReplacementBeforeFormat3CanBeRolledBack` and `TestTheVariableNamesTheFolderForEveryCommand`.
+
+**Cost.** Before format 3, every node needs its new `node.toml` after `replace --host`.

@@ -1,0 +1,109 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+var smallCluster = local.Options{Replicas: 3, Edges: 1}
+
+// packed returns a copy of a replica's new folder, for its new machine.
+func (m *removal) packed(r *local.Replica) config.Replica {
+	dir := m.t.TempDir()
+	m.must(os.CopyFS(dir, os.DirFS(filepath.Join(m.operator.Dir, r.Name))))
+	folder, err := config.LoadReplica(dir)
+	m.must(err)
+	return folder
+}
+
+// awaitNewMachine waits until a replica's new machine, by a cluster.toml that knows of it, says what holds it up.
+func (m *removal) awaitNewMachine(folder config.Cluster, index int, words ...string) {
+	client, err := admin.Open(folder)
+	m.must(err)
+	defer client.Close()
+	m.eventually("the take-over is refused", func() error {
+		status, err := client.ReplicaStatus(m.ctx(), index)
+		return errors.Join(err, mentions(status.Moving, words))
+	})
+}
+
+func (m *removal) folder() config.Cluster {
+	folder, err := config.LoadCluster(m.operator.Dir)
+	m.must(err)
+	return folder
+}
+
+func TestAMoveThatWasCalledOffCannotTakeOver(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	before := m.folder()
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	abandoned, during := m.packed(m.Replicas[2]), m.folder()
+	m.operator.command(argv("move 2 --host 127.0.0.1"))
+	if after := m.folder(); !reflect.DeepEqual(after, before) {
+		t.Errorf("cluster.toml was %+v, and is %+v", before, after)
+	}
+	m.startArrival(m.Replicas[2], abandoned.Dir)
+	m.awaitNewMachine(during, 2, "called off")
+	m.operator.command(argv("status --wait --timeout 50s"))
+
+	m.operator.command(argv("move 2 --host 127.0.0.3"))
+	m.arrive(m.Replicas[2])
+	m.operator.command(argv("status --wait --timeout 50s"))
+}
+
+func TestNoReplicaIsShutOutForOneThatCannotBeDialled(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	out := m.operator.command(argv("move 2 --host 127.0.0.2"))
+	folder := m.packed(m.Replicas[2])
+	folder.Listen.Peer = "127.0.0.3" + folder.Listen.Peer[len("127.0.0.2"):] // as if a firewall were in the way
+	m.must(folder.Save())
+	m.startArrival(m.Replicas[2], folder.Dir)
+	m.awaitNewMachine(m.folder(), 2, "cannot reach it")
+	m.must(mentions(out, []string{m.folder().Replicas[2].Peer}))
+}
+
+func TestARenewalDoesNotDefeatAMove(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	old := m.Replicas[2]
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.operator.commandFails(argv("renew"), "replica-2 has yet to move")
+
+	m.command(argv("renew replica-2")) // from a folder that knows nothing of the move
+	m.must(old.Stop(), old.Start())
+	m.ready()
+	m.arrive(old)
+	m.awaitNewMachine(m.folder(), 2, "newer than this move")
+	_, _ = m.arrivals[old].Process.Kill(), m.arrivals[old].Wait()
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.arrive(old)
+	m.operator.command(argv("status --wait --timeout 50s"))
+	m.operator.command(argv("renew"))
+}
+
+func TestANewMachineDoesNotKeepItsGroupFromStarting(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.must(m.EachReplica((*local.Replica).Kill), m.Replicas[0].Start(), m.Replicas[1].Start())
+	m.arrive(m.Replicas[2])
+	m.eventually("the new machine answers", func() error {
+		out, _ := m.operator.tryCommand("status")
+		return mentions(out, []string{"recovering", "start --without 2"})
+	})
+	m.operator.command(argv("start --without 2 --timeout 50s"))
+	m.operator.command(argv("status --wait --timeout 50s"))
+}
+
+func TestNoMachineGetsTwoReplicasOfAGroup(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 1 --host 127.0.0.2"))
+	m.operator.commandFails(argv("move 2 --host 127.0.0.2"), "has replica-1")
+	m.must(m.Replicas[2].Kill())
+	m.operator.commandFails(argv("replace 2 --host 127.0.0.2"), "has replica-1")
+}
