@@ -26,7 +26,6 @@ type replacement struct {
 	DiskBudget int64    `json:"disk_budget"`
 	Unasked    []string `json:"settings_unknown"` // nodes that did not report theirs
 
-	untold       bool // the new replica does not tell the others its address
 	older        bool // some nodes may be of an earlier version
 	moved, blind bool // blind: no replica reported a budget, and none was given
 }
@@ -79,10 +78,8 @@ it votes or answers.`,
 		if err != nil {
 			return err
 		}
-		// Such a cluster may yet be rolled back. Without a primary, format 1 means only that no replica has applied anything.
-		untold := status.Format == int(wire.Format2) || status.Primary != nil && status.Format < int(wire.Format2)
-		if untold {
-			if err := op.cluster.ForgetMove(op.place(index)); err != nil {
+		if status.Format < int(wire.Format3) { // it may yet be rolled back
+			if err := op.cluster.HideMove(op.place(index)); err != nil {
 				return err
 			}
 		}
@@ -92,7 +89,7 @@ it votes or answers.`,
 		}
 		done := replacement{
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
-			older: status.Format < int(wire.Format3), untold: untold, moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
+			older: status.Format < int(wire.Format3), moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
 		op.recordRevocations(cmd.ErrOrStderr(), config.RevocationAsked, []admin.Revocation{{Name: credential.Name, IssuedBefore: credential.Issued}})
 		if status.Primary != nil { // otherwise the cluster may be waiting for this very replacement
@@ -145,12 +142,10 @@ func (r replacement) write(w io.Writer, c config.Cluster) {
 	}
 	if r.moved {
 		fmt.Fprintf(w, "It answers at %s.\n", describeAddresses(r.Addresses.(config.ReplicaAddresses)))
-	}
-	if r.moved && !r.untold {
 		fmt.Fprintln(w, "It tells the other nodes its address, so none needs a restart.")
 	}
 	if r.moved && r.older {
-		fmt.Fprintln(w, "Before cluster format 3, the other nodes cannot be told of it: give each its new node.toml, and restart them one at a time.")
+		fmt.Fprintln(w, "Nodes of an earlier version cannot be told: give each its new node.toml, and restart them one at a time.")
 		if len(r.Unasked) > 0 {
 			fmt.Fprintf(w, "These did not report their settings, so change only the address in the node.toml on their hosts: %s.\n", strings.Join(r.Unasked, ", "))
 		}

@@ -6,8 +6,8 @@
 
 **Cause.** In that order: edges did not report the date, the probe counted as a change of limits, a folder's budget changed only if the hosts differed from `cluster.toml`, the keys were always written, and the flag was declared apart.
 
-**Fix.** Edges report it. From format 3 the probe is an empty list of followers. The replacement always gets the largest budget in use. The keys are left out while the replicas report an older format. One function declares `--dir`.
+**Fix.** Edges report it. From format 3 the probe is an empty list of followers. The replacement always gets the largest budget in use. Unless the replicas report format 3, the move goes into the new folder's `moved.json`, which 0.2.0 ignores. One function declares `--dir`.
 
 **Tests.** `TestStatusWarnsThatAnEdgesCertificateEnds`, `TestWaitingForTheClusterOvertakesNoChangeOfLimits`, `TestEachReplacementGetsTheBudgetInUse`, `TestAReplacementBeforeFormat3CanBeRolledBack` and `TestTheVariableNamesTheFolderForEveryCommand`.
 
-**Cost.** Before format 3, every node needs its new `node.toml` after `replace --host`.
+**Cost.** Without a primary, `replace` asks the nodes twice.

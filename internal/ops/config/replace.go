@@ -78,12 +78,23 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 	return credential, nil
 }
 
-// ForgetMove takes out of the files that a replica has moved, and leaves its new addresses. Versions
-// from before format 3 can then read them, and learn the addresses only from their own node.toml.
-func (c *Cluster) ForgetMove(index int) error {
+// HideMove keeps a replacement's move in its own [Book], and not in node.toml and cluster.toml.
+// Versions from before format 3 can then read those files, and later ones still learn of the move.
+func (c *Cluster) HideMove(index int) error {
+	r, err := LoadReplica(c.ReplicaDir(index))
+	if err != nil || r.Moved == nil {
+		return err
+	}
+	book, err := r.OpenBook()
+	if err == nil {
+		err = book.Settle(r.Index, r.Residence())
+	}
+	if err != nil {
+		return err
+	}
+	r.Moved = nil
 	delete(c.MovedAt, c.ReplicaName(index))
-	r := Replica{Dir: c.ReplicaDir(index)}
-	return errors.Join(rewrite(r.Dir, &r, func() { r.Moved = nil }), c.Save())
+	return errors.Join(r.Save(), c.Save())
 }
 
 // CheckReplica reports an index that is not a replica's.
