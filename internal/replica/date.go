@@ -65,7 +65,7 @@ func (n *Node) PeerClock(peer int, wall time.Time) {
 type median struct {
 	low, high time.Duration
 	majority  bool
-	// plausible is the lowest of the clocks from low to high that is not behind the log, or else high.
+	// plausible is the best guess from low to high: the median of the clocks that are heard and are not behind the log.
 	plausible time.Duration
 }
 
@@ -79,13 +79,13 @@ func (n *Node) median(now time.Duration) median {
 	}
 	slices.Sort(origins)
 	middle, unheard := n.config.Replicas/2, max(0, n.config.Replicas-len(origins))
-	m := median{majority: unheard <= middle}
+	m := median{low: origins[0], high: origins[len(origins)-1], majority: unheard <= middle}
 	if m.majority {
-		origins = origins[middle-unheard : middle+1]
+		m.low, m.high = origins[middle-unheard], origins[middle]
 	}
 	logged := time.Duration(n.vsr.Head().Clock)*time.Millisecond - n.loggedLead() - now
-	first, _ := slices.BinarySearch(origins, logged-broker.LeadTolerance)
-	m.low, m.high, m.plausible = origins[0], origins[len(origins)-1], origins[min(first, len(origins)-1)]
+	behind, _ := slices.BinarySearch(origins, logged-broker.LeadTolerance)
+	m.plausible = min(max(origins[(behind+len(origins)-1)/2], m.low), m.high)
 	return m
 }
 
@@ -104,12 +104,6 @@ func (n *Node) wantedOrigin(m median) (origin time.Duration, logged bool) {
 		return min(max(c.origin, m.low), m.high), false
 	}
 	return m.plausible, false
-}
-
-// latestOrigin is the date's, or the highest that the median can be if that is later. A cold start sets
-// the clock by it: a deadline must be judged by the latest that the time can be.
-func (n *Node) latestOrigin(now time.Duration) time.Duration {
-	return max(n.dateOrigin(now), n.median(now).high)
 }
 
 // dateMayRaiseClock reports whether this node's date may move the clock ahead, which nothing undoes.

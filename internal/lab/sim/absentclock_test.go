@@ -10,6 +10,47 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
+// leaveOut has the replicas that run start without the others.
+func (w *World) leaveOut(absent ...*machine) {
+	w.runFor(time.Second)
+	var gone [vsr.MaxReplicas]bool
+	for _, m := range absent {
+		m.bad, gone[m.index] = true, true
+	}
+	w.giveLeave(gone)
+}
+
+// One of the three machines that return has no battery, and goes on from the time at which it stopped.
+func TestOneSlowClockOfThreeDoesNotSetTheDate(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.stopPastADeadline(cast)
+		cast[4].wallError = -24 * time.Second
+		for _, m := range cast[2:] {
+			m.start()
+		}
+		w.edges[0].start()
+		w.leaveOut(cast[0], cast[1])
+		w.expectRightDate()
+	})
+}
+
+func TestOneFastClockEndsNoDeadlineThatAnEdgeKeptCounting(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.runFor(2 * time.Second)
+		cast[4].wallError = time.Hour
+		for _, m := range cast {
+			m.crash(true)
+		}
+		command := w.valve(time.Minute)
+		for _, m := range cast[2:] {
+			m.start()
+		}
+		w.leaveOut(cast[0], cast[1])
+		w.until("the command was answered", func() bool { return command.told })
+		w.expect(command.commit != 0 && time.Duration(w.primary().node.Counted())-epoch-w.now < time.Second, "it ran, and the clock kept to real time")
+	})
+}
+
 // Half of the clocks that remain are wrong, though they are a minority of all.
 func TestNoMinorityOfClocksStretchesADeadlineAfterAStartWithout(t *testing.T) {
 	for _, wrong := range []time.Duration{-24 * time.Second, 24 * time.Second} {
@@ -20,10 +61,7 @@ func TestNoMinorityOfClocksStretchesADeadlineAfterAStartWithout(t *testing.T) {
 				m.start()
 			}
 			w.edges[0].start()
-			w.runFor(time.Second)
-			var gone [vsr.MaxReplicas]bool
-			cast[0].bad, gone[cast[0].index] = true, true
-			w.giveLeave(gone)
+			w.leaveOut(cast[0])
 			w.until("the late command was answered", func() bool { return late.told })
 			w.expect(late.commit == 0, "the late command did not run")
 			w.expectNoTimeLost()

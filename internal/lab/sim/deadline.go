@@ -69,7 +69,10 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 		slack += o.setBack
 	}
 	// A start without some replicas may have to set the clock ahead, and the log then says by how much.
-	date := time.Duration(e.Clock)*ms - max(0, o.reference.Lead())
+	date := time.Duration(e.Clock) * ms
+	if o.lostClock {
+		date -= max(0, o.reference.Lead())
+	}
 	if logged.Deadline == 0 || late || !jumped && !o.stepped && date > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}

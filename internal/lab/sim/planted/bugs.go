@@ -10,10 +10,10 @@ var bugs = []bug{
 	},
 	{
 		"a backup takes a low count of the clock as checked", "internal/replica/clock.go",
-		" &&\n\t\t\tc.origin >= n.latestOrigin(now)+n.loggedLead()-broker.LeadTolerance\n", "\n",
+		" &&\n\t\t\tc.origin >= n.median(now).plausible+n.loggedLead()-broker.LeadTolerance\n", "\n",
 	},
 	{
-		"a cold start sets the clock by the date", "internal/replica/date.go",
+		"a cold start sets the clock by the date", "internal/replica/clock.go",
 		"max(n.dateOrigin(now), n.median(now).high)", "n.dateOrigin(now)",
 	},
 	{
