@@ -167,7 +167,8 @@ func (m *machine) watchRecovery() {
 
 // stopped restarts a replica that has stopped itself for a cause that a fault gave it.
 func (m *machine) stopped(err error) {
-	if m.reportsFork(err) {
+	// The old machine of a replica that has moved may hear of its successor from a peer that has yet to shut it out.
+	if m.reportsFork(err) || m.w.machines[m.index] != m && errors.Is(err, vsr.ErrReplaced) {
 		m.crash(false)
 		return
 	}

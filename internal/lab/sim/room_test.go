@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const smallBudget = 64 << 10
@@ -56,4 +57,34 @@ func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOldEntriesAreFetchedWhenNobodyHasRoom(t *testing.T) {
+	p := calmPlan()
+	p.Pieced, p.DiskBudget = 1, 320<<10 // large records, and too little room to keep them apart from the log
+	script(t, p, func(w *World, cast []*machine) {
+		small := cast[4]
+		w.shrink(small)
+		w.network.intercept = func(_, to int, m vsr.Message) bool { return to == small.index && m.Channel() != vsr.ChannelControl }
+		for range 80 {
+			w.put()
+		}
+		// It takes a checkpoint to end the wait, and has no room for the entries before that.
+		cast[2].crash(true)
+		cast[3].crash(true)
+		w.runFor(200 * ms)
+		w.network.intercept = nil
+		w.churn(10)
+		w.runFor(5 * time.Second)
+		w.expect(small.node.Status().Member && !small.node.Status().Whole, "it voted, and lacked old entries")
+		for _, m := range cast[:2] {
+			m.crash(true)
+		}
+		for _, m := range cast[:4] {
+			m.budget = smallBudget
+			m.start()
+		}
+		w.until("it had fetched them", func() bool { return small.node.Status().Whole })
+		w.releaseAll()
+	})
 }

@@ -48,8 +48,7 @@ func (r *Replica) mendHistory() {
 			"and it will fetch a checkpoint: %w", first, ErrMissing))
 		return
 	}
-	// Damage is mended all the same, since that takes little room. No commit needs a member's old entries.
-	if first < r.unapplied() && r.roomless() && (m.history && r.member() || !r.member() && r.waitsForRoom()) {
+	if first < r.unapplied() && r.historyWaitsForRoom() {
 		return
 	}
 	if m.filling == 0 {

@@ -62,6 +62,17 @@ func (r *Replica) waitsForRoom() bool {
 	return others >= r.cfg.quorum()
 }
 
+// historyWaitsForRoom reports whether entries that have been applied should stay missing for now.
+// No commit needs a member's, so it keeps its room for new ones. But damage is mended, which takes
+// little. And where the primary has no room either, these may be the entries that must be read to make some.
+func (r *Replica) historyWaitsForRoom() bool {
+	if !r.member() {
+		return r.waitsForRoom()
+	}
+	primary := r.primaryBeat()
+	return r.repair.history && r.roomless() && primary != nil && !primary.Roomless
+}
+
 // seekRoom fetches a checkpoint if its floor may let this replica trim its log.
 func (r *Replica) seekRoom() {
 	m, primary := &r.room, r.primaryBeat()
