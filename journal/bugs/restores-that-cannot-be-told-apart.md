@@ -11,3 +11,5 @@ Only the operator knows the difference. `salvage` of the snapshot says it, and f
 **After two restores, the second from a newer copy, the resume point is too high.** A reader that keeps its own position brings a number from the first restore's history. The cluster answers with the end of the newer copy, of which that reader has not seen the last part.
 A lost history that continued from the newer copy, and had a power cut at the time of the first restore, gives the very same number, and there that answer is right. A bare number cannot say where its history branched.
 The only safe answer to both is to read everything again, which would double records after any single restore whose lost stretch had a power cut. Named consumers are not affected.
+
+`test/restore_limits_test.go` shows the first and the last, marked as expected to fail.
