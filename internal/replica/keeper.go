@@ -33,6 +33,8 @@ const (
 	tidyPause = 50 * time.Millisecond
 	// surveySamples of the log show whether a run of unread records would fit.
 	surveySamples = 16
+	// A sample begins at a mark, and must get past any small entries between that and a large one.
+	minSample = 512
 	// They must seem to exceed the room by surveyDoubt: a wrong no stops every write, and a wrong yes only costs some copying.
 	surveyDoubt = 1.5
 )
@@ -192,7 +194,7 @@ func (s *keepStep) survey() (fits bool, err error) {
 	for i := range int64(surveySamples) {
 		// Evenly by bytes: by commit numbers, small records would count for too much.
 		after := min(max(s.Reaching(behind-(length*i+int64(s.random%uint64(length)))/surveySamples), s.Through), end-1)
-		r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, s.size/surveySamples)
+		r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, max(s.size/surveySamples, minSample))
 		if err != nil {
 			return false, err
 		}
