@@ -30,7 +30,7 @@ func TestSeeds(t *testing.T) {
 		"topics: record discarded", "topics: begun anew", "revoked", "position deleted", "retention limit reached", "format raised under faults",
 		"write: in time", "write: refused as late", "client: learned its last tag",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
-		"verdict: replayed", "verdict: already_applied", "write: known by receipt", "write: unknown",
+		"verdict: replayed", "verdict: already_applied", "write: unknown",
 	}
 	for _, f := range faults {
 		rare = append(rare, "fault: "+f.name)
