@@ -3,12 +3,17 @@ package gather
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/acked"
 )
 
 const (
@@ -25,12 +30,19 @@ var errGathered = errors.New("too many bytes wait to be sent")
 // would wait for the network. After the handshake, Write only gathers.
 type Socket struct {
 	net.Conn
+	// Patience, if set, is how long the peer may take no bytes before Flush gives up. That can take twice as long to notice.
+	Patience time.Duration
+
 	raw syscall.RawConn // nil unless Conn is plain TCP
 	in  *bufio.Reader   // nil until ReadAhead
+
+	silence  time.Duration // see LimitSilence
+	extended time.Time     // when the deadline for reading was last set
 
 	mu        sync.Mutex // TLS also writes from its reader
 	gathering bool
 	out       []byte
+	taken     uint64 // bytes that the peer had acknowledged when Patience last ran out
 }
 
 // Gather follows the handshake.
@@ -45,13 +57,28 @@ func (s *Socket) Gather() (err error) {
 // ReadAhead spends memory on a connection that brings many bytes.
 func (s *Socket) ReadAhead() {
 	if s.in == nil {
-		s.in = bufio.NewReaderSize(s.Conn, Size)
+		s.in = bufio.NewReaderSize(network{s}, Size)
 	}
 }
 
 func (s *Socket) Read(b []byte) (int, error) {
 	if s.in != nil {
 		return s.in.Read(b)
+	}
+	return network{s}.Read(b)
+}
+
+// LimitSilence makes a read fail once no byte has come for about so long. A large frame on a slow link
+// may take any time. Only the reader may call it.
+func (s *Socket) LimitSilence(limit time.Duration) { s.silence = limit }
+
+// network is a Socket's reads from the kernel.
+type network struct{ *Socket }
+
+func (s network) Read(b []byte) (int, error) {
+	if s.silence > 0 && time.Since(s.extended) > s.silence/8 {
+		s.extended = time.Now()
+		_ = s.SetReadDeadline(s.extended.Add(s.silence)) // if it fails, so does the read
 	}
 	return s.Conn.Read(b)
 }
@@ -76,9 +103,30 @@ func (s *Socket) Flush(least int) error {
 	if len(s.out) < least {
 		return nil
 	}
-	_, err := s.Conn.Write(s.out)
+	err := s.send(s.out)
 	s.out = s.out[:0]
 	return err
+}
+
+// send waits for the kernel to take b, for as long as the peer acknowledges some bytes in each Patience.
+func (s *Socket) send(b []byte) error {
+	if s.Patience == 0 {
+		_, err := s.Conn.Write(b)
+		return err
+	}
+	for taken := s.taken; ; taken = s.taken {
+		_ = s.SetWriteDeadline(time.Now().Add(s.Patience)) // if it fails, so does the write
+		n, err := s.Conn.Write(b)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return cmp.Or(err, s.SetWriteDeadline(time.Time{})) // or it would fail a later TryFlush
+		}
+		if b = b[n:]; s.raw != nil {
+			s.taken = acked.Bytes(s.raw)
+		}
+		if n == 0 && s.taken == taken {
+			return err
+		}
+	}
 }
 
 // TryFlush never waits, and reports whether the kernel took everything. It

@@ -18,7 +18,7 @@ import (
 
 const (
 	handshakeTimeout = 2 * time.Second
-	// writeTimeout is how long the other end may leave a write unread.
+	// writeTimeout is how long the other end may take no bytes of a write.
 	writeTimeout = 10 * time.Second
 
 	recordSize = 16 << 10 // the most that one TLS record holds
@@ -45,7 +45,7 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	congestion.Unpace(raw)
-	c := &conn{socket: &gather.Socket{Conn: raw}}
+	c := &conn{socket: &gather.Socket{Conn: raw, Patience: writeTimeout}}
 	c.tls = side(c.socket, config)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
@@ -71,9 +71,6 @@ func (c *conn) Read(b []byte) (int, error) { return c.tls.Read(b) }
 // send writes the parts, after any that trySend left, with as few system calls
 // as their size allows.
 func (c *conn) send(parts ...[]byte) error {
-	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
-	}
 	for _, part := range parts {
 		for piece := range slices.Chunk(part, gather.Size/4) {
 			if err := c.socket.Flush(gather.Size); err != nil {
@@ -87,10 +84,7 @@ func (c *conn) send(parts ...[]byte) error {
 	if err := c.plain.Flush(); err != nil {
 		return err
 	}
-	if err := c.socket.Flush(1); err != nil {
-		return err
-	}
-	return c.socket.SetWriteDeadline(time.Time{}) // or it would fail a later trySend
+	return c.socket.Flush(1)
 }
 
 // trySend takes up to gather.Size bytes, and never waits. If it returns false,
