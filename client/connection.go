@@ -103,6 +103,10 @@ func (c *Client) tendConnections(now time.Duration) {
 			c.edgeFailed(edge, errSilent)
 		case route.Release:
 			c.hangUp(c.connectionTo(edge))
+		case route.Knock:
+			if transport, ok := c.edges.transport.(knocker); ok {
+				go c.knock(transport, c.edges.addrs[edge])
+			}
 		case route.Dial:
 			c.credential.learnTime(c.datagrams.Sender())
 			ctx, cancel := context.WithCancel(context.WithValue(context.Background(), fallbackKey{}, c.core.FallsBack()))

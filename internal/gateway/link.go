@@ -30,6 +30,9 @@ func (c *Core) Link(now time.Duration) (route.Action, int) {
 // Opened reports that a dial has succeeded. A host need not call it.
 func (c *Core) Opened(now time.Duration, edge int) { c.route.Opened(now, edge) }
 
+// Knocked reports that a [route.Knock] has opened its connection.
+func (c *Core) Knocked(now time.Duration) { c.route.Knocked(now) }
+
 // Disconnected reports that a connection or a dial has failed.
 func (c *Core) Disconnected(now time.Duration, edge int) { c.route.Disconnected(now, edge) }
 

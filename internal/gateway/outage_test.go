@@ -129,8 +129,8 @@ func TestAFleetWithTicketsReturnsFromAPowerCutWithFewHandshakes(t *testing.T) {
 		}
 		f.stopped = true
 		clear(f.edges)
-		// A link that began to block datagrams during the outage is found out at the next dial.
-		f.run(map[bool]time.Duration{false: 10 * time.Second, true: 2 * time.Minute}[blocked])
+		// A link that began to block datagrams during the outage is found out after the next knock.
+		f.run(map[bool]time.Duration{false: 10 * time.Second, true: 20 * time.Second}[blocked])
 		for _, d := range f.devices {
 			if d.core.Pending() > 0 {
 				t.Fatalf("%s has not written; its datagrams are blocked: %v", d.name, blocked)

@@ -207,7 +207,9 @@ func (d *device) step() {
 		}
 	}
 	for action, edge := d.core.Link(d.now); action != route.Stay; action, edge = d.core.Link(d.now) {
-		if conn, exists := d.conns[edge]; exists == (action == route.Dial) {
+		if action == route.Knock {
+			d.knock(edge)
+		} else if conn, exists := d.conns[edge]; exists == (action == route.Dial) {
 			d.t.Fatalf("%s: action %d at edge %d, with the connections %v", d.name, action, edge, d.conns)
 		} else if delete(d.conns, edge); !exists {
 			d.dial(edge)
@@ -232,6 +234,15 @@ func (d *device) step() {
 			if d.alarm == at {
 				d.step()
 			}
+		})
+	}
+}
+
+func (d *device) knock(edge int) {
+	if !d.edges[edge].dead {
+		d.after(100*ms, func() {
+			d.core.Knocked(d.now)
+			d.step()
 		})
 	}
 }

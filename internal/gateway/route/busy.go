@@ -12,9 +12,10 @@ func (r *Router) TurnedAway(now time.Duration, edge int) {
 // FallsBack reports that a dial is wanted only because datagrams go unanswered, and should say so.
 // An edge that is dropping datagrams then turns it away. Since they may be blocked as well, a gateway
 // does not say so again in the same silence, nor if it has waited out lossyPatience.
+// The early dial after a knock always says so, since a whole fleet may be making one.
 func (r *Router) FallsBack() bool {
 	d := &r.datagrams
 	otherNeed := d.hinted || r.now >= d.ticket.Renew || r.now < d.bulkUntil
 	waited := r.dialer.failures > 0 || r.now < d.lossyUntil
-	return r.triesByDatagram() && r.datagramsFailing() && !otherNeed && !waited
+	return r.triesByDatagram() && r.datagramsFailing() && !otherNeed && (!waited || r.dialer.knocks.early)
 }

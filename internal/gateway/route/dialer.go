@@ -1,6 +1,9 @@
 package route
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	minRedial = 50 * time.Millisecond
@@ -56,6 +59,7 @@ type dialer struct {
 	outageNext time.Duration
 	// relaxed says that next was put off because datagrams were trying the edges.
 	relaxed bool
+	knocks  knocks
 
 	// Each sort of failure lengthens only its own next wait.
 	failures      uint8 // connections in a row that were of no use
@@ -94,6 +98,7 @@ const (
 	Dial           // the edge has no other connection
 	HangUp         // the edge has not answered in time
 	Release        // the connection is not needed
+	Knock          // see knock.go; a host that cannot does nothing
 )
 
 // Link returns the next thing to do about a connection, and its edge. The host
@@ -129,6 +134,9 @@ func (r *Router) Link(now time.Duration) (Action, int) {
 		r.dropStream()
 		return Release, edge
 	}
+	if now < r.dialAt() && now >= r.knockAt() {
+		return r.knock(now)
+	}
 	if now < r.dialAt() {
 		return Stay, 0
 	}
@@ -161,6 +169,7 @@ func (r *Router) startDial(now time.Duration) int {
 		timeout = max(timeout, patientDial)
 	}
 	d.dials = append(d.dials, dial{edge: edge, began: now, opened: Never, until: now + timeout})
+	d.knocks.early, d.knocks.dialAt, d.knocks.next = d.knocks.dialAt != 0, 0, now+knockEvery
 	race := handshake
 	if !r.stream.up() && d.silences == 0 {
 		race = max(2*handshake, leastRace)
@@ -194,7 +203,7 @@ func (r *Router) dialAt() time.Duration {
 	}
 	at := max(r.dialer.next, r.streamWantedAt())
 	if r.outage() {
-		at = max(at, r.dialer.outageNext)
+		at = max(at, min(r.dialer.outageNext, cmp.Or(r.dialer.knocks.dialAt, Never)))
 	}
 	if r.stream.up() {
 		at = max(at, r.doubtAt())
@@ -212,7 +221,7 @@ func (r *Router) releaseAt() time.Duration {
 }
 
 func (r *Router) linkAt() time.Duration {
-	at := min(r.dialAt(), r.deadAt(), r.releaseAt())
+	at := min(r.dialAt(), r.deadAt(), r.releaseAt(), r.knockAt())
 	if d := &r.datagrams; r.stream.up() && d.bulkUntil > r.now {
 		at = min(at, d.keepUntil)
 	}

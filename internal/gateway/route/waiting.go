@@ -70,7 +70,7 @@ func (d *dialer) waiting() (count, oldest int) {
 
 // served ends the back-off of an outage, now that the cluster is known to be back.
 func (d *dialer) served(now time.Duration) {
-	d.outageNext, d.failures, d.relaxed = 0, 0, false
+	d.outageNext, d.failures, d.relaxed, d.knocks = 0, 0, false, knocks{}
 	if d.refusals == 0 {
 		return
 	}

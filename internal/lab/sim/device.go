@@ -141,6 +141,12 @@ func (d *device) drive() {
 			d.w.oracle.finished(f.Ref.(*write), f.Outcome)
 		}
 		for action, edge := d.core.Link(now); action != route.Stay; action, edge = d.core.Link(now) {
+			if action == route.Knock {
+				if !d.w.edges[edge].proc.dead {
+					d.core.Knocked(now)
+				}
+				continue
+			}
 			d.hangUp(edge)
 			if action == route.Dial {
 				d.dial(edge)
