@@ -55,9 +55,9 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 }
 
 // book returns the wait until the next free time, so that those who are turned away
-// return no faster than they can be served.
+// return no faster than they can be served. A command passes in one trip, however small the grant is.
 func (cs *commands) book(now time.Duration, size int) time.Duration {
-	cs.booked = min(max(cs.booked, now)+cs.uplink.Takes(size), now+maxOverloadHint)
+	cs.booked = min(max(cs.booked, now)+cs.uplink.Takes(min(size, cs.uplink.Grant())), now+maxOverloadHint)
 	return cs.booked - now
 }
 

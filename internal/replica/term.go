@@ -71,7 +71,7 @@ func (n *Node) followView() {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
-		n.term.grants.Most = n.config.EdgeQueueBytes / 2
+		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}
 		}

@@ -8,15 +8,16 @@ import (
 )
 
 // comebackLimit is how long a gateway may go without finishing a write, once the faults have
-// stopped and the cluster takes writes. Being told to wait for a slot starts the time anew.
+// stopped and the cluster takes writes. Being refused a slot starts the time anew only
+// if some gateway has had an outcome meanwhile, so that the queue for slots is moving.
 const comebackLimit = 10 * time.Second
 
 // watchComebacks returns a check, to be made often, that no back-off outlives its cause.
 func (w *World) watchComebacks() func() {
 	type progress struct {
-		pending  int
-		refusals uint64
-		at       time.Duration
+		pending, ofAll int
+		refusals       uint64
+		at             time.Duration
 	}
 	seen := map[*device]progress{}
 	return func() {
@@ -24,13 +25,18 @@ func (w *World) watchComebacks() func() {
 			clear(seen)
 			return
 		}
+		ofAll := 0
+		for _, d := range w.devices {
+			ofAll += d.core.Pending()
+		}
 		for _, d := range w.devices {
 			last, known := seen[d]
+			now := progress{d.core.Pending(), ofAll, d.core.Stats().Refusals, w.now}
 			switch {
 			case d.lacking() == "" || d.proc.dead:
 				delete(seen, d)
-			case !known || d.core.Pending() != last.pending || d.core.Stats().Refusals != last.refusals:
-				seen[d] = progress{d.core.Pending(), d.core.Stats().Refusals, w.now}
+			case !known || now.pending != last.pending || now.refusals != last.refusals && now.ofAll != last.ofAll:
+				seen[d] = now
 			case w.now-last.at > comebackLimit:
 				w.failf("the cluster has taken writes for %v, and %s", comebackLimit, d.lacking())
 			}

@@ -27,7 +27,7 @@ const (
 	// a burst. It loses one part in fadeRounds of any more in each round.
 	headroom   = 3
 	fadeRounds = 32
-	// The edges together have at least leastBytes.
+	// The edges together have at least leastBytes, unless the pipeline is smaller.
 	leastBytes = 32 << 10
 	// No grant grows beyond what its edge delivers in longestLoop.
 	longestLoop = 250 * time.Millisecond
@@ -72,6 +72,8 @@ type Batch struct {
 type Controller struct {
 	// Most bounds a grant.
 	Most int
+	// Pipeline, if set, is how many bytes the pipeline holds. Grants beyond that only queue in front of it.
+	Pipeline int
 
 	shares []*Share
 	empty  time.Duration // a trip through the empty pipeline; 0 at first
@@ -164,6 +166,7 @@ func (c *Controller) resize(now time.Duration) {
 	}
 
 	mean, busy := c.busyMean()
+	least := float64(min(leastBytes, cmp.Or(c.Pipeline, leastBytes)))
 	for _, s := range c.shares {
 		rate := float64(s.passed) / float64(length)
 		s.recent = s.recent*float64(longestLoop)/float64(longestLoop+length) + float64(s.passed)
@@ -180,7 +183,7 @@ func (c *Controller) resize(now time.Duration) {
 			s.bytes = max(s.bytes-s.bytes/fadeRounds, headroom*rate*wanted)
 		}
 		if s.heard > 0 {
-			s.bytes = min(max(s.bytes, leastBytes/float64(len(c.shares))), float64(c.Most))
+			s.bytes = min(max(s.bytes, least/float64(len(c.shares))), float64(c.Most))
 		}
 	}
 	// A queue that stood for good would pass for the length of the empty pipeline.

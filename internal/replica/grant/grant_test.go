@@ -121,6 +121,15 @@ func (m *model) expectFullAndShort(t *testing.T, d time.Duration) {
 	}
 }
 
+func TestLeastGrantDoesNotFloodASmallPipeline(t *testing.T) {
+	m := newModel(10_000, 10*ms, 50_000)
+	m.Pipeline, m.batchMax, m.edges[0].grant = 1024, 256, 1024
+	m.advance(10 * time.Second)
+	if used, p99 := m.run(10 * time.Second); used < 0.9 || p99 > 300*ms {
+		t.Errorf("%.0f%% was carried, in trips of %v", 100*used, p99)
+	}
+}
+
 func TestAnyPipelineIsKeptFullAndShort(t *testing.T) {
 	for _, rate := range []float64{5e6, 100e6, 400e6} {
 		for _, delay := range []time.Duration{ms, 8 * ms, 50 * ms} {
