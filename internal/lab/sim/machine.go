@@ -29,6 +29,7 @@ type machine struct {
 	node       *replica.Node
 	lanes      [vsr.Lanes]struct{ work, done pipe }
 	stalledTil time.Duration // the log lane does nothing before then
+	syncTime   time.Duration // added to each of the log lane's syncs
 	slowTil    time.Duration // nor do the read and bulk lanes before then
 	savedView  vsr.View
 	links      []*link
@@ -243,7 +244,8 @@ func (m *machine) Send(to int, message vsr.Message) {
 		}
 	}
 	send := func() { w.transmit(&w.plan.Peers, w.self, func() { m.find(to).receive(m, message) }) }
-	if wait, room := w.network.queue(w.now, m.index, to, message); wait == 0 {
+	wait, room := w.network.queue(w.now, m.index, to, message)
+	if wait += max(w.network.far[m.index], w.network.far[to]); wait == 0 {
 		send()
 	} else if room {
 		w.self.after(wait, send)
@@ -282,11 +284,23 @@ func (m *machine) Run(lane vsr.Lane, work, done func()) {
 		delay *= 10
 	}
 	if lane == vsr.LaneLog {
-		delay += max(0, m.stalledTil-w.now)
+		delay += max(0, m.stalledTil-w.now) + m.slowSyncs()
 	} else if lane != vsr.LaneApply {
 		delay += max(0, m.slowTil-w.now)
 	}
 	l.done.put(m.process, l.work.put(m.process, delay, work)+w.upTo(w.plan.Disk/2), done)
+}
+
+// slowSyncs returns what a slow disk adds to a job of the log lane. A new view is saved twice.
+func (m *machine) slowSyncs() time.Duration {
+	if m.syncTime == 0 {
+		return 0
+	}
+	delay := m.syncTime + m.w.upTo(m.syncTime/4)
+	if m.node == nil || m.node.Status().View != m.savedView {
+		delay += m.syncTime
+	}
+	return delay
 }
 
 // Spawn implements replica.Host.

@@ -14,6 +14,7 @@ type network struct {
 	// A narrow replica sends so many bytes of entries and checkpoints a second, and receives as many.
 	narrow  [vsr.MaxReplicas]int
 	out, in [vsr.MaxReplicas]time.Duration // when all that is queued will have passed
+	far     [vsr.MaxReplicas]time.Duration // that each message to or from a replica is under way
 	// intercept, if set, sees each message between replicas, and may keep it back.
 	intercept func(from, to int, m vsr.Message) (keep bool)
 	// withholdCopy, if set, may keep back an edge's copy of a batch from a backup.

@@ -22,6 +22,8 @@ const (
 	// unfitFor is how long a primary has a trouble before it gives way. It lets the peers' beats
 	// show a trouble that they share.
 	unfitFor = 250 * time.Millisecond
+	// Where a quorum's round trip and write take longer than hurry, a term lasts for settlingSteps of those.
+	settlingSteps = 30
 
 	// A primary has fallen short below fallShare of a backup's promise, and a backup is
 	// known to be better if it has carried betterFactor times as much.
@@ -75,7 +77,7 @@ func (m *Monitor) measure(work int64) float64 {
 // considerGivingWay begins a handover, if there is a reason for one.
 func (m *Monitor) considerGivingWay(r *vsr.Replica) {
 	heir, cause := m.chooseHeir()
-	if heir < 0 {
+	if heir < 0 || m.settling() && cause != Stalled && cause != Unlinked {
 		return
 	}
 	// A trial that follows another is to learn about its heir, so that very one must lead.
@@ -83,6 +85,13 @@ func (m *Monitor) considerGivingWay(r *vsr.Replica) {
 	if r.GiveWay(heir, first) == nil {
 		m.handovers, m.term.evidence = Handovers{m.handovers.GaveWay + 1, heir, cause}, evidence{}
 	}
+}
+
+// settling reports that a quorum is so slow or distant that this term has yet to show what it carries.
+// A change of primary then also costs seconds.
+func (m *Monitor) settling() bool {
+	step := m.outlook.Step
+	return step > hurry && m.now-m.term.began < settlingSteps*step
 }
 
 // chooseHeir returns the backup to which this replica should now give way, or -1.

@@ -13,7 +13,7 @@ import (
 const (
 	// MaxLag is the one meaning of "behind". A replica's lag is the age of the oldest committed
 	// entry that it has yet to sync and apply, which is how long writes would wait if it were
-	// needed now. It is behind from when that passes MaxLag until it is under half of it.
+	// needed now, beside the round trip to it. It is behind from when that passes MaxLag until it is under half of it.
 	MaxLag = 250 * time.Millisecond
 
 	// A process is starved when it spends starvedShare of its time in gaps of over lateTick between ticks.
@@ -65,7 +65,7 @@ func (m *Monitor) starved() bool {
 func (m *Monitor) judge() {
 	for i := range m.replicas {
 		p := &m.replicas[i]
-		lag := m.milestones.age(p.Done, m.now)
+		lag := max(0, m.milestones.age(p.Done, m.now)-p.Trip)
 		v := Verdict{Lag: lag, Starved: p.Live && p.starved, behind: lag > MaxLag || p.behind && lag > MaxLag/2}
 		p.trend.observe(m.now, lag, v.behind && p.Live)
 		switch {
@@ -174,8 +174,8 @@ func (m *Monitor) InStep(i int) bool { return m.replicas[i].inStep() }
 func (m *Monitor) Sound(i int) bool { return m.replicas[i].sound() }
 
 // Lateness implements [vsr.Health].
-func (m *Monitor) Lateness(op vsr.Op) float64 {
-	return float64(m.milestones.age(op, m.now)) / float64(MaxLag)
+func (m *Monitor) Lateness(op vsr.Op, excused time.Duration) float64 {
+	return float64(m.milestones.age(op, m.now)-excused) / float64(MaxLag)
 }
 
 // soundAround counts the sound backups whose turn comes before a replica's, and those after it.

@@ -6,6 +6,7 @@ import "time"
 type peer struct {
 	Beat
 	heard time.Duration
+	trip  roundTrip
 	up    bool // it has been heard since its connection last closed
 	// committed is the highest Commit that any run of it has announced, with the view in which its log then ended.
 	committed Stamp
@@ -86,7 +87,7 @@ func (r *Replica) beat() {
 		Member: r.member(), Able: r.able(), Whole: r.meta.Whole, Note: r.health.Note(),
 		Head: r.log.head().Stamp(), Acked: r.ackable(), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
-		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks,
+		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
 	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())
@@ -99,6 +100,7 @@ func (r *Replica) beat() {
 			m.Hears |= 1 << i
 		}
 	}
+	r.stampTimes(m)
 	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+r.cfg.Heartbeat, false
 	r.broadcast(m)
 	if r.mode == standing {
@@ -140,6 +142,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 		return
 	}
 	p.Beat, p.heard, p.up = *m, r.now, true
+	r.timeTrip(from, m)
 	if m.Commit > p.committed.Op {
 		p.committed = Stamp{m.Head.View, m.Commit}
 	}

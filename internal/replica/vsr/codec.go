@@ -152,7 +152,7 @@ func (m *Beat) fields(c *codec) {
 	}
 	number(c, &m.Digest)
 	m.Roster.fields(c)
-	c.flags(new(true), &m.Far, &m.Note.Flags[2], &m.Stalled, &m.Roomless, &m.Asks) // the last release ignores the rest unless the first is set
+	c.flags(new(true), &m.Far, &m.Note.Flags[2], &m.Stalled, &m.Roomless, &m.Asks, &m.Saving) // the last release ignores the rest unless the first is set
 	number(c, &m.Done)
 	number(c, &m.Note.Numbers[0])
 	number(c, &m.Hears)
@@ -162,6 +162,13 @@ func (m *Beat) fields(c *codec) {
 	}
 	if c.version >= 3 {
 		number(c, &m.Follows)
+	}
+	if c.version >= 4 {
+		number(c, &m.WriteTime)
+		number(c, &m.Sent)
+		for i := range m.Echoes {
+			number(c, &m.Echoes[i])
+		}
 	}
 }
 

@@ -22,6 +22,7 @@ type election struct {
 	// As the candidate.
 	invited  bool
 	deadline time.Duration
+	saving   time.Duration // when a replica was last seen to be saving the view
 	votes    [MaxReplicas]*Vote
 }
 
@@ -70,7 +71,7 @@ func (r *Replica) considerStanding() {
 	warm := r.member() && members >= r.cfg.quorum()
 	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.timeout()
 	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog()
-	if !warm && !cold {
+	if !warm && !cold || r.count(r.isRival) > 0 {
 		e.agreed = false
 		return
 	}
@@ -79,9 +80,15 @@ func (r *Replica) considerStanding() {
 	}
 	// Members take their turns among members. One that also waited for the replicas that have yet
 	// to rejoin would always come after a member with an older log, which cannot win.
-	if r.now >= e.agreedAt+time.Duration(r.rank(!warm))*r.timeout()/3 {
+	if r.now >= e.agreedAt+time.Duration(r.rank(!warm))*(r.timeout()/3+r.quorumTrip()) {
 		r.stand(cold)
 	}
+}
+
+// isRival reports whether a peer stands and may yet win. A higher view would void its votes, however near they are.
+func (r *Replica) isRival(i int) bool {
+	p := &r.peers[i]
+	return r.live(i) && p.Standing && !p.Stalled && p.View >= r.meta.View
 }
 
 func (r *Replica) hasNewestLog() bool {
@@ -269,8 +276,17 @@ func (r *Replica) leftOut(m *Invite) (n int) {
 	return n
 }
 
+// watchCandidacy ends one that is overdue. It may take longer only while some replica is saving its view.
 func (r *Replica) watchCandidacy() {
-	if r.mode == standing && r.now >= r.election.deadline {
+	e := &r.election
+	if r.mode != standing {
+		return
+	}
+	saving := func(i int) bool { return r.live(i) && r.peers[i].Saving && r.peers[i].View == r.meta.View }
+	if !r.viewSaved() || r.count(saving) > 0 {
+		e.saving = r.now
+	}
+	if r.now >= max(e.deadline, min(e.deadline+r.voteTime(e.invite.Cold), e.saving+r.timeout()+r.quorumTrip())) {
 		r.withdraw()
 	}
 }

@@ -24,7 +24,7 @@ type heir struct {
 const handoverTimeouts = 4
 
 // Handover begins to pass the primary's part to a replica, or with -1 to the
-// best one. If that has not happened within a timeout, this one carries on.
+// best one. If that has not happened within a timeout more than the disks need, this one carries on.
 func (r *Replica) Handover(to int) error {
 	if _, ok := r.Leading(); !ok {
 		return errNotPrimary
@@ -37,7 +37,7 @@ func (r *Replica) Handover(to int) error {
 // In a hurry it does so at once if its entries already take longer than an election, whoever may win that.
 func (r *Replica) GiveWay(to int, hurry bool) error {
 	err := r.chooseHeir(to, true)
-	if err == nil && hurry && r.mode == leading && r.age(r.commit+1) > r.timeout() && r.othersCanElect() {
+	if err == nil && hurry && r.mode == leading && r.age(r.commit+1) > r.timeout()+r.voteTime(false) && r.othersCanElect() {
 		r.abdicate()
 		r.proceed()
 	}
@@ -118,9 +118,13 @@ func (r *Replica) handOver() {
 	if h.firm && acked > h.acked {
 		h.acked, h.moved = acked, r.now
 	}
-	stuck := r.now-h.moved >= r.timeout()+r.primary.transit
+	wait := r.primary.transit
+	if r.live(h.index) {
+		wait = max(wait, r.commitTime()+r.viewTime())
+	}
+	stuck := r.now-h.moved >= r.timeout()+wait
 	switch {
-	case h.firm && (stuck || r.now-h.began >= handoverTimeouts*r.timeout()) && r.othersCanElect():
+	case h.firm && (stuck || r.now-h.began >= handoverTimeouts*(r.timeout()+r.commitTime())) && r.othersCanElect():
 		r.abdicate()
 	case stuck:
 		h.chosen = false

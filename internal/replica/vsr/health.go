@@ -15,8 +15,9 @@ type Health interface {
 	Sound(i int) bool
 	// Place orders replicas whose logs are equally new: the lowest stands first.
 	Place(i int) int
-	// Lateness says how long the entry after op has been committed. Above 1 a replica that lacks it is behind.
-	Lateness(op Op) float64
+	// Lateness says how long the entry after op has been committed, beyond a time that is excused.
+	// Above 1 a replica that lacks it is behind.
+	Lateness(op Op, excused time.Duration) float64
 
 	// Load says how unwelcome one more fetch is at a replica.
 	Load(i int) balance.Load
@@ -48,6 +49,7 @@ type Sight struct {
 	Done     Op   // it has synced and applied the log through here
 	Unsynced Op   // how many entries wait for its disk
 	Hears    uint64
+	Trip     time.Duration // of a message there and back
 	Note     Note
 }
 
@@ -63,7 +65,7 @@ func (r *Replica) Sight(i int) Sight {
 	current := p.View == r.meta.View
 	s := Sight{
 		Live: r.live(i), Member: p.Member, Leading: p.Leading && current, Governed: current && !p.Complaining,
-		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Note: p.Note,
+		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Trip: r.trip(i), Note: p.Note,
 	}
 	if p.Acked > 0 {
 		s.Unsynced = p.Head.Op - min(p.Acked, p.Head.Op)
@@ -84,7 +86,8 @@ type Outlook struct {
 	// These are set at a primary. Unanswered is the age of its oldest entry that is not yet
 	// applied, and Quickest the least time that an entry of its view has taken to commit.
 	Unanswered, Quickest time.Duration
-	Elected              bool // and not chosen by its predecessor
+	Step                 time.Duration // that a quorum takes for a round trip and a write to the log
+	Elected              bool          // and not chosen by its predecessor
 	HandingOver          bool
 }
 
@@ -99,7 +102,7 @@ func (r *Replica) Outlook() Outlook {
 		o.Primary = r.cfg.primaryOf(r.meta.View)
 	}
 	if r.mode == leading {
-		o.Elected = r.meta.View != r.inherited
+		o.Elected, o.Step = r.meta.View != r.inherited, r.quorumWrite()+r.quorumTrip()
 		o.Unanswered, o.Quickest, o.HandingOver = r.age(a.finished+1), r.primary.quickest, r.primary.heir.chosen
 	}
 	return o

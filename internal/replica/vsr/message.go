@@ -42,6 +42,7 @@ type Beat struct {
 	Roomless    bool // its disk may hold no more
 	Stalled     bool // a write to its disk has hung
 	Asks        bool // a barrier waits for the answers to this beat; earlier versions ignore that
+	Saving      bool // View has yet to reach its disk; earlier versions ignore that
 
 	Head       Stamp
 	Acked      Op // as in Ack
@@ -59,6 +60,11 @@ type Beat struct {
 	Note    Note
 	// Follows is the Seq of the last beat that it has heard from View's primary, if it may acknowledge that one's entries.
 	Follows uint64
+
+	WriteTime time.Duration // that its writes to the log have lately taken beyond a beat
+	Sent      time.Duration // by its own clock
+	// Echoes has the Sent of each replica's last beat, plus the time since that arrived.
+	Echoes [MaxReplicas]time.Duration
 }
 
 // An Invite asks for votes that make the sender the primary of View. It names

@@ -181,7 +181,7 @@ func (r *Replica) watchQuorum() {
 	}
 	switch {
 	case backers < r.cfg.quorum():
-		if r.now-p.quorate > 2*r.timeout() {
+		if r.now-p.quorate > 2*r.timeout()+r.quorumTrip() {
 			r.counts.Resignations++
 			r.resign()
 		}

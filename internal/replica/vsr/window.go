@@ -102,7 +102,7 @@ func (w *window[T]) pull(r *Replica, want *want) {
 func (w *window[T]) expire(r *Replica, from uint64) {
 	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
 		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
-		if r.live(p.to) && r.now-p.moved < 3*r.timeout()+2*r.backup.transit {
+		if r.live(p.to) && r.now-p.moved < 3*r.timeout()+r.trip(p.to)+2*r.backup.transit {
 			return p.end <= from
 		}
 		w.fail(r, p.to)
@@ -161,7 +161,7 @@ func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) boo
 		w.failed = [MaxReplicas]bool{}
 	}
 	w.quickest = min(cmp.Or(w.quickest, took), took)
-	w.resize(r, took < min(w.quickest, r.timeout())+r.timeout()/2)
+	w.resize(r, took < min(w.quickest, r.timeout()+r.trip(peer))+r.timeout()/2)
 	return true
 }
 

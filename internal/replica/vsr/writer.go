@@ -19,6 +19,7 @@ type writer struct {
 	cutting bool // the running job truncates
 	busy    bool
 	started time.Duration
+	time    recentWrite
 }
 
 // flush saves the view before any entry of that view, and the retention point
@@ -51,6 +52,7 @@ func (r *Replica) flush() {
 		return err
 	}, func() {
 		w.saved, w.cutting, w.busy = meta, false, false
+		w.time.add(r.now-w.started, r.now)
 		r.counts.SetAside += uint64(len(aside))
 		if !w.install {
 			w.synced = w.written
@@ -85,7 +87,7 @@ func (r *Replica) applicable() Op {
 	return r.commit
 }
 
-// diskStalled reports whether a write has run for several timeouts.
+// diskStalled reports whether a write has run for several timeouts longer than a quorum would need.
 func (r *Replica) diskStalled() bool {
-	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()
+	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()+r.viewTime()
 }

@@ -144,7 +144,7 @@ var bugs = []bug{
 	},
 	{
 		"a backup that is seconds behind fetches what is also sent to it", "internal/replica/vsr/catchup.go",
-		"r.health.Lateness(b.match))", "0)",
+		"float64(r.cfg.PipelineBytes), late)", "float64(r.cfg.PipelineBytes), 0*late)",
 	},
 	{
 		"health: a slow primary stays", "internal/replica/health/showing.go",
