@@ -129,7 +129,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
-	s.Warnings = orEmpty(slices.Concat(op.warnings(s), startWarnings(s), moveWarnings(s), copyWarnings(s)))
+	s.Warnings = orEmpty(slices.Concat(op.warnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), copyWarnings(s)))
 	return s
 }
 

@@ -124,6 +124,9 @@ func (s clusterStatus) unsound(except []string) (err error) {
 	if log := s.mostAdvanced().Log; log.Full && !slices.Contains(except, exceptDisk) {
 		err = errors.Join(err, fmt.Errorf("the log is at %s; to go on all the same, use --except %s", describeLog(log), exceptDisk))
 	}
+	for _, trouble := range s.unansweredWrites(except) {
+		err = errors.Join(err, errors.New(trouble))
+	}
 	if down := slices.DeleteFunc(s.edgesDown(), func(name string) bool { return slices.Contains(except, name) }); len(down) > 0 {
 		err = errors.Join(err, fmt.Errorf("not every edge is ready: %s; to go on without, use --except", strings.Join(down, ", ")))
 	}

@@ -37,6 +37,7 @@ type Conn struct {
 	heard       time.Duration
 	knew        wire.Commit   // what the uplink had heard when it opened, or was last answered about a position
 	silentUntil time.Duration // see leaving.go
+	round       time.Duration // when its last round as a scout began
 	refused     diskRefusal
 	readsGroup  int
 	listens     bool // it has read, and so may be silent for as long as it waits

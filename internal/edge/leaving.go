@@ -18,11 +18,17 @@ const (
 	// scoutTime is how long a round of scouts is left in silence. It is long enough
 	// to find another edge, and too short for a client to hang up without one.
 	scoutTime = 3 * time.Second
+	// A client allows a window of over smallWindow bytes byteTime more of silence for each, up to
+	// recordSize, since it may still be on its way. So a scout that has one is left that much longer.
+	smallWindow = 8 << 10
+	recordSize  = 16 << 10
+	byteTime    = 400 * time.Microsecond
+
 	maxScouts = 8 // in a round; each makes about two handshakes
 )
 
 type scouts struct {
-	until        time.Duration // the end of the round
+	began, until time.Duration // the round
 	chosen, left int
 	proven       bool // the last round found better edges
 }
@@ -43,19 +49,23 @@ func (c *Core) silent(now time.Duration, conn *Conn) bool {
 	}
 	s := &c.scouts
 	if now >= s.until {
-		*s = scouts{until: now + scoutTime}
+		*s = scouts{began: now, until: now + scoutTime}
 	}
 	// A scout of the last round sits this one out, or it would be silenced for good.
-	if now >= conn.silentUntil+scoutTime && s.chosen < maxScouts {
-		conn.silentUntil = s.until
+	if now >= conn.silentUntil+scoutTime && now < s.began+scoutTime && s.chosen < maxScouts {
+		conn.round, conn.silentUntil = s.began, s.began+scoutTime
 		s.chosen++
+	}
+	if window := conn.credential.pendingBytes; conn.round == s.began && now < conn.silentUntil && window > smallWindow {
+		conn.silentUntil = s.began + scoutTime + time.Duration(min(window, recordSize))*byteTime
+		s.until = max(s.until, conn.silentUntil)
 	}
 	return now < conn.silentUntil
 }
 
 // closed notes the end of a connection.
 func (s *scouts) closed(now time.Duration, conn *Conn) {
-	if now >= conn.silentUntil || conn.silentUntil != s.until {
+	if now >= conn.silentUntil || conn.round != s.began {
 		return
 	}
 	s.left++

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,21 @@ func TestGatewaysLeaveAnEdgeThatAloneCannotHearThePrimary(t *testing.T) {
 	}
 	if o.announce(); len(o.ping()) > 0 || !o.greets() {
 		t.Fatal("gateways are still sent away, though the primary is heard again")
+	}
+}
+
+// A client takes a large window for 6.5 s to be still on its way, and looks for no other edge before then.
+func TestScoutWithALargeWindowIsLeftInSilenceUntilItLooks(t *testing.T) {
+	o := newOutage(t, 0, true)
+	scout := o.fleet[0]
+	scout.submitWrites(1, writeOf("t", string(make([]byte, 20_000))))
+	for len(o.ping()) == 0 {
+	}
+	began := o.now
+	for slices.Contains(o.ping(), scout) {
+	}
+	if silence := o.now - began; silence < 9*time.Second || silence > 11*time.Second {
+		t.Fatalf("the silence lasted %v", silence)
 	}
 }
 

@@ -22,6 +22,7 @@ type Stats struct {
 	WaitingBytes      int   `json:"waiting_bytes"`
 	Waiting           int   `json:"waiting"` // registrations in the queue
 	LongestWaitMillis int64 `json:"longest_wait_ms"`
+	UnansweredMillis  int64 `json:"unanswered_ms"` // how long its oldest batch has awaited a primary's answer
 	Credits           int   `json:"credits"`
 
 	Requests       uint64 `json:"requests"` // submits, closes and positions
@@ -53,6 +54,7 @@ func (c *Core) Stats(now time.Duration) Stats {
 	s.PendingBytes, s.WaitingBytes = c.commands.pendingBytes(), c.commands.waitingBytes
 	q := &c.commands.queue
 	s.BacklogBytes, s.Backlogs, s.Backlogged, s.Grant = q.bytes, q.flows, q.waited, c.Uplink.Grant()
+	s.UnansweredMillis = c.Uplink.Unanswered(now).Milliseconds()
 	s.Waiting, s.Credits = c.admission.queue.Len(), c.admission.credits
 	if front := c.admission.queue.first(); front != nil {
 		s.LongestWaitMillis = (now - front.applicant.waitingSince).Milliseconds()

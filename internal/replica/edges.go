@@ -25,6 +25,7 @@ type Edge struct {
 	place  int                // in edges.list
 
 	pinged      bool
+	fitness     fitness
 	revocations wire.Commit // it has those through this commit number
 	recalled    int         // and so many of Node.recalled
 	behind      bool        // it lacks too many to be sent at once

@@ -50,6 +50,7 @@ func (s *Status) add(index int, g GroupStatus) {
 	sum(&s.Datagrams.Counts, g.datagrams.Counts)
 	s.Primary, s.View, s.Commit = before.Primary, before.View, before.Commit
 	s.LongestWaitMillis = max(before.LongestWaitMillis, g.LongestWaitMillis)
+	s.UnansweredMillis = max(before.UnansweredMillis, g.UnansweredMillis)
 }
 
 // sum adds every number in one structure to its place in another.

@@ -193,12 +193,8 @@ func (l *link) read(conn *tls.Conn) error {
 	id, err := hub.Identify(conn)
 	reader := bufio.NewReaderSize(conn, linkBuffer)
 	var frame wire.Frame
-	var extended time.Time
+	conn.NetConn().(*gather.Socket).LimitSilence(linkSilence)
 	for err == nil {
-		if time.Since(extended) > linkSilence/8 {
-			extended = time.Now()
-			_ = conn.SetReadDeadline(extended.Add(linkSilence))
-		}
 		if frame, err = wire.ReadFrame(reader, frame, wire.MaxFrame); err != nil {
 			break
 		}
@@ -244,13 +240,16 @@ func (l *link) learn(book []byte) {
 }
 
 // appendPing also tells the replica which revocations it need not send, and how many groups share its group's machines.
-func (l *link) appendPing(frames []byte) []byte {
+func (l *link) appendPing(frames []byte, speaks wire.Format) []byte {
 	if l.hub.Core.Group().Several() {
 		frames = (&wire.Sharing{Groups: uint8(l.hosts.groupsBeside(l.book))}).Append(frames)
 	}
 	now := l.hub.Lock()
 	defer l.hub.Unlock()
 	frames = l.hub.Core.Uplink.AppendClock(now, frames)
+	if speaks >= wire.Format4 && l.hub.Core.Uplink.Unfit(now, l.index) {
+		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
+	}
 	return (&wire.Ping{Token: uint64(l.hub.Core.Uplink.Heard())}).Append(frames)
 }
 
@@ -263,7 +262,8 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	defer pings.Stop()
 	var rest time.Duration
 	var pieces [][]byte // of copies
-	for frames := l.appendPing(nil); ; {
+	speaks := wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol)
+	for frames := l.appendPing(nil, speaks); ; {
 		pieces = append(pieces, frames)
 		if err := socket.Send(conn, pieces...); err != nil {
 			return err
@@ -275,7 +275,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
+			frames, rest = l.appendKeys(l.appendPing(frames[:0], speaks), conn), 0
 		case <-l.keysDue:
 			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):

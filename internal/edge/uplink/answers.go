@@ -70,6 +70,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		u.trip += (min(now-b.sent, longestTrip) - u.trip) / 8
 	}
 	u.batches.retire(i)
+	u.noteAnswer(m.ID)
 	u.clients.BatchAnswered(now)
 	return nil
 }

@@ -116,7 +116,7 @@ type Outlook uint8
 const (
 	// AsGood: this edge hears the primary, or a majority says that there is none.
 	AsGood Outlook = iota + 1
-	// Worse: replicas follow a primary that this edge does not hear.
+	// Worse: replicas follow a primary that this edge does not hear, or that its batches do not reach.
 	Worse
 	// Unsure: it hears only a minority, or none. The others may be down, or out of its reach.
 	Unsure
@@ -126,6 +126,10 @@ const (
 func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 	cl := &u.cluster
 	silence = now - cl.primaryHeard
+	// The wait lets a primary that no edge reaches give way.
+	if u.blocked() && now-u.blockage.since > doubtAfter {
+		return Worse, silence
+	}
 	if silence <= doubtAfter {
 		return AsGood, silence
 	}
@@ -146,7 +150,7 @@ func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 func (u *Uplink) InTouch(now time.Duration) bool {
 	cl := &u.cluster
 	outlook, silence := u.Outlook(now)
-	return silence < SilentAfter || outlook == AsGood && cl.heard(now) > len(cl.replicas)/2
+	return outlook == AsGood && (silence < SilentAfter || cl.heard(now) > len(cl.replicas)/2)
 }
 
 func (cl *cluster) heard(now time.Duration) (replicas int) {
@@ -160,9 +164,13 @@ func (cl *cluster) heard(now time.Duration) (replicas int) {
 
 func (r *replica) isHeard(now time.Duration) bool { return r.up && now-r.heard < SilentAfter }
 
-// Ready returns an error unless the edge hears from a primary.
+// Ready returns an error unless the edge hears from a primary, and its batches get there.
 func (u *Uplink) Ready(now time.Duration) error {
 	cl := &u.cluster
+	if u.blocked() {
+		return fmt.Errorf("this edge's writes have gone unanswered on %d links in a row to replica %d, the primary: the path may drop large packets",
+			u.blockage.links, cl.primary)
+	}
 	if cl.primary != NoReplica && now-cl.primaryHeard < SilentAfter && cl.commit != 0 {
 		return nil
 	}

@@ -48,6 +48,9 @@ type Uplink struct {
 	cluster cluster
 	batches batches
 
+	blockage   blockage
+	unfitUntil []time.Duration // by replica
+
 	grant      wire.Grant // the latest
 	fixedGrant int
 	queue      queue
@@ -66,7 +69,7 @@ type Uplink struct {
 // New returns an uplink that has not heard from any replica.
 func New(config Config, clients Clients) *Uplink {
 	return &Uplink{
-		clients: clients, fixedGrant: config.Grant, alwaysCopy: config.AlwaysCopy,
+		clients: clients, fixedGrant: config.Grant, alwaysCopy: config.AlwaysCopy, unfitUntil: make([]time.Duration, config.Replicas),
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
 	}
@@ -122,6 +125,7 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 // Down reports that a replica's link has ended, so that what was sent on it may
 // be lost. A new link needs no announcement: its first State is one.
 func (u *Uplink) Down(index int) {
+	u.noteLostLink(index)
 	u.cluster.replicas[index] = replica{}
 	u.followPrimary()
 }

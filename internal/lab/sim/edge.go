@@ -24,7 +24,9 @@ type edgeHost struct {
 	reads *readSide
 	// strandedWith, if set, is the only replica that it can reach.
 	strandedWith *machine
-	desk         desk
+	// blockedFrom, if set, is a replica to which its links work until they carry a batch.
+	blockedFrom *machine
+	desk        desk
 }
 
 func newEdge(w *World) *edgeHost {
@@ -59,10 +61,11 @@ func (e *edgeHost) start() {
 
 const pingEvery = 250 * ms
 
-// ping tells every replica the edge's count of the clock.
+// ping also tells every replica the edge's count of the clock.
 func (e *edgeHost) ping() {
-	for _, l := range e.links {
-		if l != nil && !l.broken {
+	for i, l := range e.links {
+		if l != nil && !l.broken && !l.jammed {
+			l.ping(e.core.Uplink.Unfit(e.proc.Now(), i))
 			l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
 		}
 	}
@@ -85,6 +88,9 @@ func (e *edgeHost) dial(i int) {
 func (e *edgeHost) flush() {
 	defer e.sendReplies()
 	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
+		if e.blockedFrom == e.w.machines[i] && !e.w.healed {
+			e.links[i].jam()
+		}
 		e.w.eachFrame(e.core.Uplink.AppendOutbound(e.proc.Now(), nil, i), e.links[i].send)
 	}
 	e.sendCopies()

@@ -17,7 +17,7 @@ type link struct {
 	edge           *replica.Edge
 	up, down       pipe
 	closed         func()
-	broken         bool
+	broken, jammed bool
 	distance       time.Duration // added to each frame's way to the replica
 }
 
@@ -39,14 +39,31 @@ func (m *machine) accept(client *process, receive func(wire.Frame), closed func(
 				})
 			}
 		})
-		l.node.Ping(l.edge, 0)
 	})
 	return l
 }
 
+// ping stands for the frames with which an edge shows that it is there.
+func (l *link) ping(unfit bool) {
+	l.up.put(l.server, 0, func() {
+		if unfit {
+			l.edge.Unfit()
+		}
+		l.node.Ping(l.edge, 0)
+	})
+}
+
+// jam lets nothing more through to the replica, which ends the link after a silence.
+func (l *link) jam() {
+	if !l.jammed {
+		l.jammed = true
+		l.w.self.after(2*time.Second, l.sever)
+	}
+}
+
 // send passes a frame to the replica. One under way still arrives if the link breaks.
 func (l *link) send(f wire.Frame) {
-	if l.broken {
+	if l.broken || l.jammed {
 		return
 	}
 	l.up.put(l.server, l.distance+l.w.upTo(l.w.plan.Peers.Delay), func() {

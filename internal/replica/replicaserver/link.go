@@ -19,7 +19,7 @@ const (
 	// linkQueue bounds the bytes that wait for one link. A link that falls
 	// further behind is closed, and its edge sends again what is unanswered.
 	linkQueue = 64 << 20
-	// linkSilence ends a link that has pinged and then stopped. TCP would keep
+	// linkSilence ends a link that has pinged and then brings no bytes. TCP would keep
 	// it for minutes, with its share of the credits, and a primary that no edge
 	// reaches would not know. Links for reads never ping.
 	linkSilence = 2 * time.Second
@@ -68,19 +68,21 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		err = s.node.Receive(edge, &request)
 		look()
 	}
-	for pinged, traded := false, false; err == nil; {
-		if pinged {
-			_ = c.socket.SetReadDeadline(time.Now().Add(linkSilence)) // if it fails, so does the read
-		}
+	for traded := false; err == nil; {
 		if frame, err = wire.ReadFrame(c, frame, wire.BatchHeadSize+wire.MaxBatch); err != nil {
 			break
 		}
 		if frame.Type() == wire.TypePing {
 			var ping wire.Ping
-			if pinged, err = true, ping.Decode(frame.Body()); err == nil {
+			if err = ping.Decode(frame.Body()); err == nil {
+				c.socket.LimitSilence(linkSilence)
 				s.enter(func() { s.node.Ping(edge, wire.Commit(ping.Token)) })
 				s.tellMoves(c, out, &bookSent)
 			}
+			continue
+		}
+		if frame.Type() == wire.TypeUnfit {
+			s.enter(edge.Unfit)
 			continue
 		}
 		if frame.Type() == wire.TypeSharing {
