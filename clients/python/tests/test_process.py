@@ -195,3 +195,24 @@ class ProcessTest(unittest.TestCase):
             threading.Timer(0.1, work).start(); signal.alarm(30); threading.Event().wait()""",
             -signal.SIGTERM,
         )
+
+    def test_a_signal_that_the_program_has_handled_does_not_end_it(self) -> None:
+        self.check("""
+            client = connect()
+            submit(client, 0, 1)[0].result()
+            for first in range(1, 200):
+                ours = signal.signal(signal.SIGTERM, lambda *_: signal.signal(signal.SIGTERM, ours))
+                signal.raise_signal(signal.SIGTERM)
+                submit(client, first, 1)[0].result()""")
+
+    def test_a_signal_is_heard_after_an_event_loop_has_had_handlers(self) -> None:
+        self.check(
+            """
+            import asyncio
+            client = connect()
+            async def main(): asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, print)
+            asyncio.run(main())
+            def work(): submit(client); signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+            threading.Timer(0.1, work).start(); signal.alarm(30); threading.Event().wait()""",
+            -signal.SIGTERM,
+        )
