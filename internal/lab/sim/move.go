@@ -100,6 +100,7 @@ func (v *move) takeOver(disk *store.Store, found vsr.Recovered) {
 		w.count("move: taken over under faults", 1)
 	}
 	v.done, w.machines[next.index] = true, next
+	w.noteWalls() // the new machine has a clock of its own
 	for i, m := range w.machines {
 		next.book[i] = m.issued
 	}

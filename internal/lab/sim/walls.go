@@ -60,6 +60,7 @@ func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
 
 // setClocks makes the wall clocks of some replicas wrong by so much.
 func (w *World) setClocks(by time.Duration, machines ...*machine) {
+	w.logf("wall clocks of %d replicas are set to %v", len(machines), by)
 	w.oracle.stepped = true
 	for _, m := range machines {
 		m.wallError = by
