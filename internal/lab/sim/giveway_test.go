@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,26 @@ func TestPatientBackupsSendNoGatewayAwayFromAFrozenPrimary(t *testing.T) {
 			return cast[1].node.Status().View > view
 		})
 		w.expect(w.now-frozen > 1200*ms, "the backups were patient")
+	})
+}
+
+func TestPrimaryWithAStalledDiskGivesWayToAFullBackup(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.shrink(cast[1:]...)
+		allFull := func() bool {
+			return !slices.ContainsFunc(cast[1:], func(m *machine) bool { return !m.node.Status().DiskFull })
+		}
+		for !allFull() {
+			for !allFull() {
+				w.churn(1)
+			}
+			w.runFor(3 * time.Second) // at first they find something to free
+		}
+		w.expect(cast[0].leads(), "the replica with room led")
+		cast[0].stalledTil = w.now + 5*time.Second
+		w.churn(1)
+		w.runFor(2 * time.Second)
+		w.expect(!cast[0].leads(), "it gave way")
+		w.releaseAll()
 	})
 }

@@ -208,6 +208,7 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 		// Even a full one answers repeats.
 		cause, need, free = Unlinked, 1, func(p *replica) bool { return p.linked && p.inStep() }
 	case own.Stalled:
+		// Even a full one can free space.
 		cause, free = Stalled, (*replica).inStep
 	case m.cramped:
 		cause, free = Full, func(p *replica) bool { return !p.full && p.Live && p.Member }
@@ -222,7 +223,7 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	for _, i := range m.order {
 		if p := &m.replicas[i]; i != m.self && free(p) {
 			need--
-			if heir < 0 && (m.candidate(i) || cause == Unlinked && p.Able) {
+			if heir < 0 && (m.candidate(i) || (cause == Unlinked || cause == Stalled) && p.Able) {
 				heir = i
 			}
 		}
