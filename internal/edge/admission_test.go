@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -32,6 +34,28 @@ func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {
 		holder = next
 	}
 	w.requireIdle()
+}
+
+// The first gateway has waited for 5 s at an edge that has gone, and comes here with the same registration.
+func TestAGatewayKeepsItsPlaceWhenItChangesEdges(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	holder, first := w.registered("holder"), w.gateway("first")
+	w.pass(5 * time.Second)
+	holder.submit(1)
+	w.settle()
+	later := w.gateway("later")
+	for _, g := range []*client{later, first} {
+		g.submit(1)
+		w.pass(100 * time.Millisecond)
+	}
+	holder.close()
+	w.settle()
+	var shown error
+	if first.heard() != "1:applied" {
+		later.expect("1:applied")
+		shown = errors.New("the slot went to a gateway that began to wait 5 s later")
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestThePrimaryIsToldOfTheLongestWait(t *testing.T) {

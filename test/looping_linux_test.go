@@ -1,0 +1,80 @@
+package test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+var looping = flag.Int("looping", 0, "faulty devices in the test of newcomers beside them, which needs the machine to itself; 0 skips it")
+
+// Faulty devices connect, write and vanish again and again, at an edge that has one core.
+func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
+	if *looping == 0 {
+		t.Skip("give -looping 6000, as .ci/run does")
+	}
+	c := &cluster{localtest.Start(t, local.Options{Replicas: 3, Edges: 1}), t}
+	var cores unix.CPUSet
+	c.must(unix.SchedGetaffinity(0, &cores))
+	core := 0
+	for !cores.IsSet(core) {
+		core++
+	}
+	edge := c.Edges[0]
+	edge.Command = append([]string{"taskset", "-c", strconv.Itoa(core)}, edge.Command...)
+	c.must(edge.Stop(), edge.Start())
+	c.ready()
+
+	write := func(ctx context.Context, credential *client.Credential) {
+		device, err := client.New(client.Config{Edges: c.Gateways(), Credential: credential})
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer device.Kill()
+		_, _ = device.Publish(ctx, "meters/1", nil) // it ends when the write has run, or ctx has
+	}
+	ctx, stop := context.WithTimeout(t.Context(), localtest.Patience)
+	var faulty, arriving sync.WaitGroup
+	defer faulty.Wait()
+	defer stop()
+	for i := range *looping {
+		credential := c.clientCredential(fmt.Sprint("faulty-", i), pki.RoleGateway)
+		faulty.Go(func() {
+			for tick := time.Tick(500 * time.Millisecond); ctx.Err() == nil; <-tick {
+				life, end := context.WithTimeout(ctx, 5*time.Second)
+				write(life, credential)
+				end()
+			}
+		})
+	}
+	waits := make([]time.Duration, 200)
+	for i := range waits {
+		credential := c.clientCredential(fmt.Sprint("new-", i), pki.RoleGateway)
+		arriving.Go(func() {
+			time.Sleep(10*time.Second + time.Duration(i)*50*time.Millisecond)
+			began := time.Now()
+			write(ctx, credential)
+			waits[i] = time.Since(began)
+		})
+	}
+	arriving.Wait()
+	var shown error
+	if longest := slices.Max(waits); longest > 3*time.Second {
+		shown = fmt.Errorf("a newcomer's first write took %v", longest.Round(time.Second))
+	}
+	knownbug.Expect(t, shown)
+}
