@@ -90,8 +90,8 @@ func (n *Node) median(now time.Duration) median {
 }
 
 // wantedOrigin returns the origin that the wall clocks allow and that is nearest to the cluster's date.
-// It also reports whether the log has that date, so that there is no reason to doubt it.
-func (n *Node) wantedOrigin(m median) (origin time.Duration, logged bool) {
+// It also reports whether to take it at once: a step is doubted only in favour of the date that the log has.
+func (n *Node) wantedOrigin(m median) (origin time.Duration, atOnce bool) {
 	c := &n.calendar
 	switch {
 	case c.anchored && !m.majority:
@@ -99,7 +99,7 @@ func (n *Node) wantedOrigin(m median) (origin time.Duration, logged bool) {
 	case n.term == nil && n.clock.known && n.Format() >= wire.Format3:
 		theirs := n.clock.origin - n.loggedLead()
 		origin = min(max(theirs, m.low), m.high)
-		return origin, (origin - theirs).Abs() <= broker.LeadTolerance
+		return origin, (origin-theirs).Abs() <= broker.LeadTolerance || (c.origin-theirs).Abs() > broker.LeadTolerance
 	case c.anchored:
 		return min(max(c.origin, m.low), m.high), false
 	}
@@ -133,14 +133,14 @@ func (n *Node) dateOrigin(now time.Duration) time.Duration {
 
 func (n *Node) tickDate(now time.Duration) {
 	c, m := &n.calendar, n.median(now)
-	wanted, logged := n.wantedOrigin(m)
+	wanted, atOnce := n.wantedOrigin(m)
 	c.ran += min(now-c.agreed, readingSpan/10)
 	step := wanted - c.origin
 	// A peer's first readings may have waited while the node was frozen. What follows them is no step.
 	wasStale := c.ran < readingSpan && step > 0 && step < believeAfter
 	if c.settled && c.anchored && !wasStale && step.Abs() > broker.LeadTolerance {
 		undoes := !c.undone && (step+c.step).Abs() < c.step.Abs()/2
-		if now-c.agreed < believeAfter && !undoes && !logged {
+		if now-c.agreed < believeAfter && !undoes && !atOnce {
 			return
 		}
 		c.step, c.steppedAt, c.undone = step, now, undoes

@@ -6,4 +6,5 @@
 - **Fix:** A reading counts for 3 s. A backup takes the log's date at once, unless a majority's clocks rule it out. The simulator's oracle no longer excuses a fall after a step ahead.
 - **Test:** `TestNoRecordsTimeFallsAfterAStepThatSomeReplicasMissed` in `internal/lab/sim`.
 - **Cost:** None.
+- **Found by the stricter oracle:** After two steps within 5 s, a backup that doubted both kept a date that neither the log nor any clock had, and logged it when it led. It now doubts a step only while its own date is the log's.
 - **Oracle:** The stricter rule then failed about one seed in 700 with `-moves`. In each, a replica whose clock had been set moved to a machine with a right one. That sets the median back, which the oracle had not counted, and now does.
