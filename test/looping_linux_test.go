@@ -21,31 +21,32 @@ import (
 
 var looping = flag.Int("looping", 0, "faulty devices in the test of newcomers beside them, which needs the machine to itself; 0 skips it")
 
-// Faulty devices connect, write and vanish again and again, at an edge that has one core.
+// Faulty devices connect, register and vanish again and again, at two edges that share one core.
 func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
 	if *looping == 0 {
 		t.Skip("give -looping 6000, as .ci/run does")
 	}
-	c := &cluster{localtest.Start(t, local.Options{Replicas: 3, Edges: 1}), t}
+	c := &cluster{localtest.Start(t, local.Options{Replicas: 3, Edges: 2}), t}
 	var cores unix.CPUSet
 	c.must(unix.SchedGetaffinity(0, &cores))
 	core := 0
 	for !cores.IsSet(core) {
 		core++
 	}
-	edge := c.Edges[0]
-	edge.Command = append([]string{"taskset", "-c", strconv.Itoa(core)}, edge.Command...)
-	c.must(edge.Stop(), edge.Start())
+	for _, edge := range c.Edges {
+		edge.Command = append([]string{"taskset", "-c", strconv.Itoa(core), "env", "GOMAXPROCS=1"}, edge.Command...)
+		c.must(edge.Stop(), edge.Start())
+	}
 	c.ready()
 
-	write := func(ctx context.Context, credential *client.Credential) {
+	visit := func(credential *client.Credential, act func(*client.Client)) {
 		device, err := client.New(client.Config{Edges: c.Gateways(), Credential: credential})
 		if err != nil {
 			t.Error(err)
 			return
 		}
 		defer device.Kill()
-		_, _ = device.Publish(ctx, "meters/1", nil) // it ends when the write has run, or ctx has
+		act(device)
 	}
 	ctx, stop := context.WithTimeout(t.Context(), localtest.Patience)
 	var faulty, arriving sync.WaitGroup
@@ -54,9 +55,9 @@ func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
 	for i := range *looping {
 		credential := c.clientCredential(fmt.Sprint("faulty-", i), pki.RoleGateway)
 		faulty.Go(func() {
-			for tick := time.Tick(500 * time.Millisecond); ctx.Err() == nil; <-tick {
+			for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
 				life, end := context.WithTimeout(ctx, 5*time.Second)
-				write(life, credential)
+				visit(credential, func(device *client.Client) { _, _ = device.Register(life) })
 				end()
 			}
 		})
@@ -65,13 +66,14 @@ func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
 	for i := range waits {
 		credential := c.clientCredential(fmt.Sprint("new-", i), pki.RoleGateway)
 		arriving.Go(func() {
-			time.Sleep(10*time.Second + time.Duration(i)*50*time.Millisecond)
+			time.Sleep(20*time.Second + time.Duration(i)*50*time.Millisecond)
 			began := time.Now()
-			write(ctx, credential)
+			visit(credential, func(device *client.Client) { _, _ = device.Publish(ctx, "meters/1", nil) }) // a failure is a long wait
 			waits[i] = time.Since(began)
 		})
 	}
 	arriving.Wait()
+	t.Logf("the longest wait was %v", slices.Max(waits))
 	var shown error
 	if longest := slices.Max(waits); longest > 3*time.Second {
 		shown = fmt.Errorf("a newcomer's first write took %v", longest.Round(time.Second))
