@@ -192,7 +192,7 @@ func TestANamedConsumerAndRevocationsOutliveASalvage(t *testing.T) {
 
 func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	_, thief := c.issueByCommand("thief --role gateway --all-topics")
+	stolen, thief := c.issueByCommand("thief --role gateway --all-topics")
 	restores := []func(){c.backUp(), c.backUp()}
 	c.command(argv("credential revoke thief"))
 	for _, command := range []string{"credential revoke --again", "status"} {
@@ -201,7 +201,11 @@ func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 		restores[0]()
 		restores = restores[1:]
 		c.ready()
+		if seen, err := c.Admin.InspectPrimary(c.ctx(), stolen.Name); err != nil || seen.RevokedBefore != 0 {
+			t.Fatalf("before %q, the restored log revokes before %d: %v", command, seen.RevokedBefore, err)
+		}
 		c.command(argv(command))
+		c.awaitApplied(stolen) // before "inspect", which would commit it too
 		c.expectRevoked("thief", thief, true)
 	}
 }

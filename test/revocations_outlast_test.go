@@ -198,6 +198,32 @@ func TestAnAbandonedReplacementShutsNobodyOut(t *testing.T) {
 	}
 }
 
+func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
+	r := c.Replicas[2]
+	old, err := pki.Load(c.Config.CredentialPath(r.Name))
+	c.must(err, r.Kill())
+	heal := c.cut(c.Partition, c.Replicas[1])
+	c.eventually("there is no primary", func() error {
+		if c.Admin.Glance(c.ctx()).Primary != nil {
+			return errors.New("there is one")
+		}
+		return nil
+	})
+	c.command(argv("replace "+r.Name), "NOT yet revoked")
+	heal()
+	c.store("served", 1)
+
+	c.command(argv("limits")) // the old machine may have been repaired, and be restarting
+	if seen, err := c.Admin.InspectPrimary(c.ctx(), r.Name); err != nil || seen.RevokedBefore != 0 {
+		t.Fatalf("it is revoked before %d: %v", seen.RevokedBefore, err)
+	}
+	c.must(r.Start())
+	c.ready()
+	c.command(argv("limits"))
+	c.awaitApplied(old)
+}
+
 func TestReplacingAReplicaEndsTheTicketKeysThatItHad(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	s := c.sealer(c.issue("meter", pki.RoleGateway))

@@ -11,18 +11,59 @@ import (
 // nameField stands for the credential's name in a prefix.
 const nameField = "{name}"
 
+// A claim is a device's own prefix: one that has its name in it.
+type claim struct {
+	prefix, name string
+	asked        bool // it is about to be issued
+}
+
+// claimsOf returns those of the prefixes that have the name in them.
+func claimsOf(name string, prefixes []string, asked bool) (claims []claim) {
+	for _, prefix := range prefixes {
+		if strings.Contains(prefix, name) {
+			claims = append(claims, claim{prefix, name, asked})
+		}
+	}
+	return claims
+}
+
+// sharesPattern reports whether one pattern gives both prefixes. The register does not keep patterns.
+func (c claim) sharesPattern(other claim) bool {
+	for at := range len(c.prefix) {
+		head, tail := c.prefix[:at], c.prefix[at:]
+		if strings.HasPrefix(tail, c.name) && (other.prefix == head+strings.Replace(tail, c.name, other.name, 1) ||
+			other.prefix == head+strings.ReplaceAll(tail, c.name, other.name)) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkApart refuses names that a pattern such as "meters/{name}/" would not keep apart, from
 // each other or from the devices that have it already: "meters/PS12/" covers "meters/PS12/1/".
-func (op *operator) checkApart(names, patterns []string) error {
-	patterns = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return !strings.Contains(pattern, nameField) })
-	if len(patterns) == 0 {
+// A prefix that is kept from an earlier certificate counts as new unless its name still has it.
+func (op *operator) checkApart(given, kept []claim) error {
+	if len(given)+len(kept) == 0 {
 		return nil
 	}
 	grants, err := op.grantsInForce()
-	for i := 0; i < len(patterns) && err == nil; i++ {
-		err = checkPattern(patterns[i], names, grants)
+	if err != nil {
+		return err
 	}
-	return err
+	claims, held := given, map[claim]bool{}
+	for _, g := range grants {
+		for _, c := range claimsOf(g.Name, slices.Concat(g.Topics, g.Follow), false) {
+			if !held[c] {
+				claims, held[c] = append(claims, c), true
+			}
+		}
+	}
+	for _, c := range kept {
+		if !held[claim{c.prefix, c.name, false}] {
+			claims = append(claims, c)
+		}
+	}
+	return checkClaims(claims)
 }
 
 // grantsInForce returns the recorded certificates that are not known to have ended.
@@ -39,26 +80,13 @@ func (op *operator) grantsInForce() ([]config.Grant, error) {
 	return slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Expired() || g.Issued < revokedBefore[g.Name] }), err
 }
 
-func checkPattern(pattern string, names []string, grants []config.Grant) error {
-	type claim struct {
-		prefix, name string
-		asked        bool
-	}
-	var claims []claim
-	for _, name := range names {
-		claims = append(claims, claim{prefixFor(name, pattern), name, true})
-	}
-	for _, g := range grants {
-		if prefix := prefixFor(g.Name, pattern); slices.Contains(g.Topics, prefix) || slices.Contains(g.Follow, prefix) {
-			claims = append(claims, claim{prefix, g.Name, false})
-		}
-	}
+func checkClaims(claims []claim) error {
 	slices.SortFunc(claims, func(a, b claim) int { return strings.Compare(a.prefix, b.prefix) })
 	var covering []claim // each is a prefix of the next
 	for _, c := range claims {
 		covering = slices.DeleteFunc(covering, func(wider claim) bool { return !strings.HasPrefix(c.prefix, wider.prefix) })
 		for _, wider := range covering {
-			if wider.name != c.name && (wider.asked || c.asked) {
+			if wider.name != c.name && (wider.asked || c.asked) && wider.sharesPattern(c) {
 				return fmt.Errorf("nothing was issued: %s would have %q, which covers the %q of %s. Rename one of them, or follow %s with a character that no name has",
 					quote(wider.name), wider.prefix, c.prefix, quote(c.name), nameField)
 			}

@@ -82,14 +82,12 @@ func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credenti
 	if slices.Contains(list.Names, pki.AdminName) {
 		return nil, 0, fmt.Errorf("name %q is reserved for the cluster's own use; see \"harrowgate renew\"", pki.AdminName)
 	}
-	if err := op.checkApart(list.Names, slices.Concat(r.topics, r.follow)); err != nil {
-		return nil, 0, err
-	}
 	register, err := op.cluster.Register(list.Names)
 	if err != nil {
 		return nil, 0, err
 	}
 	var unrecorded []string
+	var given, kept []claim
 	for _, name := range list.Names {
 		earlier := register.Grants[name]
 		if replaced != nil && replaced.Name == name && replaced.Authority() == op.cluster.AuthorityID() {
@@ -110,6 +108,10 @@ func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credenti
 			r.before[name] = *last
 		}
 		grants = append(grants, g)
+		given, kept = append(given, r.claimsGiven(name)...), append(kept, r.claimsKept(g)...)
+	}
+	if err := op.checkApart(given, kept); err != nil {
+		return nil, 0, err
 	}
 	switch {
 	case r.topicsGiven() || len(unrecorded) == 0:
@@ -121,6 +123,23 @@ func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credenti
 		err = r.checkNoneNarrower(op, unrecorded[0])
 	}
 	return grants, rotated, err
+}
+
+// claimsGiven returns what the flags' patterns give a name. A prefix that is spelled out is no claim, since it may be meant to cover others.
+func (r *rights) claimsGiven(name string) []claim {
+	patterns := slices.DeleteFunc(slices.Concat(r.topics, r.follow), func(pattern string) bool { return !strings.Contains(pattern, nameField) })
+	return claimsOf(name, prefixesFor(name, patterns), true)
+}
+
+// claimsKept returns what a grant has from the one before it.
+func (r *rights) claimsKept(g config.Grant) (claims []claim) {
+	if len(r.topics) == 0 {
+		claims = claimsOf(g.Name, g.Topics, true)
+	}
+	if len(r.follow) == 0 {
+		claims = append(claims, claimsOf(g.Name, g.Follow, true)...)
+	}
+	return claims
 }
 
 // last returns the newest of the grants that have this role, or nil.

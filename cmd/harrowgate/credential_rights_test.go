@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 func expectOfflineRefusal(t *testing.T, line, want string) {
@@ -57,4 +61,25 @@ func TestAListFlagRefusesASecondLine(t *testing.T) {
 	if err := root.Execute(); err == nil || !strings.Contains(err.Error(), "several lines") {
 		t.Error(err)
 	}
+}
+
+func TestAPrefixThatIsKeptFromARevokedCertificateCoversNobodys(t *testing.T) {
+	enterNewCluster(t)
+	const issue = "credential issue --dir grid --role gateway --out gw.pem "
+	mustOffline(t, issue+"PS12 --topics meters/{name}/")
+	cluster, err := config.LoadCluster("grid")
+	if err != nil {
+		t.Fatal(err)
+	}
+	revoked := []config.Revocation{{Name: "PS12", IssuedBefore: uint64(time.Now().UnixNano())}}
+	if err := errors.Join(cluster.RecordRevocations(config.RevocationAsked, revoked), cluster.RecordRevocations(config.RevocationApplied, revoked)); err != nil {
+		t.Fatal(err)
+	}
+	mustOffline(t, issue+"PS12/1 --topics meters/{name}/ --out narrow.pem")
+	expectOfflineRefusal(t, issue+"PS12", `"meters/PS12/", which covers the "meters/PS12/1/"`)
+
+	// An overlap that was asked for in so many words does not stop either from being rotated.
+	mustOffline(t, issue+"PS12 --topics meters/PS12/")
+	mustOffline(t, issue+"PS12")
+	mustOffline(t, issue+"PS12/1 --out narrow.pem")
 }

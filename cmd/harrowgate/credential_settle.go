@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -19,7 +20,10 @@ import (
 // that the cluster lacks, because it was out of reach when they were made, or has been restored since.
 func (op *operator) catchUpRevocations(ctx context.Context, stderr io.Writer) {
 	done, err := op.settleRevocations(ctx, false)
-	if done.committed > 0 {
+	switch {
+	case done.committed > 0 && done.blind:
+		fmt.Fprintf(stderr, "harrowgate: repeated this folder's %d revocations, since a primary of an earlier version cannot say which it has.\n", done.committed)
+	case done.committed > 0:
 		fmt.Fprintf(stderr, "harrowgate: committed %d revocations that this folder had recorded, and the cluster lacked.\n", done.committed)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -44,6 +48,7 @@ type settlement struct {
 	names     int    // that have a recorded revocation
 	committed int    // of those, the most that one group lacked
 	commit    uint64 // in the first group, a number at or after them all
+	blind     bool   // some group could not say which it lacked
 }
 
 // settleRevocations gives each group the recorded revocations that it lacks, and records which
@@ -80,7 +85,7 @@ func (op *operator) settleRevocations(ctx context.Context, insist bool) (done se
 	})
 	done = settlement{names: len(recorded), commit: groups[0].commit}
 	for _, g := range groups {
-		done.committed = max(done.committed, g.committed)
+		done.committed, done.blind = max(done.committed, g.committed), done.blind || g.blind
 	}
 	if slices.ContainsFunc(groups, func(g groupSettlement) bool { return g.applied == nil }) {
 		return done, err
@@ -107,6 +112,7 @@ type groupSettlement struct {
 	limit     uint64   // the latest time that the group accepts
 	committed int
 	commit    uint64
+	blind     bool
 }
 
 func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, recorded []config.RevokedName) (groupSettlement, error) {
@@ -115,13 +121,14 @@ func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, re
 		names[i] = r.Name
 	}
 	has, err := op.client.Revoked(ctx, overview, names)
-	if errors.Is(err, admin.ErrUpgrading) { // it cannot say, and a revocation may be repeated
+	blind := errors.Is(err, admin.ErrUpgrading)
+	if blind { // it cannot say, and a revocation may be repeated
 		has, err = admin.Revoked{Before: make([]uint64, len(names)), Date: time.Now()}, nil
 	}
 	if err != nil {
 		return groupSettlement{}, err
 	}
-	g := groupSettlement{applied: has.Before, limit: latestRevocable(has.Date), commit: overview.Replicas[*overview.Primary].Commit}
+	g := groupSettlement{applied: has.Before, limit: latestRevocable(has.Date), commit: overview.Replicas[*overview.Primary].Commit, blind: blind}
 	var lacking []admin.Revocation
 	var problems []error
 	for i, r := range recorded {
@@ -132,11 +139,13 @@ func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, re
 		case due > g.limit:
 			problems = append(problems, fmt.Errorf("that of %s is dated %s, which the cluster's clock has not reached", quote(r.Name), formatIssued(due)))
 		default:
-			if err := op.spareRunning(ctx, r, due); err != nil {
+			due, err := op.spareReplica(ctx, r, due)
+			if err != nil {
 				problems = append(problems, err)
-				continue
 			}
-			lacking, g.applied[i] = append(lacking, admin.Revocation{Name: r.Name, IssuedBefore: due}), due
+			if due > g.applied[i] {
+				lacking, g.applied[i] = append(lacking, admin.Revocation{Name: r.Name, IssuedBefore: due}), due
+			}
 		}
 	}
 	if len(lacking) > 0 {
@@ -172,17 +181,27 @@ func (op *operator) isOtherGroupsReplica(name string) bool {
 	return found && group.Index != op.client.Group.Index
 }
 
-// spareRunning fails if a revocation would shut out a replica that answers at its address: its machine
-// was restored with an old certificate, or came back after "replace". That could stop the cluster.
-// It strikes out the pending ones, or they would be committed while the replica is next restarted.
-func (op *operator) spareRunning(ctx context.Context, r config.RevokedName, issuedBefore uint64) error {
+// spareReplica returns how much of a name's revocation may be committed, and why not all. Shutting out a
+// replica that is in use could stop the cluster.
+//
+// One that answers with an old certificate was restored, or came back after "replace". Its pending revocations are
+// struck out. One that is silent may be restarting, so what "replace" left pending waits for its successor to answer.
+func (op *operator) spareReplica(ctx context.Context, r config.RevokedName, due uint64) (uint64, error) {
 	_, index, found := op.seatOf(r.Name)
 	if !found {
-		return nil
+		return due, nil
 	}
+	path := op.cluster.CredentialPath(r.Name)
 	status, _ := op.client.ReplicaStatus(ctx, index)
-	if status.CertificateIssued == 0 || status.CertificateIssued >= issuedBefore {
-		return nil // it is down, or has a newer certificate
+	if status.CertificateIssued >= due {
+		return due, nil
+	}
+	if status.CertificateIssued == 0 {
+		if successor, err := pki.LoadCertificate(path); due == r.Applied || err == nil && successor.Issued < due {
+			return due, nil
+		}
+		return r.Applied, fmt.Errorf("%s has yet to answer with its new certificate, so the old one is NOT revoked. To shut the old machine out now, run: harrowgate credential revoke %[1]s --keep %s",
+			r.Name, shellWords(path))
 	}
 	var abandoned []config.Revocation
 	for _, t := range r.Pending {
@@ -190,8 +209,7 @@ func (op *operator) spareRunning(ctx context.Context, r config.RevokedName, issu
 			abandoned = append(abandoned, config.Revocation{Name: r.Name, IssuedBefore: t})
 		}
 	}
-	file := shellWords(op.cluster.CredentialPath(r.Name))
-	return errors.Join(fmt.Errorf("%s is running with its old certificate, so that was NOT revoked. Give it %s, and then run: harrowgate credential revoke %[1]s --keep %[2]s", r.Name, file),
+	return 0, errors.Join(fmt.Errorf("%s is running with its old certificate, so that was NOT revoked. Give it %s, and then run: harrowgate credential revoke %[1]s --keep %[2]s", r.Name, shellWords(path)),
 		op.cluster.RecordRevocations(config.RevocationRefused, abandoned))
 }
 

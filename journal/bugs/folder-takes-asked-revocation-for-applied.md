@@ -10,6 +10,6 @@
 
 One exception guards availability: a replica that answers at its address is never shut out in this way. Another tester had stopped a cluster with `revoke --again`, after three replacements that were abandoned when the old machines came back. Such a pending revocation is struck out, with the command that makes it again.
 
-**Tests.** In `test`: `TestAPendingRevocationIsShownAsSuchAndThenCommitted`, `TestARevocationFromAFastClockHidesNoOther`, `TestRevocationsThatARestoreLostAreCommittedAgain`, `TestAnAbandonedReplacementShutsNobodyOut`. Two tests of a restore had required the revoked certificate to work until `--again`. They now require the opposite.
+**Tests.** In `test`: `TestAPendingRevocationIsShownAsSuchAndThenCommitted`, `TestARevocationFromAFastClockHidesNoOther`, `TestRevocationsThatARestoreLostAreCommittedAgain`, `TestAnAbandonedReplacementShutsNobodyOut`. Two tests of a restore had required the revoked certificate to work until `--again`. One now requires the opposite. The other asks the primary directly, to show that the restored log lacks the revocation until the command has run.
 
 **Cost.** A command from a folder that has revocations reads them, and asks the replicas for their status once more.

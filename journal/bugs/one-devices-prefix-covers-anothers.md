@@ -8,6 +8,8 @@
 
 **Fix.** `credential issue` refuses if a pattern gives one name a prefix of another's, in the list or among the register's certificates that are in force. Escaping the name was rejected, since it would change the topics of devices that exist.
 
-**Test.** `TestNoDevicesPrefixCoversAnothers` in `cmd/harrowgate`.
+Another tester got past that by issuing a revoked name again with its topics "as before". So prefixes that are kept are checked too, unless the name still has them: a rotation gives nobody more than they had.
 
-**Cost.** Such names need another separator. Issuing with `{name}` reads the whole register.
+**Tests.** `TestNoDevicesPrefixCoversAnothers` and `TestAPrefixThatIsKeptFromARevokedCertificateCoversNobodys` in `cmd/harrowgate`.
+
+**Cost.** Such names need another separator. Issuing a prefix that has the name in it reads the whole register.

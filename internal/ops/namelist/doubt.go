@@ -53,23 +53,36 @@ func checkTitles(titles []row, heading row, body []row, column int) error {
 	return nil
 }
 
-// checkHeading refuses a heading that may be a device's row, and a second heading that differs from it.
-func checkHeading(heading row, body []row, column int) error {
+// checkHeading refuses a heading that may be a device's row, which has a word such as "gateway" for the device's type.
+func checkHeading(titles []row, heading row, body []row, column int) error {
+	const fix = `head the column of names "name", or give its heading with --column`
 	for i, cell := range heading.cells {
-		if len(body) > 0 && digits.MatchString(cell) && shape(cell) == shape(body[0].cell(i)) {
-			return fmt.Errorf("line %d has %q, like a heading, but also %q, like a device; head the column of names \"name\", or give its heading with --column",
-				heading.line, heading.cells[column], cell)
+		if len(body) == 0 || !digits.MatchString(cell) {
+			continue
+		}
+		if below := body[0].cell(i); shape(cell) == shape(below) || len(cell) == len(below) && digits.MatchString(below) {
+			return fmt.Errorf("line %d has %q, like a heading, but also %q, like a device; %s", heading.line, heading.cells[column], cell, fix)
 		}
 	}
+	for _, r := range titles {
+		if len(r.cells) > 1 && len(r.cells) >= len(heading.cells) {
+			return fmt.Errorf("line %d has %q, like a heading, but line %d may be the heading; %s", heading.line, heading.cells[column], r.line, fix)
+		}
+	}
+	return nil
+}
+
+// checkOneHeading refuses a second heading that differs from the first.
+func checkOneHeading(heading row, body []row, column int) error {
 	words := slices.Concat(headings, heading.cells)
 	for _, r := range body {
-		known := 0
+		known := map[string]bool{}
 		for _, cell := range r.cells {
 			if cell != "" && slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(cell, word) }) {
-				known++
+				known[strings.ToLower(cell)] = true
 			}
 		}
-		if known > 1 || strings.EqualFold(r.cell(column), heading.cells[column]) {
+		if len(known) > 1 && !digits.MatchString(r.cell(column)) || strings.EqualFold(r.cell(column), heading.cells[column]) {
 			return fmt.Errorf("line %d looks like a heading, and so does line %d; a list has one heading, above all its names", r.line, heading.line)
 		}
 	}

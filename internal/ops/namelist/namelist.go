@@ -74,7 +74,11 @@ func Parse(text, column string) (List, error) {
 	top := slices.IndexFunc(rows, func(r row) bool { return r.line == heading.line })
 	titles := slices.DeleteFunc(rows[:top], func(r row) bool { return strings.HasPrefix(r.cells[0], "sep=") })
 	body := slices.DeleteFunc(rows[top+1:], func(r row) bool { return slices.EqualFunc(r.cells, heading.cells, strings.EqualFold) })
-	if err := cmp.Or(checkTitles(titles, heading, body, at), checkHeading(heading, body, at)); err != nil {
+	var doubt error
+	if column == "" && !strings.HasPrefix(strings.ToLower(heading.cells[at]), "name") { // no device is of the type "name"
+		doubt = checkHeading(titles, heading, body, at)
+	}
+	if err := cmp.Or(checkTitles(titles, heading, body, at), doubt, checkOneHeading(heading, body, at)); err != nil {
 		return List{}, err
 	}
 	var list List

@@ -39,6 +39,8 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"two sheets joined": "name,site\ngw-1,A\nname,site\n007,B\nZürich-3,\"two\nlines\"\n",
 		"pasted":            "```csv\ngw-1\n007\nZürich-3\n```\n",
 		"numbered":          "#,name\n#1,gw-1\n#2,007\n#3,Zürich-3\n",
+		"years":             "name,2026\ngw-1,5\n007,6\nZürich-3,7\n",
+		"types":             "name,type,role\ngw-1,gateway,gateway\n007,gateway,credential\nZürich-3,meter,gateway\n",
 		"UTF-16":            utf16,
 	} {
 		if list, err := read(t, text, ""); err != nil || !slices.Equal(list.Names, []string{"gw-1", "007", "Zürich-3"}) {
@@ -75,6 +77,8 @@ func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 		"Gateway,Site\ngw-4,North\nName,Site\ngw-6,South\n":    `line 2, "gw-4", looks like a name`,
 		"Name,Site\ngw-4,North\nSite,Gateway\nSouth,gw-6\n":    "line 3 looks like a heading",
 		"Name,North fleet\nDate,today\nname,site\ngw-1,A\n":    "line 3 looks like a heading",
+		"id,type\nfe9a1c,gateway\n7be02,meter\nA3,valve\n":     "line 1 may be the heading",
+		"3f9a1c,gateway\n77be02,meter\n":                       `but also "3f9a1c"`,
 		"serial,type\nA1,gateway\nA2,meter\nA3,valve\n":        `line 2 has "gateway", like a heading, but also "A1"`,
 		"name\ngw-1\nTotal: 2 devices\n":                       "line 3, \"Total: 2 devices\", looks like a row of totals",
 		"name\ngw-1\n(2 rows)\n":                               "line 3, \"(2 rows)\", looks like a row of totals",
