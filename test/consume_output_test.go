@@ -192,3 +192,30 @@ func TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+func TestAFileThatIsNotOpenForAppendingIsSeenToBeCutShort(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	gateway, line, notes := c.client("gw", 1), c.folderArgs(argv("consume --follow --limit 2 --name n")...), &strings.Builder{}
+	file, err := os.Create(filepath.Join(t.TempDir(), "saved"))
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	cmd.Stdout, cmd.Stderr = file, notes
+	c.must(err, cmd.Start(), file.Close())
+	c.awaitStored("n", c.publish(gateway, "t", "before"))
+	c.must(os.Truncate(file.Name(), 0))
+	c.publish(gateway, "t", "after")
+	if err := cmd.Wait(); err == nil || !strings.Contains(notes.String(), "cut short") {
+		t.Errorf("consume left %q, and ended with %v: %s", fileText(file.Name()), err, notes)
+	}
+}
+
+func TestAFileThatNeverHadANameTakesRecords(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("r", 2)
+	line := c.folderArgs(argv("consume --name n")...)
+	file, err := os.Create(filepath.Join(t.TempDir(), "temporary"))
+	c.must(err)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	cmd.Stdout = file
+	c.must(os.Remove(file.Name()), cmd.Run(), file.Close())
+	c.expectConsumed("--name n")
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,11 +16,16 @@ type outputFile struct {
 	file  *os.File
 	alias string // a path that leads to the open file, whatever its name
 	name  string // as it was at first; empty where the system does not tell
-	start int64  // where this run's first record goes
+	// linked says that it had a name at first. One that had none is read through a descriptor.
+	linked bool
+	end    atomic.Int64 // the least size that it has if nothing was cut off
 }
 
 // asOutput returns the writer that records go to. If an earlier run was killed
 // in the middle of a line of that file, it ends the line.
+//
+// It has the file appended to, however that was opened. A write at an offset would overwrite
+// an earlier run's records, or hide a truncation by filling the gap with zeros.
 func asOutput(out, notes io.Writer) (io.Writer, error) {
 	file, ok := out.(*os.File)
 	if !ok || fileType(out) != 0 {
@@ -31,22 +37,25 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 		if err != nil {
 			return err
 		}
-		whence := io.SeekCurrent
-		if flags&unix.O_APPEND != 0 {
-			whence = io.SeekEnd
-		}
 		f.alias = fmt.Sprint("/dev/fd/", fd)
-		f.start, err = unix.Seek(fd, 0, whence)
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags|unix.O_APPEND)
 		return err
 	})
+	info, statErr := file.Stat()
+	if err = errors.Join(err, statErr); err != nil {
+		return nil, err
+	}
+	f.end.Store(info.Size())
+	f.linked = isLinked(info)
 	f.name, _ = os.Readlink(f.alias)
-	if err == nil && f.endsInMidLine() {
+	if f.endsInMidLine() {
 		fmt.Fprintln(notes, "harrowgate: the output file ended in the middle of a line, so that line may be only part of a record; going on in a new line")
 		_, err = f.Write([]byte{'\n'})
-		f.start++
 	}
 	return f, err
 }
+
+func isLinked(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 0 }
 
 // endsInMidLine reports false if the file may not be read.
 func (f *outputFile) endsInMidLine() bool {
@@ -56,7 +65,7 @@ func (f *outputFile) endsInMidLine() bool {
 	}
 	defer func() { _ = again.Close() }()
 	var last [1]byte
-	_, err = again.ReadAt(last[:], f.start-1)
+	_, err = again.ReadAt(last[:], f.end.Load()-1)
 	return err == nil && last[0] != '\n'
 }
 
@@ -64,6 +73,7 @@ func (f *outputFile) endsInMidLine() bool {
 func (f *outputFile) Write(records []byte) (int, error) {
 	n, failure := f.file.Write(records)
 	if failure == nil || n == 0 {
+		f.end.Add(int64(n))
 		return n, failure
 	}
 	info, statErr := f.file.Stat()
@@ -75,9 +85,10 @@ func (f *outputFile) Write(records []byte) (int, error) {
 	return 0, errors.Join(failure, seekErr, f.file.Truncate(end-int64(n)))
 }
 
-// secure makes this run's first bytes durable, and fails if whoever reads the file may not find them.
+// secure makes what has been written durable, and fails if whoever reads the file may not find them.
 // A file that is rotated is renamed first, and may then be compressed and deleted at any moment.
-func (f *outputFile) secure(bytes int64) error {
+func (f *outputFile) secure() error {
+	end := f.end.Load()
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
@@ -88,11 +99,11 @@ func (f *outputFile) secure(bytes int64) error {
 	var fate string
 	name, _ := os.Readlink(f.alias)
 	switch {
-	case info.Sys().(*syscall.Stat_t).Nlink == 0:
+	case f.linked && !isLinked(info):
 		fate = "deleted"
 	case name != f.name:
 		fate = "renamed"
-	case info.Size() < f.start+bytes:
+	case info.Size() < end:
 		fate = "cut short"
 	default:
 		return nil

@@ -157,7 +157,7 @@ func (k *positionKeeper) secure(bytes int64) error {
 		return nil
 	}
 	if file, ok := k.out.(*outputFile); ok {
-		return file.secure(bytes)
+		return file.secure()
 	}
 	if !isPipe(k.out) {
 		return nil
