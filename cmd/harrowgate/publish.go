@@ -141,7 +141,10 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	if p.deadline > 0 && !isRegularFile(input) {
 		f.input = newStream(reading, input) // lines that arrive while the clients connect are timed
 	}
-	tally := newTally(cmd.OutOrStdout(), p.json)
+	if cmd.Flags().Changed("timeout") {
+		f.patience = p.timeout
+	}
+	tally := newTally(impatientWriter{cmd.OutOrStdout(), ctx, f.patience}, p.json)
 	cfg := client.Config{Window: p.window, Recovered: tally.recovered, PrivateTags: p.tag == 0}
 	if cfg.Edges, err = p.addresses(); err != nil {
 		return err
@@ -178,10 +181,7 @@ func (f *feeder) deliver(cmd *cobra.Command) error {
 	queuing, stopQueuing := context.WithCancelCause(sending)
 	f.queuing, f.sending = queuing, sending
 	context.AfterFunc(queuing, func() { f.stopReading(context.Cause(queuing)) })
-	w := watcher{tally: tally, clients: clients, stderr: f.stderr, stopReading: stopQueuing, giveUp: giveUp}
-	if cmd.Flags().Changed("timeout") {
-		w.patience = f.timeout
-	}
+	w := watcher{tally: tally, clients: clients, stderr: f.stderr, stopReading: stopQueuing, giveUp: giveUp, patience: f.patience}
 	var watching sync.WaitGroup
 	watching.Go(func() { w.run(sending) })
 	defer watching.Wait()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"corvale.example/harrowgate/client"
 )
@@ -16,10 +17,11 @@ const wholeWrite = 4096
 // A feeder queues an input's lines on the clients.
 type feeder struct {
 	*publisher
-	topic  string
-	input  source
-	shares *shares
-	stderr io.Writer
+	patience time.Duration // --timeout, if it was given
+	topic    string
+	input    source
+	shares   *shares
+	stderr   io.Writer
 
 	// queuing ends when no more lines are to be queued, and sending when the queued ones are given up.
 	queuing, sending context.Context

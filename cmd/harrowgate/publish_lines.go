@@ -27,6 +27,8 @@ const (
 
 var lineEnd = []byte("\n")
 
+var errMixedEnds = errors.New("it has an LF, but the input began with more than a record's worth of lines that end in CR alone")
+
 // A lineReader yields the lines of a text that are not blank, each as soon as
 // its end has arrived.
 type lineReader struct {
@@ -104,7 +106,11 @@ func (l *lineReader) split(data []byte, atEOF bool) (advance int, line []byte, e
 		l.endsCR = !l.sawLF && (atEOF || len(data) >= maxRawLine)
 	}
 	if l.endsCR {
-		if end := bytes.IndexByte(data, '\r'); end >= 0 {
+		if end := bytes.IndexAny(data, "\r\n"); end >= 0 {
+			if data[end] == '\n' {
+				l.failed = errMixedEnds
+				return 0, nil, l.failed
+			}
 			l.open = false
 			return end + 1, data[:end], nil
 		}

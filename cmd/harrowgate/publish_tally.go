@@ -131,14 +131,15 @@ type progress struct {
 	waiting  bool // lines have no outcome yet
 	refused  bool
 	doubt    error // of the first line that ended unknown
+	unread   bool  // the output has been given up
 }
 
 // flush prints the outcomes so far.
 func (t *tally) flush() progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	_ = t.out.Flush() // the writer keeps its error for conclude
-	return progress{t.outcomes, t.ended.Load() || t.outcomes < t.found+t.queued.Load(), t.refused, t.firstDoubt}
+	unread := errors.Is(t.out.Flush(), errOutputUnread) // the writer keeps its error for conclude
+	return progress{t.outcomes, t.ended.Load() || t.outcomes < t.found+t.queued.Load(), t.refused, t.firstDoubt, unread}
 }
 
 // skip notes the lines that --resume passed over, and any failure among them.

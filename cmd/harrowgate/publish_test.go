@@ -230,3 +230,16 @@ func TestATagWithoutItsTopicStillResumes(t *testing.T) {
 		t.Errorf("resumed with %+v at %q: %v", r, lines.text, err)
 	}
 }
+
+func TestALongFirstLineWithCRsDoesNotJoinLaterLines(t *testing.T) {
+	bar := strings.Repeat("progress\r", client.MaxPayload/8)
+	lines := newLineReader(io.MultiReader(strings.NewReader(bar), strings.NewReader("\none\ntwo\r\n")))
+	for lines.next() {
+		if string(lines.text) != "progress" {
+			t.Errorf("it made the record %q", lines.text)
+		}
+	}
+	if !errors.Is(lines.err(), errMixedEnds) {
+		t.Errorf("it ended with %v", lines.err())
+	}
+}

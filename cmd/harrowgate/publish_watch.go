@@ -71,6 +71,8 @@ func (w watcher) run(ctx context.Context) {
 			w.giveUp(trouble) // with an outbox, the client would go on trying
 		case w.patience > 0 && time.Since(moved) > w.patience:
 			w.giveUp(fmt.Errorf("gave up, with no line acknowledged in %v: %w", w.patience, why))
+		case p.unread:
+			w.stopReading(errInterrupted)
 		case p.refused && time.Since(refusedAt) > refusalGrace:
 			w.stopReading(errRefusals)
 		}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+)
+
+// outputChunk is the least that a reader of the output must take, to show that it is still reading.
+const outputChunk = 4 << 10
+
+var errOutputUnread = errors.New("the output is not being read, so some outcomes were not printed")
+
+// An impatientWriter fails once its output has taken nothing for patience, if that is not 0, or
+// for interruptGrace after a signal. It leaves that write behind, and must not be used again.
+type impatientWriter struct {
+	out      io.Writer
+	signal   context.Context
+	patience time.Duration
+}
+
+func (w impatientWriter) Write(b []byte) (n int, err error) {
+	for chunk := range slices.Chunk(b, outputChunk) {
+		if err := w.write(chunk); err != nil {
+			return n, err
+		}
+		n += len(chunk)
+	}
+	return n, nil
+}
+
+func (w impatientWriter) write(chunk []byte) error {
+	written := make(chan error, 1)
+	go func() {
+		_, err := w.out.Write(chunk)
+		written <- err
+	}()
+	var overdue <-chan time.Time
+	if w.patience > 0 {
+		overdue = time.After(w.patience)
+	}
+	for signalled := w.signal.Done(); ; {
+		select {
+		case err := <-written:
+			return err
+		case <-signalled:
+			signalled, overdue = nil, time.After(interruptGrace)
+		case <-overdue:
+			return errOutputUnread
+		}
+	}
+}
