@@ -289,6 +289,16 @@ func (s *stream) Frame(frame []byte) {
 	c.changed.broadcast()
 }
 
+// arriving implements arrivalWatcher.
+func (s *stream) arriving() {
+	c := s.consumer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.current() {
+		c.merge.Core(s.group).Arriving(c.now(), s.track)
+	}
+}
+
 // Closed implements [Receiver].
 func (s *stream) Closed(err error) {
 	c := s.consumer

@@ -98,9 +98,20 @@ type tlsConn struct {
 type socket struct {
 	net.Conn
 	ahead *bufio.Reader // nil until the connection has brought a large frame
+
+	watcher  arrivalWatcher // or nil
+	midFrame bool           // bytes have come since the last whole frame
 }
 
+// An arrivalWatcher is a [Receiver] that is also told whenever part of a frame has come.
+// It is told from under TLS, since one record of that can take long on a slow link.
+type arrivalWatcher interface{ arriving() }
+
 func (s *socket) Read(b []byte) (int, error) {
+	if s.midFrame && s.watcher != nil && (s.ahead == nil || s.ahead.Buffered() == 0) {
+		s.watcher.arriving()
+	}
+	s.midFrame = true
 	if s.ahead != nil {
 		return s.ahead.Read(b)
 	}
@@ -117,6 +128,7 @@ func (c tlsConn) Send(frame []byte) error {
 func (c tlsConn) Close() error { return c.stream.NetConn().Close() }
 
 func (c tlsConn) read(r Receiver) error {
+	c.socket.watcher, _ = r.(arrivalWatcher)
 	buf := make([]byte, 0, readBuffer)
 	for {
 		n, readErr := c.stream.Read(buf[len(buf):cap(buf)])
@@ -130,7 +142,7 @@ func (c tlsConn) read(r Receiver) error {
 				break
 			}
 			r.Frame(frame)
-			rest = after
+			rest, c.socket.midFrame = after, len(after) > 0
 		}
 		if readErr != nil {
 			return readErr

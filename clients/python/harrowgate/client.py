@@ -85,6 +85,7 @@ class Client:
             ):  # Of two threads that come here together, the second finds a new driver.
                 if self._driver.inherited and not self._closed:
                     self._driver = self._own(self._start())
+                    self._driver.shares_credential = True
         return self._driver
 
     def publish(

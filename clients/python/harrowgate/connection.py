@@ -2,14 +2,14 @@
 
 import contextlib
 import errno
-import hashlib
+import ipaddress
 import os
 import random
 import re
 import selectors
 import socket
 import ssl
-import time
+import threading
 from collections import deque
 from collections.abc import Generator, Iterator, Sequence
 from pathlib import Path
@@ -59,17 +59,10 @@ def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
         context.load_cert_chain(path)
         context.load_verify_locations(cadata=certificates[1].decode("ascii"))
         own = ssl.PEM_cert_to_DER_cert(certificates[0].decode("ascii"))
-        context.take_dates(own)
-        context.set_alpn_protocols([*wire.PROTOCOLS, _device(own)])
+        context.take_own(own)
     except ssl.SSLError as error:
         raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
     return context
-
-
-def _device(certificate: bytes) -> str:
-    """Make the label by which a busy edge tells this device from others at its address."""
-    day = int(time.time() // 86_400).to_bytes(8, "little", signed=True)
-    return "harrowgate-device/" + hashlib.sha256(certificate + day).hexdigest()[:16]
 
 
 def parse_address(edge: str) -> tuple[str, int]:
@@ -80,24 +73,12 @@ def parse_address(edge: str) -> tuple[str, int]:
 
 
 class Connection:
-    """Given a timeout, it blocks until it is greeted; given None, call advance. It never blocks later.
-
-    If it blocks, it gives one of a name's several addresses hasty seconds for the handshake, and
-    stays for stay seconds at an edge that keeps it waiting.
-    """
+    """It never blocks. Call advance whenever socket is ready for awaited, until it is greeted."""
 
     socket: socket.socket
     greeting: wire.Greeting
 
-    def __init__(
-        self,
-        address: tuple[str, int],
-        context: ssl.SSLContext,
-        timeout: float | None,
-        *,
-        hasty: float = HASTY_SECONDS,
-        stay: float = 0,
-    ) -> None:
+    def __init__(self, address: tuple[str, int], context: ssl.SSLContext) -> None:
         self._incoming = bytearray()
         self.outgoing: deque[memoryview] = deque()
         self.opened = False  # The handshake is over, and the greeting is due.
@@ -105,37 +86,14 @@ class Connection:
         self.wait_reason: str | None = None  # The edge's, if it keeps the connection waiting.
         self._steps = self._dial(address, context)
         self.awaited = next(self._steps)  # The selector event that advance waits for, or 0 once greeted.
-        if timeout is not None:
-            self._block(timeout, hasty, stay)
 
     def advance(self) -> bool:
         """Go on with the dial, without waiting, and tell whether it is greeted. It may replace socket."""
         self.awaited = next(self._steps, 0)
         return not self.awaited
 
-    def _block(self, timeout: float, hasty: float, stay: float) -> None:
-        began = time.monotonic()
-        try:
-            while self.awaited:
-                allowed = timeout
-                if self.wait_reason is not None:
-                    allowed = min(timeout, stay)
-                elif self.has_alternatives and not self.opened:
-                    allowed = min(timeout, hasty)
-                with selectors.DefaultSelector() as selector:
-                    selector.register(self.socket, self.awaited)
-                    ready = selector.select(began + allowed - time.monotonic())
-                if not ready and self.wait_reason is not None:
-                    raise WaitedError(f"it is waiting for the cluster: {self.wait_reason!r}")
-                if not ready:
-                    raise TimeoutError("no greeting in time")
-                self.advance()
-        except BaseException:
-            self.socket.close()
-            raise
-
     def _dial(self, address: tuple[str, int], context: ssl.SSLContext) -> Generator[int, None, None]:
-        places = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+        places = yield from self._look_up(address)
         places.sort(key=str)
         turn = _turns[address] = _turns.get(address, random.getrandbits(16)) + 1
         turn %= max(len(places), 1)
@@ -160,6 +118,33 @@ class Connection:
             else:
                 raise wire.ProtocolError("a first frame that is not a greeting")
         self.greeting, self.wait_reason = frame, None
+
+    def _look_up(self, address: tuple[str, int]) -> Generator[int, None, list[Any]]:
+        """Look a name up on a thread of its own, since a name server may be silent for long."""
+        with contextlib.suppress(ValueError):
+            ipaddress.ip_address(address[0])
+            return socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+        self.socket, bell = socket.socketpair()
+        places: list[Any] = []
+        failures: list[Exception] = []
+
+        def work() -> None:
+            try:
+                places.extend(socket.getaddrinfo(*address, type=socket.SOCK_STREAM))
+            except (OSError, UnicodeError) as error:
+                failures.append(error)
+            with bell, contextlib.suppress(OSError):  # The dial may have been given up.
+                bell.shutdown(socket.SHUT_WR)
+
+        try:
+            threading.Thread(target=work, name="harrowgate lookup", daemon=True).start()
+        except RuntimeError:  # Python 3.12 starts no thread once the program is ending.
+            work()
+        yield selectors.EVENT_READ
+        self.socket.close()
+        if failures:
+            raise failures[0]
+        return places
 
     def _shake(self, context: ssl.SSLContext) -> Generator[int, None, ssl.SSLSocket]:
         self.socket = secure = context.wrap_socket(

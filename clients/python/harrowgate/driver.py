@@ -32,12 +32,13 @@ class Driver:
         self.publisher = publisher = Publisher(window)
         self.stopped = ""  # The cause, once nothing more will be sent.
         self.inherited = False  # It is a copy that a fork made, and has no thread.
+        self.shares_credential = False  # Its client was made by the parent of this process.
         self._addresses = {edge: parse_address(edge) for edge in edges}
         self._context = context
         self._router = Router(list(self._addresses), lambda: publisher.round_trip.base())
         self._connections: dict[str, Connection] = {}
         self._last_failure = ""
-        self._greeted = self._disowned = self._woken = False
+        self._disowned = self._woken = False
         self._rejected_since: dict[str, float] = {}
         self._bell, self._ear = socket.socketpair()
         self._bell.setblocking(False)
@@ -46,7 +47,10 @@ class Driver:
 
     def obstacle(self) -> str:
         """Say what has been holding writes up."""
-        return self._last_failure or self.publisher.obstacle or "no answer from the cluster yet"
+        why = self._last_failure or self.publisher.obstacle or "no answer from the cluster yet"
+        if self.publisher.rivalled and self.shares_credential:
+            why += ": this client was made before a fork, so give each process a credential of its own"
+        return why
 
     def explain(self, cause: str) -> str:
         """Add the obstacle to a cause for stopping, if writes are left."""
@@ -161,11 +165,8 @@ class Driver:
         return until
 
     def _dial(self, edge: str) -> None:
-        """Start a dial without the lock, since looking a name up may block."""
         try:
-            connection = self._connections[edge] = Connection(self._addresses[edge], self._context, None)
-            if connection.has_alternatives:
-                self._router.hurry(edge, HASTY_SECONDS)
+            self._connections[edge] = Connection(self._addresses[edge], self._context)
         except _FAILURES as error:
             with self.changed:
                 self._router.failed(edge, real_time())
@@ -183,8 +184,8 @@ class Driver:
         connection, publisher, router = self._connections[edge], self.publisher, self._router
         if connection.awaited:
             greeted = connection.advance()
-            if connection.opened:
-                router.hurry(edge, math.inf)
+            if connection.has_alternatives:
+                router.hurry(edge, math.inf if connection.opened else HASTY_SECONDS)
             if connection.wait_reason is not None:
                 router.told_to_wait(edge, now)
                 self._last_failure = f"edge {edge} is waiting for the cluster: {connection.wait_reason!r}"
@@ -193,7 +194,8 @@ class Driver:
                 return
             if (trip := router.greeted(edge, now)) is not None:
                 publisher.connected(connection.greeting, trip, now)
-            self._greeted, self._last_failure = True, ""
+            self._last_failure = ""
+            self._rejected_since.clear()
             for unwanted in [e for e in self._connections if not router.wants(e)]:
                 self._connections.pop(unwanted).socket.close()
         if edge == router.edge:
@@ -233,13 +235,13 @@ class Driver:
         self._last_failure = cause = f"edge {edge}: {error}"
         if isinstance(error, EdgeError) and error.code in _FATAL_CODES:
             self.stop(cause)
-        if not _is_rejection(error) or self._greeted:
+        if not _is_rejection(error):
             self._rejected_since.pop(edge, None)
             return
         self._rejected_since.setdefault(edge, now)
         since = self._rejected_since.values()
         if len(since) == len(self._addresses) and now - min(since) >= _REJECTION_SECONDS:
-            self.publisher.stop(cause)  # Nothing was sent. The next write has the edges tried again.
+            self.publisher.stop(cause)  # The next write has the edges tried again.
             self.changed.notify_all()
 
 

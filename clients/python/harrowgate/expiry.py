@@ -1,9 +1,14 @@
-"""Whether an edge's certificate has expired, judged on a machine whose clock may be wrong by any amount."""
+"""What depends on the date in a handshake, on a machine whose clock may be wrong by any amount."""
 
 import calendar
+import hashlib
 import re
 import ssl
+import threading
 import time
+from typing import Any
+
+from . import wire
 
 _NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME.
 _TIME = rb"(\x17\x0d\d{12}|\x18\x0f\d{14})Z"
@@ -15,17 +20,26 @@ class ExpiredError(OSError):
 
 
 class Context(ssl.SSLContext):
-    """Leaves the dates of an edge's certificate to check_expiry.
+    """Leaves the dates of an edge's certificate to check_expiry, and gives each hello its day's label.
 
     OpenSSL would judge them by this machine's clock alone, and so lock out a device that starts in 1970.
     """
 
     _own = (0, 0)
 
-    def take_dates(self, own_certificate: bytes) -> None:
+    def take_own(self, own_certificate: bytes) -> None:
         """Take the client's own certificate, in DER."""
-        self._own = _validity(own_certificate)
+        self._own, self._certificate = _validity(own_certificate), own_certificate
+        self._labelling = threading.Lock()
         self.verify_flags |= _NO_CHECK_TIME
+
+    def wrap_socket(self, *args: Any, **options: Any) -> ssl.SSLSocket:
+        """Offer the label by which a busy edge tells this device from others at its address."""
+        day = int(time.time() // 86_400).to_bytes(8, "little", signed=True)
+        label = "harrowgate-device/" + hashlib.sha256(self._certificate + day).hexdigest()[:16]
+        with self._labelling:  # OpenSSL does not guard the list while it copies it.
+            self.set_alpn_protocols([*wire.PROTOCOLS, label])
+            return super().wrap_socket(*args, **options)
 
     def check_expiry(self, certificate: bytes) -> None:
         """Raise ExpiredError for an edge's certificate, in DER. None is ever too new.

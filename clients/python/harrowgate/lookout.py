@@ -85,7 +85,7 @@ class Lookout:
             raise TimeoutError
         if self._due == math.inf and now >= self._resume:
             if connection is None:
-                self._connection, self._due = Connection(self._edges[0], self._context, None), now + _PATIENCE
+                self._connection, self._due = Connection(self._edges[0], self._context), now + _PATIENCE
             else:
                 wait = self._wait * random.uniform(7 / 8, 1)
                 connection.outgoing.append(memoryview(self._ask(wait)))

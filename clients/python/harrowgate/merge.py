@@ -8,11 +8,10 @@ from collections.abc import Callable, Sequence
 from .batches import Batch, FencedError, OtherClusterError, Place
 from .monitor import Monitor
 from .reader import Reader, Terms
-from .readlink import GroupCountError, InterruptedReadError
+from .readlink import STALE_AFTER, GroupCountError, InterruptedReadError
 
 _STOPPED_AFTER = 2.0  # Seconds that a commit, or the first batch, waits for one group.
 _LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up.
-_STALE_AFTER = 0.5  # Seconds that a batch may wait to be taken, and still say that it has caught up.
 
 
 class OutrankedError(FencedError):
@@ -34,6 +33,10 @@ class _Part:
         self.error: Exception | None = None  # Ends the reading.
         self.caught_up = False  # It has said so since the merge last did.
         self.ever_caught_up = False
+        # Once that word has gone stale, it is asked for again only while the caller waits. Or else
+        # every answer would lie too long for a caller that takes time over each batch.
+        self.doubts = False
+        self.recheck_by = 0.0  # Until when the answer is then awaited before other groups' batches.
         self.reading = self.storing = self.settled = False
         self.wanted = self.stored = 0  # For the named position.
         self.cluster = ""  # Of wanted.
@@ -64,7 +67,15 @@ class Merge:
                 for part in self._parts:
                     if part.error is not None:
                         raise part.error
+                    if part.doubts:
+                        part.doubts, part.recheck_by = False, time.monotonic() + _STOPPED_AFTER
+                        part.reader.hurry()
                     self._read(part)
+                recheck_by = max(part.recheck_by for part in self._parts)
+                rechecked = any(part.recheck_by and part.batch for part in self._parts)
+                if not rechecked and time.monotonic() < min(recheck_by, until):
+                    self._changed.wait(min(recheck_by, until) - time.monotonic())
+                    continue
                 if self._is_open() and (batch := self._take()) is not None:
                     return batch
                 self._wait(until, self._open_by if time.monotonic() < self._open_by else math.inf)
@@ -121,6 +132,9 @@ class Merge:
         return True
 
     def _take(self) -> Batch | None:
+        for group, part in enumerate(self._parts):
+            if part.recheck_by and part.batch:
+                self._turn = group - 1
         for _ in self._parts:
             self._turn = (self._turn + 1) % len(self._parts)
             part = self._parts[self._turn]
@@ -128,11 +142,13 @@ class Merge:
                 continue
             self._begun = True
             # The first to catch up speaks of when the reading started, which stays true.
-            stale = part.ever_caught_up and time.monotonic() - part.arrived > _STALE_AFTER
+            stale = part.ever_caught_up and time.monotonic() - part.arrived > STALE_AFTER
             if batch.caught_up and not stale:
                 part.caught_up = part.ever_caught_up = True
+            part.doubts, part.recheck_by = batch.caught_up and not part.caught_up, 0.0
             part.batch, part.place = None, batch.through
-            self._read(part)
+            if not part.doubts:
+                self._read(part)
             caught_up = all(other.caught_up for other in self._parts)
             for other in self._parts:
                 other.caught_up = other.caught_up and not caught_up

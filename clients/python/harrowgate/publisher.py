@@ -22,6 +22,7 @@ SLOW_TRIP_SECONDS = 1.0
 MAX_RETRIES = 2
 
 _RELEASED = wire.Write(0, b"")
+_RIVAL = "another client is using this credential"
 _LOST_HISTORY = "the cluster has started from old copies of its disks"
 _FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSED)
 _REFUSALS = {1: "the credential has no right to the topic", 2: "there is no room for a new topic"}
@@ -181,6 +182,11 @@ class Publisher:
             self.unreported -= 1
         entry.reported = True
 
+    @property
+    def rivalled(self) -> bool:
+        """Tell whether its writes wait for another client of the credential."""
+        return self.obstacle == _RIVAL
+
     def stop(self, cause: str) -> None:
         """Finish every write, by what is known of it."""
         self._abandon(cause)
@@ -282,9 +288,7 @@ class Publisher:
         self._holding, self._repeat_at = True, until
 
     def _wait(self, answer: wire.Answer, now: float) -> None:
-        self.obstacle = (
-            "another client is using this credential" if answer.taken else "the cluster has no room for now"
-        )
+        self.obstacle = _RIVAL if answer.taken else "the cluster has no room for now"
         if not self._holding:
             self._hold(now + max(answer.retry_after / 1000, self._backoff.next()) * random.uniform(1, 1.5))
 

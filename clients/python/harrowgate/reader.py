@@ -22,7 +22,7 @@ from .batches import (
     TruncatedError,
     UnreadError,
 )
-from .readlink import PATIENCE, ReadLink, RetryError, frame_of
+from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE = 1, 2, 3, 4, 5
@@ -82,7 +82,7 @@ class Reader:
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
-        self._at_end = self._matched = self._onward = False
+        self._at_end = self._ever_caught_up = self._matched = self._onward = False
         self._ids = itertools.count(1)
         self._opening, self._changing = threading.Lock(), threading.Lock()
         self.links = [
@@ -104,6 +104,10 @@ class Reader:
             self._open(until)
             if (batch := self._reads.insist(self._fetch, until)) is not None:
                 return batch
+
+    def hurry(self) -> None:
+        """Have the next fetch answered without waiting for a record."""
+        self._at_end = False
 
     def commit(self, through: int, cluster: str, until: float) -> None:
         """Raise the named position to a number of a cluster, or with "" of any."""
@@ -153,12 +157,13 @@ class Reader:
     def _operate(self, operation: int, commit: int, until: float) -> tuple[int, int]:
         """Return the answer's commit, and when the position was made, or 0 if it does not say."""
 
-        def attempt(left: float) -> bytes:
+        def attempt(_: float) -> bytes:
             late = operation == _OPEN and self._gives_way
             body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit)
             body += _text(self._name) + _text(self._prefix)
             body += struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim
-            frame = self._changes.ask(_POSITION, body, _POSITIONED, min(left, PATIENCE))
+            gist = body if operation == _DELETE else body[8:]  # An old answer may be of an older position.
+            frame = self._changes.ask(Question(_POSITION, body, _POSITIONED, gist))
             _check(struct.unpack_from("<QBQ", frame)[1], f"position {self._name!r}")
             return frame
 
@@ -183,8 +188,8 @@ class Reader:
             self._reads.fresh, self._origin, self._at_end = False, self._position, False
         since = 0 if self._looking and self._position >= self.named else self._since
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
-        body = self._fetch_body(since, wait)
-        frame = self._reads.ask(_FETCH, body, _DELIVERY, min(left, wait + PATIENCE), self._position)
+        body, gist = self._fetch_body(since, wait), self._fetch_body(since, 0)[8:]
+        frame = self._reads.ask(Question(_FETCH, body, _DELIVERY, gist, wait, self._position))
         _, result, flags, through, floor, head, count = _DELIVERY_HEAD.unpack_from(frame)
         caught_up = bool(flags & _CAUGHT_UP)
         if flags & _FOREIGN:
@@ -203,6 +208,9 @@ class Reader:
         records = list(_records(frame, _DELIVERY_HEAD.size, count))
         if (end := self._screen(records, through)) is not None:
             records, through, caught_up = [r for r in records if r.commit <= end], end, False
+        # The first to catch up speaks of when the reading started, which stays true.
+        caught_up = caught_up and not (self._ever_caught_up and self._reads.neglected)
+        self._ever_caught_up = self._ever_caught_up or caught_up
         if records:
             self._since, self._matched = 0, True
         elif caught_up and not self._matched:

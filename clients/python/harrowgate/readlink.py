@@ -2,21 +2,26 @@
 
 import contextlib
 import logging
+import math
 import random
+import selectors
 import socket
 import ssl
 import struct
 import threading
 import time
 from collections.abc import Callable, Sequence
-from typing import TypeVar
+from dataclasses import dataclass
+from typing import NamedTuple, TypeVar
 
 from . import lookout, wire
 from .batches import OtherClusterError, ReadError
 from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
 
 PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
+STALE_AFTER = 0.5  # Seconds that an answer may wait for its caller, and still say that it has caught up.
 
+_MAX_DOUBLING = 5
 _ERROR, _CHOOSE, _GROUPS = 7, 27, 28
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _HEADER = struct.Struct("<IBB")
@@ -39,6 +44,30 @@ class GroupCountError(Exception):
 
 class InterruptedReadError(Exception):
     """Another thread has ended the call."""
+
+
+class _OutOfTimeError(Exception):
+    """The caller's time has ended, and the connection is as good as before."""
+
+
+class Question(NamedTuple):
+    """A request, whose body begins with its id."""
+
+    kind: int
+    body: bytes
+    answer: int  # The kind of that.
+    gist: bytes  # Two questions with the same gist can share an answer.
+    wait: float = 0  # For so long the edge may hold the answer back.
+    after: int = 0  # The position at which a fetch waits.
+
+
+@dataclass(slots=True)
+class _Asked:
+    question: Question
+    held_until: float
+    answer: bytes | None = None
+    left_at: float = math.inf  # When a call last ended without the answer.
+    neglected: bool = False
 
 
 class ReadLink:
@@ -65,25 +94,30 @@ class ReadLink:
         self.cluster = cluster
         self.fresh = False  # It has connected anew since its reader last cleared this.
         self.trouble = ""  # Why its last attempt failed, if it did.
-        self._socket: socket.socket | None = None
+        self.neglected = False  # Its last answer may have lain unread for over STALE_AFTER.
+        self._connection: Connection | None = None
+        self._incoming = bytearray()  # Part of a frame.
+        self._asked: dict[int, _Asked] = {}  # By the kind of the answer.
+        self._heard = self._until = 0.0  # When the socket was last ready, and when the present call ends.
+        self._silences = 0
         self._lookout: lookout.Lookout | None = None
         self._interrupted = threading.Event()
         self._foreign = 0
 
     def close(self) -> None:
         """Disconnect. The next call connects again."""
-        if self._socket is not None:
-            self._socket.close()
+        if self._connection is not None:
+            self._connection.socket.close()
         if self._lookout is not None:
             self._lookout.close()
-        self._socket, self._lookout = None, None
+        self._connection, self._lookout, self._incoming, self._asked = None, None, bytearray(), {}
 
     def interrupt(self) -> None:
         """End the present call, and every further one until resume."""
         self._interrupted.set()
-        if (connected := self._socket) is not None:
+        if (connection := self._connection) is not None:
             with contextlib.suppress(OSError):
-                socket.socket.shutdown(connected, socket.SHUT_RDWR)  # Its TLS is the other thread's.
+                socket.socket.shutdown(connection.socket, socket.SHUT_RDWR)  # TLS is the other thread's.
 
     def resume(self) -> None:
         self._interrupted.clear()
@@ -93,21 +127,26 @@ class ReadLink:
             raise InterruptedReadError
 
     def insist(self, attempt: Callable[[float], _T], until: float) -> _T:
-        """Repeat an attempt, at one edge after another. It is told the seconds that are left."""
-        pause, hasty, warn_at = 0.01, HASTY_SECONDS, time.monotonic() + PATIENCE
+        """Repeat an attempt, at one edge after another. It is told the seconds that are left.
+
+        If the time ends first, a dial or a request that is under way is kept for the next call.
+        """
+        pause, warn_at = 0.01, time.monotonic() + PATIENCE
+        self._until = max(until, time.monotonic() + 0.01)
         while True:
             try:
                 self._check_interrupted()
-                left = max(0.01, until - time.monotonic())
-                self._connect(left, hasty, stay=pause)
+                self._connect(stay=pause)
                 self._check_interrupted()
-                result, self.trouble = attempt(left), ""
+                result, self.trouble = attempt(max(0.01, until - time.monotonic())), ""
+            except _OutOfTimeError as awaited:
+                why = self.trouble or "edge {}:{}: {}".format(*self._edges[0], awaited)
+                raise TimeoutError(f"no answer in time ({why})") from None
             except (OSError, EdgeError, RetryError, wire.ProtocolError, struct.error) as error:
                 self.close()
                 self._check_interrupted()
                 paused = isinstance(error, WaitedError)  # At an edge, which would have told of the end.
-                if isinstance(error, TimeoutError) and not paused:
-                    hasty *= 1.5
+                self._silences += isinstance(error, TimeoutError) and not paused
                 self.trouble = trouble = "edge {}:{}: {}".format(*self._edges[0], error)
                 if isinstance(error, EdgeError) and error.code in _BARRED:
                     raise ReadError(trouble) from error
@@ -126,15 +165,33 @@ class ReadLink:
                 self._interrupted.wait(min(random.uniform(pause / 2, pause), PATIENCE, until - now))
             pause = min(2 * pause, max(2.0, self._keep_alive / 8))
 
-    def _connect(self, left: float, hasty: float, stay: float) -> None:
-        if self._socket is not None:
+    def _patience(self) -> float:
+        """From the second silence on it doubles, to suit a slow link. One more likely means a dead edge."""
+        return PATIENCE * (1 << min(max(self._silences - 1, 0), _MAX_DOUBLING))
+
+    def _connect(self, stay: float) -> None:
+        """Dial, or go on with a dial. It stays for stay seconds at an edge that keeps it waiting."""
+        if self._connection is None:
+            self._connection, self._heard = Connection(self._edges[0], self._context), time.monotonic()
+        connection = self._connection
+        if not connection.awaited:
             return
         foreign, self._foreign = self._foreign, 0
-        connection = Connection(
-            self._edges[0], self._context, min(left, 2 * PATIENCE), hasty=hasty, stay=stay
-        )
-        self._socket, cluster = connection.socket, connection.greeting.cluster.hex()
-        self.fresh = True
+        while connection.awaited:
+            allowed, waits = 2 * self._patience(), connection.wait_reason is not None
+            why = f"it is waiting for the cluster: {connection.wait_reason!r}" if waits else "no greeting"
+            if waits:
+                allowed = min(PATIENCE, stay)
+            elif connection.has_alternatives and not connection.opened:
+                allowed = HASTY_SECONDS * self._patience() / PATIENCE
+            try:
+                if not self._wait(connection.awaited, self._heard + allowed, why):
+                    raise (WaitedError if waits else TimeoutError)(why)
+            except _OutOfTimeError:
+                self._foreign = foreign
+                raise
+            connection.advance()
+        cluster, self.fresh = connection.greeting.cluster.hex(), True
         if self._pinned and self.cluster and cluster != self.cluster:
             self._foreign = foreign + 1
             if self._foreign >= len(self._edges):
@@ -142,48 +199,96 @@ class ReadLink:
             raise RetryError(f"it serves cluster {cluster}")
         self.cluster = cluster
         if self._choice is not None:
-            self._socket.settimeout(PATIENCE)
-            self._socket.sendall(frame_of(_CHOOSE, bytes(self._choice)))
+            connection.outgoing.append(memoryview(frame_of(_CHOOSE, bytes(self._choice))))
 
-    def ask(self, kind: int, body: bytes, answer: int, seconds: float, after: int = 0) -> bytes:
-        """Send a request and return its answer. after is the position for which a long fetch waits."""
-        assert self._socket is not None
-        self._socket.settimeout(seconds)
-        self._socket.sendall(frame_of(kind, body))
-        if seconds > lookout.NEEDED_ABOVE + PATIENCE and len(self._edges) > 1:
-            self._watch(seconds, after)
-        while True:
-            length, version, got = _HEADER.unpack(self._read(_HEADER.size))
-            if version != wire.VERSION or not 2 <= length <= wire.MAX_FRAME_FROM_EDGE:
-                raise wire.ProtocolError(f"a frame of version {version} and length {length}")
-            frame = self._read(length - 2)
-            if got == _ERROR and frame:
-                raise EdgeError(wire.Error(frame[0], frame[1:].decode(errors="replace")))
-            if got == _GROUPS and frame:
-                raise GroupCountError(frame[0])
-            if got == answer and frame[:8] == body[:8]:
-                return frame
+    def ask(self, question: Question) -> bytes:
+        """Return the answer to a question, which is sent unless an earlier call has left the same one."""
+        assert self._connection is not None
+        asked = self._asked.get(question.answer)
+        if asked is None or asked.question.gist != question.gist:
+            asked = self._asked[question.answer] = _Asked(question, time.monotonic() + question.wait)
+            self._connection.outgoing.append(memoryview(frame_of(question.kind, question.body)))
+        self.neglected = asked.neglected = asked.neglected or time.monotonic() - asked.left_at > STALE_AFTER
+        try:
+            while asked.answer is None:
+                self._await_bytes(asked)
+                self._receive()
+        finally:
+            asked.left_at = time.monotonic()
+        if asked.left_at - asked.held_until < self._patience() / 4:
+            self._silences = max(0, self._silences - 1)
+        del self._asked[question.answer]
+        return asked.answer
 
-    def _watch(self, seconds: float, after: int) -> None:
-        """Wait for an answer to begin, with a lookout at another edge."""
-        assert isinstance(self._socket, ssl.SSLSocket)
-        if self._lookout is None:
-            self._lookout = lookout.Lookout(
-                self._edges[1:],
-                self._context,
-                self._keep_alive,
-                self._lookout_frame,
+    def _await_bytes(self, asked: _Asked) -> None:
+        """Send what is unsent, and wait for input. A long wait has a lookout at another edge."""
+        connection = self._connection
+        assert connection is not None
+        assert isinstance(connection.socket, ssl.SSLSocket)
+        connection.flush()
+        if connection.socket.pending():
+            return
+        now = time.monotonic()
+        due = max(asked.held_until, self._heard) + self._patience()
+        if min(asked.held_until, self._until) - now > lookout.NEEDED_ABOVE and len(self._edges) > 1:
+            self._lookout = self._lookout or lookout.Lookout(
+                self._edges[1:], self._context, self._keep_alive, self._lookout_frame
             )
-        self._lookout.watch(self._socket, after, seconds)
+            try:
+                self._lookout.watch(connection.socket, asked.question.after, min(due, self._until) - now)
+            except TimeoutError:
+                if time.monotonic() < self._until:
+                    raise
+        events = selectors.EVENT_READ | (selectors.EVENT_WRITE if connection.outgoing else 0)
+        if not self._wait(events, due, "its answer has yet to come"):
+            raise TimeoutError("no answer in time")
+        if len(self._incoming) >= _HEADER.size and self._incoming[_HEADER.size - 1] == asked.question.answer:
+            asked.held_until = min(asked.held_until, self._heard)  # It has begun.
 
-    def _read(self, size: int) -> bytes:
-        assert self._socket is not None
-        data = bytearray()
-        while len(data) < size:
-            if not (more := self._socket.recv(size - len(data))):
+    def _wait(self, events: int, due: float, awaited: str) -> bool:
+        """Tell whether the socket is ready by a time. Bytes count that are only part of a TLS record."""
+        assert self._connection is not None
+        self._check_interrupted()
+        if (now := time.monotonic()) >= self._until:
+            raise _OutOfTimeError(awaited)
+        with selectors.DefaultSelector() as selector:
+            selector.register(self._connection.socket, events)
+            if selector.select(min(due, self._until) - now):
+                self._heard = time.monotonic()
+                return True
+        if self._until < due:
+            raise _OutOfTimeError(awaited)
+        return False
+
+    def _receive(self) -> None:
+        """Read what has come, as far as the end of one frame."""
+        assert self._connection is not None
+        data = self._incoming
+        while len(data) < (size := _frame_size(data)):
+            try:
+                more = self._connection.socket.recv(size - len(data))
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                return
+            if not more:
                 raise ConnectionError("the edge closed the connection")
             data += more
-        return bytes(data)
+        kind, body, self._incoming = data[_HEADER.size - 1], bytes(data[_HEADER.size :]), bytearray()
+        if kind == _ERROR and body:
+            raise EdgeError(wire.Error(body[0], body[1:].decode(errors="replace")))
+        if kind == _GROUPS and body:
+            raise GroupCountError(body[0])
+        if (asked := self._asked.get(kind)) and body[:8] == asked.question.body[:8]:
+            asked.answer = body
+
+
+def _frame_size(start: bytearray) -> int:
+    """Return the size of the frame that begins so, or of its header until that is whole."""
+    if len(start) < _HEADER.size:
+        return _HEADER.size
+    length, version, _ = _HEADER.unpack_from(start)
+    if version != wire.VERSION or not 2 <= length <= wire.MAX_FRAME_FROM_EDGE:
+        raise wire.ProtocolError(f"a frame of version {version} and length {length}")
+    return _HEADER.size + int(length) - 2
 
 
 def frame_of(kind: int, body: bytes) -> bytes:

@@ -4,13 +4,17 @@ import base64
 import functools
 import json
 import os
+import selectors
 import signal
+import ssl
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple, Self
+
+from harrowgate.connection import Connection
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 
@@ -35,6 +39,22 @@ def wait_until(condition: Callable[[], object]) -> None:
         if time.monotonic() > deadline:
             raise TimeoutError("the condition did not come true in 60 s")
         time.sleep(0.02)
+
+
+def dial(address: tuple[str, int], context: ssl.SSLContext) -> Connection:
+    """Return a connection once it is greeted."""
+    connection = Connection(address, context)
+    try:
+        while connection.awaited:
+            with selectors.DefaultSelector() as selector:
+                selector.register(connection.socket, connection.awaited)
+                if not selector.select(60):
+                    raise TimeoutError("no greeting in 60 s")
+            connection.advance()
+    except BaseException:
+        connection.socket.close()
+        raise
+    return connection
 
 
 class Cluster:

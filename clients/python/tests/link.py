@@ -17,6 +17,7 @@ class Link:
         self.lose_requests = self.lose_answers = False
         self.connections = self.uploaded = 0
         self.bytes_a_second = 0  # If set, of what the client sends.
+        self.answer_bytes_a_second = 0  # If set, of what the edge sends.
         self.edge = parse_address(edge)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._cut = self._closed = False
@@ -56,8 +57,14 @@ class Link:
                     return
                 if source is edge:
                     if not self.lose_answers:
-                        client.sendall(data)
+                        self._answer(client, data)
                 elif not self.lose_requests:
                     edge.sendall(data)
                     self.uploaded += len(data)
                     time.sleep(len(data) / self.bytes_a_second if self.bytes_a_second else 0)
+
+    def _answer(self, client: socket.socket, data: bytes) -> None:
+        step = self.answer_bytes_a_second // 20 or len(data)
+        for at in range(0, len(data), step):
+            time.sleep(0.05 if self.answer_bytes_a_second else 0)
+            client.sendall(data[at : at + step])

@@ -7,8 +7,9 @@ from unittest import mock
 
 from harrowgate import Client, LateError
 from harrowgate.clock import ClusterClock, real_time
-from harrowgate.connection import Connection, load_credential, parse_address
+from harrowgate.connection import load_credential, parse_address
 
+from .cluster import dial
 from .link import Link
 from .test_cluster import ClusterCase
 
@@ -44,9 +45,9 @@ class CertificateTest(ClusterCase):
         self.assertEqual(context.verify_mode, ssl.CERT_REQUIRED)
         for wrong in (0, now - 2 * DAY, now + 40 * 365 * DAY):
             with mock.patch("time.time", return_value=wrong):
-                Connection(address, context, 20).socket.close()
+                dial(address, context).socket.close()
         with mock.patch("time.time", return_value=now + 6 * 365 * DAY):
-            self.assertRaisesRegex(OSError, "expired", Connection, address, context, 20)
+            self.assertRaisesRegex(OSError, "expired", dial, address, context)
 
 
 class ReadingTest(unittest.TestCase):

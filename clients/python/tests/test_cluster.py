@@ -8,10 +8,10 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from harrowgate import Ack, Client, DidNotRunError, MayHaveRunError, Pending, RefusedError, WriteError, wire
-from harrowgate.connection import Connection, EdgeError, load_credential, parse_address
+from harrowgate.connection import EdgeError, load_credential, parse_address
 from harrowgate.outcomes import LateError
 
-from .cluster import Cluster, wait_until
+from .cluster import Cluster, dial, wait_until
 from .link import Link
 from .vectors import VECTORS
 
@@ -235,7 +235,7 @@ class HealthyTest(ClusterCase):
         consumer = load_credential(self.cluster.credential("reader", role="consumer"))
         for vector in VECTORS["refused"]:
             context = consumer if bytes.fromhex(vector["bytes"])[5] in CONSUMER_FRAMES else gateway
-            connection = Connection(parse_address(self.cluster.edges[0]), context, timeout=10)
+            connection = dial(parse_address(self.cluster.edges[0]), context)
             with self.subTest(vector["name"]), connection.socket:
                 connection.socket.settimeout(10)
                 connection.socket.sendall(bytes.fromhex(vector["bytes"]))

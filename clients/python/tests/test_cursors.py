@@ -51,6 +51,16 @@ class GroupsTest(unittest.TestCase):
     def names(groups: Iterable[int]) -> list[str]:
         return [f"meter{i}@group-{group}" for group in groups for i in range(3)]
 
+    def test_a_caller_that_takes_time_over_each_batch_catches_up_again(self) -> None:
+        pem = self.cluster.folder / "reader.pem"
+        with Consumer(self.cluster.edges, pem, self.id(), all_groups=True, keep_alive=0.1) as consumer:
+            read(consumer)
+            for _ in range(10):
+                time.sleep(0.8)
+                if consumer.next(timeout=60).caught_up:
+                    return
+        self.fail("it never caught up again")
+
     def report(self, text: str, groups: Iterable[int] = range(2)) -> Ledger:
         written = {name: [f"{text}{n}".encode() for n in range(3)] for name in self.names(groups)}
         for name, payloads in written.items():

@@ -1,10 +1,12 @@
 package consumer
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -93,4 +95,43 @@ func TestOneWorkerOfAShareSurvivesInWhateverOrderTheGroupsHearThem(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestAGroupThatIsReachedAfterTheReadingBeganKeepsALaterWorker(t *testing.T) {
+	first, second, holders := newRival(2, time.Hour), newRival(2, time.Hour+time.Second), make([]uint64, 2)
+	for range 2 { // the choice of the group, and the open
+		first.step(0, &holders[0])
+	}
+	first.parts[0].tracks[0].everywhere = true // as after an earlier run
+	first.Step(0)
+	first.Step(stoppedAfter) // group 1 has stopped
+	for range 3 {
+		first.step(0, &holders[0])
+	}
+	if !first.read {
+		t.Fatal("the first worker has not begun without group 1")
+	}
+
+	for range 2 {
+		second.step(1, &holders[1])
+	}
+	for range 10 {
+		first.step(1, &holders[1])
+	}
+	for i := range 10 {
+		second.step(i%2, &holders[i%2])
+	}
+	if !errors.Is(first.Err(), ErrFenced) || second.Err() != nil || !second.read {
+		t.Errorf("the first worker has %v, and the second %v; that has read: %t", first.Err(), second.Err(), second.read)
+	}
+}
+
+// Two workers that keep outbidding each other use up their claims, and the winner's holder is then too far ahead to be ordered.
+func TestAWorkerThatUsedAllItsClaimsStillFollowsAnOlderOne(t *testing.T) {
+	older, winner := wire.Claim{Holder: wire.NewHolder(1000, 0)}, wire.NewHolder(2000, 0)+maxClaims*holderStep
+	var shown error
+	if !older.Precedes(winner) {
+		shown = errors.New("a late open of the older worker would take the share from its successor")
+	}
+	knownbug.Expect(t, shown)
 }

@@ -137,6 +137,9 @@ func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
 	c.track(track).receive(now, frame)
 }
 
+// Arriving reports that a track's present connection has brought part of a frame.
+func (c *Core) Arriving(now time.Duration, track int) { c.track(track).arriving(now) }
+
 // Closed reports that a track's present connection has ended, or could not be made.
 func (c *Core) Closed(now time.Duration, track int) { c.track(track).closed(now) }
 

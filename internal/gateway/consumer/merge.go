@@ -108,7 +108,7 @@ func (m *Merge) Start() {
 }
 
 // Step does what the Cores' progress allows. It reports whether they must be polled again, and
-// when a caller of Committed must next look. Any Core that it replaces has no connection.
+// when a caller of Take or Committed must next look. Any Core that it replaces has no connection.
 func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 	if m.regroup() {
 		return true, Never
@@ -125,6 +125,9 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 	for _, p := range m.parts {
 		again = p.store(now) || again
 		if due := p.commitAt + stoppedAfter; p.commit != nil && due > now {
+			deadline = min(deadline, due)
+		}
+		if due := p.tracks[0].recheckBy; due > now {
 			deadline = min(deadline, due)
 		}
 		// It must not go on to open the share in a group that was stopped, and fence its successor.
@@ -211,6 +214,10 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 			p.place, p.taken, p.caughtUp = batch.Through, true, p.caughtUp || batch.CaughtUp
 			batch.CaughtUp = m.allCaughtUp()
 			return batch, m.turn, true, nil
+		}
+		if !p.caughtUp && now < p.tracks[0].recheckBy {
+			m.turn += len(m.parts) - 1 // it keeps its turn
+			break
 		}
 	}
 	return Batch{}, 0, false, nil

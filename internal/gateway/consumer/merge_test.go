@@ -32,3 +32,56 @@ func TestNoBatchFollowsAGroupsFinalError(t *testing.T) {
 		}
 	}
 }
+
+// An idleEdge has no records, so it answers each fetch when its wait is over.
+type idleEdge struct {
+	fetch    uint64
+	answerAt time.Duration
+}
+
+func (e *idleEdge) serve(c *Core, now time.Duration) {
+	if e.fetch != 0 && now >= e.answerAt {
+		c.Receive(now, 0, (&wire.Delivery{ID: e.fetch, Result: wire.OK, CaughtUp: true, Through: 1, Head: 1}).Append(nil))
+		e.fetch = 0
+	}
+	effects, _ := c.Poll(now)
+	if effects[0].Dial {
+		c.Receive(now, 0, (&wire.Greeting{Commit: 1}).Append(nil))
+	}
+	for _, frame := range effects[0].Frames {
+		if f := new(wire.Fetch); wire.Frame(frame).Type() == wire.TypeFetch && f.Decode(wire.Frame(frame).Body()) == nil {
+			e.fetch, e.answerAt = f.ID, now+time.Duration(f.Wait)*time.Millisecond
+		}
+	}
+}
+
+// The owner spends a while on each batch, so whatever was read ahead is old when it comes back.
+func TestASlowOwnerIsToldAgainThatItHasCaughtUp(t *testing.T) {
+	const keepAlive, step = 2 * time.Second, 10 * time.Millisecond
+	for groups := 1; groups <= 3; groups++ {
+		for _, work := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
+			m := NewMerge(Config{KeepAlive: keepAlive, Edges: 1, Random: func() uint64 { return 0 }}, make([]wire.Commit, groups), true)
+			m.Start()
+			edges := make([]idleEdge, groups)
+			var busyUntil time.Duration
+			told := 0
+			for now := step; now < 40*time.Duration(groups)*work; now += step {
+				for group := range groups {
+					edges[group].serve(m.Core(group), now)
+				}
+				if m.Step(now); now < busyUntil {
+					continue
+				}
+				if batch, _, ok, _ := m.Take(now); ok {
+					busyUntil = now + work
+					if batch.CaughtUp {
+						told++
+					}
+				}
+			}
+			if told < 5 {
+				t.Errorf("on %d groups, with %v for each batch, it caught up %d times", groups, work, told)
+			}
+		}
+	}
+}

@@ -57,6 +57,10 @@ type reading struct {
 
 	batches  []Batch
 	caughtUp bool // a batch that was taken has said so
+	// Once that word has gone stale, it stops reading ahead, and asks again only when its owner is
+	// waiting. Or else every answer would lie too long for an owner that takes time over each batch.
+	doubts    bool
+	recheckBy time.Duration // until when the answer is then awaited before other groups' batches
 }
 
 func (l *track) start() {
@@ -71,6 +75,7 @@ func (l *track) start() {
 
 // assign has the track read a stretch, or with until 0 follow the log. It forgets what it was reading.
 func (l *track) assign(after, until wire.Commit) {
+	l.doubts, l.recheckBy = false, 0
 	l.position, l.until, l.spoiled, l.expected, l.atEnd, l.streak, l.batches = after, until, false, 0, false, 0, nil
 }
 
@@ -79,7 +84,7 @@ func (l *track) finished() bool { return l.until != 0 && l.position >= l.until }
 func (l *track) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
 
 func (l *track) wantsRecords() bool {
-	return l.placed && !l.claiming && l.err == nil && len(l.batches) < window && !l.finished()
+	return l.placed && !l.claiming && !l.doubts && l.err == nil && len(l.batches) < window && !l.finished()
 }
 
 func (l *track) sendFetch() {
@@ -213,14 +218,18 @@ func (l *track) stopReading(err error) {
 
 func (l *track) take(now time.Duration) (batch Batch, ok bool, err error) {
 	if len(l.batches) == 0 {
+		if l.doubts {
+			l.doubts, l.recheckBy = false, now+stoppedAfter
+		}
 		return Batch{}, false, l.err
 	}
+	l.recheckBy = 0
 	batch, l.batches[0], l.batches = l.batches[0], Batch{}, l.batches[1:]
 	// The first to catch up speaks of when the reading started, which stays true.
 	if batch.CaughtUp && l.caughtUp && now-batch.arrived > staleAfter {
 		batch.CaughtUp = false
-		if len(l.batches) == 0 && l.atEnd {
-			l.expected, l.atEnd = 0, false // ask again, without waiting
+		if l.atEnd {
+			l.expected, l.atEnd, l.doubts = 0, false, true
 		}
 	}
 	l.caughtUp = l.caughtUp || batch.CaughtUp

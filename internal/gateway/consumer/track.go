@@ -170,6 +170,14 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 	}
 }
 
+// arriving puts off the timeouts, which count silence: a large answer may take any time on a slow link.
+func (l *track) arriving(now time.Duration) {
+	l.awaited = max(l.awaited, now)
+	if op := l.sentOperation(); op != nil {
+		op.sentAt = now // its answer lies behind that frame
+	}
+}
+
 func (l *track) greet(body []byte) error {
 	var m wire.Greeting
 	if err := m.Decode(body); err != nil {
