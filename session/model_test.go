@@ -33,6 +33,7 @@ type modelSession struct {
 	ran        []session.Held
 	lastUse    time.Duration
 	usedAt     time.Duration // in log time
+	priority   bool
 	lastCommit session.Commit
 	yielded    bool
 }
@@ -205,17 +206,15 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 	if s != nil {
 		m.end(s, r.Finished != s.nonce, false)
 	}
-	if surplus := m.surplus(r); victim != nil {
+	if victim != nil {
 		m.end(victim, true, true)
-		for i := 0; i < surplus && !a.Yielded; i++ {
-			m.end(m.victim(), true, true)
-		}
 	}
 	a.Session, a.Window = session.ID(at), r.Window
 	if s != nil && a.Decision == session.Opened {
 		a.Decision = session.TookOver
 	}
 	s = &modelSession{key: r.Credential, nonce: r.Nonce, id: a.Session, window: r.Window, lastUse: m.clock, usedAt: m.now, lastCommit: at, yielded: a.Yielded}
+	s.priority = m.revised && r.Priority
 	if m.all = append(m.all, s); a.Decision != session.Passing {
 		m.live[s.key] = s
 		return a
@@ -272,7 +271,7 @@ func (m *model) surplus(r session.Registration) int {
 }
 
 // lease keeps a 64th of the slots from ordinary credentials. They may still
-// replace a lease, their own or one that has lapsed, if the surplus has too.
+// replace a lease, their own or one that has lapsed, but not those of priority credentials that make up the surplus.
 func (m *model) lease(r session.Registration) (_ session.Admission, victim *modelSession) {
 	own := m.live[r.Credential]
 	oldest, leased := m.oldest(false)
@@ -286,14 +285,16 @@ func (m *model) lease(r session.Registration) (_ session.Admission, victim *mode
 				next = s
 			}
 		}
-		if m.lapsed(oldest) {
+		if m.lapsed(oldest) && oldest.priority {
 			oldest = next
 		}
 	}
 	switch mayAdd := leased < m.limits.Slots; {
 	case own != nil && !own.yielded, mayAdd && (own != nil || len(m.live) < m.limits.Slots):
 		return session.Admission{Decision: session.Opened}, nil
-	case len(m.live) <= m.limits.Slots && (m.lapsed(oldest) || mayAdd && m.victim() != nil):
+	case len(m.live) <= m.limits.Slots && m.lapsed(oldest):
+		return session.Admission{Decision: session.Opened}, oldest
+	case len(m.live) <= m.limits.Slots && mayAdd && m.victim() != nil:
 		return session.Admission{Decision: session.Opened}, m.victim()
 	case oldest == nil:
 		return session.Admission{Decision: session.Full, RetryAfter: time.Millisecond}, nil

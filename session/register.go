@@ -73,8 +73,6 @@ type occupants struct {
 	own    flat.Ref // in slots: the credential's live session
 	victim flat.Ref // in slots: another's session, which must make room
 	memory flat.Ref // in history: the credential's
-
-	surplus int // so many more leases, which have run out, must end with the victim
 }
 
 // Register decides a committed registration.
@@ -122,9 +120,6 @@ func (t *Table) makeRoom(r *Registration, o occupants) {
 	}
 	if o.victim != 0 {
 		t.evict(o.victim)
-		for range o.surplus {
-			t.evict(t.slots.Oldest())
-		}
 	}
 }
 
@@ -235,14 +230,16 @@ func (t *Table) decideLease(r *Registration, o occupants) (ruling, occupants) {
 	if t.leased() < limit && (o.own != 0 || t.slots.Len() < t.limits.Slots) {
 		return granted, o
 	}
-	// At the limit, only another lease can make room. Beyond it, which priority credentials
-	// may go, the leases that are too many must have run out as well.
-	if t.revised {
-		o.surplus = max(0, t.leased()-limit)
+	// At the limit, only another lease can make room.
+	awaited := t.replaceable(t.leased() - limit)
+	if t.slots.Len() <= t.limits.Slots {
+		if awaited != 0 && t.lapsed(awaited) {
+			o.victim = awaited
+		} else if t.leased() < limit {
+			o.victim = t.victim()
+		}
 	}
-	awaited := t.oldestAfterLapsed(o.surplus)
-	if v := t.victim(); v != 0 && t.slots.Len() <= t.limits.Slots && (t.leased() < limit || awaited != 0 && t.lapsed(awaited)) {
-		o.victim = v
+	if o.victim != 0 {
 		return granted, o
 	}
 	full := ruling{Decision: Full, RetryAfter: MinLease}
@@ -252,10 +249,11 @@ func (t *Table) decideLease(r *Registration, o occupants) (ruling, occupants) {
 	return full, o
 }
 
-// oldestAfterLapsed returns the longest idle lease but for at most so many that have run out, or 0.
-func (t *Table) oldestAfterLapsed(most int) flat.Ref {
+// replaceable returns the lease that a newcomer may replace once it has run out, or 0. With a surplus of leases
+// beyond the newcomer's limit, that many of priority credentials may be in the slots that are kept for them.
+func (t *Table) replaceable(surplus int) flat.Ref {
 	r := t.slots.Oldest()
-	for ; most > 0 && r != 0 && t.lapsed(r); most-- {
+	for ; surplus > 0 && r != 0 && t.lapsed(r) && t.slots.At(r).priority; surplus-- {
 		r = t.slots.Newer(r)
 	}
 	return r
@@ -291,7 +289,7 @@ func (t *Table) open(r *Registration, yielded bool) ID {
 		ref, s = t.slots.Add(&r.Credential)
 	}
 	s.nonce, s.id, s.window, s.yielded = r.Nonce, ID(t.commit), uint8(r.Window), yielded
-	t.opened = ref
+	t.opened, s.priority = ref, r.Priority && t.revised
 	if t.upgraded {
 		s.lastRan = t.clock
 	}

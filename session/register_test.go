@@ -52,7 +52,10 @@ func TestALapsedPriorityLeaseGivesNoOrdinaryCredentialItsSlot(t *testing.T) {
 		t.Fatalf("while every ordinary lease is active: %+v", a)
 	}
 	d.Advance(15 * time.Second)
-	if a := d.ask(600, 1, session.Registration{}); a.Decision != session.Opened || d.Stats().Sessions != ordinary {
-		t.Fatalf("once they have run out: %+v, with %d sessions", a, d.Stats().Sessions)
+	if a := d.ask(600, 1, session.Registration{}); a.Decision != session.Opened || d.Stats().Counts.Evicted != 1 {
+		t.Fatalf("once they have run out: %+v, with %d evictions", a, d.Stats().Counts.Evicted)
+	}
+	if d.Expected(key(0), ids[0]) != 0 {
+		t.Error("the newcomer did not replace the oldest ordinary lease")
 	}
 }

@@ -32,10 +32,10 @@ import (
 //	a credential: | protected | last use, if so | replies kept | commit and value of the last, if any |
 //	the whole:    | e | e times: session, place, length, and a piece of its packed replies (see replies.go) |
 //
-// Version 3 adds log times to the end of:
+// Version 3 adds to the end of:
 //
 //	the counts:             | revised at |
-//	a session:              | used at |
+//	a session:              | used at | priority |
 //	a protected credential: | used at |
 const (
 	firstVersion    = 1
@@ -86,6 +86,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		}
 		if s.revised {
 			e.Uint(uint64(live.usedAt))
+			e.Bool(live.priority)
 		}
 	}
 	e.Uint(uint64(s.history.Len()))
@@ -117,7 +118,7 @@ func Load(r *bufio.Reader) (*Table, error) {
 			t.decodeTenure(d, r, s)
 		}
 		if t.revised {
-			s.usedAt = duration(d)
+			s.usedAt, s.priority = duration(d), d.Bool()
 		}
 		if s.yielded && !previous.yielded {
 			previous = slot{}

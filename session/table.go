@@ -73,6 +73,7 @@ type slot struct {
 	refused    uint16        // bit i: request watermark-i was refused
 	window     uint8
 	yielded    bool
+	priority   bool          // false if it opened before revisedAt
 	name       flat.Ref      // 0 until NameHolder
 	memory     flat.Ref      // where its credential probably is in history, or 0; not replicated
 	lastRan    time.Duration // when it opened or last ran a request; 0 if before Upgrade

@@ -6,8 +6,8 @@
 
 **Cause.** At the limit, any lease that had run out could be replaced, even one that was beyond the limit.
 
-**Fix.** An ordinary credential gets a lease only if enough have run out for it to fit under the limit, and those all end. Merely refusing it would starve it for good, since nothing else ends a lease that has run out.
+**Fix.** A session notes whether its credential has priority. Beyond the limit, an ordinary credential passes over as many lapsed priority leases as the surplus, and replaces the next. A first fix ended the whole surplus instead. `TestEtcdEverythingExpiresTogether`, which allows one eviction for each newcomer, caught that.
 
 **Test.** `TestALapsedPriorityLeaseGivesNoOrdinaryCredentialItsSlot` and the model test (`session`).
 
-**Cost.** Format 4. One such registration may look at, and end, as many leases as a 64th of the table.
+**Cost.** Format 4. One such registration may look at as many leases as a 64th of the table.

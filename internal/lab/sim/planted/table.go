@@ -9,7 +9,7 @@ var tableBugs = []bug{
 	},
 	{
 		"a lease beyond the limit takes a yielded slot", "session/register.go",
-		" && (t.leased() < limit || awaited != 0 && t.lapsed(awaited)) {", " {",
+		"} else if t.leased() < limit {", "} else {",
 	},
 	{
 		"a yielded session is displaced before a lapsed one", "session/register.go",
