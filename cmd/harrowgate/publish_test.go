@@ -185,7 +185,7 @@ func TestPublishAndConsume(t *testing.T) {
 		s := shell{t, dir}
 		for i, second := range []string{"b1\nb2\n", "\n\n\nb1\n"} {
 			args := []string{"--credential", gw1, "--outbox", filepath.Join(files, fmt.Sprint("two-inputs", i))}
-			offline := append([]string{"--edges", deafEdge(t), "--timeout", "50ms"}, args...)
+			offline := append([]string{"--edges", deafEdge(t), "--timeout", "2s"}, args...)
 			s.fails("left in the outbox", "a1\na2\n", append([]string{"publish", "forbidden"}, offline...)...)
 			s.fails("left in the outbox", second, append([]string{"publish", "own/b"}, offline...)...)
 			resume := append([]string{"publish", "own/b", "--resume"}, args...)
