@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/steady"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
@@ -186,6 +187,10 @@ func TestGatewayJudgesAnEdgesCertificateWhateverItsClockSays(t *testing.T) {
 	if _, refused := errors.AsType[*tls.CertificateVerificationError](shake(edgeFor(day), at(time.Now().Add(2*day)))); !refused {
 		t.Error("a certificate that has expired was accepted")
 	}
+
+	t.Run("a clock that is ahead, to between the ends of the two certificates", func(t *testing.T) {
+		knownbug.Expect(t, shake(edgeFor(year), at(time.Now().Add(2*year))))
+	})
 
 	// A ticket says that this machine is a year ahead, and another that it is a year behind.
 	now := uint32(time.Now().Unix())

@@ -12,7 +12,7 @@ import (
 
 // maxRuns bounds a Timetable, so that it fits an outbox's state beside the longest name
 // and ticket. Beyond it two runs are treated as one, which can only make deadlines earlier.
-const maxRuns = 18
+const maxRuns = 17
 
 // unknownSkew says that nothing is known of when a run's writes were made.
 const unknownSkew time.Duration = math.MinInt64
@@ -54,6 +54,13 @@ func NewTimetable(start steady.Start, saved []byte) Timetable {
 	}
 	if c.Short() {
 		return Timetable{start: start}
+	}
+	if len(t.runs) > 0 && t.runs[0].through == 0 {
+		if mark := &t.runs[0]; t.sameBoot(mark) {
+			since := max(0, start.Uptime-mark.toUptime)
+			t.passed += since - since/driftShare
+		}
+		t.runs = t.runs[1:]
 	}
 	return t
 }
@@ -120,6 +127,8 @@ func (t *Timetable) sameBoot(r *run) bool { return r.boot != steady.Boot{} && r.
 // the outbox. givesUp is that of the change's Effects.
 //
 //	| passed 8 | (writes through its last 4 | skew 8 | boot 16 | to uptime 8)... |
+//
+// A first run of no writes gives the boot and the uptime at which the cluster's clock had reached passed.
 func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int, givesUp bool) []byte {
 	t.removed += uint64(remove)
 	removed, givenUp := t.removed, t.removed
@@ -152,6 +161,9 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 	}
 	if passed == 0 && len(runs) == 0 {
 		return b
+	}
+	if passed != 0 {
+		runs = slices.Insert(runs, 0, run{through: removed, boot: t.start.Boot, toUptime: t.start.Uptime + now})
 	}
 	return appendRuns(b, passed, runs, removed)
 }

@@ -16,6 +16,9 @@ import (
 const (
 	// slewShare of the time that passes may be gained or lost to keep step with the date.
 	slewShare = 10_000
+	// brakeShare may be lost once the clock is half way to a new lead. The fastest oscillator among the nodes
+	// sets the rate, and time daemons put up with one that is so much too fast.
+	brakeShare = 2000
 	// unknownOutage is how long the cluster is taken to have been down, if nothing kept
 	// running and the wall clocks were set back meanwhile.
 	unknownOutage = 24 * time.Hour
@@ -161,8 +164,11 @@ func (n *Node) tickClocks() {
 	now, c := n.config.Elapsed(), &n.clock
 	n.tickDate(now)
 	n.checkClock()
-	most := (now - c.slewedAt) / slewShare
-	if off := n.leadError(); off.Abs() <= broker.LeadTolerance {
+	off, most := n.leadError(), (now-c.slewedAt)/slewShare
+	if off > broker.LeadTolerance/2 {
+		most = (now - c.slewedAt) / brakeShare
+	}
+	if off.Abs() <= broker.LeadTolerance {
 		c.origin -= min(max(off, -most), most)
 	}
 	c.slewedAt = now

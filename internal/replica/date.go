@@ -154,10 +154,26 @@ func (n *Node) Date() time.Time {
 	return time.Unix(0, int64(now+n.dateOrigin(now)))
 }
 
+// loggedDates watches the dates of the entries that a node applies. They show a step that no node ran through.
+type loggedDates struct {
+	last time.Duration
+	fall fall // the latest
+}
+
+// A fall is an entry that is dated before the one before it.
+type fall struct{ by, clock time.Duration }
+
+func (d *loggedDates) note(clock, lead time.Duration) {
+	if by := d.last - (clock - lead); by > broker.LeadTolerance {
+		d.fall = fall{by, clock}
+	}
+	d.last = clock - lead
+}
+
 // A DateStatus is what an operator should know of a node's clocks.
 type DateStatus struct {
 	Off time.Duration // this machine's wall clock less the cluster's date
-	// Step is the date's last jump since the node started, or 0. It was Ago.
+	// Step is the date's last jump since the node started, or else its last fall in the entries that the node has applied, or 0. It was Ago.
 	Step, Ago time.Duration
 }
 
@@ -166,6 +182,8 @@ func (n *Node) DateStatus() DateStatus {
 	s := DateStatus{Off: n.config.Wall().Sub(n.Date()), Step: n.calendar.step}
 	if s.Step != 0 {
 		s.Ago = n.config.Elapsed() - n.calendar.steppedAt
+	} else if f := n.applied.fall; f.by != 0 && n.clock.known {
+		s.Step, s.Ago = -f.by, max(0, time.Duration(n.Counted())-f.clock)
 	}
 	return s
 }

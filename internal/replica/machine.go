@@ -12,6 +12,7 @@ import (
 
 // machine is the broker as replication sees it. But for DecodeAhead, it belongs to vsr.LaneApply.
 type machine struct {
+	dates    loggedDates
 	broker   *broker.Broker
 	digest   uint64
 	passes   uint64 // of the sweep, since this process started
@@ -26,6 +27,7 @@ type applied struct {
 	commit            wire.Commit
 	floor             wire.Commit
 	lead              time.Duration
+	fall              fall
 	keeping           broker.Keeping
 	revocations       broker.Revocations
 	news, edgeRevoked wire.Commit
@@ -50,7 +52,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
-	a.lead, a.passBytes = m.broker.Lead(), m.broker.PassBytes()
+	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
 	m.answered = nil
 	return a
 }
@@ -61,6 +63,9 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 		parts, m.answered = p.beginAnswers(), append(m.answered, p)
 	}
 	m.broker.Apply(e, parts)
+	if e.Kind == vsr.KindBatch { // no other has records, or can give a new lead
+		m.dates.note(time.Duration(e.Clock)*time.Millisecond, m.broker.Lead())
+	}
 	if e.Numbers > 0 {
 		m.digest = m.broker.Digest()
 	}

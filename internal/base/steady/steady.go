@@ -69,6 +69,7 @@ func (c *Clock) Read() (now, wall time.Duration) {
 		c.gap += moved
 		uptime, _, known := c.machine.Uptime()
 		if known {
+			running, wall = c.machine.Now() // or a pause before the uptime was read would count twice
 			c.slept = max(c.slept, uptime-c.start.Uptime-(running-c.began))
 		} else {
 			c.slept += max(moved, 0) // it may only have been set, but a deadline must not be stretched

@@ -61,3 +61,24 @@ func TestClockCountsABriefSuspend(t *testing.T) {
 		t.Errorf("it is %v", now)
 	}
 }
+
+// A halting machine's program is stopped for a while, just before it reads the uptime.
+type halting struct {
+	fake
+	pause time.Duration
+}
+
+func (h *halting) Uptime() (time.Duration, Boot, bool) {
+	h.run(h.pause)
+	return h.fake.Uptime()
+}
+
+func TestAPauseBetweenTwoReadingsIsNoSuspend(t *testing.T) {
+	m := &halting{}
+	c := New(m)
+	m.wall, m.pause = time.Hour, 3*time.Second
+	c.Now()
+	if now := c.Now(); now != 3*time.Second {
+		t.Errorf("it is %v", now)
+	}
+}

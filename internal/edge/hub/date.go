@@ -1,6 +1,30 @@
 package hub
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/steady"
+)
+
+// compareEvery spares most calls of Lock a system call. What the fastest slew adds meanwhile is less than a message's delay.
+const compareEvery = 100 * time.Microsecond
+
+// realTime is what the core's clock, which is slewed and stands still in a suspend, is compared with.
+type realTime struct {
+	clock    steady.Clock
+	compared int64 // by the wall clock, which a suspend moves too
+}
+
+// now returns the core's time, and keeps its count of the cluster's clock true. The core is locked.
+func (h *Hub) now() time.Duration {
+	now := time.Now()
+	if time.Duration(now.UnixNano()-h.real.compared).Abs() >= compareEvery {
+		// After a pause between the two readings this call still gets the real time, and the next one compares again.
+		h.real.compared = now.UnixNano()
+		h.Core.Uplink.Correct(h.real.clock.Now() - now.Sub(started))
+	}
+	return now.Sub(started)
+}
 
 // Date returns the cluster's date, and whether the edge has heard it. It needs no lock.
 func (h *Hub) Date() (time.Time, bool) {

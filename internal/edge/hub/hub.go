@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/sparselog"
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -47,12 +48,14 @@ type Hub struct {
 	due         []chan struct{} // by replica
 
 	mu      sync.Mutex
+	real    realTime
 	outlets []Outlet // have been given answers since mu was locked
 }
 
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
 	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room)}
+	h.real.clock = steady.New(steady.Unslewed())
 	for range config.Replicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}
@@ -62,7 +65,7 @@ func New(config edge.Config, log *slog.Logger) *Hub {
 // Lock gives the caller the core, and the time to pass to it.
 func (h *Hub) Lock() time.Duration {
 	h.mu.Lock()
-	return time.Since(started)
+	return h.now()
 }
 
 // Flush has the next Unlock send what an outlet holds. A door calls it, with

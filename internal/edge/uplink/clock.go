@@ -22,7 +22,8 @@ const (
 
 // A clock follows the cluster's time.
 type clock struct {
-	origin    time.Time // the cluster's time when the host's clock was 0
+	missed    time.Duration // see Correct; the other times here include it
+	origin    time.Time     // the cluster's time when the host's clock was 0
 	readAt    time.Duration
 	steady    bool // the cluster is in format 3, whose replicas keep up with this count
 	late      bool
@@ -53,6 +54,7 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 	if m.Clock == 0 || !fromPrimary && !c.origin.IsZero() {
 		return
 	}
+	now += c.missed
 	if !c.confirmed {
 		c.origin, c.confirmedAt = time.Time{}, now
 	}
@@ -61,6 +63,10 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 }
 
 func (c *clock) isVouchedFor() bool { return c.confirmed && c.readAt-c.confirmedAt >= vouchAfter }
+
+// Correct says how far the host's clock has fallen behind real time, by suspends and slews.
+// Only the count of the cluster's clock goes by that.
+func (u *Uplink) Correct(missed time.Duration) { u.cluster.clock.missed = missed }
 
 // Date returns the cluster's date in Unix milliseconds, by which certificates and
 // tickets end. It is 0 until a serving replica has been heard.
@@ -88,5 +94,5 @@ func (u *Uplink) Clock(now time.Duration) uint64 {
 	if origin.IsZero() {
 		return 0
 	}
-	return uint64(origin.Add(now).UnixMilli())
+	return uint64(origin.Add(now + u.cluster.clock.missed).UnixMilli())
 }

@@ -155,6 +155,8 @@ func TestClocksSetBackDuringAPowerCutStretchNoDeadline(t *testing.T) {
 		w.expect(late.commit == 0, "the late command did not run")
 		w.runs(time.Second) // the gateway may need this refusal to learn that the clock has jumped
 		w.expect(w.runs(time.Second), "a timely command ran")
+		status := w.primary().node.DateStatus()
+		w.expect((status.Step+time.Hour).Abs() < time.Minute && status.Ago < time.Minute, "the operator is told of the step")
 		w.setClocks(0, cast...)
 		w.runFor(8 * time.Second)
 		w.expectRightDate()
@@ -268,5 +270,18 @@ func TestTheDayOfAnUnknownOutageOutlastsAnotherOnceAnEdgeHasIt(t *testing.T) {
 		w.settle()
 		w.put()
 		w.expect(read() >= told, "the clock has not fallen below what the edge could tell a gateway")
+	})
+}
+
+func TestAFastOscillatorMakesNoRecordsTimeFall(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.put()
+		cast[3].skew += 240 * ms // what it has gained so far
+		for range 600 {
+			cast[3].skew += 40 * time.Microsecond
+			w.runFor(100 * ms)
+		}
+		w.put()
+		w.expect(w.oracle.reference.Lead() == 0, "the date kept step with the clock")
 	})
 }

@@ -17,7 +17,7 @@ const (
 // A Clock says how a replica's wall clock stands to the cluster's date.
 type Clock struct {
 	OffMS int64 `json:"off_ms"` // how far it is ahead
-	// StepMS is the date's last jump while this replica has run, which was StepAgeMS ago.
+	// StepMS is the date's last jump that this replica knows of, which was StepAgeMS ago.
 	StepMS    int64 `json:"step_ms,omitempty"`
 	StepAgeMS int64 `json:"step_age_ms,omitempty"`
 }
@@ -42,7 +42,7 @@ func (c Clock) DescribeStep() string {
 	if step < 0 {
 		way = "back"
 	}
-	return fmt.Sprintf("most replicas' clocks were set %v %s, %v ago; deadlines held, but records have the dates that those clocks gave",
+	return fmt.Sprintf("most replicas' clocks were set %v %s, %v ago; records have the dates that those clocks gave",
 		step.Abs().Round(time.Second), way, millis(c.StepAgeMS).Round(time.Second))
 }
 
@@ -51,6 +51,6 @@ func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecon
 func (c Clock) metrics() []telemetry.Metric {
 	return []telemetry.Metric{
 		telemetry.Gauge("clock_off_seconds", "How far this machine's clock is ahead of the cluster's date.", float64(c.OffMS)/1000),
-		telemetry.Gauge("date_step_seconds", "The last jump of the cluster's date while this replica has run.", float64(c.StepMS)/1000),
+		telemetry.Gauge("date_step_seconds", "The last jump of the cluster's date that this replica knows of.", float64(c.StepMS)/1000),
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
@@ -18,11 +19,18 @@ const (
 	expiryRecheck = time.Minute
 )
 
-// clocks are the node's times, for goroutines that must not wait for its lock. Each is
-// what it was when the server began, in nanoseconds, or 0 if that is not known.
+// clocks are the node's times, for goroutines that must not wait for its lock. They are in nanoseconds, or 0 if not known.
 type clocks struct {
-	date, count atomic.Int64
-	status      atomic.Pointer[admin.Clock]
+	date    atomic.Int64 // when the server began
+	count   atomic.Int64 // when the machine's running time was 0
+	machine steady.Machine
+	status  atomic.Pointer[admin.Clock]
+}
+
+// running is not slewed. Peers keep the highest count, so what a slew added between two copies would add up.
+func (c *clocks) running() int64 {
+	running, _ := c.machine.Now()
+	return int64(running)
 }
 
 // watchClocks keeps s.clocks current until ctx ends, and logs what is wrong with them.
@@ -31,11 +39,9 @@ func (s *server) watchClocks(ctx context.Context) {
 	every(ctx, watchClocksEvery, func() {
 		var status replica.DateStatus
 		s.enter(func() {
-			// Reading the server's age last makes the count err low, as it must.
-			date, count, age := s.node.Date().UnixNano(), int64(s.node.Counted()), int64(time.Since(s.began))
-			s.clocks.date.Store(date - age)
-			if count != 0 {
-				s.clocks.count.Store(count - age)
+			s.clocks.date.Store(s.node.Date().UnixNano() - int64(time.Since(s.began)))
+			if count := int64(s.node.Counted()); count != 0 {
+				s.clocks.count.Store(count - s.clocks.running()) // read last, so that the count errs low, as it must
 			}
 			status = s.node.DateStatus()
 		})
@@ -95,7 +101,7 @@ func (s *server) pulse(c *conn) []byte {
 	}
 	count := s.clocks.count.Load()
 	if count != 0 {
-		count += int64(time.Since(s.began))
+		count += s.clocks.running()
 	}
 	return binary.LittleEndian.AppendUint64(pulse, uint64(count))
 }

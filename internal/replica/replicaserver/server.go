@@ -166,7 +166,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 }
 
 func nodeConfig(cfg config.Replica) replica.Config {
-	l, elapsed := cfg.Limits, steady.New(steady.This())
+	l, elapsed := cfg.Limits, steady.New(steady.Unslewed())
 	var preferred *int
 	if cfg.Group().Several() {
 		preferred = new(0) // init and spread put these on different hosts
@@ -186,7 +186,7 @@ func newServer(cfg config.Replica, options Options) *server {
 		config: cfg, options: options, log: options.Logger, began: time.Now(), pool: newPool(),
 		peers: newPeers(len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
 	}
-	s.process = s.Random()
+	s.process, s.clocks.machine = s.Random(), steady.Unslewed()
 	s.revocations.unsaved = make(chan struct{}, 1)
 	for i := range s.lanes {
 		s.lanes[i] = newLane()
