@@ -389,7 +389,7 @@ A model that did not write that commit drew three new seeds and ran each once. T
 | random faults, `-seed 6500632` | 500 | It passed: 443,572 writes audited, and 66,681 calls checked. The slowest recovery took 2.3 s, after cut edges and a restart. |
 
 These runs have one wall clock, so they do not stage the late write that the commit mends.
-The simulator's seed 140128541 still fails, by [a false alarm of its oracle](simulator.md#near-misses).
+The simulator's seed 140128541 then still failed, by [a false alarm of its oracle](simulator.md#near-misses).
 
 ## Runs at `7c5f674`
 

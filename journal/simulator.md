@@ -210,7 +210,7 @@ Those came in 38 of 36,000 seeds before the changes below, and in 3 of 31,500 af
 | 80817012, `710f34b` | A reader doubled its patience after one silence. | It does so from the second (`4ced0cf`). |
 | 70642501, `3cbdfa0` | By the time a replica had fetched a checkpoint, the entries after it had been released. | Mended earlier, probably by `a96d56b`. In 24 staged runs the longest catching up fell from over 20 s to 3.1 s. |
 | 80410902, `3cbdfa0` | The oracle's. It judged a truncation when a stalled disk acted, after a later view had committed the entry without that replica. | It judges when the replica chooses (`85b926e`), and still catches 72962578 at `3cbdfa0`. |
-| 140128541, `2bda7da` and `b23b453` | The oracle's: "replica 1 gave up op 20, which is committed". Replica 1 woke from a pause, followed queued messages of view 10, and replaced its op 20 of view 6. View 17 had committed that entry 0.5 s earlier on replicas 0, 2 and 3, and had no acknowledgement from replica 1. All three still held it, synced. | None, so the seed still fails. In a scratch build without that one check, replica 1 stored the entry again 0.5 s later, and the run passed. |
+| 140128541, `2bda7da` and `b23b453` | The oracle's: "replica 1 gave up op 20, which is committed". Replica 1 woke from a pause, followed queued messages of view 10, and replaced its op 20 of view 6. View 17 had committed that entry 0.5 s earlier on replicas 0, 2 and 3, and had no acknowledgement from replica 1. All three still held it, synced. | The rule [now allows that](bugs/oracle-blamed-a-replica-in-an-old-view.md). In a scratch build without that one check, replica 1 stored the entry again 0.5 s later, and the run passed. |
 
 ## Moves
 

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -68,18 +69,54 @@ func (f *fleet) awaitWrites(more int64) {
 	})
 }
 
-// How often they dial meanwhile depends on the machine's load, so the simulator counts that.
-func TestGatewaysAreServedAgainAfterALongTimeWithoutAPrimary(t *testing.T) {
+func (f *fleet) dials() (total int64) {
+	for _, network := range f.networks {
+		total += int64(network.dials.Load())
+	}
+	return total
+}
+
+// countDials counts until end is called, or until the machine keeps this process from running: gateways rightly
+// dial when their edge stands still. It does not look at the nodes, so one that stalls by its own fault has no excuse.
+func (f *fleet) countDials() (end func() (dials int64, during time.Duration)) {
+	const stall = 50 * time.Millisecond // a third of the least that a gateway waits for a pong
+	ctx, stop := context.WithCancel(f.t.Context())
+	var dials int64
+	var watcher sync.WaitGroup
+	before, began := f.dials(), time.Now()
+	last := began
+	watcher.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			total, now := f.dials(), time.Now()
+			if now.Sub(last) > stall {
+				return
+			}
+			dials, last = total-before, now
+		}
+	})
+	return func() (int64, time.Duration) {
+		stop()
+		watcher.Wait()
+		return dials, last.Sub(began)
+	}
+}
+
+// The simulator has the same test, with the same limits, on a machine that never stalls.
+func TestALongTimeWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 	const size, outage = 300, 15 * time.Second
-	for name, begin := range map[string]func(c *cluster) (end func()){
-		"replicas cannot hear each other": func(c *cluster) func() {
+	for name, test := range map[string]struct {
+		begin func(c *cluster) (end func())
+		most  [2]int64 // dials, by the fleet on TLS and by that on datagrams
+	}{
+		"replicas cannot hear each other": {most: [2]int64{size / 10, size / 10}, begin: func(c *cluster) func() {
 			first, second := c.cut(c.Partition, c.Replicas[0]), c.cut(c.Partition, c.Replicas[1])
 			return func() { first(); second() }
-		},
-		"a majority is dead": func(c *cluster) func() {
+		}},
+		// No edge can tell this from being cut off, so each has scouts ask the others.
+		"a majority is dead": {most: [2]int64{size, size / 10}, begin: func(c *cluster) func() {
 			c.must(c.Replicas[0].Kill(), c.Replicas[1].Kill())
 			return func() { c.must(c.Replicas[0].Start(), c.Replicas[1].Start()) }
-		},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, local.Options{Replicas: 3, Edges: 2, Faults: true})
@@ -87,11 +124,16 @@ func TestGatewaysAreServedAgainAfterALongTimeWithoutAPrimary(t *testing.T) {
 			for _, f := range fleets {
 				f.awaitWrites(4)
 			}
-			end := begin(c)
+			counts := []func() (int64, time.Duration){fleets[0].countDials(), fleets[1].countDials()}
+			end := test.begin(c)
 			time.Sleep(outage)
 			end()
-			for _, f := range fleets {
+			for i, f := range fleets {
 				f.awaitWrites(2)
+				dials, during := counts[i]()
+				if t.Logf("%d gateways dialled %d times in %v; datagrams: %t", size, dials, during, i == 1); dials > test.most[i] {
+					t.Errorf("that is more than %d", test.most[i])
+				}
 			}
 		})
 	}

@@ -60,25 +60,34 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 		return
 	}
 	w.count("write: in time", 1)
-	// A peer's clock is read a message's delay late. A monotonic clock that jumps breaks any count.
-	slack, jumped := w.plan.Peers.Delay+2*ms, w.jumped || wr.device.jumped
-	switch {
-	case w.plan.UpgradeBy != 0:
-		slack += o.dateMayFall() // before format 3 the clock is the date
-	case o.lostClock:
-		slack += o.setBack
-	}
+	slack := o.mayRunLate(wr)
 	// A start without some replicas may have to set the clock ahead, and the log then says by how much.
 	date := time.Duration(e.Clock) * ms
-	if o.lostClock {
+	if o.lostClockAt != 0 {
 		date -= max(0, o.reference.Lead())
 	}
-	if logged.Deadline == 0 || late || !jumped && !o.stepped && date > epoch+wr.due+slack {
+	if logged.Deadline == 0 || late || !o.stepped && date > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}
-	if made := o.proposed[e.Sum]; !jumped && made != 0 && made > wr.due+slack {
+	if made := o.proposed[e.Sum]; made != 0 && made > wr.due+slack {
 		w.failf("write %d was due at %v, and took effect in an entry made at %v", wr.index, wr.due, made)
 	}
+}
+
+// mayRunLate returns how long after its true deadline a write may be given its time.
+func (o *oracle) mayRunLate(wr *write) time.Duration {
+	w := o.w
+	// A peer's clock is read a message's delay late.
+	slack := w.plan.Peers.Delay + 2*ms
+	// A monotonic clock that jumps adds as much to a count, and so to the deadlines that are set by it.
+	slack += w.jumped + wr.device.jumped
+	switch {
+	case w.plan.UpgradeBy != 0 && w.plan.UpgradeFrom < wire.Format3 && (o.countsFrom == 0 || wr.queued <= o.countsFrom):
+		slack += o.dateMayFall() // before format 3 the clock is the date
+	case wr.queued <= o.lostClockAt:
+		slack += o.setBack
+	}
+	return slack
 }
 
 // askTag has a device that has lost its outbox ask where its predecessors got to.

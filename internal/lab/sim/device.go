@@ -24,8 +24,8 @@ type device struct {
 	leases bool // it never yields
 	gone   bool
 	dials  int
-	jumped bool   // its monotonic clock has
-	issued uint64 // its certificate
+	jumped time.Duration // its monotonic clock, in all
+	issued uint64        // its certificate
 
 	timepiece
 	timetable  gateway.Timetable
@@ -106,6 +106,7 @@ func (d *device) queue(wr *write, within time.Duration) *write {
 	d.numbered++
 	if within > 0 {
 		wr.due, stored.Due = d.w.now+within, d.timetable.Stored(d.now()+within)
+		wr.queued = d.w.now
 		d.timetable.Added(d.numbered)
 		d.timetable.Schedule(&queued, d.numbered, stored.Due)
 	}

@@ -265,12 +265,13 @@ func (w *World) pause(p *process) {
 func (w *World) jumpClock() {
 	one, other, e, d := w.victim(), w.victim(), pick(w.rand, w.edges...), pick(w.rand, w.devices...)
 	p := pick(w.rand, one.process, other.process, e.proc, d.proc)
+	by := w.upTo(pick(w.rand, time.Second, time.Hour))
 	if p == d.proc {
-		d.jumped = true
+		d.jumped += by
 	} else {
-		w.jumped = true
+		w.jumped += by
 	}
-	p.skew += w.upTo(pick(w.rand, time.Second, time.Hour))
+	p.skew += by
 }
 
 func (w *World) crashEdge() {

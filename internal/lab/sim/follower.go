@@ -278,7 +278,7 @@ func (f *follower) take(b *consumer.Batch) {
 	var r wire.Record
 	for data := b.Data; len(data) > 0; {
 		data, _ = r.NextStamped(data)
-		if r.Commit > f.position && time.Duration(f.lastTime-r.Time) > w.oracle.dateMayFall() && !w.jumped {
+		if r.Commit > f.position && time.Duration(f.lastTime-r.Time) > w.oracle.dateMayFall() && w.jumped == 0 {
 			w.failf("record %d has time %d, after one with time %d", r.Commit, r.Time, f.lastTime)
 		}
 		f.lastTime = max(f.lastTime, r.Time)

@@ -88,6 +88,9 @@ func (o *oracle) checkFormat(e vsr.Entry, before wire.Format) {
 	if wire.Format(e.Format) <= before {
 		return
 	}
+	if o.countsFrom == 0 && wire.Format(e.Format) >= wire.Format3 {
+		o.countsFrom = o.w.now
+	}
 	for _, m := range o.w.machines {
 		if m.format < wire.Format(e.Format) {
 			o.w.failf("op %d is in format %d, which replica %d does not understand", e.Op, e.Format, m.index)

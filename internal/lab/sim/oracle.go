@@ -50,6 +50,7 @@ type limitChange struct {
 type committed struct {
 	sum, digest uint64
 	first, last wire.Commit
+	view        vsr.View // of the replica that first applied it, or 0 in a restored log
 }
 
 // A write is one of a device's writes. Its payload starts with its index.
@@ -59,6 +60,7 @@ type write struct {
 	device *device
 	saved  bool          // in the outbox, so that it outlives a reboot
 	due    time.Duration // its true deadline, or 0
+	queued time.Duration // when it was handed over, if it has one
 
 	// Where it took effect; commit is 0 if it has not.
 	commit      wire.Commit
@@ -158,6 +160,7 @@ func (o *oracle) applied(replica int, e vsr.Entry, digest uint64) {
 		o.extendRestored(e, digest)
 	} else if next {
 		o.extend(e)
+		o.log[e.Op-1].view = o.w.machines[replica].savedView
 	}
 	if int(e.Op) > len(o.log) || o.log[e.Op-1].sum != e.Sum {
 		o.w.failf("P1: replica %d applied an entry of view %d at op %d, and another is committed there", replica, e.View, e.Op)
@@ -188,7 +191,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.checkFormat(e, before.Format)
 	o.bytes += int64(e.Size())
 	o.reference.Apply(e, parts)
-	o.log = append(o.log, committed{e.Sum, o.reference.Digest(), e.First(), e.Last})
+	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
 	known := len(o.records)
 	o.learnDeletions(e)
 	var gaveUp map[*credential]bool

@@ -68,6 +68,7 @@ type watchedDisk struct {
 	// uncommitted is the first op that was not committed when the replica last chose to truncate.
 	// It is 0 once the disk has acted on that.
 	uncommitted vsr.Op
+	choseIn     vsr.View // its view then
 }
 
 func (d *watchedDisk) SaveMeta(meta vsr.Meta) error {
@@ -89,17 +90,32 @@ func (d *watchedDisk) Append(entries []vsr.Entry) error {
 	return err
 }
 
-func (d *watchedDisk) noteTruncating() { d.uncommitted = vsr.Op(len(d.m.w.oracle.log)) + 1 }
+func (d *watchedDisk) noteTruncating() {
+	d.uncommitted, d.choseIn = vsr.Op(len(d.m.w.oracle.log))+1, d.m.node.Status().View
+}
+
+// committedWithout reports whether an op was committed in a view that a replica has yet to reach, and by a majority of the others.
+// Nobody has then counted on its copy, and it cannot know better than to follow the view that it is in.
+func (o *oracle) committedWithout(m *machine, in vsr.View, op vsr.Op) bool {
+	c, others := o.log[op-1], 0
+	for _, other := range o.w.machines {
+		if other != m && other.synced[c.sum] {
+			others++
+		}
+	}
+	return in < c.view && others > o.w.plan.Replicas/2
+}
 
 // Truncate must drop no retained entry that was committed when the replica chose to. The others who synced it may
 // have lost their disks. A stalled disk acts much later, and by then a later view may have committed it without this replica.
 func (d *watchedDisk) Truncate(head vsr.Header) error {
 	o := d.m.w.oracle
 	uncommitted := cmp.Or(d.uncommitted, vsr.Op(len(o.log))+1)
-	d.uncommitted = 0
+	in := cmp.Or(d.choseIn, d.m.savedView)
+	d.uncommitted, d.choseIn = 0, 0
 	for n := len(d.appended); n > 0 && d.appended[n-1].Op > head.Op; n-- {
 		e := d.appended[n-1]
-		if e.Op < uncommitted && o.log[e.Op-1].sum == e.Sum && e.Op >= o.firstRetained() && o.lost == nil {
+		if e.Op < uncommitted && o.log[e.Op-1].sum == e.Sum && e.Op >= o.firstRetained() && o.lost == nil && !o.committedWithout(d.m, in, e.Op) {
 			d.m.w.failf("P1: replica %d gave up op %d, which is committed", d.m.index, e.Op)
 		}
 		d.appended = d.appended[:n-1]

@@ -14,9 +14,11 @@ type clockFaults struct {
 	stepped bool // a majority's wall clocks were set, so the cluster's clock may differ from true time
 	// wallError is that of the median wall clock. The other two are the sums of its falls and its rises.
 	wallError, setBack, setAhead time.Duration
-	// lostClock says that at some time no replica knew the cluster's clock. Only
+	// lostClockAt is the last time at which no replica knew the cluster's clock. Only
 	// the wall clocks may then have been left to say how much time had passed.
-	lostClock bool
+	lostClockAt time.Duration
+	// countsFrom is when the first entry of format 3 or later was committed.
+	countsFrom time.Duration
 }
 
 // A pulse is what a replica tells its peers of the time.
@@ -54,7 +56,7 @@ func (l *link) tellClock(frame wire.Frame) {
 // noteLostClock counts no replica that the others have leave to start without.
 func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
 	if w.now > 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.knowsClock() && !absent[m.index] }) {
-		w.oracle.lostClock = true
+		w.oracle.lostClockAt = w.now
 	}
 }
 

@@ -46,7 +46,7 @@ type World struct {
 	healed       bool
 	mqttClients  int // how many to start
 	mqttFinished bool
-	jumped       bool // a replica's or an edge's monotonic clock has
+	jumped       time.Duration // the replicas' and edges' monotonic clocks, in all
 	network      network
 	air          air
 	machines     []*machine
