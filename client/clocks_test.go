@@ -120,6 +120,47 @@ func TestDeadlinesOutlastRebootsWithWrongClocks(t *testing.T) {
 	}
 }
 
+// writeAfterIdleHour stores a write offline, an hour after the last run that read the cluster's clock, and then reboots.
+// It reports whether the write ran, with most of its time left.
+func writeAfterIdleHour(t *testing.T, rebootBefore bool) (ran bool) {
+	synctest.Test(t, func(t *testing.T) {
+		f, box := newFake(t, nil), new(MemoryOutbox)
+		m := f.machine(1, 0)
+		c := f.client(Config{Outbox: box, machine: m})
+		_, err := c.PublishWrite(t.Context(), dueIn("first", time.Second))
+		check(t, err)
+		check(t, c.Close(t.Context()))
+		time.Sleep(time.Hour)
+		if rebootBefore {
+			m = f.machine(2, 0)
+		}
+		brief, long := dueIn("brief", 9*time.Second), dueIn("long", time.Minute)
+		brief.Tag, long.Tag = 1, 2
+		f.storeOffline(Config{Outbox: box, machine: m}, long, brief)
+		c = f.client(Config{Outbox: box, machine: f.machine(3, 0)})
+		last, err := c.LastAppliedTag(t.Context())
+		check(t, err)
+		if ran = last == long.Tag; last == brief.Tag {
+			t.Error("a write ran late")
+		}
+	})
+	return ran
+}
+
+func TestTheTimeBetweenTwoRunsOfOneBootShortensNoDeadline(t *testing.T) {
+	if !writeAfterIdleHour(t, false) {
+		t.Error("a timely write was refused")
+	}
+}
+
+func TestAWriteStoredOfflineBetweenTwoRebootsKeepsItsDeadline(t *testing.T) {
+	var shown error
+	if !writeAfterIdleHour(t, true) {
+		shown = errors.New("a timely write was refused")
+	}
+	knownbug.Expect(t, shown)
+}
+
 func TestDeadlinesOutlastARestartOfAProgramThatNeverReadTheClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, box := newFake(t, nil), new(MemoryOutbox)

@@ -12,11 +12,11 @@ import (
 
 // machine is the broker as replication sees it. But for DecodeAhead, it belongs to vsr.LaneApply.
 type machine struct {
-	dates    loggedDates
 	broker   *broker.Broker
 	digest   uint64
 	passes   uint64 // of the sweep, since this process started
 	answered []*proposal
+	dates    loggedDates
 	witness  func(vsr.Entry, uint64)
 }
 

@@ -25,7 +25,7 @@ func TestAnEdgeCountsSuspendsButNotSlews(t *testing.T) {
 		h, m := New(edge.Config{Replicas: 1}, slog.Default()), new(handMachine)
 		h.real.clock = steady.New(m)
 		const told = 1_000_000
-		state := wire.State{Serving: true, Format: wire.Format3, Clock: told}
+		state := wire.State{Replicas: 1, Serving: true, Format: wire.Format3, Clock: told}
 		if err := h.Core.Uplink.Frame(h.Lock(), 0, state.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
