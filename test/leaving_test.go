@@ -71,7 +71,7 @@ func (f *fleet) awaitWrites(more int64) {
 
 func (f *fleet) dials() (total int64) {
 	for _, network := range f.networks {
-		total += int64(network.dials.Load())
+		total += network.dials.Load()
 	}
 	return total
 }
