@@ -39,7 +39,7 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 			asInFormat1(m, cmd)
 		}
 		c.stats.Logged += uint64(cmd.writes)
-		c.stats.Applied += cred.account.refund(m)
+		c.stats.Applied += cred.account.refund(m, conn.terms)
 		if cmd.checks && m.Result == wire.OK {
 			cred.account.requests.refund(commandCost) // it lets records or a position pass
 		}

@@ -146,7 +146,7 @@ func (a *account) chargeChatter(now time.Duration) (pause time.Duration) {
 
 // refund repays a command that was useful, or that the cluster had no room for.
 // It returns how many of its writes applied.
-func (a *account) refund(answer *wire.Answer) (applied uint64) {
+func (a *account) refund(answer *wire.Answer, terms *Terms) (applied uint64) {
 	noRoom := answer.Result == wire.RetryLater
 	for i, reply := range answer.Replies {
 		noRoom = noRoom || reply.Result == wire.RetryLater
@@ -155,6 +155,9 @@ func (a *account) refund(answer *wire.Answer) (applied uint64) {
 			a.requests.refund(writeReward)
 			if i == 0 && answer.First == 1 {
 				a.joins.refund(2 * registrationCost) // a stale registration may have come first
+				if terms == MQTTTerms {
+					a.joins.refund(connectionCost) // stock programs connect for each message
+				}
 			}
 		}
 	}

@@ -113,3 +113,15 @@ func TestACloneNeitherSlowsTheOriginalNorFillsTheLog(t *testing.T) {
 	w.requireListed("g cloned")
 	w.requireIdle()
 }
+
+func TestAnMQTTPublisherThatConnectsForEachMessageHasNoSpeedLimit(t *testing.T) {
+	var a account
+	for i := range 5000 {
+		a.connected(time.Hour, MQTTTerms.ConnectionCost)
+		if a.joins.excess(time.Hour) > 0 {
+			t.Fatalf("it is throttled after %d messages", i)
+		}
+		a.joins.charge(time.Hour, registrationCost)
+		a.refund(&wire.Answer{First: 1, Replies: []wire.Reply{{Result: wire.Applied}}}, MQTTTerms)
+	}
+}

@@ -105,7 +105,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_scans_total", "Reads sent to a replica for readers that were behind.", s.Reading.Scans),
 		telemetry.Counter("edge_feed_bytes_total", "Records received by following the end of the log.", s.Reading.FeedBytes),
 		telemetry.Counter("edge_barriers_total", "Barriers sent to the primary to show that readers have caught up.", s.Reading.Barriers),
-		telemetry.Counter("edge_readers_dropped_total", "Connections closed for not taking their records while others needed the memory.", s.Reading.Dropped),
+		telemetry.Counter("edge_readers_dropped_total", "Answers taken back from slow readers while others needed the memory. Most close a connection.", s.Reading.Dropped),
 		telemetry.Counter("edge_batches_total", "Batches sent to a primary.", s.Batches),
 		telemetry.Counter("edge_batches_copied_total", "Batches of which backups were sent copies.", s.Copied),
 		telemetry.Counter("edge_batches_resubmitted_total", "Batches left unanswered by a lost primary or link.", s.Resubmitted),

@@ -59,6 +59,10 @@ type Config struct {
 	Refusal *mqtt.Error
 	// Room is shared by all of an edge's connections.
 	Room *Room
+	// Priority is the credential's.
+	Priority bool
+	// PushedOut tells the host to call GiveWay. It is called from any goroutine, and must not wait.
+	PushedOut func()
 }
 
 // Effects is what the host must do, in this order. It may keep all that is in it.
@@ -103,11 +107,11 @@ type Conn struct {
 	out    Effects
 	writer mqtt.Writer
 
-	partial []byte        // the start of a packet
 	counted int           // bytes, in config.Room
 	heard   time.Duration // when the last packet came, or reading went on
 	paused  bool          // the host was last told not to read
 
+	arriving
 	greeting
 	commands
 	inbox
@@ -138,18 +142,10 @@ func (c *Conn) WantsBytes() bool {
 // Receive takes bytes from the client, and keeps none of them.
 func (c *Conn) Receive(now time.Duration, data []byte) {
 	c.now, c.heard = now, now
-	if c.deaf {
+	if c.deaf || c.done {
 		return
 	}
-	joined := len(c.partial) > 0
-	if joined {
-		c.partial = append(c.partial, data...)
-		data = c.partial
-	}
-	rest, err := c.takePackets(data)
-	if !joined || len(rest) < len(data) {
-		c.partial = append([]byte(nil), rest...)
-	}
+	err := c.gather(data)
 	if err == nil {
 		err = c.countBytes()
 	}

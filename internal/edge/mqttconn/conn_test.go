@@ -2,16 +2,35 @@ package mqttconn
 
 import (
 	"bytes"
+	"cmp"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+var storyFormat wire.Format
+
+// TestMain tells every story in each format that has MQTT.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	for _, storyFormat = range []wire.Format{wire.Format4, wire.Format3} {
+		if m.Run() != 0 {
+			fmt.Println("in format", storyFormat)
+			return
+		}
+		if flag.Lookup("test.fuzz").Value.String() != "" || flag.Lookup("test.fuzzworker").Value.String() == "true" {
+			return
+		}
+	}
+}
 
 // A rig is a connection whose requests the test answers.
 type rig struct {
@@ -26,16 +45,18 @@ type rig struct {
 	fetches   []Fetch
 	last      Effects
 	hungUp    bool
-	format    wire.Format
+	format    wire.Format // unless set, it is storyFormat, and the rig answers what only format 4 asks
+	pushedOut bool
 	waits     bool // see Config.Waits
 }
 
 func newRig(t testing.TB, version mqtt.Version) *rig {
 	own := func(topic []byte) bool { return bytes.HasPrefix(topic, []byte("own/")) }
-	r := &rig{Codec: mqttclient.Codec{Version: version}, t: t, format: wire.Format3}
+	r := &rig{Codec: mqttclient.Codec{Version: version}, t: t}
 	r.Conn = New(0, Config{
-		Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: new(Room),
-		Format: func() wire.Format { return r.format }, Waits: func(uint64) bool { return r.waits },
+		Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: &Room{Uploads: new(upload.Room)},
+		PushedOut: func() { r.pushedOut = true },
+		Format:    func() wire.Format { return cmp.Or(r.format, storyFormat) }, Waits: func(uint64) bool { return r.waits },
 	})
 	return r
 }
@@ -61,6 +82,21 @@ func (r *rig) poll() {
 	}
 	r.positions, r.fetches = append(r.positions, r.last.Positions...), append(r.fetches, r.last.Fetches...)
 	r.notes, r.hungUp = append(r.notes, r.last.Notes...), r.hungUp || r.last.HangUp
+	if r.format != 0 {
+		return
+	}
+	if r.submit != nil && wire.IsMQTTCheck(r.submit.MQTT) {
+		r.answer(&wire.Answer{Result: wire.OK})
+	}
+	if r.submit != nil && r.config.Gateway && r.command != nil && len(r.command.listed) > 0 && len(r.submit.Writes) == 0 {
+		r.commit()
+	}
+	if i := slices.IndexFunc(r.positions, func(p wire.Position) bool { return wire.IsMQTTSessionPosition(string(p.Name)) }); i >= 0 {
+		p := r.positions[i]
+		r.positions = slices.Delete(r.positions, i, i+1)
+		r.Positioned(r.now, &wire.Positioned{ID: p.ID, Result: wire.OK, Commit: p.Commit, Made: 3})
+		r.poll()
+	}
 }
 
 func (r *rig) send(packets ...[]byte) {
@@ -208,6 +244,7 @@ func TestIDsThatAClientHasForgottenAreReleasedOnlyAfterItsPing(t *testing.T) {
 		found.Held = append(found.Held, wire.MQTTHeld{ID: 100 + id, Checksum: sameChecksum})
 	}
 	r := connectedRig(t, mqtt.V5, found)
+	r.format = wire.Format3 // a later one has room for more ids
 	r.send(r.message(2, 1), r.message(2, 100), mqttclient.Ping)
 	r.now = 12 * time.Second
 	r.poll()
@@ -221,6 +258,7 @@ func TestIDsThatAClientHasForgottenAreReleasedOnlyAfterItsPing(t *testing.T) {
 	r.expect("pingresp, pubrec 1")
 
 	r = newRig(t, mqtt.V5)
+	r.format = wire.Format3
 	r.send(r.Connect("c", true, 0), r.message(2, 1))
 	r.grant(found)
 	r.now = r.last.Wake
@@ -238,7 +276,7 @@ func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
 	}
 	r.got = r.got[wire.MaxMQTTHeld:]
 	r.expect("disconnect (93)")
-	if used := r.config.Room.used.Load(); used != 0 || !r.last.Done {
+	if used := r.config.Room.used; used != 0 || !r.last.Done {
 		t.Errorf("%d bytes are still counted", used)
 	}
 }
@@ -384,6 +422,11 @@ func TestAPositionPassesOnlyWhatTheClientHasAcknowledged(t *testing.T) {
 	}
 	r.send(r.Ack(nil, mqtt.PubAck, got[2].ID), mqttclient.Goodbye)
 	r.positioned(wire.PositionAdvance, 13)
+	if storyFormat >= wire.Format4 {
+		if part, _ := r.commit(); part.Expiry == 0 {
+			t.Errorf("its last word is %+v", part)
+		}
+	}
 	if !r.last.Done || len(r.last.Stopped) != 1 {
 		t.Errorf("it ends with %+v", r.last)
 	}
@@ -447,7 +490,7 @@ func FuzzConnection(f *testing.F) {
 		}
 		r.Closed(r.now)
 		r.poll()
-		if settle(); !r.last.Done || len(r.held) > wire.MaxMQTTHeld || r.config.Room.used.Load() != 0 {
+		if settle(); !r.last.Done || len(r.held) > wire.MaxMQTTHeld || r.config.Room.used != 0 {
 			t.Errorf("it ends with %+v", r.last)
 		}
 	})

@@ -38,6 +38,7 @@ type subscription struct {
 	prefix  []byte
 	granted bool // the client has been told so
 	resumed bool // an earlier connection made it, and may have made its own position
+	stored  bool // the session keeps it
 	ended   bool // by an UNSUBSCRIBE
 	putOff  bool // the making of its own position has been
 
@@ -54,6 +55,7 @@ type subscription struct {
 	onward   bool        // see wire.Delivery.Onward
 	records  []byte      // of that answer, and not yet sent
 	ticket   ticket      // which they wait for
+	gaveBack bool        // see GiveBack; until the client keeps up again
 	gap      gap
 	// taken is how far the records have been sent or passed over. Answers without records
 	// leave it alone, so that an idle subscription costs the log nothing.
@@ -66,7 +68,7 @@ type subscription struct {
 type gap struct {
 	open  bool
 	after wire.Commit // where it begins
-	holds int         // for how many more records that do not match the filter the position stays
+	holds int         // for how many more records that do not tell of it the position stays
 }
 
 // A request is a subscription's read, or an operation on a position.
@@ -92,6 +94,7 @@ func (c *Conn) runSubscriptions() {
 	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
 	putOff := c.command != nil && c.command.putOff
 	for _, s := range c.list {
+		c.addSessionPosition(s)
 		if (s.granted || putOff || s.putOff) && s.started && !s.ended && !c.ending {
 			c.sendRecords(s)
 			c.fetch(s)
@@ -105,8 +108,13 @@ func (c *Conn) fetch(s *subscription) {
 	if len(s.records) > 0 || s.fetching.id != 0 || !c.wakeAt(s.fetching.at) {
 		return
 	}
+	room := c.sendRoom()
+	if s.gaveBack && (!c.checked(s.ticket) || room == 0 && s.Options&mqtt.OptionQoS > 0) {
+		return
+	}
+	s.gaveBack = s.gaveBack && room <= c.sendWindow/2
 	size := uint32(consumerBytes)
-	if c.config.Gateway {
+	if c.config.Gateway || s.gaveBack {
 		size = gatewayBytes
 	}
 	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, wire.Fetch{
@@ -152,6 +160,17 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 // HasUnsent reports whether records that a reader was delivered have yet to be given to Effects.Write.
 func (c *Conn) HasUnsent(reader uint32) bool {
 	return slices.ContainsFunc(c.list, func(s *subscription) bool { return s.reader == reader && len(s.records) > 0 })
+}
+
+// GiveBack forgets a reader's unsent records, since others need the memory. They wait for the client's
+// PUBACKs or for a check, and are read again once that wait is over.
+func (c *Conn) GiveBack(reader uint32) {
+	for _, s := range c.list {
+		var first wire.Record
+		if _, err := first.NextStamped(s.records); s.reader == reader && len(s.records) > 0 && err == nil {
+			s.records, s.after, s.gaveBack = nil, first.Commit-1, true
+		}
+	}
 }
 
 // cutOff sends the client away once the edge has been so for longer than a failover takes.
@@ -221,12 +240,18 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record) (fits bool) {
 		id = c.newID(s, r.Commit)
 	}
 	properties := []string{commitProperty, strconv.FormatUint(uint64(r.Commit), 10), releasedProperty, "true"}
+	const both = 4
 	if !s.gap.open {
 		properties = properties[:2]
 	}
-	c.out.Write, fits = c.writer.Publish(c.out.Write, id, r.Topic, r.Payload, properties...)
-	if !fits {
-		return false
+	// The record matters more than what is said about it.
+	for ; ; properties = properties[:len(properties)-2] {
+		if c.out.Write, fits = c.writer.Publish(c.out.Write, id, r.Topic, r.Payload, properties...); fits {
+			break
+		}
+		if len(properties) == 0 {
+			return false
+		}
 	}
 	if id != 0 {
 		after := s.taken
@@ -235,7 +260,9 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record) (fits bool) {
 		}
 		s.unacknowledged = append(s.unacknowledged, sent{id, r.Commit, after})
 	}
-	s.gap = gap{}
+	if len(properties) == both {
+		s.gap = gap{}
+	}
 	return true
 }
 

@@ -3,6 +3,7 @@ package mqttconn
 import (
 	"bytes"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,5 +148,33 @@ func TestASubscriptionThatIsNoLongerAllowedMakesTheSessionAbsent(t *testing.T) {
 	r.send(mqttclient.Ping)
 	if part, _ := r.commit(); !part.Subscribes || len(part.Subscriptions) > 0 {
 		t.Errorf("the session keeps the subscription and its position: %+v", part)
+	}
+}
+
+func TestWordOfAGapDoesNotMakeARecordTooLarge(t *testing.T) {
+	const maxPacketSize = 0x27
+	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
+	topic := func(size int) string { return "own/" + strings.Repeat("x", size) }
+	r.deliver(wire.Delivery{Result: wire.OK}, topic(200), topic(100), topic(130), "own/a")
+	got := r.got
+	r.expect("publish " + topic(100) + ", publish " + topic(130) + ", publish own/a")
+	if !bytes.Contains(got[0].Properties, []byte(commitProperty)) || !bytes.Contains(got[2].Properties, []byte(releasedProperty)) {
+		t.Errorf("the client got %+v", got)
+	}
+}
+
+func TestRecordsThatAreGivenBackAreReadAgainOnceTheClientHasRoom(t *testing.T) {
+	const receiveMaximum = 0x21
+	r := listeningRig(t, 1, 10, receiveMaximum, 0, 1)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
+	r.GiveBack(r.fetches[0].Reader)
+	if r.poll(); r.HasUnsent(r.fetches[0].Reader) || len(r.fetches) > 1 {
+		t.Fatalf("it keeps the records, or asks for them at once: %+v", r.fetches)
+	}
+	r.send(r.Ack(nil, mqtt.PubAck, r.got[0].ID))
+	r.positioned(wire.PositionAdvance, 11)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/b")
+	if r.expect("publish own/a, publish own/b"); r.fetches[1].After != 11 {
+		t.Errorf("it goes on after %d", r.fetches[1].After)
 	}
 }

@@ -66,7 +66,8 @@ func (c *Conn) abort(why *mqtt.Error) {
 // end stops reading. The connection stores what it has taken, and then says why, if that is set.
 func (c *Conn) end(why *mqtt.Error) {
 	c.beginToEnd(why)
-	c.deaf, c.partial = true, nil
+	c.deaf = true
+	c.dropPartial()
 }
 
 // dismiss is end for a client that has done nothing wrong, and cannot know yet that it must stop sending.
@@ -91,7 +92,7 @@ func (c *Conn) beginToEnd(why *mqtt.Error) {
 func (c *Conn) finish() {
 	late := c.wakeAt(c.drainedBy)
 	stored := c.saidLast || c.command == nil && !c.storingPositions()
-	if !c.hungUp && (late || stored && len(c.partial) == 0 || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {
+	if !c.hungUp && (late || stored && !c.midPacket() || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {
 		c.hungUp, c.hungUpAt, c.out.HangUp = true, c.now, true
 		c.sayFarewell()
 	}
@@ -108,7 +109,8 @@ func (c *Conn) finish() {
 		for len(c.list) > 0 {
 			c.stop(c.list[0])
 		}
-		c.inbox, c.partial, c.done, c.out.Done = inbox{}, nil, true, true
+		c.dropPartial()
+		c.inbox, c.done, c.out.Done = inbox{}, true, true
 	}
 }
 

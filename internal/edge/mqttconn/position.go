@@ -26,18 +26,23 @@ type position struct {
 }
 
 // namePositions gives none to a subscription that begins at the present. A shared one comes first.
-func (c *Conn) namePositions(s *subscription, stored bool) {
+func (c *Conn) namePositions(s *subscription) {
 	const mark = "mqtt "
 	switch {
 	case c.config.Gateway && len(mark)+len(s.Filter) <= wire.MaxName:
 		s.positions = []position{{name: mark + s.Filter}}
 	case c.config.Gateway:
 		s.positions = []position{{name: fmt.Sprintf("mqtt-%x", xxh3.HashString(s.Filter))}}
-	case stored:
+	case s.stored:
 		s.positions, s.unlisted = []position{{name: wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, s.Filter), own: true}}, true
 	}
-	if c.config.Gateway && stored && c.config.Format() >= wire.Format4 {
-		s.positions, s.unlisted = append(s.positions, position{name: wire.MQTTSessionPositionOf(c.client, s.Filter).Name(), own: true}), true
+	c.addSessionPosition(s)
+}
+
+// addSessionPosition gives a gateway's session its own position as soon as the format has them, which may be long after the SUBSCRIBE.
+func (c *Conn) addSessionPosition(s *subscription) {
+	if c.config.Gateway && s.stored && !s.ended && len(s.positions) == 1 && c.config.Format() >= wire.Format4 {
+		s.positions, s.unlisted = append(s.positions, position{name: wire.MQTTSessionPositionOf(c.client, s.Filter).Name(), own: true}), !s.granted
 	}
 }
 

@@ -35,6 +35,7 @@ type change struct {
 	answer  mqtt.Type
 	id      uint16
 	filters []wire.MQTTSubscription
+	more    int             // filters after those, which are refused
 	reasons []mqtt.Reason   // for each filter, once it has begun
 	added   []*subscription // likewise; nil for one that is refused or removed
 	refusal string          // the last one's words
@@ -46,8 +47,10 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 		return mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers are not supported")
 	case p.Other != 0:
 		return mqtt.Errorf(mqtt.Unsupported, "the property %q is not supported", p.Other)
+	case p.MoreFilters > 0 && p.Type == mqtt.Unsubscribe:
+		return mqtt.Errorf(mqtt.OverQuota, "an UNSUBSCRIBE may have %d filters", len(p.Filters))
 	}
-	ch := &change{answer: p.Type + 1, id: p.ID}
+	ch := &change{answer: p.Type + 1, id: p.ID, more: p.MoreFilters}
 	for _, f := range p.Filters {
 		if c.bridge {
 			f.Options |= mqtt.OptionNoLocal
@@ -98,8 +101,8 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
 	}
 	c.lastReader++
-	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix)}
-	c.namePositions(s, stored)
+	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), stored: stored}
+	c.namePositions(s)
 	s.setOptions(wanted.Options)
 	c.list = append(c.list, s)
 	return s, nil
@@ -214,7 +217,8 @@ func (c *Conn) changeStored(ch *change, commit wire.Commit) {
 	if c.ending {
 		return
 	}
-	c.out.Write = c.writer.SubAck(c.out.Write, ch.answer, ch.id, ch.reasons, ch.refusal)
+	reasons := slices.Concat(ch.reasons, slices.Repeat([]mqtt.Reason{mqtt.OverQuota}, ch.more))
+	c.out.Write = c.writer.SubAck(c.out.Write, ch.answer, ch.id, reasons, ch.refusal)
 	for _, s := range ch.added {
 		if s == nil || s.granted {
 			continue

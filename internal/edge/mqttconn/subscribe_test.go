@@ -1,8 +1,12 @@
 package mqttconn
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -64,4 +68,38 @@ func TestAConsumersSubscriptionIsStoredBeforeItsPositionIsMade(t *testing.T) {
 		t.Fatalf("the session keeps a subscription that was refused: %+v", part)
 	}
 	r.expect("suback 1 (97)")
+}
+
+func TestASessionGetsItsOwnPositionWhenTheFormatTurns(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.format = wire.Format3
+	r.send(r.Connect("c", true, 0), r.Subscribe(1, 1, "own/#"))
+	r.grant(wire.MQTTSession{})
+	r.positioned(wire.PositionOpen, 10)
+	r.commit()
+	r.format = wire.Format4
+	r.poll()
+	if want := wire.MQTTSessionPositionOf(r.Client(), "own/#").Name(); len(r.positions) != 1 || string(r.positions[0].Name) != want || r.positions[0].Commit != 10 {
+		t.Errorf("it asks for %+v", r.positions)
+	}
+}
+
+func TestEachFilterOfALongSubscribeIsAnswered(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	r.send(r.Subscribe(1, 1, slices.Repeat([]string{"another's"}, 66)...))
+	r.commit()
+	r.expect("suback 1 (" + strings.Repeat("87", 64) + "9797)")
+}
+
+func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1 | mqtt.OptionNoLocal}}})
+	r.positioned(wire.PositionOpen, 3)
+	record := wire.Record{Commit: 4, Session: r.Session() - 3, Credential: []byte("gw"), Topic: []byte("own/open")}
+	r.Delivered(r.now, &wire.Delivery{ID: r.fetches[0].ID, Result: wire.OK, Through: 4}, record.AppendStamped(nil))
+	r.poll()
+	var err error
+	if len(r.got) > 0 {
+		err = errors.New("the client gets a message of its earlier connection")
+	}
+	knownbug.Expect(t, err)
 }

@@ -42,6 +42,8 @@ type client struct {
 	// What its logic last said, for other connections of its credential.
 	storing atomic.Bool
 	hash    atomic.Uint64
+	// writeBegan is the time of the Poll whose packets are being written, or 0.
+	writeBegan atomic.Int64
 
 	mu     sync.Mutex
 	logic  *mqttconn.Conn
@@ -83,6 +85,9 @@ func (c *client) abort(why *mqtt.Error) {
 	c.post(func(now time.Duration) { c.logic.Abort(now, why) })
 }
 
+// poke has the logic look at the time and the format.
+func (c *client) poke() { c.post(func(time.Duration) {}) }
+
 // Socket implements polled.Client.
 func (c *client) Socket() *polled.Socket { return c.socket }
 
@@ -117,7 +122,7 @@ func (c *client) End() {
 	}
 	c.home.poller.Remove(c)
 	_ = c.accepted.Close()
-	c.post(func(time.Duration) {})
+	c.poke()
 	c.door.workers.Done()
 }
 
@@ -136,6 +141,9 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 	*effects, c.due = c.logic.Poll(now), false
 	c.storing.Store(c.logic.Storing())
 	c.noteSent(effects.Done)
+	if len(effects.Write) > 0 {
+		c.writeBegan.Store(int64(now))
+	}
 	if effects.Connected {
 		c.hash.Store(c.logic.Client())
 		c.key, c.session = sessionKey{c.identity.Name, c.logic.Client()}, c.logic.Session()
@@ -279,7 +287,7 @@ func (c *client) setTimer(wake time.Duration) {
 	}
 	c.wake = wake
 	if c.timer == nil {
-		c.timer = time.AfterFunc(wake-now, func() { c.post(func(time.Duration) {}) })
+		c.timer = time.AfterFunc(wake-now, c.poke)
 	} else {
 		c.timer.Reset(wake - now)
 	}

@@ -50,6 +50,32 @@ type home struct {
 // learnFormat is called with the hub locked.
 func (h *home) learnFormat() { h.format.Store(uint32(h.hub.Core.Uplink.Format())) }
 
+// awaitFormat tells the clients when their group reaches format 4, since an idle one must then make its session's positions.
+func (d *Door) awaitFormat(ctx context.Context, h *home) {
+	const lookEvery = 100 * time.Millisecond
+	for wire.Format(h.format.Load()) < wire.Format4 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(lookEvery):
+		}
+		h.hub.Lock()
+		h.learnFormat()
+		h.hub.Unlock()
+	}
+	d.mu.Lock()
+	clients := slices.Collect(maps.Keys(d.clients))
+	d.mu.Unlock()
+	for _, c := range clients {
+		c.home.hub.Lock() // which admit holds while it makes the logic
+		admitted := c.logic != nil
+		c.home.hub.Unlock()
+		if admitted {
+			c.poke()
+		}
+	}
+}
+
 type sessionKey struct {
 	credential string
 	client     uint64
@@ -61,6 +87,7 @@ func New(set groups.Set) *Door {
 		groups: set, homes: make([]home, len(set)), samplers: make([]sampler, len(set)),
 		began: time.Now(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
 	}
+	d.room.Uploads = set[0].Hub.Uploads
 	for i := range set {
 		d.homes[i].hub, d.samplers[i].hub = set[i].Hub, set[i].Hub
 	}
@@ -95,6 +122,9 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(polling, stop)
+	for i := range d.homes {
+		pollers.Go(func() error { d.awaitFormat(polling, &d.homes[i]); return nil })
+	}
 
 	config.MinVersion, config.NextProtos = tls.VersionTLS12, []string{"mqtt"}
 	config.CipherSuites = []uint16{
@@ -136,6 +166,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	core := c.home.hub.Core
 	config := mqttconn.Config{
 		Name: identity.Name, Gateway: identity.Role == edge.Gateway, ReadsElsewhere: home != 0, Since: since[home], Room: &d.room,
+		Priority: identity.Priority, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
 		Format:   func() wire.Format { return wire.Format(c.home.format.Load()) },

@@ -7,6 +7,9 @@ import (
 	"corvale.example/harrowgate/internal/edge/reads"
 )
 
+// writeGrace is how long a write may take though others need the memory. Its records may have waited for the edge until then.
+const writeGrace = time.Second
+
 // A sink takes the answers of one subscription. An answer counts against the memory for
 // reading until its records have left the socket, so that subscribers take turns as other readers do.
 type sink struct {
@@ -36,11 +39,20 @@ func (s sink) Deliver(a *reads.Answer) {
 	})
 }
 
-// Drop implements reads.Sink. A last packet could not pass the records that wait.
+// Drop implements reads.Sink. Records that wait for their turn can be read again. Only a write that
+// the client does not take ends the connection, and then a last packet could not pass it.
 func (s sink) Drop() {
 	s.home.hub.Workers.Go(func() {
-		s.home.hub.Sparse.Warn("closed a connection", "credential", s.identity.Name, "reason", reads.WhyDropped)
-		s.End()
+		s.post(func(time.Duration) { s.logic.GiveBack(s.reader) })
+		began := s.writeBegan.Load()
+		if began == 0 {
+			return
+		}
+		time.Sleep(time.Duration(began) + writeGrace - s.door.now())
+		if s.writeBegan.Load() == began {
+			s.home.hub.Sparse.Warn("closed a connection", "credential", s.identity.Name, "reason", reads.WhyDropped)
+			s.End()
+		}
 	})
 }
 
@@ -61,6 +73,7 @@ func (c *client) noteSent(done bool) {
 
 // releaseSent follows the write of what that Poll gave.
 func (c *client) releaseSent() {
+	c.writeBegan.Store(0)
 	for _, a := range c.sent {
 		c.door.groups[0].Relay.Taken(a)
 	}

@@ -108,6 +108,8 @@ func (c *Core) Taken(now time.Duration, a *Answer) {
 	}
 	if a.untaken != nil {
 		waits.Remove(a.untaken)
+	} else if !a.slow {
+		c.leaving -= a.bytes
 	}
 	*bytes -= a.bytes
 	a.client.answer = nil

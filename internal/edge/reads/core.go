@@ -47,7 +47,7 @@ type Host interface {
 type Sink interface {
 	// Deliver hands over an answer. The next comes only after Core.Taken.
 	Deliver(*Answer)
-	// Drop ends the connection of a client that takes too long over an answer.
+	// Drop wants back an answer that takes too long, if need be by ending the connection.
 	// The door still calls Taken and Close.
 	Drop()
 	// Acked returns how many bytes the client's connection has carried to it.
@@ -95,6 +95,7 @@ type Core struct {
 	blocked []*reader // await a barrier, or the feed's reaching one
 	queued  []*reader // await memory, in order
 	held    int       // bytes: see Stats.HeldBytes
+	leaving int       // of those, in answers that have been dropped and not yet taken
 	untaken list.List // of *Answer, oldest first
 	slow    slowRoom
 	frames  []byte // scratch space

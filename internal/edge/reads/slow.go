@@ -23,14 +23,14 @@ type slowRoom struct {
 
 // dropStalled makes room for those who wait.
 func (c *Core) dropStalled() {
-	for freed := 0; len(c.queued) > 0 && c.held-freed > wire.MaxFetchRoom*3/4 && c.untaken.Len() > 0; {
+	for len(c.queued) > 0 && c.held-c.leaving > wire.MaxFetchRoom*3/4 && c.untaken.Len() > 0 {
 		a := c.untaken.Front().Value.(*Answer)
 		if c.now-a.since < dropAfter {
 			return
 		}
 		c.untaken.Remove(a.untaken)
 		if a.Small() || !c.moves(a) || !c.findSlowRoom(a.bytes) {
-			freed += a.bytes
+			c.leaving += a.bytes
 			c.drop(a)
 			continue
 		}

@@ -32,3 +32,19 @@ func TestALargeRecordReachesACrowdOnSlowLinks(t *testing.T) {
 		t.Fatalf("%d of 1,000 have the record, with up to %d MiB held", served, w.mostHeld>>20)
 	}
 }
+
+func TestNoMoreReadersAreDroppedWhileThoseThatWereAreLeaving(t *testing.T) {
+	w := newWorld(t)
+	w.write("first", 1)
+	w.write("firmware", wire.MaxPayload)
+	for range 400 {
+		w.follow("firmware", 1).stalled = true
+	}
+	w.pass(dropAfter / 2)
+	w.now += dropAfter
+	w.core.Tick(w.now, w.cluster)
+	dropped := w.core.Stats().Dropped
+	if w.core.Tick(w.now, w.cluster); dropped == 0 || w.core.Stats().Dropped != dropped {
+		t.Errorf("%d were enough, and then %d were dropped", dropped, w.core.Stats().Dropped)
+	}
+}

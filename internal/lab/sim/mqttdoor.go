@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -65,7 +66,7 @@ func (l *mqttLink) toClient(f func()) {
 func (l *mqttLink) admit(since wire.Commit) {
 	core, id, now := l.edge.core, &l.client.identity, l.server.Now()
 	config := mqttconn.Config{
-		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: new(mqttconn.Room),
+		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
 		Format:   core.Uplink.Format, Waits: func(uint64) bool { return false },

@@ -65,6 +65,8 @@ type Packet struct {
 
 	// Of a SUBSCRIBE or an UNSUBSCRIBE.
 	Filters []Filter
+	// MoreFilters counts those beyond the first 64, which are not kept.
+	MoreFilters int
 }
 
 // A Filter is a topic filter with its subscription options.
@@ -185,7 +187,7 @@ func (p *Packet) optionalReason(r *reader) {
 	}
 }
 
-// maxFilters bounds the filters in one packet.
+// maxFilters bounds the filters that are kept of one packet.
 const maxFilters = 64
 
 func (p *Packet) filters(r *reader) {
@@ -195,13 +197,17 @@ func (p *Packet) filters(r *reader) {
 	if p.Version == V5 {
 		reserved = 0xc0
 	}
-	for len(r.rest) > 0 && !r.bad && len(p.Filters) < maxFilters {
+	for len(r.rest) > 0 && !r.bad {
 		f := Filter{Text: r.text()}
 		if p.Type == Subscribe {
 			f.Options = r.byte()
 		}
 		r.bad = r.bad || f.Options&reserved != 0 || f.Options&OptionQoS == 3
-		p.Filters = append(p.Filters, f)
+		if len(p.Filters) < maxFilters {
+			p.Filters = append(p.Filters, f)
+		} else {
+			p.MoreFilters++
+		}
 	}
 	r.bad = r.bad || len(p.Filters) == 0
 }

@@ -36,7 +36,7 @@ func (p *primary) dial(t *testing.T, name string, part wire.MQTTCommand) *mqttEd
 }
 
 func (e *mqttEdge) pack(s *wire.Submit) *wire.Command {
-	cmd := &wire.Command{Name: []byte(e.name), Heard: e.commit}
+	cmd := &wire.Command{Name: []byte(e.name), Heard: e.commit, Gateway: e.name == "gateway"}
 	cmd.Pack(s, nil)
 	return cmd
 }

@@ -25,25 +25,29 @@ func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim 
 		}
 		s := m.table.At(ref)
 		horizon = max(horizon, s.horizon)
-		// A gateway's shared positions do not end with its subscriptions, so it loses nothing that it has not read.
+		// A gateway's subscriptions give way last, but they do: its shared positions outlast them, and it may draw a new identifier at each start.
 		needed := s.persistent && (len(s.Held) > 0 || len(s.Subscriptions) > 0 && !cmd.Gateway)
 		switch {
 		case s.client == client:
 			own = ref
 		case needed && b.time-s.used < mqttAbandoned:
-		case victim == 0 || s.givesWayBefore(m.table.At(victim), b.format):
+		case victim == 0 || b.givesWayBefore(s, m.table.At(victim)):
 			victim = ref
 		}
 	}
 	return own, free, victim, horizon
 }
 
-func (s *mqttSession) givesWayBefore(other *mqttSession, format wire.Format) bool {
+func (b *Broker) givesWayBefore(s, other *mqttSession) bool {
 	if s.ended != other.ended {
 		return s.ended
 	}
-	if format < wire.Format4 && s.persistent != other.persistent {
+	if b.format < wire.Format4 && s.persistent != other.persistent {
 		return other.persistent
+	}
+	listens := func(s *mqttSession) bool { return len(s.Subscriptions) > 0 && b.time-s.used < mqttAbandoned }
+	if b.format >= wire.Format4 && listens(s) != listens(other) {
+		return listens(other)
 	}
 	return s.used < other.used
 }

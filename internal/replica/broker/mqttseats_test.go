@@ -46,3 +46,14 @@ func TestASalvageLeavesNoMQTTPositionWithoutItsSession(t *testing.T) {
 		t.Error("a clean start leaves the position")
 	}
 }
+
+func TestAGatewaysSubscriberGivesWayAfterItsPublishers(t *testing.T) {
+	p := mqttPrimary4()
+	valve := p.dial(t, "gateway", persistent).log(wire.Registered)
+	valve.run(valve.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+	for client := range uint64(wire.MaxMQTTClients) {
+		p.now += time.Second
+		p.dial(t, "gateway", wire.MQTTCommand{Client: 100 + client, Clean: true}).log(wire.Registered)
+	}
+	valve.run(valve.check(persistent), wire.OK, 0)
+}
