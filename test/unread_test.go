@@ -47,8 +47,8 @@ func TestSinceMovesNoPositionOverUnreadRecords(t *testing.T) {
 	time.Sleep(50 * time.Millisecond)
 	c.store("new", 1)
 
-	c.expectConsumed("--name n"+since, "new0")
-	c.expectConsumed("--name n --since 2099-01-01")
+	c.commandFails(argv("consume --name n"+since), "new0", "the position has not moved")
+	c.commandFails(argv("consume --name n --since 2099-01-01"), "the position has not moved")
 	c.expectConsumed("--name n --limit 1", "old0")
 	c.expectConsumed("--name n --since 1h", "read0", "old0", "new0")
 	c.expectConsumed("--name n") // that run passed over nothing, so it moved the position

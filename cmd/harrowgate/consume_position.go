@@ -142,7 +142,7 @@ func (k *positionKeeper) store(ctx context.Context) error {
 	switch {
 	case errors.Is(err, client.ErrUnread):
 		k.stuck = true
-		fmt.Fprintf(k.notes, "harrowgate: the position has not moved: %v. Read them without --since, or give them up with --discard\n", err)
+		return fmt.Errorf("the position has not moved: %w. Read them without --since, or give them up with --discard", err)
 	case err != nil:
 		return fmt.Errorf("store position %s: %w", mark.cursor, err)
 	default:
