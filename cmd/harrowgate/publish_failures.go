@@ -18,6 +18,8 @@ const (
 	spareSuffix    = ".spare"
 	// spareSize is one sector, which a disk writes whole or not at all.
 	spareSize = 512
+	// usedSpareSize is the file's length while it holds a list, which tells so even if its content is damaged.
+	usedSpareSize = spareSize - 1
 )
 
 // A failureFile stores the list of failed lines. No line leaves the outbox until that is done, and on a
@@ -48,24 +50,34 @@ func (f *failureFile) name() string {
 }
 
 func (f *failureFile) load() (list []failedRun, err error) {
-	text, err := os.ReadFile(f.spare)
-	if errors.Is(err, os.ErrNotExist) {
-		if err = f.write(f.spare, padToSpare(nil)); outbox.Full(err) {
-			err = nil // the lines may well be sent without a failure
-		}
+	if list = f.loadSpare(); list != nil {
+		f.inSpare = true
+		return list, f.settle(list)
 	}
-	if f.inSpare = len(bytes.Trim(text, " \x00")) > 0; err == nil && !f.inSpare {
-		if text, err = os.ReadFile(f.path); errors.Is(err, os.ErrNotExist) {
-			return nil, nil
-		}
+	text, err := os.ReadFile(f.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &list)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the list of failed lines, %s: %w", f.name(), err)
+		return nil, fmt.Errorf("read the list of failed lines, %s: %w", f.path, err)
 	}
-	return list, f.settle(list)
+	return list, nil
+}
+
+// loadSpare returns the list in the spare file, if it has one. It replaces a missing or damaged file that had none.
+func (f *failureFile) loadSpare() (list []failedRun) {
+	text, err := os.ReadFile(f.spare)
+	if err == nil && (bytes.Equal(text, withBlanks(nil, len(text))) && len(text) >= usedSpareSize || json.Unmarshal(text, &list) == nil) {
+		return list
+	}
+	if info, err := os.Stat(f.spare); err == nil && info.Size() == usedSpareSize {
+		return []failedRun{{First: 1, Unknown: true}} // any line so far may have been in it
+	}
+	_ = f.write(f.spare, withBlanks(nil, spareSize)) // only a failed line on a full disk needs it
+	return nil
 }
 
 func (f *failureFile) save(list []failedRun) error {
@@ -74,7 +86,7 @@ func (f *failureFile) save(list []failedRun) error {
 	if err == nil {
 		return f.clearSpare()
 	}
-	if outbox.Full(err) && f.writeSpare(shortened(list)) == nil {
+	if outbox.Full(err) && f.writeSpare(withBlanks(shortened(list), usedSpareSize)) == nil {
 		f.inSpare = true
 		return nil
 	}
@@ -90,8 +102,11 @@ func (f *failureFile) settle(list []failedRun) error {
 }
 
 func (f *failureFile) remove() error {
-	if err := os.Remove(f.path); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+	// In a read-only folder, even removing a file that is not there fails.
+	if _, err := os.Lstat(f.path); !errors.Is(err, os.ErrNotExist) {
+		if err := os.Remove(f.path); err != nil {
+			return err
+		}
 	}
 	return f.clearSpare()
 }
@@ -101,28 +116,34 @@ func (f *failureFile) clearSpare() error {
 		return nil
 	}
 	f.inSpare = false
-	return f.writeSpare(nil)
+	blank := withBlanks(nil, spareSize)
+	if f.writeSpare(blank) == nil {
+		return nil
+	}
+	return f.write(f.spare, blank) // its page has gone bad
 }
 
 // writeSpare writes in place, which needs no room.
 func (f *failureFile) writeSpare(text []byte) error {
-	file, err := os.OpenFile(f.spare, os.O_WRONLY|os.O_SYNC, 0)
+	file, err := os.OpenFile(f.spare, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(padToSpare(text))
+	if _, err = file.Write(text); err == nil {
+		err = errors.Join(file.Truncate(int64(len(text))), file.Sync())
+	}
 	return errors.Join(err, file.Close())
 }
 
-func padToSpare(text []byte) []byte {
-	return append(text, bytes.Repeat([]byte(" "), spareSize-len(text))...)
+func withBlanks(text []byte, size int) []byte {
+	return append(text, bytes.Repeat([]byte(" "), size-len(text))...)
 }
 
 // shortened encodes a list so that it fits the spare file. Its last run may grow to cover all later failures.
 func shortened(list []failedRun) []byte {
 	list = slices.Clone(list)
 	for n := len(list); ; n-- {
-		if text, _ := json.Marshal(list[:n]); len(text) <= spareSize {
+		if text, _ := json.Marshal(list[:n]); len(text) <= usedSpareSize {
 			return text
 		}
 		list[n-2] = failedRun{First: list[n-2].First, Last: list[n-1].Last, Unknown: true}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -57,5 +59,37 @@ func TestLostLinesAreNamedByTheirNeighbours(t *testing.T) {
 	}
 	if err := tally.conclude("t", nil); !strings.Contains(fmt.Sprint(err), "1 up to line 3; 2 from line 6 up to line 7; 1 from line 9") {
 		t.Errorf("it says: %v", err)
+	}
+}
+
+func TestADamagedSpareFileStrandsNothingAndHidesNoFailure(t *testing.T) {
+	for name, c := range map[string]struct {
+		full         bool
+		saved, after []failedRun
+	}{
+		"without a list":       {},
+		"beside the list":      {false, []failedRun{{First: 3, Last: 4}}, []failedRun{{First: 3, Last: 4}}},
+		"with the list inside": {true, []failedRun{{First: 3, Last: 4}}, []failedRun{{First: 1, Unknown: true}}},
+	} {
+		for _, damage := range []byte{0, 0xff} {
+			path := filepath.Join(t.TempDir(), "outbox")
+			f := newFailureFile(path)
+			_, err := f.load()
+			if c.full {
+				f.write = func(string, []byte) error { return syscall.ENOSPC }
+			}
+			if c.saved != nil {
+				err = errors.Join(err, f.save(c.saved))
+			}
+			text, readErr := os.ReadFile(f.spare)
+			if err := errors.Join(err, readErr, os.WriteFile(f.spare, bytes.Repeat([]byte{damage}, len(text)), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			for range 2 {
+				if got, err := newFailureFile(path).load(); err != nil || !slices.Equal(got, c.after) {
+					t.Errorf("%s, filled with %#x: the list is %v, and the error %v", name, damage, got, err)
+				}
+			}
+		}
 	}
 }

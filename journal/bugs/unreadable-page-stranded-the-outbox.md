@@ -6,8 +6,9 @@
 
 **Cause.** Only wrong bytes counted as damage, and any failed read stopped the client.
 
-**Fix.** After `EIO` the pages are read one by one, and one that fails three times is lost like one that reads as zeros.
+**Fix.** An unreadable root is mended from its copy. A page of writes that stays unreadable while the outbox is opened is lost like one that reads as zeros;
+[brief-read-error-destroyed-a-backlog.md](brief-read-error-destroyed-a-backlog.md) has the rule.
 
 **Test.** `TestAnUnreadablePageLosesOnlyItsOwnWrites`.
 
-**Cost.** A page that would have been readable later loses its writes, which are reported.
+**Cost.** That entry has the costs.

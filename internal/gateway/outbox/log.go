@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"syscall"
 )
@@ -45,6 +46,8 @@ type Log struct {
 	older  int    // the root to write first: the other is up to date
 	cursor cursor // just after the write that was last read
 	broken error  // why a commit was left half done
+	// badPages stayed unreadable when the file was loaded, and have not been written since.
+	badPages map[int64]bool
 }
 
 // A Change is one atomic step: append Add, drop the oldest Remove writes, and
@@ -69,7 +72,7 @@ func Format(file File, salt uint64) (*Log, error) {
 }
 
 // Load reads the roots of an outbox, and mends one that is torn or damaged. If
-// neither can be read it changes nothing.
+// neither can be read it changes nothing. It takes [badPageTime] if a page of writes is unreadable.
 func Load(file File) (*Log, error) {
 	// What a killed process left unsynced must not be acted on and then lost.
 	if err := file.Sync(); err != nil {
@@ -81,10 +84,13 @@ func Load(file File) (*Log, error) {
 		return nil, err
 	}
 	stored := make([]byte, dataStart)
-	if err := l.readFile(stored, 0); err != nil {
+	unread, err := l.readPages(stored, 0)
+	if err != nil {
 		return nil, err
 	}
-	if err := l.chooseRoot(slices.Clone(stored)); err != nil {
+	if err := l.chooseRoot(slices.Clone(stored)); errors.Is(err, ErrDamaged) && len(unread) > 0 {
+		return nil, unreadable(unread[0])
+	} else if err != nil {
 		return nil, err
 	}
 	page := l.root.encode()
@@ -94,6 +100,9 @@ func Load(file File) (*Log, error) {
 				return nil, err
 			}
 		}
+	}
+	if err := l.findBadPages(); err != nil {
+		return nil, err
 	}
 	return l, nil
 }
@@ -121,10 +130,12 @@ func (l *Log) chooseRoot(stored []byte) error {
 		return nil
 	}
 	moved := make([]byte, l.root.moved)
-	if err := l.readQueue(moved, l.root.tailStart()-uint64(len(moved))); err != nil {
+	err := l.readQueue(moved, l.root.tailStart()-uint64(len(moved)))
+	if err != nil && !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	if checksum(0, moved) != l.root.movedSum {
+	// A commit that moved data and wrote only one root has not returned, so it may be undone.
+	if err != nil || checksum(0, moved) != l.root.movedSum {
 		l.root, l.older = roots[l.older], newer
 	}
 	return nil
@@ -238,6 +249,7 @@ func (l *Log) writeData(data []byte, places []extent) error {
 			return err
 		}
 		data = data[e.size:]
+		maps.DeleteFunc(l.badPages, func(page int64, _ bool) bool { return e.at < (page+1)*pageSize && page*pageSize < e.at+e.size })
 	}
 	return nil
 }
@@ -247,39 +259,6 @@ func (l *Log) writeRoot(i int, page []byte) error {
 		return err
 	}
 	return l.file.Sync()
-}
-
-// readFile reads zeros for what the file has lost: by being cut short, or in a page that stays unreadable.
-func (l *Log) readFile(b []byte, at int64) error {
-	if err := l.readOnce(b, at); !errors.Is(err, syscall.EIO) {
-		return err
-	}
-	for len(b) > 0 {
-		page := b[:min(int64(len(b)), rootSize-at%rootSize)]
-		err := error(syscall.EIO)
-		for try := 0; try < pageTries && errors.Is(err, syscall.EIO); try++ {
-			err = l.readOnce(page, at)
-		}
-		if errors.Is(err, syscall.EIO) {
-			clear(page)
-		} else if err != nil {
-			return err
-		}
-		b, at = b[len(page):], at+int64(len(page))
-	}
-	return nil
-}
-
-// pageTries is how many reads of a page must fail before it counts as lost.
-const pageTries = 3
-
-func (l *Log) readOnce(b []byte, at int64) error {
-	n, err := l.file.ReadAt(b, at)
-	clear(b[n:])
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
 }
 
 // readQueue reads the queue's bytes from a position, which the root must hold.

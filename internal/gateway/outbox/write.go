@@ -86,8 +86,16 @@ func (l *Log) find(number uint64) (uint64, error) {
 	if number == l.root.first {
 		return l.root.start, nil
 	}
-	found, _, err := l.walk(cursor{l.root.first, l.root.start}, number)
-	return found.position, err
+	for position := l.root.start; ; {
+		found, size, err := l.nextHead(position)
+		switch {
+		case err != nil || found.number == number:
+			return found.position, err
+		case found.number > number:
+			return position, nil // the write lies in the damage that begins here, which may yet pass
+		}
+		position = found.position + headSize + size
+	}
 }
 
 // walk returns the first sound head whose number is at least the given one,

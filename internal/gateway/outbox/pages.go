@@ -1,0 +1,104 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A failed read may pass, and says nothing about the stored bytes. So it is an error, never
+// damage, but for a few pages that keep failing during Load while the disk works otherwise.
+const (
+	pageSize = rootSize
+	// A page is bad once it has failed every badPagePause for badPageTime.
+	badPageTime  = 10 * time.Second
+	badPagePause = time.Second / 2
+	// More than maxBadPages look like a fault of the whole disk, which is left to be repaired.
+	maxBadPages = 16
+)
+
+func unreadable(page int64) error {
+	return fmt.Errorf("the page at byte %d cannot be read: %w", page*pageSize, syscall.EIO)
+}
+
+// findBadPages sets badPages. Both roots must be up to date.
+func (l *Log) findBadPages() error {
+	suspects, err := l.unreadablePages()
+	if err != nil {
+		return err
+	}
+	page := make([]byte, pageSize)
+	for waited := time.Duration(0); len(suspects) > 0 && waited < badPageTime; waited += badPagePause {
+		time.Sleep(badPagePause)
+		// The write reaches the disk even if the read is answered from a cache.
+		if err := errors.Join(l.writeRoot(l.older, l.root.encode()), l.readOnce(page, int64(l.older)*rootSize)); err != nil {
+			return err
+		}
+		suspects = slices.DeleteFunc(suspects, func(n int64) bool { return !errors.Is(l.readOnce(page, n*pageSize), syscall.EIO) })
+	}
+	l.badPages = make(map[int64]bool)
+	for _, n := range suspects {
+		l.badPages[n] = true
+	}
+	return nil
+}
+
+// unreadablePages tries every page of the data area that holds writes.
+func (l *Log) unreadablePages() (pages []int64, err error) {
+	buffer := make([]byte, searchStep)
+	for _, e := range l.root.extents {
+		for at, end := e.at, e.at+e.size; at < end; at += searchStep {
+			unread, err := l.readPages(buffer[:min(searchStep, end-at)], at)
+			if err != nil {
+				return nil, err
+			}
+			pages = append(pages, unread...)
+			slices.Sort(pages)
+			if pages = slices.Compact(pages); len(pages) > maxBadPages {
+				return nil, fmt.Errorf("%w, nor can at least %d others; try again when the disk works, or copy what can be read of the file to another", unreadable(pages[0]), maxBadPages)
+			}
+		}
+	}
+	return pages, nil
+}
+
+// readFile reads zeros for what the file has lost: by being cut short, or in a bad page.
+func (l *Log) readFile(b []byte, at int64) error {
+	unread, err := l.readPages(b, at)
+	for _, page := range unread {
+		if !l.badPages[page] {
+			return unreadable(page)
+		}
+	}
+	return err
+}
+
+// readPages reads zeros for the pages that fail with EIO, and returns their numbers.
+func (l *Log) readPages(b []byte, at int64) (unread []int64, err error) {
+	if err := l.readOnce(b, at); !errors.Is(err, syscall.EIO) {
+		return nil, err
+	}
+	for len(b) > 0 {
+		part := b[:min(int64(len(b)), pageSize-at%pageSize)]
+		if err := l.readOnce(part, at); errors.Is(err, syscall.EIO) {
+			clear(part)
+			unread = append(unread, at/pageSize)
+		} else if err != nil {
+			return nil, err
+		}
+		b, at = b[len(part):], at+int64(len(part))
+	}
+	return unread, nil
+}
+
+func (l *Log) readOnce(b []byte, at int64) error {
+	n, err := l.file.ReadAt(b, at)
+	clear(b[n:])
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
