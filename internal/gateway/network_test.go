@@ -184,6 +184,9 @@ func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 		d.primaryBusyUntil = max(d.primaryBusyUntil, d.now) + time.Duration(len(m.Writes))*d.writeCost
 	}
 	d.submits++
+	if m := new(wire.Submit); frame.Type() == wire.TypeSubmit && m.Decode(frame.Body()) == nil && len(m.Writes) > 0 {
+		d.windows++
+	}
 	answer := d.cluster.Handle(d.now, d.name, frame)
 	if answer == nil {
 		return

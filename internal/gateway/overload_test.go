@@ -79,11 +79,13 @@ func TestAWindowIsNotRepeatedWhileItIsHeldAsLongAsTheLast(t *testing.T) {
 	f.run(time.Minute)
 	f.commitTime = 5 * time.Second
 	f.run(2 * time.Minute)
-	submits, made := f.submits, f.made
+	submits, windows, made := f.submits, f.windows, f.made
 	f.run(5 * time.Minute)
-	const requests = 2 // for a write that follows a pause
-	if each := float64(f.submits-submits) / float64(requests*(f.made-made)); each > 1.3 {
-		t.Errorf("each request took %.1f datagrams", each)
+	each := float64(f.windows-windows) / float64(f.made-made)
+	empty := float64(f.submits-submits)/float64(f.made-made) - each // a write that follows a pause needs one
+	t.Logf("each write took %.2f datagrams, and %.2f without writes", each, empty)
+	if each > 1.3 || empty > 1.3 {
+		t.Error("the limit for either is 1.3")
 	}
 	f.measure(0)
 }

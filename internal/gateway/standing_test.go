@@ -97,3 +97,31 @@ func TestAWriteIsNotPutInASessionThatARestoreHasSetBack(t *testing.T) {
 	d.timed("new")
 	d.wantOutcomes(times(3, Acknowledged)...)
 }
+
+func TestANewClientThatHasBeenIdleWritesInTwoRoundTrips(t *testing.T) {
+	eachTransport(t, func(t *testing.T, tickets bool) {
+		for _, outdated := range []bool{false, true} {
+			w := newWorld(t, 1, nil)
+			w.tickets = tickets
+			d, trips := w.connected("gw"), 2
+			if outdated {
+				d.greeting = w.cluster.Greeting() // it is older than all of these sessions
+				if !tickets {
+					trips++ // a request under that greeting's number is turned back first
+				}
+			}
+			for _, payload := range numbered("w", 5) {
+				d.write(payload)
+				d.core.Leave()
+				w.run(time.Second)
+				d.reboot()
+			}
+			d.saved, d.ticket = nil, Ticket{}
+			d.reboot()
+			w.run(10 * time.Second)
+			d.write("new")
+			w.run(time.Duration(trips) * d.rttMax)
+			d.wantOutcomes(times(6, Acknowledged)...)
+		}
+	})
+}

@@ -28,6 +28,7 @@ type world struct {
 	tickets    bool          // devices ask for tickets, and use datagrams
 	commitTime time.Duration // that every answer takes
 	submits    int           // that reached the cluster
+	windows    int           // those of them that carried writes
 	handshakes int
 	// If writeCost is set, the primary takes that long for each write, and edges refuse what would wait for it.
 	writeCost, primaryBusyUntil time.Duration

@@ -50,13 +50,22 @@ func printed(r *Report) string {
 
 func TestAHealthyClusterCarriesItsLoadInOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	for _, replicas := range []int{3, 5} {
-		// A write that follows a pause of some seconds takes two.
-		r := run(t, strings.Replace(smallFleet, "interval = 1", "interval = 1\narrival = \"periodic\"", 1), Options{Replicas: replicas})
-		last := r.Seconds[len(r.Seconds)-1]
-		worst, _ := r.Worst(&r.Groups[0])
-		if len(r.Violations) > 0 || worst > 60*ms || math.Abs(last.Carried/100e3-1) > 0.15 || math.Abs(last.Consumed[0]/100e3-1) > 0.15 {
-			t.Errorf("with %d replicas:\n%s", replicas, printed(r))
+	for name, c := range map[string]struct {
+		scenario string
+		limit    time.Duration
+	}{
+		"periodic": {strings.Replace(smallFleet, "interval = 1", "interval = 1\narrival = \"periodic\"", 1), 60 * ms},
+		// A write that follows a pause of some seconds takes a second trip, of at most 40 ms.
+		"random": {smallFleet, 100 * ms},
+	} {
+		for _, replicas := range []int{3, 5} {
+			r := run(t, c.scenario, Options{Replicas: replicas})
+			last := r.Seconds[len(r.Seconds)-1]
+			worst, _ := r.Worst(&r.Groups[0])
+			t.Logf("%s arrivals, %d replicas: %v", name, replicas, worst)
+			if len(r.Violations) > 0 || worst > c.limit || math.Abs(last.Carried/100e3-1) > 0.15 || math.Abs(last.Consumed[0]/100e3-1) > 0.15 {
+				t.Errorf("with %s arrivals and %d replicas:\n%s", name, replicas, printed(r))
+			}
 		}
 	}
 }
