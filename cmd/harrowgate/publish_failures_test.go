@@ -93,3 +93,33 @@ func TestADamagedSpareFileStrandsNothingAndHidesNoFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatWasCutAndResumedBeginsNoNewInput(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "outbox")
+	var change client.Change
+	take := func(input string, skip uint64) {
+		lines := newLineReader(strings.NewReader(input))
+		for lines.bind("t"); lines.next(); {
+			if lines.number > skip {
+				change.Add = append(change.Add, client.Write{Topic: "t", Payload: slices.Clone(lines.text), Tag: lines.tag()})
+			}
+		}
+	}
+	take("of another input\n", 0)
+	take("one\ntw", 0)
+	take("one\ntwo\n", 1)
+	store, err := client.OpenOutbox(path)
+	if err != nil || errors.Join(store.Commit(change), store.Close()) != nil {
+		t.Fatal("the outbox was not made:", err)
+	}
+	o, err := openPublishOutbox(path, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, failure := range []error{client.ErrUnknown, client.ErrRefused, nil, nil} {
+		o.note(lineOf(change.Add[i].Tag), true, failure)
+	}
+	if err := o.close(); err != nil || !slices.Equal(o.failed, []failedRun{{First: 1, Last: 1}}) {
+		t.Errorf("the list is %v, and the error %v", o.failed, err)
+	}
+}

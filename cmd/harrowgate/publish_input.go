@@ -6,7 +6,10 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -90,8 +93,25 @@ func (s *stream) fill(input io.Reader) {
 		if err != nil || !s.awaitRoom() {
 			return
 		}
-		stalled = time.Since(began)
+		if stalled = time.Since(began); isDrained(input) {
+			stalled = 0
+		}
 	}
+}
+
+// isDrained reports that a read would have to wait, so that what it gives has not arrived yet.
+func isDrained(input io.Reader) (drained bool) {
+	file, isFile := input.(syscall.Conn)
+	if !isFile {
+		return false
+	}
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			drained = err == nil && ready == 0
+		})
+	}
+	return drained
 }
 
 func (s *stream) awaitRoom() bool {

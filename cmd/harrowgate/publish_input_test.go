@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"io"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +45,44 @@ func TestALineThatWaitedUnreadIsTimedFromWhenReadingStopped(t *testing.T) {
 		}
 		if waited := lines.at.Sub(began); waited != 0 || lines.number != aheadBytes+2 {
 			t.Errorf("the last of %d lines is timed at %v", lines.number-1, waited)
+		}
+	})
+}
+
+// A stagedPipe gives a first part, and then reads a pipe into which one line comes after a pause.
+type stagedPipe struct {
+	first *strings.Reader
+	r, w  *os.File
+	pause time.Duration
+}
+
+func (p *stagedPipe) SyscallConn() (syscall.RawConn, error) { return p.r.SyscallConn() }
+
+func (p *stagedPipe) Read(b []byte) (int, error) {
+	if p.first.Len() > 0 {
+		return p.first.Read(b)
+	}
+	time.Sleep(p.pause)
+	_, _ = p.w.WriteString("last\n") // it fails the second time
+	_ = p.w.Close()
+	return p.r.Read(b)
+}
+
+func TestALineThatComesAfterAStallIsNotBackdated(t *testing.T) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = errors.Join(r.Close(), w.Close()) }()
+	synctest.Test(t, func(t *testing.T) {
+		pipe := &stagedPipe{strings.NewReader(strings.Repeat("x\n", aheadBytes)), r, w, time.Hour}
+		input, began := newStream(t.Context(), pipe), time.Now()
+		time.Sleep(time.Minute)
+		lines := newLineReader(input)
+		for lines.arrived = input.arrived; lines.next(); {
+		}
+		if at := lines.at.Sub(began); at != time.Minute+time.Hour || lines.number != aheadBytes+2 {
+			t.Errorf("the last of %d lines is timed at %v", lines.number-1, at)
 		}
 	})
 }

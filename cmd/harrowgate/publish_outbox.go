@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -62,19 +63,27 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 
 // countLines returns how many lines an outbox holds, and how many of the oldest are not of its latest input.
 // An input begins where the line numbers stop rising, or at a line whose tag covers nothing before it.
+// But a line that was cut short is followed by the whole line, under the same number.
 func countLines(store *client.FileOutbox) (seen, foreign int) {
 	var lastRead int
-	var previous uint64
+	var before client.Write
 	for w, err := range store.Writes() {
 		if seen++; err != nil {
 			continue // the client reports it
 		}
-		if lineOf(w.Tag) <= previous || previous <= mostLeadingBlanks && beginsInput(w) {
+		previous := lineOf(before.Tag)
+		if !completes(w, before) && (lineOf(w.Tag) <= previous || previous <= mostLeadingBlanks && beginsInput(w)) {
 			foreign = lastRead
 		}
-		previous, lastRead = lineOf(w.Tag), seen
+		before, lastRead = w, seen
 	}
 	return seen, foreign
+}
+
+// completes reports whether whole can be the line of which cut is the start.
+func completes(whole, cut client.Write) bool {
+	return lineOf(whole.Tag) == lineOf(cut.Tag) && whole.Topic == cut.Topic &&
+		len(whole.Payload) > len(cut.Payload) && bytes.HasPrefix(whole.Payload, cut.Payload)
 }
 
 // close also moves the list to its own file, if the outbox has made room for that by now.
