@@ -123,3 +123,28 @@ func TestALineThatWasCutAndResumedBeginsNoNewInput(t *testing.T) {
 		t.Errorf("the list is %v, and the error %v", o.failed, err)
 	}
 }
+
+func TestALossThatIsReportedAgainAfterACrashNamesNoStoredLineAsNotRun(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "outbox")
+	lost := &client.Error{Outcome: client.DidNotRun, Err: client.ErrOutboxDamaged}
+	for run := range 2 {
+		o, err := openPublishOutbox(path, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if run == 0 {
+			o.note(4, false, nil)
+		}
+		o.note(0, false, lost)
+		if run == 1 {
+			said := o.resumeAfter(9)
+			o.note(6, false, nil)
+			if !strings.Contains(fmt.Sprint(said), ": lines 5 to 9 may have run") || !slices.Equal(o.failed, []failedRun{{First: 5, Last: 5, Unknown: true}}) {
+				t.Errorf("the list is %v, and it says: %v", o.failed, said)
+			}
+		}
+		if err := errors.Join(o.store.Commit(client.Change{Add: []client.Write{{Topic: "t", Tag: 9}}}), o.close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

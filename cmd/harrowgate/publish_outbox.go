@@ -58,6 +58,10 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 	if o.failed, err = o.list.load(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	if run := o.openLoss(); run != nil && o.found > 0 {
+		// Its lines may be reported once more, and it does not end with the last line taken.
+		run.Lost, run.Unknown = 0, true
+	}
 	return o, nil
 }
 
@@ -141,6 +145,7 @@ func (o *publishOutbox) noteLost(unknown bool) {
 	o.dirty = true
 	run := o.openLoss()
 	switch {
+	case run != nil && run.Lost == 0: // it covers all lines up to the next that is reported
 	case run != nil:
 		run.Lost, run.Unknown = run.Lost+1, run.Unknown || unknown
 	case len(o.failed) >= maxFailedRuns:
@@ -179,6 +184,9 @@ func (o *publishOutbox) resumeAfter(tag uint64) error {
 	}
 	var runs []string
 	for _, run := range o.failed[:min(len(o.failed), shownFailures)] {
+		if run.Last == 0 && o.found > 0 {
+			run.Lost, run.Unknown = 0, true // a line that is still in the outbox may end it
+		}
 		run.Last = cmp.Or(run.Last, lineOf(tag))
 		text := fmt.Sprintf("lines %d to %d", run.First, run.Last)
 		switch {
