@@ -58,14 +58,14 @@ func (c *cluster) documentedBackup() *cluster { return c.copyFolder("cluster.tom
 
 func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	far, out := c.documentedBackup(), t.TempDir()
+	far, unused, out := c.documentedBackup(), c.documentedBackup(), t.TempDir() // no replica can read their registers
 	issue := func(name, file string, more ...string) []string {
 		return append(argv("credential issue --role gateway --topics reports/ --follow commands/{name}/ "+name), append(more, "--out", filepath.Join(out, file))...)
 	}
-	c.command(issue("told", "told.pem"))
-	c.command(issue("stolen", "stolen.pem"))
-	c.command(argv("credential revoke stolen"))
-	c.command(issue("stolen", "stolen.pem"))
+	far.command(issue("told", "told.pem"))
+	far.command(issue("stolen", "stolen.pem"))
+	far.command(argv("credential revoke stolen"))
+	far.command(issue("stolen", "stolen.pem"))
 	f := c.billedLoad()
 	for _, name := range []string{"told", "stolen", "nobody"} {
 		c.publish(f.gateway, "commands/"+name+"/valves", "open "+name)
@@ -74,15 +74,59 @@ func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
 	c.must(audit.Commit(c.ctx(), through))
 	f.releaseMuch()
 	c.command(argv("consume commands/"), "open told\nopen stolen\n")
+	c.commandFails(argv("consume commands/nobody/ --after 1"), "--skip-released")
+	for _, name := range []string{"told", "stolen"} {
+		c.command(append(argv("consume --name valves commands/"+name+"/ --credential"), filepath.Join(out, name+".pem")), "open "+name)
+	}
 
-	c.command(argv("credential revoke stolen"))
+	far.command(argv("credential revoke stolen"))
 	c.must(c.EachReplica((*local.Replica).Kill))
-	register := c.Config.RegisterSize()
-	far.commandFails(issue("new", "refused"), "nothing was issued")            // it has never seen the cluster
+	registers := func() int64 { return c.Config.RegisterSize() + config.Cluster{Dir: far.Dir}.RegisterSize() }
+	before := registers()
+	unused.commandFails(issue("new", "refused"), "nothing was issued")         // it has never seen the cluster
 	c.commandFails(issue("new", "refused", "--offline"), "nothing was issued") // it has replicas' logs
-	c.commandFails(issue("stolen", "refused"), "nothing was issued")
-	if _, err := os.Stat(filepath.Join(out, "refused")); err == nil || c.Config.RegisterSize() != register {
+	far.commandFails(issue("stolen", "refused"), "nothing was issued")
+	if files, _ := os.ReadDir(out); len(files) != 2 || registers() != before {
 		t.Error("a refusal has written something")
+	}
+}
+
+func TestAnIssueThatFailsLeavesNoHoldThatCannotBeEnded(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	far, out := c.documentedBackup(), t.TempDir()
+	const issue = "credential issue --role gateway --topics reports/ "
+	list := filepath.Join(out, "list")
+	c.must(os.WriteFile(list, []byte("listed\n"), 0o600))
+	far.commandFails(argv(issue+"--follow commands/{name}/ single --out /proc/single.pem"), "/proc")
+	far.commandFails(append(argv(issue+"--follow commands/{name}/ --out /proc/fleet --list"), list), "/proc")
+
+	// What a command has done that is killed once the cluster has agreed.
+	now := uint64(time.Now().UnixNano())
+	c.must(config.Cluster{Dir: far.Dir}.NoteHolds([]string{"killed"}, now))
+	c.must(c.Admin.Hold(c.ctx(), []admin.Follower{{Name: "killed", Issued: now, Follow: []string{"commands/killed/"}}}))
+	warns := func() bool {
+		args := far.folderArgs("status")
+		text, _ := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput()
+		return strings.Contains(string(text), `has not finished for 1 gateways, such as ["killed"]`)
+	}
+	if !warns() {
+		t.Error("status does not name the gateway")
+	}
+	far.command(append(argv(issue+"killed --out"), filepath.Join(out, "killed.pem")))
+
+	f := c.billedLoad()
+	names := []string{"single", "listed", "killed"}
+	for _, name := range names {
+		c.publish(f.gateway, "commands/"+name+"/valves", "open")
+	}
+	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
+	c.must(audit.Commit(c.ctx(), through))
+	f.releaseMuch()
+	for _, name := range names {
+		c.commandFails(argv("consume commands/"+name+"/ --after 1"), "--skip-released")
+	}
+	if warns() {
+		t.Error("status still names the gateway")
 	}
 }
 

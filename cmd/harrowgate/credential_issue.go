@@ -33,6 +33,7 @@ type issuer struct {
 	readmit   bool
 	requests  string
 	keys      map[string]crypto.PublicKey // by name, from those requests
+	began     time.Time                   // not after any of its certificates
 }
 
 func newIssueCommand() *cobra.Command {
@@ -70,7 +71,7 @@ For a device whose key never leaves it, give its certificate signing request wit
 		if err := is.rights.check(); err != nil {
 			return err
 		}
-		is.operator = op
+		is.operator, is.began = op, time.Now()
 		if is.out == "" {
 			return errors.New("say where to write with --out")
 		}
@@ -159,9 +160,6 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 		return err
 	}
 	grants, _, err := is.rights.grants(is.operator, list, replaced)
-	if err == nil {
-		err = is.hold(ctx, grants)
-	}
 	if err != nil {
 		return err
 	}
@@ -169,8 +167,8 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 	if err != nil {
 		return err
 	}
-	if err := config.WritePrivate(is.out, c.PEM()); err != nil {
-		return fmt.Errorf("write %s: %w", is.out, err)
+	if err := is.writeOne(ctx, c, grants); err != nil {
+		return err
 	}
 	if err := is.cluster.Record(grants); err != nil {
 		return fmt.Errorf("%s was written but not recorded, so run this again: %w", is.out, err)
@@ -181,6 +179,27 @@ func (is *issuer) issueOne(ctx context.Context, list namelist.List) error {
 	}
 	return is.printf(describeIssued(c, is.out), "Wrote %s: %s %s%s, for %s, valid until %s.",
 		is.out, c.Role, quote(c.Name), priority, describeTopics(c.Topics)+describeFollow(c.Follow), c.Expires.Format(time.DateOnly))
+}
+
+// unfinished names a folder for credentials whose records the cluster has yet to hold.
+const unfinished = ".unfinished-"
+
+// writeOne asks for the hold only when nothing is left to fail but a change of name.
+func (is *issuer) writeOne(ctx context.Context, c *pki.Credential, grants []config.Grant) error {
+	parent := filepath.Dir(is.out)
+	dir, err := os.MkdirTemp(parent, unfinished)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", is.out, err)
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	file := filepath.Join(dir, filepath.Base(is.out))
+	if err := config.WritePrivate(file, c.PEM()); err != nil {
+		return fmt.Errorf("write %s: %w", is.out, err)
+	}
+	if err := is.hold(ctx, grants); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(file, is.out), vfs.OS(parent).SyncDir())
 }
 
 // checkReplaceable lets --out replace only what can be issued again, and returns
@@ -230,13 +249,13 @@ func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	} else if len(files) > 0 {
 		return fmt.Errorf("%s is not empty; give --out a new folder", is.out)
 	}
-	if err := is.hold(ctx, grants); err != nil {
-		return err
-	}
 	if err := vfs.MakeDir(is.out); err != nil {
 		return err
 	}
 	if err := is.writeAll(ctx, grants); err != nil {
+		if files, _ := os.ReadDir(is.out); len(files) == 0 {
+			return err
+		}
 		return fmt.Errorf("%w; %s is incomplete, so remove it and run this again", err, is.out)
 	}
 	topics := describeTopics(is.rights.topics)
@@ -255,25 +274,42 @@ func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	})
 }
 
+// writeAll is writeOne for a list, which it also records.
 func (is *issuer) writeAll(ctx context.Context, grants []config.Grant) error {
+	dir, err := os.MkdirTemp(is.out, unfinished)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(parallelWrites)
 	for i := 0; i < len(grants) && running.Err() == nil; i++ {
-		group.Go(func() error { return is.writeNew(&grants[i]) })
+		group.Go(func() error { return is.writeNew(dir, &grants[i]) })
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err(), vfs.OS(is.out).SyncDir()); err != nil {
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := is.hold(ctx, grants); err != nil {
+		return err
+	}
+	for _, g := range grants {
+		if err := os.Rename(filepath.Join(dir, fileName(g.Name)), filepath.Join(is.out, fileName(g.Name))); err != nil {
+			return err
+		}
+	}
+	if err := vfs.OS(is.out).SyncDir(); err != nil {
 		return err
 	}
 	return is.cluster.Record(grants)
 }
 
 // writeNew never overwrites, since a file system may take two names for one.
-func (is *issuer) writeNew(g *config.Grant) error {
+func (is *issuer) writeNew(dir string, g *config.Grant) error {
 	c, err := is.issue(g)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(is.out, fileName(g.Name)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, fileName(g.Name)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type rights struct {
 	priority  bool
 	lifetime  config.Duration
 
-	affectsFollowing bool                    // some grant has prefixes to follow, or the one before it had
+	affectsFollowing bool                    // some grant has prefixes to follow, or its name may have a hold
 	before           map[string]config.Grant // the last grant of each name that is to follow something
 }
 
@@ -86,6 +86,10 @@ func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credenti
 	if err != nil {
 		return nil, 0, err
 	}
+	held, err := op.cluster.UnfinishedHolds()
+	if err != nil {
+		return nil, 0, err
+	}
 	var unrecorded []string
 	var given, kept []claim
 	for _, name := range list.Names {
@@ -103,7 +107,7 @@ func (r *rights) grants(op *operator, list namelist.List, replaced *pki.Credenti
 		if err := cmp.Or(identityOf(g).Validate(), op.cluster.CheckGrant(g)); err != nil {
 			return nil, 0, err
 		}
-		r.affectsFollowing = r.affectsFollowing || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
+		r.affectsFollowing = r.affectsFollowing || held[name] != 0 || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
 		if last != nil && len(g.Follow) > 0 {
 			r.before[name] = *last
 		}

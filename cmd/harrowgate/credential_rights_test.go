@@ -28,8 +28,19 @@ func TestNoDevicesPrefixCoversAnothers(t *testing.T) {
 	mustOffline(t, issue+"--list fleet --topics meters/{name}: --out out")
 
 	for range 2 {
-		mustOffline(t, issue+"a/1 --topics commands/{name}/ --out a.pem")
+		mustOffline(t, issue+"b/1 --topics commands/{name}/ --out a.pem")
 	}
+	expectOfflineRefusal(t, issue+"b --all-topics --follow commands/{name}/ --out b.pem", "covers")
+	cluster, err := config.LoadCluster("grid")
+	if err == nil { // only a running cluster lets such a gateway be issued
+		err = cluster.Record([]config.Grant{{
+			Name: "a/1", Role: "gateway", Follow: []string{"commands/a/1/"}, Issued: uint64(time.Now().UnixNano()), Lifetime: config.Duration{Duration: time.Hour},
+		}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectOfflineRefusal(t, issue+"a --topics commands/{name}/ --out b.pem", "covers")
 	expectOfflineRefusal(t, issue+"a --all-topics --follow commands/{name}/ --out b.pem", "covers")
 	expectOfflineRefusal(t, issue+"a/1/x --all-topics --follow commands/{name}/ --out b.pem", "covers")
 	mustOffline(t, issue+"gw-1 --topics m/{name} --out b.pem")

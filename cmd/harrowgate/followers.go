@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -33,13 +33,35 @@ func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer, fail
 	if err != nil && ctx.Err() == nil && (!failed || !errors.Is(err, admin.ErrNoPrimary)) {
 		fmt.Fprintf(stderr, "harrowgate: %v.\n", err)
 	}
+	if names, _ := op.unfinishedHolds(); len(names) > 0 { // a register that cannot be read has just been reported
+		fmt.Fprintf(stderr, "harrowgate: \"credential issue\" has not finished for %d gateways, such as %q. %s.\n", len(names), names[:min(len(names), shownNames)], endAHold)
+	}
 }
 
-// hold has the cluster hold what these grants follow, before any of their certificates exists. Until those
-// are recorded, it also goes on holding what the names followed before, in case the command gets no further.
+const endAHold = "The cluster may hold the records of --follow until each name is issued again, with or without that, or is revoked"
+
+// unfinishedHolds names the gateways that the cluster was asked to hold records for, and that have been neither issued nor revoked since.
+func (op *operator) unfinishedHolds() ([]string, error) {
+	holds, err := op.cluster.UnfinishedHolds()
+	if err != nil || len(holds) == 0 {
+		return nil, err
+	}
+	revocations, err := op.cluster.Revocations()
+	for _, r := range revocations {
+		if r.Applied > holds[r.Name] {
+			delete(holds, r.Name)
+		}
+	}
+	return slices.Sorted(maps.Keys(holds)), err
+}
+
+// hold has the cluster hold what these grants follow, once their certificates are written and before those get their
+// files' names. Until they are recorded, it also goes on holding what the names followed before, in case the command gets no further.
+// A hold is never taken back: the name may have a certificate that this folder does not know of.
 func (is *issuer) hold(ctx context.Context, grants []config.Grant) error {
 	var followers []admin.Follower
-	now := uint64(time.Now().UnixNano())
+	var names []string
+	now := uint64(is.began.UnixNano())
 	for _, g := range grants {
 		if len(g.Follow) == 0 {
 			continue
@@ -55,7 +77,7 @@ func (is *issuer) hold(ctx context.Context, grants []config.Grant) error {
 		if follower.Validate() != nil { // too many together
 			follower.Follow = g.Follow
 		}
-		followers = append(followers, follower)
+		followers, names = append(followers, follower), append(names, g.Name)
 	}
 	if len(followers) == 0 {
 		return nil
@@ -63,10 +85,16 @@ func (is *issuer) hold(ctx context.Context, grants []config.Grant) error {
 	client, err := admin.Open(is.cluster)
 	if err == nil {
 		defer client.Close()
-		err = client.Hold(ctx, followers, askTimeout)
+		err = client.CanHold(ctx, askTimeout)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was issued, because the cluster must first agree to hold the records of --follow (%w). Try again when it is running", err)
+	}
+	if err := is.cluster.NoteHolds(names, now); err != nil {
+		return fmt.Errorf("nothing was issued: %w", err)
+	}
+	if err := client.Hold(ctx, followers); err != nil {
+		return fmt.Errorf("nothing was issued (%w). %s", err, endAHold)
 	}
 	return nil
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The command guessed, from files in the folder, whether the cluster had run and whether it would find out by itself. It wrote the certificate first and told the cluster afterwards.
 
-**Fix.** There is no guess. The cluster commits the hold, and only then is a certificate made. No exception is sound: a folder cannot know whether its cluster has started, nor whether another folder has revoked a name that it rotates. A survey is repeated after it learns of a move, and `status --wait` fails if the register cannot be told.
+**Fix.** There is no guess. The cluster commits the hold, and only then is a certificate handed out. No exception is sound: a folder cannot know whether its cluster has started, nor whether another folder has revoked a name that it rotates. A survey is repeated after it learns of a move, and `status --wait` fails if the register cannot be told.
 
 **Tests.** `TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords`, `TestAFolderFromBeforeThePrimaryMovedTellsOfFollowers` and `TestStatusDoesNotSayAllIsWellWhileAHoldIsMissing`. The first replaces two tests that required issuing to succeed with a warning, which was the bug.
 

@@ -93,14 +93,19 @@ func NoChange(format int) Change {
 // holdBytes is about the most names and prefixes in one change of Hold.
 const holdBytes = 64 << 10
 
-// Hold tells the cluster of followers that are not in the register yet. It waits so long for a primary.
-func (c *Client) Hold(ctx context.Context, followers []Follower, wait time.Duration) error {
+// CanHold waits so long for a primary, and reports why it could not be told of followers.
+func (c *Client) CanHold(ctx context.Context, wait time.Duration) error {
 	finding, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	primary, err := c.Primary(finding)
 	if err == nil && primary.Format < int(wire.Format3) {
 		err = ErrUpgrading
 	}
+	return err
+}
+
+// Hold tells the cluster of followers that are not in the register yet.
+func (c *Client) Hold(ctx context.Context, followers []Follower) (err error) {
 	for err == nil && len(followers) > 0 {
 		count := 0
 		for size := 0; count < len(followers) && size < holdBytes; count++ {

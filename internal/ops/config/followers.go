@@ -3,7 +3,9 @@ package config
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,11 +26,53 @@ const followerBytes = 128 << 10
 // the quotes of a prefix that looks like it.
 var followField = []byte(`,"follow":[`)
 
-// HasFollowers reports whether the register has a gateway with a prefix to follow.
+// holdNote begins a line of the register that says that the cluster is about to be asked
+// to hold records for a gateway. A time and the name follow. It has no tab, and so is no grant.
+const holdNote = "# hold "
+
+// NoteHolds records that the cluster may hold records for these names from a time on. It is
+// then told of their next certificates, even if this command issues none and those follow nothing.
+func (c Cluster) NoteHolds(names []string, since uint64) error {
+	return appendLines(c.authorityFile(registerFile), func(out io.Writer) {
+		for _, name := range names {
+			fmt.Fprintf(out, "%s%d %s\n", holdNote, since, name)
+		}
+	})
+}
+
+func parseHoldNote(line []byte) (name string, since uint64, ok bool) {
+	note, ok := bytes.CutPrefix(line, []byte(holdNote))
+	if !ok || bytes.ContainsRune(note, '\t') {
+		return "", 0, false
+	}
+	time, rest, _ := bytes.Cut(bytes.TrimRight(note, "\r\n"), []byte(" "))
+	since, err := strconv.ParseUint(string(time), 10, 64)
+	return string(rest), since, err == nil
+}
+
+// UnfinishedHolds returns the time of each noted hold that no gateway's certificate has followed, by name.
+func (c Cluster) UnfinishedHolds() (map[string]uint64, error) {
+	holds := map[string]uint64{}
+	err := c.eachRegisterLine(func(line []byte) error {
+		if name, since, ok := parseHoldNote(line); ok {
+			holds[name] = since
+		} else if name, text, _ := bytes.Cut(line, []byte("\t")); holds[string(name)] != 0 {
+			g, err := parseGrant(name, text)
+			if g.Role == pki.RoleGateway {
+				delete(holds, g.Name)
+			}
+			return err
+		}
+		return nil
+	})
+	return holds, err
+}
+
+// HasFollowers reports whether the register has a gateway with a prefix to follow, or the note of a hold.
 func (c Cluster) HasFollowers() (bool, error) {
 	found := errors.New("found")
 	err := c.eachRegisterLine(func(line []byte) error {
-		if bytes.Contains(line, followField) {
+		if bytes.Contains(line, followField) || bytes.HasPrefix(line, []byte(holdNote)) {
 			return found
 		}
 		return nil
@@ -59,6 +103,10 @@ func (c Cluster) Followers(told RegisterMark, tell func(from uint64, to Register
 	err = c.eachRegisterLine(func(line []byte) error {
 		_, _ = hash.Write(line)
 		at.Size += uint64(len(line))
+		if name, _, ok := parseHoldNote(line); ok {
+			following[name] = true
+			return nil
+		}
 		name, text, _ := bytes.Cut(line, []byte("\t"))
 		if bytes.Contains(text, followField) {
 			following[string(name)] = true

@@ -21,7 +21,7 @@ import (
 
 // The register lists the certificates that "credential issue" has written, oldest
 // first. It lies beside the authority's key, so that it goes wherever that does.
-// Each line is a name, a tab and a [Grant] as JSON. A name holds no tab.
+// Each line is a name, a tab and a [Grant] as JSON. A name holds no tab. Other lines begin with "#".
 const (
 	registerFile = "issued.txt"
 	// registerStart begins a register that is as old as its authority.
