@@ -10,6 +10,8 @@ const (
 	blockedAfter = 2
 	// unfitFor is how long the replica is then told so, lest it lead again. No batch tests the path to a backup.
 	unfitFor = 5 * time.Minute
+	// After pardonAfter without a word from a primary, any replica that the edge hears is a better one.
+	pardonAfter = 2 * time.Second
 )
 
 // A blockage counts the links to one primary that have ended with one batch unanswered.
@@ -45,6 +47,13 @@ func (u *Uplink) noteAnswer(id uint64) {
 			clear(u.unfitUntil)
 		}
 		*b = blockage{}
+	}
+}
+
+// noteSilence follows each replica's State.
+func (u *Uplink) noteSilence(now time.Duration) {
+	if now-u.cluster.primaryHeard > pardonAfter {
+		clear(u.unfitUntil)
 	}
 }
 

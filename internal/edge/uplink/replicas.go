@@ -73,6 +73,7 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
 		u.clients.PrimaryHeard(now, m)
 	}
+	u.noteSilence(now)
 }
 
 // Heard returns a commit number through which the edge knows every revocation,

@@ -22,6 +22,32 @@ func TestPrimaryThatNoBatchReachesGivesWayForGood(t *testing.T) {
 	})
 }
 
+// The edges' own network loses large packets until every replica but one has been called unfit.
+func TestAPrimaryThatNoEdgeHearsGivesWayToAReplicaThatWasUnfit(t *testing.T) {
+	p := tempoPlan()
+	p.Edges = 2
+	script(t, p, func(w *World, cast []*machine) {
+		block := func(m *machine) {
+			for _, e := range w.edges {
+				e.blockedFrom = m
+			}
+		}
+		for range len(cast) - 1 {
+			primary := w.primary()
+			block(primary)
+			w.longestGap(8 * time.Second)
+			w.expect(!primary.leads(), "the primary gave way")
+		}
+		block(nil)
+		last := w.primary()
+		for _, e := range w.edges {
+			e.cutFrom = last
+		}
+		w.withoutLinks(5*time.Second, last)
+		w.expect(!last.leads(), "the last primary gave way too")
+	})
+}
+
 func TestGatewaysLeaveAnEdgeWhoseBatchesDoNotArrive(t *testing.T) {
 	for _, datagrams := range []int{0, 1} {
 		p := tempoPlan()

@@ -26,7 +26,9 @@ type edgeHost struct {
 	strandedWith *machine
 	// blockedFrom, if set, is a replica to which its links work until they carry a batch.
 	blockedFrom *machine
-	desk        desk
+	// cutFrom, if set, is a replica to which it can make no new link.
+	cutFrom *machine
+	desk    desk
 }
 
 func newEdge(w *World) *edgeHost {

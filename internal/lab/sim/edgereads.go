@@ -145,7 +145,7 @@ func (s *sink) Drop() { s.reset() }
 
 // accept links the edge to a replica, unless that is down or out of its reach.
 func (e *edgeHost) accept(replica int, receive func(wire.Frame), closed func()) *link {
-	if e.strandedWith != nil && e.strandedWith.index != replica && !e.w.healed {
+	if (e.strandedWith != nil && e.strandedWith.index != replica || e.cutFrom == e.w.machines[replica]) && !e.w.healed {
 		return nil
 	}
 	l := e.w.machines[replica].accept(e.proc, receive, closed)
