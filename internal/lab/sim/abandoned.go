@@ -126,7 +126,10 @@ func (m *machine) reportsFork(err error) bool { return m.abandoned && errors.Is(
 // checkRetained requires that the disk of a replica which serves, and says that it is whole, could be salvaged.
 // So it holds one linked log, back to its own state's floor.
 func (m *machine) checkRetained() {
-	if m.claimsWhole() && m.w.transplant(m, m.fs, 0) == nil {
+	if !m.claimsWhole() {
+		return
+	}
+	if fs, _ := m.w.transplant(m, m.fs, 0); fs == nil {
 		m.w.failf("O9: replica %d says that its disk is whole, and it lacks entries that its own state retains", m.index)
 	}
 }

@@ -58,7 +58,7 @@ func (w *World) salvageTwice() {
 }
 
 // transplant returns a successor's disk, or nil if the survivor is refused, as one that is still fetching old records is.
-func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) *vfs.Mem {
+func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) (*vfs.Mem, salvage.Report) {
 	source, found := m.inspect(survivor)
 	fs := vfs.NewMem(1)
 	if err := store.Format(fs, m.identity()); err != nil {
@@ -68,16 +68,17 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) *
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	if _, err := salvage.Transplant(source, found, target, salvage.Seam{Survivor: m.index, Now: w.wall().Add(delay), Random: w.rand.Uint64}); err != nil || found.Head.Op == 0 {
-		return nil
+	report, err := salvage.Transplant(source, found, target, salvage.Seam{Survivor: m.index, Now: w.wall().Add(delay), Random: w.rand.Uint64})
+	if err != nil || found.Head.Op == 0 {
+		return nil, report
 	}
 	fs.PowerCut()
-	return fs
+	return fs, report
 }
 
 // salvage returns nil if the survivor is refused.
 func (w *World) salvage(m *machine, survivor *vfs.Mem, delay time.Duration) *successor {
-	fs := w.transplant(m, survivor, delay)
+	fs, report := w.transplant(m, survivor, delay)
 	if fs == nil {
 		return nil
 	}
@@ -102,24 +103,21 @@ func (w *World) salvage(m *machine, survivor *vfs.Mem, delay time.Duration) *suc
 	if err != nil {
 		w.failf("a successor's disk cannot be read: %v", err)
 	}
-	s.checkRecords(disk, found.Head)
+	s.checkRecords(disk, found.Head, wire.Commit(report.Through))
 	return s
 }
 
 // checkRecords requires every record that was committed in the survivor's log, and no other.
-func (s *successor) checkRecords(disk *store.Store, survived vsr.Header) {
+func (s *successor) checkRecords(disk *store.Store, survived vsr.Header, through wire.Commit) {
 	o := s.w.oracle
 	if int(survived.Op) > len(o.log) || o.log[survived.Op-1].sum != survived.Sum {
 		return // its last entries were never committed, and salvage keeps them too
 	}
-	if kept, err := disk.Read(survived.Op, 1); err == nil && kept[0].Sum != survived.Sum {
-		// It did not know that they were committed, so they have new numbers or their deadlines were judged again.
-		if survived.Commit > 0 {
-			s.checkReadable(disk, o.log[survived.Commit-1].last)
-		}
-		return
+	// The records after through have new numbers, so they can only be counted.
+	if survived.Commit > 0 && through < o.log[survived.Commit-1].last {
+		s.w.failf("a successor has renumbered the records after %d, though its survivor knew them to be committed", through)
 	}
-	s.checkReadable(disk, survived.Last)
+	s.checkReadable(disk, through)
 	for t := range s.state.Topics("") {
 		var want uint64
 		for _, wr := range o.records {

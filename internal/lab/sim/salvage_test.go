@@ -2,15 +2,45 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
+func TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		d := w.devices[0]
+		timely := d.queue(w.oracle.newWrite(d, topics[1]), 5*time.Second)
+		w.until("the write was reported", func() bool { return timely.told })
+		w.expect(!timely.not, "it ran")
+		holders := 0
+		for _, m := range cast {
+			survivor := m.fs.Clone(1)
+			if _, found := m.inspect(survivor); found.Head.Last < w.oracle.lastRecord() {
+				continue
+			}
+			holders++
+			w.expect(w.salvage(m, survivor, time.Minute).records(topics[1]) == 1, "the successor had its record")
+		}
+		w.expect(holders >= 3, "a quorum had logged it")
+	})
+}
+
+func (s *successor) records(prefix string) (count uint64) {
+	for topic := range s.state.Topics(prefix) {
+		count += topic.Records
+	}
+	return count
+}
+
+// The survivor's disk is as it would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
 func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		deposed, d := cast[0], w.devices[0]
 		w.runFor(time.Second)
@@ -29,10 +59,11 @@ func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
 		w.expect(late.not, "it was too late")
 		_, found := deposed.inspect(deposed.fs)
 		w.expect(found.Head.Last > w.oracle.log[found.Head.Commit-1].last, "the old primary had logged it")
-		for topic := range w.salvage(deposed, deposed.fs, time.Minute).state.Topics(topics[1]) {
-			w.expect(topic.Records == 0, "the successor had no record of it")
+		if w.salvage(deposed, deposed.fs, time.Minute).records(topics[1]) > 0 {
+			shown = errors.New("the successor has a record of a write that was reported as late")
 		}
 	})
+	knownbug.Expect(t, shown)
 }
 
 func TestALaterSuccessorHasHigherNumbersWhicheverCopyItBeginsFrom(t *testing.T) {
