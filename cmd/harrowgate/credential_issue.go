@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -274,33 +275,42 @@ func (is *issuer) issueAll(ctx context.Context, list namelist.List) error {
 	})
 }
 
-// writeAll is writeOne for a list, which it also records.
-func (is *issuer) writeAll(ctx context.Context, grants []config.Grant) error {
+func (is *issuer) writeAll(ctx context.Context, grants []config.Grant) (err error) {
+	if slices.ContainsFunc(grants, func(g config.Grant) bool { return len(g.Follow) > 0 }) {
+		err = is.writeFollowers(ctx, grants)
+	} else {
+		err = is.writeInto(ctx, is.out, grants)
+	}
+	if err := cmp.Or(err, vfs.OS(is.out).SyncDir()); err != nil {
+		return err
+	}
+	return is.cluster.Record(grants)
+}
+
+// writeFollowers is writeOne for a list.
+func (is *issuer) writeFollowers(ctx context.Context, grants []config.Grant) error {
 	dir, err := os.MkdirTemp(is.out, unfinished)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
+	if err = is.writeInto(ctx, dir, grants); err == nil {
+		err = is.hold(ctx, grants)
+	}
+	for i := 0; i < len(grants) && err == nil; i++ {
+		file := fileName(grants[i].Name)
+		err = os.Rename(filepath.Join(dir, file), filepath.Join(is.out, file))
+	}
+	return err
+}
+
+func (is *issuer) writeInto(ctx context.Context, dir string, grants []config.Grant) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(parallelWrites)
 	for i := 0; i < len(grants) && running.Err() == nil; i++ {
 		group.Go(func() error { return is.writeNew(dir, &grants[i]) })
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
-		return err
-	}
-	if err := is.hold(ctx, grants); err != nil {
-		return err
-	}
-	for _, g := range grants {
-		if err := os.Rename(filepath.Join(dir, fileName(g.Name)), filepath.Join(is.out, fileName(g.Name))); err != nil {
-			return err
-		}
-	}
-	if err := vfs.OS(is.out).SyncDir(); err != nil {
-		return err
-	}
-	return is.cluster.Record(grants)
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // writeNew never overwrites, since a file system may take two names for one.
