@@ -107,3 +107,38 @@ func TestNoMachineGetsTwoReplicasOfAGroup(t *testing.T) {
 	m.must(m.Replicas[2].Kill())
 	m.operator.commandFails(argv("replace 2 --host 127.0.0.2"), "has replica-1")
 }
+
+func TestAReplacementKeepsOffAHostThatAnotherHasYetToLeave(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 1 --host 127.0.0.2"))
+	m.arrive(m.Replicas[1])
+	m.settle()
+	m.operator.command(argv("move 1 --host 127.0.0.3"))
+	m.must(m.Replicas[2].Kill())
+	m.operator.commandFails(argv("replace 2 --host 127.0.0.2"), "has replica-1")
+}
+
+func TestAReplacementGivesNoSiteAMajority(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 1 --host 127.0.0.2"))
+	folder, err := config.LoadCluster(m.operator.Dir)
+	folder.Sites = config.Sites{"a": {"127.0.0.2", "127.0.0.3"}}
+	m.must(err, folder.Save(), m.Replicas[2].Kill())
+	m.operator.commandFails(argv("replace 2 --host 127.0.0.3"), "site a already has 1")
+	m.operator.command(argv("replace 2 --host 127.0.0.4"))
+}
+
+func TestASpreadThatIsRunAgainListsTheFoldersThatItMadeBefore(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 1 --host 127.0.0.2")) // as far as a killed spread may get
+	certificate := func() string {
+		text, err := os.ReadFile(config.Cluster{Dir: m.operator.Dir}.CredentialPath("replica-1"))
+		m.must(err)
+		return string(text)
+	}
+	before := certificate()
+	m.operator.command(argv("spread --replicas 127.0.0.1,127.0.0.2,127.0.0.3"), "--dir replica-1", "--dir replica-2")
+	if certificate() != before {
+		t.Error("a folder that may be in use was made anew")
+	}
+}

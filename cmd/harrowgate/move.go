@@ -89,17 +89,23 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 			return errors.New("this cluster has sites, so give its machines with --site")
 		}
 		statuses := op.surveyGroups(ctx)
-		spread, err := op.cluster.Spread(hosts, sites, op.pendingMoves(statuses)...)
+		pending := op.pendingMoves(statuses)
+		spread, err := op.cluster.Spread(hosts, sites, pending...)
 		if err != nil {
 			return err
 		}
+		var begun []int
 		for place, r := range op.cluster.Replicas {
-			if strings.EqualFold(spread[place], config.Host(r.Peer)) {
+			switch {
+			case !strings.EqualFold(spread[place], config.Host(r.Peer)):
+			case slices.Contains(pending, place):
+				begun = append(begun, place)
+			default:
 				spread[place] = ""
 			}
 		}
 		op.cluster.Sites = sites
-		return op.move(ctx, statuses, spread, *rate, *dryRun)
+		return op.move(ctx, statuses, spread, *rate, *dryRun, begun...)
 	})
 }
 
@@ -116,10 +122,11 @@ type move struct {
 	CalledOff bool   `json:"called_off,omitempty"` // the replica stays on Host, and was to go to From
 
 	place int
+	begun bool // an earlier command made the folder, which may be in use
 }
 
-// move remakes the folder of each replica that has a new host.
-func (op *operator) move(ctx context.Context, statuses []clusterStatus, hosts []string, rate config.Size, dryRun bool) error {
+// move remakes the folder of each replica that has a new host. The places in begun have theirs already, and are only listed.
+func (op *operator) move(ctx context.Context, statuses []clusterStatus, hosts []string, rate config.Size, dryRun bool, begun ...int) error {
 	if rate < config.MiB {
 		return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", rate)
 	}
@@ -131,7 +138,7 @@ func (op *operator) move(ctx context.Context, statuses []clusterStatus, hosts []
 		if err := config.CheckHost(host); err != nil {
 			return err
 		}
-		m := move{replicaFolder(op.cluster, place), config.Host(op.cluster.Replicas[place].Peer), op.callsOff(place, host, pending), place}
+		m := move{replicaFolder(op.cluster, place), config.Host(op.cluster.Replicas[place].Peer), op.callsOff(place, host, pending), place, slices.Contains(begun, place)}
 		if slices.Contains(pending, place) && !m.CalledOff {
 			m.From = config.Host(op.cluster.Former[m.Name].Peer)
 		}

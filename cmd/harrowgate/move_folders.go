@@ -19,12 +19,17 @@ func (op *operator) surveyGroups(ctx context.Context) []clusterStatus {
 // pendingMoves returns the places of the replicas that were told to move, and that are still on their old machines by
 // what their group says. A group of which no replica answers has none.
 func (op *operator) pendingMoves(statuses []clusterStatus) (places []int) {
-	for place := range op.cluster.Replicas {
-		group, index := op.cluster.Seat(place)
-		status := statuses[group.Index]
-		r := status.Replicas[index]
-		atNewAddress := !r.Absent() && r.Moving == ""
-		known := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return !r.Absent() && !r.Opening })
+	for group, status := range statuses {
+		places = append(places, op.pendingIn(group, status)...)
+	}
+	return places
+}
+
+// pendingIn is pendingMoves for one group.
+func (op *operator) pendingIn(group int, status clusterStatus) (places []int) {
+	known := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return !r.Absent() && !r.Opening })
+	for index, r := range status.Replicas {
+		place, atNewAddress := op.cluster.Place(group, index), !r.Absent() && r.Moving == ""
 		if known && !atNewAddress && op.cluster.IsMoving(place, status.Arrived(index)) {
 			places = append(places, place)
 		}
@@ -63,7 +68,7 @@ func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus,
 func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m move, rate config.Size, pending bool) error {
 	group, index := op.cluster.Seat(m.place)
 	client := op.groups[group.Index]
-	if pending {
+	if pending && !m.begun {
 		if err := client.CallOffMove(ctx, m.Name, op.cluster.MovedAt[m.Name]); err != nil {
 			return err
 		}
@@ -72,7 +77,7 @@ func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m mo
 	// Only the edges' settings: a replica that has yet to move reports those of its old machine.
 	err := op.cluster.Adopt(config.Running{Edges: running.Edges})
 	switch {
-	case err != nil:
+	case err != nil, m.begun:
 	case m.CalledOff:
 		err = op.cluster.CallOffMove(m.place, status.Arrived(index))
 	default:

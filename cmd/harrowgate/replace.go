@@ -67,7 +67,7 @@ it votes or answers.`,
 		if r := status.Replicas[index]; r.Error == "" {
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first, or see \"harrowgate move\"", index, r.Status.Status)
 		}
-		if err := op.cluster.CheckMachine(op.place(index), *host); err != nil {
+		if err := op.cluster.CheckReplacement(op.place(index), *host, op.pendingIn(op.client.Group.Index, status)...); err != nil {
 			return err
 		}
 		running, unasked := op.runningSettings(status, index)

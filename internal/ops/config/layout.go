@@ -253,6 +253,18 @@ func (c Cluster) CheckMachine(place int, host string, pending ...int) error {
 	return nil
 }
 
+// CheckReplacement is CheckMachine and CheckSite for a dead replica's new host. That may also be
+// one that no site lists, or any in the replica's own site, which makes nothing worse.
+func (c Cluster) CheckReplacement(place int, host string, pending ...int) error {
+	err := c.CheckMachine(place, host, pending...)
+	if site := c.Sites.Of(host); err == nil && site != "" && site != c.Sites.Of(Host(c.Replicas[place].Peer)) {
+		if err = c.CheckSite(place, host, pending...); err != nil {
+			err = fmt.Errorf("%w; if no other site can take it, first take %s out of [sites] in %s", err, host, ClusterFile)
+		}
+	}
+	return err
+}
+
 // CheckSite refuses a move that would let the loss of one site stop a group. pending is as for Spread.
 func (c Cluster) CheckSite(place int, host string, pending ...int) error {
 	if len(c.Sites) == 0 {
