@@ -28,7 +28,7 @@ were acknowledged. The new cluster has a new id and new node certificates, with
 the old addresses, records, named positions and gateways' credentials. Every
 old session ends, and its unfinished writes are reported as unknown.
 
-The old folders are only read. FOLDER needs room for twice the survivor's data.
+The old data is only read. FOLDER needs room for twice the survivor's data.
 
 Of several groups only the survivor's is salvaged, and the others go on. Its new
 folders take the place of the old, whose data goes to replaced/. It needs no --out.`,
@@ -88,6 +88,11 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			}
 			fmt.Fprintf(w, "%d sessions were ended. New commit numbers are above %d.\n", report.Sessions, report.Resumes)
 			fmt.Fprintf(w, "A consumer that keeps its own position resumes after that or after %d, whichever is lower, with the new cluster id.\n", report.Through)
+			writeEarlier(w, report)
+			if report.Unrecorded != "" {
+				fmt.Fprintf(w, "This folder could not record the salvage (%s). If you salvage again, a consumer that has read from this one must resume no later than %d.\n",
+					report.Unrecorded, report.Through)
+			}
 			fmt.Fprintf(w, "The disk budget is %v.\n", successor.DiskBudget)
 			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
 		})
@@ -115,10 +120,17 @@ func (op *operator) salvageGroup(index int, survivor string, listeners config.Ru
 		}
 		fmt.Fprintf(w, "%d sessions were ended. Its new commit numbers are above %d.\n", report.Sessions, report.Resumes)
 		fmt.Fprintf(w, "A consumer that had read past commit %d of this group is stopped, and told so.\n", report.Through)
+		writeEarlier(w, report)
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 	})
+}
+
+func writeEarlier(w io.Writer, report salvage.Report) {
+	if report.EarlierThrough != nil {
+		fmt.Fprintf(w, "An earlier salvage had less. A consumer that keeps its own position, and has read from that one, must resume no later than %d.\n", *report.EarlierThrough)
+	}
 }
 
 func writePostponed(w io.Writer, report salvage.Report) {

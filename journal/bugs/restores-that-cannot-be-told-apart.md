@@ -11,5 +11,6 @@ Only the operator knows the difference. `salvage` of the snapshot says it, and f
 **After two restores, the second from a newer copy, the resume point is too high.** A reader that keeps its own position brings a number from the first restore's history. The cluster answers with the end of the newer copy, of which that reader has not seen the last part.
 A lost history that continued from the newer copy, and had a power cut at the time of the first restore, gives the very same number, and there that answer is right. A bare number cannot say where its history branched.
 The only safe answer to both is to read everything again, which would double records after any single restore whose lost stretch had a power cut. Named consumers are not affected.
+A [second salvage](second-salvage-skipped-records.md) is told of the first by the operator's folder. It still has this fault if it is made from a copy of that folder that is older than the first, or follows a restore, or if its disk is from before format 4, where it only prints the right number.
 
 `test/restore_limits_test.go` shows the first and the last, marked as expected to fail.

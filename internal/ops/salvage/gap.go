@@ -19,6 +19,7 @@ type Seam struct {
 	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
+	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
@@ -40,6 +41,17 @@ func (s Seam) due(head vsr.Header, lead time.Duration) (due []config.Revocation,
 	return due, later
 }
 
+// earlierThrough returns the last number that a successor with these skips shares with
+// every earlier salvage that it does not continue, if that is below through, or else nil.
+func (s Seam) earlierThrough(skips wire.Skips, through uint64) (lowest *uint64) {
+	for _, earlier := range s.Earlier {
+		if skips.Holds(wire.Commit(earlier.First)) && earlier.Shared < through {
+			lowest, through = &earlier.Shared, earlier.Shared
+		}
+	}
+	return lowest
+}
+
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
 // and disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
@@ -53,6 +65,11 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 		entries, head = append(entries, e), e.Header
 	}
 	add(skip, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
+	for _, earlier := range s.Earlier {
+		if wire.Format(head.Format) >= wire.Format4 {
+			add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
+		}
+	}
 	for chunk := range slices.Chunk(revocations, revocationsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, r := range chunk {

@@ -28,6 +28,10 @@ import (
 type Report struct {
 	Floor   uint64 `json:"floor"`   // records at or below this commit number were already released
 	Through uint64 `json:"through"` // the last commit number that the successor shares with the old cluster
+	// EarlierThrough is the same for the histories of earlier salvages, if that is lower.
+	EarlierThrough *uint64 `json:"earlier_through,omitempty"`
+	// Unrecorded says why the old folder has no record of this salvage, which a later one needs.
+	Unrecorded string `json:"unrecorded,omitempty"`
 	// Renumbered counts the survivor's numbers after Through, which it did not know to be committed. Their records follow the gap.
 	Renumbered uint64 `json:"renumbered,omitempty"`
 	Resumes    uint64 `json:"resumes"` // new commit numbers are above this one
@@ -40,6 +44,7 @@ type Report struct {
 	// Postponed names the others, which no cluster has accepted and which are dated in the future. They stay pending.
 	Postponed []string `json:"revocations_pending,omitempty"`
 
+	first   uint64            // the end of the gap
 	inForce []wire.Revocation // in the successor's log
 	view    vsr.View          // of the successor's last entry
 }
@@ -56,7 +61,13 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		}
 		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, report.inForce))
 	})
-	return successor, report, err
+	if err != nil {
+		return successor, report, err
+	}
+	if err := old.RecordSalvage(config.Salvage{First: report.first, Shared: report.Through}); err != nil {
+		report.Unrecorded = err.Error() // the old folder may be a backup that cannot be written
+	}
+	return successor, report, nil
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders
@@ -68,6 +79,9 @@ func RunGroup(c *config.Cluster, place int, data string) (report Report, err err
 	group, _ := c.Seat(place)
 	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
 		if report, err = fill(*c, next, place, data); err != nil {
+			return err
+		}
+		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
 			return err
 		}
 		return writeBlocklists(*c, *c, place, data, report.inForce) // the replicas keep their folders
@@ -84,6 +98,10 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	defer lock.Close()
 	seam := Seam{Survivor: datadir.Identity(old, place).Replica, Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = old.Revocations(); err != nil {
+		return report, err
+	}
+	group, _ := old.Seat(place)
+	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
 		return report, err
 	}
 	// Opening a folder changes it, so a copy is opened.

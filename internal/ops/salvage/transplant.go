@@ -65,7 +65,9 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	if err != nil {
 		return Report{}, err
 	}
+	skips := state.Skips()
 	return Report{
+		EarlierThrough: seam.earlierThrough(skips, uint64(end.shared)), first: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(end.shared), Renumbered: uint64(found.Head.Last - end.shared),
 		Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,

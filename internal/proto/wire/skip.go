@@ -8,7 +8,20 @@ import "sort"
 //
 // So a commit number names its history. One that lies in a Skip was not given out by
 // this log, which has nothing after From in common with the log that did give it out.
-type Skip struct{ From, To Commit }
+type Skip struct {
+	From, To Commit
+	// Branch, unless 0, is the first of these numbers that may be of an earlier salvage's
+	// history. That was made from an older disk, and has nothing after Root in common with this log.
+	Branch, Root Commit
+}
+
+// Shared returns the last number that this log has in common with the one that gave out a skipped number.
+func (s Skip) Shared(number Commit) Commit {
+	if s.Branch != 0 && number >= s.Branch {
+		return s.Root
+	}
+	return s.From
+}
 
 // Skips lists a log's skips in order. Its elements never change, so goroutines may share it.
 type Skips []Skip

@@ -3,7 +3,7 @@ package wire
 import "testing"
 
 func TestSkipsAgreeWithCountingEveryNumber(t *testing.T) {
-	skips := Skips{{3, 7}, {7, 9}, {12, 13}, {15, 20}}
+	skips := Skips{{From: 3, To: 7}, {From: 7, To: 9}, {From: 12, To: 13}, {From: 15, To: 20}}
 	inside := func(n Commit) bool { return n == 4 || n == 16 || n == 17 } // the lower half of each
 	unused := func(n Commit) bool { return n > 3 && n <= 9 || n == 13 || n > 15 && n <= 20 }
 	for from := range Commit(24) {
@@ -29,7 +29,7 @@ func TestSkipsAgreeWithCountingEveryNumber(t *testing.T) {
 }
 
 func TestAPositionALittleBeforeTheEndOfASkipIsAccepted(t *testing.T) {
-	skips := Skips{{100, 1 << 30}}
+	skips := Skips{{From: 100, To: 1 << 30}}
 	if skips.Holds(1<<30-1000) || !skips.Holds(1<<30-1<<20) || !skips.Holds(101) {
 		t.Error("only the last numbers of a skip are to be accepted")
 	}

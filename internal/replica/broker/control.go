@@ -157,6 +157,9 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindLead && b.format >= wire.Format3 && c.Len() == 8:
 		b.setLead(int64(c.U64()))
 		return nil
+	case cmd.Kind == kindBranch && b.format >= wire.Format4 && c.Len() == 16:
+		b.branch(wire.Commit(c.U64()), wire.Commit(c.U64()))
+		return nil
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

@@ -24,6 +24,30 @@ func (b *Broker) skipTo(e *vsr.Entry) {
 	b.commit = skip.To
 }
 
+// kindBranch tells of a history that an earlier salvage began. It needs format 4.
+const kindBranch = wire.KindBroker + 25 // | first 8 | root 8 |
+
+// AppendBranch appends the command that says that the skipped numbers from first on may be
+// of a history that has only those through root in common with this log.
+func AppendBranch(dst []byte, first, root wire.Commit) []byte {
+	return (&wire.Command{Kind: kindBranch, Body: le.AppendUint64(le.AppendUint64(nil, uint64(first)), uint64(root))}).Append(dst)
+}
+
+// branch runs that command. Several branches in one skip count as one, with the lowest root.
+func (b *Broker) branch(first, root wire.Commit) {
+	at := slices.IndexFunc(b.skips, func(s wire.Skip) bool { return s.From < first && first < s.To && root < s.From })
+	if at < 0 {
+		return
+	}
+	b.skips = slices.Clone(b.skips)
+	s := &b.skips[at]
+	if s.Branch != 0 {
+		first, root = min(first, s.Branch), min(root, s.Root)
+	}
+	s.Branch, s.Root = first, root
+	b.fold(uint64(first), uint64(root))
+}
+
 // Skips returns the commit numbers that the log has passed over.
 func (b *Broker) Skips() wire.Skips { return b.skips }
 
@@ -66,12 +90,12 @@ func (b *Broker) refuseForeign(out *[]byte, commit wire.Commit) bool {
 	return true
 }
 
-// | count | (from | to)... |
+// | count | (from | to | branch and root, from format 4 on)... |
 var skipsSection = section{
 	name:  "skips",
 	since: wire.Format3,
 	capture: func(b *Broker) image {
-		skips := b.skips
+		skips, format := b.skips, b.format
 		if len(skips) == 0 {
 			return image{}
 		}
@@ -79,6 +103,9 @@ var skipsSection = section{
 			e.Uint(uint64(len(skips)))
 			for _, s := range skips {
 				e.Uints(uint64(s.From), uint64(s.To))
+				if format >= wire.Format4 {
+					e.Uints(uint64(s.Branch), uint64(s.Root))
+				}
 			}
 		}}
 	},
@@ -88,6 +115,9 @@ var skipsSection = section{
 			s := wire.Skip{From: wire.Commit(d.Uint()), To: wire.Commit(d.AtMost("the end of a skip", uint64(b.commit)))}
 			if s.From < last || s.To <= s.From {
 				d.Fail("the skip from commit %d to %d is out of order", s.From, s.To)
+			}
+			if b.format >= wire.Format4 {
+				s.Branch, s.Root = wire.Commit(d.AtMost("a skip's branch", uint64(s.To))), wire.Commit(d.AtMost("a skip's root", uint64(s.From)))
 			}
 			b.skips, last = append(b.skips, s), s.To
 		}

@@ -72,7 +72,7 @@ func (q *Query) checkHistory(v *View) {
 	switch {
 	case foreign:
 		q.refuse(wire.Invalid)
-		q.Answer.Foreign, q.Answer.Floor = true, skip.From
+		q.Answer.Foreign, q.Answer.Floor = true, skip.Shared(q.After)
 	case v.Skips.Holds(q.Until): // the answer would leave its reader at a number that is refused
 		q.refuse(wire.Invalid)
 	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):

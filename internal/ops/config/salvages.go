@@ -1,0 +1,49 @@
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+)
+
+// salvagesFile lists the salvages that were made from this folder, each as a word, a tab and JSON.
+// It lies beside the authority's key, so that it is backed up with that.
+const salvagesFile = "salvages.txt"
+
+// A Salvage is where a salvaged history left the one that it was made from.
+type Salvage struct {
+	Group  int    `json:"group"`
+	First  uint64 `json:"first"`  // the lowest position that only the new history has
+	Shared uint64 `json:"shared"` // the last commit number that both have
+}
+
+// RecordSalvage adds a salvage to the folder's list, durably.
+func (c Cluster) RecordSalvage(s Salvage) error {
+	text, _ := json.Marshal(s)
+	return appendLines(c.authorityFile(salvagesFile), func(out io.Writer) { fmt.Fprintf(out, "salvage\t%s\n", text) })
+}
+
+// Salvages returns those of a group that the folder has recorded.
+func (c Cluster) Salvages(group int) (salvages []Salvage, err error) {
+	file := c.authorityFile(salvagesFile)
+	text, err := os.ReadFile(file)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for line := range strings.Lines(string(text)) {
+		if strings.TrimSpace(line) == "" || !strings.HasSuffix(line, "\n") && !isWhole([]byte(line)) { // cut short, by a salvage that did not finish
+			continue
+		}
+		var s Salvage
+		if _, text, _ := strings.Cut(line, "\t"); json.Unmarshal([]byte(text), &s) != nil {
+			return nil, fmt.Errorf("%s: the line %q %w", file, line, errDamagedLine)
+		}
+		if s.Group == group {
+			salvages = append(salvages, s)
+		}
+	}
+	return salvages, err
+}

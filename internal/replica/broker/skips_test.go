@@ -1,0 +1,33 @@
+package broker
+
+import (
+	"bytes"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+func TestABranchInASkipOutlastsACheckpoint(t *testing.T) {
+	b, head := New(), vsr.Header{}
+	apply := func(last wire.Commit, command []byte) {
+		e := vsr.Seal(vsr.Header{Parent: head.Sum, Op: head.Op + 1, Last: last, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format4)},
+			append(make([]byte, vsr.HeaderSize), command...))
+		b.Apply(e, nil)
+		head = e.Header
+	}
+	apply(100, AppendDisown(nil))
+	apply(1000, AppendBranch(nil, 600, 70))
+	apply(1001, AppendBranch(nil, 500, 80))
+	apply(1002, AppendBranch(nil, 400, 200)) // from a better disk than this one
+	apply(1003, AppendBranch(nil, 99, 10))   // this log's own past
+	loaded, err := Load(bytes.NewReader(checkpoint(t, b)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for number, want := range map[wire.Commit]wire.Commit{101: 100, 499: 100, 500: 70} {
+		if skip, _ := loaded.Skips().Find(number); skip.Shared(number) != want {
+			t.Errorf("a reader at %d is sent to %d, want %d", number, skip.Shared(number), want)
+		}
+	}
+}
