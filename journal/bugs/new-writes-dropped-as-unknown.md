@@ -25,7 +25,7 @@ if three other sessions of its credential fit into the next 4 s.
 
 **Tests.** `gateway/standing_test.go`, `TestWritesAreSentWhileASlowOutboxIsKeptBusy`, and `test_after_a_pause_a_write_waits_for_word_of_its_session` in Python.
 
-**Cost.** A write after a start, a new connection or a pause of 4 s takes two round trips, two log commands and one more commit of the outbox. With random writes at a mean of 2 s, that is 13% of them.
+**Cost.** A write after a start, a new connection or a pause of 4 s takes two round trips, two log commands and one more commit of the outbox. With random writes at a mean of 2 s, that is 13% of them. The everyday load's p99 [rose from 122 to 209 ms](../cost-of-the-fixes.md).
 
 | test | before | now |
 |---|---|---|
