@@ -14,14 +14,14 @@ import (
 
 // tellFollowers has the cluster hold records for the gateways that this folder has issued with
 // --follow. It lacks those that an earlier version issued without it, and those of a history that
-// a restore or a salvage has lost. So every command that reaches the cluster ends with this.
+// a restore has lost. So every command that reaches the cluster ends with this.
 func (op *operator) tellFollowers(ctx context.Context) error {
 	if found, err := op.cluster.HasFollowers(); err != nil || !found {
 		return err
 	}
 	if err := op.groups[0].TellFollowers(ctx, op.cluster); err != nil {
 		return fmt.Errorf("the cluster could not be told which prefixes gateways follow (%w). "+
-			"If it has been restored, salvaged or upgraded, a command for a gateway that has no position yet can be deleted once another consumer has read it. "+
+			"If it has been restored or upgraded, a command for a gateway that has no position yet can be deleted once another consumer has read it. "+
 			"Before you send any, run \"harrowgate status --wait\" from this folder", err)
 	}
 	return nil

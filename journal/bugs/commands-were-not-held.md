@@ -10,4 +10,4 @@
 
 **Tests.** `TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords`, `TestAFolderFromBeforeThePrimaryMovedTellsOfFollowers` and `TestStatusDoesNotSayAllIsWellWhileAHoldIsMissing`. The first replaces two tests that required issuing to succeed with a warning, which was the bug.
 
-**Cost.** Such gateways cannot be issued before the first start, in an outage, or on a machine that cannot reach the cluster. Each is logged twice. Holds that a cluster has lost or never had, after a restore, a salvage or an upgrade, still return only with the next operator's command.
+**Cost.** Such gateways cannot be issued before the first start, in an outage, or on a machine that cannot reach the cluster. Each is logged twice. Holds that a cluster has lost or never had are [another bug](lost-holds-return-late.md).

@@ -20,6 +20,7 @@ type Seam struct {
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
 	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
+	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
@@ -77,5 +78,21 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 		}
 		add(0, len(chunk), buf)
 	}
+	for _, command := range s.Follow {
+		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))
+	}
 	return entries
+}
+
+// followCommands returns those that have a log hold records for every follower in a folder's register.
+func followCommands(c config.Cluster) (commands [][]byte, err error) {
+	err = c.Followers(config.RegisterMark{}, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+		followers := make([]broker.Follower, len(grants))
+		for i, g := range grants {
+			followers[i] = broker.Follower{Name: g.Name, Issued: g.Issued, Prefixes: g.Follow}
+		}
+		commands = append(commands, broker.AppendFollow(nil, from, broker.RegisterMark(to), followers))
+		return nil
+	})
+	return commands, err
 }

@@ -104,6 +104,11 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
 		return report, err
 	}
+	if group.Index == 0 { // which has all that gateways follow
+		if seam.Follow, err = followCommands(old); err != nil {
+			return report, err
+		}
+	}
 	// Opening a folder changes it, so a copy is opened.
 	scratch := filepath.Join(successor.ReplicaDir(place), "survivor")
 	if err := os.CopyFS(scratch, os.DirFS(data)); err != nil {

@@ -1,0 +1,60 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// issueValve issues a gateway that follows commands/valve/.
+func (c *cluster) issueValve() {
+	c.command(append(argv("credential issue valve --role gateway --topics reports/ --follow commands/valve/ --out"), filepath.Join(c.t.TempDir(), "valve.pem")))
+}
+
+// valveLosesCommand sends that gateway a command, which an auditor reads, and reports whether it is then released.
+func (c *cluster) valveLosesCommand() error {
+	f := c.billedLoad()
+	c.publish(f.gateway, "commands/valve/1", "open")
+	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
+	c.must(audit.Commit(c.ctx(), through))
+	f.releaseMuch()
+	c.publish(f.gateway, "commands/valve/1", "close")
+	if got, _ := c.readUntil(c.consumer(client.ConsumerConfig{Prefix: "commands/valve/"}), "close"); !slices.Contains(got, "open") {
+		return fmt.Errorf("of the commands open and close, the gateway gets %q", got)
+	}
+	return nil
+}
+
+func TestASalvageMakesTheHoldsThatItsDiskLacks(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	far, dir := c.documentedBackup(), filepath.Join(t.TempDir(), "successor")
+	c.store("first", 1)
+	c.expectConsumed("--name n t", "first0")
+	c.agree()
+	c.must(c.Replicas[2].Kill())
+	c.command(argv("status --wait --except 2 --timeout 50s"))
+	far.issueValve()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	far.command([]string{"salvage", "2", "--data", c.Replicas[2].Data, "--out", dir})
+	c.must(c.Close(), os.Remove(filepath.Join(dir, "authority", "issued.txt"))) // which replicas on their own machines cannot read
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.must(next.valveLosesCommand())
+}
+
+// This bug is open: see journal/bugs/lost-holds-return-late.md.
+func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	restore := c.backUp()
+	c.documentedBackup().issueValve()
+	restore()
+	c.ready()
+	knownbug.Expect(t, c.valveLosesCommand())
+}
