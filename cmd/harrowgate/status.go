@@ -167,6 +167,9 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 		if r.Degraded {
 			warnings = append(warnings, fmt.Sprintf("writes would stall if they needed %s: %s", o.name(r.Index), r.Describe()))
 		}
+		if r.NoRoom || r.DiskFull {
+			warnings = append(warnings, fmt.Sprintf("writes would be refused if they needed %s, whose disk has no room; give it room before you restart a replica that has some", o.name(r.Index)))
+		}
 		if r.Clock.Wrong() {
 			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", o.name(r.Index), r.Clock.Describe()))
 		}
@@ -185,15 +188,22 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
 	}
 	if i := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.LostHistory != nil }); i >= 0 {
-		lost := o.Replicas[i].LostHistory
-		warnings = append(warnings, fmt.Sprintf("the cluster appears to have started from old copies of its disks, which end at commit %d: "+
-			"a client or an edge has seen commit %d, which it lacks. Writes and revocations after the copies are lost; run \"harrowgate credential revoke --again\"",
-			lost.SharedThrough, lost.Seen))
+		warnings = append(warnings, describeLost(*o.Replicas[i].LostHistory))
 	}
 	if o.Primary != nil && len(o.edgesDown()) == len(o.Edges) {
 		warnings = append(warnings, "no edge is ready, so no gateway or consumer is served")
 	}
 	return warnings
+}
+
+func describeLost(lost admin.LostHistory) string {
+	const remedy = `run "harrowgate credential revoke --again"`
+	if lost.SharedThrough == 0 {
+		return fmt.Sprintf("a client or an edge has brought commit %d, which is from before this cluster's first. That is harmless if the number was made up. "+
+			"If these replicas have run before and were installed again, that run's writes and revocations are lost; %s", lost.Seen, remedy)
+	}
+	return fmt.Sprintf("the cluster appears to have started from old copies of its disks, which end at commit %d: "+
+		"a client or an edge has seen commit %d, which it lacks. Writes and revocations after the copies are lost; %s", lost.SharedThrough, lost.Seen, remedy)
 }
 
 func (s clusterStatus) write(w io.Writer) {

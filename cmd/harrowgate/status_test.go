@@ -46,3 +46,11 @@ func TestStatusWarnsThatAnEdgesCertificateEnds(t *testing.T) {
 		t.Errorf("status warns %q", got)
 	}
 }
+
+func TestANumberFromBeforeTheFirstCommitIsNotCalledARestore(t *testing.T) {
+	for shared, want := range map[uint64]bool{0: false, 7: true} {
+		if got := describeLost(admin.LostHistory{SharedThrough: shared, Seen: 100_000}); strings.Contains(got, "old copies") != want {
+			t.Errorf("with %d commits in common, status says %q", shared, got)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (s clusterStatus) unsound(except []string) (err error) {
 			err = errors.Join(err, fmt.Errorf("the disk of %s is not whole", name))
 		case r.Stalled():
 			err = errors.Join(err, errors.New(s.describeStall(r)))
-		case r.Trouble != "":
+		case r.Trouble != "" && (!r.DiskFull || !slices.Contains(except, exceptDisk)):
 			err = errors.Join(err, fmt.Errorf("%s is not in step: %s", name, r.Describe()))
 		}
 	}

@@ -33,3 +33,18 @@ func TestANormalReplicaMayStillBeUnsound(t *testing.T) {
 		}
 	}
 }
+
+func TestExceptingTheDiskOverlooksOnlyTheFullnessOfALevelReplica(t *testing.T) {
+	s := clusterStatus{Overview: admin.Overview{Primary: new(0)}}
+	for i := range 3 {
+		s.Replicas = append(s.Replicas, admin.Replica{Status: admin.Status{Index: i, Status: admin.Normal, Whole: true}})
+	}
+	s.Replicas[1].Standing = admin.Standing{Trouble: "its disk has no room", DiskFull: true}
+	if plain, excepted := s.unsound(nil), s.unsound([]string{exceptDisk}); plain == nil || excepted != nil {
+		t.Errorf("a plain wait gives %v, and one that excepts the disk %v", plain, excepted)
+	}
+	s.Replicas[1].Whole = false
+	if s.unsound([]string{exceptDisk}) == nil {
+		t.Error("a disk that is not whole was overlooked")
+	}
+}

@@ -101,9 +101,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. The last line of each run's log says why."
           runbook: Dead disk or machine
-      # A change of primary adds up to five to the view, and a shortage brings a few by design.
+      # A shortage brings a few changes by design. The view's own number is no measure, since a cold start makes it jump.
       - alert: HarrowgateViewsFlapping
-        expr: max(max_over_time(harrowgate_replica_view[10m]) - min_over_time((harrowgate_replica_view > 0)[10m:])) > 25
+        expr: max(increase(harrowgate_view_changes_total[10m])) > 10
         labels: {severity: ticket}
         annotations:
           summary: The primary keeps changing. Look for a slow disk, a lossy link or a starved CPU.

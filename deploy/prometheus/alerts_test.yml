@@ -83,3 +83,15 @@ tests:
       - expr: *pages
         eval_time: 40s
         exp_samples: [{labels: '{alertname="HarrowgateNoEdgeForGroup"}', value: 1}]
+  - name: a cold start makes the view jump
+    interval: 10s
+    input_series:
+      - {series: 'harrowgate_replica_view{instance="r0"}', values: 3x10 1800000000000x20}
+      - {series: 'harrowgate_view_changes_total{instance="r0"}', values: 3x10 2x20}
+    promql_expr_test:
+      - {expr: &flapping 'count(ALERTS{alertname="HarrowgateViewsFlapping"})', eval_time: 4m, exp_samples: []}
+  - name: the primary keeps changing
+    interval: 10s
+    input_series: [{series: 'harrowgate_view_changes_total{instance="r0"}', values: 0+1x30}]
+    promql_expr_test:
+      - {expr: *flapping, eval_time: 4m, exp_samples: [{labels: '{}', value: 1}]}

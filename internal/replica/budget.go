@@ -205,13 +205,14 @@ func (n *Node) watchCluster() {
 	t.refusing = t.full || len(n.refusedHolders()) > 0
 	n.hurrySweep(t.refusing && !was)
 
-	// Records that have been read must not keep anybody from writing. A full disk keeps none by itself.
-	// Otherwise the limit goes with the disk budget, which an operator may have changed.
+	// Records that have been read must not keep anybody from writing, nor a backup from holding the log.
+	// A full disk keeps none by itself. Otherwise the limit goes with the disk budget, which an operator may have changed.
 	limits := n.config.Limits
-	if t.refusing && !t.full {
+	if !t.full && (t.refusing || n.health.ReleaseWouldMakeRoom()) {
 		limits.KeepBytes = 0
 	}
 	if !t.full && limits.KeepBytes != t.keepBytes {
+		n.hurrySweep(limits.KeepBytes == 0)
 		t.keepBytes = limits.KeepBytes
 		n.enqueue(sender{numbers: 1}, broker.AppendConfigure(nil, limits, broker.FieldKeepBytes))
 	}

@@ -10,7 +10,7 @@ import (
 func (n *Node) judgeHealth() {
 	n.health.Tick(n.host.Now(), n.vsr, health.Local{
 		Linked: slices.ContainsFunc(n.edges.list, (*Edge).carriesWrites), Full: n.budget.full, Cramped: n.budget.cramped, Waiting: n.waiting(),
-		Readers: n.reads.Stats().FarPasses,
+		Readers: n.reads.Stats().FarPasses, Crowded: n.budget.full && !n.budget.Beyond,
 	})
 }
 

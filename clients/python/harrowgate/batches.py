@@ -23,10 +23,13 @@ class HistoryError(OtherClusterError):
     """The position is from the part of the log that a restore or a salvage has lost."""
 
     def __init__(self, position: int, shared: int) -> None:
-        super().__init__(
-            f"position {position} is from a history that the cluster does not have: it was restored or "
-            f"salvaged from disks that end at commit {shared}, so any records after that are gone"
+        cause = (
+            f"it was restored or salvaged from disks that end at commit {shared}, "
+            "so any records after that are gone"
+            if shared
+            else "it is before the cluster's first commit, so it is made up or from an earlier installation"
         )
+        super().__init__(f"position {position} is from a history that the cluster does not have: {cause}")
         self.shared = shared  # The last commit number that the cluster had when it started again.
 
 

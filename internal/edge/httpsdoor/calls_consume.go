@@ -245,6 +245,9 @@ func (l *listing) refuse(m *refusalError) {
 	case wire.Invalid:
 		r.Shared = m.Floor
 		r.Error = fmt.Sprintf("the position is from a history that this cluster does not have: it was restored or salvaged from disks that end at commit %d", m.Floor)
+		if m.Floor == 0 {
+			r.Error = "the position is from a history that this cluster does not have: it is before the cluster's first commit, so it is made up or from an earlier installation"
+		}
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 	default:

@@ -20,6 +20,10 @@ type HistoryError struct {
 }
 
 func (e *HistoryError) Error() string {
+	if e.Shared == 0 {
+		return fmt.Sprintf("position %d is from a history that the cluster does not have: it is before the cluster's first commit, "+
+			"so it is made up or from an earlier installation. Position 0 is before every record", e.Position)
+	}
 	return fmt.Sprintf("position %d is from a history that the cluster does not have: it was restored or salvaged from disks that end at commit %d, "+
 		"so any records after that are gone, and its newer ones follow %[2]d", e.Position, e.Shared)
 }

@@ -41,6 +41,34 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 	})
 }
 
+func TestReadRecordsGiveWayToASmallBackup(t *testing.T) {
+	p := calmPlan()
+	p.Limits.KeepBytes = 16 * smallBudget
+	script(t, p, func(w *World, cast []*machine) {
+		w.shrink(cast[4])
+		w.command(broker.AppendDropTopics(nil, topics[0], true))
+		w.churn(1000)
+		w.settle()
+		s := cast[0].node.Status()
+		w.expect(s.Health.Margin == 2 && !s.Refusing, "all five held the log")
+	})
+}
+
+func TestAFullBackupThatIsLevelIsNotInTheMargin(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		small := cast[4]
+		w.shrink(small)
+		for !small.node.Status().DiskFull {
+			w.churn(1)
+		}
+		w.runFor(time.Second)
+		s := cast[0].node.Status()
+		w.expect(small.node.Status().Head == s.Head, "it was level")
+		w.expect(s.Health.Margin == 1 && s.Health.Verdicts[small.index].Full, "it did not count")
+		w.releaseAll()
+	})
+}
+
 func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
 	for name, fault := range map[string]func(w *World, m *machine){
 		"a crash":        func(_ *World, m *machine) { m.crash(true) },

@@ -16,6 +16,8 @@ type Standing struct {
 	Trouble string `json:"trouble,omitempty"`
 	// NoRoom says that the trouble is a disk that may hold no more.
 	NoRoom bool `json:"no_room,omitempty"`
+	// DiskFull says that it is level with the others, but that writes would be refused for space if they needed it.
+	DiskFull bool `json:"disk_full,omitempty"`
 	// Degraded says that it runs and has rejoined, but lags. CatchUpMS is then how long
 	// it needs at its present pace, and nil if it is not gaining.
 	Degraded  bool   `json:"degraded"`

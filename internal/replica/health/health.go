@@ -22,6 +22,7 @@ type Local struct {
 	Linked  bool // an edge reaches it
 	Full    bool // its disk is nearly full
 	Cramped bool // for want of room on its own file system, which a peer may have
+	Crowded bool // it is full, and releasing log would end that
 	Readers int  // that it is serving from its disk
 	// Waiting is how long writes have lately waited for this primary. It is 0 when they wait
 	// for something that no faster primary would give them, such as room on the disk.
@@ -117,7 +118,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.milestones.note(m.outlook.Commit, m.now)
 	m.cramped = local.Cramped
 	m.own = report{
-		linked: local.Linked, full: local.Full, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, full: local.Full, crowded: local.Crowded, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -145,6 +146,7 @@ func (m *Monitor) quorum() int { return len(m.replicas)/2 + 1 }
 // A report is what each replica tells the others, in its beats.
 type report struct {
 	linked, full, starved bool
+	crowded               bool // it is full, and releasing log would end that
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
 
@@ -162,6 +164,9 @@ func (m *Monitor) Note() vsr.Note {
 	if r.keepsUp {
 		packed |= 1 << 7
 	}
+	if r.crowded {
+		packed |= 1 << 6
+	}
 	return vsr.Note{
 		Flags:   [...]bool{r.full, r.linked, r.starved},
 		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), packed},
@@ -173,6 +178,7 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
+		crowded: n.Numbers[3]&(1<<6) != 0,
 	}
 }
 

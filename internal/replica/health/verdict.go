@@ -37,6 +37,8 @@ type Verdict struct {
 	CatchUp  time.Duration
 	// NoRoom says that it is behind because its disk may hold no more.
 	NoRoom bool
+	// Full says that it is level with the others, but that writes would be refused for space if they needed it.
+	Full bool
 	// Starved says that it is kept from running for much of the time. It may still be in step.
 	Starved bool
 
@@ -47,6 +49,7 @@ const (
 	silent  = "it is silent"
 	stalled = "its disk has stalled"
 	lagging = "it lags"
+	noRoom  = "its disk has no room"
 )
 
 func (v *Verdict) inStep() bool { return v.Trouble == "" }
@@ -76,7 +79,7 @@ func (m *Monitor) judge() {
 		case p.Stalled:
 			v.Trouble = stalled
 		case v.behind && p.Roomless:
-			v.Trouble, v.NoRoom = "its disk has no room", true
+			v.Trouble, v.NoRoom = noRoom, true
 		case v.behind:
 			v.Trouble, v.Degraded, v.CatchUp = lagging, true, p.trend.catchUp(lag)
 		case !p.Governed:
@@ -233,6 +236,11 @@ func (m *Monitor) FullBackupsDenyQuorum() bool {
 	return full > 0 && roomy < m.quorum()
 }
 
+// ReleaseWouldMakeRoom reports whether a replica's disk is full of log.
+func (m *Monitor) ReleaseWouldMakeRoom() bool {
+	return slices.ContainsFunc(m.replicas, func(p replica) bool { return p.Live && p.crowded })
+}
+
 // Status is what a replica tells operators of its cluster's health. The primary sees best.
 type Status struct {
 	// Margin is how many more replicas can fail before writes stall.
@@ -256,7 +264,13 @@ type Handovers struct {
 func (m *Monitor) Status() Status {
 	s := Status{Margin: m.margin(), Shortage: m.describeShortage(), Handovers: m.handovers, Yielded: m.background.yielded}
 	for i := range m.replicas {
-		s.Verdicts = append(s.Verdicts, m.replicas[i].Verdict)
+		v := m.replicas[i].Verdict
+		// It still serves for commits and elections. Where the primary is full too, no failure makes that worse.
+		if primary := m.outlook.Primary; v.inStep() && m.replicas[i].full && primary >= 0 && !m.replicas[primary].full {
+			v.Trouble, v.Full = noRoom, true
+			s.Margin--
+		}
+		s.Verdicts = append(s.Verdicts, v)
 	}
 	return s
 }

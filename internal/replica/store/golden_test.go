@@ -49,11 +49,15 @@ func folderOf(t testing.TB, files map[string][]byte) *vfs.Mem {
 	return mem
 }
 
-// withoutGeneration blanks the count of saves in each meta record, and the sum that covers it.
-func withoutGeneration(files map[string][]byte) map[string][]byte {
+// goldenGeneration is how often goldenRig saves the meta record. The version that wrote the golden folder did not save it for each new segment.
+const goldenGeneration = 5
+
+// atGeneration gives each meta record that count of saves, and the sum to match.
+func atGeneration(files map[string][]byte, generation uint64) map[string][]byte {
 	for _, name := range metaNames {
-		clear(files[name][:8])
-		clear(files[name][40:48])
+		b := files[name]
+		le.PutUint64(b[40:], generation)
+		le.PutUint64(b, xxh3.Hash(b[8:metaSize]))
 	}
 	return files
 }
@@ -67,7 +71,7 @@ func TestGoldenFolder(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(goldenDir, name), b, 0o600))
 		}
 	}
-	if !maps.EqualFunc(withoutGeneration(goldenFiles(t)), withoutGeneration(snapshot(r.fs)), bytes.Equal) {
+	if !maps.EqualFunc(atGeneration(goldenFiles(t), goldenGeneration), snapshot(r.fs), bytes.Equal) {
 		t.Error("the files differ from the golden ones: a change of format needs a new version")
 	}
 	r.fs = folderOf(t, goldenFiles(t))
