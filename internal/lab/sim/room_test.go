@@ -46,7 +46,7 @@ func TestReadRecordsGiveWayToASmallBackup(t *testing.T) {
 	p.Limits.KeepBytes = 16 * smallBudget
 	script(t, p, func(w *World, cast []*machine) {
 		w.shrink(cast[4])
-		w.command(broker.AppendDropTopics(nil, topics[0], true))
+		w.command(w.oracle.newDeletion(topics[0], true))
 		w.churn(1000)
 		w.settle()
 		s := cast[0].node.Status()
