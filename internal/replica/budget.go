@@ -140,7 +140,7 @@ func (n *Node) statDisk(now time.Duration, limit int64) {
 		free, err = n.disk.Free()
 	}, func() {
 		b.statting, b.measured = false, err == nil
-		b.Free, b.usedThen, b.cramped = free, used, err == nil && free < reserve(limit)
+		b.Free, b.usedThen, b.cramped = free, used, err == nil && free <= reserve(limit)
 	})
 }
 
