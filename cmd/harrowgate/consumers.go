@@ -18,7 +18,7 @@ import (
 func init() { register(newConsumersCommand) }
 
 func newConsumersCommand() *cobra.Command {
-	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, or near 0 if its prefix has no record beyond that position."
+	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything."
 	list := func(use string) *cobra.Command {
 		return onCluster(&cobra.Command{
 			Use:     use,

@@ -316,7 +316,7 @@ func (b *Broker) Consumers() func() []Consumer {
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
-	skips, clearThrough := b.skips, b.clearThrough()
+	skips := b.skips
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)
@@ -326,27 +326,11 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
 				Truncated: truncated(c),
 			}
-			if through := clearThrough(c); through < h.lastRecord {
-				v.Lag, v.LagBytes = skips.Between(through, h.lastRecord), int64(h.bytes-r.before(through).bytes)
+			if c.position < h.lastRecord {
+				v.Lag, v.LagBytes = skips.Between(c.position, h.lastRecord), int64(h.bytes-r.before(c.position).bytes)
 			}
 			list = append(list, v)
 		}
 		return list
-	}
-}
-
-// clearThrough returns a function, for any goroutine, that gives a position, or a later number if its prefix is known to have no record up to that.
-func (b *Broker) clearThrough() func(*consumer) wire.Commit {
-	l := b.release.ledger
-	return func(c *consumer) wire.Commit {
-		if l == nil {
-			return c.position
-		}
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if e := l.prefix([]byte(c.prefix)); max(e.newest, e.released) <= c.position {
-			return max(c.position, l.swept)
-		}
-		return c.position
 	}
 }
