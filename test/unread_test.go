@@ -47,8 +47,12 @@ func TestSinceMovesNoPositionOverUnreadRecords(t *testing.T) {
 	time.Sleep(50 * time.Millisecond)
 	c.store("new", 1)
 
-	c.commandFails(argv("consume --name n"+since), "new0", "the position has not moved")
-	c.commandFails(argv("consume --name n --since 2099-01-01"), "the position has not moved")
+	for flags, want := range map[string]string{since: "new0\n", " --since 2099-01-01": ""} {
+		out, err := c.tryCommand(argv("consume --name n" + flags)...)
+		if out != want || err == nil || !strings.Contains(err.Error(), "the position has not moved") {
+			t.Errorf("with%s it printed %q, and ended with %v", flags, out, err)
+		}
+	}
 	c.expectConsumed("--name n --limit 1", "old0")
 	c.expectConsumed("--name n --since 1h", "read0", "old0", "new0")
 	c.expectConsumed("--name n") // that run passed over nothing, so it moved the position
