@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -63,6 +64,12 @@ type budget struct {
 // reserve is the space that must stay free on the file system.
 func reserve(limit int64) int64 { return min(limit/10, maxReserve) }
 
+// freeAt returns what the file system has free once so many bytes are used.
+func (b *budget) freeAt(used int64) int64 { return b.Free - max(0, used-b.usedThen) }
+
+// crowdedByCheckpoints reports whether they leave the log too little of the budget.
+func (b *budget) crowdedByCheckpoints(limit int64) bool { return b.Checkpoints >= limit-limit/3 }
+
 // A space is how a disk stands, by whichever of its limits is nearest.
 type space struct {
 	capacity int64 // the bytes used at which it is full
@@ -85,7 +92,7 @@ func (n *Node) space(more int64) space {
 	s := space{room: limit - limit/10 - used}
 	s.overdraft = float64(-s.room) / float64(limit/10)
 	if b.measured {
-		room := b.Free - reserve(limit) - max(0, used-b.usedThen)
+		room := b.freeAt(used) - reserve(limit)
 		s.room, s.ofFileSystem = min(s.room, room), room < s.room
 		s.overdraft = max(s.overdraft, float64(-room)/float64(reserve(limit)))
 	}
@@ -116,11 +123,17 @@ func (n *Node) needsRoomlessBackup() bool {
 
 // room returns how many more bytes a backup may store. It stops well inside its reserve, where the
 // primary has long been refusing writes unless other backups have more room.
+//
+// Before format 4 the others may be unable to say that they have no room either. So while the cluster
+// is full, and its primary logs little, a backup goes on as they do.
 func (n *Node) room() int64 {
+	if n.applied.Full && n.Format() < wire.Format4 {
+		return math.MaxInt64
+	}
 	b, limit := &n.budget, n.config.DiskBudget
 	room := limit - reserve(limit)/8 - b.used
 	if b.measured {
-		room = min(room, b.Free-reserve(limit)/2-max(0, b.used-b.usedThen))
+		room = min(room, b.freeAt(b.used)-reserve(limit)/2)
 	}
 	return room
 }
@@ -150,7 +163,7 @@ func (b *budget) explain(limit int64, short, ofFileSystem bool) {
 		b.Shortage, b.Beyond = "", false
 	case b.cramped || ofFileSystem:
 		b.Shortage, b.Beyond = FileSystemShortage, b.Free+b.used-b.Checkpoints < reserve(limit)
-	case b.Checkpoints >= limit-limit/3:
+	case b.crowdedByCheckpoints(limit):
 		b.Shortage, b.Beyond = CheckpointShortage, true
 	default:
 		b.Shortage, b.Beyond = LogShortage, false
@@ -188,7 +201,8 @@ func (n *Node) watchDisk() {
 	short := b.full
 	if t := n.term; t != nil {
 		n.watchCluster()
-		short = short || !t.full && t.refusing
+		// Backups' checkpoints are of the same state, and may fill their disks a little sooner.
+		short = short || !t.full && t.refusing || t.full && b.crowdedByCheckpoints(limit)
 	}
 	b.explain(limit, short, n.space(0).ofFileSystem)
 	n.reclaim(now, limit)

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"cmp"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -66,11 +64,10 @@ func TestLargeStateFitsTwiceInTheBudgetAndIsThenNamed(t *testing.T) {
 			break
 		}
 	}
-	fullest := slices.MaxFunc(c.nodes, func(a, b *Node) int { return cmp.Compare(a.budget.used, b.budget.used) })
-	room := fullest.Status().Room
+	room := l.node.Status().Room
 	expect(t, "the cause", room.Shortage, CheckpointShortage)
 	expect(t, "releasing records would not help", room.Beyond, true)
-	chunk, err := c.disks[fullest.config.Index].CheckpointChunk(0, 0, 4096)
+	chunk, err := c.disks[l.node.config.Index].CheckpointChunk(0, 0, 4096)
 	if err != nil || chunk.Size < budget*38/100 {
 		t.Fatalf("writes stopped with a checkpoint of only %d bytes (%v)", chunk.Size, err)
 	}

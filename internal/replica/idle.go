@@ -64,6 +64,10 @@ func (n *Node) watchSweep(now time.Duration) {
 	}
 }
 
+// timeStandsStill reports whether entries must leave log time as it is, because
+// leases would run out while nobody can renew them. On a full disk they are frozen.
+func (n *Node) timeStandsStill() bool { return len(n.edges.list) == 0 && !n.applied.Full }
+
 // wantsIdleEntry reports whether an empty entry is due. If so, the caller must propose one.
 func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	t, a := n.term, &n.applied
@@ -74,8 +78,8 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 		return t.unapplied == nil
 	case a.passes < s.hurry:
 		return waited >= idleEvery
-	case len(n.edges.list) == 0 && !a.Full:
-		return false // leases would run out while nobody can renew them
+	case n.timeStandsStill():
+		return false
 	case a.passes < s.until && waited >= idleEvery && n.maySweep(now):
 		return true
 	case a.Full:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -94,6 +95,24 @@ func TestNoLeaseRunsOutWhileNoEdgeIsLinked(t *testing.T) {
 	expect(t, "the holder's write", l.write("holder", 1, 10), wire.Applied)
 	l.node.Disconnect(l.edge)
 	c.pass(5 * shortLease)
+	l = c.connect(c.primary())
+	expect(t, "a newcomer", l.write("newcomer", 1, 10), wire.RetryLater)
+	c.pass(shortLease)
+	expect(t, "the newcomer, once the holder has had its time", l.write("newcomer", 1, 10), wire.Applied)
+}
+
+// `status --wait` commits such changes as its probes.
+func TestAnOperatorsChangesAgeNoLeaseWhileNoEdgeIsLinked(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Limits.Sessions, c.Limits.Lease = 1, shortLease })
+	l := c.connect(c.primary())
+	expect(t, "the holder's write", l.write("holder", 1, 10), wire.Applied)
+	l.node.Disconnect(l.edge)
+	for range 5 * shortLease / time.Second {
+		outcome := errors.New("no answer")
+		l.node.Commit(broker.AppendConfigure(nil, broker.Limits{}, 0), 1, func(_ wire.Commit, err error) { outcome = err })
+		c.pass(time.Second)
+		expect(t, "a change", outcome, nil)
+	}
 	l = c.connect(c.primary())
 	expect(t, "a newcomer", l.write("newcomer", 1, 10), wire.RetryLater)
 	c.pass(shortLease)

@@ -17,7 +17,7 @@ import (
 //  3. Beyond positionsShare of the reserve: what neither frees space nor lets a reader go on.
 //  4. Beyond priorityShare: all that priority credentials send.
 //  5. Beyond deliveryShare: what gateways need in order to read those writes.
-//  6. Beyond readersShare: all but a trickle of what takes more space than it frees.
+//  6. Beyond readersShare: all but a trickle of what takes more space than it frees. See mayOverrun for the exception.
 //
 // The rest of the reserve is for what frees space, and for restarts and elections.
 // Nothing waits for room, so that nothing can stand in the way of a remedy.
@@ -128,6 +128,14 @@ func (n *Node) hasRoomFor(cmd *wire.Command, s space) bool {
 // reach returns how near to the oldest record that holds the log a position must be, to count as freeing space.
 func (n *Node) reach() int64 { return reserve(n.config.DiskBudget) / 8 }
 
+// mayOverrun reports whether the reader that holds the log may commit even if that takes the log past the budget.
+// A commit can be larger than the record that it passes, and stays in the log until the last record before it has
+// been read. Such a reader ends the shortage only if the log grows first, so it may while the file system has its reserve.
+func (n *Node) mayOverrun() bool {
+	b := &n.budget
+	return b.full && b.measured && b.freeAt(b.used+b.written+b.unwritten) > reserve(n.config.DiskBudget)
+}
+
 // appraise asks the broker what each command of a batch is worth, and then logs those that are worth their room.
 func (n *Node) appraise(from *Edge, b *wire.Batch) error {
 	t, kept, reach := n.term, *b, n.reach()
@@ -194,7 +202,7 @@ func (n *Node) isWorthLogging(from *Edge, cmd *wire.Command, a *broker.Appraisal
 	case a.Use == broker.Confirms: // see barrier.go
 		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
 	case a.Use == broker.Frees:
-		logged := overdraft < readersShare || a.Passes >= leastGain*cost || allowed()
+		logged := overdraft < readersShare || a.Passes >= leastGain*cost || n.mayOverrun() || allowed()
 		if logged {
 			n.notePassed(a.Passes)
 		}

@@ -288,12 +288,15 @@ func TestAReaderWithoutAPositionCanBeginOnAFullDisk(t *testing.T) {
 
 	first, eager := follower{name: "first", prefix: "kept/"}, follower{name: "eager", prefix: "kept/"}
 	expect(t, "another consumer", first.do(l, wire.PositionOpen, 0), wire.RetryLater)
-	for l.pass(time.Second); eager.do(l, wire.PositionOpen, 0) == wire.RetryLater; l.pass(time.Second) {
-		if first.do(l, wire.PositionOpen, 0) == wire.OK {
-			return
+	for waited := time.Second; waited <= turnPause; waited += time.Second {
+		l.pass(time.Second)
+		want := wire.RetryLater
+		if waited == turnPause {
+			want = wire.OK
 		}
+		expect(t, fmt.Sprint("the consumer that came later, after ", waited), eager.do(l, wire.PositionOpen, 0), wire.RetryLater)
+		expect(t, fmt.Sprint("the one that has waited longest, after ", waited), first.do(l, wire.PositionOpen, 0), want)
 	}
-	t.Fatal("a consumer got its turn before one that had waited longer")
 }
 
 func TestAnIdlePrimaryFinishesADeletionOfManyTopics(t *testing.T) {

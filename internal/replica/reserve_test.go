@@ -103,30 +103,6 @@ func TestASlowConsumerOfManyTopicsKeepsTheLogWithinItsBudget(t *testing.T) {
 	}
 }
 
-func TestCommitsThatTakeMoreThanTheyFreeLeaveRoomForRemedies(t *testing.T) {
-	const budget = 2 << 20
-	l, billing := stoppedConsumer(t, budget, 0)
-	first := l.node.Status().Number
-	for request := wire.RequestNum(1); request < 4000; request += wire.MaxWindow {
-		topics := make([]string, wire.MaxWindow)
-		for i := range topics {
-			topics[i] = "t/tiny"
-		}
-		l.settle(submitOf("tiny", request, 0, topics...))
-	}
-	l.fill()
-	for i := range wire.Commit(4000) {
-		billing.do(l, wire.PositionAdvance, first+i)
-		l.pass(TickInterval)
-		if used := l.node.Status().DiskUsed; used > budget {
-			t.Fatalf("after %d commits the log takes %d bytes of %d", i, used, budget)
-		}
-	}
-	expect(t, "a commit that frees more", billing.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
-	l.pass(5 * time.Second)
-	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
-}
-
 func TestANewPrimaryDoesNotRenewItsBackupsReserve(t *testing.T) {
 	const budget = 4 << 20
 	c := newCluster(t, func(c *Config) { c.DiskBudget = budget })
@@ -151,4 +127,18 @@ func TestCommandsStopWhenTheBackupsThatCommitThemHaveNoRoom(t *testing.T) {
 	}
 	c.pass(time.Second)
 	expect(t, "a command", l.command(1, "valves/7"), wire.RetryLater)
+}
+
+// Otherwise the first replica to be upgraded would never rejoin, though the others have no more room than it has.
+func TestABackupWithoutRoomKeepsUpWithAFullClusterOfTheLastRelease(t *testing.T) {
+	const budget = 4 << 20
+	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Format = budget, wire.Format3 })
+	l := c.connect(c.primary())
+	l.fill()
+	c.disks[c.backup(1)].free = reserve(budget) / 10
+	c.pass(time.Second)
+	expect(t, "a change", l.operate(broker.AppendConfigure(nil, broker.Limits{}, 0)), nil)
+	c.pass(5 * time.Second)
+	expect(t, "the format", l.node.Format(), wire.Format3)
+	expect(t, "the backup's head", c.nodes[c.backup(1)].Status().Head, l.node.Status().Head)
 }

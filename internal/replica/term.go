@@ -178,5 +178,6 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
 	t.unapplied = p
 	n.counts.Entries++
+	n.vsr.HoldTime(n.timeStandsStill())
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

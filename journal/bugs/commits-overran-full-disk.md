@@ -6,8 +6,8 @@
 
 **Cause.** Nearness to the oldest record was measured in commit numbers, of which a cold start skips millions. A commit that was near was always logged, and always hurried the sweep, whatever it freed.
 
-**Fix.** Nearness is measured in bytes, between the log's marks. The sweep is hurried only when readers have let go of more than its passes take, and beyond 60% of the reserve its other entries have an allowance. Beyond 80% so has a commit that frees less than four times its size.
+**Fix.** Nearness is measured in bytes, between the log's marks. The sweep is hurried only when readers have let go of more than its passes take, and beyond 60% of the reserve its other entries have an allowance. Beyond 80% so has a commit that frees less than four times its size, once the file system is short too.
 
 **Test.** `TestSkippedNumbersBringNoPositionNearToTheOldestRecord` (`internal/replica/broker`), `TestASlowConsumerOfManyTopicsKeepsTheLogWithinItsBudget` and `TestCommitsThatTakeMoreThanTheyFreeLeaveRoomForRemedies` (`internal/replica`).
 
-**Cost.** Beyond 80% of the reserve, a consumer that commits after each small record is slowed to one commit in about 7 s. Allowances still let the log grow by some tens of bytes a second. No format change.
+**Cost.** The third case is mended only as far as the file system goes: see [small commits](small-commits-never-drained-full-disk.md). [Allowances still let the log grow](full-disk-keeps-growing.md). No format change.

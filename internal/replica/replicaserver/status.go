@@ -50,7 +50,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),
 		},
 	}
-	if stats.Full && !node.DiskFull {
+	if stats.Full && !node.DiskFull && node.Room.Shortage != replica.CheckpointShortage {
 		s.Log.FullBecause = admin.FullElsewhere
 	}
 	s.Log.Refused, s.Log.Holders = refusals(&node)

@@ -23,17 +23,18 @@ const longestTransit = 2 * time.Second
 
 // primary is the state of the replica that leads.
 type primary struct {
-	opening  Op   // the view's first entry
-	open     bool // that entry is applied
-	roster   Roster
-	format   uint8       // from Mark
-	clock    uint64      // from Mark
-	skip     wire.Commit // numbers that the next entry passes over
-	acked    [MaxReplicas]Op
-	stamped  time.Duration // when the head was made
-	quorate  time.Duration // when a quorum was last in touch
-	transit  time.Duration // Beat.Transit
-	quickest time.Duration // from a proposal to its commit
+	opening   Op   // the view's first entry
+	open      bool // that entry is applied
+	roster    Roster
+	format    uint8       // from Mark
+	clock     uint64      // from Mark
+	skip      wire.Commit // numbers that the next entry passes over
+	acked     [MaxReplicas]Op
+	stamped   time.Duration // when the head was made
+	holdsTime bool
+	quorate   time.Duration // when a quorum was last in touch
+	transit   time.Duration // Beat.Transit
+	quickest  time.Duration // from a proposal to its commit
 
 	order, slow [MaxReplicas]int // room for audience
 	spreading   spreading
@@ -107,10 +108,16 @@ func (r *Replica) Mark(format uint8, clock uint64) { r.primary.format, r.primary
 // Skip has the next entry that this view proposes pass over so many commit numbers.
 func (r *Replica) Skip(numbers wire.Commit) { r.primary.skip = numbers }
 
+// HoldTime says whether the entries that this view proposes from now on leave log time as it is.
+func (r *Replica) HoldTime(hold bool) { r.primary.holdsTime = hold }
+
 func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.assert(r.mode == leading, "only a primary proposes")
 	head := r.log.head()
 	at := min(head.Time+r.now-r.primary.stamped, r.log.header(r.commit).Time+maxTimeLead)
+	if r.primary.holdsTime {
+		at = head.Time
+	}
 	r.primary.stamped = r.now
 	e := Seal(Header{
 		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
