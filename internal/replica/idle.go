@@ -64,9 +64,12 @@ func (n *Node) watchSweep(now time.Duration) {
 	}
 }
 
-// timeStandsStill reports whether entries must leave log time as it is, because
-// leases would run out while nobody can renew them. On a full disk they are frozen.
-func (n *Node) timeStandsStill() bool { return len(n.edges.list) == 0 && !n.applied.Full }
+// timeStandsStill reports whether entries must leave log time as it is, because sessions and receipts
+// would lose their protection while nobody can renew it. On a full disk leases are frozen.
+func (n *Node) timeStandsStill() bool {
+	a := &n.applied
+	return len(n.edges.list) == 0 && !a.Full && a.Sessions+a.Protected > 0
+}
 
 // wantsIdleEntry reports whether an empty entry is due. If so, the caller must propose one.
 func (n *Node) wantsIdleEntry(now time.Duration) bool {

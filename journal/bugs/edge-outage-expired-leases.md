@@ -6,8 +6,8 @@
 
 **Cause.** The primary moved log time with empty entries while any session existed, whether or not anybody could reach it.
 
-**Fix.** While no edge is linked, it proposes empty entries only for work that is hurried, or on a full disk, where leases are frozen.
+**Fix.** While no edge is linked and there are leases to lose, it proposes empty entries only for work that is hurried, or on a full disk, where leases are frozen.
 
 **Test.** `TestNoLeaseRunsOutWhileNoEdgeIsLinked` (`internal/replica`).
 
-**Cost.** Records do not age while no edge is linked, as they do not while the cluster is down. No format change.
+**Cost.** Records do not age meanwhile, as they do not while the cluster is down. No format change.
