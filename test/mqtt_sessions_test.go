@@ -15,18 +15,20 @@ import (
 
 const valveFilter = "commands/gw/#"
 
+// mqttGatewayIn lengthens a name until it belongs to a group, and issues a credential for it.
+func (c *cluster) mqttGatewayIn(group, groups int, name string, follow ...string) *pki.Credential {
+	for wire.GroupOf(name, groups) != group {
+		name += "x"
+	}
+	credential, err := c.Authority.Issue(pki.Identity{Name: name, Role: pki.RoleGateway, Follow: follow})
+	c.must(err)
+	return credential
+}
+
 // valveAndControl returns a gateway of the last group that follows its commands, and a way to send it one.
 func (c *cluster) valveAndControl(groups int) (valve *pki.Credential, send func(payload string)) {
-	issue := func(id pki.Identity, group int) *pki.Credential {
-		for wire.GroupOf(id.Name, groups) != group {
-			id.Name += "x"
-		}
-		credential, err := c.Authority.Issue(id)
-		c.must(err)
-		return credential
-	}
-	control := c.connectMQTT(issue(pki.Identity{Name: "control", Role: pki.RoleGateway}, 0), 0)
-	return issue(pki.Identity{Name: "gw", Role: pki.RoleGateway, Follow: []string{"commands/gw/"}}, groups-1), func(payload string) {
+	control := c.connectMQTT(c.mqttGatewayIn(0, groups, "control"), 0)
+	return c.mqttGatewayIn(groups-1, groups, "gw", "commands/gw/"), func(payload string) {
 		control.ask(control.Publish(nil, 1, 1, "commands/gw/valve", []byte(payload)), mqtt.PubAck)
 	}
 }

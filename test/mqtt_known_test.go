@@ -1,0 +1,109 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// orderError returns nil if the messages came as they were sent.
+func orderError(got []string, sent ...string) error {
+	if slices.Equal(got, sent) {
+		return nil
+	}
+	return fmt.Errorf("%q were sent, and %q came", sent, got)
+}
+
+func TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	valve, send := c.valveAndControl(1)
+	subscribed := func(client string) mqttPeer {
+		p := c.connectMQTTAs(valve, 0, client, false)
+		p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+		return p
+	}
+	subscribed("valve").leave()
+	logger := subscribed("logger")
+	send("close")
+	logger.take("close")
+	logger.leave()
+	send("open")
+	var err error
+	if first := subscribed("valve").ask(nil, mqtt.Publish).Payload; string(first) != "close" {
+		err = fmt.Errorf("the valve begins at %q, since the logger has taken the command before", first)
+	}
+	knownbug.Expect(t, err)
+}
+
+func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	leaveFor := func(seconds byte, credential *pki.Credential, filter string) (position string) {
+		p := c.connectMQTT(credential, 0)
+		p.ask(p.Subscribe(1, 1, filter), mqtt.SubAck)
+		const sessionExpiry = 0x11
+		p.send(mqtt.AppendPacket(nil, byte(mqtt.Disconnect<<4), []byte{0, 5, sessionExpiry, 0, 0, 0, seconds}))
+		return wire.MQTTSessionPositionOf(xxh3.HashString("device"), filter).Name()
+	}
+	exists := func(position string) bool { return strings.Contains(c.command(argv("consumers")), position) }
+	far, _ := c.valveAndControl(2)
+	near := c.mqttGatewayIn(0, 2, "near", "commands/gw/")
+	// The session in the first group expires later, and so shows when the other's time is up.
+	early, late := leaveFor(1, far, valveFilter), leaveFor(2, near, "commands/gw/valve")
+	c.eventually("the later session has expired", func() error {
+		if exists(late) {
+			return errors.New("its position is there")
+		}
+		return nil
+	})
+	var err error
+	if exists(early) {
+		err = errors.New("the position outlasts its session")
+	}
+	knownbug.Expect(t, err)
+}
+
+func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	valve, _ := c.valveAndControl(1)
+	control := c.connectMQTT(c.issue("panel", pki.RoleGateway), 0)
+	sent := []string{"commands/gw/open", "commands/gw/close", "commands/gw/open", "commands/gw/close"}
+	for _, topic := range sent {
+		control.ask(control.Publish(nil, 1, 1, topic, nil), mqtt.PubAck)
+	}
+	p := c.connectMQTT(valve, 0)
+	p.ask(p.Subscribe(1, 1, sent[:2]...), mqtt.SubAck)
+	var got []string
+	for range sent {
+		got = append(got, p.ask(nil, mqtt.Publish).Topic)
+	}
+	knownbug.Expect(t, orderError(got, sent...))
+}
+
+func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientLeavesAStalledEdge(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential := c.issue("gw", pki.RoleGateway)
+	old := c.connectMQTT(credential, 0)
+	c.must(c.Edges[0].Pause())
+	old.send(old.Publish(nil, 0, 0, "t", []byte("first")))
+	p := c.connectMQTT(credential, 1)
+	p.ask(p.Publish(nil, 1, 1, "t", []byte("second")), mqtt.PubAck)
+	c.must(c.Edges[0].Resume())
+	var got []string
+	c.eventually("both are stored", func() error {
+		if got = strings.Fields(c.command(argv("consume t"))); len(got) < 2 {
+			return fmt.Errorf("the records are %q", got)
+		}
+		return nil
+	})
+	knownbug.Expect(t, orderError(got, "first", "second"))
+}
