@@ -42,7 +42,12 @@ func (c *Conn) namePositions(s *subscription) {
 // addSessionPosition gives a gateway's session its own position as soon as the format has them, which may be long after the SUBSCRIBE.
 func (c *Conn) addSessionPosition(s *subscription) {
 	if c.config.Gateway && s.stored && !s.ended && len(s.positions) == 1 && c.config.Format() >= wire.Format4 {
-		s.positions, s.unlisted = append(s.positions, position{name: wire.MQTTSessionPositionOf(c.client, s.Filter).Name(), own: true}), !s.granted
+		own := position{name: wire.MQTTSessionPositionOf(c.client, s.Filter).Name(), own: true}
+		if s.granted {
+			// A later connection may have ended the subscription in format 3, and then nothing would delete the position.
+			own.request.ticket = c.askCheck()
+		}
+		s.positions, s.unlisted = append(s.positions, own), !s.granted
 	}
 }
 

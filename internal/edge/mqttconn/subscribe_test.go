@@ -70,7 +70,8 @@ func TestAConsumersSubscriptionIsStoredBeforeItsPositionIsMade(t *testing.T) {
 	r.expect("suback 1 (97)")
 }
 
-func TestASessionGetsItsOwnPositionWhenTheFormatTurns(t *testing.T) {
+// turnedRig has subscribed in format 3, and has just learnt of format 4.
+func turnedRig(t *testing.T) *rig {
 	r := newRig(t, mqtt.V5)
 	r.format = wire.Format3
 	r.send(r.Connect("c", true, 0), r.Subscribe(1, 1, "own/#"))
@@ -79,6 +80,20 @@ func TestASessionGetsItsOwnPositionWhenTheFormatTurns(t *testing.T) {
 	r.commit()
 	r.format = wire.Format4
 	r.poll()
+	return r
+}
+
+func TestAReplacedConnectionMakesNoPositionWhenTheFormatTurns(t *testing.T) {
+	r := turnedRig(t)
+	r.answer(&wire.Answer{Result: wire.SessionEnded})
+	if len(r.positions) > 0 || !r.hungUp {
+		t.Errorf("it asks for %+v, and has hung up: %t", r.positions, r.hungUp)
+	}
+}
+
+func TestASessionGetsItsOwnPositionWhenTheFormatTurns(t *testing.T) {
+	r := turnedRig(t)
+	r.answer(&wire.Answer{Result: wire.OK})
 	if want := wire.MQTTSessionPositionOf(r.Client(), "own/#").Name(); len(r.positions) != 1 || string(r.positions[0].Name) != want || r.positions[0].Commit != 10 {
 		t.Errorf("it asks for %+v", r.positions)
 	}
@@ -100,6 +115,22 @@ func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
 	var err error
 	if len(r.got) > 0 {
 		err = errors.New("the client gets a message of its earlier connection")
+	}
+	knownbug.Expect(t, err)
+}
+
+func TestASubackFitsTheClientsMaximumPacketSize(t *testing.T) {
+	const maximumPacketSize, limit = 0x27, 100
+	r := newRig(t, mqtt.V5)
+	r.send(mqttclient.Codec{Version: mqtt.V5, Properties: []byte{maximumPacketSize, 0, 0, 0, limit}}.Connect("c", true, 0))
+	r.grant(wire.MQTTSession{})
+	r.send(r.Subscribe(1, 1, slices.Repeat([]string{"another's"}, 2*limit)...))
+	if r.submit != nil {
+		r.commit()
+	}
+	var err error
+	if slices.ContainsFunc(r.got, func(p mqttclient.Packet) bool { return len(p.Reasons) > limit }) {
+		err = errors.New("the client gets a SUBACK that is larger than it can take")
 	}
 	knownbug.Expect(t, err)
 }

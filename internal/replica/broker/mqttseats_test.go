@@ -89,3 +89,19 @@ func TestAnMQTTSessionThatIsAwayWhenTheFormatTurnsKeepsItsPlace(t *testing.T) {
 	}
 	knownbug.Expect(t, err)
 }
+
+func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T) {
+	p := mqttPrimary4()
+	for client := range uint64(wire.MaxMQTTClients - 1) {
+		e := p.dial(t, "gateway", wire.MQTTCommand{Client: 100 + client, Persistent: true}).log(wire.Registered)
+		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+	}
+	p.now += 24 * time.Hour
+	meter := p.dial(t, "gateway", persistent).log(wire.Registered)
+	p.dial(t, "gateway", wire.MQTTCommand{Client: 2, Clean: true}).log(wire.Registered)
+	var err error
+	if meter.answered(t, meter.check(persistent)).Result != wire.OK {
+		err = errors.New("the publisher has given way")
+	}
+	knownbug.Expect(t, err)
+}
