@@ -89,6 +89,7 @@ func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
 	knownbug.Expect(t, orderError(got, sent...))
 }
 
+// Plain use shows this too, if a burst is still being stored when the client connects to another edge. The pause only makes it certain.
 func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientLeavesAStalledEdge(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
