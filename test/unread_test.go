@@ -47,7 +47,8 @@ func TestSinceMovesNoPositionOverUnreadRecords(t *testing.T) {
 	time.Sleep(50 * time.Millisecond)
 	c.store("new", 1)
 
-	for flags, want := range map[string]string{since: "new0\n", " --since 2099-01-01": ""} {
+	future := " --since 2099-01-01"
+	for flags, want := range map[string]string{since: "new0\n", future: ""} {
 		out, err := c.tryCommand(argv("consume --name n" + flags)...)
 		if out != want || err == nil || !strings.Contains(err.Error(), "the position has not moved") {
 			t.Errorf("with%s it printed %q, and ended with %v", flags, out, err)
