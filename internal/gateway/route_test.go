@@ -399,8 +399,8 @@ func TestNewGatewaysOnAwfulLinks(t *testing.T) {
 	}
 	t.Logf("p50 %.2f and p99 %.1f round trips; %.2f dials and %.2f handshakes a gateway; %.2f submits a write",
 		p50, p99, float64(dials)/2000, float64(f.handshakes)/2000, float64(f.submits)/float64(f.made))
-	if p50 > 2.8 || p99 > 11 { // after a pause, a write follows a request without writes
-		t.Error("the targets are 2.8 and 11")
+	if p50 > 2.8 || p99 > 10 { // after a pause, a write follows a request without writes
+		t.Error("the targets are 2.8 and 10")
 	}
 }
 
