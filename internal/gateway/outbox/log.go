@@ -182,7 +182,11 @@ func (l *Log) Commit(c Change, retry func(error) bool) error {
 	page := next.encode()
 	steps := []func() error{
 		func() error {
-			if err := l.writeData(moved, places); err != nil {
+			err := l.writeData(moved, places)
+			if errors.Is(err, syscall.EIO) && l.mendPages(places) == nil {
+				err = l.writeData(moved, places)
+			}
+			if err != nil {
 				return err
 			}
 			return l.writeRoot(l.older, page)

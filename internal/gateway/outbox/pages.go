@@ -65,6 +65,26 @@ func (l *Log) unreadablePages() (pages []int64, err error) {
 	return pages, nil
 }
 
+// mendPages fills with zeros the unreadable pages in which places begin or end, since the kernel
+// must read a page to write part of it. It spares one that holds writes, unless that page is bad.
+func (l *Log) mendPages(places []extent) error {
+	for _, p := range places {
+		for _, page := range []int64{p.at / pageSize, (p.end() - 1) / pageSize} {
+			at := page * pageSize
+			b := make([]byte, min(pageSize, l.size-at))
+			used := slices.ContainsFunc(l.root.extents, func(e extent) bool { return e.at < at+pageSize && at < e.end() })
+			if used && !l.badPages[page] || !errors.Is(l.readOnce(b, at), syscall.EIO) {
+				continue
+			}
+			clear(b)
+			if _, err := l.file.WriteAt(b, at); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // readFile reads zeros for what the file has lost: by being cut short, or in a bad page.
 func (l *Log) readFile(b []byte, at int64) error {
 	unread, err := l.readPages(b, at)

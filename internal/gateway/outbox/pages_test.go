@@ -112,6 +112,57 @@ func TestRemovingWritesBesideDamageThatPassesKeepsTheRest(t *testing.T) {
 	})
 }
 
+// A cachedFile is behind a page cache: a write to part of its unreadable page
+// fails, since the page must be read first, and a write to all of it mends it.
+type cachedFile struct{ *shakyFile }
+
+func (f cachedFile) WriteAt(b []byte, at int64) (int, error) {
+	from, to, end := f.from*pageSize, f.to*pageSize, at+int64(len(b))
+	if at <= from && to <= end {
+		f.until = time.Time{}
+	} else if at < to && from < end && time.Now().Before(f.until) {
+		return 0, syscall.EIO
+	}
+	return f.image.WriteAt(b, at)
+}
+
+func TestAnUnreadablePageBehindACacheTakesNewWrites(t *testing.T) {
+	for _, free := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			file, l, _ := shakyLog(t)
+			file.from = l.root.extents[0].end() / pageSize
+			if free {
+				check(t, l.Commit(Change{Remove: l.Len()}, nil))
+				file.from = dataStart / pageSize
+			}
+			file.to, file.until = file.from+1, time.Now().Add(time.Hour)
+			l, err := Load(cachedFile{file})
+			check(t, err)
+			change := Change{Add: []Write{numbered(1001, 3000)}}
+			want := contentOf(t, l).after(change)
+			check(t, l.Commit(change, nil))
+			l, err = Load(cachedFile{file})
+			check(t, err)
+			if got := contentOf(t, l); !got.equal(want) {
+				t.Errorf("with the page free: %t, the outbox holds %v, not %v", free, got, want)
+			}
+		})
+	}
+}
+
+func TestAFailedWriteErasesNoPageThatMayBeReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, l, want := shakyLog(t)
+		l.file, file.from = cachedFile{file}, l.root.extents[0].end()/pageSize
+		file.to, file.until = file.from+1, time.Now().Add(time.Second)
+		change := Change{Add: []Write{numbered(1001, 3000)}}
+		check(t, l.Commit(change, func(error) bool { time.Sleep(time.Second); return true }))
+		if got := contentOf(t, l); !got.equal(want.after(change)) {
+			t.Error("writes were lost")
+		}
+	})
+}
+
 func TestManyPagesThatStayUnreadableDoNotStrandTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file, _, _ := shakyLog(t)
