@@ -81,6 +81,9 @@ func (f *failureFile) loadSpare() (list []failedRun) {
 }
 
 func (f *failureFile) save(list []failedRun) error {
+	if len(list) == 0 {
+		return f.remove()
+	}
 	text, _ := json.Marshal(list)
 	err := f.write(f.path, text)
 	if err == nil {

@@ -94,20 +94,21 @@ func TestADamagedSpareFileStrandsNothingAndHidesNoFailure(t *testing.T) {
 	}
 }
 
+// writesAfter returns the writes for an input's lines, but for the first few.
+func writesAfter(input string, skip uint64) (writes []client.Write) {
+	lines := newLineReader(strings.NewReader(input))
+	for lines.bind("t"); lines.next(); {
+		if lines.number > skip {
+			writes = append(writes, client.Write{Topic: "t", Payload: slices.Clone(lines.text), Tag: lines.tag()})
+		}
+	}
+	return writes
+}
+
 func TestALineThatWasCutAndResumedBeginsNoNewInput(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "outbox")
 	var change client.Change
-	take := func(input string, skip uint64) {
-		lines := newLineReader(strings.NewReader(input))
-		for lines.bind("t"); lines.next(); {
-			if lines.number > skip {
-				change.Add = append(change.Add, client.Write{Topic: "t", Payload: slices.Clone(lines.text), Tag: lines.tag()})
-			}
-		}
-	}
-	take("of another input\n", 0)
-	take("one\ntw", 0)
-	take("one\ntwo\n", 1)
+	change.Add = slices.Concat(writesAfter("of another input\n", 0), writesAfter("one\ntw", 0), writesAfter("one\ntwo\n", 1))
 	store, err := client.OpenOutbox(path)
 	if err != nil || errors.Join(store.Commit(change), store.Close()) != nil {
 		t.Fatal("the outbox was not made:", err)
@@ -146,5 +147,60 @@ func TestALossThatIsReportedAgainAfterACrashNamesNoStoredLineAsNotRun(t *testing
 		if err := errors.Join(o.store.Commit(client.Change{Add: []client.Write{{Topic: "t", Tag: 9}}}), o.close()); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestAStoredLineIsNotNamedForTheFailureOfAShorterOne(t *testing.T) {
+	const line1, line2 = "store: line 1 did not run. ", "store: lines 1 to 2 did not run. "
+	for name, c := range map[string]struct {
+		short, long string // all lines of short are refused, and the last of long is stored
+		reported    int    // before the run ends
+		want        string
+	}{
+		"another input":            {"open valve 1\n", "open valve 12\n", 2, ""},
+		"another input, not sent":  {"open valve 1\n", "open valve 12\n", 1, ""},
+		"a resumed line":           {"one\ntw", "one\ntwo\n", 3, line1},
+		"a resumed line, not sent": {"one\ntw", "one\ntwo\n", 2, line1},
+		"a line that did not grow": {"one\ntwo\n", "", 2, line2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "outbox")
+			writes := writesAfter(c.short, 0)
+			writes = append(writes, writesAfter(c.long, uint64(len(writes)-1))...)
+			run := func(step func(*publishOutbox) error) {
+				o, err := openPublishOutbox(path, true)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if err := errors.Join(step(o), o.close()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			run(func(o *publishOutbox) error { return o.store.Commit(client.Change{Add: writes}) })
+			run(func(o *publishOutbox) (err error) {
+				for i, w := range writes[:c.reported] {
+					outcome := client.ErrRefused
+					if c.long != "" && i == len(writes)-1 {
+						outcome = nil
+					}
+					o.note(lineOf(w.Tag), true, outcome)
+					err = errors.Join(err, o.store.Commit(client.Change{Remove: 1}))
+				}
+				return err
+			})
+			run(func(o *publishOutbox) error {
+				if c.want == "" && len(o.failed) > 0 {
+					t.Errorf("the list is %v", o.failed)
+				}
+				tag := writes[len(writes)-1].Tag
+				if err := o.resumeAfter(tag); (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+					t.Errorf("the resumed run says: %v", err)
+				}
+				if err := o.resumeWithin(tag); c.want != "" && !strings.Contains(fmt.Sprint(err), line1) {
+					t.Errorf("a run that finds the last line grown says: %v", err)
+				}
+				return nil
+			})
+		})
 	}
 }

@@ -91,6 +91,7 @@ func (f *feeder) skipTaken(lines *lineReader) error {
 		fmt.Fprintf(f.stderr, "harrowgate: an older version took the first %d lines, and kept neither their topic nor their outcomes\n", lineOf(tag))
 	}
 	if resumed.cutAt > 0 {
+		earlier = tally.outbox.resumeWithin(tag)
 		fmt.Fprintf(f.stderr, "harrowgate: an earlier run took only the first %d bytes of line %d as a record; the whole line follows it now\n", resumed.cutAt, lineOf(tag))
 	}
 	tally.skip(resumed.skipped, earlier)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -84,9 +85,10 @@ func countLines(store *client.FileOutbox) (seen, foreign int) {
 	return seen, foreign
 }
 
-// completes reports whether whole can be the line of which cut is the start.
+// completes reports whether whole can be the line of which cut is the start. An input's
+// first line counts as a new input either way, since no failure before it needs to be kept.
 func completes(whole, cut client.Write) bool {
-	return lineOf(whole.Tag) == lineOf(cut.Tag) && whole.Topic == cut.Topic &&
+	return lineOf(whole.Tag) == lineOf(cut.Tag) && whole.Topic == cut.Topic && !beginsInput(whole) &&
 		len(whole.Payload) > len(cut.Payload) && bytes.HasPrefix(whole.Payload, cut.Payload)
 }
 
@@ -117,6 +119,10 @@ func (o *publishOutbox) note(line uint64, recovered bool, err error) {
 	if run := o.openLoss(); run != nil && line > run.First {
 		run.Last, o.dirty = line-1, true
 	}
+	if err == nil && endsWith(o.failed, line) {
+		// What failed under this number was only the line's start.
+		o.failed, o.dirty = withoutLast(o.failed), true
+	}
 	if !unknown && !damaged && !errors.Is(err, client.ErrRefused) {
 		return
 	}
@@ -130,6 +136,22 @@ func (o *publishOutbox) note(line uint64, recovered bool, err error) {
 		}
 	}
 	o.failed = append(o.failed, failedRun{First: line, Last: line, Unknown: unknown})
+}
+
+// endsWith reports whether line is the last that a list names by its number.
+func endsWith(list []failedRun, line uint64) bool {
+	n := len(list)
+	return n > 0 && list[n-1].Last == line && list[n-1].Lost == 0
+}
+
+// withoutLast returns a copy of a list that lacks its last line.
+func withoutLast(list []failedRun) []failedRun {
+	list = slices.Clone(list)
+	last := &list[len(list)-1]
+	if last.Last--; last.Last < last.First {
+		return list[:len(list)-1]
+	}
+	return list
 }
 
 // openLoss returns the run of lost lines whose end is not known yet, or nil.
@@ -179,11 +201,30 @@ func (o *publishOutbox) resumeAfter(tag uint64) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.anew = tag == 0
-	if o.anew || len(o.failed) == 0 {
+	if o.anew {
 		return nil // any list beside an unused outbox is a predecessor's
 	}
+	return o.skipped(tag, o.found > 0)
+}
+
+// resumeWithin is resumeAfter for a last line of which only the start was taken.
+func (o *publishOutbox) resumeWithin(tag uint64) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.skipped(tag, true)
+}
+
+// skipped names the failed lines. It leaves out the last line taken if this run sends it, and so reports its outcome.
+func (o *publishOutbox) skipped(tag uint64, sendsLast bool) error {
+	failed := o.failed
+	if sendsLast && endsWith(failed, lineOf(tag)) {
+		failed = withoutLast(failed)
+	}
+	if len(failed) == 0 {
+		return nil
+	}
 	var runs []string
-	for _, run := range o.failed[:min(len(o.failed), shownFailures)] {
+	for _, run := range failed[:min(len(failed), shownFailures)] {
 		if run.Last == 0 && o.found > 0 {
 			run.Lost, run.Unknown = 0, true // a line that is still in the outbox may end it
 		}

@@ -10,4 +10,4 @@
 
 **Test.** `TestALineThatWasCutAndResumedBeginsNoNewInput`.
 
-**Cost.** If a new input's first line happens to extend the last line of the old one in that way, the old input's failures are listed too.
+**Cost.** None. The rule does not hold for an input's first line: see [stored-line-was-named-as-failed.md](stored-line-was-named-as-failed.md).
