@@ -78,10 +78,12 @@ func (f *fleet) dials() (total int64) {
 
 // countDials counts until end is called, or until the machine keeps this process from running: gateways rightly
 // dial when their edge stands still. It does not look at the nodes, so one that stalls by its own fault has no excuse.
-func (f *fleet) countDials() (end func() (dials int64, during time.Duration)) {
+// The count is cut if such a stall ended it.
+func (f *fleet) countDials() (end func() (dials int64, during time.Duration, cut bool)) {
 	const stall = 50 * time.Millisecond // a third of the least that a gateway waits for a pong
 	ctx, stop := context.WithCancel(f.t.Context())
 	var dials int64
+	var cut bool
 	var watcher sync.WaitGroup
 	before, began := f.dials(), time.Now()
 	last := began
@@ -89,15 +91,16 @@ func (f *fleet) countDials() (end func() (dials int64, during time.Duration)) {
 		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			total, now := f.dials(), time.Now()
 			if now.Sub(last) > stall {
+				cut = true
 				return
 			}
 			dials, last = total-before, now
 		}
 	})
-	return func() (int64, time.Duration) {
+	return func() (int64, time.Duration, bool) {
 		stop()
 		watcher.Wait()
-		return dials, last.Sub(began)
+		return dials, last.Sub(began), cut
 	}
 }
 
@@ -124,16 +127,23 @@ func TestALongTimeWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 			for _, f := range fleets {
 				f.awaitWrites(4)
 			}
-			counts := []func() (int64, time.Duration){fleets[0].countDials(), fleets[1].countDials()}
+			counts := []func() (int64, time.Duration, bool){fleets[0].countDials(), fleets[1].countDials()}
 			end := test.begin(c)
 			time.Sleep(outage)
 			end()
+			var partial []time.Duration
 			for i, f := range fleets {
 				f.awaitWrites(2)
-				dials, during := counts[i]()
+				dials, during, cut := counts[i]()
 				if t.Logf("%d gateways dialled %d times in %v; datagrams: %t", size, dials, during, i == 1); dials > test.most[i] {
 					t.Errorf("that is more than %d", test.most[i])
 				}
+				if cut {
+					partial = append(partial, during)
+				}
+			}
+			if len(partial) > 0 { // a failure above stands
+				t.Skipf("NO VERDICT on later dials: the machine stalled, which ended the counting after %v; the outage was %v", partial, outage)
 			}
 		})
 	}

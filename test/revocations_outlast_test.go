@@ -198,12 +198,12 @@ func TestAnAbandonedReplacementShutsNobodyOut(t *testing.T) {
 	}
 }
 
-func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
+// replaceInAnOutage kills and replaces replica 2 while there is no primary, and returns its old credential.
+func (c *cluster) replaceInAnOutage() (old *pki.Credential, heal func()) {
 	r := c.Replicas[2]
 	old, err := pki.Load(c.Config.CredentialPath(r.Name))
 	c.must(err, r.Kill())
-	heal := c.cut(c.Partition, c.Replicas[1])
+	heal = c.cut(c.Partition, c.Replicas[1])
 	c.eventually("there is no primary", func() error {
 		if c.Admin.Glance(c.ctx()).Primary != nil {
 			return errors.New("there is one")
@@ -211,6 +211,42 @@ func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
 		return nil
 	})
 	c.command(argv("replace "+r.Name), "NOT yet revoked")
+	return old, heal
+}
+
+func TestAReplicaThatIsRevokedByNameInAnOutageIsShutOutByTheNextCommand(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
+	old, heal := c.replaceInAnOutage()
+	c.commandFails(append(argv("credential revoke "+old.Name+" --timeout 1s --keep"), c.Config.CredentialPath(old.Name)), "next command")
+	heal()
+	c.store("served", 1)
+
+	c.command(argv("limits"))
+	if seen, err := c.Admin.InspectPrimary(c.ctx(), old.Name); err != nil || seen.RevokedBefore <= old.Issued {
+		t.Fatalf("it is revoked only before %d: %v", seen.RevokedBefore, err)
+	}
+}
+
+func TestPuttingTheOldCertificateBackInTheFolderDoesNotRevokeIt(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
+	path := c.Config.CredentialPath(c.Replicas[2].Name)
+	text, err := os.ReadFile(path)
+	c.must(err)
+	old, heal := c.replaceInAnOutage()
+	c.must(os.WriteFile(path, text, 0o600))
+	heal()
+	c.store("served", 1)
+
+	c.command(argv("limits"))
+	if seen, err := c.Admin.InspectPrimary(c.ctx(), old.Name); err != nil || seen.RevokedBefore != 0 {
+		t.Fatalf("it is revoked before %d: %v", seen.RevokedBefore, err)
+	}
+}
+
+func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
+	r := c.Replicas[2]
+	old, heal := c.replaceInAnOutage()
 	heal()
 	c.store("served", 1)
 

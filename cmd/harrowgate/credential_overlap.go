@@ -27,12 +27,12 @@ func claimsOf(name string, prefixes []string, asked bool) (claims []claim) {
 	return claims
 }
 
-// sharesPattern reports whether one pattern gives both prefixes. The register does not keep patterns.
-func (c claim) sharesPattern(other claim) bool {
+// sharesHead reports whether both prefixes have their names after the same text, so that only the names
+// can keep them apart. The register does not keep patterns.
+func (c claim) sharesHead(other claim) bool {
 	for at := range len(c.prefix) {
 		head, tail := c.prefix[:at], c.prefix[at:]
-		if strings.HasPrefix(tail, c.name) && (other.prefix == head+strings.Replace(tail, c.name, other.name, 1) ||
-			other.prefix == head+strings.ReplaceAll(tail, c.name, other.name)) {
+		if strings.HasPrefix(tail, c.name) && strings.HasPrefix(other.prefix, head+other.name) {
 			return true
 		}
 	}
@@ -86,7 +86,7 @@ func checkClaims(claims []claim) error {
 	for _, c := range claims {
 		covering = slices.DeleteFunc(covering, func(wider claim) bool { return !strings.HasPrefix(c.prefix, wider.prefix) })
 		for _, wider := range covering {
-			if wider.name != c.name && (wider.asked || c.asked) && wider.sharesPattern(c) {
+			if wider.name != c.name && (wider.asked || c.asked) && wider.sharesHead(c) {
 				return fmt.Errorf("nothing was issued: %s would have %q, which covers the %q of %s. Rename one of them, or follow %s with a character that no name has",
 					quote(wider.name), wider.prefix, c.prefix, quote(c.name), nameField)
 			}

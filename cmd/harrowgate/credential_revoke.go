@@ -92,7 +92,7 @@ func (op *operator) recordRevocations(warnings io.Writer, stage config.Revocatio
 	for i, r := range revocations {
 		list[i] = config.Revocation(r)
 	}
-	if err := op.cluster.RecordRevocations(stage, list); err != nil && stage == config.RevocationAsked {
+	if err := op.cluster.RecordRevocations(stage, list); err != nil && (stage == config.RevocationAsked || stage == config.RevocationOrdered) {
 		fmt.Fprintln(warnings, "harrowgate: the folder cannot record this revocation, so repeat it after any restore or salvage:", err)
 	}
 }
@@ -100,6 +100,10 @@ func (op *operator) recordRevocations(warnings io.Writer, stage config.Revocatio
 // revoke succeeds only when every group has all the revocations. It records them first, so that
 // even one which finds the cluster down is committed later, and then records what became of them.
 func (op *operator) revoke(ctx context.Context, warnings io.Writer, revocations []admin.Revocation) (admin.Changed, error) {
+	op.recordRevocations(warnings, config.RevocationOrdered, slices.DeleteFunc(slices.Clone(revocations), func(r admin.Revocation) bool {
+		_, _, isReplica := op.seatOf(r.Name)
+		return !isReplica
+	}))
 	op.recordRevocations(warnings, config.RevocationAsked, revocations)
 	results, err := eachGroup(op, func(op *operator) (revoking, error) { return op.revokeInGroup(ctx, revocations) })
 	everywhere, somewhere, refused := len(revocations), 0, true

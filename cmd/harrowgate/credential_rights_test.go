@@ -47,6 +47,16 @@ func TestNoDevicesPrefixCoversAnothers(t *testing.T) {
 	expectOfflineRefusal(t, issue+"gw-17 --topics m/{name} --out c.pem", "covers")
 }
 
+func TestPrefixesFromPatternsThatBeginAlikeAreKeptApart(t *testing.T) {
+	enterNewCluster(t)
+	const issue = "credential issue --dir grid --role gateway "
+	mustOffline(t, issue+"B --topics y/{name}/ --out b.pem")
+	expectOfflineRefusal(t, issue+"B/1 --topics y/{name}/data/ --out c.pem", "covers")
+	mustOffline(t, issue+"C --topics y/B/{name}/ --out c.pem") // put under B on purpose
+	mustOffline(t, issue+"a --topics d/{name}/data/{name} --out a.pem")
+	expectOfflineRefusal(t, issue+"a/data/a --topics d/{name}/data/{name} --out d.pem", "covers")
+}
+
 func TestAConsumerIsNotWidenedUnasked(t *testing.T) {
 	enterNewCluster(t)
 	const issue = "credential issue --dir grid --role consumer "

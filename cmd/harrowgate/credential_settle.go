@@ -11,7 +11,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -186,6 +185,7 @@ func (op *operator) isOtherGroupsReplica(name string) bool {
 //
 // One that answers with an old certificate was restored, or came back after "replace". Its pending revocations are
 // struck out. One that is silent may be restarting, so what "replace" left pending waits for its successor to answer.
+// What "credential revoke" left does not.
 func (op *operator) spareReplica(ctx context.Context, r config.RevokedName, due uint64) (uint64, error) {
 	_, index, found := op.seatOf(r.Name)
 	if !found {
@@ -197,10 +197,11 @@ func (op *operator) spareReplica(ctx context.Context, r config.RevokedName, due 
 		return due, nil
 	}
 	if status.CertificateIssued == 0 {
-		if successor, err := pki.LoadCertificate(path); due == r.Applied || err == nil && successor.Issued < due {
-			return due, nil
+		ordered, err := op.cluster.DueOrdered(r, due)
+		if err != nil || ordered == due {
+			return ordered, err
 		}
-		return r.Applied, fmt.Errorf("%s has yet to answer with its new certificate, so the old one is NOT revoked. To shut the old machine out now, run: harrowgate credential revoke %[1]s --keep %s",
+		return ordered, fmt.Errorf("%s has yet to answer with its new certificate, so the old one is NOT revoked. To shut the old machine out now, run: harrowgate credential revoke %[1]s --keep %s",
 			r.Name, shellWords(path))
 	}
 	var abandoned []config.Revocation

@@ -6,6 +6,6 @@
 
 **Fix.** It counts again, with the same limits and one try. The count ends at the first moment at which the test's own process is kept from running for 50 ms, and the test logs how long it covered. On a busy machine that may be little. The simulator's count is unconditional.
 
-**Test.** `TestALongTimeWithoutAPrimarySetsOffNoReconnectStorm` in `test`.
+**Test.** `TestALongTimeWithoutAPrimarySetsOffNoReconnectStorm` in `test`. It is reported as skipped if a stall of the machine ends its counting early.
 
 **Cost.** None.

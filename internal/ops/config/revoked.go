@@ -23,6 +23,9 @@ const (
 	RevocationAsked   RevocationStage = "revoked.txt"
 	RevocationApplied RevocationStage = "revoked-applied.txt" // by every group
 	RevocationRefused RevocationStage = "revoked-refused.txt" // by every group, or struck out
+	// RevocationOrdered repeats those of replicas that "credential revoke" asked for. Unlike one
+	// that "replace" asked for, such a one does not wait for a new machine.
+	RevocationOrdered RevocationStage = "revoked-ordered.txt"
 )
 
 // revocationsCheckedFile names the runs of the primaries that were last found to have all the folder's revocations.
@@ -89,7 +92,7 @@ func (c Cluster) RecordRevocations(stage RevocationStage, list []Revocation) err
 
 // CopyRevocations gives a successor's folder all of this one's lists.
 func (c Cluster) CopyRevocations(successor Cluster) error {
-	for _, stage := range []RevocationStage{RevocationAsked, RevocationApplied, RevocationRefused} {
+	for _, stage := range []RevocationStage{RevocationAsked, RevocationApplied, RevocationRefused, RevocationOrdered} {
 		list, err := c.readRevocations(stage)
 		if err == nil {
 			err = successor.RecordRevocations(stage, list)
@@ -132,6 +135,13 @@ func (c Cluster) Revocations() ([]RevokedName, error) {
 		list = append(list, names[name])
 	}
 	return list, nil
+}
+
+// DueOrdered is like [RevokedName.Due], but of the pending times it counts only those in [RevocationOrdered].
+func (c Cluster) DueOrdered(r RevokedName, limit uint64) (uint64, error) {
+	ordered, err := c.readRevocations(RevocationOrdered)
+	r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(t uint64) bool { return !slices.Contains(ordered, Revocation{r.Name, t}) })
+	return r.Due(limit), err
 }
 
 func (c Cluster) readRevocations(stage RevocationStage) (list []Revocation, _ error) {

@@ -56,18 +56,27 @@ func checkTitles(titles []row, heading row, body []row, column int) error {
 // checkHeading refuses a heading that may be a device's row, which has a word such as "gateway" for the device's type.
 func checkHeading(titles []row, heading row, body []row, column int) error {
 	const fix = `head the column of names "name", or give its heading with --column`
+	likeADevice := func(cell string) error {
+		return fmt.Errorf("line %d has %q, like a heading, but also %q, like a device; %s", heading.line, heading.cells[column], cell, fix)
+	}
 	for i, cell := range heading.cells {
 		if len(body) == 0 || !digits.MatchString(cell) {
 			continue
 		}
-		if below := body[0].cell(i); shape(cell) == shape(below) || len(cell) == len(below) && digits.MatchString(below) {
-			return fmt.Errorf("line %d has %q, like a heading, but also %q, like a device; %s", heading.line, heading.cells[column], cell, fix)
+		below := body[0].cell(i)
+		alike := len(cell) == len(below) && digits.MatchString(below) && strings.Count(cell, " ") == strings.Count(below, " ")
+		if alike || shape(cell) == shape(below) {
+			return likeADevice(cell)
 		}
 	}
 	for _, r := range titles {
 		if len(r.cells) > 1 && len(r.cells) >= len(heading.cells) {
 			return fmt.Errorf("line %d has %q, like a heading, but line %d may be the heading; %s", heading.line, heading.cells[column], r.line, fix)
 		}
+	}
+	mayBeTypes := slices.ContainsFunc(body, func(r row) bool { return r.cell(column) != "" && !digits.MatchString(r.cell(column)) })
+	if at := slices.IndexFunc(heading.cells, digits.MatchString); at >= 0 && mayBeTypes {
+		return likeADevice(heading.cells[at])
 	}
 	return nil
 }

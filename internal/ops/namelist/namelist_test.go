@@ -1,6 +1,7 @@
 package namelist
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -39,6 +41,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		"two sheets joined": "name,site\ngw-1,A\nname,site\n007,B\nZürich-3,\"two\nlines\"\n",
 		"pasted":            "```csv\ngw-1\n007\nZürich-3\n```\n",
 		"numbered":          "#,name\n#1,gw-1\n#2,007\n#3,Zürich-3\n",
+		"addresses":         "Gateway,IPv4 address\ngw-1,192.168.1.10\n007,192.168.1.11\nZürich-3,192.168.1.12\n",
 		"years":             "name,2026\ngw-1,5\n007,6\nZürich-3,7\n",
 		"types":             "name,type,role\ngw-1,gateway,gateway\n007,gateway,credential\nZürich-3,meter,gateway\n",
 		"UTF-16":            utf16,
@@ -78,6 +81,7 @@ func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 		"Name,Site\ngw-4,North\nSite,Gateway\nSouth,gw-6\n":    "line 3 looks like a heading",
 		"Name,North fleet\nDate,today\nname,site\ngw-1,A\n":    "line 3 looks like a heading",
 		"id,type\nfe9a1c,gateway\n7be02,meter\nA3,valve\n":     "line 1 may be the heading",
+		"fe9a1c,gateway\n7be02,meter\nA3,valve\n":              `but also "fe9a1c"`,
 		"3f9a1c,gateway\n77be02,meter\n":                       `but also "3f9a1c"`,
 		"serial,type\nA1,gateway\nA2,meter\nA3,valve\n":        `line 2 has "gateway", like a heading, but also "A1"`,
 		"name\ngw-1\nTotal: 2 devices\n":                       "line 3, \"Total: 2 devices\", looks like a row of totals",
@@ -100,6 +104,14 @@ func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 			t.Errorf("%q: got %q, %v; want an error with %q", text, list.Names, err, want)
 		}
 	}
+}
+
+func TestTypesBesideNamesWithoutDigitsAreNotTakenForNames(t *testing.T) {
+	var shown error
+	if list, err := Parse("north,gateway\nsouth,meter\neast,valve\n", ""); err == nil {
+		shown = fmt.Errorf("read the names %q", list.Names)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func FuzzParse(f *testing.F) {
