@@ -6,7 +6,7 @@
 
 **Cause.** Each `retry_later` began the 15 s again.
 
-**Fix.** For a command that has messages they count from when it was made. A subscription that is put off still waits, since its client may be reading meanwhile.
+**Fix.** For a command that has messages they count from when it was made. A subscription that is put off still waits, since its client may be reading meanwhile. So does a [client that has subscriptions](mqtt-full-disk-replays-commands.md).
 
 **Test.** `TestAMessageThatIsPutOffAgainAndAgainEndsItsConnection` (`internal/edge/mqttconn`).
 

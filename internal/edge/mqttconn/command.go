@@ -57,7 +57,8 @@ func (c *Conn) sendCommand() {
 	if c.awaited != nil && c.wakeAt(c.sentAt+answerPatience) {
 		c.abort(errUnanswered)
 	}
-	if cmd := c.command; cmd != nil && cmd.putOff && len(cmd.Writes) > 0 && c.wakeAt(cmd.began+answerPatience) {
+	// A subscriber stays. Its PUBACKs may be unread behind its messages, and each new connection would be sent those records again.
+	if cmd := c.command; cmd != nil && cmd.putOff && len(cmd.Writes) > 0 && len(c.list) == 0 && c.wakeAt(cmd.began+answerPatience) {
 		c.abort(errPutOff)
 	}
 }
