@@ -276,7 +276,7 @@ func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
 	}
 	r.got = r.got[wire.MaxMQTTHeld:]
 	r.expect("disconnect (93)")
-	if used := r.config.Room.used; used != 0 || !r.last.Done {
+	if used := r.config.Room.taken(); used != 0 || !r.last.Done {
 		t.Errorf("%d bytes are still counted", used)
 	}
 }
@@ -490,8 +490,8 @@ func FuzzConnection(f *testing.F) {
 		}
 		r.Closed(r.now)
 		r.poll()
-		if settle(); !r.last.Done || len(r.held) > wire.MaxMQTTHeld || r.config.Room.used != 0 {
-			t.Errorf("it ends with %+v", r.last)
+		if settle(); !r.last.Done || len(r.held) > wire.MaxMQTTHeld || r.config.Room.taken() != 0 {
+			t.Errorf("it ends with %+v, and %d bytes are still counted", r.last, r.config.Room.taken())
 		}
 	})
 }

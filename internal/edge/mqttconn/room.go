@@ -72,7 +72,7 @@ func (r *Room) overflows() bool {
 
 // countBytes brings the room up to date, and says if the connection has too much.
 func (c *Conn) countBytes() *mqtt.Error {
-	from, to := c.counted, max(0, c.waitingBytes-ownBytes)
+	from, to := c.counted, max(0, c.waitingBytes+len(c.partial)-ownBytes)
 	if from == to {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (c *Conn) GiveWay(now time.Duration) {
 // arriving is the start of a packet.
 type arriving struct {
 	partial []byte
-	large   *upload.Upload // has it in place of partial, once it is known to be large
+	large   *upload.Upload // has it in place of partial, once it is known to be large and reading goes on
 	missing int            // bytes of that
 }
 
@@ -132,7 +132,9 @@ func (c *Conn) gather(data []byte) *mqtt.Error {
 	if err != nil {
 		return err
 	}
-	if size, _ := mqtt.Size(rest, MaxPacket); size > upload.Small { // takePackets has checked it
+	// A connection that is not being read takes no room for an upload, which it could lose through no fault of its client.
+	waits := !c.WantsBytes() && len(rest) <= readAhead
+	if size, _ := mqtt.Size(rest, MaxPacket); size > upload.Small && !waits { // takePackets has checked it
 		return c.beginLarge(rest, size)
 	}
 	if !joined || len(rest) < len(data) {
