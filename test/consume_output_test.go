@@ -208,7 +208,7 @@ func TestAFileThatIsNotOpenForAppendingIsSeenToBeCutShort(t *testing.T) {
 	}
 }
 
-func TestAFileThatNeverHadANameTakesRecords(t *testing.T) {
+func TestAFileWithoutANameMovesThePositionOnlyWithDiscard(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("r", 2)
 	line := c.folderArgs(argv("consume --name n")...)
@@ -216,6 +216,17 @@ func TestAFileThatNeverHadANameTakesRecords(t *testing.T) {
 	c.must(err)
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
 	cmd.Stdout = file
-	c.must(os.Remove(file.Name()), cmd.Run(), file.Close())
+	c.must(os.Remove(file.Name()))
+	if err := cmd.Run(); cmd.ProcessState.ExitCode() != 1 {
+		t.Fatalf("consume into a deleted file ended with %v", err)
+	}
+	cmd = exec.CommandContext(c.ctx(), line[0], append(line[1:], "--discard")...)
+	cmd.Stdout = file
+	c.must(cmd.Run())
+	written, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<20))
+	c.must(err, file.Close())
+	if strings.Count(string(written), "\n") != 2 {
+		t.Errorf("the run after the refusal printed %q, want both records", written)
+	}
 	c.expectConsumed("--name n")
 }

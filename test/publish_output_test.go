@@ -1,11 +1,15 @@
 package test
 
 import (
+	"errors"
+	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 )
@@ -29,5 +33,42 @@ func TestPublishEndsThoughItsOutputIsNotRead(t *testing.T) {
 			t.Errorf("publish%s ended with %v: %s", flags, err, notes)
 		}
 		c.must(in.Close())
+	}
+}
+
+func TestPublishEndsThoughItsErrorsGoToAFullPipe(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	in, out, err := os.Pipe()
+	c.must(err, out.SetWriteDeadline(time.Now().Add(time.Second)))
+	if _, err := out.Write(make([]byte, 4<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the pipe did not fill:", err)
+	}
+	line := c.folderArgs(argv("publish t --json --timeout 2s")...)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader("line\n"), out, out
+	if err := cmd.Run(); cmd.ProcessState.ExitCode() != 1 {
+		t.Errorf("publish ended with %v", err)
+	}
+	c.must(in.Close(), out.Close())
+}
+
+func TestPublishWaitsForASlowReaderOfItsOutput(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells the writer of a pipe how much it holds")
+	}
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	line, notes := c.folderArgs(argv("publish t --json --timeout 3s")...), &strings.Builder{}
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	cmd.Stdin, cmd.Stderr = strings.NewReader(strings.Repeat("line\n", 5000)), notes
+	in, err := cmd.StdoutPipe()
+	c.must(err, cmd.Start())
+	for range 80 {
+		_, err = in.Read(make([]byte, 1))
+		c.must(err)
+		time.Sleep(100 * time.Millisecond)
+	}
+	rest, err := io.ReadAll(in)
+	if err = errors.Join(err, cmd.Wait()); err != nil || strings.Count(string(rest), "\n") < 4990 {
+		t.Errorf("publish printed %d bytes, and ended with %v: %s", len(rest), err, notes)
 	}
 }

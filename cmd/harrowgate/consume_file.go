@@ -16,7 +16,7 @@ type outputFile struct {
 	file  *os.File
 	alias string // a path that leads to the open file, whatever its name
 	name  string // as it was at first; empty where the system does not tell
-	// linked says that it had a name at first. One that had none is read through a descriptor.
+	// linked says that it had a name at first. One that had none may be a temporary file or a deleted one.
 	linked bool
 	end    atomic.Int64 // the least size that it has if nothing was cut off
 }

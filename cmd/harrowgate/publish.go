@@ -144,6 +144,8 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	if cmd.Flags().Changed("timeout") {
 		f.patience = p.timeout
 	}
+	f.stderr = impatientWriter{f.stderr, ctx, f.patience} // it may be the same pipe as the output
+	cmd.Root().SetErr(f.stderr)
 	tally := newTally(impatientWriter{cmd.OutOrStdout(), ctx, f.patience}, p.json)
 	cfg := client.Config{Window: p.window, Recovered: tally.recovered, PrivateTags: p.tag == 0}
 	if cfg.Edges, err = p.addresses(); err != nil {

@@ -8,13 +8,14 @@ import (
 	"time"
 )
 
-// outputChunk is the least that a reader of the output must take, to show that it is still reading.
+// outputChunk is the least that a reader must take to show that it is still reading,
+// after a signal or where unreadBytes cannot tell.
 const outputChunk = 4 << 10
 
 var errOutputUnread = errors.New("the output is not being read, so some outcomes were not printed")
 
 // An impatientWriter fails once its output has taken nothing for patience, if that is not 0, or
-// for interruptGrace after a signal. It leaves that write behind, and must not be used again.
+// for interruptGrace after a signal. It leaves that write behind, which may yet happen.
 type impatientWriter struct {
 	out      io.Writer
 	signal   context.Context
@@ -23,7 +24,7 @@ type impatientWriter struct {
 
 func (w impatientWriter) Write(b []byte) (n int, err error) {
 	for chunk := range slices.Chunk(b, outputChunk) {
-		if err := w.write(chunk); err != nil {
+		if err := w.write(slices.Clone(chunk)); err != nil {
 			return n, err
 		}
 		n += len(chunk)
@@ -32,7 +33,7 @@ func (w impatientWriter) Write(b []byte) (n int, err error) {
 }
 
 func (w impatientWriter) write(chunk []byte) error {
-	written := make(chan error, 1)
+	written, unread := make(chan error, 1), unreadBytes(w.out)
 	go func() {
 		_, err := w.out.Write(chunk)
 		written <- err
@@ -48,7 +49,11 @@ func (w impatientWriter) write(chunk []byte) error {
 		case <-signalled:
 			signalled, overdue = nil, time.After(interruptGrace)
 		case <-overdue:
-			return errOutputUnread
+			before := unread
+			if unread = unreadBytes(w.out); unread == before || w.signal.Err() != nil {
+				return errOutputUnread
+			}
+			overdue = time.After(w.patience)
 		}
 	}
 }

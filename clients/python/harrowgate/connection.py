@@ -81,6 +81,7 @@ class Connection:
     def __init__(self, address: tuple[str, int], context: ssl.SSLContext) -> None:
         self._incoming = bytearray()
         self.outgoing: deque[memoryview] = deque()
+        self.looking_up = False  # It waits for a name server.
         self.opened = False  # The handshake is over, and the greeting is due.
         self.has_alternatives = False  # The name has other addresses.
         self.wait_reason: str | None = None  # The edge's, if it keeps the connection waiting.
@@ -140,7 +141,9 @@ class Connection:
             threading.Thread(target=work, name="harrowgate lookup", daemon=True).start()
         except RuntimeError:  # Python 3.12 starts no thread once the program is ending.
             work()
+        self.looking_up = True
         yield selectors.EVENT_READ
+        self.looking_up = False
         self.socket.close()
         if failures:
             raise failures[0]

@@ -132,17 +132,18 @@ class Merge:
         return True
 
     def _take(self) -> Batch | None:
-        for group, part in enumerate(self._parts):
-            if part.recheck_by and part.batch:
-                self._turn = group - 1
-        for _ in self._parts:
-            self._turn = (self._turn + 1) % len(self._parts)
-            part = self._parts[self._turn]
+        """Serve the groups in turn. A recheck goes first while it is fresh, and costs nobody a turn."""
+        since = time.monotonic() - STALE_AFTER
+        first = [group for group, part in enumerate(self._parts) if part.recheck_by and part.arrived > since]
+        for group in first + [(self._turn + 1 + step) % len(self) for step in range(len(self))]:
+            part = self._parts[group]
             if (batch := part.batch) is None:
                 continue
+            if group not in first:
+                self._turn = group
             self._begun = True
             # The first to catch up speaks of when the reading started, which stays true.
-            stale = part.ever_caught_up and time.monotonic() - part.arrived > STALE_AFTER
+            stale = part.ever_caught_up and part.arrived <= since
             if batch.caught_up and not stale:
                 part.caught_up = part.ever_caught_up = True
             part.doubts, part.recheck_by = batch.caught_up and not part.caught_up, 0.0
@@ -154,7 +155,7 @@ class Merge:
                 other.caught_up = other.caught_up and not caught_up
             after = tuple(other.reader.named if other.place is None else other.place for other in self._parts)
             cursor = str(Place(batch.cluster, after))
-            return batch._replace(caught_up=caught_up, cursor=cursor, group=self._turn, groups=len(self))
+            return batch._replace(caught_up=caught_up, cursor=cursor, group=group, groups=len(self))
         return None
 
     def _awaited(self, since: float) -> list[_Part]:

@@ -21,6 +21,7 @@ from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
 PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
 STALE_AFTER = 0.5  # Seconds that an answer may wait for its caller, and still say that it has caught up.
 
+_LOOK_UP_SECONDS = 60.0  # Longer than a resolver takes to try all its name servers.
 _MAX_DOUBLING = 5
 _ERROR, _CHOOSE, _GROUPS = 7, 27, 28
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
@@ -182,6 +183,8 @@ class ReadLink:
             why = f"it is waiting for the cluster: {connection.wait_reason!r}" if waits else "no greeting"
             if waits:
                 allowed = min(PATIENCE, stay)
+            elif connection.looking_up:
+                allowed, why = max(allowed, _LOOK_UP_SECONDS), "no answer from the name server"
             elif connection.has_alternatives and not connection.opened:
                 allowed = HASTY_SECONDS * self._patience() / PATIENCE
             try:

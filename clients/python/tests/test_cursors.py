@@ -61,6 +61,17 @@ class GroupsTest(unittest.TestCase):
                     return
         self.fail("it never caught up again")
 
+    def test_a_group_whose_answers_are_always_stale_starves_no_other(self) -> None:
+        pem = self.cluster.folder / "reader.pem"
+        with Consumer(self.cluster.edges, pem, self.id(), all_groups=True, keep_alive=0.1) as consumer:
+            read(consumer)
+            with mock.patch("harrowgate.merge.STALE_AFTER", -60):
+                served = []
+                for _ in range(30):
+                    time.sleep(0.05)
+                    served.append(consumer.next(timeout=60).group)
+        self.assertEqual(set(served[5:]), {0, 1})
+
     def report(self, text: str, groups: Iterable[int] = range(2)) -> Ledger:
         written = {name: [f"{text}{n}".encode() for n in range(3)] for name in self.names(groups)}
         for name, payloads in written.items():

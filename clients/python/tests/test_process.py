@@ -11,6 +11,7 @@ import textwrap
 import unittest
 from pathlib import Path
 
+from . import knownbug
 from .cluster import Cluster
 
 PROLOGUE = """
@@ -216,3 +217,35 @@ class ProcessTest(unittest.TestCase):
             threading.Timer(0.1, work).start(); signal.alarm(30); threading.Event().wait()""",
             -signal.SIGTERM,
         )
+
+    def expect_sigterm_put_off(self, code: str) -> None:
+        """Signal a program that has nothing to write, once it is in the endless call that code ends with."""
+        credential = self.cluster.credential(f"program{next(NUMBERS)}")
+        program = PROLOGUE + "client = connect(); print(flush=True)\n" + textwrap.dedent(code)
+        with subprocess.Popen(
+            [sys.executable, "-c", program, credential, "t", *self.cluster.edges],
+            env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])},
+            stdout=subprocess.PIPE,
+        ) as child:
+            try:
+                assert child.stdout is not None
+                self.assertEqual(child.stdout.readline(), b"\n")
+                self.assertRaises(subprocess.TimeoutExpired, child.wait, 1)
+                child.terminate()
+                self.assertEqual(child.wait(2), -signal.SIGTERM)
+            except subprocess.TimeoutExpired:
+                knownbug.expect(self, "the program still runs 2 s after SIGTERM")
+            else:
+                knownbug.expect(self, None)
+            finally:
+                child.kill()
+
+    def test_a_signal_during_a_call_that_keeps_the_gil(self) -> None:
+        self.expect_sigterm_put_off("sum(range(10**12))")
+
+    def test_a_signal_during_a_blocked_call_after_the_handler_was_restored(self) -> None:
+        self.expect_sigterm_put_off("""
+            import sqlite3
+            signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, lambda *_: None))
+            endless = "with recursive c(x) as (select 1 union all select x from c) select count(*) from c"
+            sqlite3.connect(":memory:").execute(endless).fetchall()""")

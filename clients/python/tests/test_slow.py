@@ -61,6 +61,25 @@ class SlowTest(unittest.TestCase):
             self.assertRaises(DidNotRunError, pending.result)
             client.close(0)
 
+    def test_a_slow_look_up_is_not_part_of_a_dial(self) -> None:
+        host, port = self.cluster.edges[0].rsplit(":", 1)
+        places = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        events: list[str] = []
+
+        def look_up(*_: object, **__: object) -> list[Any]:
+            events.append("asked")
+            time.sleep(3)
+            events.append("answered")
+            return places
+
+        with (
+            mock.patch.object(socket, "getaddrinfo", look_up),
+            mock.patch("harrowgate.readlink.PATIENCE", 1),
+            Consumer(["edge.example:7500"], self.cluster.folder / "reader.pem", "large") as consumer,
+        ):
+            consumer.next(60)
+        self.assertEqual(events[:2], ["asked", "answered"])
+
     def test_a_certificate_that_ends_meanwhile_fails_the_writes(self) -> None:
         with Client(self.cluster.edges, self.cluster.credential("brief", "--lifetime", "8s")) as client:
 
