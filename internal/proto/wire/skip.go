@@ -43,6 +43,14 @@ func (s Skips) Find(number Commit) (Skip, bool) {
 	return skip, number > skip.From && number < skip.To-min(lookBack, (skip.To-skip.From)/2)
 }
 
+// Shared returns the last number that this log has in common with the one that gave out a number.
+func (s Skips) Shared(number Commit) Commit {
+	for skip, foreign := s.Find(number); foreign; skip, foreign = s.Find(number) {
+		number = skip.Shared(number)
+	}
+	return number
+}
+
 // Holds reports whether a number is of another history.
 func (s Skips) Holds(number Commit) bool {
 	_, found := s.Find(number)

@@ -34,3 +34,13 @@ func TestAPositionALittleBeforeTheEndOfASkipIsAccepted(t *testing.T) {
 		t.Error("only the last numbers of a skip are to be accepted")
 	}
 }
+
+// The second salvage's history branched off at a number that the third does not have either.
+func TestTheNumberThatAReaderIsSentBackToIsOfThisLog(t *testing.T) {
+	skips := Skips{{From: 10, To: 1000}, {From: 1010, To: 3000, Branch: 1500, Root: 20}}
+	for number, want := range map[Commit]Commit{20: 10, 1100: 1010, 1600: 10} {
+		if got := skips.Shared(number); got != want {
+			t.Errorf("a reader at %d is sent to %d, want %d", number, got, want)
+		}
+	}
+}

@@ -68,11 +68,10 @@ func (q *Query) begin(v *View) {
 
 // checkHistory refuses a query that begins or ends at a number which the log has skipped.
 func (q *Query) checkHistory(v *View) {
-	skip, foreign := v.Skips.Find(q.After)
 	switch {
-	case foreign:
+	case v.Skips.Holds(q.After):
 		q.refuse(wire.Invalid)
-		q.Answer.Foreign, q.Answer.Floor = true, skip.Shared(q.After)
+		q.Answer.Foreign, q.Answer.Floor = true, v.Skips.Shared(q.After)
 	case v.Skips.Holds(q.Until): // the answer would leave its reader at a number that is refused
 		q.refuse(wire.Invalid)
 	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):
