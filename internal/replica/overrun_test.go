@@ -87,6 +87,21 @@ func TestCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {
 	knownbug.Expect(t, errorIf(refused > 0, "%d of %d commits were refused", refused, tinyRecords))
 }
 
+func TestCommitsOfSmallRecordsLeaveBackupsRoomForRemedies(t *testing.T) {
+	b := newTinyBacklog(t, 0)
+	// The backups' file systems only report their size, since the fixture takes a failed append for fatal.
+	small := []*testDisk{b.disks[b.backup(1)], b.disks[b.backup(2)]}
+	var most int64
+	for i := range wire.Commit(tinyRecords) {
+		for _, d := range small {
+			d.free, most = max(0, tinyBudget-d.Used()), max(most, d.Used())
+		}
+		b.pass(TickInterval)
+		b.billing.do(b.link, wire.PositionAdvance, b.first+i)
+	}
+	knownbug.Expect(t, errorIf(most > tinyBudget-reserve(tinyBudget)/16, "a backup's log took %d bytes of a file system of %d", most, tinyBudget))
+}
+
 func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {
 	const seconds = 100
 	for name, c := range map[string]struct {
