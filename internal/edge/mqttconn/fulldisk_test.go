@@ -43,3 +43,19 @@ func TestAcknowledgementsAreReadBehindMessagesThatArePutOff(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+// An edge learns that a client has gone by reading from it or writing to it, or else gives it up in time.
+func TestASubscriberThatLeavesWhileItsMessagesArePutOffIsLetGo(t *testing.T) {
+	r := backloggedRig(t)
+	r.keepAlive = 2 * time.Second
+	for r.now < 10*time.Minute {
+		r.now += time.Second
+		if r.poll(); r.ending || r.WantsBytes() {
+			knownbug.Expect(t, nil)
+			return
+		}
+		r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
+	}
+	r.expect("")
+	knownbug.Expect(t, errors.New("for 10 minutes the connection is not read, written to or ended, so its close goes unnoticed"))
+}
