@@ -3,8 +3,10 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/client"
@@ -42,11 +44,26 @@ func TestASalvageMakesTheHoldsThatItsDiskLacks(t *testing.T) {
 	c.command(argv("status --wait --except 2 --timeout 50s"))
 	far.issueValve()
 	c.must(c.EachReplica((*local.Replica).Kill))
-	far.command([]string{"salvage", "2", "--data", c.Replicas[2].Data, "--out", dir})
+	args := far.folderArgs("salvage", "2", "--data", c.Replicas[2].Data, "--out", dir)
+	if out, err := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput(); err != nil || strings.Contains(string(out), "could not be told") {
+		t.Fatalf("salvage fails, or warns of the holds that it has made: %v\n%s", err, out)
+	}
 	c.must(c.Close(), os.Remove(filepath.Join(dir, "authority", "issued.txt"))) // which replicas on their own machines cannot read
 	next := c.launchSuccessor(dir)
 	next.ready()
 	next.must(next.valveLosesCommand())
+}
+
+// This bug is open: see journal/bugs/damaged-register-stops-salvage.md.
+func TestASalvageGoesOnPastADamagedLineOfTheRegister(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	far := c.documentedBackup()
+	c.store("first", 1)
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.must(os.WriteFile(filepath.Join(far.Dir, "authority", "issued.txt"), []byte("gw\t{\"role\":\"gateway\",\"follow\":[\n"), 0o600))
+	_, err := far.tryCommand("salvage", "2", "--data", c.Replicas[2].Data, "--out", filepath.Join(t.TempDir(), "successor"))
+	knownbug.Expect(t, err)
 }
 
 // This bug is open: see journal/bugs/lost-holds-return-late.md.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -55,6 +56,16 @@ func TestPrefixesFromPatternsThatBeginAlikeAreKeptApart(t *testing.T) {
 	mustOffline(t, issue+"C --topics y/B/{name}/ --out c.pem") // put under B on purpose
 	mustOffline(t, issue+"a --topics d/{name}/data/{name} --out a.pem")
 	expectOfflineRefusal(t, issue+"a/data/a --topics d/{name}/data/{name} --out d.pem", "covers")
+}
+
+// This bug is open: see journal/bugs/nested-prefix-refused.md.
+func TestAPrefixIsNestedUnderANameThatBeginsWithItsOwn(t *testing.T) {
+	enterNewCluster(t)
+	const issue = "credential issue --dir grid --role gateway "
+	mustOffline(t, issue+"12 --topics s/{name}/ --out station.pem")
+	mustOffline(t, issue+"2 --topics s/12/{name}/ --out second.pem")
+	_, err := offline(issue + "1 --topics s/12/{name}/ --out first.pem")
+	knownbug.Expect(t, err)
 }
 
 func TestAConsumerIsNotWidenedUnasked(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 // --follow. It lacks those that an earlier version issued without it, and those of a history that
 // a restore has lost. So every command that reaches the cluster ends with this.
 func (op *operator) tellFollowers(ctx context.Context) error {
-	if found, err := op.cluster.HasFollowers(); err != nil || !found {
+	if found, err := op.cluster.HasFollowers(); err != nil || !found || op.salvaged {
 		return err
 	}
 	if err := op.groups[0].TellFollowers(ctx, op.cluster); err != nil {

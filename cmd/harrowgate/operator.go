@@ -23,6 +23,8 @@ type operator struct {
 	groups  admin.Groups  // nil for a command that asks no node
 	client  *admin.Client // of the group that is being worked on; at first, the first
 	timeout time.Duration
+
+	salvaged bool // a successor has taken the place of the cluster, and knows its followers
 }
 
 type operation func(ctx context.Context, op *operator, args []string) error

@@ -74,6 +74,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if err != nil {
 			return err
 		}
+		op.salvaged = true
 		return op.print(struct {
 			Cluster config.ID `json:"cluster"`
 			salvage.Report

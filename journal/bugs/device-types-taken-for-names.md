@@ -14,4 +14,5 @@ A list headed `Gateway,IPv4 address` was refused if its first address had twelve
 **Cost.** A list headed `Gateway,IPv4` that has a name such as `spare` needs `--column`.
 
 **Still open.** If the first row has no digit, as in `north,gateway`, it has the same form as the heading `site,gateway`, and is taken for one.
-Only giving up that heading would end this. `TestTypesBesideNamesWithoutDigitsAreNotTakenForNames` shows it.
+Only giving up that heading would end this. The row is not doubted either if every type below has a digit, as in `a1,gateway`, `b22,lora2` and `c3,rtu500`.
+`TestTypesAreNotTakenForNames` shows both.

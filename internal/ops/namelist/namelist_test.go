@@ -106,12 +106,19 @@ func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 	}
 }
 
-func TestTypesBesideNamesWithoutDigitsAreNotTakenForNames(t *testing.T) {
-	var shown error
-	if list, err := Parse("north,gateway\nsouth,meter\neast,valve\n", ""); err == nil {
-		shown = fmt.Errorf("read the names %q", list.Names)
+func TestTypesAreNotTakenForNames(t *testing.T) {
+	for name, text := range map[string]string{
+		"names without digits": "north,gateway\nsouth,meter\neast,valve\n",
+		"types with digits":    "a1,gateway\nb22,lora2\nc3,rtu500\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			var shown error
+			if list, err := Parse(text, ""); err == nil {
+				shown = fmt.Errorf("read the names %q", list.Names)
+			}
+			knownbug.Expect(t, shown)
+		})
 	}
-	knownbug.Expect(t, shown)
 }
 
 func FuzzParse(f *testing.F) {
