@@ -34,7 +34,7 @@ var bugs = []bug{
 	},
 	{
 		"a position from a lost history is served", "internal/replica/logread/query.go",
-		"	case foreign:", "	case foreign && false:",
+		"	case v.Skips.Holds(q.After):", "	case v.Skips.Holds(q.After) && false:",
 	},
 	{
 		"a since from a lost history is accepted", "internal/replica/broker/skips.go",
