@@ -126,6 +126,7 @@ type Client struct {
 	// Its records come from a source that has reached least, the commit number of barrier passed.
 	passed uint64
 	least  wire.Commit
+	began  time.Duration // when it came to need that barrier
 }
 
 // NewClient returns a client that has yet to ask for anything.
@@ -163,6 +164,7 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	r := newReader(now, client, request)
 	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1
+		client.passed, client.began = 0, now
 		c.proof.wanted = true
 	}
 	if r.Bookmarked {

@@ -332,6 +332,36 @@ func TestAReadThatNamesAReplicaGoesToNoOther(t *testing.T) {
 	}
 }
 
+func TestAReadThatNamesAReplicaAsksItToHaveReachedTheBarrier(t *testing.T) {
+	for _, fresh := range []bool{false, true} {
+		w := newWorld(t)
+		w.write("t", 1)
+		w.holdScans = true
+		c := &client{w: w}
+		c.Client, w.clients = NewClient(c), []*client{c}
+		w.core.Ask(w.now, c.Client, &Request{Fresh: fresh, Fetch: wire.Fetch{Replica: 2}})
+		w.pass(5 * tick)
+		if len(w.links) != 1 || len(w.links[0].asked) != 1 || w.links[0].asked[0].AtLeast != w.head() {
+			t.Errorf("fresh: %t; the barrier is at %d, and the replica was asked %+v", fresh, w.head(), w.links[0].asked)
+		}
+	}
+}
+
+func TestWithoutAQuorumAReadThatNamesAReplicaGetsWhatThatOneHas(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		w := newWorld(t)
+		w.write("t", 1)
+		w.noQuorum, w.cluster.CutOff = true, cutOff
+		w.pass(time.Second)
+		c := &client{w: w, fetch: wire.Fetch{Replica: 2, Ahead: wire.Unasked}}
+		c.Client, w.clients = NewClient(c), []*client{c}
+		c.ask()
+		if w.pass(quorumWait + 3*tick); c.records != 1 {
+			t.Errorf("cut off: %t; %d records, and then %+v", cutOff, c.records, c.last)
+		}
+	}
+}
+
 func TestAReadFromANewPositionAsksACurrentReplicaThoughTheFeedHasItsRecords(t *testing.T) {
 	w := newWorld(t)
 	w.follow("t", 1)

@@ -19,6 +19,8 @@ const (
 	refreshAfter = MaxStale / 2
 	// barrierPause follows a barrier that the cluster had no room for.
 	barrierPause = 100 * time.Millisecond
+	// quorumWait is how long a reader that names a replica waits for its client's barrier.
+	quorumWait = time.Second
 )
 
 type proof struct {
@@ -73,17 +75,15 @@ func (c *Core) proved(r *reader) bool {
 
 // least returns the commit number that the source of a reader's records must have reached, so that it
 // knows of every discard that was acknowledged before the client's first read. That is not known until the
-// client's barrier has passed. A reader that names a replica asks for whatever that one has.
+// client's barrier has passed. If there is no quorum to pass it, a reader that names a replica gets whatever that one has.
 func (c *Core) least(r *reader) (commit wire.Commit, known bool) {
 	p, client := &c.proof, r.client
 	switch {
-	case r.Replica != 0:
-		return 0, true
 	case client.passed > p.void:
 	case p.number >= client.barrier:
 		client.passed, client.least = p.number, p.commit
 	default:
-		return 0, false
+		return 0, r.Replica != 0 && (c.replicas.CutOff || c.now >= client.began+quorumWait)
 	}
 	return client.least, true
 }

@@ -127,6 +127,9 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case held:
 		c.proof.wanted = true
 		c.block(r)
+		if alone := r.client.began + quorumWait; r.Replica != 0 && c.now < alone {
+			return alone, false
+		}
 	case len(r.pieces) > 0 || r.queued:
 	case feedLags || fed && waited || atEnd && waited && !c.proved(r):
 		c.block(r)
