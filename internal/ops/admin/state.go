@@ -80,7 +80,7 @@ type Consumer struct {
 	Share    string `json:"share,omitempty"` // I/N, if the name is divided
 	Prefix   string `json:"prefix"`
 	Position uint64 `json:"position"`
-	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic
+	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic; 0 if its prefix has nothing unread
 
 	LagBytes  int64  `json:"lag_bytes"`         // about how much log that is
 	Owner     string `json:"owner"`             // the credential that made it

@@ -294,7 +294,7 @@ type Consumer struct {
 	Position     wire.Commit
 	Idle         time.Duration // since it was made or last advanced
 	// Lag is the commit numbers from Position to the latest record of any
-	// topic. LagBytes is about how much log that is.
+	// topic, or 0 if Prefix has no record after Position. LagBytes is about how much log that is.
 	Lag       uint64
 	LagBytes  int64
 	Truncated bool // an age or size limit released records beyond Position
@@ -316,17 +316,17 @@ func (b *Broker) Consumers() func() []Consumer {
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
-	skips := b.skips
+	skips, topics := b.skips, b.Topics("")
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)
-		list := make([]Consumer, 0, len(found))
+		list, newest := make([]Consumer, 0, len(found)), newestRecords(found, topics)
 		for _, c := range found {
 			v := Consumer{
 				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
 				Truncated: truncated(c),
 			}
-			if c.position < h.lastRecord {
+			if c.position < *newest.Get([]byte(c.prefix)) {
 				v.Lag, v.LagBytes = skips.Between(c.position, h.lastRecord), int64(h.bytes-r.before(c.position).bytes)
 			}
 			list = append(list, v)
