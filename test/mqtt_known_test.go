@@ -88,23 +88,3 @@ func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
 	}
 	knownbug.Expect(t, orderError(got, sent...))
 }
-
-// Plain use shows this too, if a burst is still being stored when the client connects to another edge. The pause only makes it certain.
-func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientLeavesAStalledEdge(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
-	credential := c.issue("gw", pki.RoleGateway)
-	old := c.connectMQTT(credential, 0)
-	c.must(c.Edges[0].Pause())
-	old.send(old.Publish(nil, 0, 0, "t", []byte("first")))
-	p := c.connectMQTT(credential, 1)
-	p.ask(p.Publish(nil, 1, 1, "t", []byte("second")), mqtt.PubAck)
-	c.must(c.Edges[0].Resume())
-	var got []string
-	c.eventually("both are stored", func() error {
-		if got = strings.Fields(c.command(argv("consume t"))); len(got) < 2 {
-			return fmt.Errorf("the records are %q", got)
-		}
-		return nil
-	})
-	knownbug.Expect(t, orderError(got, "first", "second"))
-}

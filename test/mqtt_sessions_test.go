@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -148,4 +149,51 @@ func TestMQTTRefusalsOfEachCredentialAreLogged(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientMovesBetweenEdges(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential, want := c.issue("gw", pki.RoleGateway), []string(nil)
+	for visit := range 8 {
+		p, packets := c.connectMQTTAs(credential, visit%2, "gw", visit < 4), []byte(nil)
+		// The first is stored before the client moves, so the test does not depend on how busy the edge is.
+		p.send(p.Publish(nil, 0, 0, "other", nil))
+		p.ask(p.Publish(nil, 1, 1, "other", nil), mqtt.PubAck)
+		for range 1000 {
+			want = append(want, strconv.Itoa(len(want)))
+			packets = p.Publish(packets, 0, 0, "t", []byte(want[len(want)-1]))
+		}
+		p.send(append(packets, mqttclient.Goodbye...))
+	}
+	c.connectMQTTAs(credential, 0, "gw", false)
+	c.expectRecords("t", want...)
+}
+
+func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientLeavesAStalledEdge(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential := c.issue("gw", pki.RoleGateway)
+	old := c.connectMQTT(credential, 0)
+	c.must(c.Edges[0].Pause())
+	old.send(old.Publish(nil, 0, 0, "t", []byte("first")))
+	p := c.connectMQTT(credential, 1)
+	p.ask(p.Publish(nil, 1, 1, "t", []byte("second")), mqtt.PubAck)
+	c.must(c.Edges[0].Resume())
+	c.eventually("the edge logs the loss", func() error {
+		if !strings.Contains(c.Edges[0].LogTail(), "dropped messages at QoS 0") {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	c.expectRecords("t", "second")
+}
+
+func TestAnMQTTMessageAtQoS0IsStoredThoughItsSessionHasGivenWay(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential := c.issue("gw", pki.RoleGateway)
+	p := c.connectMQTTAs(credential, 0, "idle", false)
+	for i := range wire.MaxMQTTClients {
+		c.connectMQTTAs(credential, 1, strconv.Itoa(i), true).leave()
+	}
+	p.expectRefusal(p.Publish(nil, 0, 0, "t", []byte("kept")), mqtt.Disconnect, mqtt.TakenOver)
+	c.expectRecords("t", "kept")
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The edge was still storing one run when the next CONNECT shut that connection out. The same happened after 10 s of storing, and when the session gave way to another.
 
-**Fix.** A CONNECT waits up to 5 s for a connection of the same client that is storing at that edge, which keeps the order. A connection that has lost its session reads on, and stores its messages at QoS 0 in a spare session. The seat remembers the last command of the connection before, so that none is stored twice. After two replacements that is forgotten, and a command whose answer was lost is stored again. The time for storing starts again with each commit, and whatever is dropped is logged.
+**Fix.** A CONNECT [waits for a connection of the same client that is storing](mqtt-qos0-stored-after-later-messages.md). A connection whose session has given way reads on, and stores its messages at QoS 0 in a new one. The seat remembers the last command of the connection before, so that none is stored twice. After two replacements that is forgotten, and a command whose answer was lost is stored again. The time for storing starts again with each commit, and whatever is dropped is logged.
 
-**Test.** `TestMQTTMessagesAtQoS0OutlastTheNextConnect` in `test`, and `TestAnOustedConnectionStoresItsMessagesAtQoS0Once` in `internal/edge/mqttconn`.
+**Test.** `TestMQTTMessagesAtQoS0OutlastTheNextConnect` in `test`, and `TestAConnectionWhoseSessionGaveWayStoresItsMessagesAtQoS0Once` in `internal/edge/mqttconn`.
 
-**Cost.** Format 4. A CONNECT can take 5 s longer. The old connection's messages may come after the new one's if that is at another edge, or has waited in vain.
+**Cost.** Format 4. A CONNECT can take longer.

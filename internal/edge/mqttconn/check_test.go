@@ -40,7 +40,7 @@ func TestAnIdleConnectionShowsThatItsSessionIsInUse(t *testing.T) {
 	}
 }
 
-func TestAnOustedConnectionStoresItsMessagesAtQoS0Once(t *testing.T) {
+func TestAConnectionWhoseSessionGaveWayStoresItsMessagesAtQoS0Once(t *testing.T) {
 	for ran, want := range map[bool]int{false: 2, true: 1} {
 		r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 		r.send(r.message(0, 0))
@@ -60,21 +60,8 @@ func TestAnOustedConnectionStoresItsMessagesAtQoS0Once(t *testing.T) {
 			t.Error("the message that crossed the DISCONNECT is lost")
 		}
 		if part, _ := r.commit(); !part.Ends || !r.last.Done {
-			t.Errorf("the spare session stays: %+v", part)
+			t.Errorf("its new session stays: %+v", part)
 		}
-	}
-}
-
-func TestAConnectWaitsForAConnectionThatIsStoring(t *testing.T) {
-	r := newRig(t, mqtt.V5)
-	r.waits = true
-	r.send(r.Connect("c", true, 0))
-	for r.submit == nil {
-		r.now = r.last.Wake
-		r.poll()
-	}
-	if r.now != holdPatience {
-		t.Errorf("it went on at %v", r.now)
 	}
 }
 

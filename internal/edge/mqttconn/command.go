@@ -12,7 +12,7 @@ import (
 type commands struct {
 	command *command // nil if none is under way
 	// writesAs is the session that they are of. Once the connection is ousted from the client's, it
-	// is 0, or a spare one that stores what is left of the messages.
+	// is 0, or the one that rejoin has got.
 	writesAs wire.SessionID
 	ousted   bool
 	number   uint64 // of the last
@@ -45,7 +45,7 @@ func (c *Conn) sendCommand() {
 	case c.writesAs != 0:
 		c.nextCommand()
 	case c.ousted && len(c.waiting) > 0:
-		c.connectSpare()
+		c.rejoin()
 	}
 	switch cmd := c.command; {
 	case c.awaited != nil:
@@ -93,6 +93,7 @@ func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 		if m := &messages[i]; m.refusal == nil {
 			cmd.Writes, part.IDs = append(cmd.Writes, m.Write), append(part.IDs, m.heldID())
 			holds = holds || m.heldID() != 0
+			part.Unconfirmed = part.Unconfirmed || m.qos == 0 && c.config.Format() >= wire.Format4
 		} else if m.qos == 2 && c.config.Format() >= wire.Format4 {
 			part.Refuses = true
 		}
@@ -145,7 +146,16 @@ func (c *Conn) committed(cmd *command, a *wire.Answer) {
 		c.drainedBy = c.now + answerPatience
 	}
 	c.stored(cmd, a.Replies)
-	c.learnLeftovers(cmd.swept, a.MQTT)
+	var news wire.MQTTSession
+	if cmd.swept {
+		c.leftovers = leftovers{}
+	}
+	if len(a.MQTT) > 0 && news.Decode(a.MQTT) == nil {
+		c.unswept = news.Leftovers // the list only grows, until a command says that it is swept
+	}
+	if news.Wanted {
+		c.dismiss(errWanted)
+	}
 	for _, s := range cmd.listed {
 		s.unlisted = false
 	}
@@ -160,7 +170,7 @@ func (c *Conn) oust() {
 	c.ousted, c.persistent, c.releases, c.leftovers = true, false, nil, leftovers{}
 }
 
-// takeBack has the messages of a command that lost its session wait for a spare one, unless it ran.
+// takeBack has the messages of a command that lost its session wait for another, unless it ran.
 func (c *Conn) takeBack(ran bool) {
 	if cmd := c.command; cmd != nil && !ran {
 		c.waiting = slices.Concat(cmd.messages, c.waiting)

@@ -113,6 +113,7 @@ type Conn struct {
 
 	arriving
 	greeting
+	handOver
 	commands
 	inbox
 	orphans

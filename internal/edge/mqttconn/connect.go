@@ -16,16 +16,13 @@ import (
 // as many messages that waited for them.
 const receiveMaximum = 2 * wire.MaxMQTTHeld
 
-// A CONNECT waits for an earlier connection that is still storing, so that the client's messages keep their order
-// and its acknowledgements count. It looks again after each holdPause, for at most holdPatience.
-const holdPause, holdPatience = 5 * time.Millisecond, 5 * time.Second
-
 // greeting is what the CONNECT has settled.
 type greeting struct {
 	began      time.Duration
 	greeted    bool // the CONNECT has come
 	client     uint64
 	assigned   string // the client's identifier, if it gave none
+	clean      bool
 	persistent bool
 	expiry     uint32 // see wire.MQTTCommand.Expiry
 	keepAlive  time.Duration
@@ -49,7 +46,8 @@ func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	}
 	c.persistent = p.Version == mqtt.V311 && !p.Clean || p.SessionExpiry > 0
 	c.setExpiry(p)
-	c.register(c.config.Nonce, &wire.MQTTCommand{Client: c.client, Clean: p.Clean, Persistent: c.persistent, Expiry: c.expiry})
+	c.clean = p.Clean
+	c.register(c.config.Format() >= wire.Format4)
 	return nil
 }
 
@@ -60,22 +58,21 @@ func (c *Conn) setExpiry(p *mqtt.Packet) {
 	}
 }
 
-func (c *Conn) register(nonce wire.Nonce, part *wire.MQTTCommand) {
-	c.command = &command{Submit: wire.Submit{Nonce: nonce, Since: c.config.Since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
+// register asks for the client's session.
+func (c *Conn) register(defers bool) {
+	part := wire.MQTTCommand{Client: c.client, Clean: c.clean, Persistent: c.persistent, Expiry: c.expiry, Defers: defers}
+	c.command = registration(c.config.Nonce, c.config.Since, &part)
 }
 
-// connectSpare asks for a session under an identifier that no client has.
-func (c *Conn) connectSpare() {
+// rejoin asks for a session in which to store what is left of the messages, after the cluster has forgotten the
+// last for lack of room. With a since of 0 it is refused if the client has any, so nothing is stored out of order.
+func (c *Conn) rejoin() {
 	nonce := xxh3.Hash128Seed(c.config.Nonce[:], uint64(c.submits))
-	c.register(nonce.Bytes(), &wire.MQTTCommand{Client: nonce.Lo, Clean: true})
+	c.command = registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true})
 }
 
-func (c *Conn) holdsConnect() bool {
-	holds := c.submits == 0 && c.now < c.began+holdPatience && c.config.Waits(c.client)
-	if holds {
-		c.wakeAt(c.now + holdPause)
-	}
-	return holds
+func registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
+	return &command{Submit: wire.Submit{Nonce: nonce, Since: since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
 }
 
 func (c *Conn) checkConnect(p *mqtt.Packet) *mqtt.Error {
@@ -94,10 +91,16 @@ func (c *Conn) checkConnect(p *mqtt.Packet) *mqtt.Error {
 	return nil
 }
 
-// connected takes the last answer to the CONNECT, or to the request for a spare session.
+// connected takes the last answer to the CONNECT, or to rejoin.
 func (c *Conn) connected(a *wire.Answer) {
 	var found wire.MQTTSession
 	switch {
+	case a.Result == wire.Conflict && found.Decode(a.MQTT) == nil:
+		c.awaitHandOver(a.Next, found.Unconfirmed)
+		return
+	case a.Result == wire.Stale && c.ousted:
+		c.abort(errOvertaken)
+		return
 	case a.Result == wire.Refused:
 		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d persistent sessions that are in use, or the cluster has as many as it may; use one of their client identifiers",
 			c.config.Name, wire.MaxMQTTClients))

@@ -2,6 +2,7 @@ package mqttconn
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (c *Conn) Closed(now time.Duration) {
 // Replaced reports that a later connection of the same client has been granted.
 func (c *Conn) Replaced(now time.Duration) {
 	c.now = now
-	c.dismiss(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session"))
+	c.dismiss(errWanted)
 }
 
 // Abort ends the connection at once, and makes no more requests.
@@ -114,10 +115,10 @@ func (c *Conn) finish() {
 	}
 }
 
-// lastWord returns the command that ends a session which does not last, or starts the time of one that expires.
+// lastWord returns the command that ends a session which does not last, or leaves one to its next connection or its expiry.
 func (c *Conn) lastWord() wire.MQTTCommand {
-	if c.persistent && len(c.list) > 0 {
-		return wire.MQTTCommand{Expiry: c.expiry}
+	if c.persistent && c.config.Format() >= wire.Format4 {
+		return wire.MQTTCommand{Expiry: cmp.Or(c.expiry, math.MaxUint32)}
 	}
 	return wire.MQTTCommand{Ends: !c.persistent}
 }

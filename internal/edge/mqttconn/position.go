@@ -208,14 +208,3 @@ func (c *Conn) swept(m *wire.Positioned) {
 		c.deleted++
 	}
 }
-
-// learnLeftovers takes the MQTT part of a command's answer. The list only grows, until a command says that it is swept.
-func (c *Conn) learnLeftovers(swept bool, part []byte) {
-	var found wire.MQTTSession
-	if swept {
-		c.leftovers = leftovers{}
-	}
-	if len(part) > 0 && found.Decode(part) == nil {
-		c.unswept = found.Leftovers
-	}
-}

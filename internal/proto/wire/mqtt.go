@@ -36,6 +36,7 @@ func MQTTHeldLimit(format Format) int {
 // An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
 //
 //	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64, expires 128 |
+//	  In a CONNECT, 8 means defers. In a later command, 1 means unconfirmed.
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes |
 type MQTTCommand struct {
@@ -43,6 +44,9 @@ type MQTTCommand struct {
 	Client     uint64 // a hash of the client identifier
 	Clean      bool   // an earlier session of this client is dropped
 	Persistent bool   // the session outlives the connection
+	// Defers, from format 4 on, leaves the session to an earlier connection that has not said its last word. The
+	// answer is then Conflict, with that connection's count of commands as Next, and the session becomes Wanted.
+	Defers bool
 
 	// Expiry, from format 4 on, is how many seconds a persistent session's subscriptions outlast
 	// its connection, or 0 or the highest number for no limit. In a later command it says that the connection is ending.
@@ -56,6 +60,7 @@ type MQTTCommand struct {
 	Number        uint64   // counts the connection's commands, from 1
 	Swept         bool     // from format 4 on: the session's Leftovers have been deleted
 	Refuses       bool     // from format 4 on: the edge refuses a message at QoS 2
+	Unconfirmed   bool     // from format 4 on: some of its writes are at QoS 0
 	Released      []uint16 // packet ids that are no longer held
 	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
 	Subscribes    bool     // Subscriptions replaces the session's
@@ -78,7 +83,8 @@ func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks 
 
 // Append appends the part, which is that of a CONNECT or a check if Number is 0.
 func (m *MQTTCommand) Append(b []byte) []byte {
-	b = append(b, Flag(m.Clean, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends, 8)|Flag(m.Checks, mqttChecks)|Flag(m.Swept, 32)|Flag(m.Refuses, 64)|Flag(m.Expiry != 0, 128))
+	b = append(b, Flag(m.Clean || m.Unconfirmed, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends || m.Defers, 8)|
+		Flag(m.Checks, mqttChecks)|Flag(m.Swept, 32)|Flag(m.Refuses, 64)|Flag(m.Expiry != 0, 128))
 	if m.Number == 0 {
 		b = le.AppendUint64(b, m.Client)
 	} else {
@@ -103,12 +109,12 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 func (m *MQTTCommand) Decode(s *Submit) error {
 	c := NewCursor(s.MQTT)
 	flags := c.U8()
-	*m = MQTTCommand{Clean: flags&1 != 0, Persistent: flags&2 != 0, Subscribes: flags&4 != 0, Ends: flags&8 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
+	*m = MQTTCommand{Persistent: flags&2 != 0, Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
 	m.Checks, m.Swept, m.Refuses = flags&mqttChecks != 0, flags&32 != 0, flags&64 != 0
 	if s.Session == 0 || m.Checks {
-		m.Client = c.U64()
+		m.Client, m.Clean, m.Defers = c.U64(), flags&1 != 0, flags&8 != 0
 	} else {
-		m.Number = c.Varint()
+		m.Number, m.Unconfirmed, m.Ends = c.Varint(), flags&1 != 0, flags&8 != 0
 	}
 	if flags&128 != 0 {
 		m.Expiry = c.U32()
@@ -150,16 +156,18 @@ type MQTTHeld struct {
 }
 
 // An MQTTSession is the MQTT part of the Answer that grants a CONNECT. The answer to
-// a later command has one only to tell of Leftovers.
+// a later command has one only to tell of Leftovers or Wanted, and a Conflict to tell of Unconfirmed.
 //
-//	| flags 1: present 1, refused 2 | count 1 | (id 2 | checksum 8)... | count 1 | subscriptions | leftovers of 8 |
+//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8 | count 1 | (id 2 | checksum 8)... | count 1 | subscriptions | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
 	Held          []MQTTHeld
 	Subscriptions []MQTTSubscription
 
 	// From format 4 on.
-	Refused bool // one of its messages at QoS 2 has been refused
+	Refused     bool // one of its messages at QoS 2 has been refused
+	Wanted      bool // a later CONNECT waits for its connection to end
+	Unconfirmed bool // its client has published at QoS 0
 	// Leftovers are the MQTTSessionPositions of a gateway's subscriptions that have ended. They may be in
 	// another group than the session, so an edge deletes them, and the session lists them until it has.
 	Leftovers []MQTTSessionPosition
@@ -167,7 +175,7 @@ type MQTTSession struct {
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
-	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2), byte(len(m.Held)))
+	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8), byte(len(m.Held)))
 	for _, h := range m.Held {
 		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
 	}
@@ -182,7 +190,7 @@ func (m *MQTTSession) Append(b []byte) []byte {
 func (m *MQTTSession) Decode(part []byte) error {
 	c := NewCursor(part)
 	flags := c.U8()
-	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0}
+	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0, Wanted: flags&4 != 0, Unconfirmed: flags&8 != 0}
 	for range c.U8() {
 		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})
 	}

@@ -51,8 +51,8 @@ type mqttSession struct {
 	// fences is set once the client has had a persistent session. A late CONNECT could then
 	// bring a message that a later connection has delivered, so that must be remembered.
 	fences bool
-	// ousted is the connection that had the seat before, from format 4 on. Its edge stores what is left
-	// of its messages in another session, and must know whether its last command ran.
+	// ousted is the connection that had the seat before, from format 4 on. If its session gave way to another
+	// client's, its edge stores what is left of its messages in a new one, and must know whether its last command ran.
 	ousted mqttOusted
 	term   mqttTerm
 	// The slices are replaced and never changed, so a snapshot may share them.
@@ -128,6 +128,10 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		return wire.Stale
 	case own == 0 && since < horizon && (cmd.Persistent || !cmd.Clean):
 		return wire.Stale
+	case own != 0 && cmd.Defers && b.mayStillStore(&old):
+		m.table.Edit(own).Wanted = true
+		a.Next, a.MQTT = wire.RequestNum(old.number), (&wire.MQTTSession{Unconfirmed: old.Unconfirmed}).Append(nil)
+		return wire.Conflict
 	case own != 0:
 	case free == nil && victim == 0, free != nil && m.table.Len() >= MaxMQTTSessions && m.table.Oldest() == 0:
 		return wire.Refused
@@ -142,7 +146,7 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		b.setSubscriptions(&old, nil)
 		old.Held, old.Refused = nil, false
 	}
-	old.Present = old.persistent && !cmd.Clean
+	old.Present, old.Wanted = old.persistent && !cmd.Clean, false
 	s := m.table.Edit(own)
 	var ousted mqttOusted
 	if b.format >= wire.Format4 && s.connection != 0 && !s.ended {
@@ -163,6 +167,11 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	return wire.Registered
 }
 
+// mayStillStore reports whether a session's connection may have messages on their way that the log could take.
+func (b *Broker) mayStillStore(s *mqttSession) bool {
+	return b.format >= wire.Format4 && !s.ended && !s.term.left && !b.table.Frozen()
+}
+
 func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	w, m, cmd := b.walk, &b.mqtt, &b.mqtt.command
 	ref := m.find(&w.command.Key, w.submit.Session)
@@ -178,7 +187,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 				a.Replies[i].Result = wire.Refused
 			}
 		}
-		a.MQTT = s.leftovers()
+		a.MQTT = s.news()
 		return wire.OK
 	}
 	held, fits := heldAfterReleases(s.Held, cmd, wire.MQTTHeldLimit(b.format))
@@ -188,7 +197,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	}
 	s.number, s.refused, s.Held = cmd.Number, 0, held
 	if b.format >= wire.Format4 {
-		s.Refused = s.Refused || cmd.Refuses
+		s.Refused, s.Unconfirmed = s.Refused || cmd.Refuses, s.Unconfirmed || cmd.Unconfirmed
 		if cmd.Swept {
 			s.Leftovers = nil
 		}
@@ -210,7 +219,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 		}
 		b.watchExpiry(s)
 	}
-	a.MQTT = s.leftovers()
+	a.MQTT = s.news()
 	ended := cmd.Ends && len(s.Leftovers) == 0
 	s.ended = ended && b.format >= wire.Format4
 	if ended && s.fence() == 0 {
@@ -221,12 +230,12 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	return wire.OK
 }
 
-// leftovers returns the MQTT part of the answer to a command.
-func (s *mqttSession) leftovers() []byte {
-	if len(s.Leftovers) == 0 {
+// news returns the MQTT part of the answer to a command.
+func (s *mqttSession) news() []byte {
+	if len(s.Leftovers) == 0 && !s.Wanted {
 		return nil
 	}
-	return (&wire.MQTTSession{Leftovers: s.Leftovers}).Append(nil)
+	return (&wire.MQTTSession{Leftovers: s.Leftovers, Wanted: s.Wanted}).Append(nil)
 }
 
 // find returns the session that a connection of a credential still has, or 0.

@@ -57,3 +57,20 @@ func TestAnOustedMQTTConnectionLearnsWhetherItsLastCommandRan(t *testing.T) {
 		}
 	}
 }
+
+func TestAnMQTTConnectThatDefersWaitsForTheLastWord(t *testing.T) {
+	p := mqttPrimary4()
+	e := p.dial(t, "gw", persistent).log(wire.Registered)
+	next := p.dial(t, "gw", wire.MQTTCommand{Client: 1, Persistent: true, Defers: true}).log(wire.Conflict)
+	var told wire.MQTTSession
+	if a := e.answered(t, e.next(wire.MQTTCommand{IDs: []uint16{0}, Unconfirmed: true})); a.Result != wire.OK || told.Decode(a.MQTT) != nil || !told.Wanted {
+		t.Errorf("the earlier connection is answered %+v", a)
+	}
+	if a := e.answered(t, next.connect); a.Next != 1 || told.Decode(a.MQTT) != nil || !told.Unconfirmed {
+		t.Errorf("the CONNECT is answered %+v", a)
+	}
+	e.run(e.next(wire.MQTTCommand{Expiry: 1}), wire.OK, 1)
+	if next.log(wire.Registered).Wanted {
+		t.Error("the new connection is told to leave")
+	}
+}
