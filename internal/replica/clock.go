@@ -115,6 +115,11 @@ func (n *Node) startClock() {
 
 func (n *Node) clockMillis() uint64 {
 	n.startClock()
+	return n.presentClock()
+}
+
+// presentClock returns the clock, or a guess at it, in milliseconds.
+func (n *Node) presentClock() uint64 {
 	now := n.config.Elapsed()
 	return uint64(max(0, (n.clockOrigin(now) + now).Milliseconds()))
 }

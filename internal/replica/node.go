@@ -133,6 +133,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	}, host, disk)
 	n.setApplied(n.machine.report())
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
+	n.config.Deadline, n.config.Clock = broker.Deadline, n.presentClock
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 	}, host.Now())

@@ -1,15 +1,23 @@
-# A salvage can run a write that was reported as late
+# A salvage ran a write that was reported as late
 
-**Found by** an independent tester (a model). This is **open**.
+**Found by** an independent tester (a model). Fixed for a replica that kept running. For one that stopped first it is **open**.
 
-**How it shows.** A primary logs a timely write and is cut off. The next primary gets the repeat after its deadline and refuses it, so the client reports `ErrLate`. A salvage from the first primary's disk makes the write a record.
+**How it showed.** A primary logs a timely write and is cut off. The next primary gets the repeat after its deadline and refuses it, so the client reports `ErrLate`. A salvage from the first primary's disk made the write a record.
 
-**What was tried.** The salvage judged the deadlines of the survivor's last entries by its own time. Another tester showed that this lost acknowledged writes after a plain power cut, from each of the five disks, while the report said that they were there. That was undone.
+**Cause.** A salvage keeps the survivor's last entries, since they may have been acknowledged. The old primary knew that it had not committed them, and its disk did not.
 
-**Why no rule keeps both.** Take a disk whose last entry has the write. In one history a quorum stored that entry, the client was told `applied`, and the power failed. In the other the entry reached no quorum, and was replaced. The disk is the same in both, and a salvage has nothing else.
-Knowing of a later view does not help, since that view may have kept the entry. Writing the commit point before acknowledging does not either: the survivor need not be among those that wrote it.
-The client could report "may have run" for every late write that it had sent in time, but that takes the definite answer away in the very outages that deadlines are for.
-So the write is kept. It was timely when it was logged, and its record has that time.
+**Fix.** A primary that resigns cuts its log before the first entry with a deadline that it has not committed. So does a backup that hears it resign. Nobody has counted on those copies: a later view commits on its own quorum.
+The salvage itself is unchanged, and a power cut leaves the disks as it did.
 
-**Tests.** In `internal/lab/sim`, `TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed` shows the loss, and `TestASalvageDoesNotRunAWriteThatWasReportedLate` is expected to fail.
-The simulator again requires of every successor all the records that its survivor had.
+**What was tried before.** The salvage judged the deadlines of the survivor's last entries by its own time. That lost acknowledged writes after a plain power cut, and was undone.
+
+**What remains.** The survivor stopped before it had resigned, which takes 300 ms, or it is a backup that never heard its primary again.
+
+**Why no rule covers that.** Call a disk *sure* if a salvage from it runs the write. When the write is first acknowledged or read, some disks must be sure, or a power cut at that moment would leave no salvage that has it.
+A replica becomes sure before it can learn that the write was acknowledged, and may stop there for good, unheard. The others must then either never refuse the write, or contradict that disk.
+Never to refuse it, they must have bound themselves before any disk became sure, and so before anybody could see the write. If the quorum is lost between those two steps, the write has to run when the cluster returns, however late.
+That brings back [late commits](write-commits-after-deadline.md) after any outage, to mend a case that needs the loss of every other disk. Having the client say "may have run" of every late write that it sent in time would take the definite answer away just as widely.
+
+**Tests.** In `internal/lab/sim`: `TestASalvageDoesNotRunAWriteThatWasReportedLate`, and `TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed` for the other side. `TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate` is expected to fail.
+
+**Cost.** If the next primary did keep and commit those entries, a salvage of the old one lacks them, as it lacks all else that was committed after it was cut off.

@@ -1,8 +1,28 @@
-# A write that was ordered in time can commit after its deadline (open)
+# A write that was ordered in time committed after its deadline
 
-- **Found by:** a review of the design, and shown by an independent tester (a model).
-- **How it showed:** Every backup was paused for 4 s. Writes with a deadline of 1 s that were on their way to the backups ran when those woke.
-- **Cause:** An entry is judged by the time at which the primary ordered it, and commits when a majority has stored it.
-- **Fix:** None. Some last message always decides that a write takes effect, and it can be delayed for any time after its sender has looked at the clock. A new primary that finds the entry on one voter cannot tell whether it was acknowledged in time, so it must keep it. A second, confirming entry has the same window. The primary already orders a write with a deadline only within 5 ms of a commit, which confines this to writes in flight as the quorum goes. An old primary that survives could testify that it never committed them. That would cover pauses but not crashes, and has not been built.
-- **Test:** `TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate` in `internal/lab/sim`, which is expected to fail.
-- **Cost:** None.
+**Found by** a review of the design, and shown by an independent tester (a model). Fixed wherever the replicas can know. One case is **open**.
+
+**How it showed.** Every backup was paused for 4 s. Writes with a deadline of 1 s that were on their way to the backups ran when those woke.
+
+**Cause.** An entry is judged by the time at which the primary ordered it. It was committed whenever a majority came to hold it, by that primary or a later one.
+
+**Fix.** An entry that no primary has committed has been applied nowhere, so nobody has been told of it or has read it. Such an entry is now dropped if it has a deadline. The edges send its commands again, and they are judged anew.
+
+- A primary that gets its quorum after the deadline does not commit. It opens a new view without the entry.
+- A candidate drops the entry if the run that made it says that it never committed it, or if a quorum of voters say that they never acknowledged it. It waits up to 150 ms for such votes.
+- A backup that wakes or syncs after the deadline acknowledges the entry only to a primary that is still alive. So it stays a witness if that has died.
+
+Clocks decide only when a replica holds back. What is dropped depends on promises alone, so no wrong clock can cost a committed write. Witnesses speak from memory, since a disk may be an old copy.
+
+**What remains.** The primary is dead, restarted or out of reach at the election, *and* fewer than a quorum of the voters have kept running without acknowledging the entry. Then there is a second history, in which each voter has seen exactly the same:
+those that are not witnesses acknowledged the entry, and the primary committed it and told the gateway. Dropping it would lose an acknowledged write there, so it runs, as late as the election is.
+A confirming entry only moves the question to that entry. Waiting for the old primary would let one dead replica stop the cluster.
+
+**What is allowed.** A change of view holds up every writer, so an entry always gets 150 ms, plus twice what commits have lately taken. A write that was ordered with less time left can be late by the difference.
+If a primary has to leave two views in quick succession, for a minute it allows twice what the last entry took, or entries that are always slow would never commit.
+
+**Tests.** In `internal/lab/sim`: `TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate` has six outages, and `TestAWriteThatWasAcknowledgedOutlastsItsDeadline` and `TestShortDeadlinesOnSlowDisksChangeNoPrimary` guard the other side.
+`TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate` is expected to fail. The oracle used to judge only when a write was ordered. It now judges its commit too, and every new view by what its voters knew (`lateness.go`).
+
+**Cost.** A change of view after a stall that outlasts a deadline in flight. Up to 150 ms more for an election with such a write in the log. The primary reads its clock once more for each entry.
+No stored format changes. A vote has one more field, only if the invitation asks for it. Replicas of 0.3.0 give no such vote, and as primaries commit as before.

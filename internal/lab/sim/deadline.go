@@ -35,15 +35,6 @@ func (d *device) drawMarks(wr *write) (within time.Duration) {
 	return within
 }
 
-// noteProposed remembers when an entry first left its primary.
-func (o *oracle) noteProposed(entries []vsr.Entry) {
-	for _, e := range entries {
-		if _, known := o.proposed[e.Sum]; !known {
-			o.proposed[e.Sum] = o.w.now
-		}
-	}
-}
-
 // checkDeadline judges a write's first reply, by the log's time and by the true one.
 func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply wire.Reply) {
 	w, late := o.w, logged.Deadline != 0 && e.Clock > logged.Deadline
@@ -69,9 +60,14 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	if logged.Deadline == 0 || late || !o.stepped && date > epoch+wr.due+slack {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}
-	if made := o.proposed[e.Sum]; made != 0 && made > wr.due+slack {
-		w.failf("write %d was due at %v, and took effect in an entry made at %v", wr.index, wr.due, made)
+	made := o.made[e.Sum]
+	if made == nil {
+		return
 	}
+	if made.at > wr.due+slack {
+		w.failf("write %d was due at %v, and took effect in an entry made at %v", wr.index, wr.due, made.at)
+	}
+	o.checkCommitTime(made, wr, slack)
 }
 
 // mayRunLate returns how long after its true deadline a write may be given its time.

@@ -121,7 +121,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		config.Replicas = otherSize(p.Replicas)
 	}
 	watched := &watchedDisk{Store: disk, m: m}
-	config.Truncating = watched.noteTruncating
+	config.Truncating, config.Committing = watched.noteTruncating, m.noteCommitted
 	m.node = replica.New(config, m, watched, found)
 	m.node.ShareMachines(p.Group.Count)
 	m.serveMovers(disk)
@@ -226,11 +226,11 @@ func (m *machine) Send(to int, message vsr.Message) {
 		m.checkMessage(message)
 	}
 	if prepare, ok := message.(*vsr.Prepare); ok {
-		w.oracle.noteProposed(prepare.Entries)
+		m.noteProposed(prepare.Entries)
 	}
 	if outline, ok := message.(*vsr.Outline); ok {
 		header, _ := vsr.DecodeHeader(outline.Rest) // no gap comes before it
-		w.oracle.noteProposed([]vsr.Entry{{Header: header}})
+		m.noteProposed([]vsr.Entry{{Header: header}})
 	}
 	if to >= len(w.machines) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
@@ -273,6 +273,9 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 		m.node.PeerUp(from, speaks)
 	}
 	m.hear(from, pulse)
+	if vote, ok := message.(*vsr.Vote); ok {
+		m.w.oracle.hearVote(vote)
+	}
 	m.node.Step(from, message)
 }
 
@@ -331,6 +334,8 @@ func (m *machine) tally() {
 	w.count("view opened", s.ViewsOpened)
 	w.count("cold start", s.ColdStarts)
 	w.count("candidacy lost", s.CandidaciesLost)
+	w.count("view left for a deadline", s.Overruns)
+	w.count("entry dropped for a deadline", s.Dropped)
 	w.count("primary resigned", s.Resignations)
 	w.count("primary gave way", s.Health.GaveWay)
 	w.count("late entry asked for", s.Resends)

@@ -17,6 +17,7 @@ import (
 type oracle struct {
 	clockFaults
 	crewHistory
+	commitHistory
 
 	w            *World
 	reference    *broker.Broker
@@ -30,8 +31,7 @@ type oracle struct {
 	deletable    map[string]bool        // topics whose next record may have offset 0
 	oldestParcel wire.Commit
 	offsets      map[string]uint64
-	bytes        int64                    // of the log
-	proposed     map[uint64]time.Duration // by an entry's sum
+	bytes        int64 // of the log
 
 	credentials []*credential
 	writes      []*write
@@ -105,7 +105,7 @@ type sessionHistory struct {
 
 func newOracle(w *World) *oracle {
 	return &oracle{
-		w: w, reference: broker.New(), offsets: map[string]uint64{}, deletable: map[string]bool{}, proposed: map[uint64]time.Duration{},
+		w: w, reference: broker.New(), offsets: map[string]uint64{}, deletable: map[string]bool{}, commitHistory: newCommitHistory(),
 		sessions: map[wire.SessionID]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
 }

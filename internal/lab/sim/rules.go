@@ -27,11 +27,13 @@ func (m *machine) checkMessage(message vsr.Message) {
 		views[message.View] = viewHistory{cold: message.Cold, opening: views[message.View].opening}
 	case *vsr.Vote:
 		m.requireSaved(message.View, "voted")
+		m.noteVote(message)
 		if !views[message.View].cold && !m.node.Status().Member {
 			w.failf("P9: replica %d voted in view %d before it had rejoined", m.index, message.View)
 		}
 	case *vsr.Ack:
 		m.requireSaved(message.View, "acknowledged")
+		w.oracle.vouched[m.process] = vsr.Stamp{View: message.View, Op: message.Op}
 	case *vsr.Outline:
 		m.checkMessage(&vsr.Prepare{View: message.View, Commit: message.Commit})
 	case *vsr.Prepare:
@@ -85,6 +87,7 @@ func (d *watchedDisk) Append(entries []vsr.Entry) error {
 		d.m.requireSaved(e.View, "stored an entry")
 		// After an error the next run may still find the entry, and sync it.
 		d.m.synced[e.Sum] = true
+		d.m.w.oracle.noteStored(&e)
 		d.appended = append(d.appended, e.Header)
 	}
 	return err

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 func TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed(t *testing.T) {
@@ -38,28 +36,33 @@ func (s *successor) records(prefix string) (count uint64) {
 	return count
 }
 
-// The survivor's disk is as it would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
+// The primary is cut off with one backup, just as it sends the write's entry.
 func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
-		deposed, d := cast[0], w.devices[0]
-		w.runFor(time.Second)
-		w.put()
-		// It has just committed an entry, so it gives the write its time at once.
-		w.network.intercept = func(from, _ int, m vsr.Message) bool {
-			p, ok := m.(*vsr.Prepare)
-			if ok && len(p.Entries) > 0 && len(p.Entries[0].Body()) > 0 && bytes.Contains(p.Entries[0].Body(), []byte(topics[1])) {
-				w.isolate(deposed.index)
-				return from == deposed.index
-			}
-			return false
+		late := w.order(100*ms, func() { w.isolate(cast[0].index, cast[1].index) })
+		w.runFor(50 * ms)
+		for _, m := range cast[:2] {
+			w.expect(w.salvage(m, m.fs, time.Minute).records(topics[1]) == 1, "both had logged it")
 		}
-		late := d.queue(w.oracle.newWrite(d, topics[1]), 100*ms)
 		w.until("the write was reported", func() bool { return late.told })
 		w.expect(late.not, "it was too late")
-		_, found := deposed.inspect(deposed.fs)
-		w.expect(found.Head.Last > w.oracle.log[found.Head.Commit-1].last, "the old primary had logged it")
-		if w.salvage(deposed, deposed.fs, time.Minute).records(topics[1]) > 0 {
+		w.runFor(500 * ms)
+		for _, m := range cast[:2] {
+			w.expect(w.salvage(m, m.fs, time.Minute).records(topics[1]) == 0, "the successor had no record of it")
+		}
+	})
+}
+
+// The survivor's disk is as it would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
+func TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		late := w.order(100*ms, func() { w.isolate(cast[0].index) })
+		w.runFor(50 * ms)
+		cast[0].crash(true)
+		w.until("the write was reported", func() bool { return late.told })
+		w.expect(late.not, "it was too late")
+		if w.salvage(cast[0], cast[0].fs, time.Minute).records(topics[1]) > 0 {
 			shown = errors.New("the successor has a record of a write that was reported as late")
 		}
 	})

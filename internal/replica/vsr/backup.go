@@ -12,6 +12,7 @@ type backup struct {
 	head     Op            // the primary's log reaches at least here
 	commit   Op            // and is committed at least through here
 	acked    Op
+	heldAt   time.Duration // since when it has held back an acknowledgement, or 0
 
 	transit   time.Duration // from the primary's beat
 	streaming bool          // since that beat, a new entry has arrived
@@ -150,8 +151,11 @@ func (r *Replica) ackable() Op {
 }
 
 func (r *Replica) acknowledge() {
-	if op := r.ackable(); op > r.backup.acked {
+	if op := r.lastVouchable(r.ackable()); op > r.backup.acked {
 		r.backup.acked = op
+		if r.linked() {
+			r.vouched = Stamp{r.meta.View, op}
+		}
 		r.host.Send(r.cfg.primaryOf(r.meta.View), &Ack{View: r.meta.View, Boot: r.boot, Op: op})
 	}
 }

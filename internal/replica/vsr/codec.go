@@ -174,7 +174,7 @@ func (m *Beat) fields(c *codec) {
 
 func (m *Invite) fields(c *codec) {
 	number(c, &m.View)
-	c.flags(&m.Cold)
+	c.flags(&m.Cold, &m.Inquires)
 	for i := range m.Boots {
 		number(c, &m.Boots[i])
 	}
@@ -184,9 +184,13 @@ func (m *Vote) fields(c *codec) {
 	number(c, &m.View)
 	number(c, &m.Boot)
 	number(c, &m.Candidate)
-	c.flags(&m.Whole)
+	testifies := m.Vouched != Stamp{}
+	c.flags(&m.Whole, &testifies)
 	m.Head.fields(c)
 	m.Roster.fields(c)
+	if testifies {
+		m.Vouched.fields(c)
+	}
 }
 
 func (m *TakeOver) fields(c *codec) { number(c, &m.View) }

@@ -42,6 +42,12 @@ type Config struct {
 	// ColdView, if set, gives the lowest view that a cold start may open. If it rises with
 	// real time, a log from before that start is older than every log after it, whatever the disks forgot.
 	ColdView func() View
+	// Deadline, if set, returns the time on the scale of Header.Clock after which an entry should not be
+	// committed, or 0. Clock then gives the present one.
+	Deadline func(e *Entry) uint64
+	Clock    func() uint64
+	// Committing, if set, is called when the replica commits entries as the primary. It is for tests.
+	Committing func(through Header)
 	// Truncating, if set, is called when the replica gives up entries that its disk has yet to drop. It is for tests.
 	Truncating func()
 }

@@ -24,6 +24,7 @@ type election struct {
 	deadline time.Duration
 	saving   time.Duration // when a replica was last seen to be saving the view
 	votes    [MaxReplicas]*Vote
+	wonAt    time.Duration // when it had enough of them, or 0
 }
 
 // able reports whether the replica could lead without delay.
@@ -152,13 +153,13 @@ func (r *Replica) stand(cold bool) {
 	r.mode = standing
 	r.transfer.abandon()
 	e := &r.election
-	e.invite = &Invite{View: v, Cold: cold}
+	e.invite = &Invite{View: v, Cold: cold, Inquires: r.firstDeadline(r.commit) != 0}
 	for i := range r.cfg.Replicas {
 		if !cold || !r.absent(i) {
 			e.invite.Boots[i] = r.bootOf(i)
 		}
 	}
-	e.owed, e.invited, e.votes = true, false, [MaxReplicas]*Vote{}
+	e.owed, e.invited, e.votes, e.wonAt = true, false, [MaxReplicas]*Vote{}, 0
 	e.deadline = r.now + 2*r.timeout()<<min(e.failures, 5)
 }
 
@@ -206,6 +207,9 @@ func (r *Replica) campaign() {
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
 		Whole: r.meta.Whole, Head: r.log.head().Stamp(), Roster: r.logRoster(),
 	}
+	if e.invite.Inquires {
+		vote.Vouched = r.testimony()
+	}
 	if candidate == r.cfg.Index {
 		r.onVote(candidate, vote)
 	} else {
@@ -219,6 +223,11 @@ func (r *Replica) onVote(from int, m *Vote) {
 		return
 	}
 	e.votes[from] = m
+	r.countVotes()
+}
+
+func (r *Replica) countVotes() {
+	e := &r.election
 	need := r.cfg.quorum()
 	if e.invite.Cold {
 		need = r.cfg.Replicas - r.leftOut(e.invite)
@@ -226,7 +235,9 @@ func (r *Replica) onVote(from int, m *Vote) {
 	good, undecided := r.tally()
 	switch {
 	case bits.OnesCount(good) >= need && good&(1<<r.cfg.Index) != 0:
-		r.openView(e.invite)
+		if !r.awaitsWitnesses(undecided) {
+			r.openView(e.invite)
+		}
 	case bits.OnesCount(good|undecided) < need:
 		r.withdraw()
 	}
@@ -279,6 +290,9 @@ func (r *Replica) leftOut(m *Invite) (n int) {
 // watchCandidacy ends one that is overdue. It may take longer only while some replica is saving its view.
 func (r *Replica) watchCandidacy() {
 	e := &r.election
+	if r.mode == standing && e.wonAt != 0 {
+		r.countVotes()
+	}
 	if r.mode != standing {
 		return
 	}
@@ -301,4 +315,5 @@ func (r *Replica) withdraw() {
 // resign ends this replica's claim on its view, for good.
 func (r *Replica) resign() {
 	r.mode, r.election.invite, r.backup.patience = waiting, nil, r.now
+	r.dropFromEndedView()
 }

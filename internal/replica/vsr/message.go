@@ -75,6 +75,8 @@ type Invite struct {
 	View  View
 	Cold  bool // every replica votes, rejoined or not
 	Boots [MaxReplicas]uint64
+	// Inquires asks for Vote.Vouched. Earlier versions ignore that.
+	Inquires bool
 }
 
 // A Vote promises to accept nothing from a view before View.
@@ -86,6 +88,8 @@ type Vote struct {
 	Whole     bool
 	Head      Stamp
 	Roster    Roster // of its log
+	// Vouched, unless it is zero, says that the replica has never acknowledged or committed a later entry.
+	Vouched Stamp
 }
 
 // A TakeOver tells a backup that the primary of View wants it to stand now.

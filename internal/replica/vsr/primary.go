@@ -44,6 +44,7 @@ type primary struct {
 
 // openView makes the winner of an election the primary.
 func (r *Replica) openView(invite *Invite) {
+	r.dropUncommitted(r.election.votes[:])
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
@@ -127,7 +128,7 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.primary.skip = 0
 	r.log.push(e, tag)
 	s := r.log.at(e.Op)
-	s.proposed = r.now
+	s.proposed, s.grace = r.now, r.grace()
 	r.spread(s)
 }
 
@@ -149,7 +150,21 @@ func (r *Replica) advanceCommit() {
 	if op <= r.commit || op < r.primary.opening {
 		return
 	}
+	timely := r.lastTimely(op)
+	if timely > r.commit {
+		r.commitAsPrimary(timely)
+	}
+	if timely < op {
+		r.overran()
+	}
+}
+
+func (r *Replica) commitAsPrimary(op Op) {
 	r.commitThrough(op)
+	r.vouched = Stamp{r.meta.View, op}
+	if r.cfg.Committing != nil {
+		r.cfg.Committing(*r.log.header(op))
+	}
 	p, took := &r.primary, r.now-r.log.at(op).proposed
 	p.quickest = min(cmp.Or(p.quickest, took), took)
 	p.transit += (min(took, longestTransit) - p.transit) / 4

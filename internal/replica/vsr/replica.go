@@ -44,6 +44,10 @@ type Replica struct {
 	inherited    View // the last that it began at its predecessor's wish
 	leave        Runs // from StartWithout
 
+	// vouched is the last entry that this process has acknowledged or committed, in a view whose opening it held.
+	vouched Stamp
+	overrun overrun
+
 	log    tail
 	commit Op
 	roster Roster // of the committed log, as far as this run has seen it

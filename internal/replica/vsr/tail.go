@@ -16,8 +16,11 @@ type slot struct {
 	tag any
 	end int64 // running total of bytes, this entry included
 
+	deadline uint64 // once surveyed: see Replica.deadline
+	surveyed bool
+
 	// What the primary did with an entry of its own.
-	proposed time.Duration
+	proposed, grace time.Duration
 }
 
 func (t *tail) holds(op Op) bool { return op > t.base.Op && op <= t.head().Op }

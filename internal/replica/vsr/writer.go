@@ -69,6 +69,13 @@ func (r *Replica) truncate(op Op) {
 		if primary := r.primaryBeat(); primary == nil || r.behindColdStart(primary) {
 			w.aside = append(r.log.entries(op+1, w.written, math.MaxInt64), w.aside...)
 		}
+	}
+	r.cut(op)
+}
+
+// cut is truncate that saves nothing aside.
+func (r *Replica) cut(op Op) {
+	if w := &r.writer; op < w.written {
 		head := *r.log.header(op)
 		w.cut, w.written, w.synced = &head, op, min(w.synced, op)
 		if r.cfg.Truncating != nil {

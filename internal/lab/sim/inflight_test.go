@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// order hands over a command, and calls strike as the primary first sends the entry that has it.
+func (w *World) order(within time.Duration, strike func()) *write {
+	w.expect(w.runs(time.Second), "a command ran")
+	w.runFor(100 * ms)
+	d, struck := w.devices[0], false
+	w.network.intercept = func(from, to int, m vsr.Message) bool {
+		if !struck && carriesCommand(m) {
+			struck = true
+			strike()
+		}
+		return w.network.cut[from][to]
+	}
+	command := d.queue(w.oracle.newWrite(d, topics[1]), within)
+	w.until("the command was ordered", func() bool { return struck })
+	w.network.intercept = nil
+	return command
+}
+
+func carriesCommand(m vsr.Message) bool {
+	switch m := m.(type) {
+	case *vsr.Outline:
+		return len(m.Gaps) > 0
+	case *vsr.Prepare:
+		return len(m.Entries) > 0 && bytes.Contains(m.Entries[0].Body(), []byte(topics[1]))
+	}
+	return false
+}
+
+func each(machines []*machine, do func(*machine)) func() {
+	return func() {
+		for _, m := range machines {
+			do(m)
+		}
+	}
+}
+
+func freeze(m *machine) { m.paused = true }
+
+// Each outage begins as the entry leaves the primary, and lasts 4 s.
+func TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate(t *testing.T) {
+	type outage struct {
+		strike    func(*machine) // each backup
+		meanwhile func(cast []*machine)
+	}
+	stall := func(m *machine) { m.stalledTil = m.w.now + 4*time.Second }
+	outages := map[string]outage{
+		"the backups are paused": {strike: freeze},
+		"their disks stall":      {strike: stall},
+		"they lose power":        {strike: func(m *machine) { m.crash(true) }},
+		"their acknowledgements are lost": {strike: func(m *machine) {
+			m.w.network.cut[m.index][m.w.primary().index] = true
+			m.after(20*ms, func() { freeze(m) })
+		}},
+		"they are paused, and the primary dies":   {freeze, func(cast []*machine) { cast[0].crash(true) }},
+		"their disks stall, and the primary dies": {stall, func(cast []*machine) { cast[0].crash(true) }},
+	}
+	for name, o := range outages {
+		for _, replicas := range []int{3, 5} {
+			for _, within := range []time.Duration{time.Second, time.Minute} {
+				t.Run(fmt.Sprint(name, replicas, within), func(t *testing.T) {
+					p := calmPlan()
+					p.Replicas = replicas
+					script(t, p, func(w *World, cast []*machine) {
+						command := w.order(within, each(cast[1:], o.strike))
+						behind := w.devices[1].write(topics[0])
+						if w.runFor(2 * time.Second); o.meanwhile != nil {
+							o.meanwhile(cast)
+						}
+						w.runFor(2 * time.Second)
+						w.expect(command.commit == 0, "the command waited")
+						w.isolate()
+						each(cast[1:], func(m *machine) { m.resume(); m.start() })()
+						w.until("both writes were answered", func() bool { return command.told && behind.told })
+						w.expect(command.not == (within < 4*time.Second), "the command ran only if it still had time")
+						w.expect(behind.commit != 0, "the write behind it ran")
+					})
+				})
+			}
+		}
+	}
+}
+
+// The backups never hear that it was committed, and it is long past its deadline when they choose a primary.
+func TestAWriteThatWasAcknowledgedOutlastsItsDeadline(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			command := w.order(time.Second, each(cast[3:], freeze))
+			w.network.intercept = func(from, _ int, m vsr.Message) bool {
+				return from == cast[0].index && !carriesCommand(m)
+			}
+			w.until("the command was answered", func() bool { return command.told })
+			w.expect(command.commit != 0, "it ran")
+			each(cast[1:], freeze)()
+			if w.runFor(4 * time.Second); dies {
+				cast[0].crash(true)
+			}
+			w.network.intercept = nil
+			// One that acknowledged it and two that did not are a quorum.
+			each(cast[2:], (*machine).resume)()
+			w.put() // the oracle requires the committed entry of every replica
+		})
+	}
+}
+
+func TestShortDeadlinesOnSlowDisksChangeNoPrimary(t *testing.T) {
+	for _, sync := range []time.Duration{10 * ms, 300 * ms} {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			each(cast, func(m *machine) { m.syncTime = sync })()
+			for range 10 {
+				w.put()
+			}
+			w.runFor(10 * time.Second)
+			w.put()
+			view := w.primary().node.Status().View
+			for i := range 30 {
+				w.runs(sync * time.Duration(10+i) / 10)
+			}
+			w.expect(w.primary().node.Status().View == view, "the view lasted")
+			each(cast, func(m *machine) { m.syncTime = 0 })()
+		})
+	}
+}
+
+// The backups are as they would be had their acknowledgements arrived: see journal/bugs/write-commits-after-deadline.md.
+func TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		command := w.order(time.Second, func() { cast[0].paused = true })
+		w.runFor(20 * ms)
+		cast[0].crash(true)
+		each(cast[1:], freeze)()
+		w.runFor(4 * time.Second)
+		w.expect(command.commit == 0, "the command waited")
+		each(cast[1:], (*machine).resume)()
+		if w.until("the command was answered", func() bool { return command.told }); command.commit != 0 {
+			shown = fmt.Errorf("a write with a deadline of 1 s committed after 4 s, as number %d", command.commit)
+		}
+	})
+	knownbug.Expect(t, shown)
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A write that was ordered in time may be committed after its deadline in two cases only: its entry took no
+// longer than entries usually do, or the next primary's voters could not show that it was never committed.
+
+// commitHistory is what the oracle knows of how entries came to be committed.
+type commitHistory struct {
+	made    map[uint64]*origin // by an entry's sum
+	slowest map[vsr.View]time.Duration
+	vouched map[*process]vsr.Stamp  // the last entry that a run has acknowledged or committed
+	members map[uint64]*process     // that have voted, by boot id
+	voters  map[vsr.View][]*process // those whose votes reached the candidate
+}
+
+// An origin is how an entry was made.
+type origin struct {
+	vsr.Header
+	at        time.Duration
+	by        *process
+	timed     bool          // it has a write with a deadline that it would not refuse
+	committed time.Duration // by the primary that made it, or 0
+	allowed   time.Duration // so long it may take, whatever its deadlines
+}
+
+func newCommitHistory() commitHistory {
+	return commitHistory{
+		made: map[uint64]*origin{}, slowest: map[vsr.View]time.Duration{},
+		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, voters: map[vsr.View][]*process{},
+	}
+}
+
+// noteProposed remembers when an entry first left its primary.
+func (m *machine) noteProposed(entries []vsr.Entry) {
+	o := m.w.oracle
+	for _, e := range entries {
+		if o.made[e.Sum] != nil {
+			continue
+		}
+		made := &origin{Header: e.Header, at: m.w.now, by: m.process}
+		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + 2*o.slowest[e.View]
+		if m.node.Status().Overruns > 1 {
+			made.allowed += 2 * m.w.now // it allows twice what an entry took in its last view
+		}
+		o.made[e.Sum] = made
+		if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
+			m.checkInheritance(e.View, last)
+		}
+	}
+}
+
+func (o *oracle) noteStored(e *vsr.Entry) {
+	if made := o.made[e.Sum]; made != nil {
+		made.timed = broker.Deadline(e) != 0
+	}
+}
+
+// noteCommitted is vsr.Config.Committing.
+func (m *machine) noteCommitted(through vsr.Header) {
+	o := m.w.oracle
+	o.vouched[m.process] = through.Stamp()
+	for e := o.made[through.Sum]; e != nil && e.View == through.View && e.committed == 0; e = o.made[e.Parent] {
+		e.committed = m.w.now
+		o.slowest[e.View] = max(o.slowest[e.View], m.w.now-e.at)
+	}
+}
+
+func (m *machine) noteVote(vote *vsr.Vote) {
+	if m.node.Status().Member {
+		m.w.oracle.members[vote.Boot] = m.process
+	}
+}
+
+func (o *oracle) hearVote(vote *vsr.Vote) {
+	if run := o.members[vote.Boot]; run != nil && !slices.Contains(o.voters[vote.View], run) {
+		o.voters[vote.View] = append(o.voters[vote.View], run)
+	}
+}
+
+// checkInheritance requires a new view not to begin with an entry that has a deadline, if its voters knew that it was never committed.
+func (m *machine) checkInheritance(view vsr.View, last *origin) {
+	o := m.w.oracle
+	voters := slices.Concat(o.voters[view], []*process{m.process})
+	for e := last; e != nil && e.View == last.View && e.committed == 0; e = o.made[e.Parent] {
+		witnesses := 0
+		for _, run := range voters {
+			if vouched, any := o.vouched[run]; any && vouched.Before(e.Stamp()) {
+				if witnesses++; e.timed && (run == e.by || witnesses > m.w.plan.Replicas/2) {
+					m.w.failf("view %d kept op %d, which has a deadline, though its voters knew that it was never committed", view, e.Op)
+				}
+			}
+		}
+	}
+}
+
+// checkCommitTime judges when a write was committed, if the primary that ordered it did that.
+func (o *oracle) checkCommitTime(made *origin, wr *write, slack time.Duration) {
+	switch {
+	case made.committed == 0:
+		if o.w.now > wr.due+slack {
+			o.w.count("write: inherited, and committed late", 1)
+		}
+	case made.committed > max(wr.due, made.at+made.allowed)+slack:
+		o.w.failf("write %d was due at %v, and its entry of %v was committed at %v", wr.index, wr.due, made.at, made.committed)
+	}
+}
