@@ -25,7 +25,7 @@ type restoring struct {
 // entry, and the wall clock has not been set back to before its view began.
 func (m *machine) wouldNotice(shared vsr.Header) bool {
 	_, found := m.inspect(m.fs)
-	known := max(found.Head.Commit, found.Checkpoint.Op)
+	known := min(max(found.Head.Commit, found.Checkpoint.Op), vsr.Op(len(m.w.oracle.log))) // the last may have yet to be applied
 	return known > shared.Op && m.w.oracle.log[known-1].last > shared.Last && int64(found.Head.View) < m.w.wall().UnixMilli()
 }
 
