@@ -24,27 +24,6 @@ func orderError(got []string, sent ...string) error {
 	return fmt.Errorf("%q were sent, and %q came", sent, got)
 }
 
-func TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	valve, send := c.valveAndControl(1)
-	subscribed := func(client string) mqttPeer {
-		p := c.connectMQTTAs(valve, 0, client, false)
-		p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
-		return p
-	}
-	subscribed("valve").leave()
-	logger := subscribed("logger")
-	send("close")
-	logger.take("close")
-	logger.leave()
-	send("open")
-	var err error
-	if first := subscribed("valve").ask(nil, mqtt.Publish).Payload; string(first) != "close" {
-		err = fmt.Errorf("the valve begins at %q, since the logger has taken the command before", first)
-	}
-	knownbug.Expect(t, err)
-}
-
 func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	leaveFor := func(seconds byte, credential *pki.Credential, filter string) (position string) {

@@ -197,3 +197,36 @@ func TestAnMQTTMessageAtQoS0IsStoredThoughItsSessionHasGivenWay(t *testing.T) {
 	p.expectRefusal(p.Publish(nil, 0, 0, "t", []byte("kept")), mqtt.Disconnect, mqtt.TakenOver)
 	c.expectRecords("t", "kept")
 }
+
+func TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
+	for _, groups := range []int{1, 2} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: groups})
+			valve, send := c.valveAndControl(groups)
+			subscribed := func(client string) mqttPeer {
+				p := c.connectMQTTAs(valve, 0, client, false)
+				p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+				return p
+			}
+			subscribed("valve").leave()
+			logger := subscribed("logger")
+			send("close")
+			logger.take("close")
+			logger.leave()
+			for i := range 2 * wire.MaxMQTTClients {
+				c.connectMQTTAs(valve, 0, strconv.Itoa(i), false).leave()
+			}
+			send("open")
+			p := subscribed("valve")
+			p.take("close")
+			p.take("open")
+			p.leave()
+
+			send("stop")
+			subscribed("valve").expectMessage("stop")
+			subscribed("new").expectMessage("stop")
+			subscribed("logger").expectMessage("open")
+			c.awaitOnlyTheSharedPosition()
+		})
+	}
+}

@@ -45,6 +45,6 @@ func (c *Conn) stayInUse() {
 func (c *Conn) wantsCheck() bool { return c.wanted > c.passed && !c.ousted }
 
 func (c *Conn) check() *wire.Submit {
-	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.persistent || c.resumed}
+	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.persistent || c.resumed, Marks: c.raiseMarks()}
 	return &wire.Submit{Session: c.session, MQTT: part.Append(nil)}
 }

@@ -81,6 +81,9 @@ func (c *Conn) nextCommand() {
 	if len(part.Released) == 0 && len(messages) == 0 && change == nil && len(listed) == 0 && !part.Subscribes && !part.Swept {
 		return
 	}
+	if c.wantsCheck() || change != nil || part.Ends {
+		part.Marks = c.raiseMarks()
+	}
 	c.begin(&part, messages)
 	c.command.change, c.command.listed = change, listed
 }

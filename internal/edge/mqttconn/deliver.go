@@ -42,6 +42,7 @@ type subscription struct {
 	ended   bool // by an UNSUBSCRIBE
 	putOff  bool // the making of its own position has been
 
+	mark      wire.Commit // where its client last stood, or noMark: see position
 	positions []position
 	unlisted  bool // the session does not have the subscription yet, so its own position must wait
 	// The positions may go as far as settled, and to claimed once its ticket has passed.
@@ -153,8 +154,16 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 			c.cutOff()
 		}
 	default:
-		c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q was answered %v", s.prefix, m.Result))
+		c.readRefused(s, m)
 	}
+}
+
+func (c *Conn) readRefused(s *subscription, m *wire.Delivery) {
+	if m.Foreign && s.after == s.mark { // a restore or a salvage has lost that part of the log
+		s.after, s.mark = m.Floor, noMark
+		return
+	}
+	c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q was answered %v", s.prefix, m.Result))
 }
 
 // HasUnsent reports whether records that a reader was delivered have yet to be given to Effects.Write.

@@ -102,6 +102,7 @@ func (c *Conn) finish() {
 	}
 	if last := c.lastWord(); !late && stored && c.deaf && c.writesAs != 0 && !c.saidLast && (last.Ends || last.Expiry != 0) {
 		c.saidLast = true
+		last.Marks = c.raiseMarks()
 		c.begin(&last, nil)
 		c.sendCommand()
 	}

@@ -2,6 +2,7 @@ package mqttconn
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 // A gateway has one position for each filter, which outlives its sessions, so that no way of connecting
 // can lose a command. Each of its sessions moves that. A persistent session has a position of its own
 // as well, so that it misses nothing that another has acknowledged. A consumer's has only its own.
+// A gateway's client that lacks such a position goes back to its wire.MQTTMark.
 type position struct {
 	name    string
 	own     bool // it ends with the session's subscription
@@ -51,6 +53,27 @@ func (c *Conn) addSessionPosition(s *subscription) {
 	}
 }
 
+const noMark = wire.Commit(math.MaxUint64)
+
+func (c *Conn) recallMark(s *subscription) {
+	if commit, found := wire.FindMQTTMark(c.marks, wire.MQTTFilterHash(s.Filter)); found {
+		s.mark = commit
+	}
+}
+
+// raiseMarks returns the marks for a command or a check. Nobody comes back for those of an identifier that the edge has assigned.
+func (c *Conn) raiseMarks() []wire.MQTTMark {
+	if !c.config.Gateway || c.config.Format() < wire.Format4 || c.ousted || c.saidLast && c.assigned != "" {
+		return nil
+	}
+	for _, s := range c.list {
+		if s.started {
+			c.marks = wire.RaiseMQTTMark(c.marks, wire.MQTTMark{Filter: wire.MQTTFilterHash(s.Filter), Commit: max(s.settled, s.delivered())})
+		}
+	}
+	return c.marks
+}
+
 func (s *subscription) opened() bool {
 	return !slices.ContainsFunc(s.positions, func(p position) bool { return !p.opened })
 }
@@ -63,6 +86,8 @@ func (s *subscription) start() {
 	s.started, s.after, s.made = true, s.positions[0].commit, s.positions[0].made
 	if last := s.positions[len(s.positions)-1]; s.resumed && !last.fromOld {
 		s.after = min(s.after, last.commit)
+	} else {
+		s.after = min(s.after, s.mark)
 	}
 	s.settled = s.after
 }
@@ -102,7 +127,7 @@ func (c *Conn) keepPositions(s *subscription) {
 			m = wire.Position{Op: wire.PositionOpen, Made: wire.MadeWhenever}
 		}
 		if !p.opened && i > 0 && !p.fromOld {
-			m.Commit = max(s.positions[0].commit, s.settled)
+			m.Commit = max(min(s.positions[0].commit, s.mark), s.settled)
 		}
 		wanted := p.opened && s.settled > p.commit || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted) {
@@ -176,6 +201,8 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		}
 	case m.Result == wire.RetryLater:
 		p.request.at = c.now + retryPause
+	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
+		s.mark = noMark // a restore or a salvage has lost that part of the log
 	case m.Result == wire.Truncated && i > 0 && !p.fromOld:
 		p.fromOld = true
 	case m.Result == wire.Refused:

@@ -15,7 +15,8 @@ const maxChanges = 8
 // subscriptions is what the client has asked to be sent.
 type subscriptions struct {
 	list       []*subscription
-	changes    []*change // the first is under way
+	changes    []*change       // the first is under way
+	marks      []wire.MQTTMark // as the session has them, or will with the next command
 	lastReader uint32
 	resumed    bool   // the session had some before this connection
 	relist     bool   // the session has some that the credential may no longer read, and the client has been told
@@ -72,6 +73,7 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 		} else {
 			s.granted, s.unlisted = true, false
 			s.resumed = !slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter))
+			c.recallMark(s)
 		}
 	}
 	return len(c.list) == len(stored)
@@ -101,8 +103,11 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
 	}
 	c.lastReader++
-	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), stored: stored}
+	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), stored: stored, mark: noMark}
 	c.namePositions(s)
+	if !stored {
+		c.recallMark(s)
+	}
 	s.setOptions(wanted.Options)
 	c.list = append(c.list, s)
 	return s, nil

@@ -134,3 +134,37 @@ func TestASubackFitsTheClientsMaximumPacketSize(t *testing.T) {
 	}
 	knownbug.Expect(t, err)
 }
+
+func markedRig(t *testing.T, persistent bool, found wire.MQTTSession) *rig {
+	r := newRig(t, mqtt.V5)
+	r.format, found.Marks = wire.Format4, []wire.MQTTMark{{Filter: wire.MQTTFilterHash("own/#"), Commit: 7}}
+	r.send(r.Connect("c", persistent, 0))
+	r.grant(found)
+	return r
+}
+
+func TestASessionThatLacksItsPositionMakesItAtItsMark(t *testing.T) {
+	r := markedRig(t, true, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.Positioned(r.now, &wire.Positioned{ID: r.positions[0].ID, Result: wire.Invalid})
+	if r.poll(); len(r.positions) != 2 || r.positions[0].Commit != 7 || r.positions[1].Commit != 10 {
+		t.Errorf("it does not try its mark and then the shared position: %+v", r.positions)
+	}
+}
+
+func TestAMarkIsRaisedBeforeThePositionAndSurvivesALostHistory(t *testing.T) {
+	r := markedRig(t, false, wire.MQTTSession{})
+	r.send(r.Subscribe(1, 1, "own/#"))
+	r.positioned(wire.PositionOpen, 10)
+	r.commit()
+	r.deliver(wire.Delivery{Result: wire.Invalid, Foreign: true, Floor: 5})
+	if len(r.fetches) != 2 || r.fetches[0].After != 7 || r.fetches[1].After != 5 {
+		t.Fatalf("its reads are %+v", r.fetches)
+	}
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b", "own/c")
+	r.commit()
+	r.send(r.Ack(nil, mqtt.PubAck, r.got[2].ID), r.Ack(nil, mqtt.PubAck, r.got[3].ID), r.Ack(nil, mqtt.PubAck, r.got[4].ID))
+	if part, _ := r.commit(); len(part.Marks) != 1 || part.Marks[0].Commit != 8 {
+		t.Errorf("its check is %+v", part)
+	}
+}

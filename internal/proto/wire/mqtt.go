@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -21,6 +22,7 @@ const (
 	MaxMQTTSubscriptions = 8
 	MaxMQTTReleases      = 64 // in one command
 	MaxMQTTLeftovers     = 64 // see MQTTSession.Leftovers
+	MaxMQTTMarks         = 16 // as many as a gateway has shared positions
 	// MaxMQTTHeld bounds the packet ids of QoS 2 messages that one connection has stored and not yet released.
 	MaxMQTTHeld = 16
 )
@@ -38,7 +40,7 @@ func MQTTHeldLimit(format Format) int {
 //	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64, expires 128 |
 //	  In a CONNECT, 8 means defers. In a later command, 1 means unconfirmed.
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
-//	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes |
+//	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
 type MQTTCommand struct {
 	// Of a CONNECT.
 	Client     uint64 // a hash of the client identifier
@@ -65,7 +67,56 @@ type MQTTCommand struct {
 	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
 	Subscribes    bool     // Subscriptions replaces the session's
 	Subscriptions []MQTTSubscription
-	Ends          bool // the session is dropped
+	Ends          bool // the session is dropped, and only the Marks of this command are kept
+
+	// Marks, from format 4 on, raise the session's. A check may have them too.
+	Marks []MQTTMark
+}
+
+// An MQTTMark says how far one client of a gateway has acknowledged a filter's records. It is
+// for a client that has no position of its own, and unlike a position it holds no record.
+//
+//	| filter 8 | commit 8 |
+type MQTTMark struct {
+	Filter uint64 // see MQTTFilterHash
+	Commit Commit
+}
+
+const mqttMarkSize = 16
+
+// MQTTFilterHash returns what stands for a filter in a mark.
+func MQTTFilterHash(filter string) uint64 { return xxh3.HashString(filter) }
+
+// FindMQTTMark returns the commit number of a filter's mark.
+func FindMQTTMark(marks []MQTTMark, filter uint64) (commit Commit, found bool) {
+	if i := slices.IndexFunc(marks, func(m MQTTMark) bool { return m.Filter == filter }); i >= 0 {
+		return marks[i].Commit, true
+	}
+	return 0, false
+}
+
+// RaiseMQTTMark returns a list in which a filter's mark is at least this one. It does not change the list
+// that it is given. Beyond MaxMQTTMarks, the one that has stood still for longest is left out.
+func RaiseMQTTMark(marks []MQTTMark, mark MQTTMark) []MQTTMark {
+	if commit, found := FindMQTTMark(marks, mark.Filter); found && commit >= mark.Commit {
+		return marks
+	}
+	others := slices.DeleteFunc(slices.Clone(marks), func(m MQTTMark) bool { return m.Filter == mark.Filter })
+	return append(others[max(0, len(others)+1-MaxMQTTMarks):], mark)
+}
+
+func appendMarks(b []byte, marks []MQTTMark) []byte {
+	for _, m := range marks {
+		b = AppendU64(le.AppendUint64(b, m.Filter), m.Commit)
+	}
+	return b
+}
+
+func (c *Cursor) marks(count int) (marks []MQTTMark) {
+	for range count {
+		marks = append(marks, MQTTMark{c.U64(), c.Commit()})
+	}
+	return marks
 }
 
 // An MQTTSubscription is a topic filter, with its options as MQTT 5 lays them out.
@@ -102,7 +153,7 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 	if m.Subscribes {
 		b = appendSubscriptions(b, m.Subscriptions)
 	}
-	return b
+	return appendMarks(b, m.Marks)
 }
 
 // Decode reads the MQTT part of a submit. It reuses the memory of Released and IDs.
@@ -127,6 +178,7 @@ func (m *MQTTCommand) Decode(s *Submit) error {
 	if m.Subscribes {
 		m.Subscriptions = c.subscriptions()
 	}
+	m.Marks = c.marks(min(c.Len()/mqttMarkSize, MaxMQTTMarks))
 	if m.Number == 0 && len(s.Writes) > 0 || m.Checks != (s.Session != 0 && m.Number == 0) || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
 		len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
 		return fmt.Errorf("%w: an MQTT command does not fit its submit or its limits", ErrMalformed)
@@ -158,7 +210,8 @@ type MQTTHeld struct {
 // An MQTTSession is the MQTT part of the Answer that grants a CONNECT. The answer to
 // a later command has one only to tell of Leftovers or Wanted, and a Conflict to tell of Unconfirmed.
 //
-//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8 | count 1 | (id 2 | checksum 8)... | count 1 | subscriptions | leftovers of 8 |
+//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16 | count 1 | (id 2 | checksum 8)... |
+//	| count 1 | subscriptions | count 1 and marks, if marked | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
 	Held          []MQTTHeld
@@ -171,15 +224,19 @@ type MQTTSession struct {
 	// Leftovers are the MQTTSessionPositions of a gateway's subscriptions that have ended. They may be in
 	// another group than the session, so an edge deletes them, and the session lists them until it has.
 	Leftovers []MQTTSessionPosition
+	Marks     []MQTTMark // of a gateway; they outlast a clean session
 }
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
-	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8), byte(len(m.Held)))
+	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|Flag(len(m.Marks) > 0, 16), byte(len(m.Held)))
 	for _, h := range m.Held {
 		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
 	}
 	b = appendSubscriptions(b, m.Subscriptions)
+	if len(m.Marks) > 0 {
+		b = appendMarks(append(b, byte(len(m.Marks))), m.Marks)
+	}
 	for _, position := range m.Leftovers {
 		b = le.AppendUint64(b, uint64(position))
 	}
@@ -195,6 +252,9 @@ func (m *MQTTSession) Decode(part []byte) error {
 		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})
 	}
 	m.Subscriptions = c.subscriptions()
+	if flags&16 != 0 {
+		m.Marks = c.marks(int(c.U8()))
+	}
 	for c.Len() >= 8 && !c.Short() {
 		m.Leftovers = append(m.Leftovers, MQTTSessionPosition(c.U64()))
 	}

@@ -46,7 +46,7 @@ type mqttSession struct {
 	number     uint64         // of the connection's last command
 	refused    uint16         // bit i: write i of that command was refused
 	used       time.Duration
-	ended      bool // from format 4 on: only its fence is left
+	ended      bool // from format 4 on: only its fence and its marks are left
 	persistent bool
 	// fences is set once the client has had a persistent session. A late CONNECT could then
 	// bring a message that a later connection has delivered, so that must be remembered.
@@ -87,7 +87,7 @@ func seatKey(credential *wire.Key, seat int) *wire.Key {
 // mqttSubmit runs a submit that has an MQTT part.
 func (b *Broker) mqttSubmit(out *[]byte) {
 	w, m := b.walk, &b.mqtt
-	if b.format < wire.Format3 || m.command.Decode(&w.submit) != nil || m.command.Checks && b.format < wire.Format4 {
+	if b.format < wire.Format3 || m.command.Decode(&w.submit) != nil || (m.command.Checks || len(m.command.Marks) > 0) && b.format < wire.Format4 {
 		b.skip(out)
 		return
 	}
@@ -99,6 +99,7 @@ func (b *Broker) mqttSubmit(out *[]byte) {
 		var ref flat.Ref
 		a.Result, ref = b.mqttCheck()
 		if ref != 0 {
+			b.raiseMarks(ref)
 			b.mqttUsed(ref)
 		}
 	default:
@@ -141,6 +142,9 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		own = victim
 		b.setSubscriptions(m.table.Edit(own), nil)
 		old.horizon, old.Leftovers = m.table.At(own).fence(), m.table.At(own).Leftovers
+	}
+	if !b.keepsMarks(&old) {
+		old.Marks = nil
 	}
 	if cmd.Clean || !old.persistent {
 		b.setSubscriptions(&old, nil)
@@ -210,7 +214,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	}
 	if cmd.Ends {
 		b.setSubscriptions(s, nil)
-		s.Held, s.persistent = nil, false
+		s.Held, s.persistent, s.Marks = nil, false, nil
 	}
 	b.fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
 	if b.format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {
@@ -222,9 +226,10 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	a.MQTT = s.news()
 	ended := cmd.Ends && len(s.Leftovers) == 0
 	s.ended = ended && b.format >= wire.Format4
-	if ended && s.fence() == 0 {
+	if ended && s.fence() == 0 && len(cmd.Marks) == 0 {
 		m.table.Remove(ref)
 	} else {
+		b.raiseMarks(ref)
 		b.mqttUsed(ref)
 	}
 	return wire.OK

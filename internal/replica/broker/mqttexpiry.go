@@ -104,7 +104,7 @@ func (b *Broker) endExpired(ref flat.Ref) {
 		}
 		return position != 0
 	})
-	s.Held, s.persistent, s.ended, s.term = nil, false, true, mqttTerm{}
+	s.Held, s.Marks, s.persistent, s.ended, s.term = nil, nil, false, true, mqttTerm{}
 	b.fold(uint64(s.connection), uint64(b.commit))
 	b.mqttUsed(ref)
 }

@@ -42,6 +42,9 @@ func (b *Broker) givesWayBefore(s, other *mqttSession) bool {
 	if s.ended != other.ended {
 		return s.ended
 	}
+	if s.ended && (len(s.Marks) == 0) != (len(other.Marks) == 0) {
+		return len(s.Marks) == 0
+	}
 	if b.format < wire.Format4 && s.persistent != other.persistent {
 		return other.persistent
 	}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,32 +63,17 @@ func TestAGatewaysSubscriberGivesWayAfterItsPublishers(t *testing.T) {
 
 func TestAnMQTTSessionThatIsAwayWhenTheFormatTurnsKeepsItsPlace(t *testing.T) {
 	p := mqttPrimary(64)
-	position := func(op wire.PositionOp, name string, commit wire.Commit) wire.Commit {
-		cmd := p.positionNow("gateway", op, name, commit)
-		cmd.Gateway = true
-		var a wire.Positioned
-		if err := a.Decode(wire.Frame(p.commitEntry(cmd.Append(nil)).Answers).Body()); err != nil || a.Result != wire.OK {
-			t.Fatalf("position %q was answered %+v (%v)", name, a, err)
-		}
-		return a.Commit
-	}
 	e := p.dial(t, "gateway", persistent).log(wire.Registered)
-	position(wire.PositionOpen, "mqtt t", 0)
 	e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "t"}}}), wire.OK, 0)
 
 	p.head.Format = uint8(wire.Format4)
-	other := p.dial(t, "gateway", wire.MQTTCommand{Client: 2, Persistent: true}).log(wire.Registered)
-	other.run(other.next(wire.MQTTCommand{IDs: []uint16{0}}), wire.OK, 1)
-	taken := p.commit
-	position(wire.PositionAdvance, "mqtt t", taken)
-
-	// Its edge opens its own position, which is made at the shared one unless it exists.
-	p.dial(t, "gateway", persistent).log(wire.Registered)
-	var err error
-	if position(wire.PositionOpen, wire.MQTTSessionPositionOf(persistent.Client, "t").Name(), position(wire.PositionOpen, "mqtt t", 0)) >= taken {
-		err = errors.New("it resumes after a command that only another session has had")
+	other := p.dial(t, "gateway", wire.MQTTCommand{Client: 2, Clean: true}).log(wire.Registered)
+	before, after := []wire.MQTTMark{{Filter: wire.MQTTFilterHash("t"), Commit: 3}}, []wire.MQTTMark{{Filter: wire.MQTTFilterHash("t"), Commit: 4}}
+	other.run(other.check(wire.MQTTCommand{Client: 2, Marks: before}), wire.OK, 0)
+	other.run(other.check(wire.MQTTCommand{Client: 2, Marks: after}), wire.OK, 0)
+	if marks := p.dial(t, "gateway", persistent).log(wire.Registered).Marks; !slices.Equal(marks, before) {
+		t.Errorf("it resumes at %v", marks)
 	}
-	knownbug.Expect(t, err)
 }
 
 func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T) {

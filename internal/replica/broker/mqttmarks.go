@@ -1,0 +1,39 @@
+package broker
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Every MQTT session of a gateway moves the gateway's shared positions. A client that has none of its own
+// would thus miss what another has acknowledged. So its seat has marks, which its edge raises before it moves a position.
+
+// raiseMarks takes those of the running command. Any other session that has such a subscription and no
+// mark has not been heard from since format 3. It gets the same mark, before the shared position leaves that behind.
+func (b *Broker) raiseMarks(ref flat.Ref) {
+	m := &b.mqtt
+	for _, mark := range m.command.Marks {
+		for seat := range wire.MaxMQTTClients {
+			if other := m.table.Find(seatKey(&b.walk.command.Key, seat)); other == ref || other != 0 && m.table.At(other).lacksMark(mark.Filter) {
+				s := m.table.Edit(other)
+				s.Marks = wire.RaiseMQTTMark(s.Marks, mark)
+			}
+		}
+	}
+}
+
+func (s *mqttSession) lacksMark(filter uint64) bool {
+	_, found := wire.FindMQTTMark(s.Marks, filter)
+	return !found && slices.ContainsFunc(s.Subscriptions, func(sub wire.MQTTSubscription) bool { return wire.MQTTFilterHash(sub.Filter) == filter })
+}
+
+// keepsMarks reports whether the running CONNECT inherits a session's marks. A clean start ends those of a
+// persistent one. A full disk logs no checks, so they may lag unless the connection has said its last word.
+func (b *Broker) keepsMarks(old *mqttSession) bool {
+	if old.persistent {
+		return !b.mqtt.command.Clean
+	}
+	return old.ended || !b.table.Frozen()
+}
