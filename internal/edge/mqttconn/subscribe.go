@@ -50,6 +50,8 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 		return mqtt.Errorf(mqtt.Unsupported, "the property %q is not supported", p.Other)
 	case p.MoreFilters > 0 && p.Type == mqtt.Unsubscribe:
 		return mqtt.Errorf(mqtt.OverQuota, "an UNSUBSCRIBE may have %d filters", len(p.Filters))
+	case !c.writer.SubAckFits(len(p.Filters) + p.MoreFilters):
+		return mqtt.Errorf(mqtt.TooLarge, "the answer to %d filters would be larger than the client's maximum packet size", len(p.Filters)+p.MoreFilters)
 	}
 	ch := &change{answer: p.Type + 1, id: p.ID, more: p.MoreFilters}
 	for _, f := range p.Filters {

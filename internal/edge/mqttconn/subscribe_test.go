@@ -124,15 +124,14 @@ func TestASubackFitsTheClientsMaximumPacketSize(t *testing.T) {
 	r := newRig(t, mqtt.V5)
 	r.send(mqttclient.Codec{Version: mqtt.V5, Properties: []byte{maximumPacketSize, 0, 0, 0, limit}}.Connect("c", true, 0))
 	r.grant(wire.MQTTSession{})
-	r.send(r.Subscribe(1, 1, slices.Repeat([]string{"another's"}, 2*limit)...))
-	if r.submit != nil {
-		r.commit()
+	const most = limit - 5
+	r.send(r.Subscribe(1, 1, slices.Repeat([]string{"another's"}, most)...))
+	if r.commit(); len(r.last.Write) != limit {
+		t.Errorf("the largest SUBACK has %d bytes", len(r.last.Write))
 	}
-	var err error
-	if slices.ContainsFunc(r.got, func(p mqttclient.Packet) bool { return len(p.Reasons) > limit }) {
-		err = errors.New("the client gets a SUBACK that is larger than it can take")
-	}
-	knownbug.Expect(t, err)
+	r.got = nil
+	r.send(r.Subscribe(2, 1, slices.Repeat([]string{"another's"}, most+1)...))
+	r.expect("disconnect (95)")
 }
 
 func markedRig(t *testing.T, persistent bool, found wire.MQTTSession) *rig {

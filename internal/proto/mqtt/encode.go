@@ -139,7 +139,7 @@ func (w *Writer) Ack(b []byte, t Type, id uint16, err *Error) []byte {
 
 // SubAck appends a SUBACK or an UNSUBACK. A granted subscription's reason is its QoS.
 func (w *Writer) SubAck(b []byte, t Type, id uint16, reasons []Reason, text string) []byte {
-	if w.Terse {
+	if w.Terse || !w.SubAckFits(len(reasons)+len(text)+reasonStringOverhead) {
 		text = ""
 	}
 	body := w.appendProperties(be.AppendUint16(nil, id), w.explain(text))
@@ -185,4 +185,14 @@ func (w *Writer) Disconnect(b []byte, err *Error) []byte {
 		reason = Busy // a DISCONNECT may not have the other
 	}
 	return AppendPacket(b, byte(Disconnect<<4), w.appendProperties([]byte{byte(reason)}, w.explain(err.Text)))
+}
+
+// reasonStringOverhead is a reason string's identifier and length, and the most that it adds to the length of the properties.
+const reasonStringOverhead = 5
+
+// SubAckFits reports whether the client can take a SUBACK or an UNSUBACK for so many filters.
+func (w *Writer) SubAckFits(filters int) bool {
+	const idAndProperties = 3
+	body := idAndProperties + filters
+	return w.MaxSize == 0 || 1+len(binary.AppendUvarint(nil, uint64(body)))+body <= int(w.MaxSize)
 }
