@@ -230,3 +230,19 @@ func TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	valve, send := c.valveAndControl(1)
+	p := c.connectMQTT(valve, 0)
+	p.ask(p.Subscribe(1, 1|mqtt.OptionNoLocal, valveFilter), mqtt.SubAck)
+	send("unacknowledged")
+	p.expectMessage("unacknowledged")
+	p.ask(p.Publish(nil, 1, 1, "commands/gw/valve", []byte("its own")), mqtt.PubAck)
+	p.leave()
+	other := c.connectMQTTAs(valve, 0, "other", false)
+	other.ask(other.Publish(nil, 1, 1, "commands/gw/valve", []byte("another client's")), mqtt.PubAck)
+	p = c.connectMQTT(valve, 0)
+	p.take("unacknowledged")
+	p.take("another client's")
+}

@@ -106,6 +106,7 @@ func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 	}
 	if len(cmd.Writes) > 0 {
 		cmd.First = c.written + 1
+		part.NoLocal = c.config.Format() >= wire.Format4 && (c.bridge || slices.ContainsFunc(c.list, (*subscription).noLocal))
 	}
 	c.number, c.written = c.number+1, c.written+wire.RequestNum(len(cmd.Writes))
 	part.Number = c.number

@@ -115,7 +115,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	}
 	c.session, c.passedAt, c.refusedSome, c.out.Connected = a.Session, c.now, found.Refused, true
 	c.inherit(found.Held)
-	c.marks = found.Marks
+	c.marks, c.writers = found.Marks, found.Writers
 	// Only an absent session makes a client subscribe again, and so learn what it may no longer read.
 	// But the client would also forget its unfinished messages.
 	c.relist = !c.resume(found.Subscriptions) && len(found.Held) == 0

@@ -215,7 +215,7 @@ func (c *Conn) sendRecords(s *subscription) {
 		case err != nil:
 			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
 			return
-		case !mqtt.Matches(s.Filter, r.Topic), s.Options&mqtt.OptionNoLocal != 0 && c.wrote(&r):
+		case !mqtt.Matches(s.Filter, r.Topic), s.noLocal() && c.wrote(&r):
 		case !mqtt.CanCarry(r.Topic):
 			c.miss(s, fmt.Sprintf("MQTT cannot carry the topic %+q of record %d", r.Topic, r.Commit))
 		case s.Options&mqtt.OptionQoS > 0 && room == 0:
@@ -230,8 +230,10 @@ func (c *Conn) sendRecords(s *subscription) {
 	s.records, s.taken = nil, s.after
 }
 
-// wrote reports whether a record came from this connection. Another group's sessions have numbers of their own.
-func (c *Conn) wrote(r *wire.Record) bool { return !c.config.ReadsElsewhere && r.Session == c.session }
+// wrote reports whether a record came from this client. Another group's sessions have numbers of their own.
+func (c *Conn) wrote(r *wire.Record) bool {
+	return !c.config.ReadsElsewhere && (r.Session == c.session || slices.Contains(c.writers, r.Session))
+}
 
 // sendRoom returns how many more messages at QoS 1 the client will take.
 func (c *Conn) sendRoom() int {

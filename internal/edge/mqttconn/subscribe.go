@@ -15,8 +15,9 @@ const maxChanges = 8
 // subscriptions is what the client has asked to be sent.
 type subscriptions struct {
 	list       []*subscription
-	changes    []*change       // the first is under way
-	marks      []wire.MQTTMark // as the session has them, or will with the next command
+	changes    []*change        // the first is under way
+	marks      []wire.MQTTMark  // as the session has them, or will with the next command
+	writers    []wire.SessionID // see wire.MQTTSession.Writers
 	lastReader uint32
 	resumed    bool   // the session had some before this connection
 	relist     bool   // the session has some that the credential may no longer read, and the client has been told
@@ -123,6 +124,8 @@ func (s *subscription) setOptions(wanted uint8) {
 		s.Options = wanted&^mqtt.OptionQoS | 1
 	}
 }
+
+func (s *subscription) noLocal() bool { return s.Options&mqtt.OptionNoLocal != 0 }
 
 // current returns the subscriptions that the client has.
 func (c *Conn) current() (list []wire.MQTTSubscription) {

@@ -1,12 +1,10 @@
 package mqttconn
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -104,19 +102,6 @@ func TestEachFilterOfALongSubscribeIsAnswered(t *testing.T) {
 	r.send(r.Subscribe(1, 1, slices.Repeat([]string{"another's"}, 66)...))
 	r.commit()
 	r.expect("suback 1 (" + strings.Repeat("87", 64) + "9797)")
-}
-
-func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
-	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1 | mqtt.OptionNoLocal}}})
-	r.positioned(wire.PositionOpen, 3)
-	record := wire.Record{Commit: 4, Session: r.Session() - 3, Credential: []byte("gw"), Topic: []byte("own/open")}
-	r.Delivered(r.now, &wire.Delivery{ID: r.fetches[0].ID, Result: wire.OK, Through: 4}, record.AppendStamped(nil))
-	r.poll()
-	var err error
-	if len(r.got) > 0 {
-		err = errors.New("the client gets a message of its earlier connection")
-	}
-	knownbug.Expect(t, err)
 }
 
 func TestASubackFitsTheClientsMaximumPacketSize(t *testing.T) {

@@ -22,6 +22,7 @@ const (
 	MaxMQTTSubscriptions = 8
 	MaxMQTTReleases      = 64 // in one command
 	MaxMQTTLeftovers     = 64 // see MQTTSession.Leftovers
+	MaxMQTTWriters       = 32 // see MQTTSession.Writers
 	MaxMQTTMarks         = 16 // as many as a gateway has shared positions
 	// MaxMQTTHeld bounds the packet ids of QoS 2 messages that one connection has stored and not yet released.
 	MaxMQTTHeld = 16
@@ -38,7 +39,7 @@ func MQTTHeldLimit(format Format) int {
 // An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
 //
 //	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64, expires 128 |
-//	  In a CONNECT, 8 means defers. In a later command, 1 means unconfirmed.
+//	  In a CONNECT, 8 means defers. In a later command, 1 means unconfirmed and 2 no local.
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
 type MQTTCommand struct {
@@ -63,6 +64,7 @@ type MQTTCommand struct {
 	Swept         bool     // from format 4 on: the session's Leftovers have been deleted
 	Refuses       bool     // from format 4 on: the edge refuses a message at QoS 2
 	Unconfirmed   bool     // from format 4 on: some of its writes are at QoS 0
+	NoLocal       bool     // from format 4 on: the connection is listed among the session's Writers
 	Released      []uint16 // packet ids that are no longer held
 	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
 	Subscribes    bool     // Subscriptions replaces the session's
@@ -134,7 +136,7 @@ func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks 
 
 // Append appends the part, which is that of a CONNECT or a check if Number is 0.
 func (m *MQTTCommand) Append(b []byte) []byte {
-	b = append(b, Flag(m.Clean || m.Unconfirmed, 1)|Flag(m.Persistent, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends || m.Defers, 8)|
+	b = append(b, Flag(m.Clean || m.Unconfirmed, 1)|Flag(m.Persistent || m.NoLocal, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends || m.Defers, 8)|
 		Flag(m.Checks, mqttChecks)|Flag(m.Swept, 32)|Flag(m.Refuses, 64)|Flag(m.Expiry != 0, 128))
 	if m.Number == 0 {
 		b = le.AppendUint64(b, m.Client)
@@ -160,12 +162,12 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 func (m *MQTTCommand) Decode(s *Submit) error {
 	c := NewCursor(s.MQTT)
 	flags := c.U8()
-	*m = MQTTCommand{Persistent: flags&2 != 0, Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
+	*m = MQTTCommand{Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
 	m.Checks, m.Swept, m.Refuses = flags&mqttChecks != 0, flags&32 != 0, flags&64 != 0
 	if s.Session == 0 || m.Checks {
-		m.Client, m.Clean, m.Defers = c.U64(), flags&1 != 0, flags&8 != 0
+		m.Client, m.Clean, m.Persistent, m.Defers = c.U64(), flags&1 != 0, flags&2 != 0, flags&8 != 0
 	} else {
-		m.Number, m.Unconfirmed, m.Ends = c.Varint(), flags&1 != 0, flags&8 != 0
+		m.Number, m.Unconfirmed, m.NoLocal, m.Ends = c.Varint(), flags&1 != 0, flags&2 != 0, flags&8 != 0
 	}
 	if flags&128 != 0 {
 		m.Expiry = c.U32()
@@ -210,8 +212,8 @@ type MQTTHeld struct {
 // An MQTTSession is the MQTT part of the Answer that grants a CONNECT. The answer to
 // a later command has one only to tell of Leftovers or Wanted, and a Conflict to tell of Unconfirmed.
 //
-//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16 | count 1 | (id 2 | checksum 8)... |
-//	| count 1 | subscriptions | count 1 and marks, if marked | leftovers of 8 |
+//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16, written 32 | count 1 | (id 2 | checksum 8)... |
+//	| count 1 | subscriptions | count 1 and marks, if marked | count 1 and writers of 8, if written | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
 	Held          []MQTTHeld
@@ -225,17 +227,26 @@ type MQTTSession struct {
 	// another group than the session, so an edge deletes them, and the session lists them until it has.
 	Leftovers []MQTTSessionPosition
 	Marks     []MQTTMark // of a gateway; they outlast a clean session
+	// Writers are the latest connections that have published beside a subscription with No Local. A record names its connection.
+	Writers []SessionID
 }
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
-	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|Flag(len(m.Marks) > 0, 16), byte(len(m.Held)))
+	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|
+		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32), byte(len(m.Held)))
 	for _, h := range m.Held {
 		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
 	}
 	b = appendSubscriptions(b, m.Subscriptions)
 	if len(m.Marks) > 0 {
 		b = appendMarks(append(b, byte(len(m.Marks))), m.Marks)
+	}
+	if len(m.Writers) > 0 {
+		b = append(b, byte(len(m.Writers)))
+	}
+	for _, writer := range m.Writers {
+		b = AppendU64(b, writer)
 	}
 	for _, position := range m.Leftovers {
 		b = le.AppendUint64(b, uint64(position))
@@ -254,6 +265,11 @@ func (m *MQTTSession) Decode(part []byte) error {
 	m.Subscriptions = c.subscriptions()
 	if flags&16 != 0 {
 		m.Marks = c.marks(int(c.U8()))
+	}
+	if flags&32 != 0 {
+		for range c.U8() {
+			m.Writers = append(m.Writers, c.SessionID())
+		}
 	}
 	for c.Len() >= 8 && !c.Short() {
 		m.Leftovers = append(m.Leftovers, MQTTSessionPosition(c.U64()))

@@ -205,6 +205,9 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 		if cmd.Swept {
 			s.Leftovers = nil
 		}
+		if cmd.NoLocal && !slices.Contains(s.Writers, s.connection) {
+			s.Writers = append(slices.Clone(s.Writers[max(0, len(s.Writers)+1-wire.MaxMQTTWriters):]), s.connection)
+		}
 	}
 	for i := range a.Replies {
 		a.Replies[i] = b.mqttPublish(s, i)
