@@ -57,8 +57,8 @@ func (c *Conn) sendCommand() {
 	if c.awaited != nil && c.wakeAt(c.sentAt+answerPatience) {
 		c.abort(errUnanswered)
 	}
-	// A subscriber stays. Its PUBACKs may be unread behind its messages, and each new connection would be sent those records again.
-	if cmd := c.command; cmd != nil && cmd.putOff && len(cmd.Writes) > 0 && len(c.list) == 0 && c.wakeAt(cmd.began+answerPatience) {
+	// A subscriber stays, since another edge would find the same full disk, and its records may be what frees that.
+	if c.messagesPutOff() && len(c.list) == 0 && c.wakeAt(c.command.began+answerPatience) {
 		c.abort(errPutOff)
 	}
 }

@@ -12,6 +12,7 @@
 package mqttconn
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -33,6 +34,8 @@ const (
 	answerPatience = 15 * time.Second
 	// retryPause follows a read or a position that was told to retry later.
 	retryPause = 200 * time.Millisecond
+	// probeEvery is the longest time between two probes.
+	probeEvery = 5 * time.Second
 	// While maxUnsent bytes of answers wait for the host, no more is read.
 	maxUnsent = 16 << 10
 )
@@ -109,6 +112,7 @@ type Conn struct {
 
 	counted int           // bytes, in config.Room
 	heard   time.Duration // when the last packet came, or reading went on
+	probed  time.Duration // see probe
 	paused  bool          // the host was last told not to read
 
 	arriving
@@ -236,6 +240,7 @@ func (c *Conn) Poll(now time.Duration) Effects {
 		return Effects{Done: true, Wake: Never}
 	}
 	c.watchClient()
+	c.probe()
 	if !c.ending || c.now < c.drainedBy {
 		c.changeSubscriptions()
 		c.runSubscriptions()
@@ -272,5 +277,18 @@ func (c *Conn) watchClient() {
 	case c.session != 0 && c.keepAlive > 0 && c.wakeAt(c.heard+c.keepAlive*3/2):
 		c.dropUnacknowledged()
 		c.end(mqtt.Errorf(mqtt.Silent, "nothing came for one and a half times the keep-alive of %v", c.keepAlive))
+	}
+}
+
+// probe sends PINGRESPs to a client that is not read because its messages are put off. They
+// answer the pings that lie behind those, and the write fails if the client has gone.
+func (c *Conn) probe() {
+	every := min(cmp.Or(c.keepAlive/2, probeEvery), probeEvery)
+	switch {
+	case c.ending || c.WantsBytes() || !c.messagesPutOff():
+		c.probed = c.now
+	case c.wakeAt(c.probed + every):
+		c.probed = c.now
+		c.pings++
 	}
 }

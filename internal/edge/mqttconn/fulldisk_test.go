@@ -1,11 +1,10 @@
 package mqttconn
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -37,25 +36,38 @@ func TestASubscriberWhoseMessagesArePutOffStaysConnected(t *testing.T) {
 }
 
 func TestAcknowledgementsAreReadBehindMessagesThatArePutOff(t *testing.T) {
-	var shown error
-	if !backloggedRig(t).WantsBytes() {
-		shown = errors.New("the subscriber's PUBACK is not read, so it is sent no more than its Receive Maximum")
+	r := backloggedRig(t)
+	for id := range uint16(receiveMaximum - 2) {
+		if !r.WantsBytes() {
+			t.Fatalf("the PUBACK is not read behind %d more messages", id)
+		}
+		r.send(r.Publish(nil, 1, 3+id, "own/t", make([]byte, wire.MaxPayload)))
 	}
-	knownbug.Expect(t, shown)
+	if r.config.Room.used += MaxShared / 2; r.WantsBytes() {
+		t.Error("it takes memory that others need")
+	}
+	r.config.Room.used -= MaxShared / 2
+	r.send(r.Ack(nil, mqtt.PubAck, r.list[0].unacknowledged[0].id))
+	if r.positioned(wire.PositionAdvance, 11); r.WantsBytes() {
+		t.Error("it reads on though no PUBACK is owed")
+	}
 }
 
-// An edge learns that a client has gone by reading from it or writing to it, or else gives it up in time.
+// An edge learns that a client has gone by reading from it or writing to it.
 func TestASubscriberThatLeavesWhileItsMessagesArePutOffIsLetGo(t *testing.T) {
 	r := backloggedRig(t)
 	r.keepAlive = 2 * time.Second
-	for r.now < 10*time.Minute {
+	r.send(r.Ack(nil, mqtt.PubAck, r.list[0].unacknowledged[0].id))
+	r.positioned(wire.PositionAdvance, 11)
+	r.now += time.Second
+	r.poll()
+	r.expect("pingresp")
+	r.Closed(r.now) // since that write has failed
+	for !r.last.Done && r.now <= time.Second+answerPatience {
 		r.now += time.Second
-		if r.poll(); r.ending || r.WantsBytes() {
-			knownbug.Expect(t, nil)
-			return
-		}
 		r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
 	}
-	r.expect("")
-	knownbug.Expect(t, errors.New("for 10 minutes the connection is not read, written to or ended, so its close goes unnoticed"))
+	if !r.last.Done {
+		t.Error("the connection is kept")
+	}
 }

@@ -148,8 +148,18 @@ func (c *Conn) answerEarlyRepeats() {
 // inboxHasRoom is true however much waits if the PUBRELs that would make room for it are further
 // on in the stream. It stays so until all have come, or each would have a command to itself.
 func (c *Conn) inboxHasRoom() bool {
-	return len(c.releases) < 4*wire.MaxMQTTReleases && (c.waitingBytes < readAhead ||
+	return len(c.releases) < 4*wire.MaxMQTTReleases && (c.waitingBytes < readAhead || c.readsOnForAcks() ||
 		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.blocks(h.ID) }))
+}
+
+// readsOnForAcks reports whether PUBACKs may lie behind messages that are put off. Half of MaxBuffered is a whole
+// receive maximum of the largest. It leaves half of the room to others, so that nobody has to give way for it.
+func (c *Conn) readsOnForAcks() bool {
+	return c.messagesPutOff() && c.sendRoom() < c.sendWindow && c.waitingBytes < MaxBuffered/2 && c.config.Room.hasUnder(MaxShared/2)
+}
+
+func (c *Conn) messagesPutOff() bool {
+	return c.command != nil && c.command.putOff && len(c.command.Writes) > 0
 }
 
 // blocks reports whether the release of a held id would make room for a message.

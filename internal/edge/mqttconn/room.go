@@ -64,10 +64,10 @@ func (r *Room) forget(c *Conn) (bytes int) {
 	return bytes
 }
 
-func (r *Room) overflows() bool {
+func (r *Room) hasUnder(bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.used > MaxShared+leavingBytes
+	return r.used < bytes
 }
 
 // countBytes brings the room up to date, and says if the connection has too much.
@@ -144,7 +144,7 @@ func (c *Conn) gather(data []byte) *mqtt.Error {
 }
 
 func (c *Conn) beginLarge(start []byte, size int) *mqtt.Error {
-	if c.config.Room.overflows() {
+	if !c.config.Room.hasUnder(MaxShared + leavingBytes) {
 		return errNoMemory
 	}
 	large, refusal := c.config.Room.Uploads.Begin(c.config.Name, c.config.Priority, size, func(*wire.Error) { c.config.PushedOut() })
