@@ -2,8 +2,6 @@ package test
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,14 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
-
-// orderError returns nil if the messages came as they were sent.
-func orderError(got []string, sent ...string) error {
-	if slices.Equal(got, sent) {
-		return nil
-	}
-	return fmt.Errorf("%q were sent, and %q came", sent, got)
-}
 
 func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
@@ -49,21 +39,4 @@ func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *test
 		err = errors.New("the position outlasts its session")
 	}
 	knownbug.Expect(t, err)
-}
-
-func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	valve, _ := c.valveAndControl(1)
-	control := c.connectMQTT(c.issue("panel", pki.RoleGateway), 0)
-	sent := []string{"commands/gw/open", "commands/gw/close", "commands/gw/open", "commands/gw/close"}
-	for _, topic := range sent {
-		control.ask(control.Publish(nil, 1, 1, topic, nil), mqtt.PubAck)
-	}
-	p := c.connectMQTT(valve, 0)
-	p.ask(p.Subscribe(1, 1, sent[:2]...), mqtt.SubAck)
-	var got []string
-	for range sent {
-		got = append(got, p.ask(nil, mqtt.Publish).Topic)
-	}
-	knownbug.Expect(t, orderError(got, sent...))
 }

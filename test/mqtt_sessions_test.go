@@ -246,3 +246,31 @@ func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
 	p.take("unacknowledged")
 	p.take("another client's")
 }
+
+func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	valve, _ := c.valveAndControl(1)
+	control := c.connectMQTT(c.issue("panel", pki.RoleGateway), 0)
+	topics := []string{"commands/gw/open", "commands/gw/close", "commands/gw/idle"}
+	const count = 40 // which take several reads
+	payload := func(i int) string { return fmt.Sprintf("%1000d", i) }
+	send := func() {
+		for i := range count {
+			control.ask(control.Publish(nil, 1, 1, topics[min(i%3, 1)], []byte(payload(i))), mqtt.PubAck)
+		}
+	}
+	take := func(p mqttPeer) {
+		for i := range count {
+			p.take(payload(i))
+		}
+	}
+	send()
+	p := c.connectMQTT(valve, 0)
+	p.ask(p.Subscribe(1, 1, topics...), mqtt.SubAck)
+	take(p)
+	send()
+	take(p)
+	p.leave()
+	send()
+	take(c.connectMQTT(valve, 0))
+}

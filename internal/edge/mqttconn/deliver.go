@@ -2,6 +2,7 @@ package mqttconn
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -51,7 +52,9 @@ type subscription struct {
 
 	started  bool // after and made are known
 	made     wire.Commit
+	reading  bool // it is sent its records, once it has started
 	fetching request
+	prompt   bool        // that read does not wait for a record
 	after    wire.Commit // the end of the last answer
 	onward   bool        // see wire.Delivery.Onward
 	records  []byte      // of that answer, and not yet sent
@@ -96,17 +99,22 @@ func (c *Conn) runSubscriptions() {
 	putOff := c.command != nil && c.command.putOff
 	for _, s := range c.list {
 		c.addSessionPosition(s)
-		if (s.granted || putOff || s.putOff) && s.started && !s.ended && !c.ending {
-			c.sendRecords(s)
-			c.fetch(s)
+		s.reading = (s.granted || putOff || s.putOff) && !s.ended && !c.ending
+	}
+	first := c.sendInOrder()
+	for _, s := range c.list {
+		if s.reading && s.started {
+			c.fetch(s, first)
 		}
 		c.keepPositions(s)
 	}
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
 }
 
-func (c *Conn) fetch(s *subscription) {
-	if len(s.records) > 0 || s.fetching.id != 0 || !c.wakeAt(s.fetching.at) {
+// fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.
+func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
+	prompt := awaited > s.after+1
+	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !c.wakeAt(s.fetching.at) {
 		return
 	}
 	room := c.sendRoom()
@@ -118,10 +126,14 @@ func (c *Conn) fetch(s *subscription) {
 	if c.config.Gateway || s.gaveBack {
 		size = gatewayBytes
 	}
-	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, wire.Fetch{
+	m := wire.Fetch{
 		ID: c.send(&s.fetching), After: s.after, MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
 		Onward: s.onward, Made: s.made, Prefix: s.prefix,
-	}})
+	}
+	if s.prompt = prompt; prompt {
+		m.Wait, m.AtLeast = 0, awaited
+	}
+	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, m})
 }
 
 // Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.
@@ -204,8 +216,41 @@ func (c *Conn) miss(s *subscription, why string) {
 	}
 }
 
-func (c *Conn) sendRecords(s *subscription) {
-	if len(s.records) == 0 || !c.checked(s.ticket) {
+// next returns the lowest commit number that the subscription's next record can have.
+func (s *subscription) next() wire.Commit {
+	var r wire.Record
+	if _, err := r.NextStamped(s.records); err == nil {
+		return r.Commit
+	}
+	return s.after + 1
+}
+
+// sendInOrder merges the subscriptions' records by commit number. It returns that of the first which is left, or 0.
+func (c *Conn) sendInOrder() (left wire.Commit) {
+	for {
+		var first *subscription
+		for _, s := range c.list {
+			if s.reading && len(s.records) > 0 && (first == nil || s.next() < first.next()) {
+				first = s
+			}
+		}
+		if first == nil {
+			return 0
+		}
+		through, before := wire.Commit(math.MaxUint64), len(first.records)
+		for _, s := range c.list {
+			if s.reading && s != first {
+				through = min(through, s.next())
+			}
+		}
+		if c.sendRecords(first, through); len(first.records) == before {
+			return first.next()
+		}
+	}
+}
+
+func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
+	if !c.checked(s.ticket) {
 		return
 	}
 	var r wire.Record
@@ -214,6 +259,8 @@ func (c *Conn) sendRecords(s *subscription) {
 		switch {
 		case err != nil:
 			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
+			return
+		case r.Commit > through:
 			return
 		case !mqtt.Matches(s.Filter, r.Topic), s.noLocal() && c.wrote(&r):
 		case !mqtt.CanCarry(r.Topic):
