@@ -6,7 +6,7 @@
 
 **Cause.** Each filter is a reader of its own, and nothing merged their records.
 
-**Fix.** A record is held until every other subscription has passed its commit number. A reader that waits for records does not say how far it has got, so its read is replaced by one that is answered at once. A filter in a later SUBSCRIBE cannot be waited for.
+**Fix.** A record is held until every other subscription has passed its commit number. A reader that waits for records does not say how far it has got, so its read is replaced by one that is answered at once. A filter in a later SUBSCRIBE cannot be waited for, and one that has not begun to read after 5 s no longer is, since a full disk may be unable to make its position.
 
 **Test.** `TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters` in `test`.
 

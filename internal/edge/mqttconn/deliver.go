@@ -22,6 +22,8 @@ const (
 	fetchWait = 20 * time.Minute
 	// cutOffGap is more than lies between two answers of an edge that stays cut off.
 	cutOffGap = 5 * time.Second
+	// startPatience is how long records wait for another subscription to begin reading.
+	startPatience = 5 * time.Second
 	// gapHold bounds gap.holds, or a filter that seldom matches could hold the whole log.
 	gapHold = 4096
 )
@@ -37,6 +39,7 @@ type subscription struct {
 	wire.MQTTSubscription
 	reader  uint32
 	prefix  []byte
+	began   time.Duration
 	granted bool // the client has been told so
 	resumed bool // an earlier connection made it, and may have made its own position
 	stored  bool // the session keeps it
@@ -225,6 +228,12 @@ func (s *subscription) next() wire.Commit {
 	return s.after + 1
 }
 
+// awaits reports whether other subscriptions' records must keep their order with this one's. One whose position
+// a full disk cannot make is not waited for long, since reading the others may be what frees the disk.
+func (c *Conn) awaits(s *subscription) bool {
+	return !s.ended && (s.reading && s.started || !c.wakeAt(s.began+startPatience))
+}
+
 // sendInOrder merges the subscriptions' records by commit number. It returns that of the first which is left, or 0.
 func (c *Conn) sendInOrder() (left wire.Commit) {
 	for {
@@ -239,7 +248,7 @@ func (c *Conn) sendInOrder() (left wire.Commit) {
 		}
 		through, before := wire.Commit(math.MaxUint64), len(first.records)
 		for _, s := range c.list {
-			if s.reading && s != first {
+			if s != first && c.awaits(s) {
 				through = min(through, s.next())
 			}
 		}

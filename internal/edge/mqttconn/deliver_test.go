@@ -178,3 +178,15 @@ func TestRecordsThatAreGivenBackAreReadAgainOnceTheClientHasRoom(t *testing.T) {
 		t.Errorf("it goes on after %d", r.fetches[1].After)
 	}
 }
+
+func TestRecordsDoNotWaitLongForASubscriptionThatCannotBegin(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.send(r.Subscribe(2, 1, "own/other"))
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
+	r.expect("")
+	r.now = r.last.Wake
+	if r.poll(); r.now != startPatience {
+		t.Errorf("it waits until %v", r.now)
+	}
+	r.expect("publish own/a")
+}

@@ -106,7 +106,7 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
 	}
 	c.lastReader++
-	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), stored: stored, mark: noMark}
+	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), began: c.now, stored: stored, mark: noMark}
 	c.namePositions(s)
 	if !stored {
 		c.recallMark(s)
