@@ -198,8 +198,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Publish:
 		return c.publish(p)
 	case mqtt.PubRel:
-		c.named(p.ID)
-		c.releases = append(c.releases, p.ID)
+		c.takeRelease(p.ID)
 	case mqtt.PubAck:
 		c.acknowledged(p)
 	case mqtt.Subscribe, mqtt.Unsubscribe:
