@@ -61,17 +61,18 @@ func (c *Conn) setExpiry(p *mqtt.Packet) {
 // register asks for the client's session.
 func (c *Conn) register(defers bool) {
 	part := wire.MQTTCommand{Client: c.client, Clean: c.clean, Persistent: c.persistent, Expiry: c.expiry, Defers: defers}
-	c.command = registration(c.config.Nonce, c.config.Since, &part)
+	c.command = c.registration(c.config.Nonce, c.config.Since, &part)
 }
 
 // rejoin asks for a session in which to store what is left of the messages, after the cluster has forgotten the
 // last for lack of room. With a since of 0 it is refused if the client has any, so nothing is stored out of order.
 func (c *Conn) rejoin() {
 	nonce := xxh3.Hash128Seed(c.config.Nonce[:], uint64(c.submits))
-	c.command = registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true})
+	c.command = c.registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true})
 }
 
-func registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
+func (c *Conn) registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
+	part.Spares = c.config.Format() >= wire.Format4
 	return &command{Submit: wire.Submit{Nonce: nonce, Since: since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
 }
 

@@ -115,6 +115,9 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	w, m, cmd := b.walk, &b.mqtt, &b.mqtt.command
 	since := wire.SessionID(w.submit.Since)
 	own, free, victim, horizon := b.mqttSeats(cmd.Client)
+	if cmd.Spares && w.command.Gateway && b.format >= wire.Format4 && free == nil && victim != 0 && b.isConnected(m.table.At(victim)) {
+		free, victim = b.spareConnected(victim)
+	}
 	var old mqttSession
 	if own != 0 {
 		old = *m.table.At(own)
@@ -248,7 +251,7 @@ func (s *mqttSession) news() []byte {
 
 // find returns the session that a connection of a credential still has, or 0.
 func (m *mqttSessions) find(credential *wire.Key, connection wire.SessionID) flat.Ref {
-	for seat := range wire.MaxMQTTClients {
+	for seat := range wire.MaxMQTTSeats {
 		if ref := m.table.Find(seatKey(credential, seat)); ref != 0 && m.table.At(ref).connection == connection {
 			return ref
 		}
@@ -324,7 +327,7 @@ func (b *Broker) lacksSubscription(position string) bool {
 	if b.format < wire.Format3 || cmd.Gateway || !wire.IsMQTTPosition(position) {
 		return false
 	}
-	for seat := range wire.MaxMQTTClients {
+	for seat := range wire.MaxMQTTSeats {
 		ref := b.mqtt.table.Find(seatKey(&cmd.Key, seat))
 		if ref == 0 {
 			continue

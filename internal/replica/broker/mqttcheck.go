@@ -38,7 +38,7 @@ func (b *Broker) peekMQTT(dst []byte) []byte {
 // ran before, the answer has a reply for each write.
 func (b *Broker) mqttRefuseOusted(a *wire.Answer) wire.Result {
 	w, m := b.walk, &b.mqtt
-	for seat := range wire.MaxMQTTClients {
+	for seat := range wire.MaxMQTTSeats {
 		if ref := m.table.Find(seatKey(&w.command.Key, seat)); ref != 0 && m.table.At(ref).ousted == (mqttOusted{w.submit.Session, m.command.Number}) {
 			a.Replies = slices.Repeat([]wire.Reply{{Result: wire.Replayed}}, len(w.submit.Writes))
 		}

@@ -59,7 +59,7 @@ func (b *Broker) watchExpiry(s *mqttSession) {
 		return
 	}
 	s.term.review = at
-	for seat := range wire.MaxMQTTClients {
+	for seat := range wire.MaxMQTTSeats {
 		key := seatKey(&cmd.Key, seat)
 		if ref := b.mqtt.table.Find(key); ref != 0 && b.mqtt.table.At(ref).connection == s.connection {
 			heap.Push(&b.mqtt.reviews, mqttReview{at, *key})

@@ -15,7 +15,7 @@ import (
 func (b *Broker) raiseMarks(ref flat.Ref) {
 	m := &b.mqtt
 	for _, mark := range m.command.Marks {
-		for seat := range wire.MaxMQTTClients {
+		for seat := range wire.MaxMQTTSeats {
 			if other := m.table.Find(seatKey(&b.walk.command.Key, seat)); other == ref || other != 0 && m.table.At(other).lacksMark(mark.Filter) {
 				s := m.table.Edit(other)
 				s.Marks = wire.RaiseMQTTMark(s.Marks, mark)

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"container/heap"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -14,11 +15,11 @@ import (
 func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim flat.Ref, horizon wire.SessionID) {
 	m, cmd := &b.mqtt, &b.walk.command
 	horizon = m.horizon
-	for seat := range wire.MaxMQTTClients {
+	for seat := range wire.MaxMQTTSeats {
 		key := seatKey(&cmd.Key, seat)
 		ref := m.table.Find(key)
 		if ref == 0 {
-			if free == nil {
+			if free == nil && seat < wire.MaxMQTTClients {
 				free = key
 			}
 			continue
@@ -36,6 +37,42 @@ func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim 
 		}
 	}
 	return own, free, victim, horizon
+}
+
+// spareConnected is for a CONNECT that would end a connected session. While a gateway's subscribers that are away take
+// up its seats, it finds a further one. Only if there are MaxMQTTClients subscribers does one of those give way.
+func (b *Broker) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.Ref) {
+	m := &b.mqtt
+	var subscribers, others int
+	var longestAway flat.Ref
+	for seat := range wire.MaxMQTTSeats {
+		key := seatKey(&b.walk.command.Key, seat)
+		ref := m.table.Find(key)
+		if ref == 0 {
+			free = cmp.Or(free, key)
+			continue
+		}
+		s := m.table.At(ref)
+		subscribers += min(len(s.Subscriptions), 1)
+		switch {
+		case len(s.Subscriptions) == 0 || len(s.Held) > 0 || b.isConnected(s):
+			others++
+		case longestAway == 0 || s.used < m.table.At(longestAway).used:
+			longestAway = ref
+		}
+	}
+	switch {
+	case others >= wire.MaxMQTTClients:
+		return nil, victim
+	case subscribers >= wire.MaxMQTTClients:
+		return nil, cmp.Or(longestAway, victim)
+	}
+	return free, victim
+}
+
+// isConnected reports whether a session's connection is not known to have ended.
+func (b *Broker) isConnected(s *mqttSession) bool {
+	return !s.ended && !s.term.left && b.time-s.used < mqttVanished
 }
 
 func (b *Broker) givesWayBefore(s, other *mqttSession) bool {

@@ -1,12 +1,11 @@
 package broker
 
 import (
-	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -78,16 +77,30 @@ func TestAnMQTTSessionThatIsAwayWhenTheFormatTurnsKeepsItsPlace(t *testing.T) {
 
 func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T) {
 	p := mqttPrimary4()
+	connect := func(client uint64) *mqttEdge {
+		p.now += time.Second
+		return p.dial(t, "gateway", wire.MQTTCommand{Client: client, Persistent: true, Spares: true}).log(wire.Registered)
+	}
+	subscribe := func(client uint64, expiry uint32) {
+		e := connect(client)
+		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}, Expiry: expiry}), wire.OK, 0)
+	}
 	for client := range uint64(wire.MaxMQTTClients - 1) {
-		e := p.dial(t, "gateway", wire.MQTTCommand{Client: 100 + client, Persistent: true}).log(wire.Registered)
-		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+		subscribe(100+client, 0)
 	}
 	p.now += 24 * time.Hour
-	meter := p.dial(t, "gateway", persistent).log(wire.Registered)
-	p.dial(t, "gateway", wire.MQTTCommand{Client: 2, Clean: true}).log(wire.Registered)
-	var err error
-	if meter.answered(t, meter.check(persistent)).Result != wire.OK {
-		err = errors.New("the publisher has given way")
+	meter := connect(1)
+	connect(2)
+	meter.run(meter.check(persistent), wire.OK, 0)
+	if !connect(100).Present {
+		t.Error("a subscriber has given way")
 	}
-	knownbug.Expect(t, err)
+
+	for client := range uint64(2 * wire.MaxMQTTSeats) {
+		subscribe(200+client, math.MaxUint32) // and it leaves
+	}
+	meter.run(meter.check(persistent), wire.OK, 0)
+	if sessions := p.Stats().MQTTSessions; sessions != wire.MaxMQTTClients+2 {
+		t.Errorf("the gateway has %d sessions", sessions)
+	}
 }

@@ -87,7 +87,7 @@ type Credential struct {
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
 	c := Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before}
-	for seat := range wire.MaxMQTTClients {
+	for seat := range wire.MaxMQTTSeats {
 		c.MQTT = c.MQTT || b.mqtt.table.Find(seatKey(&key, seat)) != 0
 	}
 	return c
