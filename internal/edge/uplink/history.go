@@ -6,7 +6,7 @@ import "time"
 // before the edge believes it. Frames that waited in a socket are read far sooner.
 const wentBackAfter = time.Second
 
-// noticeGoingBack forgets a view and a commit number that the replicas no longer have. That
+// noticeGoingBack forgets a view, a commit number and a format that the replicas no longer have. That
 // happens only when they all start from old copies of their disks. Otherwise the edge would
 // take their primary for a deposed one, and hold every write for ever.
 func (u *Uplink) noticeGoingBack(now time.Duration) {
@@ -26,7 +26,7 @@ func (u *Uplink) noticeGoingBack(now time.Duration) {
 			primary = r
 		}
 	}
-	behind := primary != nil && serving > len(cl.replicas)/2 && (primary.View < cl.view || highest.Commit < cl.commit)
+	behind := primary != nil && serving > len(cl.replicas)/2 && (primary.View < cl.view || highest.Commit < cl.commit || highest.Format < cl.format)
 	switch {
 	case !behind:
 		cl.behind = false
@@ -34,6 +34,7 @@ func (u *Uplink) noticeGoingBack(now time.Duration) {
 		cl.behind, cl.behindSince = true, now
 	case now-cl.behindSince >= wentBackAfter:
 		cl.view, cl.commit, cl.informed, cl.behind = primary.View, highest.Commit, highest.Commit, false
+		cl.format = highest.Format
 		u.stats.WentBack++
 	}
 }

@@ -101,7 +101,7 @@ func (u *Uplink) followPrimary() {
 // replica has been heard.
 func (u *Uplink) Commit() wire.Commit { return u.cluster.commit }
 
-// Format returns the highest cluster format heard of.
+// Format returns the highest cluster format heard of, unless the replicas have gone back.
 func (u *Uplink) Format() wire.Format { return u.cluster.format }
 
 // Lease returns the cluster's lease, in milliseconds.

@@ -164,9 +164,15 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 }
 
 // Decode reads the MQTT part of a submit. It reuses the memory of Released and IDs.
-func (m *MQTTCommand) Decode(s *Submit) error {
+func (m *MQTTCommand) Decode(s *Submit) error { return m.DecodeIn(Format4, s) }
+
+// DecodeIn reads it as a log of some format does. After a restore, an edge may send what is of a later one.
+func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	c := NewCursor(s.MQTT)
-	flags := c.U8()
+	flags, mostMarks := c.U8(), MaxMQTTMarks
+	if format < Format4 {
+		flags, mostMarks = flags&(mqttChecks-1), 0
+	}
 	*m = MQTTCommand{Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
 	m.Checks, m.Refuses = flags&mqttChecks != 0, flags&64 != 0
 	if s.Session == 0 || m.Checks {
@@ -185,7 +191,7 @@ func (m *MQTTCommand) Decode(s *Submit) error {
 	if m.Subscribes {
 		m.Subscriptions = c.subscriptions()
 	}
-	m.Marks = c.marks(min(c.Len()/mqttMarkSize, MaxMQTTMarks))
+	m.Marks = c.marks(min(c.Len()/mqttMarkSize, mostMarks))
 	if m.Number == 0 && len(s.Writes) > 0 || m.Checks != (s.Session != 0 && m.Number == 0) || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
 		len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
 		return fmt.Errorf("%w: an MQTT command does not fit its submit or its limits", ErrMalformed)

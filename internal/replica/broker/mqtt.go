@@ -87,7 +87,7 @@ func seatKey(credential *wire.Key, seat int) *wire.Key {
 // mqttSubmit runs a submit that has an MQTT part.
 func (b *Broker) mqttSubmit(out *[]byte) {
 	w, m := b.walk, &b.mqtt
-	if b.format < wire.Format3 || m.command.Decode(&w.submit) != nil || (m.command.Checks || len(m.command.Marks) > 0) && b.format < wire.Format4 {
+	if b.format < wire.Format3 || m.command.DecodeIn(b.format, &w.submit) != nil {
 		b.skip(out)
 		return
 	}

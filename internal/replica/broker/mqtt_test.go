@@ -187,3 +187,12 @@ func TestAnMQTTSessionIsNotForgottenWithItsSubscriptions(t *testing.T) {
 		t.Error("the position has outlived its session")
 	}
 }
+
+// Version 0.3.0 knows no expiry, and so finds such a CONNECT malformed.
+func TestAnMQTTConnectOfFormat4DoesNothingInFormat3(t *testing.T) {
+	p := mqttPrimary(64)
+	p.commitEntry(p.dial(t, "gw", wire.MQTTCommand{Client: 1, Persistent: true, Expiry: 86400}).connect.Append(nil))
+	if p.Stats().MQTTSessions != 0 {
+		t.Error("it makes a session")
+	}
+}
