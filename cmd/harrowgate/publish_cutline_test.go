@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 func TestACutLineThatWaitsWholeBeforeLaterLinesIsNotNamedAsFailed(t *testing.T) {
@@ -22,22 +21,28 @@ func TestACutLineThatWaitsWholeBeforeLaterLinesIsNotNamedAsFailed(t *testing.T) 
 			t.Fatal(err)
 		}
 	}
-	cut, whole := writesAfter("one\ntw", 1), writesAfter("one\ntwo\nthree\n", 1)
+	cut, whole := writesAfter("one\ntw", 0), writesAfter("one\ntwo\nthree\n", 1)
 	run(func(o *publishOutbox) error { return o.store.Commit(client.Change{Add: cut}) })
 	run(func(o *publishOutbox) error {
+		o.note(1, true, client.ErrRefused)
 		o.note(2, true, client.ErrRefused)
-		return o.store.Commit(client.Change{Remove: 1})
-	})
-	run(func(o *publishOutbox) error { return o.store.Commit(client.Change{Add: whole}) })
-	var shown error
-	run(func(o *publishOutbox) error {
-		said := o.resumeAfter(whole[1].Tag)
-		o.note(2, true, nil)
-		o.note(3, true, nil)
-		if strings.Contains(fmt.Sprint(said), "line 2 did not run") {
-			shown = fmt.Errorf("the run that stores line 2 says: %w", said)
-		}
 		return o.store.Commit(client.Change{Remove: 2})
 	})
-	knownbug.Expect(t, shown)
+	run(func(o *publishOutbox) error { return o.store.Commit(client.Change{Add: whole}) })
+	for _, outcome := range []error{client.ErrClosed, client.ErrUnknown} {
+		run(func(o *publishOutbox) error {
+			if said := o.resumeAfter(whole[1].Tag); !strings.Contains(fmt.Sprint(said), "store: line 1 did not run. ") {
+				t.Errorf("the run that sends line 2 says: %v", said)
+			}
+			o.note(2, true, outcome)
+			return o.store.Commit(client.Change{})
+		})
+	}
+	run(func(o *publishOutbox) error { return o.store.Commit(client.Change{Remove: 2}) })
+	run(func(o *publishOutbox) error {
+		if said := o.resumeAfter(whole[1].Tag); !strings.Contains(fmt.Sprint(said), "store: line 1 did not run, line 2 may have run. ") {
+			t.Errorf("after the whole line ended unknown, a run says: %v", said)
+		}
+		return nil
+	})
 }

@@ -11,9 +11,6 @@ import (
 	"corvale.example/harrowgate/client"
 )
 
-// wholeWrite is what a producer's buffer holds. A producer that dies has seldom written part of less.
-const wholeWrite = 4096
-
 // A feeder queues an input's lines on the clients.
 type feeder struct {
 	*publisher
@@ -106,7 +103,7 @@ func (f *feeder) checkWhole(lines *lineReader) error {
 	case f.resume:
 		return fmt.Errorf("line %d has no line end, so it may still be being written, and is left for the next run; "+
 			"if the input is finished, add --complete", lines.number)
-	case f.isStream() && (lines.number > 1 || len(lines.text) >= wholeWrite):
+	case f.isStream():
 		return fmt.Errorf("line %d has no line end, so its producer may have died in the middle of it, and it was not published; "+
 			"if this input always ends so, add --complete", lines.number)
 	}

@@ -37,6 +37,8 @@ type publishOutbox struct {
 	store *client.FileOutbox
 	list  *failureFile
 	found int // lines in it at the start
+	// oldest is the first of those that is of the latest input and can be read, or 0.
+	oldest uint64
 
 	mu     sync.Mutex
 	failed []failedRun
@@ -54,7 +56,7 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 		return nil, err
 	}
 	o := &publishOutbox{store: store, list: newFailureFile(path), anew: !resume}
-	o.found, o.foreign = countLines(store)
+	o.found, o.foreign, o.oldest = countLines(store)
 	store.AroundCommit = o.aroundCommit
 	if o.failed, err = o.list.load(); err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -66,10 +68,10 @@ func openPublishOutbox(path string, resume bool) (*publishOutbox, error) {
 	return o, nil
 }
 
-// countLines returns how many lines an outbox holds, and how many of the oldest are not of its latest input.
+// countLines returns how many lines an outbox holds, how many of the oldest are not of its latest input, and the number of the next.
 // An input begins where the line numbers stop rising, or at a line whose tag covers nothing before it.
 // But a line that was cut short is followed by the whole line, under the same number.
-func countLines(store *client.FileOutbox) (seen, foreign int) {
+func countLines(store *client.FileOutbox) (seen, foreign int, oldest uint64) {
 	var lastRead int
 	var before client.Write
 	for w, err := range store.Writes() {
@@ -78,11 +80,11 @@ func countLines(store *client.FileOutbox) (seen, foreign int) {
 		}
 		previous := lineOf(before.Tag)
 		if !completes(w, before) && (lineOf(w.Tag) <= previous || previous <= mostLeadingBlanks && beginsInput(w)) {
-			foreign = lastRead
+			foreign, oldest = lastRead, 0
 		}
-		before, lastRead = w, seen
+		before, lastRead, oldest = w, seen, cmp.Or(oldest, lineOf(w.Tag))
 	}
-	return seen, foreign
+	return seen, foreign, oldest
 }
 
 // completes reports whether whole can be the line of which cut is the start. An input's
@@ -119,7 +121,7 @@ func (o *publishOutbox) note(line uint64, recovered bool, err error) {
 	if run := o.openLoss(); run != nil && line > run.First {
 		run.Last, o.dirty = line-1, true
 	}
-	if err == nil && endsWith(o.failed, line) {
+	if (err == nil || unknown) && endsWith(o.failed, line) {
 		// What failed under this number was only the line's start.
 		o.failed, o.dirty = withoutLast(o.failed), true
 	}
@@ -204,27 +206,32 @@ func (o *publishOutbox) resumeAfter(tag uint64) error {
 	if o.anew {
 		return nil // any list beside an unused outbox is a predecessor's
 	}
-	return o.skipped(tag, o.found > 0)
+	if o.found > 0 {
+		return o.skipped(tag, cmp.Or(o.oldest, lineOf(tag)))
+	}
+	return o.skipped(tag, lineOf(tag)+1)
 }
 
 // resumeWithin is resumeAfter for a last line of which only the start was taken.
 func (o *publishOutbox) resumeWithin(tag uint64) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.skipped(tag, true)
+	return o.skipped(tag, cmp.Or(o.oldest, lineOf(tag)))
 }
 
-// skipped names the failed lines. It leaves out the last line taken if this run sends it, and so reports its outcome.
-func (o *publishOutbox) skipped(tag uint64, sendsLast bool) error {
-	failed := o.failed
-	if sendsLast && endsWith(failed, lineOf(tag)) {
-		failed = withoutLast(failed)
-	}
+// skipped names the failed lines before firstSent. This run sends the others, and so reports their outcomes.
+func (o *publishOutbox) skipped(tag, firstSent uint64) error {
+	failed := slices.DeleteFunc(slices.Clone(o.failed), func(run failedRun) bool {
+		return run.First >= firstSent && run.Last != 0 && run.Lost == 0
+	})
 	if len(failed) == 0 {
 		return nil
 	}
 	var runs []string
 	for _, run := range failed[:min(len(failed), shownFailures)] {
+		if run.Lost == 0 {
+			run.Last = min(run.Last, firstSent-1)
+		}
 		if run.Last == 0 && o.found > 0 {
 			run.Lost, run.Unknown = 0, true // a line that is still in the outbox may end it
 		}

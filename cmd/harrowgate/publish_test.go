@@ -197,10 +197,11 @@ func TestPublishAndConsume(t *testing.T) {
 	t.Run("bad input", func(t *testing.T) {
 		s := shell{t, dir}
 		s.fails("no right to the topic", "1\n", "publish", "other", "--credential", gw1)
+		s.fails("line 1 has no line end", "41", "publish", "cut")
 		s.fails("line 2 has no line end", "41500\n41", "publish", "cut")
 		s.fails("line 2 has no line end", "41600\n41", "publish", "cut", "--parallel", "2")
 		s.run("41700\n41800", "publish", "cut", "--complete")
-		s.run("41900", "publish", "cut")
+		s.run("41900", "publish", "cut", "--complete")
 		s.want("41500\n41600\n41700\n41800\n41900\n", "consume", "cut")
 		s.fails("stopped at line 2", "kept\n"+strings.Repeat("x", 1<<20), "publish", "long")
 		s.want("kept\n", "consume", "long")

@@ -8,9 +8,9 @@
 
 **Fix.** A pipe's last line without a line end is left out, and the command fails, unless `--complete` is given.
 
-**What remains.** An input of one line under 4 KiB is taken as it is, unless `--resume` is given. That keeps `printf 'open' | publish` working.
-A producer would have to write its only line in parts, and die between them.
+That holds for an only line too, which at first was let through if it was short: `open valve 1` may be the start of `open valve 12`.
+The producer's exit status cannot decide it, since the producer may be gone before `publish` starts.
 
 **Test.** `TestPublishAndConsume`, in "bad input" and "resuming".
 
-**Cost.** A script that pipes several lines and does not end the last needs `--complete`. One of the project's tests did.
+**Cost.** A script that does not end the last line that it pipes needs `--complete`, also for `printf open`. No manual showed that form.
