@@ -8,7 +8,7 @@
 A commit that met damage also moved the queue's start to the next sound write, past writes that were to stay.
 The place of the next read then lay before the start, which was the panic. Zeros that pass did the same.
 
-**Fix.** A failed read is an error: the client stops and the file keeps everything. Only opening an outbox can give up on pages: at most 16, which fail for 10 s
+**Fix.** A failed read is an error: the client stops and the file keeps everything. Only opening an outbox can give up on pages: those which fail for 10 s
 while a root is written, synced and read back every half second. A commit keeps the damaged stretch in which the oldest remaining write lies.
 
 **Tests.** `TestAReadErrorInAnOpenOutboxIsNotTakenForDamage`, `TestAReadErrorThatPassesLosesNothingAtTheStart`, `TestRemovingWritesBesideDamageThatPassesKeepsTheRest`.
@@ -16,4 +16,4 @@ while a root is written, synced and read back every half second. A commit keeps 
 **Cost.** Opening reads the backlog once more, and takes 10 s with a bad page. A page that fails for those 10 s on a working disk cannot be told from a dead one:
 its writes are reported as lost even if it would have come back.
 
-**Still open.** More than 16 pages that stay unreadable strand the rest, until the file is copied with zeros in their place: `TestManyPagesThatStayUnreadableDoNotStrandTheRest`.
+The rule at first [allowed only 16 pages](many-unreadable-pages-stranded-the-outbox.md).

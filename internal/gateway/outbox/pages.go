@@ -10,14 +10,15 @@ import (
 )
 
 // A failed read may pass, and says nothing about the stored bytes. So it is an error, never
-// damage, but for a few pages that keep failing during Load while the disk works otherwise.
+// damage, but for pages that keep failing during Load while the disk works otherwise.
 const (
 	pageSize = rootSize
 	// A page is bad once it has failed every badPagePause for badPageTime.
 	badPageTime  = 10 * time.Second
 	badPagePause = time.Second / 2
-	// More than maxBadPages look like a fault of the whole disk, which is left to be repaired.
-	maxBadPages = 16
+	// If no page of writes can be read and there are more than so many, that looks like a fault
+	// of the whole disk. It is left to be repaired, since giving up would save no write.
+	fewPages = 16
 )
 
 func unreadable(page int64) error {
@@ -26,15 +27,17 @@ func unreadable(page int64) error {
 
 // findBadPages sets badPages. Both roots must be up to date.
 func (l *Log) findBadPages() error {
-	suspects, err := l.unreadablePages()
+	suspects, all, err := l.unreadablePages()
 	if err != nil {
 		return err
+	}
+	if len(suspects) == all && all > fewPages {
+		return fmt.Errorf("%w, nor can any other that holds writes; try again when the disk works, or move the file away to give them all up", unreadable(suspects[0]))
 	}
 	page := make([]byte, pageSize)
 	for waited := time.Duration(0); len(suspects) > 0 && waited < badPageTime; waited += badPagePause {
 		time.Sleep(badPagePause)
-		// The write reaches the disk even if the read is answered from a cache.
-		if err := errors.Join(l.writeRoot(l.older, l.root.encode()), l.readOnce(page, int64(l.older)*rootSize)); err != nil {
+		if err := l.tryDisk(page); err != nil {
 			return err
 		}
 		suspects = slices.DeleteFunc(suspects, func(n int64) bool { return !errors.Is(l.readOnce(page, n*pageSize), syscall.EIO) })
@@ -46,23 +49,35 @@ func (l *Log) findBadPages() error {
 	return nil
 }
 
-// unreadablePages tries every page of the data area that holds writes.
-func (l *Log) unreadablePages() (pages []int64, err error) {
-	buffer := make([]byte, searchStep)
+// tryDisk fails unless the disk itself, and not just a cache, takes a root and gives it back.
+func (l *Log) tryDisk(page []byte) error {
+	if err := l.writeRoot(l.older, l.root.encode()); err != nil {
+		return err
+	}
+	at := int64(l.older) * rootSize
+	if file, ok := l.file.(interface{ uncache(at, size int64) }); ok {
+		file.uncache(at, rootSize)
+	}
+	return l.readOnce(page, at)
+}
+
+// unreadablePages tries every page of the data area that holds writes, and also returns how many it tried.
+func (l *Log) unreadablePages() (pages []int64, all int, err error) {
+	buffer, tried := make([]byte, searchStep), map[int64]bool{}
 	for _, e := range l.root.extents {
 		for at, end := e.at, e.at+e.size; at < end; at += searchStep {
 			unread, err := l.readPages(buffer[:min(searchStep, end-at)], at)
 			if err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 			pages = append(pages, unread...)
-			slices.Sort(pages)
-			if pages = slices.Compact(pages); len(pages) > maxBadPages {
-				return nil, fmt.Errorf("%w, nor can at least %d others; try again when the disk works, or copy what can be read of the file to another", unreadable(pages[0]), maxBadPages)
-			}
+		}
+		for at := e.at - e.at%pageSize; at < e.end(); at += pageSize {
+			tried[at/pageSize] = true
 		}
 	}
-	return pages, nil
+	slices.Sort(pages)
+	return slices.Compact(pages), len(tried), nil
 }
 
 // mendPages fills with zeros the unreadable pages in which places begin or end, since the kernel

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 // A shakyFile fails the reads of the pages from one up to another, until a time.
@@ -165,9 +163,35 @@ func TestAFailedWriteErasesNoPageThatMayBeReadAgain(t *testing.T) {
 
 func TestManyPagesThatStayUnreadableDoNotStrandTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file, _, _ := shakyLog(t)
+		file, _, want := shakyLog(t)
 		file.from, file.to, file.until = 5, 25, time.Now().Add(time.Hour)
-		_, err := Load(file)
-		knownbug.Expect(t, err)
+		l, err := Load(file)
+		check(t, err)
+		var kept int
+		for n := range want.writes {
+			if w, err := l.Read(uint64(n)); err == nil && sameWrite(w, want.writes[n]) {
+				kept++
+			} else if !errors.Is(err, ErrDamaged) || n < 50 || n >= 950 {
+				t.Fatalf("write %d has tag %d, and the error is %v", n, w.Tag, err)
+			}
+		}
+		if kept == len(want.writes) {
+			t.Error("no write was reported as lost")
+		}
+	})
+}
+
+// A deafFile is on a disk that takes writes and fails reads. Its roots and first writes are in a cache.
+type deafFile struct{ *shakyFile }
+
+func (f deafFile) uncache(int64, int64) { f.from = 0 }
+
+func TestPagesInACacheAreNoSignThatTheDiskCanBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, _, _ := shakyLog(t)
+		file.from, file.to, file.until = 5, 1000, time.Now().Add(time.Hour)
+		if _, err := Load(deafFile{file}); !errors.Is(err, syscall.EIO) {
+			t.Errorf("opening gave %v", err)
+		}
 	})
 }
