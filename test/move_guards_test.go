@@ -116,6 +116,10 @@ func TestAReplacementKeepsOffAHostThatAnotherHasYetToLeave(t *testing.T) {
 	m.operator.command(argv("move 1 --host 127.0.0.3"))
 	m.must(m.Replicas[2].Kill())
 	m.operator.commandFails(argv("replace 2 --host 127.0.0.2"), "has replica-1")
+
+	m.must(m.Replicas[0].Kill(), m.Replicas[1].Kill())
+	m.operator.commandFails(argv("replace 2 --host 127.0.0.2"), "no replica answers", "has replica-1")
+	m.operator.command(argv("replace 2 --host 127.0.0.4"))
 }
 
 func TestAReplacementGivesNoSiteAMajority(t *testing.T) {

@@ -28,11 +28,15 @@ func claimsOf(name string, prefixes []string, asked bool) (claims []claim) {
 }
 
 // sharesHead reports whether both prefixes have their names after the same text, so that only the names
-// can keep them apart. The register does not keep patterns.
+// can keep them apart. The register does not keep patterns. The other prefix begins with this one.
 func (c claim) sharesHead(other claim) bool {
 	for at := range len(c.prefix) {
 		head, tail := c.prefix[:at], c.prefix[at:]
-		if strings.HasPrefix(tail, c.name) && strings.HasPrefix(other.prefix, head+other.name) {
+		if !strings.HasPrefix(tail, c.name) || !strings.HasPrefix(other.prefix, head+other.name) {
+			continue
+		}
+		// In "s/12/1/" under "s/12/", the first 1 is only part of the name 12.
+		if len(other.name) >= len(c.name) || !strings.Contains(other.prefix[at+len(c.name):], other.name) {
 			return true
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -58,14 +57,16 @@ func TestPrefixesFromPatternsThatBeginAlikeAreKeptApart(t *testing.T) {
 	expectOfflineRefusal(t, issue+"a/data/a --topics d/{name}/data/{name} --out d.pem", "covers")
 }
 
-// This bug is open: see journal/bugs/nested-prefix-refused.md.
 func TestAPrefixIsNestedUnderANameThatBeginsWithItsOwn(t *testing.T) {
 	enterNewCluster(t)
 	const issue = "credential issue --dir grid --role gateway "
 	mustOffline(t, issue+"12 --topics s/{name}/ --out station.pem")
 	mustOffline(t, issue+"2 --topics s/12/{name}/ --out second.pem")
-	_, err := offline(issue + "1 --topics s/12/{name}/ --out first.pem")
-	knownbug.Expect(t, err)
+	mustOffline(t, issue+"1 --topics s/12/{name}/ --out first.pem")
+	mustOffline(t, issue+"12 --topics s/{name}/ --out station.pem")
+	expectOfflineRefusal(t, issue+"12/1 --topics s/{name}/ --out other.pem", "covers")
+	mustOffline(t, issue+"a/b --topics t/{name}/ --out ab.pem")
+	expectOfflineRefusal(t, issue+"a --topics t/{name}/b/ --out a.pem", "covers")
 }
 
 func TestAConsumerIsNotWidenedUnasked(t *testing.T) {

@@ -27,10 +27,21 @@ func (op *operator) pendingMoves(statuses []clusterStatus) (places []int) {
 
 // pendingIn is pendingMoves for one group.
 func (op *operator) pendingIn(group int, status clusterStatus) (places []int) {
-	known := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return !r.Absent() && !r.Opening })
+	if !knowsOfMoves(status) {
+		return nil
+	}
+	return op.unconfirmedIn(group, status)
+}
+
+func knowsOfMoves(status clusterStatus) bool {
+	return slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return !r.Absent() && !r.Opening })
+}
+
+// unconfirmedIn returns the places of a group's replicas that were told to move, and are not known to have arrived.
+func (op *operator) unconfirmedIn(group int, status clusterStatus) (places []int) {
 	for index, r := range status.Replicas {
-		place, atNewAddress := op.cluster.Place(group, index), !r.Absent() && r.Moving == ""
-		if known && !atNewAddress && op.cluster.IsMoving(place, status.Arrived(index)) {
+		place, atNewAddress := op.cluster.Place(group, index), knowsOfMoves(status) && !r.Absent() && r.Moving == ""
+		if !atNewAddress && op.cluster.IsMoving(place, status.Arrived(index)) {
 			places = append(places, place)
 		}
 	}

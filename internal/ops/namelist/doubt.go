@@ -14,7 +14,8 @@ var (
 	digits = regexp.MustCompile(`[0-9]+`)
 	date   = regexp.MustCompile(`^([0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})$`)
 	// A spreadsheet shows, and saves, a long serial number like 1.23457E+14.
-	rounded = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
+	rounded      = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
+	usualHeading = regexp.MustCompile(`(?i)^(#|((site|location|region|customer|owner|serial|model|type|role|status|description|notes?|comments?|topics?|prefix|ip|ipv[46]|mac|address|id|no\.?|number|name)([ _-]|$))+)$`)
 	// A sheet's last row may add up the others.
 	totals = regexp.MustCompile(`(?i)^(((grand |sub-?)?totals?|sum|count)(:.*| [0-9]+( .*)?)?|\(?[0-9]+ (rows?|records?|devices?)( \w+)?\)?)$`)
 )
@@ -74,9 +75,10 @@ func checkHeading(titles []row, heading row, body []row, column int) error {
 			return fmt.Errorf("line %d has %q, like a heading, but line %d may be the heading; %s", heading.line, heading.cells[column], r.line, fix)
 		}
 	}
-	mayBeTypes := slices.ContainsFunc(body, func(r row) bool { return r.cell(column) != "" && !digits.MatchString(r.cell(column)) })
-	if at := slices.IndexFunc(heading.cells, digits.MatchString); at >= 0 && mayBeTypes {
-		return likeADevice(heading.cells[at])
+	// "north,gateway" has the form of "site,gateway", so only the words can tell a heading from a device.
+	others := slices.DeleteFunc(slices.Delete(slices.Clone(heading.cells), column, column+1), func(cell string) bool { return cell == "" })
+	if len(others) > 0 && !slices.ContainsFunc(others, usualHeading.MatchString) {
+		return likeADevice(others[0])
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package namelist
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -109,14 +107,14 @@ func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 func TestTypesAreNotTakenForNames(t *testing.T) {
 	for name, text := range map[string]string{
 		"names without digits": "north,gateway\nsouth,meter\neast,valve\n",
+		"only types have them": "north,gateway\nsouth,lora2\n",
+		"types first":          "gateway,Site A\nlora2,Site B\n",
 		"types with digits":    "a1,gateway\nb22,lora2\nc3,rtu500\n",
 	} {
 		t.Run(name, func(t *testing.T) {
-			var shown error
-			if list, err := Parse(text, ""); err == nil {
-				shown = fmt.Errorf("read the names %q", list.Names)
+			if list, err := Parse(text, ""); err == nil || !strings.Contains(err.Error(), "--column") {
+				t.Errorf("read the names %q, with the error %v", list.Names, err)
 			}
-			knownbug.Expect(t, shown)
 		})
 	}
 }
