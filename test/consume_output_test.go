@@ -178,19 +178,28 @@ func TestASlowOutputIsNotTakenForASilentGroup(t *testing.T) {
 	}
 }
 
-// A pipe does not tell its writer what became of the bytes, so this importer looks like one that succeeds.
-func TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition(t *testing.T) {
+// The script keeps the pipe open, so the importer sees its end only after consume has exited.
+// This bug is open: see journal/bugs/position-passes-failed-program.md.
+func TestAnImporterBehindAScriptThatFailsLeavesThePosition(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("r", 1)
-	pipeline := exec.CommandContext(c.ctx(), "sh", slices.Concat([]string{"-c", `"$@" | { cat; exit 1; }`, "sh"}, c.folderArgs("consume", "--name", "n"))...)
-	if out, err := pipeline.Output(); err == nil || string(out) != "r0\n" {
-		t.Fatalf("the importer read %q, and ended with %v", out, err)
+	if out, _ := c.pipeline(`{ "$@"; :; } | { cat; exit 1; }`, "--name n"); out != "r0\n" {
+		t.Fatalf("the importer read %q", out)
 	}
 	var shown error
 	if c.command(argv("consume --name n")) == "" {
 		shown = errors.New("the position has passed a record that the importer failed on")
 	}
 	knownbug.Expect(t, shown)
+}
+
+// pipeline runs a script in which "$@" is consume, and returns its output and its errors.
+func (c *cluster) pipeline(script, flags string) (out, notes string) {
+	var stdout, stderr strings.Builder
+	cmd := exec.CommandContext(c.ctx(), "sh", slices.Concat([]string{"-c", script + "; exit 0", "sh"}, c.folderArgs(argv("consume "+flags)...))...)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	c.must(cmd.Run())
+	return stdout.String(), stderr.String()
 }
 
 func TestAFileThatIsNotOpenForAppendingIsSeenToBeCutShort(t *testing.T) {

@@ -44,8 +44,10 @@ there, and the cluster retains what that name has yet to read. The position
 moves only over what has been synced to a file, or taken out of a pipe by a
 program that is still running. So a run that is killed may be followed by
 repeats, but never by a gap. If the file is renamed, deleted or cut short, the
-command ends with an error: start it again on the new file. A pipe does not show
-whether its program went on to fail, so give a program that can fail a file.
+command ends with an error: start it again on the new file. In a plain
+pipeline on Linux 6.15 or later, without --follow, the position moves only once
+every later program has exited with 0. Elsewhere a pipe does not show whether
+its program went on to fail, so give a program that can fail a file.
 
 The cluster may drop what a position has passed. So the position stays where it
 is, unless --discard, if the records go to a terminal or /dev/null, which keep
@@ -70,7 +72,7 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.StringVar(&f.share, "share", "", "read only share `I/N` of the gateways, with I from 0, so that N workers can divide the prefix")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
-	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, /dev/null or a file without a name, or --since passes over unread ones")
+	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, /dev/null or a file without a name, their program fails, or --since passes over unread ones")
 	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
@@ -156,7 +158,7 @@ func (f *follower) chooseStart() (err error) {
 
 // printAndMove prints, and has the named position follow.
 func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, out io.Writer) error {
-	keeper := &positionKeeper{out: out, notes: cmd.ErrOrStderr(), consumer: consumer, timeout: f.timeout}
+	keeper := &positionKeeper{out: out, notes: cmd.ErrOrStderr(), consumer: consumer, timeout: f.timeout, awaitsPrograms: !f.follow && !f.discard}
 	ctx, stop := context.WithCancel(cmd.Context())
 	kept := make(chan error)
 	go func() {

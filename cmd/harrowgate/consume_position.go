@@ -25,6 +25,7 @@ var errReaderGone = errors.New("the program that reads the output ended before i
 
 // A positionKeeper is the output of a named consumer. It moves the position over what has
 // reached a file's disk, or has been taken out of a pipe by a program that is still running.
+// If it can see how that program ends, and is to await that, it moves only after a success.
 type positionKeeper struct {
 	out      io.Writer
 	notes    io.Writer // for the person
@@ -39,6 +40,9 @@ type positionKeeper struct {
 	secured outputMark // the position may go here
 	stored  outputMark
 	stuck   bool // the position will not move again
+
+	awaitsPrograms bool      // they have yet to be looked for
+	programs       []program // the position waits until these have succeeded
 }
 
 // An outputMark is the place in the cluster that goes with the output's first bytes.
@@ -113,7 +117,13 @@ func (k *positionKeeper) finish(ctx context.Context) error {
 
 // storeEverywhere also waits for any group that store has left behind.
 func (k *positionKeeper) storeEverywhere(ctx context.Context) error {
-	if err := k.store(ctx); err != nil || k.stuck {
+	if err := k.advance(); err != nil || k.stuck {
+		return err
+	}
+	if err := k.awaitPrograms(ctx); err != nil {
+		return err
+	}
+	if err := k.commit(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.timeout)
@@ -124,7 +134,39 @@ func (k *positionKeeper) storeEverywhere(ctx context.Context) error {
 	return nil
 }
 
+// awaitPrograms ends the output, and fails unless its programs then succeed. Once ctx has ended it waits only for the timeout.
+func (k *positionKeeper) awaitPrograms(ctx context.Context) error {
+	if len(k.programs) == 0 {
+		return nil
+	}
+	if err := k.out.(io.Closer).Close(); err != nil {
+		return err
+	}
+	began := time.Now()
+	for _, p := range k.programs {
+		ended, err := p.outcome()
+		for ; !ended; ended, err = p.outcome() {
+			if ctx.Err() != nil && time.Since(began) > k.timeout {
+				return fmt.Errorf("interrupted while %q was still running, so the position has not moved", p.name)
+			}
+			time.Sleep(drainPoll)
+		}
+		if err != nil {
+			return fmt.Errorf("%q, which reads the output, %w, so the position has not moved; to move it whatever the program's status, give --discard", p.name, err)
+		}
+	}
+	return nil
+}
+
 func (k *positionKeeper) store(ctx context.Context) error {
+	if err := k.advance(); err != nil || len(k.programs) > 0 {
+		return err
+	}
+	return k.commit(ctx)
+}
+
+// advance secures what the output's reader has taken.
+func (k *positionKeeper) advance() error {
 	if mark, found := k.taken(); found && !k.stuck {
 		if err := k.secure(mark.bytes); err != nil {
 			k.stuck = true // a second sync could succeed for data that is lost
@@ -132,6 +174,10 @@ func (k *positionKeeper) store(ctx context.Context) error {
 		}
 		k.secured = mark
 	}
+	return nil
+}
+
+func (k *positionKeeper) commit(ctx context.Context) error {
 	mark := k.secured
 	if k.stuck || mark.cursor == k.stored.cursor {
 		return nil
@@ -163,6 +209,9 @@ func (k *positionKeeper) secure(bytes int64) error {
 		return nil
 	}
 	time.Sleep(survivalTime)
+	if k.awaitsPrograms { // only now is the pipeline known to have been started
+		k.programs, k.awaitsPrograms = programsReading(k.out), false
+	}
 	if readerGone(k.out) {
 		return errReaderGone
 	}

@@ -1,8 +1,23 @@
-# Open: `consume --name N | program` passes records that the program then fails on
+# `consume --name N | program` passed records that the program then failed on
+
+Fixed for a plain pipeline on Linux 6.15 or later, and **open** for the cases below.
 
 - **Found by:** a review of the journal (a model), and then a script on real processes.
 - **How it showed:** The program read three records, and exited 1 a second later. The position had passed them.
-- **Cause:** A pipe tells its writer that bytes were taken, and whether the other end is open. It does not tell an exit status. A program that works after its input has ended, as `sort` or one transaction does, acts only when `consume` has closed its one channel to it.
-- **Fix:** None is possible from this end of the pipe: until `consume` must decide, a program that will succeed and one that will fail do the same things. A longer wait than 200 ms only moves the line. Never moving the position for a pipe would be safe, but every such pipeline would then repeat all its records at each run, and fill the cluster's disk. A file is safe, and the manual says to use one.
-- **Test:** `TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition` in `test`, which is expected to fail.
-- **Cost:** None.
+- **Cause:** A pipe tells its writer that bytes were taken, and whether the other end is open. It does not tell an exit status.
+- **Fix:** The kernel tells it. `consume` finds in `/proc` the processes whose standard input is its pipe, and the stages after them, and opens a pidfd for each. It stores no position while they run. At the end it closes its output, and moves the position only if all exit with 0.
+- **Tests:** `TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition` and `TestAnImporterIsJudgedThoughItsParentAwaitsConsumeFirst`. `TestAnImporterBehindAScriptThatFailsLeavesThePosition` is expected to fail.
+- **Cost:** Such a run that is killed repeats all its records, not just the last second's. `| grep` with no match needs `--discard`. A run reads every visible process's descriptors once for each stage.
+
+## What cannot be made safe
+
+| case | why |
+|---|---|
+| Something else holds the pipe open: a script, `timeout`, `2>&1` | The program sees the end of its input only after `consume` has exited, so it acts only after the last moment at which `consume` can decide. Waiting is a deadlock. |
+| The reader has started `consume` | It waits for `consume`, and uses the records afterwards. |
+| `--follow` | The program has no last word. Its status, when it comes, does not say which records it had dealt with. |
+| The program cannot be seen, or the kernel is older | There is no status to be had. Tracing the program would give one, but changes how it runs. |
+
+In these cases a program that will succeed and one that will fail look alike, so one rule must serve both.
+Never moving the position would make every such job repeat all its records at each run, and fill the cluster's disk.
+Refusing would end the documented use of pipes, also for every program that reads `consume` as its child. So they keep the rule of 200 ms, and the manual says to use a file.

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A program is a later stage of the pipeline that this process writes to.
+type program struct {
+	name       string
+	pid, pidfd int
+}
+
+// programsReading returns the processes that have out as their standard input, those that have
+// their output as theirs, and so on. It stops at a pipe that some other process can write to, such
+// as a script that runs this one, since its reader would wait for that process and that for this.
+func programsReading(out io.Writer) (programs []program) {
+	self, own := os.Getpid(), -1
+	_ = control(out, func(fd int) error { own = fd; return nil })
+	pids, stages := processes(), []int{}
+	for pipes := []string{pipeAt(self, own)}; len(pipes) > 0; pipes = pipes[1:] {
+		pipe := pipes[0]
+		if pipe == "" {
+			continue
+		}
+		readers := slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return pipeAt(pid, unix.Stdin) != pipe })
+		if len(readers) == 0 || descends(self, readers) || slices.ContainsFunc(pids, func(pid int) bool {
+			return slices.ContainsFunc(writeEnds(pid, pipe), func(fd int) bool { return (pid != self || fd != own) && !descends(pid, stages) })
+		}) {
+			continue
+		}
+		for _, pid := range readers {
+			// A shell answers for the commands that inherit its input.
+			if descends(parentOf(pid), readers) || slices.Contains(stages, pid) {
+				continue
+			}
+			if p, err := openProgram(pid); err == nil {
+				programs, stages, pipes = append(programs, p), append(stages, pid), append(pipes, pipeAt(pid, unix.Stdout))
+			}
+		}
+	}
+	return programs
+}
+
+func openProgram(pid int) (program, error) {
+	name, err := os.ReadFile(procPath(pid, "comm"))
+	if err != nil {
+		return program{}, err
+	}
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return program{}, err
+	}
+	if err := unix.IoctlPidfdInfo(pidfd, new(unix.PidfdInfo)); err != nil { // the kernel is too old
+		return program{}, errors.Join(err, unix.Close(pidfd))
+	}
+	return program{strings.TrimSpace(string(name)), pid, pidfd}, nil
+}
+
+// outcome reports whether the program has ended, and any failure that it is known to have had.
+func (p program) outcome() (ended bool, failure error) {
+	if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(p.pidfd), Events: unix.POLLIN}}, 0); ready <= 0 {
+		return false, nil
+	}
+	// The status is in /proc until the parent collects it, and with the descriptor from then on.
+	code, found := statField(p.pid, statExitCode)
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	err := unix.IoctlPidfdInfo(p.pidfd, &info)
+	switch {
+	case err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0:
+		code = int(info.Exit_code)
+	case err != nil && !found:
+		return true, nil // Linux 6.13 and 6.14 forget it
+	case !found:
+		return false, nil
+	}
+	switch status := unix.WaitStatus(code); {
+	case status.Signaled():
+		return true, fmt.Errorf("was ended by a signal (%v)", status.Signal())
+	case status.ExitStatus() != 0:
+		return true, fmt.Errorf("exited with %d", status.ExitStatus())
+	}
+	return true, nil
+}
+
+func procPath(pid int, name string) string { return filepath.Join("/proc", strconv.Itoa(pid), name) }
+
+func processes() []int { return numbersIn("/proc") }
+
+func numbersIn(dir string) (numbers []int) {
+	entries, _ := os.ReadDir(dir) // a process may have gone, or be another user's
+	for _, entry := range entries {
+		if n, err := strconv.Atoi(entry.Name()); err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+// pipeAt identifies the unnamed pipe that a process has under a descriptor, or returns "".
+func pipeAt(pid, fd int) string {
+	if target, _ := os.Readlink(procPath(pid, fmt.Sprint("fd/", fd))); strings.HasPrefix(target, "pipe:") {
+		return target
+	}
+	return ""
+}
+
+// writeEnds returns the descriptors by which a process can write to a pipe.
+func writeEnds(pid int, pipe string) []int {
+	return slices.DeleteFunc(numbersIn(procPath(pid, "fd")), func(fd int) bool {
+		if pipeAt(pid, fd) != pipe {
+			return true
+		}
+		link, err := os.Lstat(procPath(pid, fmt.Sprint("fd/", fd)))
+		return err != nil || link.Mode()&unix.S_IWUSR == 0
+	})
+}
+
+// Fields of /proc/PID/stat, as proc(5) numbers them.
+const (
+	statAfterName = 3
+	statParent    = 4
+	statExitCode  = 52
+)
+
+func statField(pid, number int) (value int, found bool) {
+	text, _ := os.ReadFile(procPath(pid, "stat"))
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if len(fields) <= number-statAfterName {
+		return 0, false
+	}
+	value, err := strconv.Atoi(fields[number-statAfterName])
+	return value, err == nil
+}
+
+func parentOf(pid int) int {
+	parent, _ := statField(pid, statParent)
+	return parent
+}
+
+// descends reports whether a process, or one of its ancestors, is among these.
+func descends(pid int, from []int) bool {
+	for ; pid > 0; pid = parentOf(pid) {
+		if slices.Contains(from, pid) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package main
+
+import "io"
+
+// A program reads the output. Only Linux tells how a process that is not a child ends.
+type program struct{ name string }
+
+func programsReading(io.Writer) []program { return nil }
+
+func (program) outcome() (ended bool, failure error) { return true, nil }
