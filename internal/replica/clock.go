@@ -70,7 +70,7 @@ func (n *Node) checkClock() {
 	case !c.known || !n.vsr.Serving() || !n.vsr.StartedCold():
 		c.servingFrom = now
 	case n.term != nil:
-		c.origin, c.checked = max(c.origin, n.median(now).plausible+n.loggedLead()), true
+		c.origin, c.checked = max(c.origin, n.lastMedian(now).plausible+n.loggedLead()), true
 	default:
 		c.checked = now-c.servingFrom >= checkSpreads && n.wallClocksHeard() == n.config.Replicas &&
 			c.origin >= n.median(now).plausible+n.loggedLead()-broker.LeadTolerance
@@ -103,7 +103,7 @@ func (n *Node) startClock() {
 	if !n.clock.known {
 		now := n.config.Elapsed()
 		// Nothing has counted the outage, and a deadline must be judged by the latest that the time can be.
-		guess := max(n.dateOrigin(now), n.median(now).high) + n.loggedLead() + now
+		guess := max(n.dateOrigin(now), n.lastMedian(now).high) + n.loggedLead() + now
 		if last-guess > broker.LeadTolerance && wire.Format(head.Format) >= wire.Format3 {
 			guess = last + unknownOutage
 		}

@@ -21,7 +21,8 @@ const (
 // A calendar follows the median of all the replicas' wall clocks, so that no minority of them can set the
 // date. While some are not heard, it moves only as far as that median must have. Its origins are dates at which Config.Elapsed was 0.
 type calendar struct {
-	peers [vsr.MaxReplicas]peerClock
+	peers      [vsr.MaxReplicas]peerClock
+	datedClock uint64 // as of the last tick, or of the log's last entry at the start
 
 	anchored bool          // origin has been set by a majority's clocks
 	settled  bool          // origin has been set since the last peer was first heard
@@ -69,11 +70,16 @@ type median struct {
 	plausible time.Duration
 }
 
-func (n *Node) median(now time.Duration) median {
+func (n *Node) median(now time.Duration) median { return n.medianOf(now, false) }
+
+// lastMedian falls back on old readings, as a node that has been frozen must. Its own clock alone may not set the cluster's.
+func (n *Node) lastMedian(now time.Duration) median { return n.medianOf(now, !n.median(now).majority) }
+
+func (n *Node) medianOf(now time.Duration, oldToo bool) median {
 	var buffer [vsr.MaxReplicas + 1]time.Duration
 	origins := append(buffer[:0], time.Duration(n.config.Wall().UnixNano())-now)
 	for i := range n.calendar.peers {
-		if c := &n.calendar.peers[i]; c.counts(now) {
+		if c := &n.calendar.peers[i]; c.counts(now) || oldToo && c.known {
 			origins = append(origins, max(c.origin, c.before))
 		}
 	}
@@ -83,10 +89,19 @@ func (n *Node) median(now time.Duration) median {
 	if m.majority {
 		m.low, m.high = origins[middle-unheard], origins[middle]
 	}
-	logged := time.Duration(n.vsr.Head().Clock)*time.Millisecond - n.loggedLead() - now
+	logged := time.Duration(n.datedClock())*time.Millisecond - n.loggedLead() - now
 	behind, _ := slices.BinarySearch(origins, logged-broker.LeadTolerance)
 	m.plausible = min(max(origins[(behind+len(origins)-1)/2], m.low), m.high)
 	return m
+}
+
+// datedClock returns the clock of the last entry that has a date. One that opens a cold start
+// has none: its clock may be further ahead of the date than the log has yet said.
+func (n *Node) datedClock() uint64 {
+	if head := n.vsr.Head(); head.Kind == vsr.KindBatch {
+		return head.Clock
+	}
+	return n.calendar.datedClock
 }
 
 // wantedOrigin returns the origin that the wall clocks allow and that is nearest to the cluster's date.
@@ -133,6 +148,7 @@ func (n *Node) dateOrigin(now time.Duration) time.Duration {
 
 func (n *Node) tickDate(now time.Duration) {
 	c, m := &n.calendar, n.median(now)
+	c.datedClock = n.datedClock()
 	wanted, atOnce := n.wantedOrigin(m)
 	c.ran += min(now-c.agreed, readingSpan/10)
 	step := wanted - c.origin

@@ -139,6 +139,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	}, host.Now())
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, n.health, found)
 	n.view, _ = n.vsr.Leading()
+	n.calendar.datedClock = found.Head.Clock
 	return n
 }
 

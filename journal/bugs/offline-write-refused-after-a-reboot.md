@@ -10,6 +10,9 @@
 
 **Still open.** If a reboot also lies between the reading and the write, nothing has counted the time without power. A second off before the write and an hour after it leave the same outbox and uptimes as an hour before and a second after. The write is late in one and timely in the other. Only the gateway's wall clock differs, and trusting that would run writes late on every device that starts with a wrong one. So the write is refused.
 
+Two more witnesses were considered. The wall clock could be believed if it agrees with the cluster's both before and after. But a time daemon corrects it in just those boots that have a link, so they say nothing of the one that had none.
+And the uptime before a run could count as time since the last save. But an outbox may have been moved to a machine that was up already. Either would run writes late.
+
 **Tests.** In `client`: `TestTheTimeBetweenTwoRunsOfOneBootShortensNoDeadline`, and `TestAWriteStoredOfflineBetweenTwoRebootsKeepsItsDeadline`, which is expected to fail.
 
 **Cost.** An outbox tells 17 runs apart, in place of 18.

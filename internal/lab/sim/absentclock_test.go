@@ -118,3 +118,49 @@ func TestAReadFromATimeFindsRecordsThatWereDatedAhead(t *testing.T) {
 		w.expectRightDate()
 	})
 }
+
+// The entry that opens the cold start has the count's time, by which the two right clocks would be behind the log.
+func TestACountThatIsAheadDoesNotLeaveOneFastClockToDecide(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.runFor(2 * time.Second)
+		cast[4].wallError = 18 * time.Hour
+		w.jumped += time.Minute
+		w.edges[0].proc.skew += time.Minute
+		each(cast, func(m *machine) { m.crash(true) })()
+		each(cast[2:], (*machine).start)()
+		w.leaveOut(cast[0], cast[1])
+		w.put()
+		w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < 2*time.Minute, "the clock gained no more than the count had")
+	})
+}
+
+// Its readings of the other wall clocks are too old by the time that it first looks at them.
+func TestAPrimaryThatIsFrozenInAColdStartDoesNotGoByItsOwnClock(t *testing.T) {
+	for _, edgeCounts := range []bool{true, false} {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			w.runFor(2 * time.Second)
+			if !edgeCounts {
+				w.edges[0].crash()
+			}
+			each(cast, func(m *machine) { m.crash(true) })()
+			each(cast, (*machine).start)()
+			first := w.awaitOpening()
+			first.lanes[vsr.LaneApply].work.put(first.process, 100*ms, func() {})
+			w.runFor(50 * ms)
+			w.isolate(first.index)
+			each(cast, freeze)()
+			first.wallError = 18 * time.Hour
+			w.runFor(4 * time.Second)
+			first.resume()
+			w.runFor(50 * ms)
+			w.isolate()
+			each(cast, (*machine).resume)()
+			if !edgeCounts {
+				w.edges[0].start()
+			}
+			w.put()
+			w.settle()
+			w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < time.Second, "the clock kept to real time")
+		})
+	}
+}

@@ -9,10 +9,12 @@ type process struct {
 	paused  bool
 	backlog []func()      // what fell due during the pause
 	skew    time.Duration // its clock minus the world's
+	began   time.Duration // its skew at its start
 }
 
 func (w *World) spawn() *process {
-	return &process{w: w, skew: time.Duration(w.rand.Int64N(int64(time.Hour)))}
+	skew := time.Duration(w.rand.Int64N(int64(time.Hour)))
+	return &process{w: w, skew: skew, began: skew}
 }
 
 // Now reads the process's monotonic clock.

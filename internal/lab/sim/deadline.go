@@ -52,9 +52,10 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	}
 	w.count("write: in time", 1)
 	slack := o.mayRunLate(wr)
-	// A start without some replicas, or a jump of a node's monotonic clock, may set the clock ahead. The log says by how much.
-	date := time.Duration(e.Clock) * ms
-	if o.lostClockAt != 0 || w.jumped != 0 {
+	// A start without some replicas may have to set the clock ahead, and the log then says by how much.
+	// A jump may count twice, as in checkClockGain, and slack has it once.
+	date := time.Duration(e.Clock)*ms - w.jumped
+	if o.lostClockAt != 0 {
 		date -= max(0, o.reference.Lead())
 	}
 	if logged.Deadline == 0 || late || !o.stepped && date > epoch+wr.due+slack {

@@ -17,6 +17,10 @@ type clockFaults struct {
 	// lostClockAt is the last time at which no replica knew the cluster's clock. Only
 	// the wall clocks may then have been left to say how much time had passed.
 	lostClockAt time.Duration
+	// mayGuessAhead is the error of the fastest wall clock at such a time, if some replicas were left out.
+	mayGuessAhead time.Duration
+	// longestJump is at least World.jumped.
+	longestJump time.Duration
 	// countsFrom is when the first entry of format 3 or later was committed.
 	countsFrom time.Duration
 }
@@ -57,6 +61,31 @@ func (l *link) tellClock(frame wire.Frame) {
 func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
 	if w.now > 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.knowsClock() && !absent[m.index] }) {
 		w.oracle.lostClockAt = w.now
+		if absent != [vsr.MaxReplicas]bool{} {
+			for _, m := range w.machines {
+				w.oracle.mayGuessAhead = max(w.oracle.mayGuessAhead, m.wallError)
+			}
+		}
+	}
+}
+
+// checkClockGain bounds how far the cluster's clock is ahead of the true time, unless most wall clocks were set.
+// A jump of a node's monotonic clock adds to its count, and as much to its readings of the others' wall clocks.
+func (o *oracle) checkClockGain(e vsr.Entry) {
+	w := o.w
+	o.longestJump = max(o.longestJump, w.jumped)
+	for _, m := range w.machines {
+		o.longestJump = max(o.longestJump, m.skew-m.began) // stories make their own
+	}
+	for _, edge := range w.edges {
+		o.longestJump = max(o.longestJump, edge.proc.skew-edge.proc.began)
+	}
+	gain := time.Duration(e.Clock)*ms - epoch - w.now
+	if w.jumped != 0 && o.lostClockAt != 0 {
+		gain %= 24 * time.Hour // a log that is ahead of the wall clocks makes an uncounted outage count as a day
+	}
+	if !o.stepped && gain > 2*o.longestJump+o.mayGuessAhead+broker.LeadTolerance {
+		w.failf("op %d has a time that is %v ahead, and monotonic clocks have jumped by %v", e.Op, gain, o.longestJump)
 	}
 }
 

@@ -14,7 +14,7 @@ var bugs = []bug{
 	},
 	{
 		"a cold start sets the clock by the date", "internal/replica/clock.go",
-		"max(n.dateOrigin(now), n.median(now).high)", "n.dateOrigin(now)",
+		"max(n.dateOrigin(now), n.lastMedian(now).high)", "n.dateOrigin(now)",
 	},
 	{
 		"a backup raises the clock after a cold start", "internal/replica/clock.go",
