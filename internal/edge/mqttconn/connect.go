@@ -115,6 +115,7 @@ func (c *Conn) connected(a *wire.Answer) {
 		return
 	}
 	c.session, c.passedAt, c.refusedSome, c.out.Connected = a.Session, c.now, found.Refused, true
+	c.heard = c.now // it may have waited for longer than its keep-alive
 	c.inherit(found.Held)
 	c.marks, c.writers = found.Marks, found.Writers
 	// Only an absent session makes a client subscribe again, and so learn what it may no longer read.

@@ -55,8 +55,14 @@ func (c *Conn) Abort(now time.Duration, why *mqtt.Error) {
 }
 
 // Storing reports whether messages or acknowledgements of the client are on their way into the log.
+// Messages that are put off count only at QoS 0, since the client sends any others again.
 func (c *Conn) Storing() bool {
-	return !c.done && (c.command != nil && len(c.command.messages) > 0 || c.storingPositions())
+	storing := c.command != nil && len(c.command.messages) > 0
+	if storing && c.command.putOff {
+		unconfirmed := func(m message) bool { return m.qos == 0 }
+		storing = slices.ContainsFunc(c.command.messages, unconfirmed) || slices.ContainsFunc(c.waiting, unconfirmed)
+	}
+	return !c.done && (storing || c.storingPositions())
 }
 
 func (c *Conn) abort(why *mqtt.Error) {

@@ -71,3 +71,13 @@ func TestASubscriberThatLeavesWhileItsMessagesArePutOffIsLetGo(t *testing.T) {
 		t.Error("the connection is kept")
 	}
 }
+
+func TestAConnectDoesNotWaitForMessagesThatArePutOffAndWillComeAgain(t *testing.T) {
+	r := backloggedRig(t)
+	if r.Storing() {
+		t.Error("it waits for messages at QoS 1")
+	}
+	if r.send(r.message(0, 0)); !r.Storing() {
+		t.Error("it does not wait for a message at QoS 0")
+	}
+}

@@ -24,10 +24,12 @@ func (r *rig) awaitSubmit() (part wire.MQTTCommand) {
 func TestAConnectWaitsForAConnectionThatIsStoring(t *testing.T) {
 	r := newRig(t, mqtt.V5)
 	r.waits = true
-	r.send(r.Connect("c", true, 0))
+	r.send(r.Connect("c", true, 1))
 	if r.awaitSubmit(); r.now != holdPatience {
 		t.Errorf("it went on at %v", r.now)
 	}
+	r.grant(wire.MQTTSession{})
+	r.expect("connack") // its keep-alive begins only now
 }
 
 func TestAConnectTakesTheSessionOnlyOnceTheEarlierConnectionIsSilent(t *testing.T) {
