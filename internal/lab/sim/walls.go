@@ -82,7 +82,8 @@ func (o *oracle) checkClockGain(e vsr.Entry) {
 	}
 	gain := time.Duration(e.Clock)*ms - epoch - w.now
 	if w.jumped != 0 && o.lostClockAt != 0 {
-		gain %= 24 * time.Hour // a log that is ahead of the wall clocks makes an uncounted outage count as a day
+		// A log that is ahead of the wall clocks makes an uncounted outage count as a day, in place of its length.
+		gain = (gain+w.now)%(24*time.Hour) - w.now
 	}
 	if !o.stepped && gain > 2*o.longestJump+o.mayGuessAhead+broker.LeadTolerance {
 		w.failf("op %d has a time that is %v ahead, and monotonic clocks have jumped by %v", e.Op, gain, o.longestJump)
