@@ -147,6 +147,14 @@ func (t *Table) Expected(credential Key, id ID) RequestNum {
 	return 0
 }
 
+// LastRan returns the commit number of live session id's latest request that ran, or else of its registration.
+func (t *Table) LastRan(credential Key, id ID) Commit {
+	if r := t.find(&credential, id); r != 0 {
+		return max(Commit(id), t.slots.At(r).latest.commit)
+	}
+	return Commit(id)
+}
+
 // Yielded reports whether session id is live, and ends whenever its slot is wanted.
 func (t *Table) Yielded(credential Key, id ID) bool {
 	r := t.find(&credential, id)

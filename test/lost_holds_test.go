@@ -54,18 +54,6 @@ func TestASalvageMakesTheHoldsThatItsDiskLacks(t *testing.T) {
 	next.must(next.valveLosesCommand())
 }
 
-// This bug is open: see journal/bugs/damaged-register-stops-salvage.md.
-func TestASalvageGoesOnPastADamagedLineOfTheRegister(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	far := c.documentedBackup()
-	c.store("first", 1)
-	c.agree()
-	c.must(c.EachReplica((*local.Replica).Kill))
-	c.must(os.WriteFile(filepath.Join(far.Dir, "authority", "issued.txt"), []byte("gw\t{\"role\":\"gateway\",\"follow\":[\n"), 0o600))
-	_, err := far.tryCommand("salvage", "2", "--data", c.Replicas[2].Data, "--out", filepath.Join(t.TempDir(), "successor"))
-	knownbug.Expect(t, err)
-}
-
 // This bug is open: see journal/bugs/lost-holds-return-late.md.
 func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})

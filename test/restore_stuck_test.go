@@ -1,11 +1,11 @@
 package test
 
 import (
-	"fmt"
+	"errors"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -19,11 +19,28 @@ func TestAConsumerThatIsBehindGoesOnAfterARestore(t *testing.T) {
 	_, batch := c.readUntil(billing, kept[0])
 	restore()
 	c.store("new", 1)
-	var shown error
 	if err := billing.Commit(c.ctx(), batch.Records[0].Commit); err != nil {
-		shown = fmt.Errorf("nobody has deleted its position, and it is told: %w", err)
+		t.Errorf("nobody has deleted its position, and it is told: %v", err)
 	}
-	knownbug.Expect(t, shown)
+}
+
+// The copy has the share's earlier worker. A real successor must still fence the one that has gone on.
+func TestAWorkerThatTookItsShareAfterTheCopyGoesOn(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	config := client.ConsumerConfig{Name: "billing", Share: client.Share{Index: 0, Count: 1}}
+	kept := c.store("kept", 3)
+	c.readUntil(c.consumer(config), kept[0])
+	restore := c.backUp()
+	worker := c.consumer(config)
+	_, batch := c.readUntil(worker, kept[0])
+	restore()
+	c.must(worker.Commit(c.ctx(), batch.Records[0].Commit))
+	_, batch = c.readUntil(worker, c.store("new", 1)[0])
+
+	c.readUntil(c.consumer(config), "new0")
+	if err := worker.Commit(c.ctx(), batch.Through); !errors.Is(err, client.ErrFenced) {
+		t.Errorf("a worker that has a successor is told %v", err)
+	}
 }
 
 // Clients of 0.1.0 and 0.2.0 answer "gap" by repeating what they have yet to finish, for ever.
@@ -36,9 +53,12 @@ func TestARestoredSessionDoesNotAwaitAFinishedRequest(t *testing.T) {
 	restore()
 	c.store("other", 1)
 	g.connect(0)
-	var shown error
-	if a := g.insist(g.writes(3, "new")); len(a.Replies) == 1 && a.Replies[0].Result == wire.Gap {
-		shown = fmt.Errorf("request 3 is answered %v", a.Replies[0].Result)
+	a := g.insist(g.writes(3, "new"))
+	for ctx := c.ctx(); len(a.Replies) == 1 && a.Replies[0].Result == wire.Gap && ctx.Err() == nil; a = g.insist(g.writes(3, "new")) {
+		time.Sleep(100 * time.Millisecond) // as those clients pause
 	}
-	knownbug.Expect(t, shown)
+	// The receipt lacks a request that the gateway has finished, so it reports the rest as unknown and registers anew.
+	if a.Result != wire.SessionEnded || a.Receipt.Through != 1 {
+		t.Errorf("request 3 is answered %+v", a)
+	}
 }

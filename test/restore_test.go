@@ -16,7 +16,10 @@ import (
 )
 
 // backUp copies every replica's disk, and returns what puts the copies back. The edges stay up.
-func (c *cluster) backUp() (restore func()) {
+func (c *cluster) backUp() (restore func()) { return c.backUpWith(func(*local.Replica) {}) }
+
+// backUpWith also does something to each replica once its disk has been put back.
+func (c *cluster) backUpWith(restored func(*local.Replica)) (restore func()) {
 	c.agree()
 	var copies []local.DiskCopy
 	for _, r := range c.Replicas {
@@ -26,6 +29,7 @@ func (c *cluster) backUp() (restore func()) {
 		c.must(c.EachReplica((*local.Replica).Kill))
 		for i, r := range c.Replicas {
 			c.must(r.RestoreDisk(copies[i]))
+			restored(r)
 		}
 		c.must(c.EachReplica((*local.Replica).Start))
 	}

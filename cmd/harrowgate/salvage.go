@@ -84,6 +84,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			writeRenumbered(w, report)
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			writePostponed(w, report)
+			writeUnheld(w, report)
 			if report.Damaged {
 				fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
 			}
@@ -109,6 +110,7 @@ func (op *operator) salvageGroup(index int, survivor string, listeners config.Ru
 	if err != nil {
 		return err
 	}
+	op.salvaged = group == 0 // its new log has the followers, and its replicas are down
 	return op.print(struct {
 		inGroup
 		salvage.Report
@@ -116,6 +118,7 @@ func (op *operator) salvageGroup(index int, survivor string, listeners config.Ru
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
 		writeRenumbered(w, report)
 		writePostponed(w, report)
+		writeUnheld(w, report)
 		if report.Damaged {
 			fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
 		}
@@ -144,5 +147,12 @@ func writePostponed(w io.Writer, report salvage.Report) {
 func writeRenumbered(w io.Writer, report salvage.Report) {
 	if report.Renumbered > 0 {
 		fmt.Fprintf(w, "It also has the survivor's last %d operations, which may not have been committed, under new numbers. A consumer may get those records twice.\n", report.Renumbered)
+	}
+}
+
+func writeUnheld(w io.Writer, report salvage.Report) {
+	if names := report.Unheld; len(names) > 0 {
+		fmt.Fprintf(w, "%d lines of authority/issued.txt are damaged, such as those of %q, so commands for those gateways may NOT be held. "+
+			"Before you send them any, mend the lines in the folder that you will use, and run \"harrowgate status --wait\".\n", len(names), names[:min(len(names), shownNames)])
 	}
 }

@@ -34,6 +34,7 @@ type applied struct {
 	skips             wire.Skips
 	foreign           wire.Commit
 	answered          []*proposal // by that job
+	endings           [][]byte    // that job has called for: see broker.TakeEndings
 	unreleased        []broker.Sample
 	passes            uint64
 	passBytes         int64
@@ -53,7 +54,7 @@ func (m *machine) report() applied {
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
-	m.answered = nil
+	m.answered, a.endings = nil, m.broker.TakeEndings()
 	return a
 }
 

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -67,6 +68,9 @@ type Config struct {
 
 	// Preferred, if set, is the replica that should lead while nothing speaks against it.
 	Preferred *int
+
+	// Past is what the host knows of earlier runs: see restored.go.
+	Past past.Known
 
 	// Witness, if set, is shown each applied entry and the state's digest after it.
 	Witness func(e vsr.Entry, digest uint64)
@@ -132,6 +136,9 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: func() bool { return n.vsr.Serving() },
 	}, host, disk)
 	n.setApplied(n.machine.report())
+	if config.Past.Copied {
+		n.history.copyEnd = found.Head.Last
+	}
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.presentClock
 	n.health = health.New(health.Config{
@@ -176,6 +183,7 @@ func (n *Node) PeerDown(peer int) {
 // proceed ends every event with whatever the new state allows.
 func (n *Node) proceed() {
 	n.followView()
+	n.tellPast()
 	n.confirmBarriers()
 	n.announceChanges()
 	n.propose()
@@ -216,7 +224,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 }
 
 func (n *Node) setApplied(report applied) {
-	n.applied, n.applied.answered = report, nil
+	n.applied, n.applied.answered, n.applied.endings = report, nil, nil
 	n.reads.Advance(fetches.Applied{Op: report.op, Commit: report.commit, Floor: report.floor})
 }
 
@@ -227,5 +235,10 @@ func (n *Node) absorb(report applied) {
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {
 		n.deliver(p)
+	}
+	for _, command := range report.endings {
+		if n.term != nil {
+			n.enqueue(sender{numbers: 1}, command)
+		}
 	}
 }

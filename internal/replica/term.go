@@ -30,6 +30,8 @@ type term struct {
 	lead     time.Duration // of the clock over the date, as of the last entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
+	toldPast bool // see tellPast
+
 	keeper keeper
 	heldUp wire.Commit // see makeWayFor
 

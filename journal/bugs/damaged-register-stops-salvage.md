@@ -1,12 +1,13 @@
-# A damaged line of the register stops a salvage
+# A damaged line of the register stopped a salvage
 
 **Found by** an independent tester (a model).
 
-**How it shows.** If a follower's line in `authority/issued.txt` is damaged, `salvage` fails. Its message names the line and the remedy.
+**How it showed.** If a follower's line in `authority/issued.txt` was damaged, `salvage` failed.
 
-**Cause.** `salvage` reads the register to make the holds that the survivor lacks, and stops at the first line that it cannot parse.
-Before it made those holds, it went on.
+**Cause.** `salvage` reads the register to make the holds that the survivor lacks, and stopped at the first line that it could not parse.
 
-**Still open.** Passing the line in silence could lose that gateway's commands. A fix has to make the other holds and report the line.
+**Fix.** The other holds are made, by every command, and `salvage` names the gateways whose lines are damaged. The cluster's mark does not pass such a line, so later commands warn until it is mended.
 
 **Test.** `TestASalvageGoesOnPastADamagedLineOfTheRegister` in `test`.
+
+**Cost.** Until then, each command tells the cluster of the later followers again.

@@ -7,8 +7,8 @@ and advised running `status --wait` from the dead cluster's folder.
 
 **Cause.** Every command ends by telling its folder's cluster of the followers.
 
-**Fix.** A salvage that has made a successor leaves that step out. The successor's log has the followers.
+**Fix.** A salvage that has made a successor, of the whole cluster or of its first group, leaves that step out. The successor's log has the followers.
 
-**Test.** `TestASalvageMakesTheHoldsThatItsDiskLacks` in `test`.
+**Test.** `TestASalvageMakesTheHoldsThatItsDiskLacks` and `TestASalvageOfTheFirstGroupDoesNotWarnOfHoldsThatItHasMade` in `test`.
 
 **Cost.** None.

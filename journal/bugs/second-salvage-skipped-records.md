@@ -7,7 +7,7 @@
 **Cause.** Every number in a skip was taken to come from a history that had gone on from the skip's start. The first salvage's history had branched off earlier.
 
 **Fix.** The operator's folder records each salvage: its first number, and the last that it shares. A later salvage puts those in its log, and the skip keeps them. A number from there on is answered with the earlier branch point. One from the original history is answered as before, and repeats nothing.
-`salvage` also prints the lower number, for the consumers of a whole cluster, whose id changes. [Restores](restores-that-cannot-be-told-apart.md) leave no such record.
+`salvage` also prints the lower number, for the consumers of a whole cluster, whose id changes. Restores have [a record of their own](second-restore-skipped-records.md).
 
 **Tests.** `TestTheResumePointAfterASecondSalvageSkipsNothing` and `TestABranchInASkipOutlastsACheckpoint`.
 

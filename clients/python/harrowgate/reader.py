@@ -57,6 +57,10 @@ class Terms(NamedTuple):
     met: set[str]  # The ids that the consumer has been served under: one, and another after each salvage.
 
 
+class _DeletedError(ReadError):
+    """The named position is gone."""
+
+
 class Reader:
     """Reads one group after a position, or with None after the named one. Times are monotonic deadlines.
 
@@ -81,6 +85,9 @@ class Reader:
         self._gives_way = bool(terms.share and choice)  # Its opens do, to a later holder: see merge.py.
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
+        # A commit number that followed its open, and whether an answer to a fetch gave it: see _reopens.
+        self._witness, self._witnessed = 0, False
+        self._opens = 0
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
         self._ids = itertools.count(1)
@@ -102,8 +109,13 @@ class Reader:
     def next(self, until: float) -> Batch:
         while True:
             self._open(until)
-            if (batch := self._reads.insist(self._fetch, until)) is not None:
-                return batch
+            opens = self._opens
+            try:
+                if (batch := self._reads.insist(self._fetch, until)) is not None:
+                    return batch
+            except FencedError:
+                if not self._reopens(self._reads, opens, until):
+                    raise
 
     def hurry(self) -> None:
         """Have the next fetch answered without waiting for a record."""
@@ -122,7 +134,7 @@ class Reader:
                 f"the cursor is of cluster {cluster}, and this is {self._changes.cluster}"
             )
         try:
-            self._operate(_ADVANCE, through, until)
+            self._advance(through, until)
         except OtherClusterError:
             # To commit records that the cluster has lost leaves nothing to do. The reading learns of it.
             if self._pinned or through > max(self._position, self._lost_through):
@@ -141,16 +153,52 @@ class Reader:
         for link in self.links:
             link.close()
 
+    def _advance(self, through: int, until: float) -> None:
+        opens = self._opens
+        try:
+            self._operate(_ADVANCE, through, until)
+        except (FencedError, _DeletedError):
+            if not self._reopens(self._changes, opens, until):
+                raise
+            self._operate(_ADVANCE, through, until)
+
+    def _reopens(self, link: ReadLink, opens: int, until: float) -> bool:
+        """Open the position again if a restore has lost its open, and say whether there has been another.
+
+        That loss looks as if the reader had been fenced, or its position deleted.
+        """
+
+        def attempt(_: float) -> bytes:
+            body = _FETCH_BODY.pack(next(self._ids), self._witness, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0)
+            body += _text(self._prefix)
+            frame = link.ask(Question(_FETCH, body, _DELIVERY, body[8:]))
+            if _DELIVERY_HEAD.unpack_from(frame)[1] == _RETRY_LATER:
+                _check(_RETRY_LATER, "")
+            return frame
+
+        with self._opening:
+            if opens == self._opens and self._witness > 1:
+                with self._changing:
+                    frame = link.insist(attempt, until)
+                if _DELIVERY_HEAD.unpack_from(frame)[2] & _FOREIGN:
+                    self._take_position(until)
+            return opens != self._opens
+
+    def _take_position(self, until: float) -> int:
+        try:
+            stored, self._made = self._operate(_OPEN, self._after, until)
+        except TruncatedError:
+            if not self._skip_released:
+                raise
+            stored, self._made = self._operate(_OPEN, 0, until)
+        self._witness, self._witnessed, self._opens = self._made, False, self._opens + 1
+        return stored
+
     def _open(self, until: float) -> None:
         with self._opening:
             if self.opened:
                 return
-            try:
-                stored, self._made = self._operate(_OPEN, self._after, until)
-            except TruncatedError:
-                if not self._skip_released:
-                    raise
-                stored, self._made = self._operate(_OPEN, 0, until)
+            stored = self._take_position(until)
             self._position = self._origin = stored if self._by_name else self._after
             self.named, self._resumed, self.opened = stored, self._after != 0, True
 
@@ -188,7 +236,7 @@ class Reader:
             self._reads.fresh, self._origin, self._at_end = False, self._position, False
         since = 0 if self._looking and self._position >= self.named else self._since
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
-        body, gist = self._fetch_body(since, wait), self._fetch_body(since, 0)[8:]
+        body, gist, opens = self._fetch_body(since, wait), self._fetch_body(since, 0)[8:], self._opens
         frame = self._reads.ask(Question(_FETCH, body, _DELIVERY, gist, wait, self._position))
         _, result, flags, through, floor, head, count = _DELIVERY_HEAD.unpack_from(frame)
         caught_up = bool(flags & _CAUGHT_UP)
@@ -205,6 +253,8 @@ class Reader:
             return None
         if self._name and caught_up and not self._made:
             self._made = head  # Format 1 did not say, but any position that is made later is another one.
+        if self._name and not self._witnessed and opens == self._opens:
+            self._witness, self._witnessed = head, True
         records = list(_records(frame, _DELIVERY_HEAD.size, count))
         if (end := self._screen(records, through)) is not None:
             records, through, caught_up = [r for r in records if r.commit <= end], end, False
@@ -264,6 +314,8 @@ def _check(result: int, what: str) -> None:
         raise TruncatedError(f"{what}: records that were not yet read have been dropped")
     if result == _FENCED:
         raise FencedError(f"{what}: another reader has taken this share, or its name has been deleted")
+    if result == _NOT_FOUND:
+        raise _DeletedError(f"{what}: it has been deleted")
     if result == _INVALID:
         raise OtherClusterError(f"{what}: the cluster has not reached that commit number, or has lost it")
     if result != _OK:
@@ -274,7 +326,6 @@ _REFUSALS: dict[int, str] = {
     wire.Result.REFUSED: "the cluster, or this credential, holds as many positions as it may",
     wire.Result.CONFLICT: "it exists with another prefix, or another number of shares",
     _FORBIDDEN: "the credential has no right to it",
-    _NOT_FOUND: "it has been deleted",
 }
 
 

@@ -228,3 +228,30 @@ class RestoreTest(unittest.TestCase):
         named.commit(lost.cursor)
         got, batch = read(named, 30)
         self.assertEqual((got, batch.rewound), (fresh, True))
+
+    def test_readers_that_are_behind_go_on_though_their_opens_are_lost(self) -> None:
+        cluster = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        meter, reader = cluster.credential("meter"), cluster.credential("reader", role="consumer")
+        folders = [cluster.data(index) for index in range(3)]
+
+        def restore() -> None:
+            for folder in folders:
+                shutil.rmtree(folder)
+                folder.with_name("copy").rename(folder)
+
+        def worker() -> Consumer:
+            return self.enterContext(Consumer(cluster.edges, reader, name="shared", share=(0, 1)))
+
+        with Client(cluster.edges, meter) as client:
+            client.publish("t", b"kept")
+        read(worker(), 1)
+        cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
+        named, later = self.enterContext(Consumer(cluster.edges, reader, name="new")), worker()
+        commit = read(named, 1)[1].records[0].commit
+        read(later, 1)
+        cluster.restart(restore)
+        named.commit(commit)
+        later.commit(commit)
+
+        worker().next(60)
+        self.assertRaises(FencedError, later.commit, commit)

@@ -85,10 +85,6 @@ func (l *track) positioned(body []byte) error {
 	if err := m.Decode(body); err != nil || op == nil || m.ID != op.id {
 		return err
 	}
-	if op.unlessMoved != nil && m.Result == wire.NotFound {
-		l.finish(fmt.Errorf("%w; position %q: it has been deleted", op.unlessMoved, l.config.Name))
-		return nil
-	}
 	if m.Result == wire.Truncated && op.Commit != 0 && l.config.SkipReleased {
 		op.id, op.Commit = 0, 0 // the position is made at the oldest record that remains
 		return nil
@@ -117,8 +113,10 @@ func (l *track) positioned(body []byte) error {
 	case wire.Fenced:
 		l.outranked = l.claiming && !l.opened
 		if !l.outranked {
-			l.fenced()
+			l.unlessRestored(l.fenced)
 		}
+	case wire.NotFound:
+		l.unlessRestored(func() { l.deleted(op) })
 	case wire.RetryLater:
 		op.id = 0
 		l.refused(false)
@@ -136,11 +134,24 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 	case op.Op == wire.PositionOpen && !l.opened:
 		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0
 		l.guard.named, l.everywhere = m.Commit, m.Everywhere
+		l.witness, l.witnessed = m.Made, false
 	}
 	if op.places && l.config.byName() {
 		l.position, l.origin = m.Commit, m.Commit
 	}
 	l.placed = l.placed || op.places
+}
+
+// deleted ends an operation whose position is gone, unless it has been abandoned.
+func (l *track) deleted(op *Operation) {
+	if len(l.operations) == 0 || l.operations[0] != op {
+		return
+	}
+	err := fmt.Errorf("position %q: it has been deleted", l.config.Name)
+	if op.unlessMoved != nil {
+		err = fmt.Errorf("%w; %w", op.unlessMoved, err)
+	}
+	l.finish(err)
 }
 
 // fenced ends all the work of a reader whose share has gone. What it has read ahead is its successor's.
@@ -153,7 +164,7 @@ func (l *track) fenced() {
 func (l *track) finish(err error) {
 	op := l.operations[0]
 	op.Done, op.Err, l.operations = true, err, l.operations[1:]
-	if err != nil && op.places {
+	if err != nil && (op.places || op == l.reopen) {
 		l.stopReading(err)
 	}
 	if err != nil && op.serves != nil {
@@ -163,8 +174,6 @@ func (l *track) finish(err error) {
 
 func (l *track) positionError(result wire.Result, commit wire.Commit) error {
 	switch result {
-	case wire.NotFound:
-		return errors.New("it has been deleted")
 	case wire.Conflict:
 		return errors.New("it exists with another prefix, or another number of shares")
 	case wire.Invalid:

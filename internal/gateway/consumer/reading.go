@@ -84,7 +84,7 @@ func (l *track) finished() bool { return l.until != 0 && l.position >= l.until }
 func (l *track) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
 
 func (l *track) wantsRecords() bool {
-	return l.placed && !l.claiming && !l.doubts && l.err == nil && len(l.batches) < window && !l.finished()
+	return l.placed && !l.reopens() && !l.claiming && !l.doubts && l.err == nil && len(l.batches) < window && !l.finished()
 }
 
 func (l *track) sendFetch() {
@@ -143,10 +143,12 @@ func (l *track) delivered(frame wire.Frame) error {
 	case m.Result == wire.RetryLater:
 		l.atEnd = false
 		l.refused(m.Elsewhere)
+	case l.suspects && m.ID == l.inquiry:
+		l.inquired(&m)
 	case m.Result != wire.OK && l.until != 0:
 		l.spoiled = true
 	case m.Result == wire.Fenced:
-		l.fenced()
+		l.unlessRestored(l.fenced)
 	case m.Foreign:
 		l.lostHistory(&HistoryError{Position: uint64(l.position), Shared: uint64(m.Floor)})
 	case m.Result == wire.Truncated:
@@ -168,6 +170,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	if l.opened && l.made == 0 && m.CaughtUp {
 		l.made = m.Head // format 1 did not say, but any position that is made later is another one
 	}
+	l.witnessOpen(m.Head)
 	void := l.screen(m)
 	if m.Count > 0 {
 		l.since = 0 // times never fall
@@ -217,6 +220,9 @@ func (l *track) stopReading(err error) {
 }
 
 func (l *track) take(now time.Duration) (batch Batch, ok bool, err error) {
+	if l.suspects {
+		return Batch{}, false, nil
+	}
 	if len(l.batches) == 0 {
 		if l.doubts {
 			l.doubts, l.recheckBy = false, now+stoppedAfter

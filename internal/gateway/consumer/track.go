@@ -48,6 +48,7 @@ type track struct {
 
 	reading
 	contest
+	reopening
 	operations []*Operation // in order; only the first is sent
 	opened     bool         // the named position has been made or found
 	everywhere bool         // see wire.Positioned.Everywhere
@@ -68,8 +69,10 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	}
 	switch {
 	case now < l.resume:
-	case !l.connected && (len(l.operations) > 0 || l.wantsRecords()):
+	case !l.connected && (len(l.operations) > 0 || l.wantsRecords() || l.suspects):
 		l.connected, l.greetingDue, l.effects.Dial = true, now+l.patience(), true
+	case l.greeted && l.suspects:
+		l.sendInquiry()
 	case l.greeted:
 		l.sendOperation()
 		l.sendFetch()
@@ -263,6 +266,7 @@ func (l *track) succeeded(took time.Duration) {
 
 // fail ends the reading, and every operation so far, with an error that no edge will mend.
 func (l *track) fail(err error) {
+	l.suspects = false
 	l.stopReading(err)
 	for len(l.operations) > 0 {
 		l.finish(err)

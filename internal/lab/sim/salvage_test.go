@@ -86,6 +86,23 @@ func TestALaterSuccessorHasHigherNumbersWhicheverCopyItBeginsFrom(t *testing.T) 
 	})
 }
 
+func TestASalvageRefusesAPositionThatABackupOfADeposedPrimaryAlsoUsed(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		backup := cast[1]
+		w.isolate(cast[0].index, backup.index)
+		for range 20 {
+			w.command(broker.AppendEndSession(nil, "nobody", 0))
+		}
+		w.runFor(50 * ms)
+		backup.crash(true)
+		w.put()
+		_, found := backup.inspect(backup.fs)
+		position := w.oracle.lastRecord()
+		w.expect(position < found.Head.Last, "a record of the next primary had a number that the backup had logged")
+		w.expect(w.salvage(backup, backup.fs, time.Minute).state.Skips().Holds(position), "the successor took that for another history's")
+	})
+}
+
 func TestASalvageRefusesAPositionThatADeposedPrimaryAlsoUsed(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		deposed := cast[0]

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -86,21 +87,31 @@ func (c Cluster) HasFollowers() (bool, error) {
 // Followers goes through the grants that give a gateway prefixes to follow, or take
 // them away, a piece of the register at a time. It begins after told, or at the start
 // if this register does not begin as told says.
+//
+// It goes on past damaged lines, and then returns a *DamagedFollowersError. No mark
+// passes such a line, so it is met again until it is mended.
 func (c Cluster) Followers(told RegisterMark, tell func(from uint64, to RegisterMark, grants []Grant) error) error {
 	from, complete, err := c.resumeAt(told)
 	if err != nil || complete {
 		return err
 	}
-	var at RegisterMark
+	var at, mark RegisterMark
+	if from > 0 {
+		mark = told
+	}
+	var damaged DamagedFollowersError
 	var grants []Grant
-	hash, following, pending := xxh3.New(), map[string]bool{}, 0
+	hash, following, pending, number := xxh3.New(), map[string]bool{}, 0, 0
 	flush := func() error {
-		at.Hash = hash.Sum64()
-		err := tell(from, at, grants)
-		from, grants, pending = at.Size, nil, 0
+		if damaged.first == nil {
+			mark = RegisterMark{Size: at.Size, Hash: hash.Sum64()}
+		}
+		err := tell(from, mark, grants)
+		from, grants, pending = mark.Size, nil, 0
 		return err
 	}
 	err = c.eachRegisterLine(func(line []byte) error {
+		number++
 		_, _ = hash.Write(line)
 		at.Size += uint64(len(line))
 		if name, _, ok := parseHoldNote(line); ok {
@@ -115,8 +126,12 @@ func (c Cluster) Followers(told RegisterMark, tell func(from uint64, to Register
 			return nil
 		}
 		g, err := parseGrant(name, text)
+		if err != nil {
+			damaged.Names = append(damaged.Names, g.Name)
+			damaged.first = cmp.Or(damaged.first, fmt.Errorf("%s: line %d %w", c.authorityFile(registerFile), number, err))
+		}
 		if err != nil || g.Role != pki.RoleGateway {
-			return err
+			return nil
 		}
 		grants, pending = append(grants, g), pending+len(line)
 		if pending < followerBytes {
@@ -124,11 +139,24 @@ func (c Cluster) Followers(told RegisterMark, tell func(from uint64, to Register
 		}
 		return flush()
 	})
-	if err != nil || len(grants) == 0 {
-		return err
+	if err == nil && len(grants) > 0 {
+		err = flush()
 	}
-	return flush()
+	if err == nil && damaged.first != nil {
+		return &damaged
+	}
+	return err
 }
+
+// A DamagedFollowersError names the gateways whose lines of the register cannot be read.
+type DamagedFollowersError struct {
+	Names []string
+	first error
+}
+
+func (e *DamagedFollowersError) Error() string { return e.first.Error() }
+
+func (e *DamagedFollowersError) Unwrap() error { return e.first }
 
 // resumeAt returns how much of the register a mark stands for, and whether that is all of it.
 func (c Cluster) resumeAt(told RegisterMark) (size uint64, complete bool, err error) {

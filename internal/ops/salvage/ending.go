@@ -15,11 +15,11 @@ import (
 // they are kept, with their own times: a write among them runs as it did, or would have, in the old cluster.
 //
 // But a later primary may have replaced them, and given their numbers to other records, which readers have passed.
-// If the survivor may have been deposed, the gap therefore comes before those entries. A reader that did have them then gets them twice.
+// No survivor can rule that out: a backup may have been cut off with its primary. The gap therefore comes
+// before those entries. A reader that did have them then gets them twice.
 type ending struct {
-	seam    Seam
-	last    vsr.Header // of the survivor's log
-	deposed bool       // the survivor led the last entry's view, or knows of a later one
+	seam Seam
+	last vsr.Header // of the survivor's log
 
 	head   vsr.Header  // of the successor's log so far
 	shared wire.Commit // the last number that means the same in both logs
@@ -27,9 +27,8 @@ type ending struct {
 }
 
 func newEnding(found vsr.Recovered, seam Seam) *ending {
-	led := int(found.Head.View%vsr.View(max(found.Meta.Replicas, 1))) == seam.Survivor
 	return &ending{
-		seam: seam, last: found.Head, deposed: led || found.Meta.View > found.Head.View,
+		seam: seam, last: found.Head,
 		head: found.Checkpoint, shared: found.Checkpoint.Last,
 	}
 }
@@ -37,7 +36,7 @@ func newEnding(found vsr.Recovered, seam Seam) *ending {
 // take returns the next entry as the successor has it.
 func (n *ending) take(e vsr.Entry, lead time.Duration) vsr.Entry {
 	h := e.Header
-	if n.deposed && n.gap == 0 && h.Op > n.last.Commit && h.Numbers > 0 && wire.Format(h.Format) >= wire.Format3 {
+	if n.gap == 0 && h.Op > n.last.Commit && h.Numbers > 0 && wire.Format(h.Format) >= wire.Format3 {
 		n.gap = n.skip(lead)
 	}
 	if n.gap > 0 {

@@ -43,6 +43,8 @@ type Report struct {
 	Revocations int `json:"revocations"`
 	// Postponed names the others, which no cluster has accepted and which are dated in the future. They stay pending.
 	Postponed []string `json:"revocations_pending,omitempty"`
+	// Unheld names the followers whose lines of the register are damaged. They have only the holds that the survivor had.
+	Unheld []string `json:"unheld,omitempty"`
 
 	first   uint64            // the end of the gap
 	inForce []wire.Revocation // in the successor's log
@@ -104,8 +106,12 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
 		return report, err
 	}
+	var unheld []string
 	if group.Index == 0 { // which has all that gateways follow
-		if seam.Follow, err = followCommands(old); err != nil {
+		seam.Follow, err = followCommands(old)
+		if damaged, ok := errors.AsType[*config.DamagedFollowersError](err); ok {
+			unheld = damaged.Names
+		} else if err != nil {
 			return report, err
 		}
 	}
@@ -117,6 +123,7 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
+	report.Unheld = unheld
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
 }
 

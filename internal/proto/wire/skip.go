@@ -10,8 +10,8 @@ import "sort"
 // this log, which has nothing after From in common with the log that did give it out.
 type Skip struct {
 	From, To Commit
-	// Branch, unless 0, is the first of these numbers that may be of an earlier salvage's
-	// history. That was made from an older disk, and has nothing after Root in common with this log.
+	// Branch, unless 0, is the first of these numbers that may be of an earlier salvage's or
+	// restore's history. That was made from an older disk, and has nothing after Root in common with this log.
 	Branch, Root Commit
 }
 

@@ -160,6 +160,9 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindBranch && b.format >= wire.Format4 && c.Len() == 16:
 		b.branch(wire.Commit(c.U64()), wire.Commit(c.U64()))
 		return nil
+	case cmd.Kind == kindRestored && b.format >= wire.Format4 && c.Len() == 8:
+		b.restored(wire.Commit(c.U64()))
+		return nil
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

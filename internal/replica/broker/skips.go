@@ -24,7 +24,7 @@ func (b *Broker) skipTo(e *vsr.Entry) {
 	b.commit = skip.To
 }
 
-// kindBranch tells of a history that an earlier salvage began. It needs format 4.
+// kindBranch tells of a history that an earlier salvage or restore began. It needs format 4.
 const kindBranch = wire.KindBroker + 25 // | first 8 | root 8 |
 
 // AppendBranch appends the command that says that the skipped numbers from first on may be

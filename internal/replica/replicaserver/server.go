@@ -74,6 +74,7 @@ type server struct {
 	book        *config.Book // where they are
 	source      moving.Source
 	revocations revocations
+	past        pastKeeper
 	ticketKeys  seal.Ring // guarded by mu
 	lockedKeys  lockedKeys
 	links       atomic.Int64
@@ -142,7 +143,9 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	}
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
-	s.node = replica.New(nodeConfig(cfg), s, disk, found)
+	node := nodeConfig(cfg)
+	node.Past = s.openPast()
+	s.node = replica.New(node, s, disk, found)
 	s.revocations.node = s.node
 	s.node.Recall(revoked.All())
 	s.start(life, l, timings)
@@ -218,6 +221,7 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.watchClocks(ctx) })
 	s.running.Go(func() { s.watchRegister(ctx) })
 	s.running.Go(func() { s.saveBlocklist(ctx) })
+	s.running.Go(func() { s.savePast(ctx) })
 	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
@@ -235,6 +239,7 @@ func (s *server) locked(event func(), posted []*sendQueue) []*sendQueue {
 	defer s.mu.Unlock() // a panic's deferred calls enter too
 	event()
 	s.watchRevocations()
+	s.watchPast()
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}

@@ -72,6 +72,9 @@ func (r *Replica) proposeRoster() {
 // entry of earlier views, and in which view.
 func (r *Replica) Leading() (View, bool) { return r.meta.View, r.mode == leading && r.primary.open }
 
+// JoinedCold reports whether this primary last joined the cluster in a cold start.
+func (r *Replica) JoinedCold() bool { return r.primary.roster[r.cfg.Index].Cold }
+
 // CanPropose reports whether the replica is leading and has room for an entry.
 func (r *Replica) CanPropose() bool {
 	if _, ok := r.Leading(); !ok || r.primary.heir.chosen {

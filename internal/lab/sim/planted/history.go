@@ -9,7 +9,7 @@ var historyBugs = []bug{
 	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
 	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, skipToDate(head, clock))", "numbersPerMilli, 0)"},
 	{"history: a salvage judges deadlines again", "internal/ops/salvage/ending.go", "	if n.gap > 0 {\n		h.Parent,", "	if n.gap > 0 {\n		h.Clock = n.seam.clock(h, lead)\n		h.Parent,"},
-	{"history: a salvage keeps a deposed primary's numbers", "internal/ops/salvage/ending.go", "n.deposed && n.gap == 0", "false"},
+	{"history: a salvage keeps a deposed primary's numbers", "internal/ops/salvage/ending.go", "n.gap == 0 && h.Op", "false && h.Op"},
 	{"history: a primary asks for released entries for ever", vsrDir + "retention.go", "r.mode != leading && !r.linked()", "!r.linked()"},
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
 	{"history: a backup outgrows its budget", vsrDir + "room.go", "return r.room.known && r.room.left <= 0 }", "return false }"},

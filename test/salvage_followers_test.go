@@ -1,0 +1,47 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+)
+
+func TestASalvageGoesOnPastADamagedLineOfTheRegister(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	far, dir := c.documentedBackup(), filepath.Join(t.TempDir(), "successor")
+	c.store("first", 1)
+	c.agree()
+	c.must(c.Replicas[2].Kill())
+	c.command(argv("status --wait --except 2 --timeout 50s"))
+	far.issueValve()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	register := filepath.Join(far.Dir, "authority", "issued.txt")
+	sound, err := os.ReadFile(register)
+	c.must(err, os.WriteFile(register, append([]byte("gw\t{\"role\":\"gateway\",\"follow\":[\n"), sound...), 0o600))
+
+	if report := commandJSON[salvage.Report](far, "salvage", "2", "--data", c.Replicas[2].Data, "--out", dir); !slices.Equal(report.Unheld, []string{"gw"}) {
+		t.Errorf("the damaged lines are reported as %q", report.Unheld)
+	}
+	c.must(c.Close(), os.Remove(filepath.Join(dir, "authority", "issued.txt"))) // which replicas on their own machines cannot read
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.must(next.valveLosesCommand())
+}
+
+func TestASalvageOfTheFirstGroupDoesNotWarnOfHoldsThatItHasMade(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	far, survivor := c.documentedBackup(), c.Group(0)[c.primaryOf(0).Index]
+	far.issueValve()
+	c.must(local.Each(c.Group(0), (*local.Replica).Kill))
+	args := far.folderArgs("salvage", survivor.Name, "--data", survivor.Data)
+	if out, err := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput(); err != nil || strings.Contains(string(out), "could not be told") {
+		t.Fatalf("salvage fails, or warns of the holds that it has made: %v\n%s", err, out)
+	}
+}
