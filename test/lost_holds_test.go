@@ -54,10 +54,53 @@ func TestASalvageMakesTheHoldsThatItsDiskLacks(t *testing.T) {
 	next.must(next.valveLosesCommand())
 }
 
-// This bug is open: see journal/bugs/lost-holds-return-late.md.
 func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	restore := c.backUp()
+	far := c.documentedBackup()
+	far.issueValve()
+	restore()
+	c.ready()
+	f := c.billedLoad()
+	c.publish(f.gateway, "commands/valve/1", "open")
+	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
+	c.must(audit.Commit(c.ctx(), through))
+	c.expectUnsure(true)
+	far.command(argv("status"))
+	c.expectUnsure(false)
+	f.releaseMuch()
+	c.expectConsumed("commands/valve/", "open")
+}
+
+func (c *cluster) expectUnsure(want bool) {
+	c.t.Helper()
+	overview := c.Admin.Status(c.ctx())
+	if overview.Primary == nil || overview.Replicas[*overview.Primary].UnsureOfHolds() != want {
+		c.t.Fatalf("that the primary is unsure of its holds should be %t: %+v", want, overview)
+	}
+}
+
+func TestStatusLetsARestoredClusterWithoutFollowersReleaseForGood(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.backUp()()
+	c.ready()
+	c.store("r", 1)
+	c.expectUnsure(true)
+	c.command(argv("status"))
+	c.agree()
+	primary, _ := c.roles()
+	c.must(primary.Stop(), primary.Start())
+	c.ready()
+	f := c.billedLoad()
+	c.expectUnsure(false)
+	f.releaseMuch()
+}
+
+// The files beside the data are put back too, so this looks like a power cut.
+// This bug is open: see journal/bugs/lost-holds-return-late.md.
+func TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	restore := c.backUpMachines()
 	c.documentedBackup().issueValve()
 	restore()
 	c.ready()

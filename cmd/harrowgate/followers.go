@@ -27,6 +27,26 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 	return nil
 }
 
+// settleHolds lets a restored cluster release records again. Unlike tellFollowers, it also
+// speaks for a register that has no followers.
+func (op *operator) settleHolds(ctx context.Context, s clusterStatus) error {
+	if s.Primary == nil || !s.Replicas[*s.Primary].UnsureOfHolds() {
+		return nil
+	}
+	err := op.client.TellFollowers(ctx, op.cluster)
+	if err == nil {
+		if again := op.client.Glance(ctx); again.Primary == nil {
+			err = admin.ErrNoPrimary
+		} else if again.Replicas[*again.Primary].UnsureOfHolds() {
+			err = op.client.TellOfNoFollowers(ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the cluster was restored, and releases no record that has been read until it is told which prefixes gateways follow. That failed: %w", err)
+	}
+	return nil
+}
+
 // catchUpFollowers is tellFollowers for a command with other work. One that has failed has said so itself if the cluster is down.
 func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer, failed bool) {
 	err := op.tellFollowers(ctx)

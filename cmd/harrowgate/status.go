@@ -82,7 +82,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			if *wait {
 				status, err := op.awaitSound(ctx, except)
 				if err == nil && op.client.Group.Index == 0 && status.Format >= int(wire.Format3) {
-					err = op.tellFollowers(ctx)
+					err = cmp.Or(op.tellFollowers(ctx), op.settleHolds(ctx, status))
 				}
 				return status, err
 			}
@@ -90,7 +90,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			if status.Primary == nil {
 				return status, errNoPrimary
 			}
-			return status, nil
+			return status, op.settleHolds(ctx, status)
 		}
 		chosen, err := chooseGroup(op)
 		if err != nil {

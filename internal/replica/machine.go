@@ -32,7 +32,7 @@ type applied struct {
 	revocations       broker.Revocations
 	news, edgeRevoked wire.Commit
 	skips             wire.Skips
-	foreign           wire.Commit
+	foreign, doubted  wire.Commit
 	answered          []*proposal // by that job
 	endings           [][]byte    // that job has called for: see broker.TakeEndings
 	unreleased        []broker.Sample
@@ -50,7 +50,7 @@ func (m *machine) report() applied {
 	a := applied{
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
 		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
-		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
+		skips: m.broker.Skips(), foreign: m.broker.Foreign(), doubted: m.broker.Doubted(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall

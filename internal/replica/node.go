@@ -71,6 +71,8 @@ type Config struct {
 
 	// Past is what the host knows of earlier runs: see restored.go.
 	Past past.Known
+	// HoldsCommands is set in the group that is told which prefixes gateways follow.
+	HoldsCommands bool
 
 	// Witness, if set, is shown each applied entry and the state's digest after it.
 	Witness func(e vsr.Entry, digest uint64)

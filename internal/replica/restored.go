@@ -22,6 +22,9 @@ func (n *Node) tellPast() {
 	}
 	// One copy among replicas that kept running has lost nothing.
 	if h.copyEnd != 0 && n.vsr.JoinedCold() {
+		if n.config.HoldsCommands && n.applied.doubted <= h.copyEnd { // or an earlier primary has done this
+			n.enqueue(sender{numbers: 1}, broker.AppendFollow(nil, 0, broker.Unsure, nil))
+		}
 		n.commit(sender{numbers: 1}, broker.AppendRestored(nil, h.copyEnd), func(_ wire.Commit, err error) {
 			if err == nil {
 				h.copyEnd = 0
@@ -34,3 +37,6 @@ func (n *Node) tellPast() {
 func (n *Node) ServedSkips() (skips wire.Skips, serving bool) {
 	return n.applied.skips, n.vsr.Serving()
 }
+
+// Doubted is broker.Doubted, as far as the node has applied the log.
+func (n *Node) Doubted() wire.Commit { return n.applied.doubted }

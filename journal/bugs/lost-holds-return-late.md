@@ -1,6 +1,6 @@
 # Holds that a cluster has lost return only with an operator's command
 
-**Found by** reading the code. It is fixed for a salvage, and **open** for a restore and an upgrade.
+**Found by** reading the code. It is fixed for a salvage and for a restore of `data/`, and **open** for a restore of whole machines and an upgrade.
 
 **How it shows.** A gateway is issued with `--follow` after a backup, and the cluster is restored from that backup. A command for the gateway, which has no position yet, is released as soon as an auditor has read it. The same goes for a gateway that an earlier version issued without telling the cluster.
 
@@ -8,7 +8,15 @@
 
 **Fix.** `salvage` runs in that folder, so it now puts the register's followers in the new log, before any client can write. It fails if the register is damaged, and names the line.
 
-**Why the rest is open.** A restore or an upgrade runs no command. No node has the register, and a gateway that has never connected has shown nobody its certificate. The nodes could only release nothing until an operator has spoken. They cannot tell a restore from a power cut, so every unattended power cut would then fill the disks.
-The manual's steps for a restore end with `status --wait`, which makes the holds or fails.
+A cluster that [knows that it starts from copies](restored-packet-ids-swallowed-a-message.md) holds what it is unsure of. Its primary logs the mark `broker.Unsure` before any client's command,
+and positions release nothing until the whole register has been told. Any operator's command does that, and `status` does it for a register without followers too.
 
-**Tests.** `TestASalvageMakesTheHoldsThatItsDiskLacks`, and `TestARestoredClusterHoldsCommandsForGatewaysIssuedSince`, which is marked as expected to fail.
+**Why the rest is open.** Machines that were rolled back look as they do after a power cut, and to hold everything after each unattended power cut would fill the disks.
+A node's files are older than the gateway. Its certificate could tell, but only once it connects, and the commands at risk are those of a gateway that has not.
+An upgrade loses no hold: the earlier version never made it, and the upgrade's `status --wait` does.
+
+**Tests.** `TestASalvageMakesTheHoldsThatItsDiskLacks`, `TestARestoredClusterHoldsCommandsForGatewaysIssuedSince`, `TestStatusLetsARestoredClusterWithoutFollowersReleaseForGood`
+and `TestARestoredClusterReleasesNothingUntilItIsToldOfTheRegister`. `TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince` is expected to fail.
+The second of these used to require that other records were released before any command had run, which no fix can allow.
+
+**Cost.** The first group's log grows after a restore until an operator runs `status`. So it does if `data/` was only moved while the cluster was stopped. A folder that is itself older than the gateway ends the doubt without making its hold.

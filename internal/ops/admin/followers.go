@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // Followers tells the cluster what the gateways in a piece of the authority's register
@@ -52,13 +53,29 @@ func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) 
 	if primary.Format < int(wire.Format3) {
 		return ErrUpgrading
 	}
-	return cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+	var end config.RegisterMark
+	err := cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
 		piece := &Followers{From: from, To: to}
+		if primary.UnsureOfHolds() { // which must last until it has every piece
+			piece.From, end = noRegister, to
+		}
 		for _, g := range grants {
 			piece.Gateways = append(piece.Gateways, Follower{g.Name, g.Issued, g.Follow})
 		}
 		return commit(Change{Followers: piece})
 	})
+	if err != nil || end.Size == 0 {
+		return err
+	}
+	return commit(Change{Followers: &Followers{To: end}})
+}
+
+// UnsureOfHolds reports that the cluster was restored, and releases nothing that is read until it is told of the register.
+func (s *Status) UnsureOfHolds() bool { return s.Register == config.RegisterMark(broker.Unsure) }
+
+// TellOfNoFollowers ends that for a cluster whose register has none.
+func (c *Client) TellOfNoFollowers(ctx context.Context) error {
+	return c.commitPiece(ctx, Change{Followers: &Followers{}})
 }
 
 // TellFollowers brings the cluster up to date with a folder's register. It does not

@@ -28,6 +28,7 @@ type Broker struct {
 	state
 	err     error
 	foreign wire.Commit // see Foreign
+	doubted wire.Commit // see Doubted
 	gaps    gaps
 
 	clock time.Time // of the entry being applied; see vsr.Header.Clock

@@ -44,6 +44,13 @@ type Follower struct {
 // broker only stores it.
 type RegisterMark struct{ Size, Hash uint64 }
 
+// Unsure is the mark of a restored cluster. It may have lost the hold of any prefix, so
+// readers' positions release nothing until it is told of a register from its start.
+var Unsure = RegisterMark{Hash: 1}
+
+// Doubted returns the commit number at which this process last saw the mark become Unsure, or 0.
+func (b *Broker) Doubted() wire.Commit { return b.doubted }
+
 // A hold is a gateway's claim on the prefixes that it follows.
 type hold struct {
 	Follower
@@ -104,6 +111,9 @@ func (b *Broker) follow(body []byte) error {
 	}
 	if from <= b.follows.told.Size {
 		b.follows.told = to
+		if to == Unsure {
+			b.doubted = b.walk.at
+		}
 	}
 	return nil
 }

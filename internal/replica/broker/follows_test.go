@@ -69,6 +69,22 @@ func TestAnAuditorDoesNotReleaseWhatAGatewayWasIssuedToFollow(t *testing.T) {
 	p.requireReleased(t, "commands/gw-7/valves", command, true)
 }
 
+func TestARestoredClusterReleasesNothingUntilItIsToldOfTheRegister(t *testing.T) {
+	p := releasingPrimary()
+	p.commitEntry(AppendFollow(nil, 0, Unsure, nil))
+	command, other := p.put(t, "commands/gw-7/valves"), p.put(t, "commands/nobody/valves")
+	p.readUp(t, "audit", false, "commands/")
+	p.requireRestartChangesNothing(t)
+	p.commitEntry(AppendFollow(nil, 1<<64-1, RegisterMark{Size: 9}, []Follower{{"gw-7", 1, []string{"commands/gw-7/"}}}))
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "commands/nobody/valves", other, false)
+
+	p.commitEntry(AppendFollow(nil, 0, RegisterMark{Size: 9}, nil))
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "commands/nobody/valves", other, true)
+	p.requireReleased(t, "commands/gw-7/valves", command, false)
+}
+
 func TestASharedPrefixWaitsForEveryGateway(t *testing.T) {
 	p := releasingPrimary()
 	p.issue("early", 1, "all/")

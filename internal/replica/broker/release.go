@@ -155,7 +155,7 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 // for has read it, or an operator has discarded it.
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	if slowest := b.consumers.slowestOf(topic); slowest != nil && b.follows.holding(topic) == nil {
+	if slowest := b.consumers.slowestOf(topic); slowest != nil && b.follows.told != Unsure && b.follows.holding(topic) == nil {
 		read = slowest.position
 	}
 	return max(read, b.discards.Of(topic))

@@ -22,15 +22,17 @@ func (s *server) watchRegister(ctx context.Context) {
 	if err != nil || cluster.ID != s.config.Cluster || s.config.Group().Index != 0 {
 		return
 	}
-	var told int64 // the register's size when it was last gone through
+	var told int64           // the register's size when it was last gone through
+	var answered wire.Commit // and the last doubt before that
 	every(ctx, registerPeriod, func() {
 		size := cluster.RegisterSize()
-		if size == told {
-			return
-		}
-		var leads bool
-		s.enter(func() { leads = s.node.Status().IsPrimary && s.node.Format() >= wire.Format3 })
-		if !leads {
+		var due bool
+		var doubted wire.Commit
+		s.enter(func() {
+			doubted = s.node.Doubted()
+			due = (size != told || doubted != answered) && s.node.Status().IsPrimary && s.node.Format() >= wire.Format3
+		})
+		if !due {
 			return
 		}
 		status, err := backend{s}.Status(ctx)
@@ -44,7 +46,7 @@ func (s *server) watchRegister(ctx context.Context) {
 			})
 		}
 		if err == nil {
-			told = size
+			told, answered = size, doubted
 		} else if ctx.Err() == nil && s.warnings.Allow() {
 			s.log.Warn("the cluster has yet to learn which prefixes gateways follow", "error", err)
 		}
