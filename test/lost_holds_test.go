@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/knownbug"
@@ -93,6 +96,32 @@ func TestStatusLetsARestoredClusterWithoutFollowersReleaseForGood(t *testing.T) 
 	c.ready()
 	f := c.billedLoad()
 	c.expectUnsure(false)
+	f.releaseMuch()
+}
+
+func TestStatusFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.backUp()()
+	c.ready()
+	f, filler := c.billedLoad(), c.client("filler", 16)
+	c.eventually("the log is full", func() error {
+		ctx, cancel := context.WithTimeout(c.ctx(), time.Second)
+		defer cancel()
+		for range 64 {
+			payload := make([]byte, 16<<10)
+			_, _ = f.random.Read(payload)
+			_ = filler.PublishAsync(ctx, client.Write{Topic: "busy/0", Payload: payload}, nil) // it may have to wait
+		}
+		_, through, _, err := payloadsToEnd(c.ctx(), f.billing)
+		c.must(err, f.billing.Commit(c.ctx(), through))
+		if primary, err := c.Admin.Primary(c.ctx()); err != nil || !primary.Log.Full {
+			return errors.Join(err, errors.New("it has room"))
+		}
+		return nil
+	})
+	filler.Kill()
+	c.expectUnsure(true)
+	c.command(argv("status"))
 	f.releaseMuch()
 }
 

@@ -15,7 +15,7 @@ and positions release nothing until the whole register has been told. Any operat
 A node's files are older than the gateway. Its certificate could tell, but only once it connects, and the commands at risk are those of a gateway that has not.
 An upgrade loses no hold: the earlier version never made it, and the upgrade's `status --wait` does.
 
-**Tests.** `TestASalvageMakesTheHoldsThatItsDiskLacks`, `TestARestoredClusterHoldsCommandsForGatewaysIssuedSince`, `TestStatusLetsARestoredClusterWithoutFollowersReleaseForGood`
+**Tests.** `TestASalvageMakesTheHoldsThatItsDiskLacks`, `TestARestoredClusterHoldsCommandsForGatewaysIssuedSince`, `TestStatusLetsARestoredClusterWithoutFollowersReleaseForGood`, `TestStatusFreesARestoredClusterThatHasFilledItsLog`
 and `TestARestoredClusterReleasesNothingUntilItIsToldOfTheRegister`. `TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince` is expected to fail.
 The second of these used to require that other records were released before any command had run, which no fix can allow.
 
