@@ -65,7 +65,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
 		listeners := op.cluster.Listeners(running)
 		if op.severalGroups() {
-			return op.salvageGroup(index, survivor, listeners)
+			return op.salvageGroup(ctx, index, survivor, listeners)
 		}
 		successor, report, err := salvage.Run(op.cluster, index, survivor, *out)
 		if err == nil {
@@ -101,9 +101,10 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	})
 }
 
-func (op *operator) salvageGroup(index int, survivor string, listeners config.Running) error {
+func (op *operator) salvageGroup(ctx context.Context, index int, survivor string, listeners config.Running) error {
 	group := op.client.Group.Index
-	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor)
+	names, asked := op.namesOutside(ctx, group)
+	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor, names)
 	if err == nil {
 		err = op.cluster.Adopt(listeners)
 	}
@@ -114,7 +115,8 @@ func (op *operator) salvageGroup(index int, survivor string, listeners config.Ru
 	return op.print(struct {
 		inGroup
 		salvage.Report
-	}{op.inGroup(), report}, func(w io.Writer) {
+		NamesUnknown bool `json:"names_unknown,omitempty"`
+	}{op.inGroup(), report, !asked}, func(w io.Writer) {
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
 		writeRenumbered(w, report)
 		writePostponed(w, report)
@@ -125,10 +127,36 @@ func (op *operator) salvageGroup(index int, survivor string, listeners config.Ru
 		fmt.Fprintf(w, "%d sessions were ended. Its new commit numbers are above %d.\n", report.Sessions, report.Resumes)
 		fmt.Fprintf(w, "A consumer that had read past commit %d of this group is stopped, and told so.\n", report.Through)
 		writeEarlier(w, report)
+		if !asked {
+			fmt.Fprintln(w, "No other group answered, so this one holds NO records for a named consumer that is newer than the survivor. Start those consumers before any other.")
+		}
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 	})
+}
+
+// namesOutside returns the consumers' names as another group has them, and whether any has answered.
+func (op *operator) namesOutside(ctx context.Context, group int) (names []salvage.Name, asked bool) {
+	for other, client := range op.groups {
+		if other == group || client.Status(ctx).Primary == nil {
+			continue
+		}
+		positions, err := client.Consumers(ctx)
+		if err != nil {
+			continue
+		}
+		for _, p := range positions {
+			if last := len(names) - 1; !p.Gateway && (last < 0 || names[last].Name != p.Name) {
+				names = append(names, salvage.Name{Name: p.Name, Prefix: p.Prefix, Owner: p.Owner})
+			}
+			if !p.Gateway && p.Share != "" { // a name's shares are listed together
+				names[len(names)-1].Shares++
+			}
+		}
+		return names, true
+	}
+	return nil, false
 }
 
 func writeEarlier(w io.Writer, report salvage.Report) {
@@ -151,6 +179,9 @@ func writeRenumbered(w io.Writer, report salvage.Report) {
 }
 
 func writeUnheld(w io.Writer, report salvage.Report) {
+	for _, folder := range report.Unread {
+		fmt.Fprintf(w, "An earlier salvage made %s, whose register cannot be read. Commands for gateways that were issued from there may NOT be held: issue those again.\n", folder)
+	}
 	if names := report.Unheld; len(names) > 0 {
 		fmt.Fprintf(w, "%d lines of authority/issued.txt are damaged, such as those of %q, so commands for those gateways may NOT be held. "+
 			"Before you send them any, mend the lines in the folder that you will use, and run \"harrowgate status --wait\".\n", len(names), names[:min(len(names), shownNames)])

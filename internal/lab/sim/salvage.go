@@ -68,7 +68,7 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) (
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	report, err := salvage.Transplant(source, found, target, salvage.Seam{Survivor: m.index, Now: w.wall().Add(delay), Random: w.rand.Uint64})
+	report, err := salvage.Transplant(source, found, target, salvage.Seam{Now: w.wall().Add(delay), Random: w.rand.Uint64})
 	if err != nil || found.Head.Op == 0 {
 		return nil, report
 	}

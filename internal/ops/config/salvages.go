@@ -18,6 +18,8 @@ type Salvage struct {
 	Group  int    `json:"group"`
 	First  uint64 `json:"first"`  // the lowest position that only the new history has
 	Shared uint64 `json:"shared"` // the last commit number that both have
+	// Folder is the successor's, if that is a whole cluster.
+	Folder string `json:"folder,omitempty"`
 }
 
 // RecordSalvage adds a salvage to the folder's list, durably.

@@ -10,17 +10,17 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// revocationsPerEntry keeps each entry of a seam quick to apply.
-const revocationsPerEntry = 1024
+// commandsPerEntry keeps each entry of a seam quick to apply.
+const commandsPerEntry = 1024
 
 // A Seam is what a successor's log adds to the survivor's.
 type Seam struct {
-	Survivor    int // its index in its group
 	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
 	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
+	Names       []Name               // to be made
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
@@ -71,28 +71,23 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 			add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
 		}
 	}
-	for chunk := range slices.Chunk(revocations, revocationsPerEntry) {
+	for _, command := range s.Follow {
+		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))
+	}
+	for chunk := range slices.Chunk(s.Names, commandsPerEntry) {
+		buf := make([]byte, vsr.HeaderSize)
+		for _, name := range chunk {
+			buf = name.appendOpen(buf, head.Last)
+		}
+		add(0, len(chunk), buf)
+	}
+	// These come last: one would end a gateway's hold if the log had yet to learn of its newer certificate.
+	for chunk := range slices.Chunk(revocations, commandsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, r := range chunk {
 			buf = broker.AppendRevoke(buf, r.Name, r.IssuedBefore)
 		}
 		add(0, len(chunk), buf)
 	}
-	for _, command := range s.Follow {
-		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))
-	}
 	return entries
-}
-
-// followCommands returns those that have a log hold records for every follower in a folder's register.
-func followCommands(c config.Cluster) (commands [][]byte, err error) {
-	err = c.Followers(config.RegisterMark{}, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
-		followers := make([]broker.Follower, len(grants))
-		for i, g := range grants {
-			followers[i] = broker.Follower{Name: g.Name, Issued: g.Issued, Prefixes: g.Follow}
-		}
-		commands = append(commands, broker.AppendFollow(nil, from, broker.RegisterMark(to), followers))
-		return nil
-	})
-	return commands, err
 }

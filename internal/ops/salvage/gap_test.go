@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,5 +27,17 @@ func TestSeamCommitsRevocationsWhateverTheSurvivorsLead(t *testing.T) {
 		if got := state.RevokedBefore(wire.KeyOf("thief"), seam.Now); err != nil || got != revoked || len(later) > 0 || state.Lead() != lead {
 			t.Errorf("with a lead of %v it is revoked before %d, and %q are put off: %v", state.Lead(), got, later, err)
 		}
+	}
+}
+
+// Between the revocation of a rotated certificate and word of the new one, a gateway's commands would be released.
+func TestSeamTellsOfNewCertificatesBeforeItRevokesOldOnes(t *testing.T) {
+	follow := broker.AppendFollow(nil, 0, broker.RegisterMark{}, []broker.Follower{{Name: "valve", Issued: 2, Prefixes: []string{"commands/"}}})
+	entries := Seam{Follow: [][]byte{follow}}.entries(vsr.Header{}, 1000, 0, []config.Revocation{{Name: "valve", IssuedBefore: 2}})
+	find := func(command []byte) int {
+		return slices.IndexFunc(entries, func(e vsr.Entry) bool { return bytes.Contains(e.Body(), command) })
+	}
+	if told, revoked := find(follow), find(broker.AppendRevoke(nil, "valve", 2)); told < 0 || revoked < told {
+		t.Errorf("the new certificate is in entry %d, and the revocation in entry %d", told, revoked)
 	}
 }

@@ -45,6 +45,8 @@ type Report struct {
 	Postponed []string `json:"revocations_pending,omitempty"`
 	// Unheld names the followers whose lines of the register are damaged. They have only the holds that the survivor had.
 	Unheld []string `json:"unheld,omitempty"`
+	// Unread lists the folders of earlier salvages whose registers could not be read. The same goes for their followers.
+	Unread []string `json:"folders_unread,omitempty"`
 
 	first   uint64            // the end of the gap
 	inForce []wire.Revocation // in the successor's log
@@ -58,7 +60,7 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		return successor, report, err
 	}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
-		if report, err = fill(old, c, index, data); err != nil {
+		if report, err = fill(old, c, index, data, nil); err != nil {
 			return err
 		}
 		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, report.inForce))
@@ -66,21 +68,25 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 	if err != nil {
 		return successor, report, err
 	}
-	if err := old.RecordSalvage(config.Salvage{First: report.first, Shared: report.Through}); err != nil {
+	folder, err := filepath.Abs(dir)
+	if err == nil {
+		err = old.RecordSalvage(config.Salvage{First: report.first, Shared: report.Through, Folder: folder})
+	}
+	if err != nil {
 		report.Unrecorded = err.Error() // the old folder may be a backup that cannot be written
 	}
 	return successor, report, nil
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders
-// within the cluster's own. The other groups go on as they are.
-func RunGroup(c *config.Cluster, place int, data string) (report Report, err error) {
+// within the cluster's own. The other groups go on as they are, and have these names.
+func RunGroup(c *config.Cluster, place int, data string, names []Name) (report Report, err error) {
 	if _, err := os.Stat(data); err != nil {
 		return report, err
 	}
 	group, _ := c.Seat(place)
 	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
-		if report, err = fill(*c, next, place, data); err != nil {
+		if report, err = fill(*c, next, place, data, names); err != nil {
 			return err
 		}
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
@@ -92,13 +98,13 @@ func RunGroup(c *config.Cluster, place int, data string) (report Report, err err
 }
 
 // fill makes the data folders of the survivor's group in a successor.
-func fill(old, successor config.Cluster, place int, data string) (report Report, err error) {
+func fill(old, successor config.Cluster, place int, data string, names []Name) (report Report, err error) {
 	lock, err := vfs.OS(data).Lock()
 	if err != nil {
 		return report, fmt.Errorf("%s: %w", data, err)
 	}
 	defer lock.Close()
-	seam := Seam{Survivor: datadir.Identity(old, place).Replica, Random: rand.Uint64, Now: time.Now()}
+	seam := Seam{Names: names, Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = old.Revocations(); err != nil {
 		return report, err
 	}
@@ -106,12 +112,9 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
 		return report, err
 	}
-	var unheld []string
+	var unheld, unread []string
 	if group.Index == 0 { // which has all that gateways follow
-		seam.Follow, err = followCommands(old)
-		if damaged, ok := errors.AsType[*config.DamagedFollowersError](err); ok {
-			unheld = damaged.Names
-		} else if err != nil {
+		if unheld, unread, err = followers(old, &seam); err != nil {
 			return report, err
 		}
 	}
@@ -123,7 +126,7 @@ func fill(old, successor config.Cluster, place int, data string) (report Report,
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
-	report.Unheld = unheld
+	report.Unheld, report.Unread = unheld, unread
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
 }
 
