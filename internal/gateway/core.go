@@ -143,7 +143,8 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	}
 	for i := range saved.Numbered {
 		e := c.queue.at(i)
-		e.sends = 1 // it may have been, before the reboot
+		e.sends = 1            // it may have been, before the reboot
+		e.retries = maxRetries // and its refusal may have been reported
 		if e.Due != 0 {
 			e.Deadline, c.visit.unstamped = unstamped, true
 		}

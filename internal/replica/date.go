@@ -72,8 +72,9 @@ type median struct {
 
 func (n *Node) median(now time.Duration) median { return n.medianOf(now, false) }
 
-// lastMedian falls back on old readings, as a node that has been frozen must. Its own clock alone may not set the cluster's.
-func (n *Node) lastMedian(now time.Duration) median { return n.medianOf(now, !n.median(now).majority) }
+// lastMedian counts old readings too. In a cold start every voter has given one, and those
+// that have expired since, as in a freeze, must not leave a minority to set the cluster's clock.
+func (n *Node) lastMedian(now time.Duration) median { return n.medianOf(now, true) }
 
 func (n *Node) medianOf(now time.Duration, oldToo bool) median {
 	var buffer [vsr.MaxReplicas + 1]time.Duration

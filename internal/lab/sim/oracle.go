@@ -189,9 +189,9 @@ func (o *oracle) extend(e vsr.Entry) {
 		o.w.failf("P5: op %d moves log time by %v", e.Op, step)
 	}
 	o.checkFormat(e, before.Format)
-	o.checkClockGain(e)
 	o.bytes += int64(e.Size())
 	o.reference.Apply(e, parts)
+	o.checkClockGain(e)
 	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
 	known := len(o.records)
 	o.learnDeletions(e)

@@ -17,8 +17,10 @@ type clockFaults struct {
 	// lostClockAt is the last time at which no replica knew the cluster's clock. Only
 	// the wall clocks may then have been left to say how much time had passed.
 	lostClockAt time.Duration
-	// mayGuessAhead is the error of the fastest wall clock at such a time, if some replicas were left out.
-	mayGuessAhead time.Duration
+	// mayGuessAhead says that some replicas were left out at such a time, or once the log was
+	// datedAhead of the right clocks. The fastest wall clock may then have decided.
+	mayGuessAhead, datedAhead bool
+	fastest                   time.Duration
 	// longestJump is at least World.jumped.
 	longestJump time.Duration
 	// countsFrom is when the first entry of format 3 or later was committed.
@@ -61,11 +63,9 @@ func (l *link) tellClock(frame wire.Frame) {
 func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
 	if w.now > 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.knowsClock() && !absent[m.index] }) {
 		w.oracle.lostClockAt = w.now
-		if absent != [vsr.MaxReplicas]bool{} {
-			for _, m := range w.machines {
-				w.oracle.mayGuessAhead = max(w.oracle.mayGuessAhead, m.wallError)
-			}
-		}
+	}
+	if o := w.oracle; absent != [vsr.MaxReplicas]bool{} && (o.lostClockAt == w.now || o.datedAhead) {
+		o.mayGuessAhead = true
 	}
 }
 
@@ -76,6 +76,7 @@ func (o *oracle) checkClockGain(e vsr.Entry) {
 	o.longestJump = max(o.longestJump, w.jumped)
 	for _, m := range w.machines {
 		o.longestJump = max(o.longestJump, m.skew-m.began) // stories make their own
+		o.fastest = max(o.fastest, m.wallError)
 	}
 	for _, edge := range w.edges {
 		o.longestJump = max(o.longestJump, edge.proc.skew-edge.proc.began)
@@ -85,8 +86,15 @@ func (o *oracle) checkClockGain(e vsr.Entry) {
 		// A log that is ahead of the wall clocks makes an uncounted outage count as a day, in place of its length.
 		gain = (gain+w.now)%(24*time.Hour) - w.now
 	}
-	if !o.stepped && gain > 2*o.longestJump+o.mayGuessAhead+broker.LeadTolerance {
+	allowed := 2*o.longestJump + broker.LeadTolerance
+	if o.mayGuessAhead {
+		allowed += o.fastest
+	}
+	if !o.stepped && gain > allowed {
 		w.failf("op %d has a time that is %v ahead, and monotonic clocks have jumped by %v", e.Op, gain, o.longestJump)
+	}
+	if date := time.Duration(e.Clock)*ms - o.reference.Lead(); e.Kind == vsr.KindBatch && date-epoch-w.now > broker.LeadTolerance {
+		o.datedAhead = true
 	}
 }
 
@@ -110,7 +118,7 @@ func (w *World) noteWalls() {
 	o, median := &w.oracle.clockFaults, errors[len(errors)/2]
 	o.setBack += max(0, o.wallError-median)
 	o.setAhead += max(0, median-o.wallError)
-	o.wallError = median
+	o.wallError, o.fastest = median, max(o.fastest, errors[len(errors)-1])
 }
 
 // dateMayFall returns how far a record's time may be behind an earlier one's. Before format 3 a step
