@@ -14,6 +14,8 @@ import (
 // An edge that hears only a minority of the replicas cannot know. So it is silent
 // to a few scouts, and to everybody once most of those have left: they leave
 // only for an edge that greets them, which one in the same doubt does not.
+// Some gateways take longer than a round to look. They would be left over, so once any scout
+// has gone, gateways that are too few to fill a round are all sent after it.
 const (
 	// scoutTime is how long a round of scouts is left in silence. It is long enough
 	// to find another edge, and too short for a client to hang up without one.
@@ -31,6 +33,7 @@ type scouts struct {
 	began, until time.Duration // the round
 	chosen, left int
 	proven       bool // the last round found better edges
+	someLeft     bool // in any round of this outage
 }
 
 // silent reports whether to keep from a client that this edge is there.
@@ -49,7 +52,11 @@ func (c *Core) silent(now time.Duration, conn *Conn) bool {
 	}
 	s := &c.scouts
 	if now >= s.until {
-		*s = scouts{began: now, until: now + scoutTime}
+		if s.someLeft && !s.proven && s.chosen < maxScouts {
+			s.prove(now)
+			return true
+		}
+		*s = scouts{began: now, until: now + scoutTime, someLeft: s.someLeft}
 	}
 	// A scout of the last round sits this one out, or it would be silenced for good.
 	if now >= conn.silentUntil+scoutTime && now < s.began+scoutTime && s.chosen < maxScouts {
@@ -68,11 +75,13 @@ func (s *scouts) closed(now time.Duration, conn *Conn) {
 	if now >= conn.silentUntil || conn.round != s.began {
 		return
 	}
-	s.left++
+	s.left, s.someLeft = s.left+1, true
 	if !s.proven && 2*s.left > s.chosen && s.left >= min(s.chosen, 3) {
-		s.proven, s.until = true, now+10*scoutTime
+		s.prove(now)
 	}
 }
+
+func (s *scouts) prove(now time.Duration) { s.proven, s.until = true, now+10*scoutTime }
 
 // checkWelcome refuses a gateway's new connection unless this edge is as good as any.
 func (c *Core) checkWelcome(now time.Duration, identity *Identity, terms *Terms) *wire.Error {

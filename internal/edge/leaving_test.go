@@ -110,3 +110,26 @@ func TestWithAMinorityInReachOnlyScoutsLookElsewhere(t *testing.T) {
 		}
 	}
 }
+
+// A gateway on a slow link, or one that has lately dialled in vain, waits longer than a round before it looks.
+func TestTheLastFewGatewaysAreSentAfterScoutsThatHaveLeft(t *testing.T) {
+	for _, oneLeaves := range []bool{false, true} {
+		o := newOutage(t, 0, true)
+		o.fleet = o.fleet[:2]
+		for len(o.ping()) == 0 {
+		}
+		if oneLeaves {
+			o.core.Closed(o.now, o.fleet[1].conn)
+		}
+		var silence, longest time.Duration
+		for range 60 {
+			if silence += 500 * time.Millisecond; !slices.Contains(o.ping(), o.fleet[0]) {
+				silence = 0
+			}
+			longest = max(longest, silence)
+		}
+		if sentAway := longest > 20*time.Second; sentAway != oneLeaves || !oneLeaves && longest > scoutTime {
+			t.Errorf("the other has left: %t; the longest silence was %v", oneLeaves, longest)
+		}
+	}
+}
