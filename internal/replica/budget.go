@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/health"
 )
 
 const (
@@ -50,6 +51,8 @@ type budget struct {
 	full      bool  // this replica's disk is
 	// usedWhenFull is used, as of when the cluster last became full or this process started.
 	usedWhenFull int64
+	// usedWhenLow is the least used, since the file system was first seen with under a quarter of its reserve free.
+	usedWhenLow int64
 
 	statDue  time.Duration
 	statting bool
@@ -84,9 +87,8 @@ type space struct {
 // isTight reports whether at most a ninth of the capacity is left, as from 80% of the budget.
 func (s space) isTight() bool { return s.room <= s.capacity/9 }
 
-// space returns how this replica's disk would stand after so many more bytes. While
-// the primary is full only because its backups are, it takes their reserve to be like its own.
-func (n *Node) space(more int64) space {
+// ownSpace returns how this replica's disk would stand after so many more bytes.
+func (n *Node) ownSpace(more int64) space {
 	b, limit := &n.budget, n.config.DiskBudget
 	used := b.used + b.written + more
 	s := space{room: limit - limit/10 - used}
@@ -96,29 +98,38 @@ func (n *Node) space(more int64) space {
 		s.room, s.ofFileSystem = min(s.room, room), room < s.room
 		s.overdraft = max(s.overdraft, float64(-room)/float64(reserve(limit)))
 	}
-	if t := n.term; t != nil && t.full && !b.full {
-		s.overdraft = max(s.overdraft, float64(used-b.usedWhenFull)/float64(reserve(limit)))
-		if n.needsRoomlessBackup() {
-			s.overdraft = max(s.overdraft, readersShare)
-		}
-	}
 	s.capacity = used + s.room
 	return s
 }
 
-// needsRoomlessBackup reports whether commits need a backup that has all but used up its reserve.
-func (n *Node) needsRoomlessBackup() bool {
-	roomy, roomless := 1, 0
-	for i := range n.config.Replicas {
-		switch p := n.vsr.Sight(i); {
-		case i == n.config.Index || !p.Live || !p.Member:
-		case p.Roomless:
-			roomless++
-		default:
-			roomy++
+// space is ownSpace, but at the primary of a full cluster the overdraft is that of the whole quorum
+// that commits. Backups' beats come late, and old releases' do not say. So a primary that
+// has room also takes them to have begun a reserve like its own when the cluster became full.
+func (n *Node) space(more int64) space {
+	b, s := &n.budget, n.ownSpace(more)
+	if t := n.term; t != nil && t.full {
+		s.overdraft = max(s.overdraft, n.health.QuorumDisk().Overdraft)
+		if !b.full {
+			s.overdraft = max(s.overdraft, float64(b.used+b.written+more-b.usedWhenFull)/float64(reserve(n.config.DiskBudget)))
 		}
 	}
-	return roomless > 0 && roomy <= n.config.Replicas/2
+	return s
+}
+
+// leeway returns how this replica's file system would stand after so many more bytes. The last eighth
+// of the reserve is for remedies. If another program has left less than twice that, half of what it left is.
+func (n *Node) leeway(more int64) health.Leeway {
+	b, whole := &n.budget, reserve(n.config.DiskBudget)
+	used := b.used + b.written + more
+	switch free := b.freeAt(used); {
+	case !b.measured:
+		return health.Short
+	case free > whole:
+		return health.Ample
+	case free > min(whole/8, max(0, used-b.usedWhenLow)):
+		return health.Short
+	}
+	return health.Spent
 }
 
 // room returns how many more bytes a backup may store. It stops well inside its reserve, where the
@@ -152,6 +163,9 @@ func (n *Node) statDisk(now time.Duration, limit int64) {
 		_ = n.disk.MakeRoom(limit-limit/10, wantFree) // a disk that fails here fails the next append
 		free, err = n.disk.Free()
 	}, func() {
+		if !b.measured || b.Free > reserve(limit)/4 || used < b.usedWhenLow {
+			b.usedWhenLow = used
+		}
 		b.statting, b.measured = false, err == nil
 		b.Free, b.usedThen, b.cramped = free, used, err == nil && free <= reserve(limit)
 	})

@@ -11,6 +11,7 @@ func (n *Node) judgeHealth() {
 	n.health.Tick(n.host.Now(), n.vsr, health.Local{
 		Linked: slices.ContainsFunc(n.edges.list, (*Edge).carriesWrites), Full: n.budget.full, Cramped: n.budget.cramped, Waiting: n.waiting(),
 		Readers: n.reads.Stats().FarPasses, Crowded: n.budget.full && !n.budget.Beyond,
+		Disk: health.Disk{Overdraft: n.ownSpace(0).overdraft, Leeway: n.leeway(0)},
 	})
 }
 

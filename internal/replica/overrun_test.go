@@ -87,19 +87,73 @@ func TestCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {
 	knownbug.Expect(t, errorIf(refused > 0, "%d of %d commits were refused", refused, tinyRecords))
 }
 
-func TestCommitsOfSmallRecordsLeaveBackupsRoomForRemedies(t *testing.T) {
-	b := newTinyBacklog(t, 0)
-	// The backups' file systems only report their size, since the fixture takes a failed append for fatal.
-	small := []*testDisk{b.disks[b.backup(1)], b.disks[b.backup(2)]}
-	var most int64
-	for i := range wire.Commit(tinyRecords) {
-		for _, d := range small {
-			d.free, most = max(0, tinyBudget-d.Used()), max(most, d.Used())
+// shrink puts replicas on file systems that have so many bytes free, and hold both checkpoints of a replica that has run for a while.
+func (l *link) shrink(free int64, replicas ...int) {
+	for range 2 {
+		if err := l.operate(broker.AppendConfigure(nil, broker.Limits{}, 0)); err != nil {
+			l.t.Fatal(err)
 		}
-		b.pass(TickInterval)
-		b.billing.do(b.link, wire.PositionAdvance, b.first+i)
+		for _, i := range replicas {
+			l.nodes[i].vsr.Checkpoint()
+		}
+		l.pass(time.Second)
 	}
-	knownbug.Expect(t, errorIf(most > tinyBudget-reserve(tinyBudget)/16, "a backup's log took %d bytes of a file system of %d", most, tinyBudget))
+	for _, i := range replicas {
+		d := l.disks[i]
+		d.free = realFree
+		d.fs.SetCapacity(d.Used() + d.Usage().Spare + free)
+	}
+	l.pass(time.Second)
+}
+
+// The fixture takes an append that finds no space for fatal.
+func TestCommitsOfSmallRecordsLeaveBackupsRoomForRemedies(t *testing.T) {
+	for _, free := range []int64{reserve(tinyBudget) / 2, reserve(tinyBudget) * 5 / 4} {
+		for backups := 1; backups <= 2; backups++ {
+			t.Run(fmt.Sprint(backups, " with ", free), func(t *testing.T) {
+				b := newTinyBacklog(t, 0)
+				b.shrink(free, []int{b.backup(1), b.backup(2)}[:backups]...)
+				b.commitEach()
+				b.expectWritesOnceAllIsRead(t)
+			})
+		}
+	}
+}
+
+func TestPriorityWritesStopByTheBackupsReserveThoughThePrimaryIsFullToo(t *testing.T) {
+	l, billing := stoppedConsumer(t, tinyBudget, 0)
+	l.fill()
+	l.shrink(reserve(tinyBudget)/2, l.backup(1), l.backup(2))
+	l.useReserve(1)
+	expect(t, "a commit of everything", billing.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
+	l.pass(5 * time.Second)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+}
+
+func TestReadersThatFreeNothingLeaveRoomForRemedies(t *testing.T) {
+	for name, small := range map[string][]int{"all": {0, 1, 2}, "the backups": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			l, billing := stoppedConsumer(t, tinyBudget, 0)
+			l.fill()
+			var replicas []int
+			for _, nth := range small {
+				replicas = append(replicas, l.backup(nth))
+			}
+			l.shrink(reserve(tinyBudget)/8, replicas...)
+			expect(t, "the first connection", billing.connectMQTT(l), wire.Registered)
+			for range 600 {
+				billing.connectMQTT(l)
+				follower{name: "audit"}.connectMQTT(l)
+				l.pass(time.Second)
+			}
+			if free, _ := l.disks[l.backup(1)].Free(); free < reserve(tinyBudget)/20 {
+				t.Fatalf("a backup has %d bytes free", free)
+			}
+			expect(t, "a commit of everything", billing.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
+			l.pass(5 * time.Second)
+			expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+		})
+	}
 }
 
 func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {

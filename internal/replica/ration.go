@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -18,7 +19,9 @@ import (
 //  4. Beyond priorityShare: all that priority credentials send.
 //  5. Beyond deliveryShare: what gateways need in order to read those writes.
 //  6. Beyond readersShare: all but a trickle of what takes more space than it frees. See mayOverrun for the exception.
+//  7. When a file system is spent: that trickle too.
 //
+// Each replica measures its own disk, and the primary goes by the worst of the quorum that has most room.
 // The rest of the reserve is for what frees space, and for restarts and elections.
 // Nothing waits for room, so that nothing can stand in the way of a remedy.
 const (
@@ -130,10 +133,12 @@ func (n *Node) reach() int64 { return reserve(n.config.DiskBudget) / 8 }
 
 // mayOverrun reports whether the reader that holds the log may commit even if that takes the log past the budget.
 // A commit can be larger than the record that it passes, and stays in the log until the last record before it has
-// been read. Such a reader ends the shortage only if the log grows first, so it may while the file system has its reserve.
-func (n *Node) mayOverrun() bool {
-	b := &n.budget
-	return b.full && b.measured && b.freeAt(b.used+b.written+b.unwritten) > reserve(n.config.DiskBudget)
+// been read. Such a reader ends the shortage only if the log grows first, so it may while the file systems have their reserve.
+func (n *Node) mayOverrun() bool { return n.budget.full && n.quorumLeeway() == health.Ample }
+
+// quorumLeeway returns the least leeway of the replicas that commits need.
+func (n *Node) quorumLeeway() health.Leeway {
+	return max(n.leeway(n.budget.unwritten), n.health.QuorumDisk().Leeway)
 }
 
 // appraise asks the broker what each command of a batch is worth, and then logs those that are worth their room.
@@ -196,13 +201,14 @@ func (n *Node) isWorthLogging(from *Edge, cmd *wire.Command, a *broker.Appraisal
 	t, now := n.term, n.host.Now()
 	cost := int64(cmd.Size() + vsr.HeaderSize)
 	allowed := func() bool { return t.allowances.spend(now, string(cmd.Name), cost, n.mostAtOnce(cmd.Gateway)) }
+	gains := a.Use == broker.Frees && a.Passes >= leastGain*cost
 	switch {
-	case a.Use == broker.NoUse:
+	case a.Use == broker.NoUse || !gains && n.quorumLeeway() == health.Spent:
 		return false
 	case a.Use == broker.Confirms: // see barrier.go
 		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
 	case a.Use == broker.Frees:
-		logged := overdraft < readersShare || a.Passes >= leastGain*cost || n.mayOverrun() || allowed()
+		logged := overdraft < readersShare || gains || n.mayOverrun() || allowed()
 		if logged {
 			n.notePassed(a.Passes)
 		}

@@ -3,6 +3,7 @@
 // whatever it says.
 //
 //   - verdict.go: which replicas are in step, and in what order they should lead.
+//   - disks.go: how much room the backups have.
 //   - showing.go: what each has carried as the primary.
 //   - trial.go: when the primary gives way, and to whom.
 //   - background.go: how much a replica may fetch or read while writes wait.
@@ -23,7 +24,8 @@ type Local struct {
 	Full    bool // its disk is nearly full
 	Cramped bool // for want of room on its own file system, which a peer may have
 	Crowded bool // it is full, and releasing log would end that
-	Readers int  // that it is serving from its disk
+	Disk    Disk
+	Readers int // that it is serving from its disk
 	// Waiting is how long writes have lately waited for this primary. It is 0 when they wait
 	// for something that no faster primary would give them, such as room on the disk.
 	Waiting time.Duration
@@ -118,7 +120,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.milestones.note(m.outlook.Commit, m.now)
 	m.cramped = local.Cramped
 	m.own = report{
-		linked: local.Linked, full: local.Full, crowded: local.Crowded, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -149,6 +151,7 @@ type report struct {
 	crowded               bool // it is full, and releasing log would end that
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
+	disk                  Disk
 
 	// These count only from a primary.
 	rate         float64       // the work that it carries in a second
@@ -160,7 +163,7 @@ type report struct {
 // Note implements [vsr.Health].
 func (m *Monitor) Note() vsr.Note {
 	r := &m.own
-	packed := r.succession<<8 | uint64(r.firstLaggard+1)
+	packed := r.disk.pack() | r.succession<<8 | uint64(r.firstLaggard+1)
 	if r.keepsUp {
 		packed |= 1 << 7
 	}
@@ -178,7 +181,7 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
-		crowded: n.Numbers[3]&(1<<6) != 0,
+		crowded: n.Numbers[3]&(1<<6) != 0, disk: unpackDisk(n.Numbers[3]),
 	}
 }
 

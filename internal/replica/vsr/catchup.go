@@ -69,7 +69,7 @@ func (r *Replica) holdsUnproved() bool { return r.log.head().Op > max(r.backup.m
 // It writes a new one for a replica that has no room.
 func (r *Replica) offersCheckpoint(i int) bool {
 	p := &r.peers[i]
-	return r.live(i) && r.peerIsMember(i) && (p.Checkpoint > r.commit || r.waitsForRoom() && !p.Roomless && p.Done > r.commit)
+	return r.live(i) && r.peerIsMember(i) && (p.Checkpoint > r.commit || r.waitsForRoom() && r.hasMoreRoom(i) && p.Done > r.commit)
 }
 
 // due returns how much of a gap is worth fetching. The rest is probably on its way,

@@ -13,6 +13,8 @@ type Health interface {
 	InStep(i int) bool
 	// Sound reports whether it can also be relied on to pass entries on.
 	Sound(i int) bool
+	// Roomier reports whether its file system is further from refusing writes than this replica's.
+	Roomier(i int) bool
 	// Place orders replicas whose logs are equally new: the lowest stands first.
 	Place(i int) int
 	// Lateness says how long the entry after op has been committed, beyond a time that is excused.

@@ -39,6 +39,10 @@ func (r *Replica) SetRoom(bytes int64) {
 
 func (r *Replica) roomless() bool { return r.room.known && r.room.left <= 0 }
 
+// hasMoreRoom reports whether a peer can better take entries than this replica, which has no room.
+// Passing a budget does less harm than filling a file system.
+func (r *Replica) hasMoreRoom(i int) bool { return !r.peers[i].Roomless || r.health.Roomier(i) }
+
 // fillLimit returns about how many bytes of old entries to store at once.
 func (r *Replica) fillLimit() int {
 	if !r.room.known {
@@ -55,7 +59,7 @@ func (r *Replica) waitsForRoom() bool {
 	}
 	others := 0
 	for i := range r.cfg.Replicas {
-		if p := &r.peers[i]; r.live(i) && r.health.InStep(i) && (p.Leading || !p.Roomless) {
+		if p := &r.peers[i]; r.live(i) && r.health.InStep(i) && (p.Leading || r.hasMoreRoom(i)) {
 			others++
 		}
 	}
@@ -70,7 +74,7 @@ func (r *Replica) historyWaitsForRoom() bool {
 		return r.waitsForRoom()
 	}
 	primary := r.primaryBeat()
-	return r.repair.history && r.roomless() && primary != nil && !primary.Roomless
+	return r.repair.history && r.roomless() && primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))
 }
 
 // seekRoom fetches a checkpoint if its floor may let this replica trim its log.

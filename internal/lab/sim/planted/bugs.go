@@ -635,6 +635,6 @@ var bugs = []bug{
 	},
 	{
 		"a full disk refuses the commit that would free it", "internal/replica/ration.go",
-		"overdraft < readersShare || a.Passes >= leastGain*cost || n.mayOverrun() || allowed()", "overdraft < positionsShare",
+		"overdraft < readersShare || gains || n.mayOverrun() || allowed()", "overdraft < positionsShare",
 	},
 }

@@ -3,7 +3,7 @@ package main
 const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chain.go"
 
 var historyBugs = []bug{
-	{"history: old entries wait for room that nobody has", vsrDir + "room.go", "primary != nil && !primary.Roomless", "(primary == nil || primary.Boot != 0)"},
+	{"history: old entries wait for room that nobody has", vsrDir + "room.go", "primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))", "(primary == nil || primary.Boot != 0)"},
 	{"history: the scrub reads the cache", vsrDir + "scrub.go", "r.disk.Reread(", "r.disk.Read("},
 	{"history: the scrub leaves the checkpoint out", vsrDir + "scrub.go", "s.rounds%checkpointTurn == 0", "false"},
 	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
