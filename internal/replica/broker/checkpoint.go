@@ -24,7 +24,7 @@ import (
 //	| topics | consumers | revocations | floor | marks | sweep | pending | client table |
 //	| sections, from format 2 on |
 //
-//	topic:      | name | records | first | last | maker 8, from format 2 on |
+//	topic:      | name | records | first | last | maker 8, from format 2 on |; first and last are a series
 //	consumer:   | name | prefix | owner | position | updated | created, waived, opened and gateway, from format 2 on |
 //	revocation: | key 16 | issued before | name, or from format 2 on its commit |
 //	            from format 2 on, the list follows the last revocation of an edge
@@ -83,7 +83,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	defer s.Release()
 	e := flat.NewEncoder(w)
 	e.Raw([]byte(checkpointMagic))
-	e.Uint(uint64(s.format))
+	e.Uint(uint64(s.format) | uint64(wire.Flag(seriesOf(s.format).steps, stepsFlag)))
 	s.encode(e)
 
 	encodeTopics(e, s.format, &s.names, &s.topics, s.topicSlots)
@@ -131,12 +131,17 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 		d.Fail("it does not start with %q", checkpointMagic)
 	}
 	format := d.Uint()
+	steps := format&stepsFlag != 0 && format&^stepsFlag >= uint64(wire.Format4)
+	if steps {
+		format &^= stepsFlag
+	}
+	b.release.loadsSteps = steps
 	if format == 0 || format > uint64(wire.LatestFormat) {
 		d.Fail("format version %d is not supported; this build reads up to version %d", format, wire.LatestFormat)
 	}
 	b.format = wire.Format(format)
 	b.decode(d)
-	b.topics.decode(d, b.format)
+	b.topics.decode(d, b.format, series{steps: steps})
 	b.consumers.decode(d, b.format)
 	b.revocations.decode(d, b.format)
 	b.retention.decode(d, uint64(b.topics.slots))

@@ -17,6 +17,8 @@ import (
 // The log can then go up to the oldest record that remains. If few remain in an
 // old stretch, the primary copies them to the end of the log: see kept.go.
 type release struct {
+	loadsSteps bool // the checkpoint that it is loaded from has stepsFlag
+
 	ledger   *ledger // nil in format 1
 	bound    mark    // of the pass that is under way
 	cut      mark    // likewise; at or before bound
@@ -237,6 +239,7 @@ func captureRelease(b *Broker) image {
 	r, l := b.release, b.release.ledger
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
 	swept, forgotten, count, leaves := l.swept, l.forgotten, l.count, l.leaves.Freeze()
+	numbers := seriesOf(b.format)
 	return image{release: leaves.Release, write: func(e *flat.Encoder) {
 		r.bound.encode(e)
 		r.cut.encode(e)
@@ -251,7 +254,7 @@ func captureRelease(b *Broker) image {
 			n := leaves.At(flat.Ref(i + 1))
 			e.Bool(n.name != 0)
 			if n.name != 0 {
-				e.Uints(uint64(n.released), uint64(n.began+1), uint64(n.oldest+1))
+				numbers.write(e, n.released, n.began+1, n.oldest+1)
 			}
 		}
 		r.silences.encode(e)
@@ -266,10 +269,11 @@ func loadRelease(b *Broker, d *flat.Decoder) {
 	for range d.List("forgotten prefixes", maxForgotten) {
 		l.forget(string(text(d)), wire.Commit(d.Uint()))
 	}
+	numbers := series{steps: r.loadsSteps}
 	for i := range d.List("leaves", uint64(b.topics.slots)) {
 		l.grow(i + 1)
 		if ref := flat.Ref(i + 1); d.Bool() && b.topics.pool.At(ref).name != 0 {
-			l.set(&b.topics, ref, extent{released: wire.Commit(d.Uint()), began: wire.Commit(d.Uint() - 1), oldest: wire.Commit(d.Uint() - 1), newest: b.topics.pool.At(ref).last})
+			l.set(&b.topics, ref, extent{released: numbers.read(d), began: numbers.read(d) - 1, oldest: numbers.read(d) - 1, newest: b.topics.pool.At(ref).last})
 		}
 	}
 	r.ledger = l

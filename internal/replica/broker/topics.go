@@ -145,23 +145,25 @@ func (t *topics) bytes() int64 {
 
 func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.View[topic], slots int) {
 	e.Uint(uint64(slots))
+	numbers := seriesOf(format)
 	for i := range slots {
 		t := view.At(flat.Ref(i + 1))
 		e.Bytes(names.of(t.name))
-		e.Uints(t.records, uint64(t.first), uint64(t.last))
+		e.Uint(t.records)
+		numbers.write(e, t.first, t.last)
 		if format >= wire.Format2 {
 			e.Word(t.maker)
 		}
 	}
 }
 
-func (t *topics) decode(d *flat.Decoder, format wire.Format) {
+func (t *topics) decode(d *flat.Decoder, format wire.Format, numbers series) {
 	for range d.List("topics", MaxTopics) {
 		name := text(d)
 		if t.find(name) != 0 {
 			d.Fail("topic %q appears twice", name)
 		}
-		v := topic{records: d.Uint(), first: wire.Commit(d.Uint()), last: wire.Commit(d.Uint())}
+		v := topic{records: d.Uint(), first: numbers.read(d), last: numbers.read(d)}
 		if format >= wire.Format2 {
 			v.maker = d.Word()
 		}
