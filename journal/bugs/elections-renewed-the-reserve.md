@@ -6,7 +6,7 @@
 
 **Cause.** It counted their reserve from the start of its own term.
 
-**Fix.** Every replica counts from when the cluster became full. A restart still loses that count, so the primary also takes the reserve for used up once commits need a backup that says it has no room.
+**Fix.** Every replica counts from when the cluster became full. A restart still loses that count, so the primary also [goes by what its backups say](small-commits-fill-backups.md).
 
 **Test.** `TestANewPrimaryDoesNotRenewItsBackupsReserve`, `TestCommandsStopWhenTheBackupsThatCommitThemHaveNoRoom` (`internal/replica`).
 

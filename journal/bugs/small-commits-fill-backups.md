@@ -1,13 +1,18 @@
-# Small commits fill the backups' file systems, and the cluster stalls
+# Small commits filled the backups' file systems, and the cluster stalled
 
-**Open. Found by** an independent tester (a model).
+**Found by** an independent tester (a model). The other ways to the same stall were found by reading the code.
 
-**How it shows.** Three replicas had a full log of 16 MiB, and the two backups had 800 KiB free on their file systems. The consumer that held the log committed after each record of 50 bytes. The backups ran out of space, and both a commit of the whole backlog and `consumers delete` timed out.
+**How it showed.** Three replicas had a full log of 16 MiB, and the two backups had 800 KiB free on their file systems. The consumer that held the log committed after each record of 50 bytes. The backups ran out of space, and both a commit of the whole backlog and `consumers delete` timed out.
+Priority writes could do the same, and so could readers' allowances, given days.
 
-The last release stalls too. With 2,000 KiB free, so that the backups still have their reserve, the stall came back with the fix that lets [small commits drain a full disk](small-commits-never-drained-full-disk.md): a build from before it recovered (one run each).
+**Cause.** The primary rationed by its own disk, and guessed at its backups' only while it had room itself. Allowances had no end.
+A backup with a small file system also took entries again as soon as its peers passed their budgets.
 
-**Cause.** `mayOverrun` (`internal/replica/ration.go`) looks only at the primary's file system, and `space` (`budget.go`) heeds backups without room only while the primary is not full itself. So commits that take more than they free use up what the backups keep for remedies.
+**Fix.** One rule replaces the test for a backup without room. Each replica measures its own reserve and file system, and says so in its beats (`health/disks.go`). The primary rations by the worst of the quorum that has most room.
+The last eighth of a file system's reserve takes only operators' changes and commits that free more than they take. A backup without room stands aside for peers whose file systems are better off.
 
-**Fix.** None yet. It was found too late to test a change to the rationing. The primary would have to stop such commits while a quorum still has room for a remedy.
+**Test.** In `internal/replica`: `TestCommitsOfSmallRecordsLeaveBackupsRoomForRemedies`, which now runs on file systems that really refuse writes, `TestPriorityWritesStopByTheBackupsReserveThoughThePrimaryIsFullToo` and `TestReadersThatFreeNothingLeaveRoomForRemedies`.
 
-**Test.** `TestCommitsOfSmallRecordsLeaveBackupsRoomForRemedies` (`internal/replica`) is expected to fail. It shows the backups losing that room, not the stall that follows.
+**Cost.** Beats use ten more bits, which 0.3.0 ignores. Its replicas count as short of space, so small commits cannot pass the budget while a quorum needs one.
+In that last eighth no MQTT subscriber connects and no share opens, until space is freed or an operator releases records.
+A remedy still needs room for the growth of a checkpoint, for which nothing is set aside beyond the reserve.
