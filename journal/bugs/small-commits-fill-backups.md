@@ -16,3 +16,5 @@ The last eighth of a file system's reserve takes only operators' changes and com
 **Cost.** Beats use ten more bits, which 0.3.0 ignores. Its replicas count as short of space, so small commits cannot pass the budget while a quorum needs one.
 In that last eighth no MQTT subscriber connects and no share opens, until space is freed or an operator releases records.
 A remedy still needs room for the growth of a checkpoint, for which nothing is set aside beyond the reserve.
+
+**A test that was replaced.** `TestLaggardThatAQuorumNeedsTakesACheckpointFirst` asked whoever led at one instant for its commit number. With this change that instant fell in a handover, after writes had gone on. It now asks the laggard itself, at the same instant.

@@ -127,7 +127,7 @@ func TestLaggardThatAQuorumNeedsTakesACheckpointFirst(t *testing.T) {
 		before := cast[0].node.Status().Head
 		w.runFor(600 * ms)
 		s := behind.node.Status()
-		w.expect(w.primary() != nil && w.primary().node.Status().Commit > before && s.Transfers == 1 && !s.Whole, "writes went on before it had the history")
+		w.expect(s.Commit > before && s.Transfers == 1 && !s.Whole, "writes went on before it had the history")
 		w.until("it had the history", func() bool { return behind.node.Status().Whole })
 	})
 }
