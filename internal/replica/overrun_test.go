@@ -125,6 +125,9 @@ func TestPriorityWritesStopByTheBackupsReserveThoughThePrimaryIsFullToo(t *testi
 	l.fill()
 	l.shrink(reserve(tinyBudget)/2, l.backup(1), l.backup(2))
 	l.useReserve(1)
+	if free, _ := l.disks[l.backup(1)].Free(); free < reserve(tinyBudget)/3 {
+		t.Fatalf("they left a backup %d bytes of a reserve of %d", free, reserve(tinyBudget))
+	}
 	expect(t, "a commit of everything", billing.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
 	l.pass(5 * time.Second)
 	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
