@@ -15,9 +15,11 @@ A recording server gave a and b their PUBREC but no PUBCOMP, gave c nothing, and
 
 Both keep each message's id and payload, keep the order, and count their ids up.
 
-**Fix.** For a bridge it is fixed. Level 0x84 is accepted, as 3.1.1 with No Local. It tells the edge that the client counts its ids up and marks its repeats, so the ids stay held after their PUBCOMP, up to 128. A PUBLISH with DUP, a held id and the same checksum is a repeat. One without DUP is always new, and releases the ids that are not just before its own, so that a count which starts again or comes round meets none of them. As with any held id, a bridge that loses its state, and then the first copy of an equal message under an equal id, has that taken for a repeat.
+**Fix.** Level 0x84 is accepted, as 3.1.1 with No Local, so a bridge's first try succeeds and its restart doubles nothing.
 
-**For Paho it is open**, since nothing says what the client is:
+**For a bridge whose link is cut it is open.** One fix was built and undone. It kept a bridge's last 128 ids held after their PUBCOMP, and took a PUBLISH with DUP, a kept id and the same checksum for a repeat. That ended the doubles. But an independent tester (a model) restarted a stock bridge, which then counts from 1 again, and lost its first copies at a stalled edge: 10 new messages that equalled 10 old ones were acknowledged and not stored. The edge sees the same bytes in both cases. Eight bridges that had finished also kept their credential's seats for 7 days.
+
+**For Paho it is open too**, since nothing says what the client is:
 
 | | a correct client | Paho |
 |---|---|---|
@@ -37,6 +39,6 @@ The server has seen the same bytes, and both clients now wait for a PUBREC and g
 
 So the message is stored twice, and not lost.
 
-**Test.** `TestABridgeIsAcceptedAndNotSentItsOwnMessages`, `TestABridgesRepeatAfterItsPubrelIsStoredOnce` and `TestABridgesEqualMessageUnderAnOldIDIsStored` in `internal/edge/mqttconn`. `TestAPublishThatIsRepeatedAfterItsPubrelIsStoredOnce` there is expected to fail.
+**Test.** `TestABridgeIsAcceptedAndNotSentItsOwnMessages` in `internal/edge/mqttconn`. `TestAPublishThatIsRepeatedAfterItsPubrelIsStoredOnce` there is expected to fail.
 
-**Cost.** A bridge's session holds up to 128 more ids, so it gives way only after 7 days unused. Its PUBREL no longer waits for a commit.
+**Cost.** None.

@@ -198,7 +198,8 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Publish:
 		return c.publish(p)
 	case mqtt.PubRel:
-		c.takeRelease(p.ID)
+		c.named(p.ID)
+		c.releases = append(c.releases, p.ID)
 	case mqtt.PubAck:
 		c.acknowledged(p)
 	case mqtt.Subscribe, mqtt.Unsubscribe:

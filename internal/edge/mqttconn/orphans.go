@@ -22,7 +22,7 @@ const (
 )
 
 type orphans struct {
-	unnamed []uint16 // held since an earlier connection, and not yet named by this one; also those kept for a bridge
+	unnamed []uint16 // held since an earlier connection, and not yet named by this one
 	dropped []uint16 // being released, though the client has not asked
 	crowded bool     // there were enough to have filled a connection's window
 	movedOn bool     // this connection has stored a message at QoS 2

@@ -67,9 +67,6 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 	if m.qos == 1 && p.Dup && c.awaitsStorage(&m) {
 		return nil // the first copy's PUBACK answers it
 	}
-	if m.qos > 0 && !p.Dup && c.keepsIDs() {
-		c.bridgeBegins(m.id)
-	}
 	if m.heldID() != 0 {
 		reused := !p.Dup && c.seemsForgotten(m.id)
 		c.named(m.id)

@@ -27,8 +27,7 @@ var mqttBugs = []bug{
 	},
 	{
 		"mqtt: a PUBCOMP comes before the commit", "internal/edge/mqttconn/conn.go",
-		"\t\tc.takeRelease(p.ID)\n",
-		"\t\tc.out.Write, c.dropped, c.releases = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID), append(c.releases, p.ID)\n",
+		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.dropped = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
 	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
