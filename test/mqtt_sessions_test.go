@@ -151,6 +151,24 @@ func TestMQTTRefusalsOfEachCredentialAreLogged(t *testing.T) {
 	})
 }
 
+func TestAnMQTTSessionExpiresWhileTheClusterIsIdle(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	p := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 0)
+	p.ask(p.Subscribe(1, 1, "a/#"), mqtt.SubAck)
+	const sessionExpiry, seconds = 0x11, 5 // longer than the entries that follow any command go on
+	p.send(mqtt.AppendPacket(nil, byte(mqtt.Disconnect<<4), []byte{0, 5, sessionExpiry, 0, 0, 0, seconds}))
+	positions := func() string { return c.command(argv("consumers")) }
+	if !strings.Contains(positions(), "mqtt") {
+		t.Fatal("the subscription has no position")
+	}
+	c.eventually("the session has expired", func() error {
+		if left := positions(); strings.Contains(left, "mqtt") {
+			return fmt.Errorf("it still has a position: %s", left)
+		}
+		return nil
+	})
+}
+
 func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientMovesBetweenEdges(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	credential, want := c.issue("gw", pki.RoleGateway), []string(nil)

@@ -90,7 +90,7 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 		takeover := a.Sessions+a.Protected > 0 && now-t.commanded < session.TakeoverIdle+2*linger && n.space(0).overdraft < priorityShare
 		return (ageing || takeover) && waited >= linger
 	}
-	return (a.Sessions > 0 || a.Protected > 0 || ageing) && waited >= idleEvery
+	return (a.Sessions > 0 || a.Protected > 0 || ageing || a.expiring) && waited >= idleEvery
 }
 
 func (n *Node) maySweep(now time.Duration) bool {

@@ -40,6 +40,7 @@ type applied struct {
 	passBytes         int64
 	sweeping, expired bool
 	deleting          bool
+	expiring          bool
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
 	digest uint64
@@ -54,6 +55,7 @@ func (m *machine) report() applied {
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
+	a.expiring = m.broker.Expiring()
 	m.answered, a.endings = nil, m.broker.TakeEndings()
 	return a
 }

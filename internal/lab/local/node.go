@@ -156,6 +156,9 @@ func (n *Node) turn(from, to state, sig syscall.Signal) error {
 	if n.process.running() && n.state == from {
 		n.state = to
 		n.process.signal(sig)
+		if to == paused {
+			n.process.awaitFrozen()
+		}
 	}
 	return nil
 }

@@ -9,3 +9,6 @@ import "syscall"
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true}
 }
+
+// awaitFrozen does not wait, since only Linux can do that without reaping the process.
+func (*process) awaitFrozen() {}

@@ -67,6 +67,9 @@ func (b *Broker) watchExpiry(s *mqttSession) {
 	}
 }
 
+// Expiring reports whether some session may expire, which it does only as entries move log time on.
+func (b *Broker) Expiring() bool { return len(b.mqtt.reviews) > 0 }
+
 // expireMQTT follows each entry's commands. Void reviews are not counted, since a replica that has restarted lacks them.
 func (b *Broker) expireMQTT() {
 	m := &b.mqtt
