@@ -61,6 +61,9 @@ type ConsumerConfig struct {
 	// the empty one to start at the oldest retained record. The reading starts there,
 	// wherever the named position is.
 	Cursor *Cursor
+	// Rewind says that an empty Cursor only chooses where a named consumer begins. After a restore
+	// or a salvage it then goes back to its named position, in place of [ErrOtherCluster].
+	Rewind bool
 	// After is the commit number to read after, in place of Cursor. If it is 0, a named
 	// consumer starts from its position, and any other from the oldest retained record.
 	After uint64
@@ -134,7 +137,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	config := consumer.Config{
 		Prefix: cfg.Prefix, Name: cfg.Name, Since: wire.Since(cfg.Since),
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
-		SkipReleased: cfg.SkipReleased,
+		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind,
 	}
 	if cfg.Replica != nil {
 		config.Replica = uint8(*cfg.Replica + 1)

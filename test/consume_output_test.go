@@ -239,3 +239,14 @@ func TestAFileWithoutANameMovesThePositionOnlyWithDiscard(t *testing.T) {
 	}
 	c.expectConsumed("--name n")
 }
+
+func TestAFollowerThatBeganAtATimeGoesOnAfterARestore(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n --since 1h")
+	c.awaitStored("n", c.publish(c.client("first", 1), "t", "kept"))
+	restore := c.backUp()
+	c.awaitStored("n", c.publish(c.client("second", 1), "t", "lost"))
+	restore()
+	c.awaitStored("n", c.publish(c.client("third", 1), "t", "new"))
+	c.must(r.Process.Signal(os.Interrupt), r.Wait(), mentions(fileText(r.out), []string{"new"}))
+}

@@ -60,9 +60,9 @@ func TestTheManualTakesNoSinceFromAnError(t *testing.T) {
 		http.Error(w, `{"result":"retry_later","retry_after_ms":200}`, http.StatusServiceUnavailable)
 	}))
 	defer edge.Close()
-	for _, line := range quoted(t, "docs/manual/publish.md", `(?m)^(SINCE=.*)$`) {
+	for _, line := range append(quoted(t, "docs/manual/publish.md", `(?m)^(SINCE=.*)$`), quoted(t, "docs/reference/http.md", `(?m)^(since=.*/v1/since.*)$`)...) {
 		calls.Store(0)
-		script := fmt.Sprintf("gateway() { curl -sS --noproxy '*' \"$@\"; }; URL=%s\n%s\necho $SINCE", edge.URL, line)
+		script := fmt.Sprintf("gateway() { curl -sS --noproxy '*' \"$@\"; }; URL=%s\n%s\necho $SINCE$since", edge.URL, line)
 		if out, err := exec.CommandContext(t.Context(), "sh", "-c", script).Output(); err != nil || string(out) != "12\n" {
 			t.Errorf("%s gave %q: %v", line, out, err)
 		}

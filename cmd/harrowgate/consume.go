@@ -140,7 +140,7 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 // chooseStart sets what is read, and from where. --after and --since take the place of a named position.
 func (f *follower) chooseStart() (err error) {
 	if f.after != "" || f.since != "" {
-		f.cfg.Cursor = new(client.Cursor(f.after))
+		f.cfg.Cursor, f.cfg.Rewind = new(client.Cursor(f.after)), f.after == ""
 	}
 	if f.since != "" {
 		if f.cfg.Since, err = recordline.ParseSince(f.since, time.Now()); err != nil {

@@ -1,5 +1,6 @@
 """Follow a topic prefix in commit order, in each of the cluster's groups."""
 
+import operator
 import os
 import secrets
 import time
@@ -69,6 +70,10 @@ class Consumer:
             raise ValueError(f"there is no share {share}: they count from 0, up to {_MAX_SHARES} in all")
         if cursor is not None and (after is not None or cluster):
             raise ValueError("a consumer takes a cursor, or else after and cluster, but not both")
+        if after is not None:
+            after = _commit_number("after", after)
+        if share is not None:
+            share = (operator.index(share[0]), operator.index(share[1]))
         place = Place.parse(cursor or "")
         self._after = after if cursor is None else (*place.after, 0)[0]
         self._takes_cursor = all_groups or cursor is not None
@@ -116,6 +121,8 @@ class Consumer:
         on trying any that has not answered, and flush waits for that.
         """
         until = _deadline(timeout)
+        if not isinstance(through, str):
+            through = _commit_number("a position that is no cursor", through)
         cluster, numbers = Place.parse(through) if isinstance(through, str) else Place("", (through,))
         self._require_name()
 
@@ -177,6 +184,16 @@ class Consumer:
             self._source.close()
             self._terms = self._terms._replace(holder=(self._terms.holder + _HOLDER_STEP) % 2**64)
             self._source, self._claims = Merge(self._terms, self._start), self._claims + 1
+
+
+def _commit_number(what: str, value: int) -> int:
+    try:
+        number = operator.index(value)
+    except TypeError:
+        raise TypeError(f"{what} is an int, not {value!r}") from None
+    if not 0 <= number < 2**64:
+        raise ValueError(f"{what} is from 0 to 2**64 - 1, not {number}")
+    return number
 
 
 def _deadline(timeout: float | None) -> float:

@@ -2,6 +2,7 @@ import signal
 import time
 import unittest
 from datetime import UTC, datetime
+from typing import Any
 
 from harrowgate import Client, Consumer, OtherClusterError, ReadError, Record, UnreadError
 
@@ -45,6 +46,17 @@ class ConsumerTest(unittest.TestCase):
         with Consumer(edges, reader, "timed/#") as consumer, self.assertLogs("harrowgate") as logs:
             self.assertEqual(catch_up(consumer), [])
         self.assertIn("no wildcards", logs.output[0])
+
+    def test_a_position_that_is_no_commit_number_is_refused_at_once(self) -> None:
+        edges, reader = self.cluster.edges, self.cluster.credential("careless", role="consumer")
+        cases: list[tuple[Any, type[Exception]]] = [(1.5, TypeError), (-1, ValueError), (2**64, ValueError)]
+        for after, kind in [*cases, ("123", TypeError)]:
+            with self.assertRaises(kind):
+                Consumer(edges, reader, after=after)
+        with Consumer(edges, reader, name="careless") as consumer:
+            for through, kind in [*cases, (None, TypeError)]:
+                with self.assertRaises(kind):
+                    consumer.commit(through, timeout=1)
 
     def test_a_gateway_follows_its_prefix_with_a_named_position(self) -> None:
         edges, own = self.cluster.edges, self.cluster.credential("gw", "--follow", "commands/{name}/")

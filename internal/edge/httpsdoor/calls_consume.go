@@ -209,9 +209,8 @@ func (l *listing) begin() {
 	for _, s := range l.sources {
 		switch {
 		case s.held != nil:
-			var first wire.Record
-			_, _ = first.NextStamped(s.held.Records()[0]) // write meets any error
-			l.place.After[s.group], records = max(first.Commit, 1)-1, true
+			records = true
+			s.placeBeforeHeld()
 		case s.head == 0 || s.failure != nil:
 			missing, s.failure = append(missing, strconv.Itoa(s.group)), nil
 			s.close()
@@ -267,6 +266,9 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 		for ; len(data) > 0 && l.left > 0 && err == nil; l.left-- {
 			if data, err = r.NextStamped(data); err != nil {
 				return err
+			}
+			if l.left == 1 {
+				l.sources[group].relay.Bookmark(a, r.Commit)
 			}
 			line := recordline.Record[[]byte]{
 				Commit: uint64(r.Commit), Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,

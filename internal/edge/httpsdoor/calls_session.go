@@ -94,6 +94,9 @@ func (c *call) describe(a *wire.Answer) {
 		result, r.Expected = wire.Registered, a.Next
 	case result == wire.Invalid:
 		r.Error = "since is above every commit number so far"
+		if c.hub != c.door.Groups[0].Hub {
+			r.Error += " in this gateway's group; a number from a read or a position is another group's, so take since only from a write's answer or GET /v1/since"
+		}
 	case result != wire.RetryLater:
 		r.Commit, r.Ending = &a.Commit, describeEnding(a)
 	}

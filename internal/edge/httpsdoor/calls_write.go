@@ -16,7 +16,7 @@ func (c *call) writeOnce() error {
 		Window: 1, Tenure: wire.Yield, First: 1,
 	}
 	if !c.query.Has("since") {
-		c.complain("parameter since is missing: give the highest commit that you have seen, or the one from GET /v1/since")
+		c.complain("parameter since is missing: give the commit of your last write, or the one from GET /v1/since")
 	}
 	if c.query.Has("finished") {
 		m.Finished = c.nonce("finished", c.query.Get("finished"))

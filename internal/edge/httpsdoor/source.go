@@ -151,6 +151,19 @@ func (s *source) take(a *reads.Answer) error {
 	return s.ask()
 }
 
+// placeBeforeHeld moves the listing's place up to the first record. Among released records that needs a
+// bookmark, which other callers might meet. So there it stays where it is, unless it must pass older records.
+func (s *source) placeBeforeHeld() {
+	if s.held.Bookmarked() && s.fetch.Since == 0 {
+		return
+	}
+	var first wire.Record
+	_, _ = first.NextStamped(s.held.Records()[0]) // write meets any error
+	after := max(first.Commit, 1) - 1
+	s.listing.place.After[s.group] = after
+	s.relay.Bookmark(s.held, after)
+}
+
 // heard reports whether the group has given its first answer, or has failed to.
 func (s *source) heard() bool { return s.head != 0 || s.failure != nil }
 

@@ -80,6 +80,12 @@ func (r *Relay) Continue(client *reads.Client, id uint64) {
 	r.core.Continue(r.lock(), client, id)
 }
 
+// Bookmark is reads.Core.Bookmark.
+func (r *Relay) Bookmark(a *reads.Answer, after wire.Commit) {
+	defer r.mu.Unlock()
+	r.core.Bookmark(r.lock(), a, after)
+}
+
 // Taken is reads.Core.Taken. Nothing may refer to the answer's bytes afterwards.
 func (r *Relay) Taken(a *reads.Answer) {
 	if buffer := a.Buffer; cap(buffer) >= largeFrame {

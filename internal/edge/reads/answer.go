@@ -30,6 +30,7 @@ type Answer struct {
 	Buffer []byte
 
 	parts   [][]byte // its records, if it has no Buffer
+	midway  *midway  // nil unless it is Bookmarked
 	client  *Client
 	bytes   int
 	since   time.Duration
@@ -71,7 +72,7 @@ func (c *Core) answer(r *reader, a *Answer) {
 	}
 	a.Released, a.Onward, r.released = r.released, r.Onward, false
 	if r.Bookmarked && (r.Onward || a.Released) {
-		c.bookmarks.add(c.now, &r.Fetch, a)
+		c.bookmarks.add(c.now, r, a)
 	}
 	r.told, r.deadline = r.After, c.now
 	c.deliver(r, a)

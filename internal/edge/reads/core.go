@@ -168,7 +168,7 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 		c.proof.wanted = true
 	}
 	if r.Bookmarked {
-		c.bookmarks.recall(now, &r.Fetch)
+		c.bookmarks.recall(now, r)
 	}
 	client.reader = r
 	heap.Push(&c.timers, r)

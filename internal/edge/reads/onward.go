@@ -19,13 +19,25 @@ type bookmark struct {
 	reader uint64
 	after  wire.Commit
 	prefix string
+	share  wire.Share
+}
+
+func bookmarkAt(r *wire.Fetch, after wire.Commit) bookmark {
+	return bookmark{r.Reader, after, string(r.Prefix), r.Share}
 }
 
 // A leaving is when a reader was left at a bookmark, and what it would say next.
 type leaving struct {
 	at              time.Duration
+	after           wire.Commit // no record lies between the bookmark and here
 	onward, resumed bool
 	made            wire.Commit
+}
+
+// A midway is how a reader would go on from before an answer's last record.
+type midway struct {
+	last bookmark
+	leaving
 }
 
 type bookmarks struct {
@@ -33,16 +45,32 @@ type bookmarks struct {
 	order []bookmark // oldest first
 }
 
-// add marks the two places from which a client may go on: the answer's end, and its last record.
-func (b *bookmarks) add(now time.Duration, r *wire.Fetch, a *Answer) {
+// add marks the two places from which a client goes on after a whole answer: its end, and its
+// last record. That stands for the end, since what the reader was excused may lie between them.
+func (b *bookmarks) add(now time.Duration, r *reader, a *Answer) {
 	last := wire.Record{Commit: r.After}
 	for _, data := range a.Records() {
 		for len(data) > 0 {
 			data, _ = last.NextStamped(data) // the client meets any error
 		}
 	}
+	left := leaving{now, r.After, r.Onward, r.Resumed, r.Made}
 	for _, after := range [...]wire.Commit{last.Commit, r.After} {
-		b.put(bookmark{r.Reader, after, string(r.Prefix)}, leaving{now, r.Onward, r.Resumed, r.Made})
+		b.put(bookmarkAt(&r.Fetch, after), left)
+	}
+	left.onward = r.Onward || r.cameOnward
+	a.midway = &midway{bookmarkAt(&r.Fetch, last.Commit), left}
+}
+
+// Bookmarked reports whether the answer's client can go on only from its ends, or from a Core.Bookmark.
+func (a *Answer) Bookmarked() bool { return a.midway != nil }
+
+// Bookmark notes that a door leaves its client within an answer.
+func (c *Core) Bookmark(now time.Duration, a *Answer, after wire.Commit) {
+	if a.Bookmarked() && after < a.midway.last.after {
+		mark, left := a.midway.last, a.midway.leaving
+		mark.after, left.after, left.at = after, after, now
+		c.bookmarks.put(mark, left)
 	}
 }
 
@@ -61,8 +89,14 @@ func (b *bookmarks) put(mark bookmark, left leaving) {
 }
 
 // recall completes the request of a reader that goes on from a bookmark.
-func (b *bookmarks) recall(now time.Duration, r *wire.Fetch) {
-	if left, known := b.left[bookmark{r.Reader, r.After, string(r.Prefix)}]; known && now-left.at < bookmarkLife {
-		r.Onward, r.Made, r.Resumed = r.Onward || left.onward, left.made, left.resumed
+func (b *bookmarks) recall(now time.Duration, r *reader) {
+	mark := bookmarkAt(&r.Fetch, r.After)
+	left, known := b.left[mark]
+	if !known || now-left.at >= bookmarkLife {
+		return
 	}
+	r.released = left.after > r.After // it may be another caller of the same credential
+	r.After, r.Onward, r.Made, r.Resumed = left.after, r.Onward || left.onward, left.made, left.resumed
+	left.at = now // a reader of several groups stays here while it pages through another
+	b.left[mark] = left
 }

@@ -32,6 +32,7 @@ type reader struct {
 	sourced    bool          // it has had such a source
 	foreign    bool          // its position is of another history
 	released   bool          // its next answer says wire.Delivery.Released
+	cameOnward bool          // its last piece began at 0, or went on from there, among released records
 	doubted    bool          // it is Placed, or a replica has said truncated, so only a current one may serve it
 	deadline   time.Duration // the end of its wait
 	stalled    time.Duration // since when it has waited for its client; never while it does not

@@ -166,6 +166,7 @@ func (c *Core) takePiece(r *reader) {
 		return
 	}
 	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), max(r.floor, m.Floor), true
+	r.cameOnward = m.Released && (r.Onward || p.after == 0)
 	r.Onward, r.released, r.doubted = m.Onward, r.released || m.Released, false
 	if m.Released && r.Resumed {
 		r.Made, r.Resumed = min(r.Made, m.Head), false // it has been told of all that a position made by now can waive

@@ -49,6 +49,7 @@ type Config struct {
 	Group        wire.Choose // zero if the cluster is taken to have one
 	After        wire.Commit
 	Own          bool      // After is the position even if it is 0, whatever the named one is
+	Rewinds      bool      // After only says where to begin: see history.go
 	SkipUnread   bool      // the named position may pass records that Since has passed over
 	Since        int64     // as in wire.Fetch
 	Replica      uint8     // as in wire.Fetch

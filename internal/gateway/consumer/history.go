@@ -45,9 +45,12 @@ func (c *clusters) has(id *[16]byte) bool { return id == nil || slices.Contains(
 // byName reports whether the consumer has no position but the named one.
 func (c *Config) byName() bool { return c.Name != "" && c.After == 0 && !c.Own }
 
+// rewinds reports whether the named position takes the place of one that the cluster has lost.
+func (c *Config) rewinds() bool { return c.byName() || c.Name != "" && c.After == 0 && c.Rewinds }
+
 // lostHistory follows the refusal of the position as another history's.
 func (l *track) lostHistory(err error) {
-	if !l.config.byName() {
+	if !l.config.rewinds() {
 		l.stopReading(err)
 		return
 	}
@@ -59,9 +62,9 @@ func (l *track) lostHistory(err error) {
 // commitsLostHistory reports whether an operation that the cluster finds invalid only commits
 // records that it has lost. That leaves nothing to do, and the reading learns of it by itself.
 func (l *track) commitsLostHistory(op *Operation) bool {
-	return op.Op == wire.PositionAdvance && l.config.byName() && op.Commit <= max(l.position, l.lostThrough)
+	return op.Op == wire.PositionAdvance && l.config.rewinds() && op.Commit <= max(l.position, l.lostThrough)
 }
 
 // adoptsSuccessor reports whether the consumer goes on in a cluster with another id. Only one
 // that was salvaged from its own accepts the same credentials, and that refuses what it has lost.
-func (l *track) adoptsSuccessor() bool { return l.config.byName() && !l.pinned }
+func (l *track) adoptsSuccessor() bool { return l.config.rewinds() && !l.pinned }

@@ -136,7 +136,7 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 		l.guard.named, l.everywhere = m.Commit, m.Everywhere
 		l.witness, l.witnessed = m.Made, false
 	}
-	if op.places && l.config.byName() {
+	if op.places && (l.config.byName() || l.rewound) {
 		l.position, l.origin = m.Commit, m.Commit
 	}
 	l.placed = l.placed || op.places

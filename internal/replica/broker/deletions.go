@@ -81,6 +81,11 @@ func (b *Broker) continueDeletions(work int) {
 // visitToDelete reports whether the topic is one of those that go.
 func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
 	r, t := &b.release, *b.topics.pool.At(ref)
+	if t.name != 0 && t.last > d.through && !d.removing && b.format >= wire.Format4 && t.first <= b.discards.Of(b.topics.name(ref)) {
+		e, _ := r.ledger.topic(ref) // it stays, and missesDiscarded must find it
+		e.oldest, e.newest = t.first, t.last
+		r.ledger.set(&b.topics, ref, e)
+	}
 	if t.name == 0 || t.last > d.through || !t.empty() && (d.removing || !d.discard) || !hasPrefix(b.topics.name(ref), d.prefix) {
 		return false
 	}
@@ -151,10 +156,31 @@ func (b *Broker) excuse(ref flat.Ref, vaguer, changed forgottenList) bool {
 	if changed.widen(noRecords, prefix).released <= c.position {
 		return false
 	}
-	if exact := l.prefix(prefix); !l.misses(exact, c.position, c.waived) {
+	if exact := l.prefix(prefix); !l.misses(exact, c.position, c.waived) && !b.missesDiscarded(c) {
 		b.waive(ref, max(c.waived, vaguer.widen(exact, prefix).released))
 	}
 	return true
+}
+
+// missesDiscarded reports whether a position may have yet to pass a discarded record of a topic that
+// stays. The ledger shows that as released only when the sweep has come to it. Format 3 did not look.
+func (b *Broker) missesDiscarded(c *consumer) bool {
+	l, passed, reach := b.release.ledger, max(c.position, c.waived), b.discards.Reach([]byte(c.prefix))
+	var within func(to link) bool
+	within = func(to link) bool {
+		switch n := l.at(to); {
+		case n.oldest > reach:
+			return false
+		case to&leafLink == 0:
+			return within(n.children[0]) || within(n.children[1])
+		default:
+			ref := flat.Ref(to &^ leafLink)
+			through := b.discards.Of(b.topics.name(ref))
+			return n.oldest <= through && b.release.silences.around(ref, through).from > passed
+		}
+	}
+	top := l.beneath([]byte(c.prefix))
+	return b.format >= wire.Format4 && reach > passed && top != 0 && within(top)
 }
 
 // excuseNewcomer is for a position that has just been made, perhaps on a shelf that a deletion has passed.

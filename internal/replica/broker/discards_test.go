@@ -225,3 +225,29 @@ func TestAReaderThatHadEveryRecordOfADeletedTopicIsNotTruncated(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+func TestADeletionsWaiverHidesNoDiscardedRecordOfATopicThatStays(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format4)
+	for _, name := range []string{"behind", "ahead"} {
+		p.operate(t, name, false, wire.PositionOpen, "c/busy", 0)
+	}
+	p.operate(t, "ahead", false, wire.PositionAdvance, "c/busy", p.put(t, "c/busy"))
+	p.put(t, "c/other")
+	discard := p.operatorNow(AppendDropTopics(nil, "c/", true))
+	p.put(t, "c/busy")
+	p.commitEntry(discard)
+	for range 2 {
+		p.requireRestartChangesNothing(t)
+		if got, last := p.fetchAll(t, p.readFrom("behind", false)); got != "" || last.Result != wire.Truncated {
+			t.Errorf("the one that missed a record gets %q and %v", got, last.Result)
+		}
+		if got, last := p.fetchAll(t, p.readFrom("ahead", false)); got != "c/busy " || last.Result != wire.OK {
+			t.Errorf("the one that missed nothing gets %q and %v", got, last.Result)
+		}
+		p.pass(2 * time.Second)
+	}
+	if p.consumers.pool.At(p.consumers.byName[consumerName{name: "ahead"}]).waived == 0 {
+		t.Error("the one that missed nothing has no waiver for when the log has gone")
+	}
+}

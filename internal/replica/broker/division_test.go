@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -104,4 +105,37 @@ func TestSharesAreMadeOnlyIfThereIsRoomForAll(t *testing.T) {
 	if left := p.Stats().Consumers; left != MaxOwnedConsumers-3 || len(p.consumers.holders) > 0 {
 		t.Errorf("%d positions and %d holders are left", left, len(p.consumers.holders))
 	}
+}
+
+// readAfterTakeover has one holder open a share of two names, and lose the first.
+func readAfterTakeover(t *testing.T, first, second string) wire.Result {
+	p := newPrimaryForShares()
+	open := func(name, prefix string, holder uint64) {
+		m := wire.Position{Op: wire.PositionOpen, Name: []byte(name), Prefix: []byte(prefix), Made: wire.MadeWhenever, Claim: claimOf(0, 1, holder)}
+		cmd := command("reader", wire.KindPosition, m.Append(nil))
+		cmd.Heard = p.commit
+		p.expectPositioned(t, cmd, wire.OK)
+	}
+	open("billing", first, 7)
+	open("alerts", second, 7)
+	open("billing", first, 8)
+	if _, got := readAll(t, p.NewReader(&p.log), wire.Fetch{Prefix: []byte(second), Claim: claimOf(0, 1, 7)}); got != wire.OK {
+		t.Errorf("a read of the share that it still has was answered %v", got)
+	}
+	_, got := readAll(t, p.NewReader(&p.log), wire.Fetch{Prefix: []byte(first), Claim: claimOf(0, 1, 7)})
+	return got
+}
+
+func TestAShareOfAnotherPrefixDoesNotVouchForAReplacedWorker(t *testing.T) {
+	if got := readAfterTakeover(t, "meters/", "alarms/"); got != wire.Fenced {
+		t.Errorf("its read was answered %v", got)
+	}
+}
+
+func TestAWorkerWithOneHolderForTwoNamesOfAPrefixIsFenced(t *testing.T) {
+	var shown error
+	if got := readAfterTakeover(t, "meters/", "meters/"); got != wire.Fenced {
+		shown = fmt.Errorf("its read was answered %v", got)
+	}
+	knownbug.Expect(t, shown)
 }

@@ -239,8 +239,10 @@ func (l *ledger) Account(read *wire.Fetch) logread.Account {
 	defer l.mu.Unlock()
 	e := l.prefix(read.Prefix)
 	a := logread.Account{Began: e.began, Released: e.released, Oldest: e.oldest, Newest: e.newest}
-	for _, w := range l.waivers[waiverKey{read.Reader, string(read.Prefix)}] {
-		if w.admits(read) && !l.misses(e, read.After, w.through) {
+	list, anonymous := l.waivers[waiverKey{read.Reader, string(read.Prefix)}], read.Made == wire.MadeWhenever
+	for _, w := range list {
+		if w.through != 0 && w.admits(read) && !l.misses(e, read.After, w.through) && (!anonymous || !w.contested(list, read.After, e.oldest)) {
+			a.Placed = a.Placed || !anonymous || read.After == w.position
 			a.Waived, a.WaivedThrough = true, max(a.WaivedThrough, w.through)
 			a.Lacking = a.Lacking || read.After == w.position || read.After < w.through
 		}

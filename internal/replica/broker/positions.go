@@ -176,7 +176,7 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.pool.At(ref)
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.dropShares(&gone)
-	b.waive(ref, 0)
+	b.unfile(ref)
 	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)
 	b.countWaiting(gone.gateway, +1)

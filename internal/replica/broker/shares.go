@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -29,47 +31,51 @@ func (c *consumer) fences(p *wire.Position) bool { return c.holder != p.Holder }
 // takeShare gives a share to the reader that is opening it.
 func (b *Broker) takeShare(ref flat.Ref, holder uint64) {
 	c := b.consumers.pool.Edit(ref)
-	b.countHolder(c.claim(), -1)
-	b.countHolder(wire.Claim{Share: c.share(), Holder: holder}, +1)
+	b.countHolder(c.claim(), c.prefix, -1)
+	b.countHolder(wire.Claim{Share: c.share(), Holder: holder}, c.prefix, +1)
 	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
 	b.fold(holder, uint64(b.walk.at))
 }
 
 // dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
 func (b *Broker) dropShares(first *consumer) {
-	b.countHolder(first.claim(), -1)
+	b.countHolder(first.claim(), first.prefix, -1)
 	for index := uint16(1); index < first.shares; index++ {
 		ref := b.consumers.byName[first.withIndex(index)]
-		b.waive(ref, 0)
-		b.countHolder(b.consumers.pool.At(ref).claim(), -1)
+		b.unfile(ref)
+		b.countHolder(b.consumers.pool.At(ref).claim(), first.prefix, -1)
 		b.consumers.remove(ref)
 	}
 }
 
-func (b *Broker) countHolder(claim wire.Claim, change int) {
+func (b *Broker) countHolder(claim wire.Claim, prefix string, change int) {
 	if claim.Holder == 0 {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.consumers.countHolder(claim, change)
+	b.consumers.countHolder(claim, prefix, change)
 }
 
-func (c *consumers) countHolder(claim wire.Claim, change int) {
+func (c *consumers) countHolder(claim wire.Claim, prefix string, change int) {
 	if c.holders == nil {
-		c.holders = map[wire.Claim]int{}
+		c.holders = map[wire.Claim][]string{}
 	}
-	c.holders[claim] += change
-	if c.holders[claim] == 0 {
+	if list := c.holders[claim]; change > 0 {
+		c.holders[claim] = append(list, prefix)
+	} else if i := slices.Index(list, prefix); i >= 0 {
+		c.holders[claim] = slices.Delete(list, i, i+1)
+	}
+	if len(c.holders[claim]) == 0 {
 		delete(c.holders, claim)
 	}
 }
 
-// holds reports whether a reader has the share that it claims. Any goroutine may call it.
-func (b *Broker) holds(claim wire.Claim) bool {
+// holds reports whether a reader has the share that it claims, of a name that has what it reads. Any goroutine may call it.
+func (b *Broker) holds(read *wire.Fetch) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.consumers.holders[claim] > 0
+	return slices.ContainsFunc(b.consumers.holders[read.Claim], func(prefix string) bool { return hasPrefix(read.Prefix, prefix) })
 }
 
 // encodeFormat3 writes what format 3 adds to a position.

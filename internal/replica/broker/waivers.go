@@ -18,6 +18,9 @@ import (
 // whose own position was deleted. So a read says which position it came from, in
 // wire.Fetch.Made. One that has resumed at a number of its own is believed too, unless
 // this position follows a deleted one: then it must start just where the position was made.
+//
+// An HTTPS read does not know its position. It has no waiver that another position which it
+// may have come from lacks, and none for a discard unless it starts just at the position.
 type waiver struct {
 	consumer                   flat.Ref
 	position, through, created wire.Commit
@@ -30,6 +33,15 @@ func (w *waiver) admits(read *wire.Fetch) bool {
 		return false
 	}
 	return w.created <= read.Made
+}
+
+// contested reports whether a read that does not know its position may as well come from one that
+// lacks this waiver. At the waiver's position, before the oldest record, only one that is there too counts.
+func (w *waiver) contested(others []waiver, after, oldest wire.Commit) bool {
+	atStart := after == w.position && after < oldest
+	return slices.ContainsFunc(others, func(o waiver) bool {
+		return max(o.position, o.through) < w.through && (o.position == after || o.position < after && !atStart)
+	})
 }
 
 // following returns a hash of all that a read has in common with a position.
@@ -48,31 +60,72 @@ func (l *ledger) misses(e extent, after, waived wire.Commit) bool {
 	return e.released > after && (e.released > waived || l.cut > after)
 }
 
-// fileWaiver brings the ledger up to date with a position.
-func (l *ledger) fileWaiver(ref flat.Ref, c *consumer) {
-	key := waiverKey{wire.ReaderOf(wire.KeyOf(c.owner)), c.prefix}
+func (c *consumer) waiverKey() waiverKey {
+	return waiverKey{wire.ReaderOf(wire.KeyOf(c.owner)), c.prefix}
+}
+
+func (c *consumer) waiver(ref flat.Ref) waiver {
+	return waiver{ref, c.position, c.waived, c.created, c.opened}
+}
+
+// fileWaivers stores the positions of one credential and prefix, if any of them has a waiver.
+func (l *ledger) fileWaivers(key waiverKey, list []waiver) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	list := slices.DeleteFunc(l.waivers[key], func(w waiver) bool { return w.consumer == ref })
-	if c.waived != 0 {
-		list = append(list, waiver{ref, c.position, c.waived, c.created, c.opened})
-	}
 	if l.waivers == nil {
 		l.waivers = map[waiverKey][]waiver{}
 	}
 	l.waivers[key] = list
-	if len(list) == 0 {
+	if !slices.ContainsFunc(list, func(w waiver) bool { return w.through != 0 }) {
 		delete(l.waivers, key)
 	}
 }
 
-// waive gives a position a waiver, or with 0 takes it away.
+// waive gives a position a waiver, or with 0 takes it away, and brings the ledger up to date with it.
 func (b *Broker) waive(ref flat.Ref, through wire.Commit) {
-	if b.consumers.pool.At(ref).waived|through != 0 {
-		c := b.consumers.pool.Edit(ref)
-		c.waived = through
-		b.release.ledger.fileWaiver(ref, c)
+	if b.consumers.pool.At(ref).waived != through {
+		b.consumers.pool.Edit(ref).waived = through
 	}
+	l, c := b.release.ledger, b.consumers.pool.At(ref)
+	if l == nil || through == 0 && len(l.waivers) == 0 {
+		return
+	}
+	key := c.waiverKey()
+	if list, filed := l.waivers[key]; filed {
+		l.fileWaivers(key, append(without(list, ref), c.waiver(ref)))
+	} else if through != 0 {
+		l.fileWaivers(key, b.waiversLike(ref))
+	}
+}
+
+// waiversLike lists a position, and the others of its credential and prefix.
+func (b *Broker) waiversLike(ref flat.Ref) (list []waiver) {
+	c := b.consumers.pool.At(ref)
+	candidates := b.consumers.followers[c.prefix]
+	if c.gateway != "" {
+		candidates = b.consumers.ofGateway[c.gateway]
+	} else if b.consumers.owned[c.owner] == 1 {
+		candidates = []flat.Ref{ref}
+	}
+	for _, other := range candidates {
+		if o := b.consumers.pool.At(other); o.owner == c.owner && o.prefix == c.prefix {
+			list = append(list, o.waiver(other))
+		}
+	}
+	return list
+}
+
+// unfile takes a position that is being deleted out of the ledger.
+func (b *Broker) unfile(ref flat.Ref) {
+	if l := b.release.ledger; l != nil && len(l.waivers) > 0 {
+		key := b.consumers.pool.At(ref).waiverKey()
+		l.fileWaivers(key, without(l.waivers[key], ref))
+	}
+}
+
+// without returns a copy, since readers may be using the list.
+func without(list []waiver, ref flat.Ref) []waiver {
+	return slices.DeleteFunc(slices.Clone(list), func(w waiver) bool { return w.consumer == ref })
 }
 
 // reopened notes that an open has been answered with a position that was there already. Before

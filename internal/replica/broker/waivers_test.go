@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // expire has an age limit take every record so far.
@@ -94,4 +95,36 @@ func TestRaisingAndReopeningANewPositionHidesNoLoss(t *testing.T) {
 	if got, last := p.fetchAll(t, read); last.Result != wire.Truncated {
 		t.Errorf("a reader that brings its own number gets %q and %+v", got, last)
 	}
+}
+
+func TestAnotherNamesWaiverHidesNoDiscard(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format4)
+	do := func(op wire.PositionOp, name string, commit wire.Commit) {
+		t.Helper()
+		p.expectPositioned(t, p.positionNow("r", op, name, commit), wire.OK)
+	}
+	expect := func(who string, after wire.Commit, want wire.Result) {
+		t.Helper()
+		p.requireRestartChangesNothing(t)
+		q := logread.Query{Fetch: wire.Fetch{After: after, Made: wire.MadeWhenever, Resumed: true, Reader: wire.ReaderOf(wire.KeyOf("r"))}}
+		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Result != want {
+			t.Errorf("%s gets %v, want %v: %v", who, q.Answer.Result, want, err)
+		}
+	}
+	do(wire.PositionOpen, "billing", 0)
+	read := p.put(t, "m/1")
+	do(wire.PositionAdvance, "billing", read)
+	p.put(t, "m/2")
+	p.put(t, "m/1")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/2", true)))
+	do(wire.PositionOpen, "report", 0)
+
+	expect("the new name's reader", p.consumers.pool.At(p.consumers.byName[consumerName{name: "report"}]).position, wire.OK)
+	expect("the old name's reader", read, wire.Truncated)
+	do(wire.PositionAdvance, "report", read)
+	expect("a reader that may be of either", read, wire.Truncated)
+	do(wire.PositionDelete, "billing", 0)
+	expect("the reader of the only name", read, wire.OK)
+	expect("a reader at no position", read+1, wire.Truncated)
 }

@@ -34,6 +34,8 @@ type Account struct {
 	// were released, so that it has not missed them.
 	Waived        bool
 	WaivedThrough wire.Commit
+	// Placed says that it names that position, or starts just there. Only then may it pass a discard.
+	Placed bool
 	// Lacking says that such a reader is at that position, or has yet to pass what it waives.
 	Lacking bool
 }
@@ -119,7 +121,7 @@ func (q *Query) judge(v *View) {
 	a, below := v.Ledger.Account(&q.Fetch), q.After < v.Floor
 	lost := a.Released > 0 && a.Began <= v.Floor // or else the log still has them
 	switch {
-	case a.Waived:
+	case a.Waived && (a.Placed || q.After >= q.discarded):
 		q.sift, q.excused, q.Answer.Released = a.Released, a.WaivedThrough, a.Lacking
 		if q.Onward { // it passes over later discards too
 			q.excused, q.Answer.Onward = max(q.excused, q.discarded), q.After < q.discarded

@@ -61,7 +61,7 @@ func (q *Query) begin(v *View) {
 	if !q.done {
 		q.checkHistory(v)
 	}
-	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(q.Claim) {
+	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(&q.Fetch) {
 		q.refuse(wire.Fenced)
 	}
 }

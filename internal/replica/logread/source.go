@@ -26,7 +26,7 @@ type View struct {
 	// Skips lists the numbers that the log has passed over.
 	Skips wire.Skips
 	// Holds reports whether a reader has the share that it claims, by a state that is no older than the View.
-	Holds func(wire.Claim) bool
+	Holds func(*wire.Fetch) bool
 
 	// From format 2 on records are released by topic, and those that remain
 	// below the floor are kept.

@@ -13,7 +13,7 @@ var crewBugs = []bug{
 		"oldest, waived, _ := b.place(p.Prefix, 0)", "oldest, waived := b.walk.at-1, wire.Commit(0)",
 	},
 	{"shares: a replaced worker may commit", positions, "case c.fences(p) && p.Op != wire.PositionOpen:", "case false:"},
-	{"shares: a replaced worker may read", "internal/replica/logread/query.go", "q.Holder != 0 && !v.Holds(q.Claim)", "false"},
+	{"shares: a replaced worker may read", "internal/replica/logread/query.go", "q.Holder != 0 && !v.Holds(&q.Fetch)", "false"},
 	{"shares: a worker is given every share's records", "internal/replica/logread/query.go", " || !q.Share.Has(r.Credential)", ""},
 	{"shares: an edge serves a share from its feed", "internal/edge/reads/reader.go", " && r.Share.Count == 0 }", " }"},
 	{
