@@ -49,13 +49,13 @@ class ConsumerTest(unittest.TestCase):
 
     def test_a_position_that_is_no_commit_number_is_refused_at_once(self) -> None:
         edges, reader = self.cluster.edges, self.cluster.credential("careless", role="consumer")
-        cases: list[tuple[Any, type[Exception]]] = [(1.5, TypeError), (-1, ValueError), (2**64, ValueError)]
-        for after, kind in [*cases, ("123", TypeError)]:
-            with self.assertRaises(kind):
+        cases: list[Any] = [1.5, -1, 2**64]
+        for after in [*cases, "123"]:
+            with self.assertRaises(ValueError if isinstance(after, int) else TypeError):
                 Consumer(edges, reader, after=after)
         with Consumer(edges, reader, name="careless") as consumer:
-            for through, kind in [*cases, (None, TypeError)]:
-                with self.assertRaises(kind):
+            for through in [*cases, None]:
+                with self.assertRaises(ValueError if isinstance(through, int) else TypeError):
                     consumer.commit(through, timeout=1)
 
     def test_a_gateway_follows_its_prefix_with_a_named_position(self) -> None:
