@@ -67,6 +67,23 @@ func TestAConsumerThatCommitsEachSmallRecordDrainsAFullDisk(t *testing.T) {
 	b.expectWritesOnceAllIsRead(t)
 }
 
+func TestAConsumerDrainsFullBackupsUnderAPrimaryWithALargerBudget(t *testing.T) {
+	b := newTinyBacklog(t, 0)
+	b.node.config.DiskBudget = 2 * tinyBudget
+	refused, _ := b.commitEach()
+	expect(t, "refused commits", refused, 0)
+	expect(t, "only the backups are full", b.state.Full && !b.node.budget.full, true)
+	b.expectWritesOnceAllIsRead(t)
+}
+
+func TestCommitsUnderAPrimaryWithALargerBudgetLeaveBackupsRoomForRemedies(t *testing.T) {
+	b := newTinyBacklog(t, 0)
+	b.shrink(reserve(tinyBudget)*5/4, b.backup(1), b.backup(2))
+	b.node.config.DiskBudget = 2 * tinyBudget
+	b.commitEach()
+	b.expectWritesOnceAllIsRead(t)
+}
+
 func TestCommitsThatTakeMoreThanTheyFreeLeaveRoomForRemedies(t *testing.T) {
 	for _, fileSystem := range []int64{tinyBudget, tinyBudget + tinyBudget/8} {
 		b := newTinyBacklog(t, fileSystem)

@@ -134,7 +134,7 @@ func (n *Node) reach() int64 { return reserve(n.config.DiskBudget) / 8 }
 // mayOverrun reports whether the reader that holds the log may commit even if that takes the log past the budget.
 // A commit can be larger than the record that it passes, and stays in the log until the last record before it has
 // been read. Such a reader ends the shortage only if the log grows first, so it may while the file systems have their reserve.
-func (n *Node) mayOverrun() bool { return n.budget.full && n.quorumLeeway() == health.Ample }
+func (n *Node) mayOverrun() bool { return n.term.full && n.quorumLeeway() == health.Ample }
 
 // quorumLeeway returns the least leeway of the replicas that commits need.
 func (n *Node) quorumLeeway() health.Leeway {
