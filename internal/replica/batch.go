@@ -85,9 +85,11 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		return nil
 	}
 	b, t := &r.batch, n.term
-	switch {
-	case t == nil || vsr.View(b.View) != t.view:
+	if t == nil || vsr.View(b.View) != t.view {
 		return nil // the edge sends it again when it hears of the next view
+	}
+	n.noteBatch(from, len(b.Commands))
+	switch {
 	case b.Probe:
 		return n.peek(from, b, nil, (*broker.Broker).Probe)
 	case !n.hasQueueRoom(from) || r.survey.Format > t.format:

@@ -47,6 +47,7 @@ type edges struct {
 	told       role
 	due        time.Duration
 	leaderless bool // as of the last announcement
+	complaint  complaint
 
 	ordinary, priority rota
 }

@@ -68,7 +68,7 @@ func (n *Node) watchSweep(now time.Duration) {
 // would lose their protection while nobody can renew it. On a full disk leases are frozen.
 func (n *Node) timeStandsStill() bool {
 	a := &n.applied
-	return len(n.edges.list) == 0 && !a.Full && a.Sessions+a.Protected > 0
+	return !a.Full && a.Sessions+a.Protected > 0 && !n.hearsGateways()
 }
 
 // wantsIdleEntry reports whether an empty entry is due. If so, the caller must propose one.

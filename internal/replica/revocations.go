@@ -20,7 +20,8 @@ const (
 func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	first := !e.pinged
 	n.noteNumber(heard)
-	e.pinged, e.fitness = true, fitness{fit: !e.fitness.denied}
+	n.notePing(e)
+	e.pinged = true
 	// A number that this log has skipped, or has yet to reach, may be of another history.
 	if _, skipped := n.applied.skips.Find(heard); !skipped && heard <= n.applied.commit {
 		e.revocations = max(e.revocations, heard)

@@ -30,6 +30,9 @@ type term struct {
 	lead     time.Duration // of the clock over the date, as of the last entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
+	began   time.Duration
+	reached bool // a batch has come
+
 	toldPast bool // see tellPast
 
 	keeper keeper
@@ -72,7 +75,7 @@ func (n *Node) followView() {
 	if n.term == nil && leading {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
+		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}

@@ -105,7 +105,7 @@ type Core struct {
 func New(config Config, host Host) *Core {
 	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
 	c := &Core{config: config, host: host}
-	c.replicas.shunned = make([]time.Duration, config.Replicas)
+	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, config.Replicas), make([]mute, config.Replicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
 	c.scans = scans{
 		links: make([]Link, config.Replicas), load: make([]int, config.Replicas),
@@ -224,12 +224,19 @@ func (c *Core) Down(now time.Duration, link Link) {
 }
 
 func (c *Core) fail(link Link) {
+	var silence time.Duration
 	switch link {
 	case c.feed.link:
-		c.replicas.shun(c.now, link.Replica)
+		if c.feed.asked != 0 {
+			silence = c.now - c.feed.askedAt
+		}
+		c.replicas.linkFailed(c.now, link.Replica, silence)
 		c.leaveFeedLink()
 	case c.scans.links[link.Replica]:
-		c.replicas.shun(c.now, link.Replica)
+		if c.scans.load[link.Replica] > 0 {
+			silence = c.now - c.scans.heard[link.Replica]
+		}
+		c.replicas.linkFailed(c.now, link.Replica, silence)
 		c.leaveScanLink(link.Replica)
 	}
 }

@@ -29,6 +29,7 @@ type world struct {
 	stalled       bool // the primary leads, but commits nothing
 	holdScans     bool
 	lagging       int    // a backup that says it has applied nothing, unless 0
+	mute          int    // a backup that announces itself and answers no read, unless 0
 	scans         [3]int // asked of each replica
 	fed, mostHeld int    // bytes
 	clients       []*client
@@ -122,7 +123,7 @@ func (w *world) pass(d time.Duration) {
 			w.core.Confirmed(w.now, w.head())
 		}
 		for _, l := range slices.Clone(w.links) {
-			if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves {
+			if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves && (w.mute == 0 || l.Replica != w.mute) {
 				l.asked = nil
 				for i := range asked {
 					if err := w.core.Frame(w.now, l.Link, w.answer(l, &asked[i])); err != nil {

@@ -12,6 +12,11 @@ const (
 	maxLag = 100 * time.Millisecond
 	// shunTime is how long a replica that has failed a read gets no more, while others can take them.
 	shunTime = time.Second
+	// One that still announces itself, but has left a read link silent for muteAfter, may lose large packets. Each
+	// try costs readers seconds, so it is shunned for muteTime, and twice as long after each relapse, up to longestMute.
+	muteAfter   = time.Second
+	muteTime    = 20 * time.Second
+	longestMute = 5 * time.Minute
 	// cutOffTime is how long an edge must have been cut off before its readers are told.
 	cutOffTime = 500 * time.Millisecond
 )
@@ -35,6 +40,7 @@ type Replica struct {
 type replicas struct {
 	Cluster
 	shunned  []time.Duration // until when
+	mutes    []mute
 	turn     int
 	cutOffAt time.Duration // since when the edge has been cut off; 0 while it is not
 
@@ -42,6 +48,9 @@ type replicas struct {
 	older, recent wire.Commit
 	nextMark      time.Duration
 }
+
+// A mute is the last time that a replica was shunned for its silence.
+type mute struct{ until, length time.Duration }
 
 func (s *replicas) observe(now time.Duration, cluster Cluster) {
 	if !cluster.CutOff {
@@ -56,7 +65,24 @@ func (s *replicas) observe(now time.Duration, cluster Cluster) {
 	}
 }
 
-func (s *replicas) shun(now time.Duration, index int) { s.shunned[index] = now + shunTime }
+func (s *replicas) shun(now time.Duration, index int) {
+	s.shunned[index] = max(s.shunned[index], now+shunTime)
+}
+
+// linkFailed shuns a replica whose link has ended, after owing an answer for so long.
+func (s *replicas) linkFailed(now time.Duration, index int, silence time.Duration) {
+	s.shun(now, index)
+	m := &s.mutes[index]
+	if silence < muteAfter || !s.serves(index) || now < m.until {
+		return
+	}
+	if now-m.until > longestMute {
+		m.length = 0
+	}
+	m.length = min(max(2*m.length, muteTime), longestMute)
+	m.until = now + m.length
+	s.shunned[index] = m.until
+}
 
 func (s *replicas) serves(index int) bool { return index < len(s.Replicas) && s.Replicas[index].Serves }
 

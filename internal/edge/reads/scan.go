@@ -17,6 +17,8 @@ const (
 	largestScan = usualAnswer + 2*wire.MaxClientFrame
 	// maxScanWait bounds a wait at a replica, for a reader that the feed does not serve.
 	maxScanWait = time.Second
+	// After scanOverdue without an answer, a replica gets no new reads. That is before its readers retry.
+	scanOverdue = (maxScanWait + patience) / 2
 	// scanSilence ends a link that owes answers and brings none.
 	scanSilence = 5 * time.Second
 )
@@ -244,6 +246,8 @@ func (c *Core) watchScans() {
 	for i, link := range s.links {
 		if s.load[i] > 0 && (!c.replicas.serves(i) || c.now-s.heard[i] > scanSilence) {
 			c.fail(link)
+		} else if s.load[i] > 0 && c.now-s.heard[i] > scanOverdue {
+			c.replicas.shun(c.now, i)
 		}
 	}
 }

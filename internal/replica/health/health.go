@@ -21,6 +21,7 @@ import (
 // Local is what a replica's owner knows, and replication does not.
 type Local struct {
 	Linked  bool // an edge reaches it
+	Doubted bool // but another says that its batches do not, and none has shown that large ones do
 	Full    bool // its disk is nearly full
 	Cramped bool // for want of room on its own file system, which a peer may have
 	Crowded bool // it is full, and releasing log would end that
@@ -120,7 +121,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.milestones.note(m.outlook.Commit, m.now)
 	m.cramped = local.Cramped
 	m.own = report{
-		linked: local.Linked, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, doubted: local.Doubted, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -148,6 +149,7 @@ func (m *Monitor) quorum() int { return len(m.replicas)/2 + 1 }
 // A report is what each replica tells the others, in its beats.
 type report struct {
 	linked, full, starved bool
+	doubted               bool // see Local
 	crowded               bool // it is full, and releasing log would end that
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
@@ -160,12 +162,32 @@ type report struct {
 	firstLaggard int           // or -1
 }
 
+// How well the edges reach a replica, worst first.
+const (
+	unreached = iota
+	inDoubt
+	reached
+)
+
+func (r *report) reach() int {
+	switch {
+	case !r.linked:
+		return unreached
+	case r.doubted:
+		return inDoubt
+	}
+	return reached
+}
+
 // Note implements [vsr.Health].
 func (m *Monitor) Note() vsr.Note {
 	r := &m.own
 	packed := r.disk.pack() | r.succession<<8 | uint64(r.firstLaggard+1)
 	if r.keepsUp {
 		packed |= 1 << 7
+	}
+	if r.doubted {
+		packed |= 1 << 5
 	}
 	if r.crowded {
 		packed |= 1 << 6
@@ -181,7 +203,7 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
-		crowded: n.Numbers[3]&(1<<6) != 0, disk: unpackDisk(n.Numbers[3]),
+		crowded: n.Numbers[3]&(1<<6) != 0, doubted: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
 	}
 }
 

@@ -166,7 +166,7 @@ func (m *Monitor) candidate(i int) bool {
 	p := &m.replicas[i]
 	current := p.inStep() || p.Degraded && p.keepsUp && p.Lag < slowly
 	return i != m.self && current && p.Able &&
-		(!p.starved || m.own.starved) && (p.linked || !m.own.linked) && (!p.full || m.own.full)
+		(!p.starved || m.own.starved) && p.reach() >= m.own.reach() && (!p.full || m.own.full)
 }
 
 func (m *Monitor) fallsShortOf(i int) bool {
@@ -204,9 +204,9 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	own, need := &m.replicas[m.self], m.quorum()
 	free := func(p *replica) bool { return p.sound() && m.now >= p.ailingTo }
 	switch {
-	case !own.linked && m.anyLinked():
+	case m.anyLive(func(p *replica) bool { return p.reach() > own.reach() && (!own.linked || p.inStep() && p.Able) }):
 		// Even a full one answers repeats.
-		cause, need, free = Unlinked, 1, func(p *replica) bool { return p.linked && p.inStep() }
+		cause, need, free = Unlinked, 1, func(p *replica) bool { return p.reach() > own.reach() && p.inStep() }
 	case own.Stalled:
 		// Even a full one can free space.
 		cause, free = Stalled, (*replica).inStep
@@ -234,9 +234,14 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	return heir, cause
 }
 
-func (m *Monitor) anyLinked() bool {
+// AnyUnreached reports whether the edges fail to reach some replica that runs.
+func (m *Monitor) AnyUnreached() bool {
+	return m.anyLive(func(p *replica) bool { return p.Member && p.reach() != reached })
+}
+
+func (m *Monitor) anyLive(is func(*replica) bool) bool {
 	for i := range m.replicas {
-		if p := &m.replicas[i]; p.Live && p.linked {
+		if p := &m.replicas[i]; p.Live && is(p) {
 			return true
 		}
 	}

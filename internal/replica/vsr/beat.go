@@ -64,6 +64,7 @@ func (r *Replica) watchClock() {
 			r.backup.patience = min(r.now+r.timeout(), r.backup.patience+gap)
 		}
 		r.primary.quorate = min(r.now, r.primary.quorate+gap)
+		r.primary.worked = min(r.now, r.primary.worked+gap)
 	}
 	r.pulse.ticked = r.now
 }

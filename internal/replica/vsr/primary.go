@@ -33,6 +33,8 @@ type primary struct {
 	stamped   time.Duration // when the head was made
 	holdsTime bool
 	quorate   time.Duration // when a quorum was last in touch
+	stored    Op            // by a quorum,
+	worked    time.Duration // and when that last rose, or nothing hindered it
 	transit   time.Duration // Beat.Transit
 	quickest  time.Duration // from a proposal to its commit
 
@@ -47,7 +49,7 @@ func (r *Replica) openView(invite *Invite) {
 	r.dropUncommitted(r.election.votes[:])
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
-	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
+	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, worked: r.now}
 	r.counts.ViewsOpened++
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
@@ -142,14 +144,19 @@ func (r *Replica) onAck(from int, view View, boot uint64, op Op) {
 	}
 }
 
+// quorumStored returns the op through which a quorum has this primary's log on disk.
+func (r *Replica) quorumStored() Op {
+	acked := r.primary.acked
+	acked[r.cfg.Index] = r.writer.synced
+	slices.Sort(acked[:])
+	return acked[MaxReplicas-r.cfg.quorum()]
+}
+
 func (r *Replica) advanceCommit() {
 	if r.mode != leading {
 		return
 	}
-	acked := r.primary.acked
-	acked[r.cfg.Index] = r.writer.synced
-	slices.Sort(acked[:])
-	op := acked[MaxReplicas-r.cfg.quorum()]
+	op := r.quorumStored()
 	if op <= r.commit || op < r.primary.opening {
 		return
 	}
@@ -194,16 +201,8 @@ func (r *Replica) watchQuorum() {
 	if r.mode != leading {
 		return
 	}
-	p, backers, passed := &r.primary, 1, false
-	for i := range r.cfg.Replicas {
-		if peer := &r.peers[i]; r.live(i) {
-			passed = passed || peer.View > r.meta.View && peer.Complaining
-			if peer.View == r.meta.View && !peer.Complaining && peer.Boot == p.roster[i].Boot &&
-				(peer.Member || p.roster[i].Cold) {
-				backers++
-			}
-		}
-	}
+	p, backers := &r.primary, 1+r.count(r.backs)
+	passed := r.count(func(i int) bool { return r.live(i) && r.peers[i].View > r.meta.View && r.peers[i].Complaining }) > 0
 	switch {
 	case backers < r.cfg.quorum():
 		if r.now-p.quorate > 2*r.timeout()+r.quorumTrip() {
@@ -215,4 +214,10 @@ func (r *Replica) watchQuorum() {
 	default:
 		p.quorate = r.now
 	}
+}
+
+// backs reports whether a peer follows this primary, by its beats.
+func (r *Replica) backs(i int) bool {
+	peer, run := &r.peers[i], &r.primary.roster[i]
+	return r.live(i) && peer.View == r.meta.View && !peer.Complaining && peer.Boot == run.Boot && (peer.Member || run.Cold)
 }

@@ -45,8 +45,9 @@ type Replica struct {
 	leave        Runs // from StartWithout
 
 	// vouched is the last entry that this process has acknowledged or committed, in a view whose opening it held.
-	vouched Stamp
-	overrun overrun
+	vouched   Stamp
+	overrun   overrun
+	hindrance hindrance
 
 	log    tail
 	commit Op
@@ -111,6 +112,7 @@ func (r *Replica) Tick() {
 	if r.enter() {
 		r.watchClock()
 		r.watchQuorum()
+		r.watchWork()
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// These have a primary whose quorum sends beats and stores nothing.
+
+// starveOfEntries loses all but the control messages from one replica to some others.
+func (w *World) starveOfEntries(from *machine, to ...*machine) {
+	w.network.intercept = func(sender, receiver int, m vsr.Message) bool {
+		for _, starved := range to {
+			if sender == from.index && receiver == starved.index && m.Channel() != vsr.ChannelControl {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+func TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced(t *testing.T) {
+	stall := func(w *World, m *machine) { m.stalledTil = w.now + 10*time.Second }
+	for name, fault := range map[string]func(w *World, cast []*machine){
+		"a path loses entries":   func(w *World, cast []*machine) { w.starveOfEntries(cast[0], cast[3]) },
+		"two paths lose entries": func(w *World, cast []*machine) { w.starveOfEntries(cast[0], cast[3], cast[4]) },
+		"a backup's disk stalls": func(w *World, cast []*machine) { stall(w, cast[3]) },
+		"its own disk stalls":    func(w *World, cast []*machine) { stall(w, cast[0]) },
+	} {
+		for _, cut := range []string{"in", "out", "both"} {
+			t.Run(name+", cut "+cut, func(t *testing.T) {
+				script(t, tempoPlan(), func(w *World, cast []*machine) {
+					p := cast[0].index
+					for _, m := range cast[1:3] {
+						w.network.cut[m.index][p], w.network.cut[p][m.index] = cut != "out", cut != "in"
+					}
+					w.runFor(2 * time.Second)
+					w.expect(cast[0].leads(), "the cut alone changed nothing")
+					fault(w, cast)
+					gap := w.longestGap(8 * time.Second)
+					w.expect(gap < 3*time.Second, fmt.Sprintf("writes went on, but none was answered for %v", gap))
+					w.network.intercept = nil
+				})
+			})
+		}
+	}
+}
+
+func TestAPrimaryStaysIfNoOtherCouldHaveABetterQuorum(t *testing.T) {
+	script(t, tempoPlan(), func(w *World, cast []*machine) {
+		view := cast[0].node.Status().View
+		cast[1].crash(true)
+		cast[2].crash(true)
+		cast[3].stalledTil = w.now + 8*time.Second
+		w.longestGap(7 * time.Second)
+		w.expect(cast[0].leads() && cast[0].node.Status().View == view, "the view stayed")
+	})
+}
+
+func TestAPrimaryStaysWhileItsBareQuorumIsMerelySlow(t *testing.T) {
+	script(t, tempoPlan(), func(w *World, cast []*machine) {
+		view := cast[0].node.Status().View
+		for _, m := range cast {
+			m.syncTime = 400 * ms
+		}
+		w.longestGap(3 * time.Second)
+		for _, m := range cast[1:3] {
+			w.network.cut[m.index][cast[0].index], w.network.cut[cast[0].index][m.index] = true, true
+		}
+		w.longestGap(8 * time.Second)
+		w.expect(cast[0].leads() && cast[0].node.Status().View == view, "the view stayed")
+		for _, m := range cast {
+			m.syncTime = 0
+		}
+	})
+}
+
+// The primary hears all, but only one backup that it would choose as its heir can store entries.
+func TestThreeReplicasGoOnThoughOnePathAmongThemLosesEntries(t *testing.T) {
+	for starved := 3; starved <= 4; starved++ {
+		script(t, tempoPlan(), func(w *World, cast []*machine) {
+			cast[1].crash(true)
+			cast[2].crash(true)
+			w.runFor(time.Second)
+			w.starveOfEntries(cast[0], cast[starved])
+			gap := w.longestGap(10 * time.Second)
+			w.expect(gap < 5*time.Second, fmt.Sprintf("writes went on, but none was answered for %v", gap))
+			w.network.intercept = nil
+		})
+	}
+}
