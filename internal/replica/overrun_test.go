@@ -204,6 +204,31 @@ func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {
 	}
 }
 
+func TestAPrimaryWithALargerBudgetKeepsRecordsWithinTheBackupsBudgets(t *testing.T) {
+	l, _ := stoppedConsumer(t, tinyBudget, 0)
+	l.fill()
+	l.node.config.DiskBudget = 16 * tinyBudget
+	var most int64
+	for end := l.now + 5*time.Second; l.now < end; l.pass(TickInterval) {
+		most = max(most, l.nodes[l.backup(1)].Status().DiskUsed)
+	}
+	knownbug.Expect(t, errorIf(most > tinyBudget, "with no writer, a backup took %d bytes of %d", most, tinyBudget))
+}
+
+func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testing.T) {
+	l, _ := stoppedConsumer(t, tinyBudget, 0)
+	l.fill()
+	audit := follower{name: "audit"}
+	expect(t, "audit opens", audit.do(l, wire.PositionOpen, l.state.Commit), wire.OK)
+	l.useReserve(priorityShare)
+	expect(t, "positions are rationed", l.node.space(0).overdraft >= positionsShare, true)
+	var got wire.Result
+	for end := l.now + 2*turnPause; got != wire.OK && l.now < end; l.pass(time.Second) {
+		got = audit.do(l, wire.PositionAdvance, l.state.Commit)
+	}
+	knownbug.Expect(t, errorIf(got != wire.OK, "after %v its commit still got %v", 2*turnPause, got))
+}
+
 func errorIf(wrong bool, format string, args ...any) error {
 	if !wrong {
 		return nil

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -85,6 +87,26 @@ func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		small := cast[4]
+		w.shrink(small)
+		w.churn(1000)
+		w.expect(small.node.Status().DiskUsed <= smallBudget, "it had stopped within its budget")
+		for _, m := range cast[2:4] {
+			m.stalledTil = w.now + 3*time.Second
+		}
+		w.churn(1)
+		w.runFor(3 * time.Second)
+		if used := small.node.Status().DiskUsed; used > smallBudget {
+			shown = fmt.Errorf("it took %d bytes of %d", used, smallBudget)
+		}
+		w.releaseAll()
+	})
+	knownbug.Expect(t, shown)
 }
 
 func TestOldEntriesAreFetchedWhenNobodyHasRoom(t *testing.T) {
