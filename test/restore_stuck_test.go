@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -61,4 +63,38 @@ func TestARestoredSessionDoesNotAwaitAFinishedRequest(t *testing.T) {
 	if a.Result != wire.SessionEnded || a.Receipt.Through != 1 {
 		t.Errorf("request 3 is answered %+v", a)
 	}
+}
+
+// The old worker's only edge is frozen, so it hears of the restore after its replacement has started.
+// This bug is open: see journal/bugs/hung-worker-fences-its-replacement.md.
+func TestAWorkerThatHungThroughARestoreSparesItsReplacement(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	worker := func(edge int) *client.Consumer {
+		w, err := client.NewConsumer(client.ConsumerConfig{
+			Edges: c.Gateways()[edge : edge+1], Credential: c.clientCredential("reader", pki.RoleConsumer),
+			Name: "billing", Share: client.Share{Index: 0, Count: 1},
+		})
+		c.must(err)
+		t.Cleanup(func() { _ = w.Close() })
+		return w
+	}
+	kept, first := c.store("kept", 3), worker(0)
+	c.readUntil(first, kept[0])
+	c.must(first.Close())
+	restore := c.backUp()
+	hung := worker(1)
+	_, old := c.readUntil(hung, kept[0])
+	c.must(c.Edges[1].Pause())
+	restore()
+	replacement := worker(0)
+	_, batch := c.readUntil(replacement, kept[0])
+	c.must(c.Edges[1].Resume())
+	if err := hung.Commit(c.ctx(), old.Records[0].Commit); !errors.Is(err, client.ErrFenced) {
+		c.must(err)
+	}
+	err := replacement.Commit(c.ctx(), batch.Through)
+	if !errors.Is(err, client.ErrFenced) {
+		c.must(err)
+	}
+	knownbug.Expect(t, err)
 }

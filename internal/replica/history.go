@@ -81,7 +81,6 @@ type history struct {
 	lostAt  time.Duration
 	ahead   wire.Commit // a number that an edge had seen, and this node has yet to reach
 	foreign wire.Commit // the broker's, as last noted
-	copyEnd wire.Commit // where the log ended, if it was a copy and the cluster has yet to be told
 }
 
 // noteNumber looks at a commit number that an edge or a client has seen.

@@ -17,6 +17,7 @@ type machine struct {
 	passes   uint64 // of the sweep, since this process started
 	answered []*proposal
 	dates    loggedDates
+	loaded   wire.Commit // where the last checkpoint that it loaded ends
 	witness  func(vsr.Entry, uint64)
 }
 
@@ -33,6 +34,7 @@ type applied struct {
 	news, edgeRevoked wire.Commit
 	skips             wire.Skips
 	foreign, doubted  wire.Commit
+	restored, loaded  wire.Commit
 	answered          []*proposal // by that job
 	endings           [][]byte    // that job has called for: see broker.TakeEndings
 	unreleased        []broker.Sample
@@ -56,6 +58,7 @@ func (m *machine) report() applied {
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
 	a.expiring = m.broker.Expiring()
+	a.restored, a.loaded = m.broker.Restored(), m.loaded
 	m.answered, a.endings = nil, m.broker.TakeEndings()
 	return a
 }
@@ -119,5 +122,6 @@ func (m *machine) Load(r io.Reader) (vsr.Loaded, error) {
 	return vsr.Loaded{MayFollow: state.MayHaveReached, Install: func() {
 		m.broker.Replace(state)
 		m.digest = digest
+		_, m.loaded = m.broker.Applied()
 	}}, err
 }

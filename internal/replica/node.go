@@ -112,6 +112,7 @@ type Node struct {
 	budget   budget
 	counts   Counts
 	history  history
+	restore  restore
 	recalled []wire.Revocation // see Recall
 }
 
@@ -139,8 +140,9 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	}, host, disk)
 	n.setApplied(n.machine.report())
 	if config.Past.Copied {
-		n.history.copyEnd = found.Head.Last
+		n.restore.end = found.Head.Last
 	}
+	n.config.Copied = func() bool { return n.restore.end != 0 }
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.presentClock
 	n.health = health.New(health.Config{
@@ -185,6 +187,7 @@ func (n *Node) PeerDown(peer int) {
 // proceed ends every event with whatever the new state allows.
 func (n *Node) proceed() {
 	n.followView()
+	n.watchRestore()
 	n.tellPast()
 	n.confirmBarriers()
 	n.announceChanges()

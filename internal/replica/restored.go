@@ -8,10 +8,43 @@ import (
 // A restored log looks like one that has had a power cut. But the host may know better, from what
 // lies outside the log (Config.Past). A primary puts that in the log, before any client's command.
 
-// tellPast does so once in a term, as soon as the format allows.
+// A restore is a cold start from copies alone. Its voters keep it in mind until they see it
+// in the log, so that it is declared once, whichever of them leads by then.
+type restore struct {
+	end wire.Commit // where the copy ended, or 0 if there is nothing to declare
+	due bool        // the cold start has proved to be a restore
+}
+
+// watchRestore follows each event.
+func (n *Node) watchRestore() {
+	r := &n.restore
+	if r.end == 0 || !n.vsr.Serving() {
+		return
+	}
+	if !r.due && n.vsr.StartedRestored() {
+		r.due = true
+		if skips := n.applied.skips; len(skips) > 0 { // another replica's copy may have been newer
+			r.end = max(r.end, skips[len(skips)-1].From)
+		}
+	}
+	// A copy among originals has lost nothing. A later checkpoint may hide the declaration, and its source knows better.
+	if !r.due || max(n.applied.restored, n.applied.loaded) > r.end {
+		*r = restore{}
+	}
+}
+
+// tellPast logs each thing once in a term, as soon as the format allows.
 func (n *Node) tellPast() {
-	t, h := n.term, &n.history
-	if t == nil || t.toldPast || t.format < wire.Format4 {
+	t, r := n.term, n.restore
+	if t == nil || t.toldPast || t.format < wire.Format3 {
+		return
+	}
+	// The mark holds nothing before format 4, but an operator can already answer it.
+	if !t.toldDoubt && r.due && n.config.HoldsCommands && n.applied.doubted <= r.end {
+		t.toldDoubt = true
+		n.enqueue(sender{numbers: 1}, broker.AppendFollow(nil, 0, broker.Unsure, nil))
+	}
+	if t.format < wire.Format4 {
 		return
 	}
 	t.toldPast = true
@@ -20,16 +53,8 @@ func (n *Node) tellPast() {
 			n.enqueue(sender{numbers: 1}, broker.AppendBranch(nil, s.First, s.Shared))
 		}
 	}
-	// One copy among replicas that kept running has lost nothing.
-	if h.copyEnd != 0 && n.vsr.JoinedCold() {
-		if n.config.HoldsCommands && n.applied.doubted <= h.copyEnd { // or an earlier primary has done this
-			n.enqueue(sender{numbers: 1}, broker.AppendFollow(nil, 0, broker.Unsure, nil))
-		}
-		n.commit(sender{numbers: 1}, broker.AppendRestored(nil, h.copyEnd), func(_ wire.Commit, err error) {
-			if err == nil {
-				h.copyEnd = 0
-			}
-		})
+	if r.due {
+		n.enqueue(sender{numbers: 1}, broker.AppendRestored(nil, r.end))
 	}
 }
 

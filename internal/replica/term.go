@@ -33,7 +33,7 @@ type term struct {
 	began   time.Duration
 	reached bool // a batch has come
 
-	toldPast bool // see tellPast
+	toldDoubt, toldPast bool // see tellPast
 
 	keeper keeper
 	heldUp wire.Commit // see makeWayFor

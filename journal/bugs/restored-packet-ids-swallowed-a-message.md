@@ -6,10 +6,10 @@
 
 **Cause.** The log, and every byte that the client sends, are the same as after a power cut that lost the PUBREC, where the message must not be stored again. Nothing told the cluster which it was.
 
-**Fix.** The files' change times do tell. `replica/past` keeps that of an empty file in `data/`, beside that folder. A primary whose folder is a copy, and which joined in a cold start, logs so before any client's command.
+**Fix.** The files' birth times do tell. `replica/past` keeps that of an empty file in `data/`, beside that folder. After a cold start [from copies alone](one-copy-declared-a-restore.md), the primary logs so before any client's command.
 Sessions that have not connected since then forget their packet ids. Forgetting them at every cold start was rejected: each power cut under load would double messages.
 
 **Test.** `TestAQoS2MessageThatReusesARestoredIDIsStored` and `TestAQoS2MessageThatIsRepeatedAfterAPowerCutIsStoredOnce` in `test`.
 
 **Cost.** A command in format 4, and two small files for each replica. A message that was unfinished when the copy was taken may be stored twice.
-So may one that is unfinished at a cold start, if the primary's folder was moved to another disk, or had its owner changed, just before. [Snapshots of file systems](restores-that-cannot-be-told-apart.md) leave no such trace.
+So may one that is unfinished at a cold start, if every folder was moved to another disk just before. [Snapshots of file systems](restores-that-cannot-be-told-apart.md) leave no such trace.

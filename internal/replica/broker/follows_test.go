@@ -69,8 +69,18 @@ func TestAnAuditorDoesNotReleaseWhatAGatewayWasIssuedToFollow(t *testing.T) {
 	p.requireReleased(t, "commands/gw-7/valves", command, true)
 }
 
+func TestInFormat3TheMarkOfARestoreHoldsNothing(t *testing.T) {
+	p := releasingPrimary()
+	p.commitEntry(AppendFollow(nil, 0, Unsure, nil))
+	record := p.put(t, "commands/nobody/valves")
+	p.readUp(t, "audit", false, "commands/")
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "commands/nobody/valves", record, true)
+}
+
 func TestARestoredClusterReleasesNothingUntilItIsToldOfTheRegister(t *testing.T) {
 	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format4)
 	p.commitEntry(AppendFollow(nil, 0, Unsure, nil))
 	command, other := p.put(t, "commands/gw-7/valves"), p.put(t, "commands/nobody/valves")
 	p.readUp(t, "audit", false, "commands/")

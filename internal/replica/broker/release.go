@@ -157,7 +157,8 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 // for has read it, or an operator has discarded it.
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	if slowest := b.consumers.slowestOf(topic); slowest != nil && b.follows.told != Unsure && b.follows.holding(topic) == nil {
+	unsure := b.follows.told == Unsure && b.format >= wire.Format4
+	if slowest := b.consumers.slowestOf(topic); slowest != nil && !unsure && b.follows.holding(topic) == nil {
 		read = slowest.position
 	}
 	return max(read, b.discards.Of(topic))

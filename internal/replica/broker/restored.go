@@ -17,9 +17,13 @@ func AppendRestored(dst []byte, end wire.Commit) []byte {
 	return (&wire.Command{Kind: kindRestored, Body: le.AppendUint64(nil, uint64(end))}).Append(dst)
 }
 
+// Restored returns the commit number at which this process last ran that command, or 0.
+func (b *Broker) Restored() wire.Commit { return b.restoredAt }
+
 // restored forgets the packet ids of the MQTT sessions that have not connected since the copy. Their clients
 // may have released those ids in the lost history, and a new message would then be taken for a repeat.
 func (b *Broker) restored(end wire.Commit) {
+	b.restoredAt = b.walk.at
 	table := &b.mqtt.table
 	view := table.Freeze()
 	var keys []wire.Key

@@ -21,7 +21,7 @@ import (
 const (
 	// fileName lies in the replica's folder.
 	fileName = "past.json"
-	// markerName is an empty file in the data folder. No copy of it has the same change time.
+	// markerName is an empty file in the data folder. No copy of it has the same birth time.
 	markerName = "original"
 	// maxStarts bounds the starts that are remembered. The oldest give way.
 	maxStarts = 1024
@@ -67,8 +67,13 @@ func Open(dir, data string) (*Record, Known, error) {
 
 // marker names the very file that the data folder has, or is empty if it has none.
 func (r *Record) marker() string {
+	name := filepath.Join(r.data, markerName)
+	if born, known := birthTime(name); known {
+		return fmt.Sprint(born)
+	}
+	// Without birth times only the change time tells, though chown moves that too.
 	var s unix.Stat_t
-	if unix.Stat(filepath.Join(r.data, markerName), &s) != nil {
+	if unix.Stat(name, &s) != nil {
 		return ""
 	}
 	return fmt.Sprint(s.Ctim.Nano())

@@ -185,7 +185,7 @@ func (m *Vote) fields(c *codec) {
 	number(c, &m.Boot)
 	number(c, &m.Candidate)
 	testifies := m.Vouched != Stamp{}
-	c.flags(&m.Whole, &testifies)
+	c.flags(&m.Whole, &testifies, &m.Copied)
 	m.Head.fields(c)
 	m.Roster.fields(c)
 	if testifies {

@@ -42,6 +42,8 @@ type Config struct {
 	// ColdView, if set, gives the lowest view that a cold start may open. If it rises with
 	// real time, a log from before that start is older than every log after it, whatever the disks forgot.
 	ColdView func() View
+	// Copied, if set, reports whether the disk is a copy that may lack what the replica has acknowledged.
+	Copied func() bool
 	// Deadline, if set, returns the time on the scale of Header.Clock after which an entry should not be
 	// committed, or 0. Clock then gives the present one.
 	Deadline func(e *Entry) uint64

@@ -207,6 +207,7 @@ func (r *Replica) campaign() {
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
 		Whole: r.meta.Whole, Head: r.log.head().Stamp(), Roster: r.logRoster(),
 	}
+	vote.Copied = e.invite.Cold && r.cfg.Copied != nil && r.cfg.Copied()
 	if e.invite.Inquires {
 		vote.Vouched = r.testimony()
 	}

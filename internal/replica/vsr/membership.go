@@ -33,6 +33,9 @@ func (r *Replica) StartedCold() bool {
 	return own.Boot == r.boot && own.Cold
 }
 
+// StartedRestored reports whether that cold start was from copies alone.
+func (r *Replica) StartedRestored() bool { return r.StartedCold() && r.roster[r.cfg.Index].Restored }
+
 // Serving reports whether the replica may answer from its applied state.
 func (r *Replica) Serving() bool {
 	return r.member() && !r.applier.loading && r.applier.finished >= r.since.Op

@@ -90,6 +90,8 @@ type Vote struct {
 	Roster    Roster // of its log
 	// Vouched, unless it is zero, says that the replica has never acknowledged or committed a later entry.
 	Vouched Stamp
+	// Copied is Config.Copied. Earlier versions ignore that.
+	Copied bool
 }
 
 // A TakeOver tells a backup that the primary of View wants it to stand now.

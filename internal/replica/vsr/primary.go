@@ -47,13 +47,14 @@ type primary struct {
 // openView makes the winner of an election the primary.
 func (r *Replica) openView(invite *Invite) {
 	r.dropUncommitted(r.election.votes[:])
+	restored := !slices.ContainsFunc(r.election.votes[:], func(v *Vote) bool { return v != nil && v.Whole && !v.Copied }) && r.election.votes[r.cfg.Index].Copied
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, worked: r.now}
 	r.counts.ViewsOpened++
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
-			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true}
+			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true, Restored: restored}
 		}
 		r.join(opening)
 		r.counts.ColdStarts++
@@ -73,9 +74,6 @@ func (r *Replica) proposeRoster() {
 // Leading reports whether this replica is a primary that has applied every
 // entry of earlier views, and in which view.
 func (r *Replica) Leading() (View, bool) { return r.meta.View, r.mode == leading && r.primary.open }
-
-// JoinedCold reports whether this primary last joined the cluster in a cold start.
-func (r *Replica) JoinedCold() bool { return r.primary.roster[r.cfg.Index].Cold }
 
 // CanPropose reports whether the replica is leading and has room for an entry.
 func (r *Replica) CanPropose() bool {

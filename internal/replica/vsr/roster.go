@@ -8,12 +8,14 @@ type Incarnation struct {
 	Boot  uint64 // drawn at random by that run
 	Since Stamp  // the entry that admitted it
 	Cold  bool   // that entry opened a view on every replica's vote
+	// Restored says that no whole disk among those votes was an original. Earlier versions ignore that.
+	Restored bool
 }
 
 // A Roster holds each replica's newest incarnation. It is the body of a
 // KindRoster entry.
 //
-//	| (boot 8 | view 8 | op 8 | cold 1) x 5 |
+//	| (boot 8 | view 8 | op 8 | flags 1) x 5 |
 type Roster [MaxReplicas]Incarnation
 
 // merge keeps the newer incarnation of each replica.
@@ -38,7 +40,7 @@ func (r *Roster) fields(c *codec) {
 	for i := range r {
 		number(c, &r[i].Boot)
 		r[i].Since.fields(c)
-		c.flags(&r[i].Cold)
+		c.flags(&r[i].Cold, &r[i].Restored)
 	}
 }
 
