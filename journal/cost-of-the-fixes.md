@@ -35,6 +35,14 @@ predicts, since a write after a pause of 4 s now asks first. The fixes were not 
 
 No difference shows. The drill itself ran 33 to 54 ms late at p99, so that row says little.
 
+The same at `95a9bba`, which also checks [deadlines at the commit](bugs/write-commits-after-deadline.md). This load has none, so it pays only for the check.
+
+| | 0.3.0 | fixed |
+|---|---|---|
+| p50 in ms | 10, 6.9, 7.2 | 8.1, 7.7, 7.4 |
+| p99 in ms | 778, 85, 614 | 516, 344, 639 |
+| CPU seconds, with the drill's | 445, 407, 416 | 433, 427, 425 |
+
 ## Not measured
 
-MQTT, where a subscriber now needs one more commit for each batch; outboxes; full disks; and anything on separate machines.
+MQTT, where a subscriber now needs one more commit for each batch, and a reconnection after a dead link 5 to 13 more; writes with deadlines; outboxes; full disks; and anything on separate machines.

@@ -187,6 +187,15 @@ func TestHandoverOutlastsAnElectionThatChoosesAnother(t *testing.T) {
 	}
 }
 
+func TestHandoverGoesToAnHeirThatIsBrieflyWithoutAPrimary(t *testing.T) {
+	f := serve(t)
+	f.replicas[3].edit(func(s *scripted) { s.status.Status = ViewChange })
+	f.replicas[0].edit(func(s *scripted) { s.giveWay = func(to int) { f.enter(uint64(to), 0, 1, 2, 3, 4) } })
+	if _, after, err := f.client.Handover(t.Context(), 3); err != nil || after.Index != 3 {
+		t.Errorf("the role went to %d: %v", after.Index, err)
+	}
+}
+
 func TestOnlyAnUnrevokedAdminIsServed(t *testing.T) {
 	f := serve(t)
 	for _, role := range []pki.Role{pki.RoleGateway, pki.RoleConsumer, pki.RoleEdge, pki.RoleReplica} {

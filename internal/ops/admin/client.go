@@ -235,7 +235,7 @@ func (c *Client) Handover(ctx context.Context, to int) (before, after Status, er
 	if to != AnyReplica {
 		if status, err := c.ReplicaStatus(ctx, to); err != nil {
 			return before, after, fmt.Errorf("replica %d cannot take over: %w", to, err)
-		} else if status.Status != Normal {
+		} else if status.Status != Normal && status.Status != ViewChange {
 			return before, after, fmt.Errorf("replica %d cannot take over: its status is %s", to, status.Status)
 		}
 	}
