@@ -112,20 +112,21 @@ func (r *Replica) firstDeadline(after Op) Op {
 // mayBeCommitted returns the last op that the view which made it may have committed. Such a view would
 // have committed all before it too. The votes are those for this replica, if it is a candidate.
 func (r *Replica) mayBeCommitted(votes []*Vote) Op {
-	roster := r.logRoster()
+	own := r.logRoster()
+	roster := own
 	for _, v := range votes {
 		if v != nil {
 			roster.merge(&v.Roster) // a replica that has restarted knows only that of its uncommitted entries
 		}
 	}
 	op := r.log.head().Op
-	for op > r.commit && r.neverCommitted(r.log.at(op).Stamp(), &roster, votes) {
+	for op > r.commit && r.neverCommitted(r.log.at(op).Stamp(), &own, &roster, votes) {
 		op--
 	}
 	return op
 }
 
-func (r *Replica) neverCommitted(e Stamp, roster *Roster, votes []*Vote) bool {
+func (r *Replica) neverCommitted(e Stamp, own, roster *Roster, votes []*Vote) bool {
 	for _, run := range roster {
 		if run.Cold && !run.Since.Before(e) {
 			return false // replicas are members by a cold opening before it is committed
@@ -139,8 +140,9 @@ func (r *Replica) neverCommitted(e Stamp, roster *Roster, votes []*Vote) bool {
 			}
 		}
 	}
-	// Only the run that made the entry knows how far it committed, and only once it has stopped.
-	switch run, p := roster[maker], &r.peers[maker]; {
+	// Only the run that made the entry knows how far it committed, and only once it has stopped. Only the entry's own log
+	// says which run that is: a deposed primary may have admitted a later one under an earlier stamp.
+	switch run, p := own[maker], &r.peers[maker]; {
 	case !run.Since.Before(e) || run.Boot != r.bootOf(maker):
 		return false
 	case maker == r.cfg.Index:
