@@ -146,3 +146,39 @@ func TestASpreadThatIsRunAgainListsTheFoldersThatItMadeBefore(t *testing.T) {
 		t.Error("a folder that may be in use was made anew")
 	}
 }
+
+// A replica's name, unlike a gateway's, says nothing of its group by its hash.
+func TestEveryMoveOfSeveralGroupsCanBeCalledOff(t *testing.T) {
+	m := startRemoval(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	before := m.folder()
+	for _, r := range m.Replicas {
+		m.operator.command(argv("move " + r.Name + " --host 127.0.0.2"))
+		m.operator.command(argv("move " + r.Name + " --host 127.0.0.1"))
+	}
+	if after := m.folder(); !reflect.DeepEqual(after, before) {
+		t.Errorf("cluster.toml was %+v, and is %+v", before, after)
+	}
+	m.operator.command(argv("status --wait --timeout 50s"))
+}
+
+func TestAMoverThatMustWaitLetsTheOneWhoseOldMachineDiedGoFirst(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("handover --to 0"))
+	m.operator.command(argv("move 1 --host 127.0.0.2"))
+	m.operator.command(argv("move 2 --host 127.0.0.3"))
+	m.must(m.Replicas[1].Kill())
+	m.arrive(m.Replicas[2])
+	m.awaitNewMachine(m.folder(), 2, "replica 1 must be in step first")
+	m.arrive(m.Replicas[1])
+	m.operator.command(argv("status --wait --timeout 50s"))
+}
+
+func TestTwoMoversWhoseOldMachinesDiedDoNotWaitForEachOther(t *testing.T) {
+	m := startRemoval(t, local.Options{Edges: 1})
+	m.operator.command(argv("move 3 --host 127.0.0.2"))
+	m.operator.command(argv("move 4 --host 127.0.0.3"))
+	m.must(m.Replicas[3].Kill(), m.Replicas[4].Kill())
+	m.arrive(m.Replicas[3])
+	m.arrive(m.Replicas[4])
+	m.operator.command(argv("status --wait --timeout 50s"))
+}

@@ -34,6 +34,7 @@ func (op *operator) revokeAgain(ctx context.Context, names []string) error {
 	if len(names) > 0 {
 		return errors.New("--again takes no names: it commits all that the folder has recorded")
 	}
+	_ = op.tellFollowers(ctx) // so that a rotation ends no hold; a failure is reported afterwards
 	done, err := op.settleRevocations(ctx, true)
 	if err != nil {
 		return err

@@ -106,11 +106,11 @@ func (s clusterStatus) unsound(except []string) (err error) {
 	}
 	for _, r := range s.Replicas {
 		switch name := s.name(r.Index); {
+		case r.Moving != "" && !slices.Contains(except, name): // a full disk is no excuse: its machine is stopped next
+			err = errors.Join(err, fmt.Errorf("%s has yet to move: %s", name, r.Moving))
 		case s.excepts(except, r):
 		case r.Status.Status != admin.Normal:
 			err = errors.Join(err, fmt.Errorf("not every replica is normal: %s is %s", name, r.Status.Status))
-		case r.Moving != "":
-			err = errors.Join(err, fmt.Errorf("%s has yet to move: %s", name, r.Moving))
 		case r.View != s.View:
 			err = errors.Join(err, fmt.Errorf("%s is in view %d, and the primary in view %d", name, r.View, s.View))
 		case !r.Whole:

@@ -48,3 +48,14 @@ func TestExceptingTheDiskOverlooksOnlyTheFullnessOfALevelReplica(t *testing.T) {
 		t.Error("a disk that is not whole was overlooked")
 	}
 }
+
+func TestExceptingTheDiskStillWaitsForAMove(t *testing.T) {
+	s := clusterStatus{Overview: admin.Overview{Primary: new(0)}}
+	for i := range 3 {
+		s.Replicas = append(s.Replicas, admin.Replica{Status: admin.Status{Index: i, Status: admin.Normal, Whole: true}})
+	}
+	s.Replicas[1].Standing, s.Replicas[1].Moving = admin.Standing{Trouble: "its disk has no room", NoRoom: true}, "it is copying"
+	if disk, named := s.unsound([]string{exceptDisk}), s.unsound([]string{"replica-1"}); !strings.Contains(fmt.Sprint(disk), "has yet to move") || named != nil {
+		t.Errorf("excepting the disk gives %v, and excepting the replica %v", disk, named)
+	}
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -70,6 +71,15 @@ func (n *Node) Handover(to int) error {
 	}
 	defer n.proceed()
 	return n.vsr.Handover(to)
+}
+
+// StepAside is [vsr.Replica.StepAside].
+func (n *Node) StepAside(aside time.Duration) error {
+	if n.term == nil {
+		return ErrNotPrimary
+	}
+	defer n.proceed()
+	return n.vsr.StepAside(aside)
 }
 
 // Status describes a node.

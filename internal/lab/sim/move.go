@@ -239,7 +239,7 @@ func (h moveHost) IsShutOut(replica int, since uint64) bool { return h.m.shutsOu
 func (moveHost) CheckMove(context.Context, int, uint64, string) error { return nil }
 
 // CheckOthers asks less than the server's does, so moves also end while other replicas are in trouble.
-func (h moveHost) CheckOthers(context.Context, int) error {
+func (h moveHost) CheckOthers(context.Context, int, []int) error {
 	if !h.m.node.Status().IsPrimary {
 		return errors.New("it is not the primary")
 	}
@@ -269,4 +269,4 @@ func (h moveHost) ShutOut(_ context.Context, replica int, since uint64) error {
 	return nil
 }
 
-func (h moveHost) StepDown() error { return h.m.node.Handover(-1) }
+func (h moveHost) StepDown(aside time.Duration) error { return h.m.node.StepAside(aside / moveClockRate) }

@@ -89,3 +89,34 @@ func TestAMoveCopiesOnlyWhatIsCommitted(t *testing.T) {
 		w.awaitMove(v)
 	})
 }
+
+// The old machine still serves, and gets no more entries. The copy has a checkpoint from beyond its log.
+func TestAMoverLeavesASourceThatIsBehindItsCopy(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		old := cast[1]
+		w.network.intercept = func(_, to int, m vsr.Message) bool { return to == old.index && m.Channel() != vsr.ChannelControl }
+		for range 40 {
+			w.put()
+		}
+		old.paused = true
+		v := w.startMove(old)
+		w.until("it was copying old records from another", func() bool { return strings.HasPrefix(v.doing, "copying old records") })
+		old.resume()
+		v.next.fs.HaltAfter(0) // after its restart it turns to its old machine
+		v.next.sabotaged = true
+		w.awaitMove(v)
+		w.expect(w.Paths["move: copy cut short"] == 1, "the mover had restarted")
+		w.network.intercept = nil
+	})
+}
+
+// Its successor gives way to any replica that an edge reaches, sooner than it would let a mover take over.
+func TestAPrimaryThatStepsDownForItsMoveIsNotGivenThePartBack(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		v := w.startMove(cast[0])
+		for end := w.now + 20*time.Second; !v.done && w.now < end; {
+			w.withoutLinks(100*ms, cast[1:]...)
+		}
+		w.expect(v.done, "the new machine took over")
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // newMachineWait is how long an old machine's answer waits for the new one's.
@@ -107,15 +108,40 @@ func MovesOf(replica string) string { return replica + " (its moves)" }
 
 // CallOffMove sees to it that the move with this [config.Residence.Since] never takes over, and fails if it has.
 func (c *Client) CallOffMove(ctx context.Context, replica string, since uint64) error {
+	if _, err := c.replicaRevokedBefore(ctx, replica); err != nil { // before anything is changed
+		return err
+	}
 	// A take-over may be proposed until the first commit is applied, and then precedes the second.
 	for range 2 {
 		if _, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: MovesOf(replica), IssuedBefore: since + 1}}}); err != nil {
 			return err
 		}
 	}
-	seen, err := c.InspectPrimary(ctx, replica)
-	if err == nil && seen.RevokedBefore >= since {
+	revoked, err := c.replicaRevokedBefore(ctx, replica)
+	if err == nil && revoked >= since {
 		err = fmt.Errorf("the old machine of %s has been shut out already; let that move finish, or see \"harrowgate replace\"", replica)
 	}
 	return err
+}
+
+// replicaRevokedBefore asks the primary. One of an earlier version answers only for names that hash to its group.
+func (c *Client) replicaRevokedBefore(ctx context.Context, replica string) (uint64, error) {
+	primary, err := c.Primary(ctx)
+	switch {
+	case err != nil:
+		return 0, err
+	case wire.CheckOwn(c.Group, replica) == nil:
+		seen, err := c.InspectPrimary(ctx, replica)
+		return seen.RevokedBefore, err
+	case primary.LatestFormat < int(wire.Format4):
+		return 0, fmt.Errorf("the primary runs an earlier version, which cannot say whether %s has taken over; upgrade it, or let the move finish", replica)
+	}
+	seen, err := askPrimary[Revoked](ctx, c, pathRevoked, revokedRequest{[]string{replica}})
+	if err == nil && len(seen.Before) != 1 {
+		err = fmt.Errorf("the primary answered for %d names in place of one", len(seen.Before))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return seen.Before[0], nil
 }

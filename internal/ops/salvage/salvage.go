@@ -10,6 +10,7 @@ package salvage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -120,7 +121,7 @@ func fill(old, successor config.Cluster, place int, data string, names []Name) (
 	}
 	// Opening a folder changes it, so a copy is opened.
 	scratch := filepath.Join(successor.ReplicaDir(place), "survivor")
-	if err := os.CopyFS(scratch, os.DirFS(data)); err != nil {
+	if err := os.CopyFS(scratch, volume{os.DirFS(data).(fs.ReadLinkFS)}); err != nil {
 		return report, err
 	}
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {

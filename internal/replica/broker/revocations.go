@@ -177,8 +177,8 @@ func (list Revocations) Settled() (settled []wire.Revocation) {
 }
 
 // NamesOf returns the names that [AppendRevokeKey] needs for some revocations: those of
-// followers, and of nodes that have the ticket keys.
-func (b *Broker) NamesOf(list []wire.Revocation) map[wire.Key]string {
+// nodes that have the ticket keys and, if their holds are to end, of followers.
+func (b *Broker) NamesOf(list []wire.Revocation, endHolds bool) map[wire.Key]string {
 	names := make(map[wire.Key]string, len(list))
 	for _, r := range list {
 		names[r.Key] = ""
@@ -189,8 +189,10 @@ func (b *Broker) NamesOf(list []wire.Revocation) map[wire.Key]string {
 			names[key] = name
 		}
 	}
-	for name := range b.follows.byName {
-		try(name)
+	if endHolds {
+		for name := range b.follows.byName {
+			try(name)
+		}
 	}
 	for i := range namedEdges {
 		try(fmt.Sprint("edge-", i))

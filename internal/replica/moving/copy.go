@@ -113,7 +113,7 @@ func (m *Mover) copyHistory(ctx context.Context, keep vsr.Op) error {
 		state, err := m.streamEntries(ctx, first, func(entries []vsr.Entry, state State) (bool, error) {
 			m.Tell(fmt.Sprintf("copying old records: entry %d of %d", first, m.held.Head.Op))
 			if len(entries) == 0 {
-				return false, setback{errors.New("the source is behind this copy")}
+				return false, m.leaveLaggingSource()
 			}
 			entries = entries[:min(vsr.Op(len(entries)), last-first+1)]
 			first += vsr.Op(len(entries))
@@ -148,6 +148,12 @@ func (m *Mover) copyTail(ctx context.Context) (State, error) {
 	}
 }
 
+// leaveLaggingSource is for one that lacks entries which the copy needs. It may never get them: it can be out of room, or shut out.
+func (m *Mover) leaveLaggingSource() error {
+	m.nextSource()
+	return setback{errors.New("the source is behind this copy")}
+}
+
 // checkHead is for a copy that has had nothing to append. It may be of a history that a restore has left behind.
 func (m *Mover) checkHead(ctx context.Context, state State) error {
 	head := m.held.Head
@@ -161,7 +167,7 @@ func (m *Mover) checkHead(ctx context.Context, state State) error {
 	_, err := m.streamEntries(ctx, head.Op, func(entries []vsr.Entry, _ State) (bool, error) {
 		switch {
 		case len(entries) == 0:
-			return false, setback{errors.New("the source is behind this copy")}
+			return false, m.leaveLaggingSource()
 		case entries[0].Sum != head.Sum:
 			return false, otherHistory(head.Op)
 		}

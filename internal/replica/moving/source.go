@@ -15,19 +15,24 @@ import (
 // gives the primary time to see that the replica is away, before another may go.
 const turnLife = 3 * time.Second
 
+// asideFor is how long a primary that has stepped down for its move declines to lead. Its successor must
+// last for turnLife, and might otherwise hand back sooner, every time.
+const asideFor = 3 * turnLife
+
 // A Replica is the running replica behind a Source.
 type Replica interface {
 	State() State
 	// IsShutOut reports whether a replica's certificates from before a time are refused.
 	IsShutOut(replica int, since uint64) bool
-	// CheckOthers fails unless this is the primary, and all replicas but one are in step.
-	CheckOthers(ctx context.Context, but int) error
+	// CheckOthers fails unless this is the primary, and all replicas but one are in step. If that one is out
+	// of step itself, so may a minority be whose movers are ready too: they would wait for each other.
+	CheckOthers(ctx context.Context, but int, ready []int) error
 	// CheckMove fails if a move was called off, or would not leave the group with that replica at this address.
 	CheckMove(ctx context.Context, replica int, since uint64, address string) error
 	// ShutOut commits the revocation of a replica's certificates from before a time.
 	ShutOut(ctx context.Context, replica int, since uint64) error
-	// StepDown begins a handover.
-	StepDown() error
+	// StepDown begins a handover, after which the replica is no heir for so long.
+	StepDown(aside time.Duration) error
 }
 
 // A Source serves the replicas that are moving.
@@ -38,7 +43,8 @@ type Source struct {
 	Clock   Clock
 
 	mu        sync.Mutex
-	turn      int // whose it is
+	asked     [vsr.MaxReplicas]time.Time // when each mover last asked for a turn
+	turn      int                        // whose it is
 	turnUntil time.Time
 	view      vsr.View  // in which it was last asked for one
 	viewSeen  time.Time // when it first was
@@ -80,18 +86,25 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 		return err
 	case a.Primary != s.Index:
 		return fmt.Errorf("replica %d is not the primary", s.Index)
+	case s.Replica.IsShutOut(mover, r.Since):
+		return nil
 	}
 	if err := s.Replica.CheckMove(ctx, mover, r.Since, r.Address); err != nil {
 		return err
 	}
-	if err := s.giveTurn(mover, a.View); err != nil {
+	now := s.Clock.Now()
+	ready, err := s.queue(mover, a.View, now)
+	if err != nil {
 		return err
 	}
-	if err := s.Replica.CheckOthers(ctx, mover); err != nil {
+	if err := s.Replica.CheckOthers(ctx, mover, ready); err != nil {
+		return err
+	}
+	if err := s.giveTurn(mover, now); err != nil {
 		return err
 	}
 	if mover == s.Index {
-		return errors.Join(errors.New("its old machine is the primary, and hands over first"), s.Replica.StepDown())
+		return errors.Join(errors.New("its old machine is the primary, and hands over first"), s.Replica.StepDown(asideFor))
 	}
 	return s.Replica.ShutOut(ctx, mover, r.Since)
 }
@@ -110,21 +123,33 @@ func (s *Source) read(from vsr.Op, a *answer) error {
 	return err
 }
 
-// giveTurn is careful early in a view. The last primary may just have shut a machine out, or
-// have stepped down for its own move, which must not be undone by this one doing the same.
-func (s *Source) giveTurn(mover int, view vsr.View) error {
+// queue notes that a mover is ready, and returns the others that are. It is careful early in a view. The last primary
+// may just have shut a machine out, or have stepped down for its own move, which must not be undone by this one doing the same.
+func (s *Source) queue(mover int, view vsr.View, now time.Time) (others []int, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := s.Clock.Now()
 	if view != s.view {
 		s.view, s.viewSeen = view, now
 	}
 	if now.Sub(s.viewSeen) < turnLife {
-		return errors.New("the primary is new")
+		return nil, errors.New("the primary is new")
 	}
-	if s.turn != mover && now.Before(s.turnUntil) {
+	s.asked[mover] = now
+	for i, at := range s.asked {
+		if i != mover && now.Sub(at) < turnLife {
+			others = append(others, i)
+		}
+	}
+	return others, nil
+}
+
+// giveTurn is for a mover that nothing else has held up since it asked. So none keeps a turn that it cannot use.
+func (s *Source) giveTurn(mover int, asked time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turn != mover && asked.Before(s.turnUntil) {
 		return fmt.Errorf("replica %d takes over first", s.turn)
 	}
-	s.turn, s.turnUntil = mover, now.Add(turnLife)
+	s.turn, s.turnUntil = mover, s.Clock.Now().Add(turnLife)
 	return nil
 }

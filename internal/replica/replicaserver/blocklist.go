@@ -92,8 +92,10 @@ func (s *server) mendLog(ctx context.Context) {
 }
 
 func (s *server) commitAgain(ctx context.Context, list []wire.Revocation) error {
+	// The log may also have lost the newer certificate of a rotation. So a hold may end only
+	// in a log that has since been marked as restored, which releases nothing until it has the register.
 	var names map[wire.Key]string
-	if _, err := (backend{s}).query(func(state *broker.Broker) { names = state.NamesOf(list) }); err != nil {
+	if _, err := (backend{s}).query(func(state *broker.Broker) { names = state.NamesOf(list, state.Doubted() > s.revocations.opened) }); err != nil {
 		return err
 	}
 	for chunk := range slices.Chunk(list, admin.MaxRevoke) {

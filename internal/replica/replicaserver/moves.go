@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -162,13 +163,19 @@ func (h host) IsShutOut(replica int, since uint64) bool {
 	return h.node.Revoked(h.name(replica), since-1) || h.book.Residence(replica).Since >= since
 }
 
-func (h host) CheckOthers(ctx context.Context, but int) error {
+func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
 	status, err := backend(h).Status(ctx)
 	if err != nil || !status.IsPrimary {
 		return errors.Join(admin.ErrNotPrimary, err)
 	}
+	troubled := 0
 	for i, standing := range status.Standings {
-		if i != but && standing.Trouble != "" {
+		if standing.Trouble == "" {
+			continue
+		}
+		troubled++
+		alike := status.Standings[but].Trouble != "" && slices.Contains(ready, i)
+		if i != but && !alike || troubled > len(status.Standings)/2 {
 			return fmt.Errorf("replica %d must be in step first, and %s", i, standing.Describe())
 		}
 	}
@@ -214,8 +221,9 @@ func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
 	return err
 }
 
-func (h host) StepDown() error {
-	return backend(h).Handover(context.Background(), admin.AnyReplica)
+func (h host) StepDown(aside time.Duration) (err error) {
+	h.enter(func() { err = h.node.StepAside(aside) })
+	return err
 }
 
 // Write lets a connection carry package moving's answers.

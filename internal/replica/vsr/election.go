@@ -29,7 +29,7 @@ type election struct {
 
 // able reports whether the replica could lead without delay.
 func (r *Replica) able() bool {
-	return r.now >= r.election.shyUntil && !r.diskStalled() && !r.transfer.active &&
+	return r.now >= max(r.election.shyUntil, r.asideUntil) && !r.diskStalled() && !r.transfer.active &&
 		!r.applier.loading && r.applier.started >= r.log.base.Op
 }
 

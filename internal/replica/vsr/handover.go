@@ -32,6 +32,15 @@ func (r *Replica) Handover(to int) error {
 	return r.chooseHeir(to, false)
 }
 
+// StepAside is Handover to the best replica, after which this one is for so long nobody's heir, and the last to stand.
+func (r *Replica) StepAside(aside time.Duration) error {
+	err := r.Handover(-1)
+	if err == nil {
+		r.asideUntil = r.now + aside
+	}
+	return err
+}
+
 // GiveWay is Handover for a primary that may be slow to complete one, so it waits for as long as
 // the heir gets nearer. If that stops or takes long, and the others can choose a primary alone, it resigns.
 // In a hurry it does so at once if its entries already take longer than an election, whoever may win that.

@@ -56,6 +56,8 @@ type Replica struct {
 	peers      [MaxReplicas]peer
 	entryBytes int64 // about the size of recent entries
 
+	asideUntil time.Duration // see StepAside
+
 	pulse     pulse
 	election  election
 	primary   primary
