@@ -72,4 +72,5 @@ We expected that installing a checkpoint from a later view would fail too. It di
 ## What it does not show
 
 The bounds are small: with five replicas there is only one candidacy, and no transfer. All replicas share one retention floor, and
-none fetches the entries that it skipped. [Barriers that beats confirm](full-disk.md#barriers-without-the-log) are not in it. Nothing ties the model to the Go code but reading both.
+none fetches the entries that it skipped. [Barriers that beats confirm](full-disk.md#barriers-without-the-log) are not in it.
+Nor is the rule that [drops an uncommitted entry with a deadline](bugs/write-commits-after-deadline.md), or the votes that it relies on: the simulator checks those, and the model does not. Nothing ties the model to the Go code but reading both.

@@ -133,6 +133,48 @@ func TestShortDeadlinesOnSlowDisksChangeNoPrimary(t *testing.T) {
 	}
 }
 
+// stallCommand stalls the backups' disks as a command with a deadline of 1 s leaves the primary, and waits for its answer.
+func (w *World) stallCommand(length time.Duration) *write {
+	command := w.order(time.Second, func() {
+		for _, m := range w.machines {
+			if m != w.primary() {
+				m.stalledTil = w.now + length
+			}
+		}
+	})
+	w.runFor(length)
+	w.until("the command was answered", func() bool { return command.told })
+	return command
+}
+
+func TestTwoStallsDoNotLetAWriteOutlastAThird(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		for range 2 {
+			w.expect(w.stallCommand(3*time.Second).not, "the command did not run")
+		}
+		w.expect(cast[0].node.Status().Overruns == 2 && w.primary() == cast[0], "one primary left two views, and leads the next")
+		w.expect(w.stallCommand(5*time.Second).not, "the third command did not run")
+	})
+}
+
+// See journal/bugs/missed-deadlines-hold-up-other-writers.md.
+func TestWritesThatMissTheirDeadlinesChangeNoView(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		views := map[vsr.View]bool{w.primary().node.Status().View: true}
+		for range 5 {
+			command := w.order(200*ms, each(cast[1:], func(m *machine) { m.stalledTil = w.now + 300*ms }))
+			w.until("the command was answered", func() bool { return command.told })
+			w.runFor(2 * time.Second)
+			views[w.primary().node.Status().View] = true
+		}
+		if len(views) > 1 {
+			shown = fmt.Errorf("five delays of 300 ms changed the view %d times", len(views)-1)
+		}
+	})
+	knownbug.Expect(t, shown)
+}
+
 // The backups are as they would be had their acknowledgements arrived: see journal/bugs/write-commits-after-deadline.md.
 func TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate(t *testing.T) {
 	var shown error

@@ -19,6 +19,15 @@ type commitHistory struct {
 	vouched map[*process]vsr.Stamp  // the last entry that a run has acknowledged or committed
 	members map[uint64]*process     // that have voted, by boot id
 	voters  map[vsr.View][]*process // those whose votes reached the candidate
+	newest  map[*process]*origin    // the last entry that a run has made
+	overran map[*process]overrun
+}
+
+// An overrun is the last time that a run left its view because an entry took too long.
+type overrun struct {
+	count   uint64
+	at      time.Duration
+	allowed time.Duration // for its entries of the next minute
 }
 
 // An origin is how an entry was made.
@@ -34,6 +43,7 @@ type origin struct {
 func newCommitHistory() commitHistory {
 	return commitHistory{
 		made: map[uint64]*origin{}, slowest: map[vsr.View]time.Duration{},
+		newest: map[*process]*origin{}, overran: map[*process]overrun{},
 		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, voters: map[vsr.View][]*process{},
 	}
 }
@@ -46,11 +56,13 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 			continue
 		}
 		made := &origin{Header: e.Header, at: m.w.now, by: m.process}
-		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + 2*o.slowest[e.View]
-		if m.node.Status().Overruns > 1 {
-			made.allowed += 2 * m.w.now // it allows twice what an entry took in its last view
+		usual := 2 * o.slowest[e.View]
+		if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
+			usual = max(usual, last.allowed)
 		}
-		o.made[e.Sum] = made
+		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + usual
+		o.latestClock = max(o.latestClock, time.Duration(e.Clock)*ms)
+		o.made[e.Sum], o.newest[m.process] = made, made
 		if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
 			m.checkInheritance(e.View, last)
 		}
@@ -71,6 +83,24 @@ func (m *machine) noteCommitted(through vsr.Header) {
 		e.committed = m.w.now
 		o.slowest[e.View] = max(o.slowest[e.View], m.w.now-e.at)
 	}
+}
+
+// noteOverrun follows a candidate's invitation. Two overruns are in quick succession if the second entry was made
+// within about the time of an election after the first overrun. The oracle takes that to be 2 s and four commits at most.
+func (m *machine) noteOverrun() {
+	o := m.w.oracle
+	last, next := o.overran[m.process], overrun{count: m.node.Status().Overruns, at: m.w.now}
+	if next.count == last.count {
+		return
+	}
+	var late *origin // its oldest entry that is not committed
+	for e := o.newest[m.process]; e != nil && e.committed == 0 && (late == nil || e.View == late.View); e = o.made[e.Parent] {
+		late = e
+	}
+	if last.count > 0 && late != nil && late.at-last.at < 2*time.Second+4*o.slowest[late.View] {
+		next.allowed = min(2*(m.w.now-late.at), max(4*time.Second, 2*last.allowed))
+	}
+	o.overran[m.process] = next
 }
 
 func (m *machine) noteVote(vote *vsr.Vote) {

@@ -21,6 +21,10 @@ type clockFaults struct {
 	// datedAhead of the right clocks. The fastest wall clock may then have decided.
 	mayGuessAhead, datedAhead bool
 	fastest                   time.Duration
+	// mayAddDays counts the times that the clock was lost while the log was dated ahead of the true time.
+	// latestClock is the highest of any entry, and latestAtLoss what it was at the last of those times.
+	mayAddDays                int
+	latestClock, latestAtLoss time.Duration
 	// longestJump is at least World.jumped.
 	longestJump time.Duration
 	// countsFrom is when the first entry of format 3 or later was committed.
@@ -62,10 +66,21 @@ func (l *link) tellClock(frame wire.Frame) {
 // noteLostClock counts no replica that the others have leave to start without.
 func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
 	if w.now > 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.knowsClock() && !absent[m.index] }) {
-		w.oracle.lostClockAt = w.now
+		w.oracle.noteLoss()
 	}
 	if o := w.oracle; absent != [vsr.MaxReplicas]bool{} && (o.lostClockAt == w.now || o.datedAhead) {
 		o.mayGuessAhead = true
+	}
+}
+
+func (o *oracle) noteLoss() {
+	w := o.w
+	o.lostClockAt = w.now
+	// A peer's clock is read a message's delay late.
+	ahead := o.latestClock - o.reference.Lead() - epoch - w.now + w.plan.Peers.Delay
+	if ahead > broker.LeadTolerance && o.latestClock != o.latestAtLoss {
+		o.mayAddDays++
+		o.latestAtLoss = o.latestClock
 	}
 }
 
@@ -82,9 +97,10 @@ func (o *oracle) checkClockGain(e vsr.Entry) {
 		o.longestJump = max(o.longestJump, edge.proc.skew-edge.proc.began)
 	}
 	gain := time.Duration(e.Clock)*ms - epoch - w.now
-	if w.jumped != 0 && o.lostClockAt != 0 {
+	if w.jumped != 0 {
 		// A log that is ahead of the wall clocks makes an uncounted outage count as a day, in place of its length.
-		gain = (gain+w.now)%(24*time.Hour) - w.now
+		const day = 24 * time.Hour
+		gain -= min((gain+w.now)/day, time.Duration(o.mayAddDays)) * day
 	}
 	allowed := 2*o.longestJump + broker.LeadTolerance
 	if o.mayGuessAhead {

@@ -64,7 +64,8 @@ func (r *Replica) lastTimely(op Op) Op {
 func (r *Replica) overran() {
 	took, allowed := r.age(r.commit+1), time.Duration(0)
 	if r.counts.Overruns > 0 && r.now-r.overrun.at < took+4*r.timeout()+r.voteTime(false)+r.primary.quickest {
-		allowed = 2 * took // it may be that every such entry will
+		// It may be that every such entry will take as long. Or these were two stalls, so the allowance grows by steps.
+		allowed = 2 * min(took, max(longestTransit, r.overrun.allowed))
 	}
 	r.overrun = overrun{r.now, allowed}
 	r.counts.Overruns++

@@ -1,0 +1,20 @@
+# Writes that miss their deadlines hold up other writers
+
+**Found by** an independent tester (a model). **Open.**
+
+**How it showed.** Five replicas ran for 20 s on slowed links, with one writer that set no deadlines. Each case was measured once, on a busy machine.
+
+| links | the others' deadlines | changes of view | in 0.3.0 | that writer's longest wait | in 0.3.0 |
+|---|---|---|---|---|---|
+| 1 MB/s, with 250 kB every 2 s | 200 ms | 9 | 2 | 0.79 s | 0.36 s |
+| 100 ms each way | 150 to 300 ms | 3 | 0 | 1.89 s | 0.57 s |
+
+**Cause.** A primary can be rid of [an entry that missed its deadline](write-commits-after-deadline.md) only by opening a new view. It allows for slow entries only after two such views in quick succession,
+so delays that come seconds apart cost an election each. On far links, a backup that gets an entry after its deadline also waits a round trip for a sign of the primary, which may be what makes the entry too slow.
+
+**Fix.** None yet. A longer allowance would save the elections by letting commands run later, which is the worse fault. A real fix voids an entry within its view.
+Backups would then have to hold back each entry with a deadline until they know its fate, and a new primary would have to learn that too. That changes the rules of the log, and has not been tried.
+
+**Test.** `TestWritesThatMissTheirDeadlinesChangeNoView`, in `internal/lab/sim`, is expected to fail.
+
+**Cost.** Writers wait for an election each time. Nothing is lost or doubled. Deadlines that are longer than the slowest commits avoid it.
