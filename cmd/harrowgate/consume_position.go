@@ -19,6 +19,8 @@ const (
 	survivalTime = 200 * time.Millisecond
 	// drainPoll is how often a pipe that still holds records is looked at.
 	drainPoll = 5 * time.Millisecond
+	// programTimeouts is how many timeouts a pipeline's programs get to end after their input has.
+	programTimeouts = 360
 )
 
 var errReaderGone = errors.New("the program that reads the output ended before its input did, so the position stays before the last records")
@@ -31,6 +33,10 @@ type positionKeeper struct {
 	notes    io.Writer // for the person
 	consumer *client.Consumer
 	timeout  time.Duration
+
+	// Set by the first write.
+	first sync.Once
+	early []program // those that were there before any record could make them fail
 
 	mu      sync.Mutex
 	written int64        // bytes
@@ -52,6 +58,12 @@ type outputMark struct {
 }
 
 func (k *positionKeeper) Write(b []byte) (int, error) {
+	k.first.Do(func() {
+		if k.awaitsPrograms && isPipe(k.out) {
+			time.Sleep(survivalTime) // for the shell to start the later stages
+			k.early = programsReading(k.out)
+		}
+	})
 	n, err := k.out.Write(b)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -135,6 +147,7 @@ func (k *positionKeeper) storeEverywhere(ctx context.Context) error {
 }
 
 // awaitPrograms ends the output, and fails unless its programs then succeed. Once ctx has ended it waits only for the timeout.
+// It does without the status of programs that are held up by a process which is probably waiting for this one.
 func (k *positionKeeper) awaitPrograms(ctx context.Context) error {
 	if len(k.programs) == 0 {
 		return nil
@@ -142,20 +155,45 @@ func (k *positionKeeper) awaitPrograms(ctx context.Context) error {
 	if err := k.out.(io.Closer).Close(); err != nil {
 		return err
 	}
-	began := time.Now()
-	for _, p := range k.programs {
-		ended, err := p.outcome()
-		for ; !ended; ended, err = p.outcome() {
-			if ctx.Err() != nil && time.Since(began) > k.timeout {
-				return fmt.Errorf("interrupted while %q was still running, so the position has not moved", p.name)
-			}
-			time.Sleep(drainPoll)
+	began, said := time.Now(), false
+	looked, moved, written := began, began, int64(0)
+	for ; ; time.Sleep(drainPoll) {
+		running, err := stillRunning(k.programs)
+		if err != nil || len(running) == 0 {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("%q, which reads the output, %w, so the position has not moved; to move it whatever the program's status, give --discard", p.name, err)
+		if time.Since(looked) > survivalTime {
+			looked = time.Now()
+			if bytes, held := heldUp(running); !held || bytes != written {
+				moved, written = looked, bytes
+			}
+		}
+		switch name, waited := running[0].name, time.Since(began); {
+		case waited <= k.timeout:
+		case ctx.Err() != nil:
+			return fmt.Errorf("interrupted while %q was still running, so the position has not moved", name)
+		case looked.Sub(moved) > k.timeout:
+			fmt.Fprintf(k.notes, "harrowgate: nothing reads the pipeline's output, so the position moves without waiting for %q to succeed\n", name)
+			return nil
+		case waited/programTimeouts > k.timeout:
+			return fmt.Errorf("%q was still running %v after its input had ended, so the position has not moved; give a longer --timeout, or --discard not to wait", name, waited.Round(time.Second))
+		case !said:
+			said = true
+			fmt.Fprintf(k.notes, "harrowgate: waiting for %q to end; the position moves only then\n", name)
 		}
 	}
-	return nil
+}
+
+// stillRunning returns the programs that have not ended, or the first failure.
+func stillRunning(programs []program) (running []program, err error) {
+	for _, p := range programs {
+		if ended, err := p.outcome(); err != nil {
+			return nil, fmt.Errorf("%q, which reads the output, %w, so the position has not moved; to move it whatever the program's status, give --discard", p.name, err)
+		} else if !ended {
+			running = append(running, p)
+		}
+	}
+	return running, nil
 }
 
 func (k *positionKeeper) store(ctx context.Context) error {
@@ -209,8 +247,8 @@ func (k *positionKeeper) secure(bytes int64) error {
 		return nil
 	}
 	time.Sleep(survivalTime)
-	if k.awaitsPrograms { // only now is the pipeline known to have been started
-		k.programs, k.awaitsPrograms = programsReading(k.out), false
+	if k.awaitsPrograms { // a stage may have been started late
+		k.programs, k.awaitsPrograms = append(k.early, programsReading(k.out)...), false
 	}
 	if readerGone(k.out) {
 		return errReaderGone

@@ -32,9 +32,9 @@ func programsReading(out io.Writer) (programs []program) {
 		if pipe == "" {
 			continue
 		}
-		readers := slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return pipeAt(pid, unix.Stdin) != pipe })
-		if len(readers) == 0 || descends(self, readers) || slices.ContainsFunc(pids, func(pid int) bool {
-			return slices.ContainsFunc(writeEnds(pid, pipe), func(fd int) bool { return (pid != self || fd != own) && !descends(pid, stages) })
+		readers := readersOf(pipe, pids)
+		if len(readers) == 0 || descends(self, readers) || hiddenBetween(self, readers[0]) || slices.ContainsFunc(pids, func(pid int) bool {
+			return slices.ContainsFunc(ends(pid, pipe, unix.S_IWUSR), func(fd int) bool { return (pid != self || fd != own) && !descends(pid, stages) })
 		}) {
 			continue
 		}
@@ -49,6 +49,75 @@ func programsReading(out io.Writer) (programs []program) {
 		}
 	}
 	return programs
+}
+
+// readersOf returns the processes whose standard input is a pipe. While a shell runs
+// a command with another input, it keeps its own under a descriptor from 10 up.
+func readersOf(pipe string, pids []int) []int {
+	const firstKept, lastKept = 10, 19
+	readers := slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return pipeAt(pid, unix.Stdin) != pipe })
+	if len(readers) > 0 {
+		return readers
+	}
+	return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
+		return !slices.ContainsFunc(ends(pid, pipe, unix.S_IRUSR), func(fd int) bool { return fd == unix.Stdin || firstKept <= fd && fd <= lastKept })
+	})
+}
+
+// hiddenBetween reports whether a pipe came down to its writer through a process whose
+// descriptors cannot be read, such as runuser. That process may still hold it open.
+func hiddenBetween(writer, reader int) bool {
+	for pid := parentOf(writer); pid > 0; pid = parentOf(pid) {
+		if _, err := os.Readlink(procPath(pid, "cwd")); err != nil { // it takes the same right
+			return true
+		}
+		if descends(reader, []int{pid}) {
+			break
+		}
+	}
+	return false
+}
+
+// heldUp reports whether a program's output is a full pipe that an ancestor of this process
+// is to read. If so, it also returns how much the programs and their children have written.
+func heldUp(programs []program) (written int64, held bool) {
+	var stages []int
+	for _, p := range programs {
+		stages = append(stages, p.pid)
+		held = held || awaitsAncestor(p.pid, unix.Stdout) || awaitsAncestor(p.pid, unix.Stderr)
+	}
+	if !held {
+		return 0, false
+	}
+	for _, pid := range processes() {
+		if descends(pid, stages) {
+			var read, wrote int64
+			text, _ := os.ReadFile(procPath(pid, "io")) // it may have gone
+			_, _ = fmt.Sscanf(string(text), "rchar: %d\nwchar: %d", &read, &wrote)
+			written += wrote
+		}
+	}
+	return written, true
+}
+
+func awaitsAncestor(pid, fd int) bool {
+	pipe, reader := pipeAt(pid, fd), os.Getppid()
+	if pipe == "" {
+		return false
+	}
+	for reader > 0 && len(ends(reader, pipe, unix.S_IRUSR)) == 0 {
+		reader = parentOf(reader)
+	}
+	if reader == 0 {
+		return false
+	}
+	end, err := unix.Open(procPath(pid, fmt.Sprint("fd/", fd)), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Close(end) }()
+	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(end), Events: unix.POLLOUT}}, 0)
+	return err == nil && ready == 0
 }
 
 func openProgram(pid int) (program, error) {
@@ -114,14 +183,14 @@ func pipeAt(pid, fd int) string {
 	return ""
 }
 
-// writeEnds returns the descriptors by which a process can write to a pipe.
-func writeEnds(pid int, pipe string) []int {
+// ends returns the descriptors by which a process can read a pipe (S_IRUSR), or write to it (S_IWUSR).
+func ends(pid int, pipe string, access os.FileMode) []int {
 	return slices.DeleteFunc(numbersIn(procPath(pid, "fd")), func(fd int) bool {
 		if pipeAt(pid, fd) != pipe {
 			return true
 		}
 		link, err := os.Lstat(procPath(pid, fmt.Sprint("fd/", fd)))
-		return err != nil || link.Mode()&unix.S_IWUSR == 0
+		return err != nil || link.Mode()&access == 0
 	})
 }
 

@@ -10,3 +10,5 @@ type program struct{ name string }
 func programsReading(io.Writer) []program { return nil }
 
 func (program) outcome() (ended bool, failure error) { return true, nil }
+
+func heldUp([]program) (written int64, held bool) { return 0, false }

@@ -80,6 +80,13 @@ func checkHeading(titles []row, heading row, body []row, column int) error {
 	if len(others) > 0 && !slices.ContainsFunc(others, usualHeading.MatchString) {
 		return likeADevice(others[0])
 	}
+	// A device's row may have such a word too, as in "fe9a1c,gateway,customer".
+	mayBeTypes := slices.ContainsFunc(body, func(r row) bool { return r.cell(column) != "" && !digits.MatchString(r.cell(column)) })
+	for _, cell := range others {
+		if mayBeTypes && digits.MatchString(cell) && !usualHeading.MatchString(cell) {
+			return likeADevice(cell)
+		}
+	}
 	return nil
 }
 

@@ -1,11 +1,13 @@
 package broker
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -73,6 +75,22 @@ func TestAnMQTTSessionThatIsAwayWhenTheFormatTurnsKeepsItsPlace(t *testing.T) {
 	if marks := p.dial(t, "gateway", persistent).log(wire.Registered).Marks; !slices.Equal(marks, before) {
 		t.Errorf("it resumes at %v", marks)
 	}
+}
+
+func TestACleanMQTTSessionWhoseLinkDiesOnAFullDiskKeepsItsPlace(t *testing.T) {
+	p, clean := mqttPrimary4(), wire.MQTTCommand{Client: 2, Clean: true}
+	place := []wire.MQTTMark{{Filter: wire.MQTTFilterHash("t"), Commit: 3}}
+	e := p.dial(t, "gateway", clean).log(wire.Registered)
+	e.run(e.check(wire.MQTTCommand{Client: 2, Marks: place}), wire.OK, 0)
+	if marks := p.dial(t, "gateway", clean).log(wire.Registered).Marks; !slices.Equal(marks, place) {
+		t.Fatalf("with room on the disk it resumes at %v", marks)
+	}
+	p.commitEntry(AppendFull(nil, true))
+	var shown error
+	if marks := p.dial(t, "gateway", clean).log(wire.Registered).Marks; !slices.Equal(marks, place) {
+		shown = fmt.Errorf("it resumes at %v, and so where another session has got to", marks)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T) {
