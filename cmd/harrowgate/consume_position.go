@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -248,7 +249,7 @@ func (k *positionKeeper) secure(bytes int64) error {
 	}
 	time.Sleep(survivalTime)
 	if k.awaitsPrograms { // a stage may have been started late
-		k.programs, k.awaitsPrograms = append(k.early, programsReading(k.out)...), false
+		k.programs, k.awaitsPrograms = slices.Concat(k.early, programsReading(k.out)), false
 	}
 	if readerGone(k.out) {
 		return errReaderGone

@@ -269,4 +269,6 @@ func (h moveHost) ShutOut(_ context.Context, replica int, since uint64) error {
 	return nil
 }
 
-func (h moveHost) StepDown(aside time.Duration) error { return h.m.node.StepAside(aside / moveClockRate) }
+func (h moveHost) StepDown(aside time.Duration) error {
+	return h.m.node.StepAside(aside / moveClockRate)
+}

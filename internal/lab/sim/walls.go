@@ -100,7 +100,7 @@ func (o *oracle) checkClockGain(e vsr.Entry) {
 	if w.jumped != 0 {
 		// A log that is ahead of the wall clocks makes an uncounted outage count as a day, in place of its length.
 		const day = 24 * time.Hour
-		gain -= min((gain+w.now)/day, time.Duration(o.mayAddDays)) * day
+		gain -= time.Duration(min(int((gain+w.now)/day), o.mayAddDays)) * day
 	}
 	allowed := 2*o.longestJump + broker.LeadTolerance
 	if o.mayGuessAhead {
