@@ -107,16 +107,33 @@ func TestBadConnectionsAreClosedByName(t *testing.T) {
 
 func TestBackloggedLinkIsReadAgain(t *testing.T) {
 	f := start(t)
-	primary := must(f.admin.Primary(localtest.Context(t)))
-	probe := wire.Batch{View: primary.View, Probe: true}
+	probe := wire.Batch{Probe: true}
 	command := wire.Command{Kind: wire.KindSubmit, Body: (&wire.Submit{Nonce: wire.Nonce{1}, Window: 1}).AppendBody(nil)}
 	for len(probe.Commands)+command.Size() <= wire.MaxBatch {
 		probe.Commands = command.Append(probe.Commands)
 	}
 	const batches = 8 // each is a backlog by itself
-	link, _ := f.dial(f.Config.Replicas[primary.Index].Link, "edge-9", pki.RoleEdge, bytes.Repeat(probe.Append(nil), batches))
-	for range batches {
-		await(link, nil, wire.TypeAnswers)
+	// A replica drops the batches of a view that it does not lead. Like an edge, the test then sends them to the next primary.
+	for answered := 0; answered < batches; {
+		primary := must(f.admin.Primary(localtest.Context(t)))
+		link, _ := f.dial(f.Config.Replicas[primary.Index].Link, "edge-9", pki.RoleEdge, nil)
+		leads := func(frame wire.Frame) bool {
+			var state wire.State
+			must(0, state.Decode(frame.Body()))
+			return state.Primary && state.View == primary.View
+		}
+		leading := leads(await(link, nil, wire.TypeState))
+		if probe.View = primary.View; leading {
+			must(link.Write(bytes.Repeat(probe.Append(nil), batches)))
+		}
+		for answered = 0; leading && answered < batches; {
+			if frame := must(wire.ReadFrame(link, nil, wire.MaxFrame)); frame.Type() == wire.TypeAnswers {
+				answered++
+			} else if frame.Type() == wire.TypeState {
+				leading = leads(frame)
+			}
+		}
+		must(0, link.Close())
 	}
 }
 
