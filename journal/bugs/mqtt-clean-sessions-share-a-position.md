@@ -12,7 +12,7 @@ What a mark cannot do:
 
 - Records that the other session has passed are released once the newer log fills a quarter of the disk budget. The client is then told of a gap, like any subscriber.
 - A new identifier has no mark, and cannot be told from a program that has started again. A seat that gives way loses its marks. Ended seats without marks go first.
-- A full disk logs no checks. If a connection dies then, and its client returns after the disk has room, the commands of that time come again.
+- A full disk logs no checks. If a connection dies then, the commands of that time come again.
 
 **Test.** `TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand` in `test`. `TestAnMQTTSessionThatIsAwayWhenTheFormatTurnsKeepsItsPlace` in `internal/replica/broker` played the edge's old part, so it now checks the mark, and `TestASessionThatLacksItsPositionMakesItAtItsMark` in `internal/edge/mqttconn` checks the rest.
 

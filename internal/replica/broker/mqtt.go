@@ -146,8 +146,8 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		b.setSubscriptions(m.table.Edit(own), nil)
 		old.horizon, old.Leftovers = m.table.At(own).fence(), m.table.At(own).Leftovers
 	}
-	if !b.keepsMarks(&old) {
-		old.Marks = nil
+	if old.persistent && cmd.Clean {
+		old.Marks = nil // those of a clean session stay: one that lags repeats records, and its lack would skip some
 	}
 	if cmd.Clean || !old.persistent {
 		b.setSubscriptions(&old, nil)

@@ -28,12 +28,3 @@ func (s *mqttSession) lacksMark(filter uint64) bool {
 	_, found := wire.FindMQTTMark(s.Marks, filter)
 	return !found && slices.ContainsFunc(s.Subscriptions, func(sub wire.MQTTSubscription) bool { return wire.MQTTFilterHash(sub.Filter) == filter })
 }
-
-// keepsMarks reports whether the running CONNECT inherits a session's marks. A clean start ends those of a
-// persistent one. A full disk logs no checks, so they may lag unless the connection has said its last word.
-func (b *Broker) keepsMarks(old *mqttSession) bool {
-	if old.persistent {
-		return !b.mqtt.command.Clean
-	}
-	return old.ended || !b.table.Frozen()
-}

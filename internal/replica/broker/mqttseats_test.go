@@ -1,13 +1,11 @@
 package broker
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -86,11 +84,9 @@ func TestACleanMQTTSessionWhoseLinkDiesOnAFullDiskKeepsItsPlace(t *testing.T) {
 		t.Fatalf("with room on the disk it resumes at %v", marks)
 	}
 	p.commitEntry(AppendFull(nil, true))
-	var shown error
 	if marks := p.dial(t, "gateway", clean).log(wire.Registered).Marks; !slices.Equal(marks, place) {
-		shown = fmt.Errorf("it resumes at %v, and so where another session has got to", marks)
+		t.Errorf("it resumes at %v, and so where another session has got to", marks)
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T) {
