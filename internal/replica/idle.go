@@ -65,10 +65,10 @@ func (n *Node) watchSweep(now time.Duration) {
 }
 
 // timeStandsStill reports whether entries must leave log time as it is, because sessions and receipts
-// would lose their protection while nobody can renew it. On a full disk leases are frozen.
+// would run out while nobody can renew them. On a full disk leases are frozen, but MQTT sessions still expire.
 func (n *Node) timeStandsStill() bool {
 	a := &n.applied
-	return !a.Full && a.Sessions+a.Protected > 0 && !n.hearsGateways()
+	return (!a.Full && a.Sessions+a.Protected > 0 || a.expiring) && !n.hearsGateways()
 }
 
 // wantsIdleEntry reports whether an empty entry is due. If so, the caller must propose one.

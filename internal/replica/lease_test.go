@@ -118,3 +118,30 @@ func TestAnOperatorsChangesAgeNoLeaseWhileNoEdgeIsLinked(t *testing.T) {
 	c.pass(shortLease)
 	expect(t, "the newcomer, once the holder has had its time", l.write("newcomer", 1, 10), wire.Applied)
 }
+
+func TestNoMQTTSessionExpiresWhileNoEdgeIsLinked(t *testing.T) {
+	const expiry = 3
+	for _, disk := range []string{"has room", "is full"} {
+		t.Run("the disk "+disk, func(t *testing.T) {
+			l, _ := stoppedConsumer(t, 2<<20, 0)
+			expect(t, "an age limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Hour}, broker.FieldMaxAge)), nil)
+			submit := func(s wire.Submit, part wire.MQTTCommand) wire.Answer {
+				s.MQTT = part.Append(nil)
+				return l.ask(wire.Command{Kind: wire.KindSubmit, Name: []byte("billing"), Body: s.AppendBody(nil)})
+			}
+			if disk == "is full" {
+				l.fill()
+			}
+			id := submit(wire.Submit{Nonce: wire.Nonce{1}, Since: l.node.Status().Number, Window: 1}, wire.MQTTCommand{Client: 1, Persistent: true, Expiry: expiry}).Session
+			leaves := wire.MQTTCommand{Number: 1, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "t/#"}}, Expiry: expiry}
+			expect(t, "its last word", submit(wire.Submit{Session: id}, leaves).Result, wire.OK)
+
+			l.node.Disconnect(l.edge)
+			l.pass(5 * expiry * time.Second)
+			expect(t, "the session lasts", l.primary().applied.expiring, true)
+			l = l.connect(l.primary())
+			l.pass(2 * expiry * time.Second)
+			expect(t, "it lasts, once its client has had its time", l.primary().applied.expiring, false)
+		})
+	}
+}
