@@ -44,7 +44,7 @@ type Room struct {
 type budget struct {
 	Room
 	used      int64
-	written   int64 // commands that have been applied since used was read
+	written   int64 // what has been applied, and used does not include
 	usedThen  int64 // when Free was read
 	unwritten int64 // commands that are queued or proposed, and not yet applied
 	cramped   bool  // the file system itself is nearly full
@@ -205,12 +205,12 @@ func (n *Node) reclaim(now time.Duration, limit int64) {
 func (n *Node) watchDisk() {
 	b, now, limit := &n.budget, n.host.Now(), n.config.DiskBudget
 	n.statDisk(now, limit)
-	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.Stats().IndexBytes, 0, n.disk.Checkpoints()
+	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.Stats().IndexBytes, n.vsr.Unstored(), n.disk.Checkpoints()
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
 	n.vsr.SetRoom(n.room())
 	if b.usedWhenFull == 0 || !n.applied.Full && (n.term == nil || !n.term.full) {
-		b.usedWhenFull = b.used
+		b.usedWhenFull = b.used + b.written
 	}
 	short := b.full
 	if t := n.term; t != nil {

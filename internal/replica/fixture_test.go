@@ -28,6 +28,9 @@ type testDisk struct {
 	*store.Store
 	fs   *vfs.Mem
 	free int64 // what Free says, or realFree
+
+	slow    bool // writes to its log wait until resume
+	waiting []func()
 }
 
 const realFree = -1
@@ -49,9 +52,17 @@ func (h testHost) Random() uint64          { return h.random.Uint64() }
 func (h testHost) Spawn(work, done func()) { h.queue = append(h.queue, work, done) }
 
 func (h testHost) Run(lane vsr.Lane, work, done func()) {
-	if !h.stalled || lane != vsr.LaneLog {
+	switch d := h.disks[h.index]; {
+	case lane == vsr.LaneLog && h.stalled:
+	case lane == vsr.LaneLog && d.slow:
+		d.waiting = append(d.waiting, work, done)
+	default:
 		h.Spawn(work, done)
 	}
+}
+
+func (c *cluster) resume(d *testDisk) {
+	c.queue, d.slow, d.waiting = append(c.queue, d.waiting...), false, nil
 }
 
 func (h testHost) Send(to int, m vsr.Message) {
@@ -75,7 +86,7 @@ func newCluster(t testing.TB, change func(*Config)) *cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c.disks = append(c.disks, &testDisk{s, fs, 1 << 40})
+		c.disks = append(c.disks, &testDisk{Store: s, fs: fs, free: 1 << 40})
 		c.nodes = append(c.nodes, New(config, testHost{c, i}, c.disks[i], found))
 	}
 	c.pass(time.Second)

@@ -49,6 +49,25 @@ func TestAGatewayGetsTheLastPriorityCommandThatIsTaken(t *testing.T) {
 	expect(t, "the CONNECT of one that has no command", idle.connectMQTT(l), wire.RetryLater)
 }
 
+// Its backups commit the burst, so it has been answered before the primary's own files show it.
+func TestABurstLeavesRoomForCommandsThoughThePrimarysDiskLags(t *testing.T) {
+	const budget = 16 << 20
+	l, _ := stoppedConsumer(t, budget, 0)
+	disk := l.disks[l.node.config.Index]
+	for request, taken := wire.RequestNum(1), true; taken; l.pass(TickInterval) {
+		disk.slow = disk.Used() > budget*3/4
+		for burst := 0; burst < 16 && taken; burst, request = burst+1, request+1 {
+			taken = l.write("burst", request, 48<<10) == wire.Applied
+		}
+	}
+	l.resume(disk)
+	l.pass(time.Second)
+	if used := l.node.Status().DiskUsed; used > budget*91/100 {
+		t.Errorf("ordinary writes took the log to %d bytes of %d", used, budget)
+	}
+	expect(t, "a command", l.command(1, "valves/7"), wire.Applied)
+}
+
 func TestAReaderThatReconnectsWithoutEndTakesOnlyItsAllowance(t *testing.T) {
 	l, billing := stoppedConsumer(t, 4<<20, 0)
 	valve := follower{"valve", "valves/", true}

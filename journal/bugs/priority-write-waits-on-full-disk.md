@@ -1,8 +1,8 @@
-# Open: a priority write was not stored on a full disk
+# A burst used up the room for priority writes
 
-- **Found by:** the project's own tests.
-- **How it showed:** On a busy machine at `f7ffc9f`, the valve example's control program stored no command in a minute. A burst had taken two of three replicas to 16,324,337 bytes of a budget of 16,777,216.
-- **Cause:** Not traced. The burst may have used up the part of the reserve that is meant for priority writes, which are now [rationed by the quorum's disks](small-commits-fill-backups.md).
-- **Fix:** Not yet attempted.
-- **Test:** `TestCommandsRunWhileAFullDiskHoldsUpTheirConfirmations` in `examples` showed it once, and usually passes.
+- **Found by:** the project's own tests, once, on a busy machine.
+- **How it showed:** The valve example's control program stored no command in a minute. Ordinary writes had taken the log to 16,324,337 bytes of a budget of 16,777,216, which is past the share of priority writes. With the primary's file system frozen for 250 ms at a time, four runs of four ended between 16.2 and 19.2 MB.
+- **Cause:** Two backups can commit an entry before the primary's own disk has it. The primary counted such an entry only until its next tick, and then went by the size of its files. So it admitted too much by as far as its disk lagged, up to a whole pipeline.
+- **Fix:** A replica also counts the entries that it has applied and not yet synced. The same four runs end below 15.4 MB.
+- **Test:** `TestABurstLeavesRoomForCommandsThoughThePrimarysDiskLags` (`internal/replica`).
 - **Cost:** None.
