@@ -139,18 +139,12 @@ func TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 // The replicas commit the revocation again by themselves, and nothing tells them of the newer certificate.
 func TestARevocationThatOutlastsARestoreLeavesARotatedGatewayItsHold(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	far, kept := c.documentedBackup(), filepath.Join(t.TempDir(), "kept.pem")
+	far := c.documentedBackup()
 	far.issueValve()
 	restore := c.backUpMachines()
-	far.command(append(argv("credential issue valve --role gateway --out"), kept))
-	far.command(append(argv("credential revoke valve --keep"), kept))
+	far.rotateValve(far)
 	restore()
 	c.ready()
-	c.eventually("the log has the revocation again", func() error {
-		if seen, err := c.Admin.InspectPrimary(c.ctx(), "valve"); err != nil || seen.RevokedBefore == 0 {
-			return errors.Join(err, errors.New("it has none"))
-		}
-		return nil
-	})
+	c.awaitValveRevoked()
 	c.must(c.valveLosesCommand())
 }

@@ -57,7 +57,19 @@ func (op *operator) spareKept(ctx context.Context, revocations []admin.Revocatio
 			}
 		}
 	}
+	op.recordKept(slices.Concat(kept...), register)
 	return nil
+}
+
+// recordKept adds to the register the followers' certificates that another folder has issued since
+// this one's. Otherwise, after a restore, this folder would know only of their predecessors' end.
+func (op *operator) recordKept(kept []config.Grant, register config.Register) {
+	kept = slices.DeleteFunc(kept, func(k config.Grant) bool {
+		return len(k.Follow) == 0 || slices.ContainsFunc(register.Grants[k.Name], func(g config.Grant) bool { return g.Issued >= k.Issued })
+	})
+	if len(kept) > 0 && op.cluster.RegisterSize() > 0 {
+		_ = op.cluster.Record(kept) // a folder that cannot be written does not record the revocation either
+	}
 }
 
 // cutBetween returns a time after every predecessor of the kept certificates, and

@@ -34,7 +34,6 @@ func (op *operator) revokeAgain(ctx context.Context, names []string) error {
 	if len(names) > 0 {
 		return errors.New("--again takes no names: it commits all that the folder has recorded")
 	}
-	_ = op.tellFollowers(ctx) // so that a rotation ends no hold; a failure is reported afterwards
 	done, err := op.settleRevocations(ctx, true)
 	if err != nil {
 		return err
@@ -129,10 +128,16 @@ func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, re
 		return groupSettlement{}, err
 	}
 	g := groupSettlement{applied: has.Before, limit: latestRevocable(has.Date), commit: overview.Replicas[*overview.Primary].Commit, blind: blind}
-	var lacking []admin.Revocation
+	unnamed := make(map[string]bool, len(has.Unnamed))
+	for _, name := range has.Unnamed {
+		unnamed[name] = op.client.Group.Index == 0 // which has the holds
+	}
+	var lacking, repeated []admin.Revocation
 	var problems []error
 	for i, r := range recorded {
 		switch due := r.Due(g.limit); {
+		case due == g.applied[i] && unnamed[r.Name]:
+			repeated = append(repeated, admin.Revocation{Name: r.Name, IssuedBefore: due})
 		case due <= g.applied[i]:
 		case op.isOtherGroupsReplica(r.Name):
 			g.applied[i] = due
@@ -148,8 +153,14 @@ func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, re
 			}
 		}
 	}
-	if len(lacking) > 0 {
-		result, err := op.revokeInGroup(ctx, lacking)
+	// The register goes first, since revoking the last certificate that the cluster knows of ends a hold.
+	if len(lacking)+len(repeated) > 0 && op.client.Group.Index == 0 {
+		if err := op.tellFollowers(ctx); err != nil && len(repeated) > 0 {
+			problems, repeated = append(problems, err), nil // they are in force, and so can wait
+		}
+	}
+	if len(lacking)+len(repeated) > 0 {
+		result, err := op.revokeInGroup(ctx, slices.Concat(lacking, repeated))
 		if err != nil {
 			return groupSettlement{}, err
 		}

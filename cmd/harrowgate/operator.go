@@ -88,7 +88,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		}
 		defer op.groups.Close()
 		err := run(ctx, op, args)
-		op.catchUpFollowers(ctx, cmd.ErrOrStderr(), err != nil) // first, since revoking the last certificate that it knows of ends a hold
+		op.catchUpFollowers(ctx, cmd.ErrOrStderr(), err != nil)
 		op.catchUpRevocations(ctx, cmd.ErrOrStderr())
 		return err
 	})

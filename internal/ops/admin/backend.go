@@ -28,7 +28,7 @@ type Backend interface {
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
-	RevokedBefore(ctx context.Context, names []string) ([]uint64, error) // 0 for a name that is not revoked
+	Revocations(ctx context.Context, names []string) (Revoked, error) // without its Date
 
 	// Commit logs a valid change and returns once it is applied. It returns
 	// ErrNotPrimary on a backup, or if the view changes first.

@@ -20,14 +20,17 @@ type revokedRequest struct {
 type Revoked struct {
 	Before []uint64  `json:"issued_before"` // for each name, or 0
 	Date   time.Time `json:"date"`          // the cluster's
+	// Unnamed are the names whose revocation a primary has committed again after a restore. It ends no hold until it is repeated.
+	Unnamed []string `json:"unnamed,omitempty"`
 }
 
 func (s *server) revoked(ctx context.Context, c call[revokedRequest]) (Revoked, error) {
 	if len(c.body.Names) > MaxRevoke {
 		return Revoked{}, fmt.Errorf("%w: %d names at once; the most is %d", ErrInvalid, len(c.body.Names), MaxRevoke)
 	}
-	before, err := s.backend.RevokedBefore(ctx, c.body.Names)
-	return Revoked{before, s.backend.Date()}, err
+	has, err := s.backend.Revocations(ctx, c.body.Names)
+	has.Date = s.backend.Date()
+	return has, err
 }
 
 // Revoked asks the primary of an overview about any number of names. It returns
@@ -47,7 +50,7 @@ func (c *Client) Revoked(ctx context.Context, o Overview, names []string) (all R
 		if len(answer.Before) != len(chunk) {
 			return all, fmt.Errorf("replica %d answered for %d of %d names", *o.Primary, len(answer.Before), len(chunk))
 		}
-		all = Revoked{append(all.Before, answer.Before...), answer.Date}
+		all = Revoked{append(all.Before, answer.Before...), answer.Date, append(all.Unnamed, answer.Unnamed...)}
 	}
 	return all, nil
 }

@@ -62,6 +62,7 @@ type state struct {
 	dates       dates
 	skips       wire.Skips
 	follows     follows
+	unnamed     unnamed
 	mqtt        mqttSessions
 	discards    logread.Discards
 	deletions   []deletion

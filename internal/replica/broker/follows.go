@@ -101,7 +101,7 @@ func (b *Broker) follow(body []byte) error {
 			b.malformed++
 			return fmt.Errorf("%w: a follower is cut short", wire.ErrMalformed)
 		}
-		if f.Issued < b.revocations.latest[wire.KeyOf(f.Name)].before {
+		if b.endsHold(f) {
 			f.Prefixes = nil
 		}
 		if err := b.setFollower(hold{f, b.walk.at}); err != nil {

@@ -136,3 +136,20 @@ func TestAFollowCommandThatIsCutShortIsRefused(t *testing.T) {
 		t.Errorf("it gave %v, and left %+v", err, p.Stats().Register)
 	}
 }
+
+func TestARevocationEndsAHoldOnlyOnceItIsRepeatedByName(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format4)
+	p.commitEntry(AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf("gw"), IssuedBefore: 20}, ""))
+	p.requireRestartChangesNothing(t)
+	p.issue("gw", 10, "commands/")
+	record := p.put(t, "commands/valves")
+	p.commitEntry(AppendRevoke(nil, "gw", 15)) // from a folder that does not know of the latest
+	p.readUp(t, "audit", false, "commands/")
+	p.requireReleased(t, "commands/valves", record, false)
+
+	p.commitEntry(AppendRevoke(nil, "gw", 20))
+	p.issue("gw", 10, "commands/")
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "commands/valves", record, true)
+}

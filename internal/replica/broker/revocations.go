@@ -111,6 +111,9 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	defer b.mu.Unlock()
 	r := &b.revocations
 	switch before := r.latest[v.Key].before; {
+	case v.IssuedBefore == before && b.unnamed[v.Key]:
+		b.settleHold(v, name)
+		return nil
 	case v.IssuedBefore <= before:
 		return nil
 	case b.format < wire.Format2:
@@ -126,7 +129,7 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	default:
 		r.add(Revocation{v, b.walk.at, true})
 		r.sift()
-		b.revokeFollower(name, v.IssuedBefore)
+		b.settleHold(v, name)
 		if edgeName.Match(name) || b.format >= wire.Format4 && firstGroupName.Match(name) {
 			r.edge = b.walk.at
 		}
@@ -177,8 +180,8 @@ func (list Revocations) Settled() (settled []wire.Revocation) {
 }
 
 // NamesOf returns the names that [AppendRevokeKey] needs for some revocations: those of
-// nodes that have the ticket keys and, if their holds are to end, of followers.
-func (b *Broker) NamesOf(list []wire.Revocation, endHolds bool) map[wire.Key]string {
+// nodes that have the ticket keys.
+func NamesOf(list []wire.Revocation) map[wire.Key]string {
 	names := make(map[wire.Key]string, len(list))
 	for _, r := range list {
 		names[r.Key] = ""
@@ -187,11 +190,6 @@ func (b *Broker) NamesOf(list []wire.Revocation, endHolds bool) map[wire.Key]str
 		key := wire.KeyOf(name)
 		if _, wanted := names[key]; wanted {
 			names[key] = name
-		}
-	}
-	if endHolds {
-		for name := range b.follows.byName {
-			try(name)
 		}
 	}
 	for i := range namedEdges {

@@ -43,6 +43,7 @@ var sections = []section{
 	discardsSection,
 	writersSection,
 	deletionsSection,
+	unnamedSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

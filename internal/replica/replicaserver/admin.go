@@ -55,12 +55,15 @@ func (b backend) Revoked(id pki.Identity) bool {
 	return b.revocations.revoked(id)
 }
 
-func (b backend) RevokedBefore(_ context.Context, names []string) ([]uint64, error) {
-	return served(b, func(*broker.Broker) (times []uint64) {
+func (b backend) Revocations(_ context.Context, names []string) (admin.Revoked, error) {
+	return served(b, func(state *broker.Broker) (has admin.Revoked) {
 		for _, name := range names {
-			times = append(times, b.node.RevokedBefore(wire.KeyOf(name)))
+			has.Before = append(has.Before, b.node.RevokedBefore(wire.KeyOf(name)))
+			if state.Unnamed(name) {
+				has.Unnamed = append(has.Unnamed, name)
+			}
 		}
-		return times
+		return has
 	})
 }
 

@@ -66,12 +66,14 @@ func (s *server) mendLog(ctx context.Context) {
 		var recalled []wire.Revocation
 		var leads bool
 		var limit uint64
+		var format wire.Format
 		s.enter(func() {
 			if len(s.node.Recalled()) == 0 {
 				return
 			}
 			if status := s.node.Status(); status.Serving {
 				recalled, leads, limit = s.node.Recalled(), status.IsPrimary, uint64(s.node.Date().UnixNano())
+				format = s.node.Format()
 			}
 		})
 		lacking := slices.DeleteFunc(slices.Clone(recalled), func(r wire.Revocation) bool { return r.IssuedBefore <= s.node.RevokedBefore(r.Key) })
@@ -83,7 +85,14 @@ func (s *server) mendLog(ctx context.Context) {
 		if !leads || len(due) == 0 {
 			return
 		}
-		if err := s.commitAgain(ctx, due); err == nil {
+		names := broker.NamesOf(due)
+		if format < wire.Format4 && s.config.Group().Index == 0 {
+			// Such a log would refuse the hold of a rotated gateway whose newer certificate it has lost.
+			if due = slices.DeleteFunc(due, func(r wire.Revocation) bool { return names[r.Key] == "" }); len(due) == 0 {
+				return
+			}
+		}
+		if err := s.commitAgain(ctx, due, names); err == nil {
 			s.log.Info("committed revocations that the log lacked", "names", len(due))
 		} else if ctx.Err() == nil {
 			s.warn("cannot commit revocations that the log lacks", "error", err)
@@ -91,13 +100,7 @@ func (s *server) mendLog(ctx context.Context) {
 	})
 }
 
-func (s *server) commitAgain(ctx context.Context, list []wire.Revocation) error {
-	// The log may also have lost the newer certificate of a rotation. So a hold may end only
-	// in a log that has since been marked as restored, which releases nothing until it has the register.
-	var names map[wire.Key]string
-	if _, err := (backend{s}).query(func(state *broker.Broker) { names = state.NamesOf(list, state.Doubted() > s.revocations.opened) }); err != nil {
-		return err
-	}
+func (s *server) commitAgain(ctx context.Context, list []wire.Revocation, names map[wire.Key]string) error {
 	for chunk := range slices.Chunk(list, admin.MaxRevoke) {
 		var commands []byte
 		for _, r := range chunk {

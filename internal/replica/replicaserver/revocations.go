@@ -23,8 +23,6 @@ type revocations struct {
 	node *replica.Node
 	list *blocklist.List
 	last wire.Commit // the latest applied; guarded by the node's lock
-	// opened is the last commit number that the log had when this process opened it.
-	opened wire.Commit
 	// saved is the latest applied that is in the blocklist's file.
 	saved   atomic.Uint64
 	unsaved chan struct{}

@@ -146,7 +146,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	node := nodeConfig(cfg)
 	node.Past, node.HoldsCommands = s.openPast(), cfg.Group().Index == 0
 	s.node = replica.New(node, s, disk, found)
-	s.revocations.node, s.revocations.opened = s.node, found.Head.Last
+	s.revocations.node = s.node
 	s.node.Recall(revoked.All())
 	s.start(life, l, timings)
 	s.opening.over.Store(true)
