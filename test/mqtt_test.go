@@ -102,9 +102,12 @@ func TestMQTTQoS2IsExactlyOnceThroughEveryDeath(t *testing.T) {
 		// The client acts as if each answer had been lost. Every message has the same id and payload.
 		for i, step := range []mqtt.Type{mqtt.PubRec, mqtt.PubRec, mqtt.PubComp, mqtt.PubComp} {
 			p := c.connectMQTT(credential, i%2)
-			if step == mqtt.PubRec {
-				p.ask(p.Publish(nil, 2, 1, "t", []byte("same")), step)
-			} else {
+			switch message := p.Publish(nil, 2, 1, "t", []byte("same")); i {
+			case 0:
+				p.ask(message, step)
+			case 1:
+				p.ask(mqttclient.MarkRepeat(message), step)
+			default:
 				p.ask(p.Ack(nil, mqtt.PubRel, 1), step)
 			}
 			if i%2 == 0 {
@@ -287,6 +290,24 @@ func pahoInterpreter() string {
 		}
 	}
 	return "python3-with-paho"
+}
+
+func TestAStockClientThatStartsAgainHasAnEqualMessageStored(t *testing.T) {
+	if _, err := exec.LookPath("mosquitto_pub"); err != nil {
+		t.Skip("mosquitto_pub is not installed; .ci/run installs it")
+	}
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	credential, pem := c.issueByCommand("gw --role gateway --topics t")
+	died := c.connectMQTT(credential, 0)
+	died.ask(died.Publish(nil, 2, 1, "t", []byte("pulse")), mqtt.PubRec)
+	c.must(died.Close())
+
+	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
+	publish := mosquitto("mosquitto_pub", argv("-c -i device -q 2 -t t -m pulse")...)(host, port, pem, "311")
+	if out, err := exec.CommandContext(c.ctx(), publish[0], publish[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	c.expectRecords("t", "pulse", "pulse")
 }
 
 func TestStockMQTTClients(t *testing.T) {

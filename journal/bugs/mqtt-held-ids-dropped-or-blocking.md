@@ -6,7 +6,7 @@
 
 **Cause.** The 16 ids of an earlier connection filled the session, and only a ping could drop them. A ping proves nothing about what a client has yet to resend.
 
-**Fix.** Ids that a connection has not named do not count against its 16, and a session holds 240. Only beyond that are the oldest dropped, at a ping or at any packet after 30 s. Once a client has gone on without a whole window of ids, a PUBLISH without DUP under one of them is a new message. The simulator's client now sets DUP when it resends, as the standard requires.
+**Fix.** Ids that a connection has not named do not count against its 16, and a session holds 240. Only beyond that are the oldest dropped, at a ping or at any packet after 30 s. A PUBLISH without DUP under one of them [may be a new message](mqtt-restarted-client-taken-for-a-repeat.md). The simulator's client now sets DUP when it resends, as the standard requires.
 
 **Test.** `TestIDsOfEarlierConnectionsStayAndHoldNothingUp` and `TestAFullSessionDropsItsOldestIDsThoughNoPingComes` in `internal/edge/mqttconn`.
 

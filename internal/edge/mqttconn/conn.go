@@ -196,6 +196,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Connect:
 		return c.connect(p)
 	case mqtt.Publish:
+		c.numbered++
 		return c.publish(p)
 	case mqtt.PubRel:
 		c.named(p.ID)
@@ -203,6 +204,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.PubAck:
 		c.acknowledged(p)
 	case mqtt.Subscribe, mqtt.Unsubscribe:
+		c.numbered++
 		return c.queueChange(p)
 	case mqtt.PingReq:
 		c.pings++

@@ -176,9 +176,9 @@ func TestNothingIsAcknowledgedBeforeItIsCommitted(t *testing.T) {
 
 func TestOnlyAHeldIDWithItsOwnMessageIsARepeat(t *testing.T) {
 	r := newRig(t, mqtt.V5)
-	r.send(r.Connect("c", true, 0), r.message(2, 1))
+	r.send(r.Connect("c", true, 0), r.repeat(2, 1))
 	r.grant(wire.MQTTSession{Present: true, Held: []wire.MQTTHeld{{ID: 1, Checksum: sameChecksum}, {ID: 2, Checksum: sameChecksum}, {ID: 3}}})
-	r.send(r.message(2, 2))
+	r.send(r.repeat(2, 2))
 	r.expect("connack, pubrec 1, pubrec 2")
 	r.send(r.message(2, 3), r.Ack(nil, mqtt.PubRel, 1))
 	if part, _ := r.commit(); !slices.Equal(part.IDs, []uint16{3}) || !slices.Equal(part.Released, []uint16{3, 1}) {

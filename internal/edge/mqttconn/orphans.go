@@ -24,8 +24,9 @@ const (
 type orphans struct {
 	unnamed []uint16 // held since an earlier connection, and not yet named by this one
 	dropped []uint16 // being released, though the client has not asked
-	crowded bool     // there were enough to have filled a connection's window
 	movedOn bool     // this connection has stored a message at QoS 2
+	// numbered counts the packets for which a client may have drawn an id. Some draw one at QoS 0 too.
+	numbered uint64
 }
 
 func (c *Conn) inherit(held []wire.MQTTHeld) {
@@ -36,17 +37,17 @@ func (c *Conn) inherit(held []wire.MQTTHeld) {
 		case slices.Contains(c.releases, h.ID):
 		case !sent:
 			c.unnamed = append(c.unnamed, h.ID)
-		case checksum != h.Checksum:
+		case checksum != h.Checksum || slices.ContainsFunc(c.waiting, func(m message) bool { return m.heldID() == h.ID && m.fresh }):
 			c.drop(h.ID)
 		}
 	}
-	c.crowded = len(c.unnamed) >= wire.MaxMQTTHeld
 }
 
-// seemsForgotten reports whether a client has gone on without a whole window of earlier messages, this id's
-// among them. It may then use the id for an equal message, and only the DUP flag tells that from a repeat.
-func (c *Conn) seemsForgotten(id uint16) bool {
-	return c.crowded && c.movedOn && slices.Contains(c.unnamed, id)
+// isFresh reports whether a PUBLISH is a new message even if an earlier connection has left an equal one under its id.
+// Some clients repeat without DUP, so its lack is not enough. But they do that before they go on to new messages,
+// and their ids go on from where they were, while a client that has restarted counts from 1.
+func (c *Conn) isFresh(p *mqtt.Packet) bool {
+	return !p.Dup && (c.movedOn || uint64(p.ID) <= c.numbered)
 }
 
 // drop releases an id that the client has forgotten. It is sure to have, if it uses the id for another message.

@@ -33,6 +33,7 @@ type message struct {
 	wire.Write
 	id      uint16
 	qos     uint8
+	fresh   bool        // see isFresh
 	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
 }
 
@@ -55,7 +56,7 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 	case len(p.Payload) > wire.MaxPayload:
 		return mqtt.Errorf(mqtt.TooLarge, "a payload of %d bytes, and the limit is %d", len(p.Payload), wire.MaxPayload)
 	}
-	m := message{id: p.ID, qos: p.QoS, refusal: c.checkMessage(p)}
+	m := message{id: p.ID, qos: p.QoS, fresh: c.isFresh(p), refusal: c.checkMessage(p)}
 	if m.refusal != nil && !c.canRefuse(&m) {
 		return m.refusal
 	}
@@ -68,7 +69,7 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		return nil // the first copy's PUBACK answers it
 	}
 	if m.heldID() != 0 {
-		reused := !p.Dup && c.seemsForgotten(m.id)
+		reused := m.fresh && slices.Contains(c.unnamed, m.id)
 		c.named(m.id)
 		// A repeat must never wait: its PUBREL could overtake it, and it would then be stored again.
 		if _, known := c.unstored[m.id]; known {
@@ -135,7 +136,7 @@ func (c *Conn) holds(id uint16) bool {
 // answerEarlyRepeats is for the messages that came before the CONNACK, when the held ids were not known.
 func (c *Conn) answerEarlyRepeats() {
 	c.waiting = slices.DeleteFunc(c.waiting, func(m message) bool {
-		repeat := m.heldID() != 0 && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
+		repeat := m.heldID() != 0 && !m.fresh && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
 		if repeat {
 			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
 			c.waitingBytes -= m.size()

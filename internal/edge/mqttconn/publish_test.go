@@ -67,6 +67,63 @@ func TestIDsOfEarlierConnectionsStayAndHoldNothingUp(t *testing.T) {
 	}
 }
 
+// holdsEqual is a session whose earlier connection has not released an id, for a message like any that a rig makes.
+func holdsEqual(id uint16) wire.MQTTSession {
+	return wire.MQTTSession{Present: true, Held: []wire.MQTTHeld{{ID: id, Checksum: sameChecksum}}}
+}
+
+func TestAClientThatHasRestartedMayUseAHeldIDForAnEqualMessage(t *testing.T) {
+	stores := func(r *rig, id uint16, when string) {
+		t.Helper()
+		if part, writes := r.commit(); writes != 1 || !slices.Equal(part.Released, []uint16{id}) {
+			t.Errorf("%s the command is %+v, with %d writes", when, part, writes)
+		}
+	}
+	r := connectedRig(t, mqtt.V311, holdsEqual(1))
+	r.send(r.message(2, 1))
+	stores(r, 1, "for its first message")
+	r.send(r.message(2, 1))
+	r.expect("pubrec 1, pubrec 1")
+
+	r = newRig(t, mqtt.V311)
+	r.send(r.Connect("c", true, 0), r.message(2, 1))
+	r.grant(holdsEqual(1))
+	stores(r, 1, "before the CONNACK")
+	r.expect("connack, pubrec 1")
+
+	r = connectedRig(t, mqtt.V311, holdsEqual(2))
+	r.send(r.message(0, 0))
+	r.commit()
+	r.send(r.message(2, 2))
+	stores(r, 2, "after a message at QoS 0")
+
+	r = connectedRig(t, mqtt.V311, holdsEqual(500))
+	r.send(r.message(2, 499))
+	r.commit()
+	r.send(r.message(2, 500))
+	stores(r, 500, "after a new message")
+}
+
+func TestARepeatNeedsNoDUPUnlessItsClientSeemsToHaveRestarted(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, holdsEqual(500))
+	r.send(r.message(2, 500))
+	r.expect("pubrec 500")
+
+	r = newRig(t, mqtt.V311)
+	r.send(r.Connect("c", true, 0), r.message(2, 500))
+	r.grant(holdsEqual(500))
+	r.expect("connack, pubrec 500")
+}
+
+// Two clients send the same bytes. One has missed its PUBREC. The other has restarted, and the link lost its first copy.
+func TestARestartedClientsEqualMessageIsStoredThoughItsFirstCopyWasLost(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, holdsEqual(1))
+	if r.send(r.repeat(2, 1)); r.submit != nil {
+		t.Fatal("the first client's message is stored twice")
+	}
+	knownbug.Expect(t, errors.New("the second client's message is acknowledged and not stored"))
+}
+
 func TestAFullSessionDropsItsOldestIDsThoughNoPingComes(t *testing.T) {
 	r := inheritingRig(t, wire.MQTTHeldLimit(wire.Format4))
 	r.send(r.message(2, 1))
