@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +41,9 @@ func TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition(t *testing.T) {
 		{`"$@" | while read l; do echo $l; sleep 2 </dev/null; exit 5; done`, "", "exited with 5"},
 		{`"$@" | { sleep 1 </dev/null; cat; sleep 2 </dev/null; exit 6; }`, "", "exited with 6"},
 		{`"$@" | { cat; sleep 5; exit 1; }`, " --timeout 3s", "waiting for"},
+		{`bash -c '"$@" > >(cat; exit 7); :' bash "$@"`, "", "exited with 7"},
+		{`"$@" | { dd bs=1 count=1 >/dev/null; echo r0; trap '' PIPE; while echo; do :; done; cat >/dev/null; } 2>/dev/null | head -n 1`, "", "ended before its input did"},
+		{`bash -c '"$@" > >(cat); :' bash "$@"`, "", ""},
 		{`"$@" | { cat; exit 1; }`, " --discard", ""},
 		{`"$@" | sort | cat`, "", ""},
 		{`"$@" | { sh -c 'cat; exit 1'; :; }`, "", ""},
@@ -126,23 +128,12 @@ func TestConsumeEndsIfItsParentReadsTheNextStageOnlyAfterwards(t *testing.T) {
 
 // This bug is open: see journal/bugs/position-passes-failed-program.md.
 func TestAnImporterThatFailsOutOfSightLeavesThePosition(t *testing.T) {
-	for name, run := range map[string]func(*cluster){
-		"its output is read late": func(c *cluster) { _, _ = c.awaitedFirst("cat; seq 500000; exit 1") },
-		"process substitution": func(c *cluster) {
-			script := []string{"-c", `"$@" > >(cat; exit 1); :`, "bash"}
-			_, err := exec.CommandContext(c.ctx(), "bash", slices.Concat(script, c.folderArgs(argv("consume --name n")...))...).Output()
-			c.must(err)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Edges: 1})
-			c.store("r", 1)
-			run(c)
-			var shown error
-			if c.command(argv("consume --name n")) == "" {
-				shown = errors.New("the position passed a record whose importer failed")
-			}
-			knownbug.Expect(t, shown)
-		})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("r", 1)
+	_, _ = c.awaitedFirst("cat; seq 500000; exit 1")
+	var shown error
+	if c.command(argv("consume --name n")) == "" {
+		shown = errors.New("the position passed a record whose importer failed")
 	}
+	knownbug.Expect(t, shown)
 }

@@ -153,7 +153,13 @@ func (k *positionKeeper) awaitPrograms(ctx context.Context) error {
 	if len(k.programs) == 0 {
 		return nil
 	}
-	if err := k.out.(io.Closer).Close(); err != nil {
+	if _, err := stillRunning(k.programs); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(k.programs, program.leftEarly) {
+		return errReaderGone
+	}
+	if err := endPipe(k.out); err != nil {
 		return err
 	}
 	began, said := time.Now(), false

@@ -17,6 +17,7 @@ import (
 // A program is a later stage of the pipeline that this process writes to.
 type program struct {
 	name       string
+	input      string // its pipe
 	pid, pidfd int
 }
 
@@ -24,17 +25,15 @@ type program struct {
 // their output as theirs, and so on. It stops at a pipe that some other process can write to, such
 // as a script that runs this one, since its reader would wait for that process and that for this.
 func programsReading(out io.Writer) (programs []program) {
-	self, own := os.Getpid(), -1
-	_ = control(out, func(fd int) error { own = fd; return nil })
-	pids, stages := processes(), []int{}
-	for pipes := []string{pipeAt(self, own)}; len(pipes) > 0; pipes = pipes[1:] {
+	self, pids, stages := os.Getpid(), processes(), []int{}
+	for pipes := []string{pipeOf(out)}; len(pipes) > 0; pipes = pipes[1:] {
 		pipe := pipes[0]
 		if pipe == "" {
 			continue
 		}
 		readers := readersOf(pipe, pids)
 		if len(readers) == 0 || descends(self, readers) || hiddenBetween(self, readers[0]) || slices.ContainsFunc(pids, func(pid int) bool {
-			return slices.ContainsFunc(ends(pid, pipe, unix.S_IWUSR), func(fd int) bool { return (pid != self || fd != own) && !descends(pid, stages) })
+			return slices.ContainsFunc(ends(pid, pipe, unix.S_IWUSR), func(fd int) bool { return pid == self && fd == unix.Stderr || pid != self && !descends(pid, stages) })
 		}) {
 			continue
 		}
@@ -43,18 +42,48 @@ func programsReading(out io.Writer) (programs []program) {
 			if descends(parentOf(pid), readers) || slices.Contains(stages, pid) {
 				continue
 			}
-			if p, err := openProgram(pid); err == nil {
-				programs, stages, pipes = append(programs, p), append(stages, pid), append(pipes, pipeAt(pid, unix.Stdout))
+			if p, err := openProgram(pid, pipe); err == nil {
+				programs, stages, pipes = append(programs, p), append(stages, pid), append(pipes, outputsOf(pid)...)
 			}
 		}
 	}
 	return programs
 }
 
-// readersOf returns the processes whose standard input is a pipe. While a shell runs
-// a command with another input, it keeps its own under a descriptor from 10 up.
+// endPipe closes out, and every other descriptor of its pipe that this process was left with, as by > >(program).
+func endPipe(out io.Writer) error {
+	pipe := pipeOf(out)
+	err := out.(io.Closer).Close()
+	for _, fd := range ends(os.Getpid(), pipe, unix.S_IWUSR) {
+		err = errors.Join(err, unix.Close(fd))
+	}
+	return err
+}
+
+// leftEarly reports whether a program has ended, and nothing reads on in its place.
+func (p program) leftEarly() bool {
+	ended, _ := p.outcome()
+	return ended && len(readersOf(p.input, processes())) == 0
+}
+
+// While a shell runs a command with another input or output, it keeps its own under one of these descriptors.
+const firstKept, lastKept = 10, 19
+
+// outputsOf returns the pipes that may be a process's standard output.
+func outputsOf(pid int) (pipes []string) {
+	if pipe := pipeAt(pid, unix.Stdout); pipe != "" {
+		return []string{pipe}
+	}
+	for fd := firstKept; fd <= lastKept; fd++ {
+		if pipe := pipeAt(pid, fd); pipe != "" && slices.Contains(ends(pid, pipe, unix.S_IWUSR), fd) {
+			pipes = append(pipes, pipe)
+		}
+	}
+	return pipes
+}
+
+// readersOf returns the processes whose standard input is a pipe.
 func readersOf(pipe string, pids []int) []int {
-	const firstKept, lastKept = 10, 19
 	readers := slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return pipeAt(pid, unix.Stdin) != pipe })
 	if len(readers) > 0 {
 		return readers
@@ -120,7 +149,7 @@ func awaitsAncestor(pid, fd int) bool {
 	return err == nil && ready == 0
 }
 
-func openProgram(pid int) (program, error) {
+func openProgram(pid int, input string) (program, error) {
 	name, err := os.ReadFile(procPath(pid, "comm"))
 	if err != nil {
 		return program{}, err
@@ -132,7 +161,7 @@ func openProgram(pid int) (program, error) {
 	if err := unix.IoctlPidfdInfo(pidfd, new(unix.PidfdInfo)); err != nil { // the kernel is too old
 		return program{}, errors.Join(err, unix.Close(pidfd))
 	}
-	return program{strings.TrimSpace(string(name)), pid, pidfd}, nil
+	return program{strings.TrimSpace(string(name)), input, pid, pidfd}, nil
 }
 
 // outcome reports whether the program has ended, and any failure that it is known to have had.
@@ -181,6 +210,11 @@ func pipeAt(pid, fd int) string {
 		return target
 	}
 	return ""
+}
+
+func pipeOf(out io.Writer) (pipe string) {
+	_ = control(out, func(fd int) error { pipe = pipeAt(os.Getpid(), fd); return nil })
+	return pipe
 }
 
 // ends returns the descriptors by which a process can read a pipe (S_IRUSR), or write to it (S_IWUSR).
