@@ -245,3 +245,46 @@ func TestGatewayJudgesAnEdgesCertificateWhateverItsClockSays(t *testing.T) {
 		t.Error("a certificate that has expired by the cluster's time was accepted")
 	}
 }
+
+// A haltingMachine's program is held up whenever it reads the uptime, before or after it does.
+type haltingMachine struct {
+	*fakeMachine
+	before, after time.Duration
+}
+
+func (m *haltingMachine) Uptime() (time.Duration, steady.Boot, bool) {
+	time.Sleep(m.before)
+	defer time.Sleep(m.after)
+	return m.fakeMachine.Uptime()
+}
+
+func TestASlowStartStretchesNoStoredDeadline(t *testing.T) {
+	const pause = 3 * time.Second
+	for name, pauses := range map[string][4]time.Duration{
+		"the first run, before":  {pause, 0, 0, 0},
+		"the first run, after":   {0, pause, 0, 0},
+		"the second run, before": {0, 0, pause, 0},
+		"the second run, after":  {0, 0, 0, pause},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, box := newFake(t, nil), new(MemoryOutbox)
+				m := f.machine(1, 0)
+				f.set(edgeDown)
+				c := f.client(Config{Outbox: box, machine: &haltingMachine{m, pauses[0], pauses[1]}})
+				late := dueIn("late", time.Minute)
+				check(t, c.PublishAsync(t.Context(), late, nil))
+				check(t, c.PublishAsync(t.Context(), dueIn("timely", time.Hour), nil))
+				check(t, c.Sync(t.Context()))
+				c.Kill()
+
+				c = f.client(Config{Outbox: box, machine: &haltingMachine{m, pauses[2], pauses[3]}})
+				time.Sleep(time.Until(late.Deadline) + time.Millisecond)
+				f.set(faults{})
+				c.LinkUp()
+				check(t, c.Flush(t.Context()))
+				f.wantStored("timely")
+			})
+		})
+	}
+}

@@ -47,7 +47,7 @@ func (c *Client) forCore(k *call, deadline time.Time) gateway.Write {
 // loadTimetable follows the decoding of the saved state, in an outbox with so many writes.
 func (c *Client) loadTimetable(writes int) {
 	c.timetable = gateway.NewTimetable(c.steady.Start(), c.saved.timetable)
-	former, present := steady.New(steady.This()), steady.New(steady.Unslewed())
+	present, former := steady.New(steady.Unslewed()), steady.New(steady.This())
 	c.timetable.Adopt(former.Start(), present.Start())
 	c.timetable.Found(uint64(writes))
 }

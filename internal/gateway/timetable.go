@@ -81,11 +81,11 @@ func (t *Timetable) Found(writes uint64) {
 }
 
 // Adopt takes over the runs that version 0.3.0 saved in this boot, on another clock of uptime.
-// former and present are what that clock and the timetable's say at one moment.
+// former and present are what that clock and the timetable's say. present must be read first, so that a pause stretches no deadline.
 func (t *Timetable) Adopt(former, present steady.Start) {
 	for i := range t.runs {
 		if r := &t.runs[i]; r.boot != (steady.Boot{}) && r.boot == former.Boot {
-			r.boot, r.toUptime = present.Boot, r.toUptime+present.Uptime-former.Uptime
+			r.boot, r.toUptime = present.Boot, r.toUptime+present.Uptime-former.LatestUptime()
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (t *Timetable) Schedule(w *Write, number uint64, stored time.Duration) {
 	}
 	switch r := &t.runs[at]; {
 	case t.sameBoot(r):
-		w.setDue(stored + r.toUptime - t.start.Uptime)
+		w.setDue(stored + r.toUptime - t.start.LatestUptime())
 	case r.skew == unknownSkew:
 		w.Deadline = Expired
 	default:
@@ -146,7 +146,7 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 		passed = origin + now
 		for i := range runs {
 			if r := &runs[i]; t.sameBoot(r) || i == len(runs)-1 {
-				r.skew = r.toUptime - t.start.Uptime + origin
+				r.skew = r.toUptime - t.start.LatestUptime() + origin
 			}
 		}
 	}
@@ -163,7 +163,7 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 		return b
 	}
 	if passed != 0 {
-		runs = slices.Insert(runs, 0, run{through: removed, boot: t.start.Boot, toUptime: t.start.Uptime + now})
+		runs = slices.Insert(runs, 0, run{through: removed, boot: t.start.Boot, toUptime: t.start.LatestUptime() + now})
 	}
 	return appendRuns(b, passed, runs, removed)
 }

@@ -19,9 +19,31 @@ type Machine interface {
 
 // A Start is what the machine's clocks said at a Clock's time 0.
 type Start struct {
-	Wall   time.Duration // since 1970
-	Boot   Boot
-	Uptime time.Duration
+	Wall time.Duration // since 1970
+	Boot Boot
+	// The program can be held up between two clocks, so the uptime was at least Uptime, and at most Doubt more.
+	Uptime, Doubt time.Duration
+}
+
+// LatestUptime returns the most that the uptime can have been.
+func (s Start) LatestUptime() time.Duration { return s.Uptime + s.Doubt }
+
+// The clocks are read up to maxReadings times, until their readings lie within closeEnough.
+const maxReadings, closeEnough = 4, 100 * time.Microsecond
+
+// readAll returns what all the clocks say at one running time, and whether the uptime is known.
+func readAll(m Machine) (running time.Duration, s Start, known bool) {
+	running, s.Wall = m.Now()
+	for range maxReadings {
+		runningBefore, wallBefore := running, s.Wall
+		s.Uptime, s.Boot, known = m.Uptime()
+		running, s.Wall = m.Now()
+		// Only the wall clock shows a suspend.
+		if s.Doubt = max(running-runningBefore, s.Wall-wallBefore); s.Doubt <= closeEnough {
+			break
+		}
+	}
+	return running, s, known
 }
 
 // noise is how far two clocks that are read one after the other may seem to move apart.
@@ -42,9 +64,7 @@ type Clock struct {
 func New(m Machine) Clock {
 	c := Clock{machine: m, ignored: noise}
 	var known bool
-	c.began, c.start.Wall = m.Now()
-	c.start.Uptime, c.start.Boot, known = m.Uptime()
-	if known {
+	if c.began, c.start, known = readAll(m); known {
 		c.ignored = leastSuspend
 	}
 	c.gap = c.start.Wall - c.began
@@ -67,10 +87,9 @@ func (c *Clock) Read() (now, wall time.Duration) {
 	// need be read only then.
 	if moved := wall - running - c.gap; moved.Abs() > c.ignored {
 		c.gap += moved
-		uptime, _, known := c.machine.Uptime()
-		if known {
-			running, wall = c.machine.Now() // or a pause before the uptime was read would count twice
-			c.slept = max(c.slept, uptime-c.start.Uptime-(running-c.began))
+		if at, read, known := readAll(c.machine); known {
+			running, wall = at, read.Wall
+			c.slept = max(c.slept, read.Uptime-c.start.LatestUptime()-(running-c.began)) // the least, so that no pause counts twice
 		} else {
 			c.slept += max(moved, 0) // it may only have been set, but a deadline must not be stretched
 		}

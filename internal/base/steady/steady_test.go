@@ -2,6 +2,7 @@ package steady
 
 import (
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 )
@@ -78,7 +79,35 @@ func TestAPauseBetweenTwoReadingsIsNoSuspend(t *testing.T) {
 	c := New(m)
 	m.wall, m.pause = time.Hour, 3*time.Second
 	c.Now()
-	if now := c.Now(); now != 3*time.Second {
-		t.Errorf("it is %v", now)
+	if now := c.Now(); now != m.running || now == 0 {
+		t.Errorf("it is %v after %v", now, m.running)
+	}
+}
+
+func TestStartBoundsTheUptimeDespitePauses(t *testing.T) {
+	m := &halting{pause: time.Second}
+	c := New(m)
+	m.pause = 0
+	if s, was := c.Start(), m.uptime-c.Now(); was < s.Uptime || was > s.LatestUptime() {
+		t.Errorf("the uptime was %v, and the start is %+v", was, s)
+	}
+}
+
+// A hesitant machine's program is stopped for a second after its first reading of the uptime.
+type hesitant struct {
+	fake
+	once sync.Once
+}
+
+func (h *hesitant) Uptime() (time.Duration, Boot, bool) {
+	defer h.once.Do(func() { h.run(time.Second) })
+	return h.fake.Uptime()
+}
+
+func TestOnePauseLeavesNoDoubt(t *testing.T) {
+	m := &hesitant{}
+	c := New(m)
+	if s := c.Start(); s.Uptime != m.uptime || s.Doubt != 0 || c.Now() != 0 {
+		t.Errorf("the uptime is %v, and the start is %+v", m.uptime, s)
 	}
 }
