@@ -14,7 +14,7 @@ func TestTheWaitForAProgramThatOutlivesItsInputEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Wait() })
-	p, err := openProgram(server.Process.Pid)
+	p, err := openProgram(server.Process.Pid, "")
 	if err != nil {
 		t.Skip("this kernel does not tell how a process ends:", err)
 	}
