@@ -427,6 +427,17 @@ func TestAnotherClustersCursorMovesNoPosition(t *testing.T) {
 	})
 }
 
+func TestAnHTTPSWorkerWithOneHolderForTwoNamesIsFenced(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	for _, open := range []string{"billing?share=0/2&holder=a", "alerts?share=0/2&holder=a", "billing?share=0/2&holder=b"} {
+		c.webOK(http.MethodPost, "positions/"+open)
+	}
+	c.webOK(http.MethodGet, "records?share=0/2&holder=b")
+	if _, _, code := c.webReader("web", "&share=0/2&holder=a").read(0, 0); code != http.StatusConflict {
+		t.Errorf("a read of the worker that was replaced was answered %d", code)
+	}
+}
+
 func TestAHolderOfTwoSharesIsFencedFromTheOneThatIsTaken(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	for _, claim := range []string{"share=0/2&holder=a", "share=1/2&holder=a", "share=1/2&holder=b"} {

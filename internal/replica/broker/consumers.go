@@ -59,10 +59,10 @@ func (a consumerName) shelf() uint64 {
 type consumers struct {
 	pool       flat.Pool[consumer]
 	byName     map[consumerName]flat.Ref
-	owned      map[string]int          // how many each owner has
-	ofSessions map[string]int          // how many of those are of a gateway's MQTT sessions
-	holders    map[wire.Claim][]string // the prefixes of the names of which each reader has each share; written under Broker.mu
-	ofGateway  map[string][]flat.Ref   // each gateway's positions
+	owned      map[string]int           // how many each owner has
+	ofSessions map[string]int           // how many of those are of a gateway's MQTT sessions
+	holders    map[wire.Claim][]holding // of which names each reader has each share; written under Broker.mu
+	ofGateway  map[string][]flat.Ref    // each gateway's positions
 	// shelves divides the positions alike on every replica, though their numbers differ after
 	// a restart. So work on all of them can be spread over many entries.
 	shelves [][]flat.Ref
@@ -274,13 +274,10 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 		if format >= wire.Format3 {
 			v.decodeFormat3(d)
 		}
-		if v.holder != 0 {
-			c.countHolder(v.claim(), v.prefix, +1)
-		}
 		if v.name == "" || c.byName[v.consumerName] != 0 {
 			d.Fail("consumer %q appears twice, or has no name", v.name)
 		}
-		c.add(v)
+		c.listHolder(c.add(v))
 	}
 	c.checkShares(d)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -58,7 +57,7 @@ func TestTheFirstWorkerReleasesNoRecordOfAnotherShare(t *testing.T) {
 		p.requireRestartChangesNothing(t)
 		claim := claimOf(index, shares, uint64(index)+1)
 		p.expectPositioned(t, p.shareNow(wire.PositionOpen, claim, 0), wire.OK)
-		records, result := readAll(t, p.NewReader(&p.log), wire.Fetch{Claim: claim})
+		records, result := p.readShare(t, "reader", "", claim)
 		if read += len(records); result != wire.OK || len(records) == 0 {
 			t.Fatalf("share %d has %d records: %v", index, len(records), result)
 		}
@@ -81,7 +80,7 @@ func TestALateOpenDoesNotTakeAShareBack(t *testing.T) {
 	p.expectPositioned(t, open, wire.RetryLater)
 	p.expectPositioned(t, commit, wire.Fenced)
 	for claim, want := range map[wire.Claim]wire.Result{first: wire.Fenced, second: wire.OK, claimOf(1, 2, 0): wire.OK} {
-		if _, got := readAll(t, p.NewReader(&p.log), wire.Fetch{Claim: claim}); got != want {
+		if _, got := p.readShare(t, "reader", "", claim); got != want {
 			t.Errorf("a read by %+v was answered %v, want %v", claim, got, want)
 		}
 	}
@@ -107,35 +106,45 @@ func TestSharesAreMadeOnlyIfThereIsRoomForAll(t *testing.T) {
 	}
 }
 
-// readAfterTakeover has one holder open a share of two names, and lose the first.
-func readAfterTakeover(t *testing.T, first, second string) wire.Result {
-	p := newPrimaryForShares()
-	open := func(name, prefix string, holder uint64) {
-		m := wire.Position{Op: wire.PositionOpen, Name: []byte(name), Prefix: []byte(prefix), Made: wire.MadeWhenever, Claim: claimOf(0, 1, holder)}
-		cmd := command("reader", wire.KindPosition, m.Append(nil))
-		cmd.Heard = p.commit
-		p.expectPositioned(t, cmd, wire.OK)
-	}
-	open("billing", first, 7)
-	open("alerts", second, 7)
-	open("billing", first, 8)
-	if _, got := readAll(t, p.NewReader(&p.log), wire.Fetch{Prefix: []byte(second), Claim: claimOf(0, 1, 7)}); got != wire.OK {
-		t.Errorf("a read of the share that it still has was answered %v", got)
-	}
-	_, got := readAll(t, p.NewReader(&p.log), wire.Fetch{Prefix: []byte(first), Claim: claimOf(0, 1, 7)})
-	return got
+// readShare reads a prefix as the holder of a share.
+func (p *primary) readShare(t *testing.T, credential, prefix string, claim wire.Claim) ([]wire.Record, wire.Result) {
+	t.Helper()
+	return readAll(t, p.NewReader(&p.log), wire.Fetch{Prefix: []byte(prefix), Reader: wire.ReaderOf(wire.KeyOf(credential)), Claim: claim})
 }
 
-func TestAShareOfAnotherPrefixDoesNotVouchForAReplacedWorker(t *testing.T) {
-	if got := readAfterTakeover(t, "meters/", "alarms/"); got != wire.Fenced {
-		t.Errorf("its read was answered %v", got)
+// A read does not say its name, so a worker keeps its other name only if the reads of the two can be told apart.
+func TestAWorkerWithOneHolderForTwoNamesIsFenced(t *testing.T) {
+	for _, other := range []struct {
+		credential, prefix string
+		want               wire.Result
+	}{
+		{"reader", "meters/", wire.Fenced},
+		{"reader", "", wire.Fenced},
+		{"reader", "meters/north/", wire.OK},
+		{"reader", "alarms/", wire.OK},
+		{"stranger", "meters/", wire.OK},
+	} {
+		for _, loss := range []wire.PositionOp{wire.PositionOpen, wire.PositionDelete} {
+			p := newPrimaryForShares()
+			p.head.Format = uint8(wire.Format4)
+			operate := func(op wire.PositionOp, credential, name, prefix string, holder uint64, want wire.Result) {
+				m := wire.Position{Op: op, Name: []byte(name), Prefix: []byte(prefix), Made: wire.MadeWhenever, Claim: claimOf(1, 2, holder)}
+				cmd := command(credential, wire.KindPosition, m.Append(nil))
+				cmd.Heard = p.commit
+				p.expectPositioned(t, cmd, want)
+			}
+			operate(wire.PositionOpen, "reader", "billing", "meters/", 7, wire.OK)
+			operate(wire.PositionOpen, other.credential, "alerts", other.prefix, 7, wire.OK)
+			p.requireRestartChangesNothing(t)
+			operate(loss, "reader", "billing", "meters/", 8, wire.OK)
+			if _, got := p.readShare(t, "reader", "meters/", claimOf(1, 2, 7)); got != wire.Fenced {
+				t.Errorf("beside %+v, a read of the share that it lost to operation %d was answered %v", other, loss, got)
+			}
+			operate(wire.PositionAdvance, other.credential, "alerts", other.prefix, 7, other.want)
+			operate(wire.PositionOpen, other.credential, "alerts", other.prefix, 9, wire.OK)
+			if _, got := p.readShare(t, other.credential, other.prefix, claimOf(1, 2, 9)); got != wire.OK {
+				t.Errorf("a new worker of %+v was answered %v", other, got)
+			}
+		}
 	}
-}
-
-func TestAWorkerWithOneHolderForTwoNamesOfAPrefixIsFenced(t *testing.T) {
-	var shown error
-	if got := readAfterTakeover(t, "meters/", "meters/"); got != wire.Fenced {
-		shown = fmt.Errorf("its read was answered %v", got)
-	}
-	knownbug.Expect(t, shown)
 }

@@ -17,8 +17,8 @@ import (
 // sharing is a position's part in that. It is zero for a name that is not divided.
 type sharing struct {
 	shares uint16      // how many its name has
-	holder uint64      // see wire.Claim; 0 until it is first opened
-	heldAt wire.Commit // when that reader took it
+	holder uint64      // see wire.Claim; 0 while it has no reader
+	heldAt wire.Commit // when that last changed
 }
 
 func (c *consumer) share() wire.Share { return wire.Share{Index: c.index, Count: c.shares} }
@@ -28,45 +28,69 @@ func (c *consumer) claim() wire.Claim { return wire.Claim{Share: c.share(), Hold
 // fences reports whether an operation comes from another reader than the share's.
 func (c *consumer) fences(p *wire.Position) bool { return c.holder != p.Holder }
 
+// A holding is one share that a reader has, with all that a read can have in common with it beside the claim.
+type holding struct {
+	position flat.Ref
+	reader   uint64 // see wire.ReaderOf
+	prefix   string
+}
+
+func (h holding) vouchesFor(reader uint64, prefix []byte) bool {
+	return h.reader == reader && hasPrefix(prefix, h.prefix)
+}
+
 // takeShare gives a share to the reader that is opening it.
 func (b *Broker) takeShare(ref flat.Ref, holder uint64) {
-	c := b.consumers.pool.Edit(ref)
-	b.countHolder(c.claim(), c.prefix, -1)
-	b.countHolder(wire.Claim{Share: c.share(), Holder: holder}, c.prefix, +1)
-	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
+	b.fenceHolder(ref)
+	b.setHolder(ref, holder)
 	b.fold(holder, uint64(b.walk.at))
 }
 
 // dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
 func (b *Broker) dropShares(first *consumer) {
-	b.countHolder(first.claim(), first.prefix, -1)
-	for index := uint16(1); index < first.shares; index++ {
+	for index := range first.shares {
 		ref := b.consumers.byName[first.withIndex(index)]
-		b.unfile(ref)
-		b.countHolder(b.consumers.pool.At(ref).claim(), first.prefix, -1)
-		b.consumers.remove(ref)
+		if b.fenceHolder(ref); index > 0 {
+			b.unfile(ref)
+			b.consumers.remove(ref)
+		}
 	}
 }
 
-func (b *Broker) countHolder(claim wire.Claim, prefix string, change int) {
-	if claim.Holder == 0 {
-		return
+// fenceHolder takes a share from its reader. A read does not say which name it is of, so from
+// format 4 on the reader also loses the share of any other name that would vouch for the same reads.
+func (b *Broker) fenceHolder(ref flat.Ref) {
+	c := *b.consumers.pool.At(ref)
+	for _, h := range slices.Clone(b.consumers.holders[c.claim()]) {
+		if h.position == ref || b.format >= wire.Format4 && h.vouchesFor(c.reader(), []byte(c.prefix)) {
+			b.setHolder(h.position, 0)
+		}
 	}
+}
+
+func (b *Broker) setHolder(ref flat.Ref, holder uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.consumers.countHolder(claim, prefix, change)
+	b.consumers.unlistHolder(ref)
+	c := b.consumers.pool.Edit(ref)
+	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
+	b.consumers.listHolder(ref)
 }
 
-func (c *consumers) countHolder(claim wire.Claim, prefix string, change int) {
+func (c *consumers) listHolder(ref flat.Ref) {
 	if c.holders == nil {
-		c.holders = map[wire.Claim][]string{}
+		c.holders = map[wire.Claim][]holding{}
 	}
-	if list := c.holders[claim]; change > 0 {
-		c.holders[claim] = append(list, prefix)
-	} else if i := slices.Index(list, prefix); i >= 0 {
-		c.holders[claim] = slices.Delete(list, i, i+1)
+	if v := c.pool.At(ref); v.holder != 0 {
+		c.holders[v.claim()] = append(c.holders[v.claim()], holding{ref, v.reader(), v.prefix})
 	}
-	if len(c.holders[claim]) == 0 {
+}
+
+func (c *consumers) unlistHolder(ref flat.Ref) {
+	claim := c.pool.At(ref).claim()
+	if rest := slices.DeleteFunc(c.holders[claim], func(h holding) bool { return h.position == ref }); len(rest) > 0 {
+		c.holders[claim] = rest
+	} else {
 		delete(c.holders, claim)
 	}
 }
@@ -75,7 +99,7 @@ func (c *consumers) countHolder(claim wire.Claim, prefix string, change int) {
 func (b *Broker) holds(read *wire.Fetch) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.consumers.holders[read.Claim], func(prefix string) bool { return hasPrefix(read.Prefix, prefix) })
+	return slices.ContainsFunc(b.consumers.holders[read.Claim], func(h holding) bool { return h.vouchesFor(read.Reader, read.Prefix) })
 }
 
 // encodeFormat3 writes what format 3 adds to a position.

@@ -60,9 +60,9 @@ func (l *ledger) misses(e extent, after, waived wire.Commit) bool {
 	return e.released > after && (e.released > waived || l.cut > after)
 }
 
-func (c *consumer) waiverKey() waiverKey {
-	return waiverKey{wire.ReaderOf(wire.KeyOf(c.owner)), c.prefix}
-}
+func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
+
+func (c *consumer) waiverKey() waiverKey { return waiverKey{c.reader(), c.prefix} }
 
 func (c *consumer) waiver(ref flat.Ref) waiver {
 	return waiver{ref, c.position, c.waived, c.created, c.opened}
