@@ -48,10 +48,20 @@ func (r release) run(c *cluster, args ...string) {
 // start runs a cluster whose folder and nodes are all the release's. It gets its
 // free ports from one of today's.
 func (r release) start(t *testing.T) *cluster {
-	donor := start(t, local.Options{Dir: t.TempDir()})
+	return r.startAs(t, local.Options{Replicas: 5, Edges: 2})
+}
+
+// startAs is start for some numbers of groups, replicas and edges.
+func (r release) startAs(t *testing.T, shape local.Options) *cluster {
+	shape.Dir = t.TempDir()
+	donor := start(t, shape)
 	c := &cluster{&local.Cluster{Dir: filepath.Join(t.TempDir(), "cluster")}, t}
 	hosts := func(n int) string { return strings.Repeat(",127.0.0.1", n)[1:] }
-	r.run(c, "init", "--replicas", hosts(5), "--edges", hosts(2), "--disk-budget", "256MiB")
+	args := []string{"init", "--replicas", hosts(shape.Replicas), "--edges", hosts(shape.Edges), "--disk-budget", "256MiB"}
+	if shape.Groups > 1 {
+		args = append(args, "--groups", fmt.Sprint(shape.Groups), "--group-size", fmt.Sprint(shape.Replicas))
+	}
+	r.run(c, args...)
 
 	made, err := config.LoadCluster(c.Dir)
 	donor.must(err)

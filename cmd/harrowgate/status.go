@@ -230,7 +230,7 @@ func (s clusterStatus) write(w io.Writer) {
 		if r.Log.KeptRecords > 0 || r.Log.KeptFull {
 			fmt.Fprintf(w, "Kept\t%s\n", describeKept(r.Log))
 		}
-		fmt.Fprintf(w, "Format\t%s\n", s.describeFormat(r))
+		fmt.Fprintf(w, "Format\t%s%s\n", s.describeFormat(r), s.describeRollback(r))
 		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", describeRetention(r.Retention), r.Log.Floor)
 	}
 	for _, warning := range s.Warnings {

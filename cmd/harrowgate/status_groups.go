@@ -60,6 +60,7 @@ func (all groupsStatus) write(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	all.writeEdges(w)
+	all.writeFormats(w)
 	for _, warning := range all.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}

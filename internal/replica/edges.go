@@ -154,7 +154,7 @@ func (n *Node) tell(e *Edge) {
 	}
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
-		m.Leaderless = n.edges.leaderless
+		m.Leaderless, m.Ready = n.edges.leaderless, n.readyFor()
 	}
 	if r.format >= wire.OldestFormat {
 		m.Clock, m.Lead = n.toldClock()

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -11,10 +12,15 @@ import (
 // ErrOldFormat means that a peer cannot take part in the cluster's format.
 var ErrOldFormat = errors.New("upgrade it")
 
+// othersLife is how long an edge's word on the other groups holds. It comes four times a second.
+const othersLife = time.Second
+
 // formats is what the node's peers understand.
 type formats struct {
 	peers [vsr.MaxReplicas]wire.Format // 0 while a peer is not connected
 	edges [wire.LatestFormat + 1]int   // links, by format
+	// othersUntil is how long the other groups count as ready for this node's newest format.
+	othersUntil time.Duration
 }
 
 // PeerUp says that a peer has connected, and which formats it understands.
@@ -49,6 +55,27 @@ func (n *Node) FormatLaggards() (replicas []int, edgeLinks int) {
 	return replicas, edgeLinks
 }
 
+// HearOfOthers takes an edge's wire.Others.
+func (n *Node) HearOfOthers(ready wire.Format) {
+	if ready >= n.config.Format {
+		n.formats.othersUntil = n.host.Now() + othersLife
+	}
+}
+
+// awaitsOthers reports whether another group may keep this one from a newer format. An edge
+// serves them all, so once any has switched, no edge can be rolled back.
+func (n *Node) awaitsOthers() bool {
+	return n.config.OneOfSeveral && n.Format() < n.config.Format && n.host.Now() >= n.formats.othersUntil
+}
+
+// readyFor returns wire.State.Ready.
+func (n *Node) readyFor() wire.Format {
+	if replicas, edgeLinks := n.FormatLaggards(); n.term == nil || n.Format() >= n.config.Format || len(replicas)+edgeLinks > 0 {
+		return 0
+	}
+	return n.config.Format
+}
+
 // raiseFormat proposes the first entry of a newer format once nobody would be
 // left behind. If the view ends before that entry commits, nothing has changed.
 func (n *Node) raiseFormat() {
@@ -60,7 +87,7 @@ func (n *Node) raiseFormat() {
 	if n.Format() < wire.OldestFormat && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
 		n.seal(t.newProposal(now), now) // no edge is served until the log has left format 1
 	}
-	if replicas, edgeLinks := n.FormatLaggards(); len(replicas)+edgeLinks > 0 {
+	if replicas, edgeLinks := n.FormatLaggards(); len(replicas)+edgeLinks > 0 || n.awaitsOthers() {
 		t.heldBack = now
 	} else if now-t.heldBack >= n.config.SwitchAfter && n.vsr.CanPropose() {
 		t.format = n.config.Format

@@ -69,6 +69,9 @@ type Config struct {
 	// Preferred, if set, is the replica that should lead while nothing speaks against it.
 	Preferred *int
 
+	// OneOfSeveral says that the cluster has other groups, with which this one changes its format.
+	OneOfSeveral bool
+
 	// Past is what the host knows of earlier runs: see restored.go.
 	Past past.Known
 	// HoldsCommands is set in the group that is told which prefixes gateways follow.

@@ -98,6 +98,7 @@ type Status struct {
 	// and OldEdgeLinks counts the links of edges that do.
 	FormatAwaits []int
 	OldEdgeLinks int
+	AwaitsGroups bool // no edge has found the other groups ready for it
 
 	DiskUsed int64
 	DiskFull bool // this replica's own
@@ -124,6 +125,7 @@ func (n *Node) Status() Status {
 	}
 	s.Health, s.Lost = n.health.Status(), n.LostHistory()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
+	s.AwaitsGroups = n.awaitsOthers()
 	if t := n.term; t != nil {
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()
 		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.space(0).overdraft >= priorityShare

@@ -221,6 +221,9 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		l := links.New(h, book, &hosts, cfg.Credential, options.Dial)
 		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
 	}
+	for _, l := range s.links {
+		l.Groups = hubs
+	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
 	s.mqtt = mqttdoor.New(s.groups)

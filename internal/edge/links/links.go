@@ -42,6 +42,8 @@ const (
 type Links struct {
 	// Keys, if it is set before Run, is kept in step with the replicas' ticket keys.
 	Keys Keys
+	// Groups, if it is set before Run, has the hubs of all the cluster's groups.
+	Groups []*hub.Hub
 
 	hub      *hub.Hub
 	book     *config.Book
@@ -243,6 +245,7 @@ func (l *link) learn(book []byte) {
 func (l *link) appendPing(frames []byte, speaks wire.Format) []byte {
 	if l.hub.Core.Group().Several() {
 		frames = (&wire.Sharing{Groups: uint8(l.hosts.groupsBeside(l.book))}).Append(frames)
+		frames = l.appendOthers(frames, speaks)
 	}
 	now := l.hub.Lock()
 	defer l.hub.Unlock()
@@ -251,6 +254,24 @@ func (l *link) appendPing(frames []byte, speaks wire.Format) []byte {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
 	return (&wire.Ping{Token: uint64(l.hub.Core.Uplink.Heard())}).Append(frames)
+}
+
+// appendOthers tells a group that has yet to reach the newest format whether the others are ready for it.
+func (l *link) appendOthers(frames []byte, speaks wire.Format) []byte {
+	l.hub.Lock()
+	format := l.hub.Core.Uplink.Format()
+	l.hub.Unlock()
+	if speaks < wire.Format4 || format == 0 || format >= wire.LatestFormat {
+		return frames
+	}
+	m := wire.Others{Ready: wire.LatestFormat}
+	for _, other := range l.Groups {
+		if other != l.hub {
+			m.Ready = min(m.Ready, other.Core.Uplink.ReadyFor(other.Lock()))
+			other.Unlock()
+		}
+	}
+	return m.Append(frames)
 }
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {

@@ -104,6 +104,15 @@ func (u *Uplink) Commit() wire.Commit { return u.cluster.commit }
 // Format returns the highest cluster format heard of, unless the replicas have gone back.
 func (u *Uplink) Format() wire.Format { return u.cluster.format }
 
+// ReadyFor returns the newest format that the group has, or that its primary says it is ready for.
+func (u *Uplink) ReadyFor(now time.Duration) wire.Format {
+	cl := &u.cluster
+	if cl.primary == NoReplica || !cl.replicas[cl.primary].isHeard(now) {
+		return cl.format
+	}
+	return max(cl.format, cl.replicas[cl.primary].Ready)
+}
+
 // Lease returns the cluster's lease, in milliseconds.
 func (u *Uplink) Lease() uint32 { return u.cluster.lease }
 

@@ -50,6 +50,8 @@ type Status struct {
 	Format       int   `json:"format"`
 	FormatAwaits []int `json:"format_awaits,omitempty"`
 	OldEdgeLinks int   `json:"old_edge_links,omitempty"`
+	// AwaitsGroups says that no edge has found the other groups ready for the newer one.
+	AwaitsGroups bool `json:"format_awaits_groups,omitempty"`
 	// LatestFormat is the newest that the replica's build knows; 0 from version 0.2.0.
 	LatestFormat int `json:"latest_format"`
 

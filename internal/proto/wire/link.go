@@ -102,8 +102,9 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | leaderless 1 | clock 8 | [lead 8]] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
+//	more flags: leaderless 1, and Ready in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
 	View            uint64
@@ -123,6 +124,8 @@ type State struct {
 	Clock      uint64 `format:"2"` // the cluster's time, in Unix milliseconds
 	// Lead is how many milliseconds Clock is ahead of the cluster's date. It is sent from format 3 on.
 	Lead int64 `format:"3"`
+	// Ready, from a primary whose group is in an older format, is the one that nobody in that group holds back, or else 0.
+	Ready Format `format:"4"`
 }
 
 // Append appends the frame.
@@ -131,7 +134,7 @@ func (m *State) Append(b []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
-		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)), m.Clock)
+		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)|byte(m.Ready)<<4), m.Clock)
 		if m.Format >= Format3 {
 			out = le.AppendUint64(out, uint64(m.Lead))
 		}
@@ -147,7 +150,8 @@ func (m *State) Decode(body []byte) error {
 	m.Serving, m.Primary, m.Pressure, m.Full = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	m.Format = Format(flags >> 4)
 	if c.Len() > 0 {
-		m.Replicas, m.Load, m.Leaderless, m.Clock = c.U8(), c.U8(), c.U8()&1 != 0, c.U64()
+		m.Replicas, m.Load, flags, m.Clock = c.U8(), c.U8(), c.U8(), c.U64()
+		m.Leaderless, m.Ready = flags&1 != 0, Format(flags>>4)
 		if m.Format >= Format3 {
 			m.Lead = int64(c.U64())
 		}

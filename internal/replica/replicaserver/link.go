@@ -92,6 +92,13 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			}
 			continue
 		}
+		if frame.Type() == wire.TypeOthers {
+			var others wire.Others
+			if err = others.Decode(frame.Body()); err == nil {
+				s.enter(func() { s.node.HearOfOthers(others.Ready) })
+			}
+			continue
+		}
 		if frame.Type() == wire.TypeClock {
 			err = s.hearClock(frame)
 			continue

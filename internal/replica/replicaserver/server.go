@@ -176,7 +176,7 @@ func nodeConfig(cfg config.Replica) replica.Config {
 	}
 	return replica.Config{
 		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers)},
-		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now, Preferred: preferred,
+		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now, Preferred: preferred, OneOfSeveral: cfg.Group().Several(),
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
 			KeepBytes: int64(cfg.DiskBudget) / 4,

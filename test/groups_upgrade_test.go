@@ -1,0 +1,48 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
+	today, release := localtest.Binary(t), buildRelease(t, release3)
+	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	old := c.Group(1)[2]
+	restart := func(n *local.Node) {
+		c.must(n.Stop())
+		n.Command[0] = today
+		c.must(n.Start())
+		c.ready()
+	}
+	for _, r := range c.Replicas {
+		if r != old {
+			restart(r.Node)
+		}
+	}
+	restart(c.Edges[0])
+	inFormat := func(want wire.Format) func() error {
+		return func() error {
+			for group := range 2 {
+				if format := c.primaryOf(group).Format; format != int(want) {
+					return fmt.Errorf("group %d is in format %d", group, format)
+				}
+			}
+			return nil
+		}
+	}
+	c.throughout(7*time.Second, inFormat(wire.Format3))
+	c.must(old.Stop())
+	c.throughout(7*time.Second, inFormat(wire.Format3))
+	c.awaitStatus("group 0: 3; format 4 begins once an edge finds the other groups ready",
+		"group 1: 3; format 4 begins once this version runs on replica-1-2", "You can roll back")
+
+	restart(old.Node)
+	c.eventually("every group has switched", inFormat(wire.Format4))
+	c.awaitStatus("Format 4.")
+}
