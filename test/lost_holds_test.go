@@ -125,11 +125,47 @@ func TestStatusFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
 	f.releaseMuch()
 }
 
-// The files beside the data are put back too, so this looks like a power cut.
+// The files beside the data are put back too, so only the edge knows that this was no power cut.
+func TestAnEdgeThatSawTheLostHistoryHasARolledBackClusterHoldCommands(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	restore, far := c.backUpMachines(), c.documentedBackup()
+	far.issueValve()
+	c.store("lost", 3)
+	restore()
+	c.ready()
+	f := c.billedLoad()
+	c.publish(f.gateway, "commands/valve/1", "open")
+	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
+	c.must(audit.Commit(c.ctx(), through))
+	c.expectUnsure(true)
+	far.command(argv("status"))
+
+	// Neither a new primary nor a real power cut brings the doubt back.
+	primary, _ := c.roles()
+	c.must(primary.Stop(), primary.Start())
+	c.ready()
+	c.store("kept", 3)
+	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
+	c.ready()
+	f.releaseMuch()
+	c.expectUnsure(false)
+	c.expectConsumed("commands/valve/", "open")
+}
+
+// backUpEverything is backUpMachines for a restore that no edge outlasts.
+func (c *cluster) backUpEverything() (restore func()) {
+	restoreReplicas := c.backUpMachines()
+	return func() {
+		c.must(local.Each(c.Edges, (*local.Node).Kill))
+		restoreReplicas()
+		c.must(local.Each(c.Edges, (*local.Node).Start))
+	}
+}
+
 // This bug is open: see journal/bugs/lost-holds-return-late.md.
 func TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	restore := c.backUpMachines()
+	restore := c.backUpEverything()
 	c.documentedBackup().issueValve()
 	restore()
 	c.ready()
@@ -141,7 +177,7 @@ func TestARevocationThatOutlastsARestoreLeavesARotatedGatewayItsHold(t *testing.
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far := c.documentedBackup()
 	far.issueValve()
-	restore := c.backUpMachines()
+	restore := c.backUpEverything()
 	far.rotateValve(far)
 	restore()
 	c.ready()

@@ -25,6 +25,7 @@ type Edge struct {
 	place  int                // in edges.list
 
 	pinged      bool
+	firstHeard  wire.Commit // what it had heard of before this link
 	fitness     fitness
 	revocations wire.Commit // it has those through this commit number
 	recalled    int         // and so many of Node.recalled

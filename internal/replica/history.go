@@ -81,6 +81,7 @@ type history struct {
 	lostAt  time.Duration
 	ahead   wire.Commit // a number that an edge had seen, and this node has yet to reach
 	foreign wire.Commit // the broker's, as last noted
+	skipped wire.Commit // the end of the last skip, likewise
 }
 
 // noteNumber looks at a commit number that an edge or a client has seen.
@@ -99,6 +100,10 @@ func (n *Node) watchHistory() {
 	if ahead := h.ahead; ahead != 0 && ahead <= n.applied.commit {
 		h.ahead = 0
 		n.noteNumber(ahead)
+	}
+	if skips := n.applied.skips; len(skips) > 0 && skips[len(skips)-1].To != h.skipped {
+		h.skipped = skips[len(skips)-1].To
+		n.watchRollback(n.edges.list...)
 	}
 	if n.applied.foreign != h.foreign {
 		h.foreign = n.applied.foreign

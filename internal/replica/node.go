@@ -109,6 +109,7 @@ type Node struct {
 	edges    edges
 	sharing  int // see wire.Sharing; 0 until an edge has said
 	formats  formats
+	rollback rollback
 	clock    clock
 	calendar calendar
 	reads    *fetches.Scheduler

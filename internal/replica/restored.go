@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -33,18 +35,46 @@ func (n *Node) watchRestore() {
 	}
 }
 
+// rollbackLife is how long a backup keeps a rollback in mind, in case the primary fails before it has logged the doubt.
+const rollbackLife = time.Minute
+
+// A rollback is a restore that left the replicas no trace, and that an edge has given away: it has
+// heard of a commit number that the log skipped. A client's number would not do, since it may be made up.
+type rollback struct {
+	end   wire.Commit // where the copy ended, or 0
+	found time.Duration
+}
+
+// watchRollback follows an edge's first ping, and each skip that the log has applied.
+func (n *Node) watchRollback(edges ...*Edge) {
+	for _, e := range edges {
+		if skip, found := n.applied.skips.Find(e.firstHeard); found && skip.From > n.rollback.end {
+			n.rollback = rollback{skip.From, n.host.Now()}
+		}
+	}
+}
+
+// doubtsHolds reports that the log may have lost holds, and does not say so yet.
+func (n *Node) doubtsHolds() bool {
+	if r := n.restore; r.due && n.applied.doubted <= r.end {
+		return true
+	}
+	r := n.rollback // a later checkpoint may hide the doubt, and its source knows better
+	return r.end != 0 && max(n.applied.doubted, n.applied.loaded) <= r.end && n.host.Now()-r.found < rollbackLife
+}
+
 // tellPast logs each thing once in a term, as soon as the format allows.
 func (n *Node) tellPast() {
 	t, r := n.term, n.restore
-	if t == nil || t.toldPast || t.format < wire.Format3 {
+	if t == nil || t.format < wire.Format3 {
 		return
 	}
 	// The mark holds nothing before format 4, but an operator can already answer it.
-	if !t.toldDoubt && r.due && n.config.HoldsCommands && n.applied.doubted <= r.end {
+	if !t.toldDoubt && n.config.HoldsCommands && n.doubtsHolds() {
 		t.toldDoubt = true
 		n.enqueue(sender{numbers: 1}, broker.AppendFollow(nil, 0, broker.Unsure, nil))
 	}
-	if t.format < wire.Format4 {
+	if t.toldPast || t.format < wire.Format4 {
 		return
 	}
 	t.toldPast = true

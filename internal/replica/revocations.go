@@ -22,6 +22,10 @@ func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	n.noteNumber(heard)
 	n.notePing(e)
 	e.pinged = true
+	if first {
+		e.firstHeard = heard
+		n.watchRollback(e)
+	}
 	// A number that this log has skipped, or has yet to reach, may be of another history.
 	if _, skipped := n.applied.skips.Find(heard); !skipped && heard <= n.applied.commit {
 		e.revocations = max(e.revocations, heard)

@@ -93,6 +93,9 @@ type link struct {
 	*Links
 	index   int
 	keysDue chan struct{} // there may be new keys, which should not wait for a ping
+	// lostAt is what the edge had heard of when this link last ended, until the next ping. If the replicas
+	// come back from old copies, that number shows it to each of them, whatever the edge has heard since.
+	lostAt wire.Commit
 }
 
 // Dial connects to a replica and checks that it is that replica.
@@ -186,6 +189,7 @@ func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
 	<-written
 
 	l.hub.Lock()
+	l.lostAt = l.hub.Core.Uplink.Heard()
 	l.hub.Core.Uplink.Down(l.index)
 	l.hub.Unlock()
 	return context.Cause(ctx)
@@ -253,7 +257,11 @@ func (l *link) appendPing(frames []byte, speaks wire.Format) []byte {
 	if speaks >= wire.Format4 && l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
-	return (&wire.Ping{Token: uint64(l.hub.Core.Uplink.Heard())}).Append(frames)
+	heard := l.hub.Core.Uplink.Heard()
+	if l.lostAt != 0 {
+		heard, l.lostAt = min(heard, l.lostAt), 0
+	}
+	return (&wire.Ping{Token: uint64(heard)}).Append(frames)
 }
 
 // appendOthers tells a group that has yet to reach the newest format whether the others are ready for it.
