@@ -58,6 +58,20 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	return nil
 }
 
+// hearOfGroups takes either frame in which an edge tells of the other groups.
+func (s *server) hearOfGroups(frame wire.Frame) (err error) {
+	var sharing wire.Sharing
+	var others wire.Others
+	if frame.Type() == wire.TypeSharing {
+		if err = sharing.Decode(frame.Body()); err == nil {
+			s.enter(func() { s.node.ShareMachines(int(sharing.Groups)) })
+		}
+	} else if err = others.Decode(frame.Body()); err == nil {
+		s.enter(func() { s.node.HearOfOthers(others.Ready) })
+	}
+	return err
+}
+
 func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved <-chan struct{}) (err error) {
 	var frame wire.Frame
 	var request replica.Request
@@ -85,18 +99,8 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			s.enter(edge.Unfit)
 			continue
 		}
-		if frame.Type() == wire.TypeSharing {
-			var sharing wire.Sharing
-			if err = sharing.Decode(frame.Body()); err == nil {
-				s.enter(func() { s.node.ShareMachines(int(sharing.Groups)) })
-			}
-			continue
-		}
-		if frame.Type() == wire.TypeOthers {
-			var others wire.Others
-			if err = others.Decode(frame.Body()); err == nil {
-				s.enter(func() { s.node.HearOfOthers(others.Ready) })
-			}
+		if frame.Type() == wire.TypeSharing || frame.Type() == wire.TypeOthers {
+			err = s.hearOfGroups(frame)
 			continue
 		}
 		if frame.Type() == wire.TypeClock {
