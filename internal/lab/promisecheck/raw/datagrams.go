@@ -8,7 +8,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
@@ -118,9 +120,27 @@ func (t *Ticket) open(request, datagram []byte) reply {
 	return r
 }
 
+// sockets counts those that dialApart has opened.
+var sockets atomic.Uint32
+
+// dialApart opens a socket that no late reply to an earlier socket can reach, if the edge is on this machine.
+// Ports are soon used again, so each socket has a loopback address of its own, on systems that have so many.
+func dialApart(addr string) (net.Conn, error) {
+	to, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	var dialer net.Dialer
+	if runtime.GOOS == "linux" && to.IP.IsLoopback() && to.IP.To4() != nil {
+		n := sockets.Add(1)
+		dialer.LocalAddr = &net.UDPAddr{IP: net.IPv4(127, 128|byte(n>>16), byte(n>>8), byte(n))}
+	}
+	return dialer.Dial("udp", to.String())
+}
+
 // send sends one datagram from a socket of its own, and returns the first reply that is not Held.
 func (t *Ticket) send(addr, kind string, request []byte, wait time.Duration) (reply, error) {
-	socket, err := net.Dial("udp", addr)
+	socket, err := dialApart(addr)
 	if err != nil {
 		return reply{}, err
 	}

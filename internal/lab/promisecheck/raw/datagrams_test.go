@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"net"
 	"os"
+	"runtime"
 	"testing"
 )
 
@@ -50,5 +52,28 @@ func TestTheDocumentedDatagrams(t *testing.T) {
 		if want.Bytes[30]++; ticket.open(request, want.Bytes).is != "a wrong tag" {
 			t.Errorf("%x opens", want.Bytes)
 		}
+	}
+}
+
+func TestNoSocketHasTheAddressOfAnEarlierOne(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has many loopback addresses")
+	}
+	edge, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = edge.Close() }()
+	used := map[string]bool{}
+	for range 2000 {
+		socket, err := dialApart(edge.LocalAddr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		from := socket.LocalAddr().String()
+		if err := socket.Close(); err != nil || used[from] {
+			t.Fatalf("%s was used before, or closing it failed: %v", from, err)
+		}
+		used[from] = true
 	}
 }
