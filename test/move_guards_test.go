@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -106,6 +107,13 @@ func TestNoMachineGetsTwoReplicasOfAGroup(t *testing.T) {
 	m.operator.commandFails(argv("move 2 --host 127.0.0.2"), "has replica-1")
 	m.must(m.Replicas[2].Kill())
 	m.operator.commandFails(argv("replace 2 --host 127.0.0.2"), "has replica-1")
+}
+
+func TestAMoveWaitsForAnElection(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	primary := m.Replicas[m.primaryOf(0).Index]
+	m.must(primary.Kill())
+	m.operator.command(argv(fmt.Sprint("move ", (primary.Index+1)%len(m.Replicas), " --host 127.0.0.2")))
 }
 
 func TestAReplacementKeepsOffAHostThatAnotherHasYetToLeave(t *testing.T) {

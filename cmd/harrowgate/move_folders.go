@@ -12,7 +12,7 @@ import (
 )
 
 func (op *operator) surveyGroups(ctx context.Context) []clusterStatus {
-	statuses, _ := eachGroup(op, func(op *operator) (clusterStatus, error) { return op.survey(ctx), nil })
+	statuses, _ := eachGroup(op, func(op *operator) (clusterStatus, error) { return op.surveyAfterElection(ctx), nil })
 	return statuses
 }
 

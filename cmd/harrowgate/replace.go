@@ -54,13 +54,7 @@ it votes or answers.`,
 		if *budget != 0 && *budget < config.MinDiskBudget {
 			return fmt.Errorf("--disk-budget is %v; it must be at least %v", *budget, config.MinDiskBudget)
 		}
-		status := op.survey(ctx)
-		if status.Primary == nil { // an election takes only a moment, and so does the start of a replica
-			election, cancel := context.WithTimeout(ctx, electionWait)
-			_, _ = op.client.Primary(election)
-			cancel()
-			status = op.survey(ctx)
-		}
+		status := op.surveyAfterElection(ctx)
 		if err := status.Refusal(); err != nil {
 			return err // replicas that refuse the operator are not dead
 		}
@@ -103,8 +97,20 @@ it votes or answers.`,
 	})
 }
 
-// electionWait is how long replace waits for a primary, before it leaves the revocation to the operator.
-const electionWait = 2 * time.Second
+// electionWait is how long replace and move wait for a primary, before they take it that there is none.
+const electionWait = 5 * time.Second
+
+// surveyAfterElection does not take an election, or the start of a replica, for an outage.
+func (op *operator) surveyAfterElection(ctx context.Context) clusterStatus {
+	status := op.survey(ctx)
+	if status.Primary != nil {
+		return status
+	}
+	election, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	_, _ = op.client.Primary(election)
+	return op.survey(ctx)
+}
 
 func addBudgetFlag(cmd *cobra.Command, usage string) *config.Size {
 	budget := new(config.Size)

@@ -54,6 +54,9 @@ func (l *track) lostHistory(err error) {
 		l.stopReading(err)
 		return
 	}
+	if len(l.operations) > 0 {
+		l.openAgain()
+	}
 	l.placed, l.opened, l.made, l.onward, l.rewound = false, false, 0, false, true
 	l.lostThrough = max(l.lostThrough, l.position)
 	l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, places: true})

@@ -58,6 +58,11 @@ func (l *track) inquired(m *wire.Delivery) {
 		believe()
 		return
 	}
+	l.openAgain()
+}
+
+// openAgain puts an open before the operations that wait, since the cluster may have lost the last one.
+func (l *track) openAgain() {
 	if op := l.sentOperation(); op != nil {
 		op.id = 0
 	}
