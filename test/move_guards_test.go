@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -111,9 +110,8 @@ func TestNoMachineGetsTwoReplicasOfAGroup(t *testing.T) {
 
 func TestAMoveWaitsForAnElection(t *testing.T) {
 	m := startRemoval(t, smallCluster)
-	primary := m.Replicas[m.primaryOf(0).Index]
-	m.must(primary.Kill())
-	m.operator.command(argv(fmt.Sprint("move ", (primary.Index+1)%len(m.Replicas), " --host 127.0.0.2")))
+	m.must(m.EachReplica((*local.Replica).Kill), m.EachReplica((*local.Replica).Start))
+	m.operator.command(argv("move 1 --host 127.0.0.2"))
 }
 
 func TestAReplacementKeepsOffAHostThatAnotherHasYetToLeave(t *testing.T) {
