@@ -7,10 +7,8 @@ A list headed `Gateway,IPv4 address` was refused if its first address had twelve
 
 **Cause.** `gateway` is a known heading. Its row was doubted only if a cell had the shape or the length of the one below.
 
-**Fix.** `north,gateway` has the same form as `site,gateway`, so a test by digits left gaps. The row is now doubted unless another of its cells is a usual heading, such as `site` or `serial no`. A device's row can have such a word too, as in `fe9a1c,gateway,customer`, so it is also doubted if another cell has a digit and some name below has none. Equal lengths count only with as many words.
+**Fix.** `north,gateway` has the same form as `site,gateway`, so a test by digits left gaps. The row is now doubted unless all its other cells are usual headings, such as `site` or `serial no`. One such cell is not enough, since a device's row can have one too, as in `north,gateway,customer`. Equal lengths count only with as many words.
 
 **Tests.** `TestTypesAreNotTakenForNames`, `TestDoubtfulListsAreRefusedByLine` and `TestListsAsPeopleSaveThem` in `internal/ops/namelist`.
 
-**Cost.** A list headed `Gateway,kW` needs `--column`. The documented heading `name` is never doubted.
-
-**Still open.** `north,gateway,customer` has no digit and a usual heading, so it is taken for a heading, as `site,gateway,customer` must be. `TestTypesBesideAHeadingsWordAreNotTakenForNames` is expected to fail.
+**Cost.** A list headed `Gateway,kW` or `Gateway,Site,kW` needs `--column`. The documented heading `name` is never doubted.

@@ -75,15 +75,9 @@ func checkHeading(titles []row, heading row, body []row, column int) error {
 			return fmt.Errorf("line %d has %q, like a heading, but line %d may be the heading; %s", heading.line, heading.cells[column], r.line, fix)
 		}
 	}
-	// "north,gateway" has the form of "site,gateway", so only the words can tell a heading from a device.
-	others := slices.DeleteFunc(slices.Delete(slices.Clone(heading.cells), column, column+1), func(cell string) bool { return cell == "" })
-	if len(others) > 0 && !slices.ContainsFunc(others, usualHeading.MatchString) {
-		return likeADevice(others[0])
-	}
-	// A device's row may have such a word too, as in "fe9a1c,gateway,customer".
-	mayBeTypes := slices.ContainsFunc(body, func(r row) bool { return r.cell(column) != "" && !digits.MatchString(r.cell(column)) })
-	for _, cell := range others {
-		if mayBeTypes && digits.MatchString(cell) && !usualHeading.MatchString(cell) {
+	// "north,gateway,customer" has the form of "site,gateway,customer", so only the words can tell a heading from a device.
+	for i, cell := range heading.cells {
+		if i != column && cell != "" && !usualHeading.MatchString(cell) {
 			return likeADevice(cell)
 		}
 	}

@@ -1,17 +1,14 @@
 package namelist
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"golang.org/x/text/encoding/unicode"
-
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"golang.org/x/text/encoding/unicode"
 )
 
 func read(t *testing.T, text, column string) (List, error) {
@@ -111,6 +108,7 @@ func TestTypesAreNotTakenForNames(t *testing.T) {
 		"names without digits": "north,gateway\nsouth,meter\neast,valve\n",
 		"only types have them": "north,gateway\nsouth,lora2\n",
 		"a heading's word too": "fe9a1c,gateway,customer\n7be02,meter,own\nA3,valve,own\n",
+		"that, and no digits":  "north,gateway,customer\nsouth,meter,own\neast,valve,own\n",
 		"types first":          "gateway,Site A\nlora2,Site B\n",
 		"types with digits":    "a1,gateway\nb22,lora2\nc3,rtu500\n",
 	} {
@@ -146,13 +144,4 @@ func TestNamesAboveADeviceNamedLikeAHeadingAreNotDropped(t *testing.T) {
 	if list, err := Parse("name\n"+names, ""); err != nil || len(list.Names) != 3 {
 		t.Errorf("under a heading, read %q, %v", list.Names, err)
 	}
-}
-
-// This bug is open: see journal/bugs/device-types-taken-for-names.md.
-func TestTypesBesideAHeadingsWordAreNotTakenForNames(t *testing.T) {
-	var shown error
-	if list, err := Parse("north,gateway,customer\nsouth,meter,own\neast,valve,own\n", ""); err == nil {
-		shown = fmt.Errorf("read the names %q", list.Names)
-	}
-	knownbug.Expect(t, shown)
 }
