@@ -146,7 +146,7 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	f.stderr = impatientWriter{f.stderr, ctx, f.patience} // it may be the same pipe as the output
 	cmd.Root().SetErr(f.stderr)
-	tally := newTally(impatientWriter{cmd.OutOrStdout(), ctx, f.patience}, p.json)
+	tally := newTally(outcomeWriter(ctx, cmd.OutOrStdout(), f.patience), p.json)
 	cfg := client.Config{Window: p.window, Recovered: tally.recovered, PrivateTags: p.tag == 0}
 	if cfg.Edges, err = p.addresses(); err != nil {
 		return err

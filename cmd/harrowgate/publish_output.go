@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"time"
 )
@@ -20,6 +21,12 @@ type impatientWriter struct {
 	out      io.Writer
 	signal   context.Context
 	patience time.Duration
+}
+
+// outcomeWriter waits for a reader as long as consume does. --timeout is meant for the cluster,
+// and a reader that fills a buffer, or a pager, takes nothing for far longer.
+func outcomeWriter(signal context.Context, out io.Writer, timeout time.Duration) impatientWriter {
+	return impatientWriter{out, signal, min(timeout, math.MaxInt64/programTimeouts) * programTimeouts}
 }
 
 func (w impatientWriter) Write(b []byte) (n int, err error) {
