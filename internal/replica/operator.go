@@ -82,6 +82,9 @@ func (n *Node) StepAside(aside time.Duration) error {
 	return n.vsr.StepAside(aside)
 }
 
+// StepBack is [vsr.Replica.StepBack].
+func (n *Node) StepBack() { n.vsr.StepBack() }
+
 // Status describes a node.
 type Status struct {
 	vsr.Status

@@ -269,6 +269,12 @@ func (h moveHost) ShutOut(_ context.Context, replica int, since uint64) error {
 	return nil
 }
 
+func (h moveHost) StepBack() {
+	if !h.m.dead {
+		h.m.node.StepBack()
+	}
+}
+
 func (h moveHost) StepDown(aside time.Duration) error {
 	return h.m.node.StepAside(aside / moveClockRate)
 }

@@ -15,9 +15,11 @@ import (
 // gives the primary time to see that the replica is away, before another may go.
 const turnLife = 3 * time.Second
 
-// asideFor is how long a primary that has stepped down for its move declines to lead. Its successor must
-// last for turnLife, and might otherwise hand back sooner, every time.
+// asideFor is how long a primary that has stepped down for its move declines to lead, unless its mover hangs up.
+// Its successor must last for turnLife, and might otherwise hand back sooner, every time.
 const asideFor = 3 * turnLife
+
+var errHandsOver = errors.New("its old machine is the primary, and hands over first")
 
 // A Replica is the running replica behind a Source.
 type Replica interface {
@@ -33,6 +35,8 @@ type Replica interface {
 	ShutOut(ctx context.Context, replica int, since uint64) error
 	// StepDown begins a handover, after which the replica is no heir for so long.
 	StepDown(aside time.Duration) error
+	// StepBack ends that time.
+	StepBack()
 }
 
 // A Source serves the replicas that are moving.
@@ -53,6 +57,12 @@ type Source struct {
 // Serve answers the new machine of a replica until the connection fails.
 func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 	var next request
+	var steppedDown bool
+	defer func() {
+		if steppedDown { // for a mover that has now gone
+			s.Replica.StepBack()
+		}
+	}()
 	for l := newLine(conn); ; {
 		var r request
 		if l.Decode(&r) != nil {
@@ -63,7 +73,7 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 		}
 		a := answer{State: s.Replica.State()}
 		if err := s.grant(ctx, mover, &r, &a); err != nil {
-			a.Refusal = err.Error()
+			a.Refusal, steppedDown = err.Error(), steppedDown || errors.Is(err, errHandsOver)
 		}
 		a.ShutOut = s.Replica.IsShutOut(mover, r.Since)
 		if l.Encode(&a) != nil {
@@ -104,7 +114,7 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 		return err
 	}
 	if mover == s.Index {
-		return errors.Join(errors.New("its old machine is the primary, and hands over first"), s.Replica.StepDown(asideFor))
+		return errors.Join(errHandsOver, s.Replica.StepDown(asideFor))
 	}
 	return s.Replica.ShutOut(ctx, mover, r.Since)
 }

@@ -226,5 +226,7 @@ func (h host) StepDown(aside time.Duration) (err error) {
 	return err
 }
 
+func (h host) StepBack() { h.enter(h.node.StepBack) }
+
 // Write lets a connection carry package moving's answers.
 func (c *conn) Write(b []byte) (int, error) { return len(b), c.send(b) }

@@ -41,6 +41,9 @@ func (r *Replica) StepAside(aside time.Duration) error {
 	return err
 }
 
+// StepBack ends the time of StepAside.
+func (r *Replica) StepBack() { r.asideUntil = 0 }
+
 // GiveWay is Handover for a primary that may be slow to complete one, so it waits for as long as
 // the heir gets nearer. If that stops or takes long, and the others can choose a primary alone, it resigns.
 // In a hurry it does so at once if its entries already take longer than an election, whoever may win that.
