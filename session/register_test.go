@@ -59,3 +59,20 @@ func TestALapsedPriorityLeaseGivesNoOrdinaryCredentialItsSlot(t *testing.T) {
 		t.Error("the newcomer did not replace the oldest ordinary lease")
 	}
 }
+
+// This is why a since that the log has not reached is refused for good, and is not answered with "send it again".
+func TestALateCopyOfARegistrationThatWasAheadCanStillOpen(t *testing.T) {
+	d := upgraded(t, session.Limits{Slots: 4, Lease: time.Minute, Receipts: 64})
+	ahead := session.Registration{Credential: key(1), Nonce: key(999), Since: d.commit + 100, Window: 1, Tenure: session.Yield}
+	if a := d.Register(d.next(), ahead); a.Decision != session.SinceAhead {
+		t.Fatalf("it was answered %+v", a)
+	}
+	d.ask(1, 1, yield) // the same write, under a new nonce
+	for d.commit < ahead.Since {
+		d.ask(2, 0, yield)
+	}
+	d.Advance(time.Hour)
+	if a := d.Register(d.next(), ahead); a.Session == 0 {
+		t.Errorf("its late copy was answered %+v", a)
+	}
+}

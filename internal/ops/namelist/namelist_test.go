@@ -7,8 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/proto/pki"
 	"golang.org/x/text/encoding/unicode"
+
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func read(t *testing.T, text, column string) (List, error) {
