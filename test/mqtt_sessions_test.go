@@ -134,6 +134,18 @@ func TestMQTTPositionsEndWhenTheirSessionExpires(t *testing.T) {
 	c.awaitOnlyTheSharedPosition()
 }
 
+func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2, Groups: 2})
+	valve, _ := c.valveAndControl(2)
+	for _, client := range []string{"a", "b"} {
+		p := c.connectMQTTAs(valve, 0, client, true)
+		p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+		const sessionExpiry = 0x11
+		p.send(mqtt.AppendPacket(nil, byte(mqtt.Disconnect<<4), []byte{0, 5, sessionExpiry, 0, 0, 0, 1}))
+	}
+	c.awaitOnlyTheSharedPosition()
+}
+
 func TestMQTTRefusalsOfEachCredentialAreLogged(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	names := []string{"refused-1", "refused-2", "refused-3"}

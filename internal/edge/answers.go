@@ -3,8 +3,18 @@ package edge
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+// An errand waits for the answer to a command that no client has asked for.
+type errand func(wire.Message)
+
+// Errand sends the primary such a command, and then calls done with its answer, or with
+// nil if it has none. done must not block, call the Core, or keep any of the answer.
+func (c *Core) Errand(now time.Duration, cmd *wire.Command, done func(wire.Message)) {
+	c.Uplink.Add(now, uplink.ControlClass, cmd, errand(done))
+}
 
 // downlink is the Core as its uplink sees it: it implements uplink.Clients.
 type downlink struct{ *Core }
@@ -12,8 +22,8 @@ type downlink struct{ *Core }
 func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Message) {
 	answer, _ := m.(*wire.Answer)
 	switch waiter := waiter.(type) {
-	case barrier:
-		waiter.answered(answer)
+	case errand:
+		waiter(m)
 	case *probe:
 		if answer != nil && answer.Result != wire.RetryLater {
 			answer = nil

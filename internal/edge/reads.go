@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/reads"
-	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -48,20 +47,15 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	return cluster
 }
 
-// A barrier waits for the commit number of a command of wire.KindBarrier.
-type barrier func(commit wire.Commit)
-
 // Barrier sends the primary a [wire.KindBarrier], and then calls done with its
 // commit number, or with 0 if it did not pass. done must neither
 // block nor call the Core.
 func (c *Core) Barrier(now time.Duration, done func(commit wire.Commit)) {
-	c.Uplink.Add(now, uplink.ControlClass, &wire.Command{Kind: wire.KindBarrier}, barrier(done))
-}
-
-func (done barrier) answered(a *wire.Answer) {
-	if a == nil || a.Result == wire.RetryLater {
-		done(0)
-	} else {
-		done(a.Commit)
-	}
+	c.Errand(now, &wire.Command{Kind: wire.KindBarrier}, func(m wire.Message) {
+		if a, ok := m.(*wire.Answer); ok && a.Result != wire.RetryLater {
+			done(a.Commit)
+		} else {
+			done(0)
+		}
+	})
 }

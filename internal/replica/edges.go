@@ -155,7 +155,7 @@ func (n *Node) tell(e *Edge) {
 	}
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
-		m.Leaderless, m.Ready = n.edges.leaderless, n.readyFor()
+		m.Leaderless, m.Expired, m.Ready = n.edges.leaderless, a.expiredMQTT, n.readyFor()
 	}
 	if r.format >= wire.OldestFormat {
 		m.Clock, m.Lead = n.toldClock()

@@ -8,7 +8,7 @@
 
 **Fix.** The edge logs the end of the connection, and the broker ends the session that much log time later. If the edge has died, three hours without a check count as the end. Only sessions that have subscriptions expire: the others hold no records, and forgetting their packet ids would double messages. Reviews wait in a heap, and an entry does at most 64.
 
-[One case is left](mqtt-expired-position-in-another-group.md).
+A gateway outside the first group needed [a further fix](mqtt-expired-position-in-another-group.md).
 
 **Test.** `TestMQTTPositionsEndWhenTheirSessionExpires` in `test`, and `TestAnMQTTSessionExpiresOnlyOnceItsConnectionIsGone` in `internal/replica/broker`.
 

@@ -133,6 +133,9 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		start(func(ctx context.Context) { tick(ctx, g.Hub) })
 		start(g.Relay.Run)
 		group.Go(streams[i].Run)
+		if i > 0 {
+			start(func(ctx context.Context) { s.groups.SweepMQTT(ctx, g) })
+		}
 	}
 	start(s.datagrams.Run)
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })

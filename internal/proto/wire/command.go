@@ -32,6 +32,9 @@ const (
 	// at any edge, before the command was made. No replica's own word can promise that,
 	// since it may have been deposed.
 	KindBarrier
+	// KindMQTTExpired, from format 4, asks for an expired MQTT session that has leftovers. The MQTT part of its Answer
+	// is an MQTTExpired, or empty if there is none. Its body is empty, or an earlier answer's, whose positions have been deleted.
+	KindMQTTExpired
 
 	KindBroker Kind = 32
 )
@@ -149,6 +152,11 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			s.Format = max(s.Format, p.Format())
 		case KindBarrier:
 			err = new(NewCursor(cmd.Body)).Finish("barrier")
+		case KindMQTTExpired:
+			s.Format = max(s.Format, Format4)
+			if len(cmd.Body) > 0 {
+				err = new(MQTTExpired).Decode(cmd.Body)
+			}
 		default:
 			err = fmt.Errorf("%w: an edge cannot send command kind %d", ErrMalformed, cmd.Kind)
 		}

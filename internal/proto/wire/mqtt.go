@@ -259,10 +259,21 @@ func (m *MQTTSession) Append(b []byte) []byte {
 	for _, writer := range m.Writers {
 		b = AppendU64(b, writer)
 	}
-	for _, position := range m.Leftovers {
+	return appendLeftovers(b, m.Leftovers)
+}
+
+func appendLeftovers(b []byte, list []MQTTSessionPosition) []byte {
+	for _, position := range list {
 		b = le.AppendUint64(b, uint64(position))
 	}
 	return b
+}
+
+func (c *Cursor) leftovers() (list []MQTTSessionPosition) {
+	for c.Len() >= 8 && !c.Short() {
+		list = append(list, MQTTSessionPosition(c.U64()))
+	}
+	return list
 }
 
 // Decode reads the part.
@@ -282,10 +293,30 @@ func (m *MQTTSession) Decode(part []byte) error {
 			m.Writers = append(m.Writers, c.SessionID())
 		}
 	}
-	for c.Len() >= 8 && !c.Short() {
-		m.Leftovers = append(m.Leftovers, MQTTSessionPosition(c.U64()))
-	}
+	m.Leftovers = c.leftovers()
 	return c.Finish("MQTT session")
+}
+
+// An MQTTExpired is a gateway's session that has expired, and so has no connection to delete its Leftovers.
+//
+//	| name length 1 | name | client 8 | connection 8 | leftovers of 8 |
+type MQTTExpired struct {
+	Gateway    string
+	Client     uint64
+	Connection SessionID // its last
+	Leftovers  []MQTTSessionPosition
+}
+
+// Append appends it.
+func (m *MQTTExpired) Append(b []byte) []byte {
+	return appendLeftovers(AppendU64(le.AppendUint64(AppendText(b, m.Gateway), m.Client), m.Connection), m.Leftovers)
+}
+
+// Decode reads it.
+func (m *MQTTExpired) Decode(part []byte) error {
+	c := NewCursor(part)
+	*m = MQTTExpired{Gateway: string(c.Text()), Client: c.U64(), Connection: c.SessionID(), Leftovers: c.leftovers()}
+	return c.Finish("expired MQTT session")
 }
 
 // An MQTTSessionPosition stands for the position that a gateway's persistent session has for one

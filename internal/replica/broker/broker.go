@@ -193,6 +193,8 @@ func (b *Broker) command(part *Part) {
 		b.close(out)
 	case kind == wire.KindBarrier && b.format >= wire.Format2:
 		b.barrier(out)
+	case kind == wire.KindMQTTExpired && b.format >= wire.Format4:
+		b.mqttExpired(out)
 	case kind == wire.KindPosition:
 		b.position(out)
 	case kind >= wire.KindBroker:

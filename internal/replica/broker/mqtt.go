@@ -33,6 +33,7 @@ type mqttSessions struct {
 	records uint64 // that MQTT clients have written
 
 	reviews mqttReviews
+	expired map[flat.Ref]struct{} // those in table that an edge should ask for: see mqttleftovers.go
 
 	command wire.MQTTCommand // scratch
 	replies [wire.MaxWindow]wire.Reply
@@ -233,6 +234,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	ended := cmd.Ends && len(s.Leftovers) == 0
 	s.ended = ended && b.format >= wire.Format4
 	if ended && s.fence() == 0 && len(cmd.Marks) == 0 {
+		delete(m.expired, ref)
 		m.table.Remove(ref)
 	} else {
 		b.raiseMarks(ref)

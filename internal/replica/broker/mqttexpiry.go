@@ -28,6 +28,7 @@ type mqttTerm struct {
 	expiry uint32 // see wire.MQTTCommand.Expiry
 	left   bool   // its connection ended when it was last used
 	// review is when it is next looked at, or 0. owner and gateway then describe its credential.
+	// An expired session that has leftovers keeps its owner.
 	review  time.Duration
 	owner   string
 	gateway bool
@@ -93,8 +94,8 @@ func (b *Broker) expireMQTT() {
 	}
 }
 
-// endExpired acts as the session's own last command would. No edge is there to delete a gateway's
-// positions, so it deletes those that are in this group. Any others wait for the seat's next connection.
+// endExpired acts as the session's own last command would. It deletes a gateway's
+// positions if they are in this group, and otherwise leaves them to an edge: see mqttleftovers.go.
 func (b *Broker) endExpired(ref flat.Ref) {
 	s := b.mqtt.table.Edit(ref)
 	owner := s.term.owner
@@ -108,6 +109,9 @@ func (b *Broker) endExpired(ref flat.Ref) {
 		return position != 0
 	})
 	s.Held, s.Marks, s.persistent, s.ended, s.term = nil, nil, false, true, mqttTerm{}
+	if len(s.Leftovers) > 0 {
+		s.term.owner = owner
+	}
 	b.fold(uint64(s.connection), uint64(b.commit))
 	b.mqttUsed(ref)
 }

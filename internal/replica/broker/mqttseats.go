@@ -95,6 +95,7 @@ func (b *Broker) givesWayBefore(s, other *mqttSession) bool {
 // mqttUsed makes a session the last to be forgotten, and forgets others if there are too many.
 func (b *Broker) mqttUsed(ref flat.Ref) {
 	m := &b.mqtt
+	m.noteLeftovers(ref)
 	if m.table.At(ref).pinned() {
 		m.table.SetAside(ref).used = b.time
 	} else {
@@ -139,6 +140,7 @@ func (b *Broker) disownMQTT() {
 func (m *mqttSessions) restore(key *wire.Key, s *mqttSession) {
 	ref, added := m.table.Add(key)
 	*added = *s
+	m.noteLeftovers(ref)
 	if s.term.review != 0 {
 		heap.Push(&m.reviews, mqttReview{s.term.review, *key})
 	}
