@@ -19,15 +19,20 @@ Both keep each message's id and payload, keep the order, and count their ids up.
 
 **For a bridge whose link is cut it is open.** One fix was built and undone. It kept a bridge's last 128 ids held after their PUBCOMP, and took a PUBLISH with DUP, a kept id and the same checksum for a repeat. That ended the doubles. But an independent tester (a model) restarted a stock bridge, which then counts from 1 again, and lost its first copies at a stalled edge: 10 new messages that equalled 10 old ones were acknowledged and not stored. The edge sees the same bytes in both cases. Eight bridges that had finished also kept their credential's seats for 7 days.
 
-**For Paho it is open too**, since nothing says what the client is:
+**For Paho it is open too.** No server can store each of its repeats once without losing some other message:
 
 | | a correct client | Paho |
 |---|---|---|
-| 1 | PUBLISH 7, gets PUBREC, sends PUBREL | the same |
+| 1 | PUBLISH n, gets PUBREC, sends PUBREL | the same |
 | 2 | gets PUBCOMP, and the link fails | the link fails before the PUBCOMP |
-| 3 | reconnects, and publishes an equal message under id 7 | reconnects, and sends PUBLISH 7 again |
+| 3 | waits | tries to reconnect, and reaches no server |
+| 4 | reconnects, and publishes an equal message under id n, which is free | reconnects, and sends PUBLISH n again |
 
-The server has seen the same bytes, and both clients now wait for a PUBREC and go on alike, so no question can tell them apart. The first needs two records and the second one. Each possible sign was weighed:
+The server has seen the same bytes, and both clients now wait for a PUBREC and go on alike, so no question can tell them apart. The first needs two records and the second one. The server cannot avoid step 2, since some packet is always the last.
+
+Nor would it help to know that the client is Paho. With n = 1 the first column is a Paho program that publishes one message and is run twice. A recording server got the same six packets from Paho 1.6.1 in both cases, byte for byte: CONNECT, PUBLISH and PUBREL, twice over.
+
+For a higher n, Paho is not in the first column, but the standard lets any client be. So a rule that guesses from the ids could end most doubles, at the price of a silent loss for some client that follows the standard. Each possible sign was weighed:
 
 | sign | why it does not tell |
 |---|---|
@@ -35,9 +40,9 @@ The server has seen the same bytes, and both clients now wait for a PUBREC and g
 | The same id and payload, in a resumed session | `mosquitto_pub -c -q 2` sends just that when it is run twice. |
 | The ids have always risen | That makes a loss rare, but any client may take a free id at any time, and the loss would be silent. |
 | The edge knows that it never sent the PUBCOMP | A client that has restarted without its state sends the same. And an edge that dies takes that knowledge with it. |
-| A later message that is still held comes again too, like c | This does prove it, if c's PUBREC came before the PUBCOMP on one connection. It is not used. It needs each session's released ids in the replicated state, and a wait for c, and it never helps a client whose messages have all been released, as with one in flight. |
+| A later message that is still held comes again too, like c | For a client that has kept its state this does prove it, if c's PUBREC came before the PUBCOMP on one connection. One that has restarted can send the same. It is not used. It needs each session's released ids in the replicated state, and a wait for c, and it never helps a client whose messages have all been released, as with one in flight. |
 
-So the message is stored twice, and not lost.
+So the message is stored twice, and not lost. If its PUBREL was never committed, its id is still held and it is stored once, unless the client [seems to have restarted](mqtt-restarted-client-taken-for-a-repeat.md).
 
 **Test.** `TestABridgeIsAcceptedAndNotSentItsOwnMessages` in `internal/edge/mqttconn`. `TestAPublishThatIsRepeatedAfterItsPubrelIsStoredOnce` there is expected to fail.
 

@@ -145,18 +145,20 @@ func TestABridgeIsAcceptedAndNotSentItsOwnMessages(t *testing.T) {
 	}
 }
 
-// Two clients send the same bytes. One has had its PUBCOMP and uses the id for an equal message, whose first
-// copy the link lost. The other has missed the PUBCOMP and publishes again, as Paho and Mosquitto do.
+// Two clients send the same bytes. One has had its PUBCOMP and uses the id for an equal message. The other has missed
+// the PUBCOMP and publishes again. Paho does that without DUP. Mosquitto sets it, as the first does if the link lost a copy.
 func TestAPublishThatIsRepeatedAfterItsPubrelIsStoredOnce(t *testing.T) {
 	r := inheritingRig(t, 1)
 	r.send(r.Ack(nil, mqtt.PubRel, 100))
 	r.commit()
-	next := newRig(t, mqtt.V5)
-	next.format = wire.Format4
-	next.send(next.Connect("c", true, 0), next.repeat(2, 100))
-	next.grant(wire.MQTTSession{Present: true, Held: slices.Clone(r.held)})
-	if _, writes := next.commit(); writes != 1 {
-		t.Fatal("the first client's message is lost")
+	for _, publish := range [][]byte{r.message(2, 100), r.repeat(2, 100)} {
+		next := newRig(t, mqtt.V5)
+		next.format = wire.Format4
+		next.send(next.Connect("c", true, 0), publish)
+		next.grant(wire.MQTTSession{Present: true, Held: slices.Clone(r.held)})
+		if _, writes := next.commit(); writes != 1 {
+			t.Fatal("the first client's message is lost")
+		}
 	}
 	knownbug.Expect(t, errors.New("the second client's message is stored twice"))
 }
