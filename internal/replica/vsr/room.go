@@ -40,6 +40,9 @@ func (r *Replica) SetRoom(bytes int64) {
 // Unstored returns the size of the entries that have been applied, and that the disk may not hold yet.
 // The others can commit entries long before this replica's own disk has taken them.
 func (r *Replica) Unstored() int64 {
+	if r.err != nil {
+		return 0
+	}
 	return max(0, r.log.end(min(r.applier.finished, r.log.head().Op))-r.log.end(r.writer.synced))
 }
 
