@@ -19,7 +19,7 @@ from .readlink import GroupCountError
 _MAX_KEEP_ALIVE = 1500
 _MAX_NAME = 128
 _MAX_SHARES = 256
-_HOLDER_STEP = 2**49  # About two minutes.
+_HOLDER_STEP = 2**49  # About two minutes: how much later a holder is taken to be if a refusal names none.
 _MAX_CLAIMS = 8  # After so many steps, no holder that refused the first claim is later.
 
 _T = TypeVar("_T")
@@ -178,11 +178,12 @@ class Consumer:
         while True:
             try:
                 return call()
-            except OutrankedError:
+            except OutrankedError as refusal:
                 if self._claims == _MAX_CLAIMS:
                     raise
+                rival = refusal.rival or self._terms.holder + _HOLDER_STEP
             self._source.close()
-            self._terms = self._terms._replace(holder=(self._terms.holder + _HOLDER_STEP) % 2**64)
+            self._terms = self._terms._replace(holder=_outbid(self._terms.holder, rival))
             self._source, self._claims = Merge(self._terms, self._start), self._claims + 1
 
 
@@ -203,3 +204,8 @@ def _deadline(timeout: float | None) -> float:
 def _new_holder() -> int:
     """Name a reader of a share. The upper half says when it began, so groups agree which of two stays."""
     return (time.time_ns() // 1_000_000 % 2**32) << 32 | secrets.randbits(32) | 1
+
+
+def _outbid(holder: int, rival: int) -> int:
+    """Return a holder that began just after its rival, and keeps its own random half."""
+    return ((rival >> 32) + 1) % 2**32 << 32 | holder % 2**32

@@ -21,6 +21,10 @@ class OutrankedError(FencedError):
     in some group. That holder may only have had a clock that was ahead, so the consumer claims again.
     """
 
+    def __init__(self, message: str, rival: int = 0) -> None:
+        super().__init__(message)
+        self.rival = rival  # That holder, or 0 if the replica is of an earlier version and does not say.
+
 
 class _Part:
     """One group's reader, and what the merge knows of it."""
@@ -227,8 +231,9 @@ class Merge:
             with self._changed:
                 done(failure)
                 if isinstance(failure, FencedError):
-                    refused = not self._begun and not part.reader.opened
-                    self._give_up(self._fenced or (OutrankedError(*failure.args) if refused else failure))
+                    if not self._begun and not part.reader.opened:
+                        failure = OutrankedError(str(failure), part.reader.rival)
+                    self._give_up(self._fenced or failure)
                 self._changed.notify_all()
 
         thread = threading.Thread(target=run, name="harrowgate consumer", daemon=True)

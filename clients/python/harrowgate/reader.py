@@ -28,7 +28,7 @@ _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE = 1, 2, 3, 4, 5
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN = 1, 8, 16, 32
 _SAYS_MADE, _RESUMED = 4, 8
-_MADE_WHENEVER = 2**64 - 1
+_MADE_WHENEVER, _MADE_TO_OUTBID = 2**64 - 1, 2**64 - 2
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
 _TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED = 14, 15, 16, 17
 _POSITIONED_SIZE = 25  # One more byte says that every group has the position.
@@ -83,6 +83,7 @@ class Reader:
         self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
         self._position, self.opened = self._after, not terms.name
         self._gives_way = bool(terms.share and choice)  # Its opens do, to a later holder: see merge.py.
+        self.rival = 0  # The holder for which an open was refused, if the refusal named it.
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         # A commit number that followed its open, and whether an answer to a fetch gave it: see _reopens.
@@ -209,10 +210,13 @@ class Reader:
             late = operation == _OPEN and self._gives_way
             body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit)
             body += _text(self._name) + _text(self._prefix)
-            body += struct.pack("<Q", self._made or _MADE_WHENEVER) + self._claim
+            body += struct.pack("<Q", self._made or (_MADE_TO_OUTBID if late else _MADE_WHENEVER)) + self._claim
             gist = body if operation == _DELETE else body[8:]  # An old answer may be of an older position.
             frame = self._changes.ask(Question(_POSITION, body, _POSITIONED, gist))
-            _check(struct.unpack_from("<QBQ", frame)[1], f"position {self._name!r}")
+            result = struct.unpack_from("<QBQ", frame)[1]
+            if late and result == _FENCED:
+                self.rival = int.from_bytes(frame[17:25], "little")
+            _check(result, f"position {self._name!r}")
             return frame
 
         with self._changing:

@@ -167,11 +167,14 @@ class GroupsTest(unittest.TestCase):
 
     def test_a_worker_replaces_one_whose_clock_was_ahead(self) -> None:
         want = self.report("a")
-        with mock.patch("time.time_ns", return_value=time.time_ns() + 60 * 10**9):
-            first = self.consumer("skewed", share=(0, 1))
-        cursor = read(first)[1].cursor
-        self.assertEqual(read(self.consumer("skewed", share=(0, 1)))[0], want)
-        self.assertRaises(FencedError, first.commit, cursor)
+        for seconds in (60, 20 * 86400):
+            with mock.patch("time.time_ns", return_value=time.time_ns() + seconds * 10**9):
+                first = self.consumer(f"skewed{seconds}", share=(0, 1))
+            cursor, second = read(first)[1].cursor, self.consumer(f"skewed{seconds}", share=(0, 1))
+            self.assertEqual(read(second)[0], want)
+            self.assertRaises(FencedError, first.commit, cursor)
+            # So no late open of the first can take the share back.
+            self.assertEqual(((second._terms.holder >> 32) - (first._terms.holder >> 32)) % 2**32, 1)
 
     def test_a_stopped_group_holds_up_only_its_own_records(self) -> None:
         running = self.consumer("steady")

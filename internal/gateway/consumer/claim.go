@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -11,29 +12,45 @@ import (
 // open gives way to a later holder (wire.Position.Late), and the latest wins them all.
 //
 // A worker must still be able to replace one whose clock was ahead. So if it is refused before it has
-// begun to read, it claims the share again as a later holder.
+// begun to read, it claims the share again, just after the holder that the refusal names.
 const (
-	holderStep = 1 << 49 // about two minutes: see wire.NewHolder
-	// After maxClaims steps no holder that refused the first claim is later: see wire.Claim.Precedes.
-	maxClaims = 8
+	// A replica of an earlier version names none. The worker then goes holderStep further, about two
+	// minutes. After maxClaims steps, no holder that such a replica preferred to the first is later.
+	holderStep = 1 << 49
+	maxClaims  = 8
 )
 
 // contest is a track's part in that.
 type contest struct {
-	claiming  bool // its Merge may yet claim again, so it reads nothing
-	outranked bool // an open has been refused meanwhile, and waits to be sent again
+	claiming bool   // its Merge may yet claim again, so it reads nothing
+	rival    uint64 // the holder for which an open has been refused meanwhile, until that is sent again
+}
+
+// refusedShare follows an answer of fenced to an operation.
+func (l *track) refusedShare(holder uint64) {
+	if l.claiming && !l.opened {
+		l.rival = cmp.Or(holder, l.config.Claim.Holder+holderStep)
+	} else {
+		l.unlessRestored(l.fenced)
+	}
 }
 
 // watchClaim reports whether the Cores have more to do.
 func (m *Merge) watchClaim() (again bool) {
-	outranked := slices.ContainsFunc(m.parts, func(p *part) bool { return p.tracks[0].outranked })
+	claim, outranked := &m.config.Claim, false
+	for _, p := range m.parts {
+		if rival := p.tracks[0].rival; rival != 0 && (!outranked || claim.Precedes(rival)) {
+			claim.Outbid(rival)
+			outranked = true
+		}
+	}
 	if outranked {
-		m.config.Claim.Holder, m.claims = m.config.Claim.Holder+holderStep, m.claims+1
+		m.claims++
 	}
 	for _, p := range m.parts {
 		l := p.tracks[0]
 		if outranked {
-			l.claimAs(m.config.Claim.Holder)
+			l.claimAs(claim.Holder)
 		}
 		if l.claiming && (m.open || m.claims == maxClaims) {
 			l.claiming, again = false, true
@@ -44,7 +61,7 @@ func (m *Merge) watchClaim() (again bool) {
 
 // claimAs opens the share under another holder, and forgets what was asked under the last.
 func (l *track) claimAs(holder uint64) {
-	l.config.Claim.Holder, l.outranked = holder, false
+	l.config.Claim.Holder, l.rival = holder, 0
 	if op := l.sentOperation(); op != nil {
 		op.id = 0
 	}

@@ -6,21 +6,21 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A rival is a worker of the share, with what it has sent to each group and is yet to be answered.
 type rival struct {
 	*Merge
-	sent [][]wire.Frame
-	read bool // it has been given a batch
+	sent   [][]wire.Frame
+	read   bool        // it has been given a batch
+	format wire.Format // of the replicas that answer it
 }
 
 func newRival(groups int, began time.Duration) *rival {
-	claim := wire.Claim{Share: wire.Share{Count: 1}, Holder: wire.NewHolder(began.Milliseconds(), 0)}
+	claim := wire.Claim{Share: wire.Share{Count: 1}, Holder: wire.NewHolder(began.Milliseconds(), uint32(began.Milliseconds())<<1)}
 	config := Config{Name: "n", Claim: claim, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}
-	r := &rival{Merge: NewMerge(config, make([]wire.Commit, groups), true), sent: make([][]wire.Frame, groups)}
+	r := &rival{Merge: NewMerge(config, make([]wire.Commit, groups), true), sent: make([][]wire.Frame, groups), format: wire.Format4}
 	r.Start()
 	for group := range groups {
 		r.Core(group).Poll(0)
@@ -52,21 +52,28 @@ func (r *rival) step(group int, holder *uint64) {
 	var f wire.Fetch
 	switch {
 	case frame.Type() == wire.TypePosition && p.Decode(frame.Body()) == nil:
-		if p.Op == wire.PositionOpen && (!p.Late || !p.Precedes(*holder)) {
+		if p.Op == wire.PositionOpen && !p.GivesWayTo(*holder, r.format) {
 			*holder = p.Holder
 		}
-		r.Core(group).Receive(0, 0, (&wire.Positioned{ID: p.ID, Result: result[*holder == p.Holder], Commit: 1, Made: 1}).Append(nil))
+		a := wire.Positioned{ID: p.ID, Result: result[*holder == p.Holder]}
+		if a.Result == wire.OK {
+			a.Commit, a.Made = 1, 1
+		} else if p.Made == wire.MadeToOutbid && r.format >= wire.Format4 {
+			a.Holder = *holder
+		}
+		r.Core(group).Receive(0, 0, a.Append(nil))
 	case frame.Type() == wire.TypeFetch && f.Decode(frame.Body()) == nil:
 		r.Core(group).Receive(0, 0, (&wire.Delivery{ID: f.ID, Result: result[*holder == f.Holder], CaughtUp: true, Through: 1, Head: 1}).Append(nil))
 	}
 }
 
 // survivors runs workers in a random order, on a share that a holder had, and returns how many are reading in the end.
-func survivors(seed uint64, holder uint64, began ...time.Duration) (reading int) {
+func survivors(seed uint64, format wire.Format, holder uint64, began ...time.Duration) (reading int) {
 	random, holders := rand.New(rand.NewPCG(seed, 0)), []uint64{holder, holder, holder}
 	var rivals []*rival
 	for _, at := range began {
-		rivals = append(rivals, newRival(len(holders), at))
+		r := newRival(len(holders), at)
+		r.format, rivals = format, append(rivals, r)
 	}
 	for range 2000 {
 		group := random.IntN(len(holders))
@@ -83,12 +90,14 @@ func survivors(seed uint64, holder uint64, began ...time.Duration) (reading int)
 func TestOneWorkerOfAShareSurvivesInWhateverOrderTheGroupsHearThem(t *testing.T) {
 	const now = time.Hour
 	ahead := wire.NewHolder((now + 10*time.Minute).Milliseconds(), 0)
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
+		format, random := wire.Format3+wire.Format(seed%2), rand.New(rand.NewPCG(seed, 1)).Uint64()
 		for story, reading := range map[string]int{
-			"two start together":                     survivors(seed, 0, now, now+time.Millisecond),
-			"three start together":                   survivors(seed, 0, now, now+time.Millisecond, now+time.Second),
-			"one follows a worker whose clock leads": survivors(seed, ahead, now),
-			"two follow such a worker":               survivors(seed, ahead, now, now+time.Second),
+			"two start together":                     survivors(seed, format, 0, now, now+time.Millisecond),
+			"three start together":                   survivors(seed, format, 0, now, now+time.Millisecond, now+time.Second),
+			"one follows a worker whose clock leads": survivors(seed, format, ahead, now),
+			"two follow such a worker":               survivors(seed, format, ahead, now, now+time.Second),
+			"two follow a random holder":             survivors(seed, format, random, now, now+time.Second),
 		} {
 			if reading != 1 {
 				t.Fatalf("with seed %d, when %s, %d are left", seed, story, reading)
@@ -97,41 +106,48 @@ func TestOneWorkerOfAShareSurvivesInWhateverOrderTheGroupsHearThem(t *testing.T)
 	}
 }
 
-func TestAGroupThatIsReachedAfterTheReadingBeganKeepsALaterWorker(t *testing.T) {
-	first, second, holders := newRival(2, time.Hour), newRival(2, time.Hour+time.Second), make([]uint64, 2)
-	for range 2 { // the choice of the group, and the open
-		first.step(0, &holders[0])
+// begunWithoutGroup1 returns a worker that reads group 0, and has yet to hear from the other.
+func begunWithoutGroup1(t *testing.T, began time.Duration, holders []uint64) *rival {
+	r := newRival(2, began)
+	for !r.parts[0].tracks[0].opened {
+		r.step(0, &holders[0])
 	}
-	first.parts[0].tracks[0].everywhere = true // as after an earlier run
-	first.Step(0)
-	first.Step(stoppedAfter) // group 1 has stopped
+	r.parts[0].tracks[0].everywhere = true // as after an earlier run
+	r.Step(0)
+	r.Step(stoppedAfter)
 	for range 3 {
-		first.step(0, &holders[0])
+		r.step(0, &holders[0])
 	}
-	if !first.read {
-		t.Fatal("the first worker has not begun without group 1")
+	if !r.read {
+		t.Fatal("the worker has not begun without group 1")
 	}
-
-	for range 2 {
-		second.step(1, &holders[1])
-	}
-	for range 10 {
-		first.step(1, &holders[1])
-	}
-	for i := range 10 {
-		second.step(i%2, &holders[i%2])
-	}
-	if !errors.Is(first.Err(), ErrFenced) || second.Err() != nil || !second.read {
-		t.Errorf("the first worker has %v, and the second %v; that has read: %t", first.Err(), second.Err(), second.read)
-	}
+	return r
 }
 
-// Two workers that keep outbidding each other use up their claims, and the winner's holder is then too far ahead to be ordered.
-func TestAWorkerThatUsedAllItsClaimsStillFollowsAnOlderOne(t *testing.T) {
-	older, winner := wire.Claim{Holder: wire.NewHolder(1000, 0)}, wire.NewHolder(2000, 0)+maxClaims*holderStep
-	var shown error
-	if !older.Precedes(winner) {
-		shown = errors.New("a late open of the older worker would take the share from its successor")
+func TestAGroupThatIsReachedAfterTheReadingBeganKeepsALaterWorker(t *testing.T) {
+	const now, day = time.Hour, 24 * time.Hour
+	for story, s := range map[string]struct{ later, rival time.Duration }{
+		"began just after it":                  {later: time.Second},
+		"began days after it":                  {later: 20 * day},
+		"had to outbid a rival":                {later: time.Second, rival: 17 * time.Minute},
+		"had to outbid one that is days ahead": {later: time.Second, rival: 20 * day},
+	} {
+		holders := make([]uint64, 2)
+		first, second := begunWithoutGroup1(t, now, holders), newRival(2, now+s.later)
+		if s.rival != 0 {
+			holders[0] = wire.NewHolder((now + s.rival).Milliseconds(), 0)
+		}
+		for i := range 200 {
+			second.step(i%2, &holders[i%2])
+		}
+		for range 10 {
+			first.step(1, &holders[1])
+		}
+		for i := range 10 {
+			second.step(i%2, &holders[i%2])
+		}
+		if !errors.Is(first.Err(), ErrFenced) || second.Err() != nil || !second.read {
+			t.Errorf("the first worker has %v, and one that %s has %v; that has read: %t", first.Err(), story, second.Err(), second.read)
+		}
 	}
-	knownbug.Expect(t, shown)
 }

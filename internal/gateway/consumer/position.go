@@ -75,6 +75,9 @@ func (l *track) sendOperation() {
 			m.Op, m.Commit = wire.PositionAdvance, 0 // an open would make it anew if it has been deleted
 		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count != 0
+		if m.Late && m.Made == wire.MadeWhenever {
+			m.Made = wire.MadeToOutbid
+		}
 		l.send(&m)
 	}
 }
@@ -111,10 +114,7 @@ func (l *track) positioned(body []byte) error {
 		l.found(op, &m)
 		l.finish(nil)
 	case wire.Fenced:
-		l.outranked = l.claiming && !l.opened
-		if !l.outranked {
-			l.unlessRestored(l.fenced)
-		}
+		l.refusedShare(m.Holder)
 	case wire.NotFound:
 		l.unlessRestored(func() { l.deleted(op) })
 	case wire.RetryLater:

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 )
@@ -59,6 +60,9 @@ const (
 	MadeInFormat1 Commit = 1
 	// MadeWhenever, in a Position or a Fetch, accepts any.
 	MadeWhenever Commit = math.MaxUint64
+	// MadeToOutbid takes its place in a Late open whose sender claims again after Positioned.Holder.
+	// Earlier versions take it for MadeWhenever. See Position.GivesWayTo.
+	MadeToOutbid = MadeWhenever - 1
 )
 
 // A Position operates on a consumer's named position.
@@ -71,10 +75,11 @@ type Position struct {
 	Commit       Commit
 	Name, Prefix []byte
 	// Made asks for Positioned.Made. An advance takes a position that was made after it for deleted.
+	// An open that follows a restore has a number that its reader met in the history that was lost.
 	Made  Commit `format:"2"`
 	Claim `format:"3"`
 	// Late marks the open of a share by a reader of several groups, which may hear its rivals first. It
-	// does not take the share from a reader that began later: see Claim.Precedes.
+	// does not take the share from a reader that began later: see GivesWayTo.
 	Late bool `format:"3"`
 }
 
@@ -87,6 +92,14 @@ func (m *Position) Format() Format {
 		return Format3
 	}
 	return Format1
+}
+
+// GivesWayTo reports whether the operation must leave a share to the holder that has it.
+//
+// A holder that is wholly random, or many days old, may seem later than any other. A sender that can outbid
+// it gives way to half of all holders, and any other only to those that began within 2^20 ms after it.
+func (m *Position) GivesWayTo(holder uint64, format Format) bool {
+	return m.Late && m.Precedes(holder) && (m.Made == MadeToOutbid && format >= Format4 || holder-m.Holder < 1<<52)
 }
 
 // Append appends the frame.
@@ -139,7 +152,7 @@ func (m *Position) Decode(body []byte) error {
 
 // Positioned answers a Position.
 //
-//	| id 8 | result 1 | commit 8 | made 8, unless it is 0 | 1, if everywhere |
+//	| id 8 | result 1 | commit 8 | made 8 or holder 8, unless it is 0 | 1, if everywhere |
 type Positioned struct {
 	ID uint64
 	// Result is OK, NotFound, Forbidden, Conflict (the name has another prefix
@@ -151,12 +164,14 @@ type Positioned struct {
 	// Everywhere comes with Made once a client has said that every group has the position.
 	// Its reader then need not wait for a group that has stopped.
 	Everywhere bool `format:"3"`
+	// Holder has the share, if an open with MadeToOutbid is Fenced. Earlier versions do not say.
+	Holder uint64 `format:"3"`
 }
 
 // Append appends the frame.
 func (m *Positioned) Append(b []byte) []byte {
 	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
-	out = appendMade(AppendU64(out, m.Commit), m.Made)
+	out = appendMade(AppendU64(out, m.Commit), cmp.Or(m.Made, Commit(m.Holder)))
 	if m.Everywhere {
 		out = append(out, 1)
 	}
@@ -168,5 +183,8 @@ func (m *Positioned) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit(), Made: c.made()}
 	m.Everywhere = m.Made != 0 && c.Len() > 0 && c.U8() != 0
+	if m.Result == Fenced && !m.Everywhere {
+		m.Made, m.Holder = 0, uint64(m.Made)
+	}
 	return c.Finish("positioned")
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -60,11 +61,12 @@ func NewHolder(unixMillis int64, random uint32) uint64 {
 	return uint64(unixMillis)<<32 | uint64(random) | 1
 }
 
-// Precedes reports whether the claim's reader began before another, by at most 2^20 ms. Groups can so agree which
-// of two readers stays. The bound keeps nearly all holders that are wholly random out of that order.
-func (m *Claim) Precedes(holder uint64) bool {
-	return holder != 0 && holder != m.Holder && holder-m.Holder < 1<<52
-}
+// Precedes reports whether the claim's reader began before another. Groups can so agree which of two
+// readers stays. The times in holders wrap, so the order holds for 24 days.
+func (m *Claim) Precedes(holder uint64) bool { return holder != 0 && int64(holder-m.Holder) > 0 }
+
+// Outbid makes the claim's reader one that began just after another. It keeps its own random half.
+func (m *Claim) Outbid(holder uint64) { m.Holder = (holder>>32+1)<<32 | m.Holder&math.MaxUint32 }
 
 func (m *Claim) append(b []byte) []byte {
 	if m.Share.Count == 0 {

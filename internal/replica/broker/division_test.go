@@ -148,3 +148,33 @@ func TestAWorkerWithOneHolderForTwoNamesIsFenced(t *testing.T) {
 		}
 	}
 }
+
+func TestALateOpenGivesWayToAFarLaterHolderIfItsSenderCanOutbidThat(t *testing.T) {
+	older, later := claimOf(0, 1, wire.NewHolder(1000, 0)), claimOf(0, 1, wire.NewHolder(1000+time.Hour.Milliseconds(), 0))
+	for _, c := range []struct {
+		format wire.Format
+		made   wire.Commit
+		want   wire.Result
+	}{
+		{wire.Format4, wire.MadeToOutbid, wire.Fenced},
+		{wire.Format4, wire.MadeWhenever, wire.OK},
+		{wire.Format3, wire.MadeToOutbid, wire.OK},
+	} {
+		p := newPrimaryForShares()
+		p.head.Format = uint8(c.format)
+		p.expectPositioned(t, p.shareNow(wire.PositionOpen, later, 0), wire.OK)
+		open := func(claim wire.Claim) (a wire.Positioned) {
+			m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: c.made, Claim: claim, Late: true}
+			cmd := command("reader", wire.KindPosition, m.Append(nil))
+			cmd.Heard = p.commit
+			if err := a.Decode(wire.Frame(p.commitEntry(cmd.Append(nil)).Answers).Body()); err != nil {
+				t.Fatal(err)
+			}
+			return a
+		}
+		a, again := open(older), older
+		if again.Outbid(a.Holder); a.Result != c.want || a.Result == wire.Fenced && (a.Holder != later.Holder || open(again).Result != wire.OK) {
+			t.Errorf("with %+v it was answered %+v, or could not outbid that", c, a)
+		}
+	}
+}

@@ -30,6 +30,9 @@ func (b *Broker) position(out *[]byte) {
 	if a.Result == wire.OK && p.Op != wire.PositionDelete {
 		b.consumers.pool.At(b.consumers.byName[name]).describe(&a, &p)
 	}
+	if a.Result == wire.Fenced && p.Made == wire.MadeToOutbid {
+		a.Holder = b.consumers.pool.At(b.consumers.byName[name]).holder
+	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
 		*out = a.Append(*out)
@@ -81,7 +84,7 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	switch {
 	case c.fences(p) && p.Op != wire.PositionOpen:
 		return wire.Fenced, 0
-	case p.Late && p.Precedes(c.holder):
+	case p.GivesWayTo(c.holder, b.format):
 		return wire.Fenced, 0 // or else each of the two readers would end the other, in different groups
 	case c.fences(p) && c.heldAt > b.walk.command.Heard:
 		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
