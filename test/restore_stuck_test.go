@@ -2,11 +2,11 @@ package test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -66,35 +66,52 @@ func TestARestoredSessionDoesNotAwaitAFinishedRequest(t *testing.T) {
 }
 
 // The old worker's only edge is frozen, so it hears of the restore after its replacement has started.
-// This bug is open: see journal/bugs/hung-worker-fences-its-replacement.md.
 func TestAWorkerThatHungThroughARestoreSparesItsReplacement(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 2})
-	worker := func(edge int) *client.Consumer {
+	worker := func(name string, edge int) *client.Consumer {
 		w, err := client.NewConsumer(client.ConsumerConfig{
 			Edges: c.Gateways()[edge : edge+1], Credential: c.clientCredential("reader", pki.RoleConsumer),
-			Name: "billing", Share: client.Share{Index: 0, Count: 1},
+			Name: name, Share: client.Share{Index: 0, Count: 1},
 		})
 		c.must(err)
 		t.Cleanup(func() { _ = w.Close() })
 		return w
 	}
-	kept, first := c.store("kept", 3), worker(0)
-	c.readUntil(first, kept[0])
-	c.must(first.Close())
+	kept := c.store("kept", 3)
+	for _, name := range []string{"behind", "retired"} {
+		first := worker(name, 0)
+		c.readUntil(first, kept[0])
+		c.must(first.Close())
+	}
+	behind, ahead, retired := worker("behind", 1), worker("ahead", 1), worker("retired", 1)
+	c.readUntil(ahead, kept[0])
 	restore := c.backUp()
-	hung := worker(1)
-	_, old := c.readUntil(hung, kept[0])
+	_, old := c.readUntil(behind, kept[0])
+	commit := old.Records[0].Commit
+	c.readUntil(retired, kept[0])
+	c.readUntil(ahead, c.store("lost", 1)[0])
 	c.must(c.Edges[1].Pause())
 	restore()
-	replacement := worker(0)
-	_, batch := c.readUntil(replacement, kept[0])
-	c.must(c.Edges[1].Resume())
-	if err := hung.Commit(c.ctx(), old.Records[0].Commit); !errors.Is(err, client.ErrFenced) {
-		c.must(err)
+	replacements := []*client.Consumer{worker("behind", 0), worker("ahead", 0)}
+	for _, replacement := range replacements {
+		c.readUntil(replacement, kept[0])
 	}
-	err := replacement.Commit(c.ctx(), batch.Through)
+	c.must(worker("retired", 0).DeletePosition(c.ctx()), c.Edges[1].Resume())
+
+	if err := behind.Commit(c.ctx(), commit); !errors.Is(err, client.ErrFenced) {
+		t.Errorf("a worker whose open was lost is told %v", err)
+	}
+	var err error
+	for ctx, batch := c.ctx(), (client.Batch{}); err == nil && !batch.Rewound; {
+		batch, err = ahead.Next(ctx)
+	}
 	if !errors.Is(err, client.ErrFenced) {
-		c.must(err)
+		t.Errorf("a worker that had read lost records is told %v", err)
 	}
-	knownbug.Expect(t, err)
+	if err := retired.Commit(c.ctx(), commit); err == nil || !strings.Contains(err.Error(), "deleted") {
+		t.Errorf("a worker whose name has been deleted is told %v", err)
+	}
+	for _, replacement := range replacements {
+		c.must(replacement.Commit(c.ctx(), commit))
+	}
 }

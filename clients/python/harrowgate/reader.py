@@ -88,6 +88,7 @@ class Reader:
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
         # A commit number that followed its open, and whether an answer to a fetch gave it: see _reopens.
         self._witness, self._witnessed = 0, False
+        self._lost = 0  # A number of a lost history, until an open has succeeded: see _reopens.
         self._opens = 0
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
@@ -166,7 +167,8 @@ class Reader:
     def _reopens(self, link: ReadLink, opens: int, until: float) -> bool:
         """Open the position again if a restore has lost its open, and say whether there has been another.
 
-        That loss looks as if the reader had been fenced, or its position deleted.
+        That loss looks as if the reader had been fenced, or its position deleted. The new open brings a
+        number of the lost history, so the cluster refuses it if either has happened since the restore.
         """
 
         def attempt(_: float) -> bytes:
@@ -182,6 +184,7 @@ class Reader:
                 with self._changing:
                     frame = link.insist(attempt, until)
                 if _DELIVERY_HEAD.unpack_from(frame)[2] & _FOREIGN:
+                    self._lost = self._witness
                     self._take_position(until)
             return opens != self._opens
 
@@ -193,6 +196,7 @@ class Reader:
                 raise
             stored, self._made = self._operate(_OPEN, 0, until)
         self._witness, self._witnessed, self._opens = self._made, False, self._opens + 1
+        self._lost = 0
         return stored
 
     def _open(self, until: float) -> None:
@@ -210,7 +214,8 @@ class Reader:
             late = operation == _OPEN and self._gives_way
             body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit)
             body += _text(self._name) + _text(self._prefix)
-            body += struct.pack("<Q", self._made or (_MADE_TO_OUTBID if late else _MADE_WHENEVER)) + self._claim
+            made = self._lost or self._made or (_MADE_TO_OUTBID if late else _MADE_WHENEVER)
+            body += struct.pack("<Q", made) + self._claim
             gist = body if operation == _DELETE else body[8:]  # An old answer may be of an older position.
             frame = self._changes.ask(Question(_POSITION, body, _POSITIONED, gist))
             result = struct.unpack_from("<QBQ", frame)[1]
@@ -283,6 +288,7 @@ class Reader:
         """Go back to the named position, since the cluster has lost this one. Others must stop."""
         if not self._by_name:
             raise refusal
+        self._lost = max(self._witness, self._position)
         self._lost_through = max(self._lost_through, self._position)
         self.opened, self._made, self._onward, self._at_end, self._rewound = False, 0, False, False, True
 

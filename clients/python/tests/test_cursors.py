@@ -251,10 +251,14 @@ class RestoreTest(unittest.TestCase):
         cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
         named, later = self.enterContext(Consumer(cluster.edges, reader, name="new")), worker()
         commit = read(named, 1)[1].records[0].commit
+        read(hung := worker(), 1)
         read(later, 1)
         cluster.restart(restore)
         named.commit(commit)
         later.commit(commit)
 
-        worker().next(60)
+        replacement = worker()
+        replacement.next(60)
         self.assertRaises(FencedError, later.commit, commit)
+        self.assertRaises(FencedError, hung.commit, commit)
+        replacement.commit(commit)

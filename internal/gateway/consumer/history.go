@@ -58,7 +58,7 @@ func (l *track) lostHistory(err error) {
 		l.openAgain()
 	}
 	l.placed, l.opened, l.made, l.onward, l.rewound = false, false, 0, false, true
-	l.lostThrough = max(l.lostThrough, l.position)
+	l.lost, l.lostThrough = max(l.witness, l.position), max(l.lostThrough, l.position)
 	l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, places: true})
 }
 

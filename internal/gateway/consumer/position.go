@@ -68,7 +68,7 @@ func (l *track) sendOperation() {
 		op := l.operations[0]
 		op.id, op.sentAt = l.newID(), l.now
 		m := wire.Position{
-			ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix), Made: cmp.Or(l.made, wire.MadeWhenever),
+			ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix), Made: cmp.Or(l.made, l.lost, wire.MadeWhenever),
 			Claim: l.config.Claim,
 		}
 		if m.Op == wire.PositionOpen && l.opened {
@@ -130,11 +130,11 @@ func (l *track) positioned(body []byte) error {
 func (l *track) found(op *Operation, m *wire.Positioned) {
 	switch {
 	case op.Op == wire.PositionDelete && !l.placed:
-		l.opened, l.made = false, 0
+		l.opened, l.made, l.lost = false, 0, 0
 	case op.Op == wire.PositionOpen && !l.opened:
 		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0
 		l.guard.named, l.everywhere = m.Commit, m.Everywhere
-		l.witness, l.witnessed = m.Made, false
+		l.witness, l.witnessed, l.lost = m.Made, false, 0
 	}
 	if op.places && (l.config.byName() || l.rewound) {
 		l.position, l.origin = m.Commit, m.Commit

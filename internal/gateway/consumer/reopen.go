@@ -10,6 +10,7 @@ import (
 // among records that the cluster has. It is then told that its position is deleted, or that it is fenced.
 // So before it believes either, it asks for the records after a commit number that followed its open.
 // If that is refused as another history's, it opens the position again and reads on from where it is.
+// That open brings the number, so the cluster refuses it if the share was taken, or the name deleted, since.
 
 // reopening is a track's part in that.
 type reopening struct {
@@ -20,8 +21,9 @@ type reopening struct {
 	// suspects is set while it asks, in the fetch whose ID is inquiry. It sends and gives out nothing else meanwhile.
 	suspects bool
 	inquiry  uint64
-	believe  func()     // acts on what it was told
-	reopen   *Operation // nothing is read until that is done
+	believe  func()      // acts on what it was told
+	reopen   *Operation  // nothing is read until that is done
+	lost     wire.Commit // a number of the lost history, until an open has succeeded
 }
 
 // witnessOpen follows an answer to a fetch.
@@ -52,12 +54,13 @@ func (l *track) sendInquiry() {
 
 // inquired takes the answer.
 func (l *track) inquired(m *wire.Delivery) {
-	believe := l.believe
+	believe, witness := l.believe, l.witness
 	l.reopening = reopening{witnessed: true}
 	if !m.Foreign {
 		believe()
 		return
 	}
+	l.lost = witness
 	l.openAgain()
 }
 

@@ -22,14 +22,11 @@ type Name struct {
 func (n Name) appendOpen(dst []byte, reached wire.Commit) []byte {
 	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
 	if n.Shares != 0 {
-		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: nobody}
+		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
 	}
 	body := wire.Frame(open.Append(nil)).Body()
 	return (&wire.Command{Kind: wire.KindPosition, Heard: reached, Key: wire.KeyOf(n.Owner), Name: []byte(n.Owner), Body: body}).Append(dst)
 }
-
-// nobody holds the first share of such a name until a worker opens it.
-const nobody = 1
 
 // lacking returns the names that a state does not have. To open one that it has would fence its worker.
 func lacking(state *broker.Broker, names []Name) []Name {

@@ -99,7 +99,8 @@ func (m *Position) Format() Format {
 // A holder that is wholly random, or many days old, may seem later than any other. A sender that can outbid
 // it gives way to half of all holders, and any other only to those that began within 2^20 ms after it.
 func (m *Position) GivesWayTo(holder uint64, format Format) bool {
-	return m.Late && m.Precedes(holder) && (m.Made == MadeToOutbid && format >= Format4 || holder-m.Holder < 1<<52)
+	outbids := m.Made == MadeToOutbid && format >= Format4 && holder != Nobody
+	return m.Late && m.Precedes(holder) && (outbids || holder-m.Holder < 1<<52)
 }
 
 // Append appends the frame.

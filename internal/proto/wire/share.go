@@ -56,6 +56,9 @@ type Claim struct {
 	Holder uint64
 }
 
+// Nobody holds the first share of a name that a salvage has made, until a worker opens it.
+const Nobody = 1
+
 // NewHolder returns a Holder whose upper half says when its reader began.
 func NewHolder(unixMillis int64, random uint32) uint64 {
 	return uint64(unixMillis)<<32 | uint64(random) | 1

@@ -17,7 +17,7 @@ type changes struct {
 	limits   wire.Commit // an operator last changed them
 	position wire.Commit // one was last made or deleted
 	// deletions says when a position was last deleted, by a hash of its name. Names
-	// that share an element can only cause each other a retry.
+	// that share an element can only cause each other a retry, but see deletedSinceRestore.
 	deletions [1024]wire.Commit
 	// abandoned has the consumer.following of the last positions to be deleted, oldest
 	// first. Its elements never change, so a snapshot may share them.

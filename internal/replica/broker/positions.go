@@ -68,6 +68,8 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 		return wire.OK, 0
 	case p.Commit >= b.walk.at || b.isForeign(p.Commit):
 		return wire.Invalid, 0
+	case (ref == 0 || c.created > p.Made) && b.deletedSinceRestore(name, p):
+		return wire.NotFound, 0
 	case ref == 0 && p.Op == wire.PositionOpen:
 		return b.addConsumer(name, p)
 	case ref == 0 || p.Op != wire.PositionOpen && p.Made != 0 && c.created > p.Made:
@@ -86,6 +88,8 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 		return wire.Fenced, 0
 	case p.GivesWayTo(c.holder, b.format):
 		return wire.Fenced, 0 // or else each of the two readers would end the other, in different groups
+	case c.fences(p) && b.takenSinceRestore(&c, p):
+		return wire.Fenced, 0
 	case c.fences(p) && c.heldAt > b.walk.command.Heard:
 		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
 	case p.Op == wire.PositionAdvance:
@@ -97,7 +101,7 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 		}
 		return wire.OK, c.position
 	case c.fences(p):
-		b.takeShare(ref, p.Holder)
+		b.takeShare(ref, p)
 	}
 	b.reopened(ref)
 	return wire.OK, c.position
@@ -122,7 +126,7 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	}
 	ref := b.makePosition(name, p, position, waived)
 	if p.Share.Count != 0 {
-		b.takeShare(ref, p.Holder)
+		b.takeShare(ref, p)
 		oldest, waived, _ := b.place(p.Prefix, 0)
 		for index := range count {
 			if index != name.index {

@@ -40,10 +40,13 @@ func (h holding) vouchesFor(reader uint64, prefix []byte) bool {
 }
 
 // takeShare gives a share to the reader that is opening it.
-func (b *Broker) takeShare(ref flat.Ref, holder uint64) {
+func (b *Broker) takeShare(ref flat.Ref, p *wire.Position) {
 	b.fenceHolder(ref)
-	b.setHolder(ref, holder)
-	b.fold(holder, uint64(b.walk.at))
+	b.setHolder(ref, p.Holder)
+	if b.reopens(p) {
+		b.consumers.pool.Edit(ref).heldAt = p.Made // so its successor in the lost history can still take it
+	}
+	b.fold(p.Holder, uint64(b.walk.at))
 }
 
 // dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
