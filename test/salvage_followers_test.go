@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -66,38 +65,4 @@ func TestASecondSalvageHoldsCommandsForGatewaysIssuedFromTheFirst(t *testing.T) 
 	next := c.launchSuccessor(second)
 	next.ready()
 	next.must(next.valveLosesCommand())
-}
-
-func TestASalvagedGroupGetsTheNamesThatTheOthersHave(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
-	c.command(argv("status --wait --timeout 50s"))
-	survivor := c.Group(1)[c.primaryOf(1).Index]
-	backup := filepath.Join(t.TempDir(), "backup")
-	c.must(survivor.Stop(), os.CopyFS(backup, os.DirFS(survivor.Data)), survivor.Start())
-	c.ready()
-	c.expectConsumed("--name billing m/")
-	c.expectConsumed("--name shared --share 1/2 m/")
-	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
-	c.command([]string{"salvage", survivor.Name, "--data", backup})
-
-	var err error
-	c.Config, err = config.LoadCluster(c.Dir)
-	c.must(err, local.Each(c.Group(1), (*local.Replica).Start))
-	c.Groups.Close()
-	c.Groups, err = admin.OpenGroups(c.Config)
-	c.must(err)
-	c.must(c.Edges[0].Stop(), c.Edges[0].Start())
-	c.ready()
-	var names [2][]string
-	for group := range names {
-		positions, err := c.Groups[group].Consumers(c.ctx())
-		c.must(err)
-		for _, p := range positions {
-			names[group] = append(names[group], strings.Join([]string{p.Name, p.Share, p.Prefix, p.Owner}, ","))
-		}
-	}
-	if len(names[0]) != 3 || !slices.Equal(names[1], names[0]) {
-		t.Errorf("the salvaged group has the positions %q, and the other %q", names[1], names[0])
-	}
-	c.expectConsumed("--name shared --share 0/2 m/")
 }

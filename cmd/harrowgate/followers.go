@@ -27,24 +27,22 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 	return nil
 }
 
-// settleHolds lets a restored cluster release records again. Unlike tellFollowers, it also
-// speaks for a register that has no followers.
-func (op *operator) settleHolds(ctx context.Context, s clusterStatus) error {
-	if s.Primary == nil || !s.Replicas[*s.Primary].UnsureOfHolds() {
-		return nil
-	}
-	err := op.client.TellFollowers(ctx, op.cluster)
-	if err == nil {
-		if again := op.client.Glance(ctx); again.Primary == nil {
-			err = admin.ErrNoPrimary
-		} else if again.Replicas[*again.Primary].UnsureOfHolds() {
-			err = op.client.TellOfNoFollowers(ctx)
+// settleHolds lets the restored ones of these groups release records again. Unlike tellFollowers,
+// it also speaks for a register that has no followers, and for the names of other groups.
+func (op *operator) settleHolds(ctx context.Context, groups ...clusterStatus) (failures error) {
+	for _, s := range groups {
+		if s.Primary == nil || !s.Replicas[*s.Primary].UnsureOfHolds() {
+			continue
 		}
+		err := op.groups.SettleHolds(ctx, op.cluster, op.groups[s.group.Index])
+		if err != nil && op.severalGroups() {
+			err = fmt.Errorf("group %d was restored or salvaged, and releases no record that has been read until it is told of the consumers that it lacks. That failed: %w", s.group.Index, err)
+		} else if err != nil {
+			err = fmt.Errorf("the cluster was restored, and releases no record that has been read until it is told which prefixes gateways follow. That failed: %w", err)
+		}
+		failures = errors.Join(failures, err)
 	}
-	if err != nil {
-		return fmt.Errorf("the cluster was restored, and releases no record that has been read until it is told which prefixes gateways follow. That failed: %w", err)
-	}
-	return nil
+	return failures
 }
 
 // catchUpFollowers is tellFollowers for a command with other work. One that has failed has said so itself if the cluster is down.

@@ -103,8 +103,9 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 
 func (op *operator) salvageGroup(ctx context.Context, index int, survivor string, listeners config.Running) error {
 	group := op.client.Group.Index
-	names, asked := op.namesOutside(ctx, group)
-	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor, names)
+	names, err := op.groups.Names(ctx)
+	others := salvage.Others{Names: names, Unknown: err != nil}
+	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor, others)
 	if err == nil {
 		err = op.cluster.Adopt(listeners)
 	}
@@ -116,7 +117,7 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		inGroup
 		salvage.Report
 		NamesUnknown bool `json:"names_unknown,omitempty"`
-	}{op.inGroup(), report, !asked}, func(w io.Writer) {
+	}{op.inGroup(), report, others.Unknown}, func(w io.Writer) {
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
 		writeRenumbered(w, report)
 		writePostponed(w, report)
@@ -127,36 +128,13 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		fmt.Fprintf(w, "%d sessions were ended. Its new commit numbers are above %d.\n", report.Sessions, report.Resumes)
 		fmt.Fprintf(w, "A consumer that had read past commit %d of this group is stopped, and told so.\n", report.Through)
 		writeEarlier(w, report)
-		if !asked {
-			fmt.Fprintln(w, "No other group answered, so this one holds NO records for a named consumer that is newer than the survivor. Start those consumers before any other.")
+		if others.Unknown {
+			fmt.Fprintln(w, "No other group could say which named consumers there are, so this one keeps every record until you run \"harrowgate status --wait\".")
 		}
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 	})
-}
-
-// namesOutside returns the consumers' names as another group has them, and whether any has answered.
-func (op *operator) namesOutside(ctx context.Context, group int) (names []salvage.Name, asked bool) {
-	for other, client := range op.groups {
-		if other == group || client.Status(ctx).Primary == nil {
-			continue
-		}
-		positions, err := client.Consumers(ctx)
-		if err != nil {
-			continue
-		}
-		for _, p := range positions {
-			if last := len(names) - 1; !p.Gateway && (last < 0 || names[last].Name != p.Name) {
-				names = append(names, salvage.Name{Name: p.Name, Prefix: p.Prefix, Owner: p.Owner})
-			}
-			if !p.Gateway && p.Share != "" { // a name's shares are listed together
-				names[len(names)-1].Shares++
-			}
-		}
-		return names, true
-	}
-	return nil, false
 }
 
 func writeEarlier(w io.Writer, report salvage.Report) {

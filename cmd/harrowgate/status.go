@@ -82,7 +82,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			if *wait {
 				status, err := op.awaitSound(ctx, except)
 				if err == nil && op.client.Group.Index == 0 && status.Format >= int(wire.Format3) {
-					err = cmp.Or(op.tellFollowers(ctx), op.settleHolds(ctx, status))
+					err = op.tellFollowers(ctx)
 				}
 				return status, err
 			}
@@ -90,7 +90,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			if status.Primary == nil {
 				return status, errNoPrimary
 			}
-			return status, op.settleHolds(ctx, status)
+			return status, nil
 		}
 		chosen, err := chooseGroup(op)
 		if err != nil {
@@ -98,9 +98,11 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		}
 		if chosen || !op.severalGroups() {
 			status, err := look(op)
+			err = cmp.Or(err, op.settleHolds(ctx, status))
 			return errors.Join(op.print(status, status.write), err)
 		}
 		groups, err := eachGroup(op, look)
+		err = errors.Join(err, op.settleHolds(ctx, groups...))
 		status := op.joinStatuses(groups)
 		return errors.Join(op.print(status, status.write), err)
 	})

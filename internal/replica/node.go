@@ -74,8 +74,8 @@ type Config struct {
 
 	// Past is what the host knows of earlier runs: see restored.go.
 	Past past.Known
-	// HoldsCommands is set in the group that is told which prefixes gateways follow.
-	HoldsCommands bool
+	// HasOperator says that somebody will give a restored group the holds that it has lost, so it may wait for those.
+	HasOperator bool
 
 	// Witness, if set, is shown each applied entry and the state's digest after it.
 	Witness func(e vsr.Entry, digest uint64)

@@ -70,7 +70,7 @@ func (n *Node) tellPast() {
 		return
 	}
 	// The mark holds nothing before format 4, but an operator can already answer it.
-	if !t.toldDoubt && n.config.HoldsCommands && n.doubtsHolds() {
+	if !t.toldDoubt && n.config.HasOperator && n.doubtsHolds() {
 		t.toldDoubt = true
 		n.enqueue(sender{numbers: 1}, broker.AppendFollow(nil, 0, broker.Unsure, nil))
 	}

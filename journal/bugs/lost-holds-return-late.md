@@ -24,4 +24,4 @@ An upgrade loses no hold: the earlier version never made it, and the upgrade's `
 and `TestARestoredClusterReleasesNothingUntilItIsToldOfTheRegister`. `TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince` is expected to fail.
 The second of these used to require that other records were released before any command had run, which no fix can allow.
 
-**Cost.** The first group's log grows after a restore until an operator runs `status`. So it does if every `data/` was only moved while the cluster was stopped. A folder that is itself older than the gateway ends the doubt without making its hold.
+**Cost.** The log grows after a restore until an operator runs `status`. So it does if every `data/` was only moved while the cluster was stopped. A folder that is itself older than the gateway ends the doubt without making its hold.

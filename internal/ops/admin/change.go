@@ -14,7 +14,7 @@ import (
 // MaxRevoke bounds the revocations in one [Change].
 const MaxRevoke = 1000
 
-// A Change is an operator's command. Exactly one of its first six fields is set.
+// A Change is an operator's command. Exactly one of its first seven fields is set.
 // With Since it is safe to delay and to repeat.
 type Change struct {
 	Configure      *Configure    `json:"configure,omitempty"`
@@ -23,6 +23,7 @@ type Change struct {
 	DeleteConsumer string        `json:"delete_consumer,omitempty"`
 	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
 	Followers      *Followers    `json:"followers,omitempty"`
+	MakeName       *MakeName     `json:"make_name,omitempty"`
 
 	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
 	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`
@@ -121,6 +122,9 @@ func (c Change) Validate() error {
 	}
 	if c.Followers != nil {
 		checks = append(checks, c.Followers.validate())
+	}
+	if c.MakeName != nil {
+		checks = append(checks, c.MakeName.validate())
 	}
 	if len(checks) != 1 {
 		return fmt.Errorf("%w: a change does one thing, not %d", ErrInvalid, len(checks))

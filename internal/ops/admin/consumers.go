@@ -42,6 +42,9 @@ func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Con
 			if c.NameBytes != nil {
 				page[i].Name = string(c.NameBytes)
 			}
+			if c.PrefixBytes != nil {
+				page[i].Prefix = string(c.PrefixBytes)
+			}
 		}
 		all = append(all, page...)
 		if len(page) < ConsumerPage {
@@ -65,6 +68,9 @@ func (s *server) consumers(ctx context.Context, c call[struct{}]) ([]Consumer, e
 	for i, c := range page {
 		if !utf8.ValidString(c.Name) {
 			page[i].NameBytes = []byte(c.Name)
+		}
+		if !utf8.ValidString(c.Prefix) {
+			page[i].PrefixBytes = []byte(c.Prefix)
 		}
 	}
 	return page, err

@@ -49,12 +49,21 @@ var (
 )
 
 // TellFollowers commits what a primary with this status lacks of a folder's register.
+// One of several groups that is unsure of its holds stays so, since it may lack names too.
 func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) error) error {
-	if primary.Format < int(wire.Format3) {
-		return ErrUpgrading
+	end, err := tellPieces(cluster, primary, commit)
+	if err != nil || end.Size == 0 || cluster.GroupCount() > 1 {
+		return err
 	}
-	var end config.RegisterMark
-	err := cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+	return commit(Change{Followers: &Followers{To: end}})
+}
+
+// tellPieces returns the mark that is still to be given to a primary that is unsure of its holds.
+func tellPieces(cluster config.Cluster, primary *Status, commit func(Change) error) (end config.RegisterMark, err error) {
+	if primary.Format < int(wire.Format3) {
+		return end, ErrUpgrading
+	}
+	err = cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
 		piece := &Followers{From: from, To: to}
 		if primary.UnsureOfHolds() { // which must last until it has every piece
 			piece.From, end = noRegister, to
@@ -64,28 +73,48 @@ func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) 
 		}
 		return commit(Change{Followers: piece})
 	})
-	if err != nil || end.Size == 0 {
-		return err
-	}
-	return commit(Change{Followers: &Followers{To: end}})
+	return end, err
 }
 
-// UnsureOfHolds reports that the cluster was restored, and releases nothing that is read until it is told of the register.
+// UnsureOfHolds reports that the group was restored, and releases nothing that is read until [Groups.SettleHolds].
 func (s *Status) UnsureOfHolds() bool { return s.Register == config.RegisterMark(broker.Unsure) }
 
-// TellOfNoFollowers ends that for a cluster whose register has none.
-func (c *Client) TellOfNoFollowers(ctx context.Context) error {
-	return c.commitPiece(ctx, Change{Followers: &Followers{}})
+// SettleHolds gives such a group the other groups' names, and the first group the register too. It then releases records again.
+func (gs Groups) SettleHolds(ctx context.Context, cluster config.Cluster, c *Client) error {
+	primary, err := c.primaryNow(ctx)
+	if err != nil || !primary.UnsureOfHolds() {
+		return err
+	}
+	var end config.RegisterMark
+	if c.Group.Index == 0 {
+		end, err = tellPieces(cluster, primary, func(change Change) error { return c.commitPiece(ctx, change) })
+	}
+	if err == nil && len(gs) > 1 {
+		err = gs.GiveNames(ctx, c)
+	}
+	if err != nil {
+		return err
+	}
+	return c.commitPiece(ctx, Change{Followers: &Followers{To: end}})
 }
 
 // TellFollowers brings the cluster up to date with a folder's register. It does not
 // wait for a cluster that has no primary.
 func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) error {
+	primary, err := c.primaryNow(ctx)
+	if err != nil {
+		return err
+	}
+	return TellFollowers(cluster, primary, func(change Change) error { return c.commitPiece(ctx, change) })
+}
+
+// primaryNow is Primary without the wait.
+func (c *Client) primaryNow(ctx context.Context) (*Status, error) {
 	overview := c.Glance(ctx)
 	if overview.Primary == nil {
-		return ErrNoPrimary
+		return nil, ErrNoPrimary
 	}
-	return TellFollowers(cluster, &overview.Replicas[*overview.Primary].Status, func(change Change) error { return c.commitPiece(ctx, change) })
+	return &overview.Replicas[*overview.Primary].Status, nil
 }
 
 func (c *Client) commitPiece(ctx context.Context, change Change) error {

@@ -89,4 +89,6 @@ type Consumer struct {
 	Truncated bool   `json:"truncated"`         // an age or size limit released records beyond Position
 	// NameBytes is set if the name is not UTF-8, since a JSON string cannot carry it then.
 	NameBytes []byte `json:"name_bytes,omitempty"`
+	// PrefixBytes is the same for a prefix, which may end within a character.
+	PrefixBytes []byte `json:"prefix_bytes,omitempty"`
 }

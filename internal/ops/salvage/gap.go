@@ -20,7 +20,9 @@ type Seam struct {
 	Revocations []config.RevokedName // which the survivor may lack
 	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
-	Names       []Name               // to be made
+	Others      Others
+
+	stale, lacking []broker.Name // see broker.CompareNames
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
@@ -74,10 +76,20 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	for _, command := range s.Follow {
 		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))
 	}
-	for chunk := range slices.Chunk(s.Names, commandsPerEntry) {
+	if s.Others.Unknown {
+		add(0, 1, broker.AppendFollow(make([]byte, vsr.HeaderSize), 0, broker.Unsure, nil))
+	}
+	for chunk := range slices.Chunk(s.stale, commandsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, name := range chunk {
-			buf = name.appendOpen(buf, head.Last)
+			buf = broker.AppendDropConsumer(buf, name.Name, name.Owner)
+		}
+		add(0, len(chunk), buf)
+	}
+	for chunk := range slices.Chunk(s.lacking, commandsPerEntry) {
+		buf := make([]byte, vsr.HeaderSize)
+		for _, name := range chunk {
+			buf = name.AppendOpen(buf, head.Last)
 		}
 		add(0, len(chunk), buf)
 	}

@@ -3,38 +3,27 @@ package salvage
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // This file has a successor hold records for readers that are newer than its survivor.
 
-// A Name is a consumer's named position, which every group of a cluster must have.
-type Name struct {
-	Name, Prefix, Owner string
-	Shares              uint16 // 0 if it is not divided
+// Others is what the other groups of a cluster have said of the consumers' names.
+type Others struct {
+	Names   []broker.Name
+	Unknown bool // none could say
 }
 
-// appendOpen appends the command that makes it at the oldest record, in a log that has reached a commit number.
-func (n Name) appendOpen(dst []byte, reached wire.Commit) []byte {
-	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
-	if n.Shares != 0 {
-		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
-	}
-	body := wire.Frame(open.Append(nil)).Body()
-	return (&wire.Command{Kind: wire.KindPosition, Heard: reached, Key: wire.KeyOf(n.Owner), Name: []byte(n.Owner), Body: body}).Append(dst)
-}
-
-// lacking returns the names that a state does not have. To open one that it has would fence its worker.
-func lacking(state *broker.Broker, names []Name) []Name {
-	has := map[string]bool{}
+// namesOf returns the names that a state has, but for those of gateways.
+func namesOf(state *broker.Broker) (names []broker.Name) {
 	for _, c := range state.Consumers()() {
-		has[c.Name] = has[c.Name] || !c.Gateway
+		if !c.Gateway && c.Share.Index == 0 {
+			names = append(names, broker.Name{Name: c.Name, Prefix: c.Prefix, Owner: c.Owner, Shares: c.Share.Count})
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(names), func(n Name) bool { return has[n.Name] })
+	return names
 }
 
 // followers puts in a seam those of a folder's register, and of the folders that earlier salvages

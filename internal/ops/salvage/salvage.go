@@ -61,7 +61,7 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		return successor, report, err
 	}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
-		if report, err = fill(old, c, index, data, nil); err != nil {
+		if report, err = fill(old, c, index, data, Others{}); err != nil {
 			return err
 		}
 		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, report.inForce))
@@ -80,14 +80,14 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders
-// within the cluster's own. The other groups go on as they are, and have these names.
-func RunGroup(c *config.Cluster, place int, data string, names []Name) (report Report, err error) {
+// within the cluster's own. The other groups go on as they are.
+func RunGroup(c *config.Cluster, place int, data string, others Others) (report Report, err error) {
 	if _, err := os.Stat(data); err != nil {
 		return report, err
 	}
 	group, _ := c.Seat(place)
 	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
-		if report, err = fill(*c, next, place, data, names); err != nil {
+		if report, err = fill(*c, next, place, data, others); err != nil {
 			return err
 		}
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
@@ -99,13 +99,13 @@ func RunGroup(c *config.Cluster, place int, data string, names []Name) (report R
 }
 
 // fill makes the data folders of the survivor's group in a successor.
-func fill(old, successor config.Cluster, place int, data string, names []Name) (report Report, err error) {
+func fill(old, successor config.Cluster, place int, data string, others Others) (report Report, err error) {
 	lock, err := vfs.OS(data).Lock()
 	if err != nil {
 		return report, fmt.Errorf("%s: %w", data, err)
 	}
 	defer lock.Close()
-	seam := Seam{Names: names, Random: rand.Uint64, Now: time.Now()}
+	seam := Seam{Others: others, Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = old.Revocations(); err != nil {
 		return report, err
 	}

@@ -56,7 +56,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	seam.Names = lacking(state, seam.Names)
+	seam.stale, seam.lacking = broker.CompareNames(namesOf(state), seam.Others.Names)
 	due, later := seam.due(end.head, state.Lead())
 	added := seam.entries(end.head, end.skip(state.Lead()), state.Lead(), due)
 	err = checkRevoked(state, added, due)

@@ -56,7 +56,7 @@ type Claim struct {
 	Holder uint64
 }
 
-// Nobody holds the first share of a name that a salvage has made, until a worker opens it.
+// Nobody holds the first share of a name that a salvage or an operator has made, until a worker opens it.
 const Nobody = 1
 
 // NewHolder returns a Holder whose upper half says when its reader began.

@@ -44,8 +44,8 @@ type Follower struct {
 // broker only stores it.
 type RegisterMark struct{ Size, Hash uint64 }
 
-// Unsure is the mark of a restored cluster. It may have lost the hold of any prefix, so
-// readers' positions release nothing until it is told of a register from its start.
+// Unsure is the mark of a restored group. It may have lost the hold of any prefix, a gateway's or a
+// name's, so readers' positions release nothing until it is told of a register from its start.
 var Unsure = RegisterMark{Hash: 1}
 
 // Doubted returns the commit number at which this process last saw the mark become Unsure, or 0.

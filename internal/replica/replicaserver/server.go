@@ -144,7 +144,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
 	node := nodeConfig(cfg)
-	node.Past, node.HoldsCommands = s.openPast(), cfg.Group().Index == 0
+	node.Past, node.HasOperator = s.openPast(), true
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node = s.node
 	s.node.Recall(revoked.All())
