@@ -54,6 +54,9 @@ func programsReading(out io.Writer) (programs []program) {
 func endPipe(out io.Writer) error {
 	pipe := pipeOf(out)
 	err := out.(io.Closer).Close()
+	if pipe == "" { // which would match every descriptor that is no pipe
+		return err
+	}
 	for _, fd := range ends(os.Getpid(), pipe, unix.S_IWUSR) {
 		err = errors.Join(err, unix.Close(fd))
 	}
