@@ -55,7 +55,8 @@ var sleepers = map[string]sleeper{
 		_, after, _ := web.read(web.open(), 0)
 		return func() bool {
 			c.positionSucceeds(web.credential, 0, http.MethodPut, fmt.Sprint(name, "?prefix=", prefix, "&commit=", after))
-			_, _, code := web.read(after, 0)
+			got, _, code := web.read(after, 0)
+			c.t.Logf("%s was answered %d, with %d records after %d", name, code, len(got), after)
 			return code == http.StatusGone
 		}
 	},
@@ -67,12 +68,16 @@ var sleepers = map[string]sleeper{
 	},
 }
 
+// pythonFollower also waits for the end of its input. It prints so little that no full pipe would hold it
+// back, so a SIGCONT from elsewhere would let it keep up with the writer, and miss nothing.
 const pythonFollower = `
 import sys
 from harrowgate import Consumer
 for batch in Consumer(sys.argv[1:2], sys.argv[2], sys.argv[3], name=sys.argv[4]):
     for record in batch.records:
         print(record.payload[:20])
+        if record.payload == b"early":
+            sys.stdin.read()
 `
 
 func (c *cluster) consumerAs(credential string, config client.ConsumerConfig) *client.Consumer {
@@ -114,6 +119,8 @@ func (c *cluster) readerFile(name string) string {
 func (c *cluster) sleepingProgram(args []string) (wake func() bool) {
 	cmd, said := exec.CommandContext(c.t.Context(), args[0], args[1:]...), &strings.Builder{}
 	cmd.Dir, cmd.Stderr = "../clients/python", said
+	input, err := cmd.StdinPipe()
+	c.must(err)
 	pipe, err := cmd.StdoutPipe()
 	c.must(err, cmd.Start())
 	out := bufio.NewReader(pipe)
@@ -129,10 +136,11 @@ func (c *cluster) sleepingProgram(args []string) (wake func() bool) {
 	}
 	c.must(cmd.Process.Signal(syscall.SIGSTOP))
 	return func() bool {
-		if c.must(cmd.Process.Signal(syscall.SIGCONT)); prints(lastPayload) {
+		if c.must(input.Close(), cmd.Process.Signal(syscall.SIGCONT)); prints(lastPayload) {
 			c.must(cmd.Process.Kill())
 		}
 		err := cmd.Wait()
+		c.t.Logf("%s ended with %v: %s", args[0], err, said)
 		return err != nil && (strings.Contains(said.String(), "have been dropped") || strings.Contains(said.String(), "has been deleted"))
 	}
 }
