@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -46,6 +47,24 @@ func (c *cluster) reuseRestoredID(backUp func() (restore func())) error {
 func TestTheResumePointAfterASecondRestoreSkipsNothing(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.must(c.resumeAfterTwoRestores(c.backUp, c.awaitRecordOfRestore))
+}
+
+// Only one replica remembers the first restore. Each has its turn, so that one of the others is the primary.
+func TestTheResumePointAfterASecondRestoreOnNewMachinesSkipsNothing(t *testing.T) {
+	for survivor := range 3 {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Edges: 1})
+			var second bool
+			backUp := func() (restore func()) {
+				return c.backUpWith(func(r *local.Replica) {
+					if second && r.Index != survivor {
+						c.must(os.Remove(filepath.Join(r.Data, "..", "past.json")))
+					}
+				})
+			}
+			c.must(c.resumeAfterTwoRestores(backUp, func() { c.awaitRecordOfRestore(); second = true }))
+		})
+	}
 }
 
 // resumeAfterTwoRestores reports if a reader of the first restore's history is told to skip a record.

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // A restored log looks like one that has had a power cut. But the host may know better, from what
@@ -74,18 +76,38 @@ func (n *Node) tellPast() {
 		t.toldDoubt = true
 		n.enqueue(sender{numbers: 1}, broker.AppendFollow(nil, 0, broker.Unsure, nil))
 	}
-	if t.toldPast || t.format < wire.Format4 {
+	if t.format < wire.Format4 {
 		return
 	}
-	t.toldPast = true
-	for _, s := range n.config.Past.Starts {
-		if skips := n.applied.skips; skips.Holds(s.First) && skips.Shared(s.First) > s.Shared {
-			n.enqueue(sender{numbers: 1}, broker.AppendBranch(nil, s.First, s.Shared))
+	if !t.toldStarts {
+		t.toldStarts = true
+		for _, s := range n.config.Past.Starts {
+			if skips := n.applied.skips; skips.Holds(s.First) && skips.Shared(s.First) > s.Shared {
+				n.enqueue(sender{numbers: 1}, broker.AppendBranch(nil, s.First, s.Shared))
+			}
 		}
 	}
-	if r.due {
+	if !t.toldRestore && r.due {
+		t.toldRestore = true
 		n.enqueue(sender{numbers: 1}, broker.AppendRestored(nil, r.end))
 	}
+}
+
+// Starts returns those that the host knew of, and that peers have told of since.
+func (n *Node) Starts() past.Starts { return n.config.Past.Starts }
+
+// HearStarts takes a peer's Starts, and reports whether any was new. A replica on a new machine has no others.
+func (n *Node) HearStarts(starts past.Starts) (news bool) {
+	known := n.config.Past.Starts
+	n.config.Past.Starts = known.With(starts)
+	if slices.Equal(known, n.config.Past.Starts) {
+		return false
+	}
+	if n.term != nil {
+		n.term.toldStarts = false
+	}
+	n.proceed()
+	return true
 }
 
 // ServedSkips returns the skips of the log that the node has applied, and whether it is serving that log.

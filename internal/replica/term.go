@@ -33,7 +33,7 @@ type term struct {
 	began   time.Duration
 	reached bool // a batch has come
 
-	toldDoubt, toldPast bool // see tellPast
+	toldDoubt, toldStarts, toldRestore bool // see tellPast
 
 	keeper keeper
 	heldUp wire.Commit // see makeWayFor

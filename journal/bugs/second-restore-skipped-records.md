@@ -11,4 +11,4 @@ Sending every doubtful reader back to the oldest record was rejected: it would f
 
 **Test.** `TestTheResumePointAfterASecondRestoreSkipsNothing` in `test`.
 
-**Cost.** A small file is written after each cold start. It needs format 4. It does not help if [that file is put back too](restores-that-cannot-be-told-apart.md).
+**Cost.** A small file is written after each cold start. It needs format 4. It does not help if [that file is put back too on every replica](restores-that-cannot-be-told-apart.md).

@@ -3,7 +3,6 @@
 package past
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,20 +22,12 @@ const (
 	fileName = "past.json"
 	// markerName is an empty file in the data folder. No copy of it has the same birth time.
 	markerName = "original"
-	// maxStarts bounds the starts that are remembered. The oldest give way.
-	maxStarts = 1024
 )
-
-// A Start is where a history went on after all its replicas had stopped.
-type Start struct {
-	First  wire.Commit `json:"first"`  // the lowest position that only this history has
-	Shared wire.Commit `json:"shared"` // the last commit number of the disks that it began from
-}
 
 // Known is what a replica knows of its earlier runs.
 type Known struct {
-	Copied bool    // its data folder is not the one that it last served from
-	Starts []Start // of every history that it has served, in order
+	Copied bool   // its data folder is not the one that it last served from
+	Starts Starts // of every history that it has served, or has heard of
 }
 
 // A Record is the file. It is not safe for concurrent use.
@@ -46,8 +37,8 @@ type Record struct {
 }
 
 type contents struct {
-	Marker string  `json:"marker"`
-	Starts []Start `json:"starts"`
+	Marker string `json:"marker"`
+	Starts Starts `json:"starts"`
 }
 
 // Open reads the record of a replica's folder and its data folder. One that
@@ -80,19 +71,18 @@ func (r *Record) marker() string {
 }
 
 // Serving records, durably, that the replica serves from its present data folder, and a log with these skips.
-func (r *Record) Serving(skips wire.Skips) error {
+// It also keeps the starts that the replica has heard of.
+func (r *Record) Serving(skips wire.Skips, heard Starts) error {
 	if r.marker() == "" {
 		if err := config.WritePrivate(filepath.Join(r.data, markerName), nil); err != nil {
 			return err
 		}
 	}
-	starts := slices.Clone(r.saved.Starts)
+	starts := slices.Clone(heard)
 	for _, s := range skips {
 		starts = append(starts, Start{First: s.To, Shared: s.From})
 	}
-	slices.SortFunc(starts, func(a, b Start) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Shared, b.Shared)) })
-	starts = slices.Compact(starts)
-	next := contents{Marker: r.marker(), Starts: starts[max(0, len(starts)-maxStarts):]}
+	next := contents{Marker: r.marker(), Starts: r.saved.Starts.With(starts)}
 	if next.Marker == r.saved.Marker && slices.Equal(next.Starts, r.saved.Starts) {
 		return nil
 	}

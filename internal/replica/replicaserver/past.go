@@ -2,10 +2,12 @@ package replicaserver
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // pastRetry is the pause after the record of the past could not be saved.
@@ -26,7 +28,7 @@ func (s *server) openPast() past.Known {
 		s.log.Warn("the record of earlier starts cannot be read, and begins anew", "error", err)
 	}
 	if !known.Copied {
-		_ = record.Serving(nil) // so that even the earliest copy is known for one; savePast tries again, and reports a failure
+		_ = record.Serving(nil, nil) // so that even the earliest copy is known for one; savePast tries again, and reports a failure
 	}
 	s.past = pastKeeper{record: record, unsaved: make(chan struct{}, 1)}
 	return known
@@ -42,10 +44,7 @@ func (s *server) watchPast() {
 	}
 	if serving && (!p.served || last != p.last) {
 		p.served, p.last = true, last
-		select {
-		case p.unsaved <- struct{}{}:
-		default:
-		}
+		signal(p.unsaved)
 	}
 }
 
@@ -60,8 +59,12 @@ func (s *server) savePast(ctx context.Context) {
 		case <-retry:
 		}
 		var skips wire.Skips
-		s.enter(func() { skips, _ = s.node.ServedSkips() })
-		err := s.past.record.Serving(skips)
+		var heard past.Starts
+		s.enter(func() {
+			skips, _ = s.node.ServedSkips()
+			heard = s.node.Starts()
+		})
+		err := s.past.record.Serving(skips, heard)
 		if err != nil && retry == nil {
 			s.log.Warn("the record of earlier starts cannot be saved", "error", err)
 		}
@@ -69,4 +72,36 @@ func (s *server) savePast(ctx context.Context) {
 			retry = time.After(pastRetry)
 		}
 	}
+}
+
+// tellStarts sends the peer that this replica has dialled the starts that it knows of.
+func (s *server) tellStarts(c *conn, r *route) error {
+	if c.speaks < wire.Format4 || r.channel != vsr.ChannelControl {
+		return nil
+	}
+	var starts past.Starts
+	s.enter(func() { starts = s.node.Starts() })
+	body := starts.Encode()
+	return c.send(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body)
+}
+
+// learnStarts is the other end of tellStarts. It comes before the peer's first vote, so
+// the primary of a cold start knows of every history that one of its voters has served.
+func (s *server) learnStarts(c *conn, r *route) error {
+	if c.speaks < wire.Format4 || r.channel != vsr.ChannelControl {
+		return nil
+	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) // if it fails, so does the read
+	body, err := readMessage(c)
+	if err != nil {
+		return err
+	}
+	starts, err := past.DecodeStarts(body)
+	s.enter(func() {
+		// To save before it has served would take a copy of the data folder for the original.
+		if s.node.HearStarts(starts) && s.past.served {
+			signal(s.past.unsaved)
+		}
+	})
+	return err
 }

@@ -17,10 +17,10 @@ import (
 // A replica dials each peer once for each of its routes, and sends only on the
 // connections that it dialled:
 //
-//	dialler:  | version 1 | route 1 | process 8 | [revocations] | length 4 | book | (length 4 | message)...
+//	dialler:  | version 1 | route 1 | process 8 | [revocations | length 4 | starts] | length 4 | book | (length 4 | message)...
 //	listener: | process 8 | [blocklist's summary] | length 4 | book | (wall clock 8 | [cluster's clock 8])... |
 //
-// The summary and the revocations are on the control route, between builds that know format 4. The
+// The summary, the revocations and the past.Starts are on the control route, between builds that know format 4. The
 // revocations are (length 4 | the body of a Revoked frame)..., and then a length of 0.
 //
 // A pulse is the listener's wall clock, in Unix nanoseconds, and from format 3 on its
@@ -82,7 +82,7 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 		if err := s.checkDialled(c.peer, r.peer); err != nil {
 			return err
 		}
-		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), s.tradeBooks(c)); err != nil {
+		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), s.tellStarts(c, r), s.tradeBooks(c)); err != nil {
 			return err
 		}
 		out := newSendQueue(c, r.queue())
@@ -131,7 +131,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		return nil
 	}
 	if err == nil {
-		err = errors.Join(s.tradeProcesses(c), s.learnRevocations(c, r), s.tradeBooks(c))
+		err = errors.Join(s.tradeProcesses(c), s.learnRevocations(c, r), s.learnStarts(c, r), s.tradeBooks(c))
 	}
 	if err == nil {
 		err = s.refuseCopy(ctx, c, r.peer)
