@@ -58,6 +58,33 @@ func TestAGatewayKeepsItsPlaceWhenItChangesEdges(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
+// The edge that the gateway has left still has its registration, and gets it the slot.
+func TestAGatewayLearnsOfTheSessionThatItsFormerEdgeGotForIt(t *testing.T) {
+	former, present := newWorld(t, 1, Config{}), newWorld(t, 1, Config{})
+	present.primary = former.primary
+	holder, there, here := former.registered("holder"), former.gateway("gateway"), present.gateway("gateway")
+	here.nonce, here.since = there.nonce, there.since
+	present.announce()
+	there.submit(1)
+	former.pass(time.Second)
+	here.submit(1)
+	present.pass(time.Second)
+	holder.close()
+	former.settle()
+	if heard := there.heard(); !strings.HasSuffix(heard, "1:applied") {
+		t.Fatalf("the former edge answered %q", heard)
+	}
+	for range 3 {
+		here.submit(1)
+		present.pass(time.Second)
+	}
+	var shown error
+	if heard := here.heard(); !strings.Contains(heard, "1:replayed") {
+		shown = fmt.Errorf("the gateway holds the slot, and is told %q", heard)
+	}
+	knownbug.Expect(t, shown)
+}
+
 func TestThePrimaryIsToldOfTheLongestWait(t *testing.T) {
 	w := newWorld(t, 1, Config{})
 	holder, waiter := w.registered("holder"), w.gateway("waiter")

@@ -1,6 +1,6 @@
 # A refused gateway can wait for 15 s, long after the cluster is free (open)
 
-**Found by** the simulator: seed 372002372, two commits before b067981.
+**Found by** the simulator: seed 372002372, two commits before b067981, and seed 391001581 with `-moves` at `5fb6720`.
 
 **How it showed.** With a pipeline of 1 KiB, a gateway sent nothing for over 10 s while the cluster took writes and had free slots. It had been told to retry after 12 s.
 

@@ -21,8 +21,10 @@ A confirming entry only moves the question to that entry. Waiting for the old pr
 **What is allowed.** A change of view holds up every writer, so an entry always gets 150 ms, plus twice what commits have lately taken. A write that was ordered with less time left can be late by the difference.
 If a primary has to leave two views in quick succession, for a minute it allows twice what the last entry took, or entries that are always slow would never commit.
 That had no limit at first, so two stalls of an hour would have let a write be two hours late, as a review by an independent tester (a model) noticed. The limit is now 4 s, and doubles with each further such view. A fixed one would stop a cluster whose entries all take longer.
+What commits have lately taken had no limit either, as another review noticed: a view whose first entries spanned long stalls gave the next write twice as long. That now counts for at most 4 s too.
+So where every commit takes over 4 s, a write that misses its deadline costs an election. With syncs of 5 s, that held up writers for about a minute in the simulator.
 
-**Tests.** In `internal/lab/sim`: `TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate` has six outages, `TestTwoStallsDoNotLetAWriteOutlastAThird` shows the limit, and `TestAWriteThatWasAcknowledgedOutlastsItsDeadline` and `TestShortDeadlinesOnSlowDisksChangeNoPrimary` guard the other side.
+**Tests.** In `internal/lab/sim`: `TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate` has six outages, `TestTwoStallsDoNotLetAWriteOutlastAThird` and `TestAViewThatBeganSlowlyDoesNotLetAWriteOutlastAStall` show the limits, and `TestAWriteThatWasAcknowledgedOutlastsItsDeadline` and `TestShortDeadlinesOnSlowDisksChangeNoPrimary` guard the other side.
 `TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate` is expected to fail. The oracle used to judge only when a write was ordered. It now judges its commit too, and every new view by what its voters knew (`lateness.go`).
 
 **Cost.** [A change of view](missed-deadlines-hold-up-other-writers.md) after a stall that outlasts a deadline in flight. Up to 150 ms more for an election with such a write in the log. The primary reads its clock once more for each entry.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -163,4 +165,40 @@ func TestAPrimaryThatIsFrozenInAColdStartDoesNotGoByItsOwnClock(t *testing.T) {
 			w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < time.Second, "the clock kept to real time")
 		})
 	}
+}
+
+// Monotonic clocks jump, and date the log ahead of the right wall clocks. See journal/bugs/fast-clock-decides-behind-a-log-dated-ahead.md.
+func TestOneFastClockDoesNotDecideThoughTheLogIsDatedAhead(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.runFor(2 * time.Second)
+		cast[4].wallError = 5 * time.Hour
+		w.jumped += 2 * time.Second
+		each(cast, func(m *machine) { m.skew += 2 * time.Second })()
+		w.put()
+		w.put()
+		each(cast, func(m *machine) { m.crash(true) })()
+		each(cast[2:], (*machine).start)()
+		w.leaveOut(cast[0], cast[1])
+		w.put()
+		if gain := time.Duration(w.primary().node.Counted()) - epoch - w.now; gain > time.Hour {
+			shown = fmt.Errorf("the cluster's clock gained %v", gain)
+		}
+	})
+	knownbug.Expect(t, shown)
+}
+
+// The replicas see what they see in the story above, but here the one clock that is ahead is right.
+func TestTwoClocksBehindTheLogDoNotOutvoteTheRightOne(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.put()
+		waited, _ := w.stopPastADeadline(cast)
+		cast[2].wallError, cast[3].wallError = -time.Minute, -time.Minute
+		each(cast[2:], (*machine).start)()
+		cast[2].node.HearClock(waited)
+		w.edges[0].start()
+		w.leaveOut(cast[0], cast[1])
+		w.put()
+		w.expectNoTimeLost()
+	})
 }

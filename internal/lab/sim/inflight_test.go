@@ -157,6 +157,50 @@ func TestTwoStallsDoNotLetAWriteOutlastAThird(t *testing.T) {
 	})
 }
 
+// slowView opens a view in which every sync takes so long.
+func (w *World) slowView(cast []*machine, sync time.Duration) {
+	cast[0].crash(true)
+	cast[0].start()
+	w.awaitOpening()
+	each(cast, func(m *machine) { m.syncTime = sync })()
+	w.put()
+}
+
+// Every commit of the view has taken 3 s, so twice its quickest would cover the stall.
+func TestAViewThatBeganSlowlyDoesNotLetAWriteOutlastAStall(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.slowView(cast, 3*time.Second)
+		d, struck := w.devices[0], false
+		w.network.intercept = func(_, _ int, m vsr.Message) bool {
+			if !struck && carriesCommand(m) {
+				struck = true
+				each(cast, func(m *machine) { m.syncTime, m.stalledTil = 0, w.now+5500*ms })()
+			}
+			return false
+		}
+		command := d.queue(w.oracle.newWrite(d, topics[1]), 4*time.Second)
+		w.until("the command was answered", func() bool { return command.told })
+		w.expect(struck, "the command was ordered")
+		w.expect(command.not, "it did not run")
+	})
+}
+
+// Each command costs an election, which such disks make long.
+func TestCommitsThatAlwaysOutlastTheAllowanceStopNoWriter(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.slowView(cast, 5*time.Second)
+		for range 2 {
+			command, behind := w.valve(8*time.Second), w.devices[1].write(topics[0])
+			began := w.now
+			for w.now < began+10*time.Minute && (!command.told || !behind.told) {
+				w.runFor(time.Second)
+			}
+			w.expect(command.told && behind.commit != 0, "both writes were answered")
+		}
+		each(cast, func(m *machine) { m.syncTime = 0 })()
+	})
+}
+
 // See journal/bugs/missed-deadlines-hold-up-other-writers.md.
 func TestWritesThatMissTheirDeadlinesChangeNoView(t *testing.T) {
 	var shown error

@@ -16,10 +16,10 @@ import (
 type commitHistory struct {
 	made    map[uint64]*origin // by an entry's sum
 	slowest map[vsr.View]time.Duration
-	vouched map[*process]vsr.Stamp  // the last entry that a run has acknowledged or committed
-	members map[uint64]*process     // that have voted, by boot id
-	voters  map[vsr.View][]*process // those whose votes reached the candidate
-	newest  map[*process]*origin    // the last entry that a run has made
+	vouched map[*process]vsr.Stamp // the last entry that a run has acknowledged or committed
+	members map[uint64]*process    // that have voted, by boot id
+	ballots map[vsr.View][]ballot  // the votes that reached the candidate
+	newest  map[*process]*origin   // the last entry that a run has made
 	overran map[*process]overrun
 }
 
@@ -44,7 +44,7 @@ func newCommitHistory() commitHistory {
 	return commitHistory{
 		made: map[uint64]*origin{}, slowest: map[vsr.View]time.Duration{},
 		newest: map[*process]*origin{}, overran: map[*process]overrun{},
-		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, voters: map[vsr.View][]*process{},
+		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, ballots: map[vsr.View][]ballot{},
 	}
 }
 
@@ -56,7 +56,7 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 			continue
 		}
 		made := &origin{Header: e.Header, at: m.w.now, by: m.process}
-		usual := 2 * o.slowest[e.View]
+		usual := min(2*o.slowest[e.View], 4*time.Second)
 		if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
 			usual = max(usual, last.allowed)
 		}
@@ -109,16 +109,39 @@ func (m *machine) noteVote(vote *vsr.Vote) {
 	}
 }
 
-func (o *oracle) hearVote(vote *vsr.Vote) {
-	if run := o.members[vote.Boot]; run != nil && !slices.Contains(o.voters[vote.View], run) {
-		o.voters[vote.View] = append(o.voters[vote.View], run)
+// A ballot is a member's vote.
+type ballot struct {
+	from   int
+	run    *process
+	roster vsr.Roster
+}
+
+func (o *oracle) hearVote(from int, vote *vsr.Vote) {
+	if run := o.members[vote.Boot]; run != nil && !slices.ContainsFunc(o.ballots[vote.View], func(b ballot) bool { return b.run == run }) {
+		o.ballots[vote.View] = append(o.ballots[vote.View], ballot{from, run, vote.Roster})
 	}
+}
+
+// voters returns the runs that voted for a view. One that a cold start has left out takes itself for a member, but is none.
+func (o *oracle) voters(view vsr.View) (runs []*process) {
+	for _, b := range o.ballots[view] {
+		var newest vsr.Incarnation
+		for _, other := range o.ballots[view] {
+			if run := other.roster[b.from]; newest.Since.Before(run.Since) {
+				newest = run
+			}
+		}
+		if !newest.Cold || newest.Boot != 0 {
+			runs = append(runs, b.run)
+		}
+	}
+	return runs
 }
 
 // checkInheritance requires a new view not to begin with an entry that has a deadline, if its voters knew that it was never committed.
 func (m *machine) checkInheritance(view vsr.View, last *origin) {
 	o := m.w.oracle
-	voters := slices.Concat(o.voters[view], []*process{m.process})
+	voters := append(o.voters(view), m.process)
 	for e := last; e != nil && e.View == last.View && e.committed == 0; e = o.made[e.Parent] {
 		witnesses := 0
 		for _, run := range voters {

@@ -277,7 +277,7 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 	}
 	m.hear(from, pulse)
 	if vote, ok := message.(*vsr.Vote); ok {
-		m.w.oracle.hearVote(vote)
+		m.w.oracle.hearVote(from, vote)
 	}
 	m.node.Step(from, message)
 }

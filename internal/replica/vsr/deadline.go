@@ -40,7 +40,7 @@ func (r *Replica) isOverdue(s *slot) bool { return r.deadline(s) != 0 && r.past(
 // grace returns how long a new entry may take to commit, whatever its deadline. A change of view
 // holds up every writer, so neither a short deadline nor a cluster that is always slow may bring one about.
 func (r *Replica) grace() time.Duration {
-	usual := 2 * max(r.primary.transit, r.primary.quickest)
+	usual := 2 * max(r.primary.transit, min(r.primary.quickest, longestTransit)) // only overruns allow for more
 	if r.now-r.overrun.at < overrunMemory {
 		usual = max(usual, r.overrun.allowed)
 	}
