@@ -127,3 +127,40 @@ func (c *cluster) awaitRecordOfRestore() {
 		}
 	}
 }
+
+// Only an absent session makes a client subscribe again. It also makes it drop unfinished messages, so a mere publisher keeps its own.
+func TestAnMQTTClientThatMayHaveLostASubscriptionIsToldToSubscribeAgain(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	meter := c.issue("meter", pki.RoleGateway)
+	valve, err := c.Authority.Issue(pki.Identity{Name: "valve", Role: pki.RoleGateway, Follow: []string{"commands/valve/"}})
+	c.must(err)
+	connect := func(credential *pki.Credential) (p mqttPeer, present bool) {
+		c.eventually("an MQTT client is connected", func() error {
+			p = c.dialMQTT(credential, 0)
+			answer, err := p.Ask(p.Connect("device", true, 0), mqtt.ConnAck)
+			present = answer.Present
+			return err
+		})
+		return p, present
+	}
+	connect(meter)
+	p, _ := connect(valve)
+	restore := c.backUp()
+	p.ask(p.Subscribe(1, 1, "commands/valve/#"), mqtt.SubAck)
+	restore()
+	c.ready()
+
+	if _, present := connect(meter); !present {
+		t.Error("a gateway that cannot subscribe has lost its session")
+	}
+	for range 2 { // the first CONNACK may not have arrived
+		var present bool
+		if p, present = connect(valve); present {
+			t.Fatal("the session is present without its subscription")
+		}
+	}
+	p.ask(p.Subscribe(1, 1, "commands/valve/#"), mqtt.SubAck)
+	if _, present := connect(valve); !present {
+		t.Error("the session is still absent after the client has subscribed again")
+	}
+}

@@ -36,6 +36,9 @@ func (id *Identity) covers(prefix []byte) bool { return within(prefix, id.Topics
 // coversReading is covers for a read. The identity must have passed mayRead.
 func (id *Identity) coversReading(prefix []byte) bool { return within(prefix, id.Readable()) }
 
+// Reads reports whether the identity may read any prefix.
+func (id *Identity) Reads() bool { return id.Role != Gateway || len(id.Follow) > 0 }
+
 // Readable returns the prefixes that an identity that may read is limited to, if any.
 func (id *Identity) Readable() []string {
 	if id.Role == Gateway {
@@ -54,7 +57,7 @@ func within(prefix []byte, limits []string) bool {
 }
 
 func (id *Identity) mayRead() error {
-	if id.Role == Gateway && len(id.Follow) == 0 {
+	if !id.Reads() {
 		return forbidden("%q has the role gateway and no prefix to follow, so it may not read records or keep positions; issue it with --follow", id.Name)
 	}
 	return nil

@@ -34,7 +34,7 @@ func (c *Core) MayWrite(id *Identity, topic []byte) bool {
 
 // MayRead reports whether this Core lets an identity read a prefix. It needs no lock.
 func (c *Core) MayRead(id *Identity, prefix []byte) bool {
-	if id.Role == Gateway && (len(id.Follow) == 0 || c.config.Group.Several() && !c.isCommand(prefix)) {
+	if !id.Reads() || id.Role == Gateway && c.config.Group.Several() && !c.isCommand(prefix) {
 		return false
 	}
 	return id.coversReading(prefix)

@@ -47,6 +47,8 @@ type Config struct {
 	Gateway bool
 	// MayWrite and MayRead tell the credential's rights to a topic and to a prefix.
 	MayWrite, MayRead func([]byte) bool
+	// Reads says that it may read some prefix.
+	Reads bool
 	// ReadsElsewhere says that it reads another group than the one that it writes to.
 	ReadsElsewhere bool
 	// Since is a commit number from before the edge answered the TLS handshake. Any later

@@ -118,9 +118,9 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.heard = c.now // it may have waited for longer than its keep-alive
 	c.inherit(found.Held)
 	c.marks, c.writers = found.Marks, found.Writers
-	// Only an absent session makes a client subscribe again, and so learn what it may no longer read.
+	// Only an absent session makes a client subscribe again, and so learn what it may no longer read, or regain what a restore has lost.
 	// But the client would also forget its unfinished messages.
-	c.relist = !c.resume(found.Subscriptions) && len(found.Held) == 0
+	c.relist = (!c.resume(found.Subscriptions) || found.Doubted && c.config.Reads) && len(found.Held) == 0
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
 	})

@@ -20,7 +20,7 @@ type subscriptions struct {
 	writers    []wire.SessionID // see wire.MQTTSession.Writers
 	lastReader uint32
 	resumed    bool   // the session had some before this connection
-	relist     bool   // the session has some that the credential may no longer read, and the client has been told
+	relist     bool   // the client has been told that its session is absent, and the list is yet to be stored again
 	requests   uint64 // reads and operations on positions so far
 
 	sendWindow int      // how many messages at QoS 1 may be unacknowledged

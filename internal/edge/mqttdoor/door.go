@@ -167,6 +167,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	config := mqttconn.Config{
 		Name: identity.Name, Gateway: identity.Role == edge.Gateway, ReadsElsewhere: home != 0, Since: since[home], Room: &d.room,
 		Priority: identity.Priority, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
+		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
 		Format:   func() wire.Format { return wire.Format(c.home.format.Load()) },

@@ -234,6 +234,7 @@ type MQTTSession struct {
 	Refused     bool // one of its messages at QoS 2 has been refused
 	Wanted      bool // a later CONNECT waits for its connection to end
 	Unconfirmed bool // its client has published at QoS 0
+	Doubted     bool // its client may have subscribed in a history that is lost
 	// Leftovers are the MQTTSessionPositions of a gateway's subscriptions that have ended. They may be in
 	// another group than the session, so an edge deletes them, and the session lists them until it has.
 	Leftovers []MQTTSessionPosition
@@ -245,7 +246,7 @@ type MQTTSession struct {
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
 	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|
-		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32), byte(len(m.Held)))
+		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32)|Flag(m.Doubted, 64), byte(len(m.Held)))
 	for _, h := range m.Held {
 		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
 	}
@@ -280,7 +281,7 @@ func (c *Cursor) leftovers() (list []MQTTSessionPosition) {
 func (m *MQTTSession) Decode(part []byte) error {
 	c := NewCursor(part)
 	flags := c.U8()
-	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0, Wanted: flags&4 != 0, Unconfirmed: flags&8 != 0}
+	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0, Wanted: flags&4 != 0, Unconfirmed: flags&8 != 0, Doubted: flags&64 != 0}
 	for range c.U8() {
 		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})
 	}

@@ -319,7 +319,7 @@ func (b *Broker) setSubscriptions(s *mqttSession, list []wire.MQTTSubscription) 
 			s.Leftovers = append(slices.Clip(s.Leftovers), own) // an edge makes no new position while there are any
 		}
 	}
-	s.Subscriptions = list
+	s.Subscriptions, s.Doubted = list, false
 }
 
 // lacksSubscription reports whether a position is that of a consumer's subscription which no session

@@ -131,7 +131,7 @@ func (b *Broker) disownMQTT() {
 	view.Release()
 	*m = mqttSessions{horizon: wire.SessionID(b.walk.at), records: m.records}
 	for i, s := range kept {
-		s.nonce, s.connection, s.ousted, s.Held = wire.Nonce{}, m.horizon, mqttOusted{}, nil
+		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, m.horizon, mqttOusted{}, nil, true
 		m.restore(&keys[i], &s)
 	}
 }

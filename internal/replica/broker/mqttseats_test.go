@@ -41,8 +41,8 @@ func TestASalvageLeavesNoMQTTPositionWithoutItsSession(t *testing.T) {
 	e.run(e.next(wire.MQTTCommand{IDs: []uint16{1}, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 1)
 	p.positioned(t, p.positionNow("billing", wire.PositionOpen, wire.MQTTPosition(new(wire.KeyOf("billing")), 1, "a/#"), 0))
 	p.commitEntry(AppendDisown(nil))
-	if next := p.dial(t, "billing", persistent).log(wire.Registered); len(next.Held) > 0 {
-		t.Errorf("the session holds %v", next.Held)
+	if next := p.dial(t, "billing", persistent).log(wire.Registered); len(next.Held) > 0 || !next.Doubted {
+		t.Errorf("the session holds %v, and is doubted: %t", next.Held, next.Doubted)
 	}
 	if p.dial(t, "billing", wire.MQTTCommand{Client: 1, Clean: true}).log(wire.Registered); p.Stats().Consumers > 0 {
 		t.Error("a clean start leaves the position")

@@ -22,13 +22,14 @@ func (b *Broker) Restored() wire.Commit { return b.restoredAt }
 
 // restored forgets the packet ids of the MQTT sessions that have not connected since the copy. Their clients
 // may have released those ids in the lost history, and a new message would then be taken for a repeat.
+// They may also have subscribed there, so such a session is doubted until its list is stored again.
 func (b *Broker) restored(end wire.Commit) {
 	b.restoredAt = b.walk.at
 	table := &b.mqtt.table
 	view := table.Freeze()
 	var keys []wire.Key
 	for key, s := range view.All() {
-		if len(s.Held) > 0 && wire.Commit(s.connection) <= end {
+		if (s.persistent || len(s.Held) > 0) && wire.Commit(s.connection) <= end {
 			keys = append(keys, *key)
 		}
 	}
@@ -36,7 +37,8 @@ func (b *Broker) restored(end wire.Commit) {
 	for i := range keys {
 		ref := table.Find(&keys[i])
 		s := table.Edit(ref)
-		if s.Held = nil; !s.pinned() {
+		pinned := s.pinned()
+		if s.Held, s.Doubted = nil, true; pinned && !s.pinned() {
 			table.Use(ref)
 		}
 	}
