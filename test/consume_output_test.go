@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -75,6 +76,32 @@ func TestTheNullDeviceMovesAPositionOnlyWithDiscard(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
 	c.must(c.consumeInto(os.DevNull, ":", "--name kept").Wait(), c.consumeInto(os.DevNull, ":", "--name moved --discard").Wait())
+	c.expectConsumed("--name kept", want...)
+	c.expectConsumed("--name moved")
+}
+
+// The other kernel acknowledges what no program has read.
+func TestANetworkSocketMovesAPositionOnlyWithDiscard(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 2)
+	deaf, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err)
+	defer func() { c.must(deaf.Close()) }()
+	conn, err := net.Dial("tcp", deaf.Addr().String())
+	c.must(err)
+	socket, err := conn.(*net.TCPConn).File()
+	c.must(err, conn.Close())
+	defer func() { c.must(socket.Close()) }()
+	run := func(flags string) error {
+		line := c.folderArgs(argv("consume " + flags)...)
+		consume := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+		consume.Stdout = socket
+		return consume.Run()
+	}
+	if run("--name kept") == nil {
+		t.Error("consume succeeded, though nothing has read its records")
+	}
+	c.must(run("--name moved --discard"))
 	c.expectConsumed("--name kept", want...)
 	c.expectConsumed("--name moved")
 }

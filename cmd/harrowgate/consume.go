@@ -72,7 +72,7 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.StringVar(&f.share, "share", "", "read only share `I/N` of the gateways, with I from 0, so that N workers can divide the prefix")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
-	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, /dev/null or a file without a name, their program fails, or --since passes over unread ones")
+	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, /dev/null, a network socket or a file without a name, their program fails, or --since passes over unread ones")
 	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
@@ -127,6 +127,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if file, ok := out.(*outputFile); ok && !file.linked && f.cfg.Name != "" && !f.discard {
 		return errors.New("the output file has been deleted or never had a name, so the position stays; run this again with a new file, or give --discard")
+	}
+	if isRemote(out) && f.cfg.Name != "" && !f.discard {
+		return errors.New("the output is a network socket, which does not show whether a program has read the records, so the position stays; send them to a file or through a pipe, or give --discard")
 	}
 	if f.cfg.Name != "" && (f.discard || !isDevice(out)) {
 		return f.printAndMove(cmd, consumer, out)

@@ -5,7 +5,7 @@ Fixed for a plain pipeline on Linux 6.15 or later, and **open** for the cases be
 - **Found by:** a review of the journal (a model), and then a script on real processes.
 - **How it showed:** The program read three records, and exited 1 a second later. The position had passed them.
 - **Cause:** A pipe tells its writer that bytes were taken, and whether the other end is open. It does not tell an exit status.
-- **Fix:** The kernel tells it. `consume` finds in `/proc` the processes whose standard input is its pipe, and the stages after them, and opens a pidfd for each. It looks before its first write, since a record can end a stage at once, and again 200 ms after the first is taken. It also looks under descriptors 10 to 19, where a shell keeps its input during `command </dev/null`, and its output during `command >file`. An independent tester (a model) lost records in both ways when there was one late look at descriptor 0. It stores no position while they run. At the end it closes its output, and moves the position only if all were still running then, and all exit with 0. Without the first condition, `| cat | head -1` passed the records that `head` had left. It also closes the second descriptor that a shell leaves it in `> >(program)`.
+- **Fix:** The kernel tells it. `consume` finds in `/proc` the processes whose standard input is its pipe, and the stages after them, and opens a pidfd for each. It looks before its first write, since a record can end a stage at once, and again 200 ms after the first is taken. It also looks under descriptors 10 to 19, where a shell keeps its input during `command </dev/null`, and its output during `command >file`. An independent tester (a model) lost records in both ways when there was one late look at descriptor 0, and another through a stage that spools its input to a file. It stores no position while they run. At the end it closes its output, and moves the position only if all were still running then, and all exit with 0. Without the first condition, `| cat | head -1` passed the records that `head` had left. It also closes the second descriptor that a shell leaves it in `> >(program)`.
 - **Tests:** `TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition` and `TestAnImporterIsJudgedThoughItsParentAwaitsConsumeFirst`. `TestAnImporterBehindAScriptThatFailsLeavesThePosition` and `TestAnImporterThatFailsOutOfSightLeavesThePosition` are expected to fail.
 - **Cost:** Such a run that is killed repeats all its records, not just the last second's. `| grep` with no match needs `--discard`. A run reads every visible process's descriptors a few times for each stage, and its first record comes 200 ms later.
 
