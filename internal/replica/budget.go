@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/health"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const (
@@ -45,7 +46,6 @@ type budget struct {
 	Room
 	used      int64
 	written   int64 // what has been applied, and used does not include
-	usedThen  int64 // when Free was read
 	unwritten int64 // commands that are queued or proposed, and not yet applied
 	cramped   bool  // the file system itself is nearly full
 	full      bool  // this replica's disk is
@@ -56,7 +56,11 @@ type budget struct {
 
 	statDue  time.Duration
 	statting bool
+	statted  bool // it has been asked, and has answered
 	measured bool // Free is known
+	// The least that used has been since Free was asked for, and since the question that is under way.
+	// What a trim gives back counts only once the file system has shown it.
+	usedThen, usedAsked int64
 
 	// As of the last checkpoint that was asked for to free space.
 	reclaimDue                      time.Duration
@@ -133,18 +137,23 @@ func (n *Node) leeway(more int64) health.Leeway {
 }
 
 // room returns how many more bytes a backup may store. It stops well inside its reserve, where the
-// primary has long been refusing writes unless other backups have more room.
+// primary has long been refusing writes unless other backups have more room. If commits need it, it
+// catches up until half of what leeway keeps for remedies is left.
 //
 // Before format 4 the others may be unable to say that they have no room either. So while the cluster
 // is full, and its primary logs little, a backup goes on as they do.
-func (n *Node) room() int64 {
-	if n.applied.Full && n.Format() < wire.Format4 {
-		return math.MaxInt64
-	}
+func (n *Node) room() vsr.Room {
 	b, limit := &n.budget, n.config.DiskBudget
-	room := limit - reserve(limit)/8 - b.used
-	if b.measured {
-		room = min(room, b.freeAt(b.used)-reserve(limit)/2)
+	room := vsr.Room{Left: limit - reserve(limit)/8 - b.used, Space: math.MaxInt64}
+	switch free := b.freeAt(b.used); {
+	case !b.statted:
+		room.Space = reserve(limit)/16 - (b.used - b.usedAsked) // a guess, until the file system answers
+	case b.measured:
+		room.Left = min(room.Left, free-reserve(limit)/2)
+		room.Space, room.Margin = free, min(reserve(limit)/16, (free+max(0, b.used-b.usedWhenLow))/4)
+	}
+	if n.applied.Full && n.Format() < wire.Format4 {
+		room.Left = math.MaxInt64
 	}
 	return room
 }
@@ -152,22 +161,23 @@ func (n *Node) room() int64 {
 // statDisk has spare files given up well before they could make the disk full.
 func (n *Node) statDisk(now time.Duration, limit int64) {
 	b := &n.budget
+	b.usedThen, b.usedAsked = min(b.usedThen, b.used), min(b.usedAsked, b.used)
 	if now < b.statDue || b.statting {
 		return
 	}
-	b.statting, b.statDue = true, now+statEvery
+	b.statting, b.statDue, b.usedAsked = true, now+statEvery, b.used
 	var free int64
 	var err error
-	used, wantFree := b.used, 2*reserve(limit)+n.space(0).capacity/9
+	wantFree := 2*reserve(limit) + n.space(0).capacity/9
 	n.host.Spawn(func() {
 		_ = n.disk.MakeRoom(limit-limit/10, wantFree) // a disk that fails here fails the next append
 		free, err = n.disk.Free()
 	}, func() {
-		if !b.measured || b.Free > reserve(limit)/4 || used < b.usedWhenLow {
-			b.usedWhenLow = used
+		if !b.measured || b.Free > reserve(limit)/4 || b.usedAsked < b.usedWhenLow {
+			b.usedWhenLow = b.usedAsked
 		}
-		b.statting, b.measured = false, err == nil
-		b.Free, b.usedThen, b.cramped = free, used, err == nil && free <= reserve(limit)
+		b.statting, b.statted, b.measured = false, true, err == nil
+		b.Free, b.usedThen, b.cramped = free, b.usedAsked, err == nil && free <= reserve(limit)
 	})
 }
 
@@ -204,8 +214,8 @@ func (n *Node) reclaim(now time.Duration, limit int64) {
 // whether the cluster's is.
 func (n *Node) watchDisk() {
 	b, now, limit := &n.budget, n.host.Now(), n.config.DiskBudget
-	n.statDisk(now, limit)
 	b.used, b.written, b.Checkpoints = n.disk.Used()+n.reads.Stats().IndexBytes, n.vsr.Unstored(), n.disk.Checkpoints()
+	n.statDisk(now, limit)
 	// Once full it stays so until there is some room, or it would flap.
 	b.full = b.cramped || b.used >= limit-limit/10 || b.full && b.used >= limit-limit/8
 	n.vsr.SetRoom(n.room())

@@ -38,6 +38,7 @@ type machine struct {
 	wallError time.Duration
 
 	budget    int64 // if it differs from the plan's
+	capacity  int64 // of its file system, if that is not roomy
 	preferred *int  // the replica that its configuration would have lead
 
 	synced map[uint64]bool // the sums of all entries that it has ever synced
@@ -95,7 +96,7 @@ func (m *machine) begin() {
 
 func (m *machine) openDisk() (*store.Store, vsr.Recovered, error) {
 	p := &m.w.plan
-	m.fs.SetCapacity(roomyDisk)
+	m.fs.SetCapacity(cmp.Or(m.capacity, roomyDisk))
 	return store.Open(m.fs, m.identity(), store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: m.w.rand.Uint64})
 }
 

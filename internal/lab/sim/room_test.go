@@ -26,6 +26,14 @@ func (w *World) releaseAll() {
 	w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 4096}, broker.FieldMaxBytes))
 }
 
+// releaseAndHold releases the log so far, and then holds the floor with an unread record.
+func (w *World) releaseAndHold() {
+	w.releaseAll()
+	w.churn(200)
+	w.command(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
+	w.put()
+}
+
 func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 	p := calmPlan()
 	p.VSR.CheckpointBytes = 1 << 20 // so no peer has one with the release unless it is asked
@@ -40,6 +48,24 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 		w.put()
 		w.settle()
 		w.expect(small.node.Status().DiskUsed < smallBudget/2, "it had trimmed its log")
+	})
+}
+
+func TestABackupWithoutRoomSoonAsksAgainForACheckpointThatDidNotCome(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		small := cast[4]
+		w.shrink(small)
+		w.churn(1000)
+		w.network.intercept = func(_, to int, m vsr.Message) bool {
+			_, chunk := m.(*vsr.FetchedChunk)
+			return chunk && to == small.index
+		}
+		w.releaseAndHold()
+		w.runFor(15 * time.Second)
+		w.network.intercept = nil
+		began := w.now
+		w.settle()
+		w.expect(w.now-began < 8*time.Second, "it caught up soon after checkpoints came through")
 	})
 }
 
@@ -107,6 +133,40 @@ func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
 		w.releaseAll()
 	})
 	knownbug.Expect(t, shown)
+}
+
+// A write that finds no space fails the story. On a real disk it would wait, and all trimming behind it.
+func TestAReturningBackupNeverFillsItsFileSystem(t *testing.T) {
+	const budget = 4 * smallBudget
+	for name, turnsOver := range map[string]bool{"with new entries": false, "with old entries, after a checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			p := calmPlan()
+			p.VSR.ChunkBytes = 16 << 10
+			script(t, p, func(w *World, cast []*machine) {
+				back := cast[4]
+				back.crash(false)
+				back.budget, back.capacity = budget, budget
+				back.start()
+				w.put()
+				w.churn(1000)
+				back.crash(false)
+				if turnsOver {
+					w.releaseAndHold()
+				}
+				w.churn(2000)
+				// Its peers do not seem able to commit without it.
+				for _, m := range cast[2:4] {
+					m.stalledTil = w.now + 5*time.Second
+				}
+				back.start()
+				w.runFor(6 * time.Second)
+				w.expect(!back.node.Status().Member, "the log did not fit")
+				w.releaseAll()
+				w.put()
+				w.settle()
+			})
+		})
+	}
 }
 
 func TestOldEntriesAreFetchedWhenNobodyHasRoom(t *testing.T) {

@@ -24,6 +24,7 @@ type backup struct {
 	overdue  Op            // no entry through here is still on its way
 	far      bool          // Beat.Far
 	skipped  bool          // it has tried a checkpoint as a short cut
+	wants    int64         // the space that it needs for an entry that it has refused, or 0
 	lateness time.Duration // added to its least patience with an entry that is late
 	probe    Op            // was asked for, past an entry that the source has lost
 	probed   time.Duration
@@ -115,7 +116,7 @@ func (r *Replica) accept(e Entry) bool {
 		return false
 	}
 	if e.Op > head || r.log.at(e.Op).Sum != e.Sum {
-		if r.backlogged() || e.Op <= head && r.primaryBeat() == nil || e.Op > head && r.waitsForRoom() {
+		if r.backlogged() || e.Op <= head && r.primaryBeat() == nil || e.Op > head && !r.hasRoomFor(&e) {
 			return false
 		}
 		if e.Op <= head {
@@ -124,7 +125,7 @@ func (r *Replica) accept(e Entry) bool {
 			r.truncate(e.Op - 1)
 		}
 		r.log.push(e, nil)
-		r.room.left -= int64(e.Size())
+		r.room.take(int64(e.Size()), 1)
 	}
 	b.match = e.Op
 	return true

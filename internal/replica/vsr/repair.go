@@ -5,13 +5,13 @@ import "fmt"
 // repair finds and fills holes in the committed log: damage, and the history
 // before a received checkpoint.
 type repair struct {
-	window       window[Entry]
-	from         Op // the first that is missing
-	filling      Op // the lane is storing the entries before this one, if it is not 0
-	fillingBytes int64
-	misses       int  // answers in a row without the entry
-	source       int  // the peer that last sent any
-	history      bool // a checkpoint was received, and holes have remained ever since
+	window                       window[Entry]
+	from                         Op // the first that is missing
+	filling                      Op // the lane is storing the entries before this one, if it is not 0
+	fillingBytes, fillingEntries int64
+	misses                       int  // answers in a row without the entry
+	source                       int  // the peer that last sent any
+	history                      bool // a checkpoint was received, and holes have remained ever since
 }
 
 // hole returns the first run of entries that the replica needs, lacks and can hope to fetch.
@@ -113,7 +113,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 // fillFrom stores the stashed entries that begin a hole.
 func (r *Replica) fillFrom(first Op) {
 	m := &r.repair
-	entries, end := m.window.take(uint64(first), r.fillLimit())
+	entries, _ := m.window.take(uint64(first), r.fillLimit())
 	if len(entries) == 0 {
 		return
 	}
@@ -123,21 +123,24 @@ func (r *Replica) fillFrom(first Op) {
 	if r.member() {
 		piece /= 8
 	}
-	m.filling = Op(end)
-	for i := range entries {
-		m.fillingBytes += int64(entries[i].Size())
+	for i, e := range entries {
+		if i > 0 && !r.room.fitsOld(e.Size()) {
+			entries = entries[:i] // the rest are fetched again
+			break
+		}
+		m.filling, m.fillingBytes, m.fillingEntries = e.Op+1, m.fillingBytes+int64(e.Size()), m.fillingEntries+1
+		r.room.take(int64(e.Size()), 1)
 	}
-	r.room.left -= m.fillingBytes
 	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries, piece) }, func() {
 		r.counts.Repairs++
-		m.filling, m.fillingBytes = 0, 0
+		m.filling, m.fillingBytes, m.fillingEntries = 0, 0, 0
 		if !m.history {
 			r.counts.DamageRepairs++
 		}
 		r.mendHistory()
 	}, func() {
 		// They are not the entries that this log follows from.
-		m.filling, m.fillingBytes, m.window = 0, 0, window[Entry]{}
+		m.filling, m.fillingBytes, m.fillingEntries, m.window = 0, 0, 0, window[Entry]{}
 		m.window.fail(r, m.source)
 	})
 }

@@ -5,33 +5,48 @@ import "time"
 // A backup that has run out of room stops taking entries while the others can commit without
 // it. If it wrote until its disk refused, the writes that free space would wait too.
 //
+// Even one that commits need takes nothing that its file system has no space for.
+//
 // It cannot learn of a release from entries that it does not take. So when the primary's floor
 // has risen it fetches a checkpoint, trims by that state's floor, and then catches up.
 const (
 	// neededTimeouts without a commit show that the others cannot, whatever their beats say.
 	neededTimeouts = 4
-	// A checkpoint that made no room is not tried again for so many timeouts, or far more if the floor stays.
+	// A checkpoint is not asked for again for so many timeouts, or far more if one came and the floor stays.
 	roomTimeouts, sameFloorTimeouts = 2 * freshTimeouts, 200
+	// A new entry of up to remedyBytes may be what frees space, and may fit in a file that exists. It is always tried.
+	remedyBytes = 1 << 10
 )
+
+// Room says how many more bytes a disk may hold.
+type Room struct {
+	Left  int64 // while commits do not need it
+	Space int64 // what its file system has free
+	// Margin is the part of Space that catching up leaves, for the checkpoint that trimming needs.
+	Margin int64
+}
 
 type room struct {
 	known bool
-	left  int64 // less what has been taken since
+	Room  // less what has been taken since
 
 	commit    Op            // the primary's
 	committed time.Duration // when that last moved, or was its head
 
 	keep  Op // the primary's, when a checkpoint was last asked for
 	asked time.Duration
+	came  bool // one has been installed since
 }
 
 // SetRoom says how many more bytes the disk may hold.
-func (r *Replica) SetRoom(bytes int64) {
+func (r *Replica) SetRoom(room Room) {
 	if !r.enter() {
 		return
 	}
 	m, b := &r.room, &r.backup
-	m.known, m.left = true, bytes-r.log.bytesAfter(r.writer.synced)-r.repair.fillingBytes
+	m.known, m.Room = true, room
+	m.take(r.log.bytesAfter(r.writer.synced), int64(r.log.head().Op-r.writer.synced))
+	m.take(r.repair.fillingBytes, r.repair.fillingEntries)
 	if b.commit != m.commit || b.commit >= b.head {
 		m.commit, m.committed = b.commit, r.now
 	}
@@ -46,7 +61,37 @@ func (r *Replica) Unstored() int64 {
 	return max(0, r.log.end(min(r.applier.finished, r.log.head().Op))-r.log.end(r.writer.synced))
 }
 
-func (r *Replica) roomless() bool { return r.room.known && r.room.left <= 0 }
+// take counts entries that are on their way to the disk. Each is stored in a frame, which is smaller than its header.
+func (m *room) take(bytes, entries int64) {
+	m.Left -= bytes
+	m.Space -= bytes + entries*HeaderSize
+}
+
+func (m *room) fits(bytes int64) bool { return !m.known || bytes <= m.Space }
+
+// fitsOld reports whether there is space for an entry that was committed without this replica.
+func (m *room) fitsOld(size int) bool { return m.fits(int64(size) + m.Margin) }
+
+func (r *Replica) roomless() bool { return r.room.known && r.room.Left <= 0 || r.outOfSpace() }
+
+// outOfSpace reports whether the file system has too little for the next entry of this backup's log.
+func (r *Replica) outOfSpace() bool { return r.backup.wants > 0 && !r.room.fits(r.backup.wants) }
+
+// hasRoomFor reports whether this backup may add an entry to its log, and notes what it wants if not.
+func (r *Replica) hasRoomFor(e *Entry) bool {
+	b := &r.backup
+	switch b.wants = int64(e.Size()); {
+	case e.Op <= b.commit:
+		b.wants += r.room.Margin
+	case b.wants <= remedyBytes:
+		b.wants = 0
+	}
+	if r.waitsForRoom() {
+		return false
+	}
+	b.wants = 0
+	return true
+}
 
 // hasMoreRoom reports whether a peer can better take entries than this replica, which has no room.
 // Passing a budget does less harm than filling a file system.
@@ -57,12 +102,17 @@ func (r *Replica) fillLimit() int {
 	if !r.room.known {
 		return r.cfg.ChunkBytes
 	}
-	return int(max(1, min(r.room.left, int64(r.cfg.ChunkBytes))))
+	return int(max(1, min(r.room.Left, int64(r.cfg.ChunkBytes))))
 }
 
-// waitsForRoom reports whether this is a backup that has no room, and that commits do not need.
-// One that they need goes on, since whatever frees space has to be committed too.
+// waitsForRoom reports whether this is a backup that takes no entries for lack of room.
 func (r *Replica) waitsForRoom() bool {
+	return r.mode == following && r.outOfSpace() || r.standsAside()
+}
+
+// standsAside reports whether this is a backup that has no room, and that commits do not need.
+// One that they need goes on, since whatever frees space has to be committed too.
+func (r *Replica) standsAside() bool {
 	if !r.roomless() || r.mode != following || r.now-r.room.committed > neededTimeouts*r.timeout() {
 		return false
 	}
@@ -79,8 +129,11 @@ func (r *Replica) waitsForRoom() bool {
 // No commit needs a member's, so it keeps its room for new ones. But damage is mended, which takes
 // little. And where the primary has no room either, these may be the entries that must be read to make some.
 func (r *Replica) historyWaitsForRoom() bool {
+	if next := r.repair.window.first(); next != nil && !r.room.fitsOld(next.size) && (r.repair.history || !r.member()) {
+		return true
+	}
 	if !r.member() {
-		return r.waitsForRoom()
+		return r.standsAside()
 	}
 	primary := r.primaryBeat()
 	return r.repair.history && r.roomless() && primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))
@@ -93,11 +146,11 @@ func (r *Replica) seekRoom() {
 		return
 	}
 	pause := roomTimeouts * r.timeout()
-	if primary.Keep == m.keep {
+	if m.came && primary.Keep == m.keep {
 		pause = sameFloorTimeouts * r.timeout()
 	}
 	if m.keep == 0 || r.now-m.asked >= pause {
-		m.keep, m.asked = primary.Keep, r.now
+		m.keep, m.asked, m.came = primary.Keep, r.now, false
 		r.startTransfer(r.timeout()) // by when the other backups have applied the release
 		r.transfer.optional = true
 	}

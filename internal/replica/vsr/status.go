@@ -99,7 +99,7 @@ func (r *Replica) Status() Status {
 		s.Reason, s.Waiting = r.stallReason()
 	case r.Serving():
 		s.State = StateNormal
-	case r.waitsForRoom() && !r.transfer.active:
+	case (r.waitsForRoom() || hole && r.historyWaitsForRoom()) && !r.transfer.active:
 		s.Reason = "its disk has no room for the retained log: release records, free space or raise disk_budget"
 	case r.transfer.active:
 		s.Reason = fmt.Sprintf("fetching a checkpoint: %d of %d bytes", r.transfer.offset, r.transfer.size)

@@ -212,7 +212,7 @@ func (r *Replica) moveTo(at Header, loaded Loaded) {
 	r.commitThrough(r.backup.match)
 	r.truncate(r.commit)
 	r.log = tail{base: at}
-	r.commit, r.backup.match = at.Op, at.Op
+	r.commit, r.backup.match, r.backup.wants = at.Op, at.Op, 0
 	r.roster.merge(&t.roster)
 	if t.roster == (Roster{}) {
 		// The source has just started cold, and cannot say who joined in the
@@ -230,6 +230,6 @@ func (r *Replica) installed() {
 	r.transfer = transfer{}
 	r.saver.current, r.saver.previous, r.saver.owed = at.Op, at.Op, 0
 	r.counts.Transfers++
-	r.repair.history = true
+	r.repair.history, r.room.came = true, true
 	r.replaceState(at, install)
 }
