@@ -49,6 +49,9 @@ func (t *Table) SetFrozen(frozen bool) { t.frozen = frozen }
 // Frozen reports whether leases are frozen.
 func (t *Table) Frozen() bool { return t.frozen }
 
+// Clock returns the time that leases run on: log time, less the time spent frozen.
+func (t *Table) Clock() time.Duration { return t.clock }
+
 // LeaseUsed returns how much of its lease session id has used, if it is live and has not yielded.
 func (t *Table) LeaseUsed(credential Key, id ID) (used time.Duration, leased bool) {
 	r := t.find(&credential, id)

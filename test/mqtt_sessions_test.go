@@ -167,14 +167,42 @@ func TestAnMQTTSessionExpiresWhileTheClusterIsIdle(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	p := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 0)
 	p.ask(p.Subscribe(1, 1, "a/#"), mqtt.SubAck)
-	const sessionExpiry, seconds = 0x11, 5 // longer than the entries that follow any command go on
-	p.send(mqtt.AppendPacket(nil, byte(mqtt.Disconnect<<4), []byte{0, 5, sessionExpiry, 0, 0, 0, seconds}))
-	positions := func() string { return c.command(argv("consumers")) }
-	if !strings.Contains(positions(), "mqtt") {
+	p.leaveFor(5) // longer than the entries that follow any command go on
+	if !strings.Contains(c.command(argv("consumers")), "mqtt") {
 		t.Fatal("the subscription has no position")
 	}
+	c.awaitNoMQTTPosition()
+}
+
+func TestAnExpiredMQTTSessionSwallowsNoMessage(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	credential := c.issue("gw", pki.RoleGateway)
+	publisher := c.connectMQTT(credential, 0)
+	message := publisher.Publish(nil, 2, 700, "t", []byte("open"))
+	publisher.ask(message, mqtt.PubRec)
+	publisher.leaveFor(1)
+	_, _ = publisher.Ask(nil, mqtt.Disconnect) // until the edge hangs up
+
+	// The end of a later and longer session shows that the interval has passed.
+	witness := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 0)
+	witness.ask(witness.Subscribe(1, 1, "a/#"), mqtt.SubAck)
+	witness.leaveFor(3)
+	c.awaitNoMQTTPosition()
+
+	c.connectMQTT(credential, 0).ask(message, mqtt.PubRec)
+	c.expectRecords("t", "open", "open")
+}
+
+// leaveFor disconnects with a Session Expiry Interval.
+func (p mqttPeer) leaveFor(seconds byte) {
+	const sessionExpiry = 0x11
+	p.send(mqtt.AppendPacket(nil, byte(mqtt.Disconnect<<4), []byte{0, 5, sessionExpiry, 0, 0, 0, seconds}))
+}
+
+func (c *cluster) awaitNoMQTTPosition() {
+	c.t.Helper()
 	c.eventually("the session has expired", func() error {
-		if left := positions(); strings.Contains(left, "mqtt") {
+		if left := c.command(argv("consumers")); strings.Contains(left, "mqtt") {
 			return fmt.Errorf("it still has a position: %s", left)
 		}
 		return nil

@@ -6,7 +6,7 @@
 
 **Cause.** The Session Expiry Interval was not used.
 
-**Fix.** The edge logs the end of the connection, and the broker ends the session that much log time later. If the edge has died, three hours without a check count as the end. Only sessions that have subscriptions expire: the others hold no records, and forgetting their packet ids would double messages. Reviews wait in a heap, and an entry does at most 64.
+**Fix.** The edge logs the end of the connection, and the broker ends the session that much log time later. If the edge has died, three hours without a check count as the end. At first [only sessions that had subscriptions](mqtt-publishers-session-outlived-its-expiry.md) expired. Reviews wait in a heap, and an entry does at most 64.
 
 A gateway outside the first group needed [a further fix](mqtt-expired-position-in-another-group.md).
 

@@ -73,6 +73,7 @@ func (c *Conn) rejoin() {
 
 func (c *Conn) registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
 	part.Spares = c.config.Format() >= wire.Format4
+	part.Lapses = part.Spares
 	return &command{Submit: wire.Submit{Nonce: nonce, Since: since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
 }
 

@@ -42,7 +42,7 @@ func MQTTHeldLimit(format Format) int {
 // An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
 //
 //	| flags 1: clean 1, persistent 2, subscribes 4, ends 8, checks 16, swept 32, refuses 64, expires 128 |
-//	  In a CONNECT, 8 means defers and 32 spares. In a later command, 1 means unconfirmed and 2 no local.
+//	  In a CONNECT, 8 means defers, 32 spares and 64 lapses. In a later command, 1 means unconfirmed and 2 no local.
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
 type MQTTCommand struct {
@@ -55,8 +55,10 @@ type MQTTCommand struct {
 	Defers bool
 	// Spares, from format 4 on, ends no connected session of a gateway for the sake of subscribers that are away.
 	Spares bool
+	// Lapses, from format 4 on, applies Expiry to the whole session. Without it, only one that has subscriptions expires.
+	Lapses bool
 
-	// Expiry, from format 4 on, is how many seconds a persistent session's subscriptions outlast
+	// Expiry, from format 4 on, is how many seconds a persistent session outlasts
 	// its connection, or 0 or the highest number for no limit. In a later command it says that the connection is ending.
 	Expiry uint32
 
@@ -142,7 +144,7 @@ func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks 
 // Append appends the part, which is that of a CONNECT or a check if Number is 0.
 func (m *MQTTCommand) Append(b []byte) []byte {
 	b = append(b, Flag(m.Clean || m.Unconfirmed, 1)|Flag(m.Persistent || m.NoLocal, 2)|Flag(m.Subscribes, 4)|Flag(m.Ends || m.Defers, 8)|
-		Flag(m.Checks, mqttChecks)|Flag(m.Swept || m.Spares, 32)|Flag(m.Refuses, 64)|Flag(m.Expiry != 0, 128))
+		Flag(m.Checks, mqttChecks)|Flag(m.Swept || m.Spares, 32)|Flag(m.Refuses || m.Lapses, 64)|Flag(m.Expiry != 0, 128))
 	if m.Number == 0 {
 		b = le.AppendUint64(b, m.Client)
 	} else {
@@ -174,11 +176,13 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 		flags, mostMarks = flags&(mqttChecks-1), 0
 	}
 	*m = MQTTCommand{Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
-	m.Checks, m.Refuses = flags&mqttChecks != 0, flags&64 != 0
+	m.Checks = flags&mqttChecks != 0
 	if s.Session == 0 || m.Checks {
 		m.Client, m.Clean, m.Persistent, m.Defers, m.Spares = c.U64(), flags&1 != 0, flags&2 != 0, flags&8 != 0, flags&32 != 0
+		m.Lapses = flags&64 != 0
 	} else {
 		m.Number, m.Unconfirmed, m.NoLocal, m.Ends, m.Swept = c.Varint(), flags&1 != 0, flags&2 != 0, flags&8 != 0, flags&32 != 0
+		m.Refuses = flags&64 != 0
 	}
 	if flags&128 != 0 {
 		m.Expiry = c.U32()

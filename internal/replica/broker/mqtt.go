@@ -147,14 +147,15 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		b.setSubscriptions(m.table.Edit(own), nil)
 		old.horizon, old.Leftovers = m.table.At(own).fence(), m.table.At(own).Leftovers
 	}
-	if old.persistent && cmd.Clean {
+	clean := cmd.Clean || old.persistent && b.hasLapsed(&old)
+	if old.persistent && clean {
 		old.Marks = nil // those of a clean session stay: one that lags repeats records, and its lack would skip some
 	}
-	if cmd.Clean || !old.persistent {
+	if clean || !old.persistent {
 		b.setSubscriptions(&old, nil)
 		old.Held, old.Refused = nil, false
 	}
-	old.Present, old.Wanted = old.persistent && !cmd.Clean, false
+	old.Present, old.Wanted = old.persistent && !clean, false
 	s := m.table.Edit(own)
 	var ousted mqttOusted
 	if b.format >= wire.Format4 && s.connection != 0 && !s.ended {
@@ -167,7 +168,7 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession,
 	}
 	if b.format >= wire.Format4 {
-		s.term = mqttTerm{expiry: cmd.Expiry % math.MaxUint32, review: old.term.review}
+		s.term = mqttTerm{expiry: cmd.Expiry % math.MaxUint32, lapses: cmd.Lapses, review: old.term.review}
 		b.watchExpiry(s)
 	}
 	a.Session, a.MQTT = s.connection, s.Append(nil)

@@ -11,8 +11,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// From format 4 on a session that has subscriptions ends when its client said that it should, since
-// their positions hold the log. Any other costs little, and is kept for the sake of its packet ids.
+// From format 4 on a session ends when its client said that it should. Any later, its positions would hold the
+// log, and its packet ids could swallow new messages. Any sooner, a message that its client repeats would be doubled.
 const (
 	// mqttVanished is how long a connection is unused before it counts as ended, if its edge has not
 	// said so. A connection that lives is used each hour.
@@ -27,6 +27,9 @@ const (
 type mqttTerm struct {
 	expiry uint32 // see wire.MQTTCommand.Expiry
 	left   bool   // its connection ended when it was last used
+	// lapses is wire.MQTTCommand.Lapses. clock is then the clock of the leases when it was last used.
+	lapses bool
+	clock  time.Duration
 	// review is when it is next looked at, or 0. owner and gateway then describe its credential.
 	// An expired session that has leftovers keeps its owner.
 	review  time.Duration
@@ -35,7 +38,10 @@ type mqttTerm struct {
 }
 
 func (s *mqttSession) expires() bool {
-	return len(s.Subscriptions) > 0 && (!s.persistent || s.term.expiry != 0)
+	if s.persistent {
+		return s.term.expiry != 0 && (s.term.lapses || len(s.Subscriptions) > 0)
+	}
+	return len(s.Subscriptions) > 0
 }
 
 // grace returns how long a session lasts after its last use.
@@ -45,6 +51,20 @@ func (s *mqttSession) grace() time.Duration {
 		grace += mqttVanished
 	}
 	return grace
+}
+
+// timeLeft returns how long a session lasts if it stays unused. A full disk keeps its client out of
+// the log, so that time does not count, unless the client has left positions, which may be what fills the disk.
+func (b *Broker) timeLeft(s *mqttSession) time.Duration {
+	if s.term.lapses && (len(s.Subscriptions) == 0 || !s.term.left) {
+		return s.grace() - (b.table.Clock() - s.term.clock)
+	}
+	return s.grace() - (b.time - s.used)
+}
+
+// hasLapsed reports whether a session's time is up, though its review may be still to come.
+func (b *Broker) hasLapsed(s *mqttSession) bool {
+	return s.term.lapses && s.expires() && b.timeLeft(s) <= 0
 }
 
 // watchExpiry sees to it that a session which the running command uses is reviewed in time.
@@ -85,7 +105,7 @@ func (b *Broker) expireMQTT() {
 		if b.table.Frozen() && !s.term.left {
 			s.used = b.time // a full disk logs no checks
 		}
-		if left := s.grace() - (b.time - s.used); left > 0 {
+		if left := b.timeLeft(s); left > 0 {
 			s.term.review = b.time + min(left, mqttReviewEvery)
 			heap.Push(&m.reviews, mqttReview{s.term.review, due.key})
 		} else {

@@ -41,3 +41,44 @@ func TestAnMQTTSessionExpiresOnlyOnceItsConnectionIsGone(t *testing.T) {
 	}
 	after(mqttVanished+61*time.Second, 0, "the edge has died")
 }
+
+func TestAnMQTTSessionWithoutSubscriptionsEndsJustAtItsInterval(t *testing.T) {
+	const interval = time.Minute
+	for _, c := range []struct {
+		name             string
+		lapses, died     bool
+		full, away       time.Duration
+		reviewed, remain bool
+	}{
+		{name: "just before", lapses: true, away: interval - time.Second, reviewed: true, remain: true},
+		{name: "just after", lapses: true, away: interval + time.Second, reviewed: true},
+		{name: "before its review", lapses: true, away: interval + time.Second},
+		{name: "a full disk kept it out", lapses: true, full: 2 * mqttVanished, away: interval - time.Second, reviewed: true, remain: true},
+		{name: "after a full disk", lapses: true, full: time.Hour, away: interval + time.Second, reviewed: true},
+		{name: "it may be connected", lapses: true, died: true, away: mqttVanished, reviewed: true, remain: true},
+		{name: "its edge has died", lapses: true, died: true, away: mqttVanished + interval + time.Second, reviewed: true},
+		{name: "an earlier version logged it", away: time.Hour, reviewed: true, remain: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p, connect := mqttPrimary4(), wire.MQTTCommand{Client: 1, Persistent: true, Expiry: uint32(interval.Seconds()), Lapses: c.lapses}
+			e := p.dial(t, "gw", connect).log(wire.Registered)
+			e.run(e.next(wire.MQTTCommand{IDs: []uint16{7}}), wire.OK, 1)
+			if !c.died {
+				e.run(e.next(wire.MQTTCommand{Expiry: connect.Expiry}), wire.OK, 1)
+			}
+			p.commitEntry(AppendFull(nil, true))
+			p.now += c.full
+			p.commitEntry(AppendFull(nil, false))
+			next := p.dial(t, "gw", connect)
+			if p.now += c.away; c.reviewed {
+				p.commitEntry(nil)
+				if p.Expiring() != (c.lapses && c.remain) {
+					t.Errorf("that a session awaits its expiry is %v", p.Expiring())
+				}
+			}
+			if next.log(wire.Registered); next.Present != c.remain || (len(next.Held) > 0) != c.remain {
+				t.Errorf("the next connection finds %+v", next.MQTTSession)
+			}
+		})
+	}
+}

@@ -101,6 +101,9 @@ func (b *Broker) mqttUsed(ref flat.Ref) {
 	} else {
 		m.table.Use(ref).used = b.time
 	}
+	if term := &m.table.Edit(ref).term; term.lapses {
+		term.clock = b.table.Clock()
+	}
 	// Two at a time, so that a lowered limit is reached in the end.
 	for range 2 {
 		oldest := m.table.Oldest()

@@ -13,7 +13,8 @@ import (
 //	| horizon | records | sessions, least recently used first |
 //	session: | key 16 | client 8 | nonce 16 | connection | horizon | number | refused | used |
 //	         | persistent | fences | the wire.MQTTSession |
-//	         | from format 4 on: ended | ousted connection | its number | expiry | review | left | owner | gateway |
+//	         | from format 4 on: ended | ousted connection | its number | expiry | review |
+//	         | flags: left 1, lapses 2 | owner | gateway | clock, if it lapses |
 var mqttSection = section{
 	name: "mqtt", since: wire.Format3,
 	capture: func(b *Broker) image {
@@ -37,9 +38,12 @@ var mqttSection = section{
 				if format >= wire.Format4 {
 					e.Bool(s.ended)
 					e.Uints(uint64(s.ousted.connection), s.ousted.number, uint64(s.term.expiry), uint64(s.term.review))
-					e.Bool(s.term.left)
+					e.Uint(uint64(wire.Flag(s.term.left, 1) | wire.Flag(s.term.lapses, 2)))
 					e.Bytes([]byte(s.term.owner))
 					e.Bool(s.term.gateway)
+					if s.term.lapses {
+						e.Uint(uint64(s.term.clock))
+					}
 				}
 			}
 		}}
@@ -59,11 +63,19 @@ var mqttSection = section{
 			}
 			if b.format >= wire.Format4 {
 				s.ended, s.ousted = d.Bool(), mqttOusted{wire.SessionID(d.Uint()), d.Uint()}
-				s.term = mqttTerm{
-					expiry: uint32(d.AtMost("an expiry", math.MaxUint32)), review: time.Duration(bounded(d)), left: d.Bool(), owner: string(text(d)), gateway: d.Bool(),
-				}
+				s.term = loadMQTTTerm(d)
 			}
 			m.restore(&key, &s)
 		}
 	},
+}
+
+func loadMQTTTerm(d *flat.Decoder) mqttTerm {
+	term := mqttTerm{expiry: uint32(d.AtMost("an expiry", math.MaxUint32)), review: time.Duration(bounded(d))}
+	flags := d.AtMost("the flags of an MQTT session", 3)
+	term.left, term.lapses, term.owner, term.gateway = flags&1 != 0, flags&2 != 0, string(text(d)), d.Bool()
+	if term.lapses {
+		term.clock = time.Duration(bounded(d))
+	}
+	return term
 }
