@@ -74,7 +74,9 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
 	}
 	if r.kind == wire.KindPosition {
-		cmd.heard = conn.knew // it may have lain unread since then, while its client went elsewhere
+		// It may have lain unread since then, while its client went elsewhere. Even if the
+		// uplink had heard nothing it is not 0, since such a command cannot say that it is a gateway's.
+		cmd.heard = max(conn.knew, 1)
 	}
 	cred.pending++
 	if r.writes > 0 {

@@ -96,6 +96,22 @@ func TestAConsumerStaysWithinItsTopics(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatConnectedBeforeItsEdgeHeardAnythingKeepsItsOwnPositions(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	id := Identity{Name: "g", Role: Gateway, Follow: []string{"commands/g/"}}
+	caller, guest := w.open(id, CallTerms), &client{w: w}
+	caller.conn.Backdate(0)
+	guest.conn, _ = w.core.OpenGuest(w.now, id, 0, guest)
+	guest.asker = guest
+	for _, c := range []*client{caller, guest} {
+		c.send((&wire.Position{Op: wire.PositionOpen, Name: []byte("p"), Prefix: []byte("commands/g/")}).Append(nil))
+		var cmd wire.Command
+		if _, err := cmd.Next(w.take()[0].Commands); err != nil || !cmd.Gateway || cmd.Heard > 1 {
+			t.Errorf("the primary is sent %+v (%v)", cmd, err)
+		}
+	}
+}
+
 func TestAGatewayReadsOnlyWhatItMayFollow(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	c := w.open(Identity{Name: "g", Role: Gateway, Follow: []string{"commands/g/"}}, StreamTerms)
