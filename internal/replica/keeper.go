@@ -18,6 +18,8 @@ const (
 	keepFromShare = 2
 	// Kept records may take the budget over keptShare. Further ones hold the log.
 	keptShare = 8
+	// leastKeepingBudget is for backups that another program has filled while the log was short.
+	leastKeepingBudget = 1 << 20
 
 	// One step copies about maxKeepStep bytes, and examines keepExamines times as many.
 	maxKeepStep  = 256 << 10
@@ -41,6 +43,16 @@ const (
 
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
 func KeptLimit(budget int64) int64 { return budget / keptShare }
+
+// keepingBudget returns the budget that copies are sized by. Backups do not say theirs. But if only
+// they are full, this log is about as long as theirs, and took nine tenths of it when they became so.
+func (n *Node) keepingBudget() int64 {
+	b, limit := &n.budget, n.config.DiskBudget
+	if !n.term.full || b.full {
+		return limit
+	}
+	return min(limit, max(b.usedWhenFull+b.usedWhenFull/9, leastKeepingBudget))
+}
 
 // A keeper is a primary's progress in keeping. It has one step under way at a time.
 type keeper struct {
@@ -84,7 +96,7 @@ func (n *Node) keep() {
 	if t == nil || t.keeper.busy || now < t.keeper.resume {
 		return
 	}
-	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.config.DiskBudget
+	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.keepingBudget()
 	old := state.Reaching(limit / keepFromShare)
 	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through)
 	if t.full || b.used >= limit-limit/4 || b.Free < 3*reserve(limit) {
@@ -110,7 +122,7 @@ func (n *Node) keep() {
 }
 
 func (n *Node) runKeepStep(work func(*keepStep) error) {
-	t, b, limit := n.term, &n.budget, n.config.DiskBudget
+	t, b, limit := n.term, &n.budget, n.keepingBudget()
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), heldUp: t.heldUp, random: n.host.Random()}
 	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
 	if b.used >= limit { // then they wait their turn, as positions do

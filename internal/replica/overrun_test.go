@@ -212,7 +212,24 @@ func TestAPrimaryWithALargerBudgetKeepsRecordsWithinTheBackupsBudgets(t *testing
 	for end := l.now + 5*time.Second; l.now < end; l.pass(TickInterval) {
 		most = max(most, l.nodes[l.backup(1)].Status().DiskUsed)
 	}
-	knownbug.Expect(t, errorIf(most > tinyBudget, "with no writer, a backup took %d bytes of %d", most, tinyBudget))
+	if most > tinyBudget {
+		t.Fatalf("with no writer, a backup took %d bytes of %d", most, tinyBudget)
+	}
+}
+
+func TestAPrimaryWithALargerBudgetLeavesBackupsRoomForRemedies(t *testing.T) {
+	for _, times := range []int64{2, 4, 16} {
+		t.Run(fmt.Sprint(times, " times"), func(t *testing.T) {
+			l, billing := stoppedConsumer(t, tinyBudget, 0)
+			l.fill()
+			l.shrink(reserve(tinyBudget), l.backup(1), l.backup(2))
+			l.node.config.DiskBudget = times * tinyBudget
+			l.pass(5 * time.Second)
+			expect(t, "a commit of everything", billing.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
+			l.pass(5 * time.Second)
+			expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+		})
+	}
 }
 
 func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testing.T) {

@@ -1,13 +1,14 @@
-# A primary with a larger budget copies records that its backups have no room for (open)
+# A primary with a larger budget copied records that its backups had no room for
 
 **Found by** an independent tester (a model). The last release does it too.
 
-**How it shows.** Three replicas have full logs of 16 MiB. The budget of one is raised to 256 MiB, and it leads. With no writer, the backups grow to 21 or 22 MiB.
+**How it showed.** Three replicas had full logs of 16 MiB. The budget of one was raised to 256 MiB, and it led. With no writer, the backups grew to 21 or 22 MiB.
+Where their file systems were nearly full too, the commit that would have ended the shortage failed.
 
-It is worse where the backups' file systems are nearly full too. With the primary's budget at four or sixteen times theirs, an append at a backup found no space, or the commit that would have ended the shortage was refused. At twice theirs neither happened.
+**Cause.** The primary copies unread records to the end of the log, up to an eighth of its own budget and in steps that are sized by it. Those copies are not rationed, and the log is trimmed only after them.
 
-**Cause.** The primary copies unread records to the end of the log, up to an eighth of its own budget and in steps that are sized by it (`runKeepStep`). Those copies are not rationed, and the log is trimmed only after them. Why the commit was refused has not been traced.
+**Fix.** While only its backups are full, the primary sizes the copies by the budget that its log would have filled when they became so (`keepingBudget`).
 
-**Why it is open.** Beats do not carry a backup's budget. Stopping the copies whenever backups are full would also stop those that end a shortage. No fix was attempted. Raise the budgets of the backups before that of the primary.
+**Test.** `TestAPrimaryWithALargerBudgetKeepsRecordsWithinTheBackupsBudgets` and `TestAPrimaryWithALargerBudgetLeavesBackupsRoomForRemedies` (`internal/replica`).
 
-**Test.** `TestAPrimaryWithALargerBudgetKeepsRecordsWithinTheBackupsBudgets` (`internal/replica`), which is expected to fail.
+**Cost.** Where another program has filled the backups' file systems, fewer records are kept apart from the log than their budgets would allow. No format change.

@@ -66,6 +66,9 @@ func TestPrimaryWithAStalledDiskGivesWayToAFullBackup(t *testing.T) {
 		}
 		for !allFull() {
 			for !allFull() {
+				if !cast[0].node.Status().Refusing {
+					w.devices[0].write(topics[0]) // only unread records keep them full
+				}
 				w.churn(1)
 			}
 			w.runFor(3 * time.Second) // at first they find something to free
