@@ -25,5 +25,6 @@ func TestTheResumePointSkipsNothingAfterASecondRestoreOfWholeMachines(t *testing
 func (c *cluster) backUpMachines() (restore func()) {
 	return c.backUpWith(func(r *local.Replica) {
 		c.must(os.Remove(filepath.Join(r.Data, "original")), os.Remove(filepath.Join(r.Data, "..", "past.json")))
+		c.forgetNames(r)
 	})
 }

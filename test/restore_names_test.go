@@ -8,9 +8,11 @@ import (
 	"slices"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 func startTwoGroups(t *testing.T) *cluster {
@@ -19,8 +21,8 @@ func startTwoGroups(t *testing.T) *cluster {
 	return c
 }
 
-// backUpGroup is backUp for one of several groups.
-func (c *cluster) backUpGroup(group int) (restore func()) {
+// backUpGroup is backUpWith for one of several groups.
+func (c *cluster) backUpGroup(group int, restored func(*local.Replica)) (restore func()) {
 	replicas := c.Group(group)
 	var copies []local.DiskCopy
 	c.must(local.Each(replicas, (*local.Replica).Stop))
@@ -33,10 +35,33 @@ func (c *cluster) backUpGroup(group int) (restore func()) {
 		c.must(local.Each(replicas, (*local.Replica).Kill))
 		for i, r := range replicas {
 			c.must(r.RestoreDisk(copies[i]))
+			restored(r)
 		}
 		c.must(local.Each(replicas, (*local.Replica).Start))
 		c.eventually("the restored group is unsure of its holds", func() error { return c.checkUnsure(group, true) })
 	}
+}
+
+// forgetNames leaves a stopped replica with no more names than a new machine has.
+func (c *cluster) forgetNames(r *local.Replica) {
+	c.must(os.RemoveAll(filepath.Join(r.Data, "..", "names.bin")))
+}
+
+// awaitRecordOfName waits until every replica would remember a name after a restore.
+func (c *cluster) awaitRecordOfName(name string) {
+	c.eventually("every replica remembers "+name, func() error {
+		for _, r := range c.Replicas {
+			names, err := past.ReadNames(filepath.Dir(r.Data))
+			found := false
+			for _, n := range names.List {
+				found = found || n.Name.Name == name
+			}
+			if !found {
+				return errors.Join(err, fmt.Errorf("%s does not", r.Name))
+			}
+		}
+		return nil
+	})
 }
 
 func (c *cluster) checkUnsure(group int, want bool) error {
@@ -105,7 +130,7 @@ func TestARestoredGroupReleasesNothingUntilItHasTheOthersNames(t *testing.T) {
 			c := startTwoGroups(t)
 			c.issueValve()
 			c.makeOldNames()
-			restore := c.backUpGroup(group)
+			restore := c.backUpGroup(group, c.forgetNames)
 			c.changeNames()
 			restore()
 			c.command(argv("consumers")) // which tells of the register, and of no name
@@ -121,9 +146,9 @@ func TestARestoredGroupReleasesNothingUntilItHasTheOthersNames(t *testing.T) {
 func TestGroupsThatAreAllRestoredPoolTheirNames(t *testing.T) {
 	c := startTwoGroups(t)
 	c.makeOldNames()
-	older := c.backUpGroup(0)
+	older := c.backUpGroup(0, c.forgetNames)
 	c.changeNames()
-	newer := c.backUpGroup(1)
+	newer := c.backUpGroup(1, c.forgetNames)
 	older()
 	newer()
 
@@ -136,6 +161,61 @@ func TestGroupsThatAreAllRestoredPoolTheirNames(t *testing.T) {
 	}
 	c.command(argv("status --wait --timeout 50s"))
 	c.expectNames("cut  m/\xc3", "new  m/", "same  m/")
+}
+
+// Two replicas are on new machines, and the others' copies have none of the new names.
+func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
+	for groups := 1; groups <= 2; groups++ {
+		t.Run(fmt.Sprint(groups), func(t *testing.T) {
+			c := start(t, local.Options{Groups: groups, Replicas: 3, Edges: 1})
+			c.command(argv("status --wait --timeout 50s"))
+			c.makeOldNames()
+			c.expectConsumed("--name unwanted m/")
+			var restores []func()
+			for group := range groups {
+				restores = append(restores, c.backUpGroup(group, func(r *local.Replica) {
+					if r.Index%3 != 2 {
+						c.forgetNames(r)
+					}
+				}))
+			}
+			c.expectConsumed("--name deleted m/")
+			c.command(argv("consumers delete deleted"))
+			c.expectConsumed("--name again m/north/")
+			c.changeNames()
+			c.awaitRecordOfName("cut")
+			for _, restore := range restores {
+				restore()
+			}
+			c.ready()
+			c.expectConsumed("--name again m/") // these two changes are newer than what is remembered
+			c.command(argv("consumers delete unwanted"))
+			c.command(argv("status --wait --timeout 50s"))
+			c.expectNames(append([]string{"again  m/"}, changedNames...)...)
+		})
+	}
+}
+
+// Its replicas read the register themselves, and must not take that for all that they have lost.
+func TestTheRegisterAloneEndsNoDoubtOfAClusterThatHasLostNames(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	restore := c.backUpGroup(0, func(*local.Replica) {})
+	c.issueValve()
+	c.expectConsumed("--name new m/")
+	c.awaitRecordOfName("new")
+	restore()
+	c.ready()
+	c.command(argv("topics"))
+	c.expectNames("new  m/")
+}
+
+func TestARolledBackClusterHasTheNamesThatWereMadeSince(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	restore := c.backUpMachines()
+	c.expectConsumed("--name billing m/")
+	restore()
+	c.command(argv("status --wait --timeout 50s"))
+	knownbug.Expect(t, mentions(c.command(argv("consumers")), []string{"billing"}))
 }
 
 func TestASalvagedGroupGetsTheNamesThatTheOthersHave(t *testing.T) {

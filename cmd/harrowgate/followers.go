@@ -38,7 +38,7 @@ func (op *operator) settleHolds(ctx context.Context, groups ...clusterStatus) (f
 		if err != nil && op.severalGroups() {
 			err = fmt.Errorf("group %d was restored or salvaged, and releases no record that has been read until it is told of the consumers that it lacks. That failed: %w", s.group.Index, err)
 		} else if err != nil {
-			err = fmt.Errorf("the cluster was restored, and releases no record that has been read until it is told which prefixes gateways follow. That failed: %w", err)
+			err = fmt.Errorf("the cluster was restored, and releases no record that has been read until it is told which prefixes gateways follow, and of the consumers that it lacks. That failed: %w", err)
 		}
 		failures = errors.Join(failures, err)
 	}

@@ -35,6 +35,7 @@ type applied struct {
 	skips             wire.Skips
 	foreign, doubted  wire.Commit
 	restored, loaded  wire.Commit
+	naming            broker.Naming
 	answered          []*proposal // by that job
 	endings           [][]byte    // that job has called for: see broker.TakeEndings
 	unreleased        []broker.Sample
@@ -59,7 +60,7 @@ func (m *machine) report() applied {
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
 	a.expiring, a.expiredMQTT = m.broker.Expiring(), m.broker.HasExpiredMQTT()
-	a.restored, a.loaded = m.broker.Restored(), m.loaded
+	a.restored, a.loaded, a.naming = m.broker.Restored(), m.loaded, m.broker.Naming()
 	m.answered, a.endings = nil, m.broker.TakeEndings()
 	return a
 }

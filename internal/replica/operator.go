@@ -96,6 +96,8 @@ type Status struct {
 	Digest uint64
 
 	Lost LostHistory
+	// Doubting says that this primary has proposed broker.Unsure, and has yet to apply it.
+	Doubting bool
 
 	// FormatAwaits lists the replicas that keep the cluster from a newer format,
 	// and OldEdgeLinks counts the links of edges that do.
@@ -130,6 +132,7 @@ func (n *Node) Status() Status {
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
 	s.AwaitsGroups = n.awaitsOthers()
 	if t := n.term; t != nil {
+		s.Doubting = t.toldDoubt && n.doubtsHolds()
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()
 		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.space(0).overdraft >= priorityShare
 		s.QueuedBytes, s.KeptFull = n.term.queuedBytes, n.term.keeper.blocked

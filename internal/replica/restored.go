@@ -117,3 +117,6 @@ func (n *Node) ServedSkips() (skips wire.Skips, serving bool) {
 
 // Doubted is broker.Doubted, as far as the node has applied the log.
 func (n *Node) Doubted() wire.Commit { return n.applied.doubted }
+
+// Naming is broker.Naming, as far as the node has applied the log.
+func (n *Node) Naming() broker.Naming { return n.applied.naming }

@@ -27,6 +27,7 @@ type Backend interface {
 	Inspect(ctx context.Context, name string) (Credential, error)
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
+	LostNames(ctx context.Context) (LostNames, error)
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
 	Revocations(ctx context.Context, names []string) (Revoked, error) // without its Date
 

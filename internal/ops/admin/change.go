@@ -23,7 +23,8 @@ type Change struct {
 	DeleteConsumer string        `json:"delete_consumer,omitempty"`
 	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
 	Followers      *Followers    `json:"followers,omitempty"`
-	MakeName       *MakeName     `json:"make_name,omitempty"`
+	// MakeName makes a name at the oldest record. It may do nothing, so the caller looks afterwards.
+	MakeName *Name `json:"make_name,omitempty"`
 
 	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
 	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`

@@ -49,10 +49,10 @@ var (
 )
 
 // TellFollowers commits what a primary with this status lacks of a folder's register.
-// One of several groups that is unsure of its holds stays so, since it may lack names too.
-func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) error) error {
+// One that is unsure of its holds stays so, unless it is known to have its names.
+func TellFollowers(cluster config.Cluster, primary *Status, hasNames bool, commit func(Change) error) error {
 	end, err := tellPieces(cluster, primary, commit)
-	if err != nil || end.Size == 0 || cluster.GroupCount() > 1 {
+	if err != nil || end.Size == 0 || !hasNames {
 		return err
 	}
 	return commit(Change{Followers: &Followers{To: end}})
@@ -79,7 +79,7 @@ func tellPieces(cluster config.Cluster, primary *Status, commit func(Change) err
 // UnsureOfHolds reports that the group was restored, and releases nothing that is read until [Groups.SettleHolds].
 func (s *Status) UnsureOfHolds() bool { return s.Register == config.RegisterMark(broker.Unsure) }
 
-// SettleHolds gives such a group the other groups' names, and the first group the register too. It then releases records again.
+// SettleHolds gives such a group the names that it lacks, and the first group the register too. It then releases records again.
 func (gs Groups) SettleHolds(ctx context.Context, cluster config.Cluster, c *Client) error {
 	primary, err := c.primaryNow(ctx)
 	if err != nil || !primary.UnsureOfHolds() {
@@ -89,7 +89,7 @@ func (gs Groups) SettleHolds(ctx context.Context, cluster config.Cluster, c *Cli
 	if c.Group.Index == 0 {
 		end, err = tellPieces(cluster, primary, func(change Change) error { return c.commitPiece(ctx, change) })
 	}
-	if err == nil && len(gs) > 1 {
+	if err == nil {
 		err = gs.GiveNames(ctx, c)
 	}
 	if err != nil {
@@ -105,7 +105,10 @@ func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) erro
 	if err != nil {
 		return err
 	}
-	return TellFollowers(cluster, primary, func(change Change) error { return c.commitPiece(ctx, change) })
+	if primary.UnsureOfHolds() && cluster.GroupCount() == 1 {
+		return Groups{c}.SettleHolds(ctx, cluster, c)
+	}
+	return TellFollowers(cluster, primary, false, func(change Change) error { return c.commitPiece(ctx, change) })
 }
 
 // primaryNow is Primary without the wait.

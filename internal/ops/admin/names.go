@@ -12,17 +12,28 @@ import (
 )
 
 // A consumer's name holds records in each group by itself. So a group that has gone back in time
-// must have the other groups' names before it releases anything.
+// must get the names that were made since, before it releases anything. The other groups have
+// those, and its own replicas remember them beside their data.
 
-// MakeName makes a consumer's name at the oldest record. It may do nothing, so the caller looks afterwards.
-type MakeName struct {
+const pathLostNames = "/v1/lost-names"
+
+// A Name is a broker.Name in a form that JSON can carry.
+type Name struct {
 	Name   []byte `json:"name"`
 	Prefix []byte `json:"prefix"`
 	Owner  string `json:"owner"`
 	Shares uint16 `json:"shares"`
 }
 
-func (m *MakeName) validate() error {
+// NameOf returns that form.
+func NameOf(n broker.Name) Name { return Name{[]byte(n.Name), []byte(n.Prefix), n.Owner, n.Shares} }
+
+// InLog is the reverse of NameOf.
+func (m *Name) InLog() broker.Name {
+	return broker.Name{Name: string(m.Name), Prefix: string(m.Prefix), Owner: m.Owner, Shares: m.Shares}
+}
+
+func (m *Name) validate() error {
 	if len(m.Name) == 0 || len(m.Prefix) > wire.MaxTopic || m.Shares > wire.MaxShares {
 		return fmt.Errorf("a position has a name, a prefix of at most %d bytes, and at most %d shares", wire.MaxTopic, wire.MaxShares)
 	}
@@ -43,6 +54,33 @@ func (c *Client) names(ctx context.Context) (names []broker.Name, err error) {
 	return names, err
 }
 
+// LostNames is what a replica remembers of the names.
+type LostNames struct {
+	Commit uint64 `json:"commit"` // as of which it remembers them
+	// Names has those whose making the log has lost, and that have not been made again.
+	Names []Name `json:"names"`
+}
+
+func (s *server) lostNames(ctx context.Context, _ call[struct{}]) (LostNames, error) {
+	return s.backend.LostNames(ctx)
+}
+
+// withLostNames brings a restored group's names up to the latest that one of its replicas remembers.
+func (c *Client) withLostNames(ctx context.Context, names []broker.Name) []broker.Name {
+	var latest LostNames
+	for _, answer := range askAll[LostNames](ctx, c.replicas, workTimeout, pathLostNames, nil) {
+		if answer.Err == nil && answer.Value.Commit > latest.Commit {
+			latest = answer.Value
+		}
+	}
+	var lost []broker.Name
+	for _, n := range latest.Names {
+		lost = append(lost, n.InLog())
+	}
+	stale, lacking := broker.CompareNames(names, lost)
+	return append(slices.DeleteFunc(names, func(n broker.Name) bool { return slices.Contains(stale, n) }), lacking...)
+}
+
 // A testimony is what one group says of the names.
 type testimony struct {
 	names []broker.Name
@@ -61,8 +99,13 @@ func (c *Client) testify(ctx context.Context) (t testimony, err error) {
 	if err == nil {
 		t.names, err = c.names(ctx)
 	}
-	t.sure = err == nil && !primary.UnsureOfHolds()
-	return t, err
+	if err != nil {
+		return t, err
+	}
+	if t.sure = !primary.UnsureOfHolds(); !t.sure {
+		t.names = c.withLostNames(ctx, t.names)
+	}
+	return t, nil
 }
 
 // Names returns the names that every group must have.
@@ -98,7 +141,7 @@ func agreeOnNames(all []testimony, unanswered error) (names []broker.Name, err e
 // nameRounds is how often GiveNames tries. A round can be spoilt by a name that is made or deleted meanwhile.
 const nameRounds = 4
 
-// GiveNames gives one group the names that the others have.
+// GiveNames gives one group those of them that it lacks.
 func (gs Groups) GiveNames(ctx context.Context, to *Client) error {
 	for round := 0; ; round++ {
 		before, err := to.primaryNow(ctx)
@@ -124,7 +167,7 @@ func (gs Groups) GiveNames(ctx context.Context, to *Client) error {
 			changes = append(changes, Change{DeleteConsumerBytes: []byte(n.Name), Owner: n.Owner})
 		}
 		for _, n := range lacking {
-			changes = append(changes, Change{MakeName: &MakeName{[]byte(n.Name), []byte(n.Prefix), n.Owner, n.Shares}})
+			changes = append(changes, Change{MakeName: new(NameOf(n))})
 		}
 		for _, change := range changes {
 			change.Since = before.Commit

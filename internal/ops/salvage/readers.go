@@ -18,10 +18,9 @@ type Others struct {
 
 // namesOf returns the names that a state has, but for those of gateways.
 func namesOf(state *broker.Broker) (names []broker.Name) {
-	for _, c := range state.Consumers()() {
-		if !c.Gateway && c.Share.Index == 0 {
-			names = append(names, broker.Name{Name: c.Name, Prefix: c.Prefix, Owner: c.Owner, Shares: c.Share.Count})
-		}
+	made, _ := state.Names(broker.MaxConsumers)
+	for _, n := range made {
+		names = append(names, n.Name)
 	}
 	return names
 }

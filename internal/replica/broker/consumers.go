@@ -63,6 +63,7 @@ type consumers struct {
 	ofSessions map[string]int           // how many of those are of a gateway's MQTT sessions
 	holders    map[wire.Claim][]holding // of which names each reader has each share; written under Broker.mu
 	ofGateway  map[string][]flat.Ref    // each gateway's positions
+	shared     sharedNames
 	// shelves divides the positions alike on every replica, though their numbers differ after
 	// a restart. So work on all of them can be spread over many entries.
 	shelves [][]flat.Ref
@@ -88,6 +89,7 @@ func (c *consumers) add(v consumer) flat.Ref {
 		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], ref)
 	}
 	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
+	c.shared.note(&v, ref)
 	shelf := &c.shelves[v.shelf()]
 	*shelf = append(*shelf, ref)
 	if int(ref) > len(c.place) {
@@ -110,6 +112,7 @@ func (c *consumers) remove(ref flat.Ref) {
 		delete(c.followers, v.prefix)
 	}
 	delete(c.byName, v.consumerName)
+	c.shared.note(v, 0)
 	shelf := &c.shelves[v.shelf()]
 	*shelf = slices.DeleteFunc(*shelf, func(other flat.Ref) bool { return other == ref })
 	if refs := c.ofGateway[v.gateway]; len(refs) > 1 {

@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -40,4 +43,59 @@ func CompareNames(has, wanted []Name) (stale, lacking []Name) {
 		}
 	}
 	return stale, lacking
+}
+
+// sharedNames indexes the names that are no gateway's, which may be a few among millions of positions.
+type sharedNames struct {
+	first map[string]flat.Ref
+	sum   uint64
+}
+
+// note follows the making of a position, or with a ref of 0 its deletion.
+func (s *sharedNames) note(c *consumer, ref flat.Ref) {
+	if c.gateway != "" || c.index != 0 {
+		return
+	}
+	s.sum ^= flat.Mix(xxh3.HashString(c.name), uint64(c.created))
+	if ref == 0 {
+		delete(s.first, c.name)
+		return
+	}
+	if s.first == nil {
+		s.first = map[string]flat.Ref{}
+	}
+	s.first[c.name] = ref
+}
+
+// A Naming changes whenever a replica has cause to look at the Names again.
+type Naming struct {
+	Sum    uint64
+	Unsure bool // the log may have lost some
+}
+
+// Naming returns the present one.
+func (b *Broker) Naming() Naming { return Naming{b.consumers.shared.sum, b.follows.told == Unsure} }
+
+// A MadeName is a name, and the commit number at which one log made it.
+type MadeName struct {
+	Name
+	Made wire.Commit
+}
+
+// Names returns those that are no gateway's, in no order, or none if there are more than
+// most. It also returns a commit number at or after their last change.
+func (b *Broker) Names(most int) (names []MadeName, changed wire.Commit) {
+	if first := b.consumers.shared.first; len(first) <= most {
+		for _, ref := range first {
+			c := b.consumers.pool.At(ref)
+			names = append(names, MadeName{Name{c.name, c.prefix, c.owner, c.shares}, c.created})
+		}
+	}
+	return names, b.changes.position
+}
+
+// MadeAfter reports whether such a name exists, and was made after a commit number.
+func (b *Broker) MadeAfter(name string, commit wire.Commit) bool {
+	ref := b.consumers.shared.first[name]
+	return ref != 0 && b.consumers.pool.At(ref).created > commit
 }

@@ -224,8 +224,7 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 	case change.Followers != nil:
 		return followCommand(change.Followers), 1
 	case change.MakeName != nil:
-		m := change.MakeName
-		return broker.Name{Name: string(m.Name), Prefix: string(m.Prefix), Owner: m.Owner, Shares: m.Shares}.AppendOpen(nil, wire.Commit(change.Since)), 1
+		return change.MakeName.InLog().AppendOpen(nil, wire.Commit(change.Since)), 1
 	case change.DeleteTopics != nil:
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}

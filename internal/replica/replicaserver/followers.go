@@ -27,8 +27,10 @@ func (s *server) watchRegister(ctx context.Context) {
 	every(ctx, registerPeriod, func() {
 		size := cluster.RegisterSize()
 		var due bool
+		var skips wire.Skips
 		var doubted wire.Commit
 		s.enter(func() {
+			skips, _ = s.node.ServedSkips()
 			doubted = s.node.Doubted()
 			due = (size != told || doubted != answered) && s.node.Status().IsPrimary && s.node.Format() >= wire.Format3
 		})
@@ -36,8 +38,10 @@ func (s *server) watchRegister(ctx context.Context) {
 			return
 		}
 		status, err := backend{s}.Status(ctx)
+		// Only an operator's command can gather names, and end the doubt of a group that may lack some.
+		hasNames := cluster.GroupCount() == 1 && len(s.names.saved.Load().LostBy(skips)) == 0
 		if err == nil {
-			err = admin.TellFollowers(cluster, &status, func(change admin.Change) error {
+			err = admin.TellFollowers(cluster, &status, hasNames, func(change admin.Change) error {
 				if err := change.Validate(); err != nil {
 					return err
 				}

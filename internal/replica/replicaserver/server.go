@@ -75,6 +75,7 @@ type server struct {
 	source      moving.Source
 	revocations revocations
 	past        pastKeeper
+	names       namesKeeper
 	ticketKeys  seal.Ring // guarded by mu
 	lockedKeys  lockedKeys
 	links       atomic.Int64
@@ -145,6 +146,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
 	node := nodeConfig(cfg)
 	node.Past, node.HasOperator = s.openPast(), true
+	s.openNames()
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node = s.node
 	s.node.Recall(revoked.All())
@@ -222,6 +224,7 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.watchRegister(ctx) })
 	s.running.Go(func() { s.saveBlocklist(ctx) })
 	s.running.Go(func() { s.savePast(ctx) })
+	s.running.Go(func() { s.saveNames(ctx) })
 	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
@@ -240,6 +243,7 @@ func (s *server) locked(event func(), posted []*sendQueue) []*sendQueue {
 	event()
 	s.watchRevocations()
 	s.watchPast()
+	s.watchNames()
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}

@@ -62,6 +62,9 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	b.describeCopies(&s)
 	s.Moves = b.book.Moves()
 	s.Register = config.RegisterMark(stats.Register)
+	if node.Doubting { // or else the register would be told as to a sure log, and end the doubt that comes first
+		s.Register = config.RegisterMark(broker.Unsure)
+	}
 	s.Margin = &node.Health.Margin
 	if short := node.Health.Shortage; short != nil {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}
