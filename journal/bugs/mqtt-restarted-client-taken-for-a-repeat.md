@@ -21,4 +21,7 @@ A client that has lost its state avoids both by connecting once with a clean sta
 **Test.** `TestAStockClientThatStartsAgainHasAnEqualMessageStored` in `test`, and `TestAClientThatHasRestartedMayUseAHeldIDForAnEqualMessage` in `internal/edge/mqttconn`. `TestARestartedClientsEqualMessageIsStoredThoughItsFirstCopyWasLost` there is expected to fail.
 `TestMQTTQoS2IsExactlyOnceThroughEveryDeath` and `TestOnlyAHeldIDWithItsOwnMessageIsARepeat` repeated id 1 without DUP, which is just what the restarted client sends. They now set it.
 
-**Cost.** It departs from the standard. A client that repeats without DUP can have a message stored twice, if that is one of the first since its ids began at 1. No client that sets DUP is affected.
+**Cost.** It departs from the standard. A client that repeats without DUP can have a message stored twice, if that is one of the first since its ids began at 1, or follows one that was stored on that connection. No client that sets DUP is affected.
+An independent tester (a model) measured that with Paho for Python 1.6.1, whose PUBRELs were lost and whose first try to reconnect failed. Its first 10 messages were all doubled, against none before.
+So were ids 101 to 110, against one before, since the first is [doubled anyway](mqtt-publish-after-pubrel.md) and then counts as new. Paho for Go and for C, libmosquitto and a Mosquitto bridge had no doubles in that trial.
+A restarted client that meets those ids with equal messages sends the same bytes, so the rule stays: it doubles for one client where it would lose for another. The two changed tests are weaker by just that case.
