@@ -1,14 +1,18 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/recordline"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -59,6 +63,50 @@ func TestAnHTTPSReaderFromZeroPassesTheNewestRecordsDiscardButNoLaterOne(t *test
 	if _, _, code := web.read(last, 0); code != http.StatusGone {
 		t.Errorf("after a later discard it got %d", code)
 	}
+}
+
+// discardBehind discards the record that follows a reader's, and has another caller look at the oldest record.
+func (c *cluster) discardBehind(gateway *client.Client, start string) (web *webReader, first recordline.Record[string], cursors [2]string) {
+	web = c.webReader("web", "m/")
+	look := func(i int) {
+		code, body := web.call(http.MethodGet, "records?prefix=m/&limit=1&"+start)
+		var line struct{ Cursor string }
+		if code != http.StatusOK || json.Unmarshal(body, &line) != nil || json.Unmarshal(body, &first) != nil {
+			c.t.Fatalf("a read from the start was answered %d: %s", code, body)
+		}
+		cursors[i] = line.Cursor
+	}
+	c.publish(gateway, "m/a", "one")
+	look(0)
+	c.publish(gateway, "m/gone", "two")
+	c.publish(gateway, "m/a", "three")
+	c.command(argv("topics m/gone --delete --discard"))
+	look(1)
+	return web, first, cursors
+}
+
+func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithACursor(t *testing.T) {
+	for groups := 1; groups <= 2; groups++ {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: groups})
+			web, _, cursors := c.discardBehind(c.client(inGroup("meter", groups-1), 1), "cursor=0")
+			for i, want := range []int{http.StatusGone, http.StatusOK} {
+				if code, body := web.call(http.MethodGet, "records?prefix=m/&cursor="+cursors[i]); code != want {
+					t.Errorf("caller %d was answered %d, not %d: %s", i, code, want, body)
+				}
+			}
+		})
+	}
+}
+
+func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithANumber(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	web, first, _ := c.discardBehind(c.client("meter", 1), "after=0")
+	var shown error
+	if got, _, code := web.read(first.Commit, 0); code != http.StatusGone {
+		shown = fmt.Errorf("the reader that missed a record got %d and %q", code, got)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestASinceOfAnotherGroupIsRefusedWithItsCause(t *testing.T) {

@@ -261,7 +261,7 @@ func (l *listing) refuse(m *refusalError) {
 // write sends an answer's records, as far as they are wanted, and moves the place past it.
 func (l *listing) write(group int, a *reads.Answer) (err error) {
 	var r wire.Record
-	l.writer.Group = group
+	l.writer.Group, l.place.Marked[group] = group, a.Bookmarked()
 	for _, data := range a.Records() {
 		for ; len(data) > 0 && l.left > 0 && err == nil; l.left-- {
 			if data, err = r.NextStamped(data); err != nil {

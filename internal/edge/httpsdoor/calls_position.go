@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/cursor"
@@ -47,9 +48,13 @@ func (c *call) position(op wire.PositionOp) error {
 	if m.Share.Count != 0 {
 		m.Made, m.Holder = wire.MadeWhenever, cmp.Or(m.Holder, rand.Uint64()|1)
 	}
+	given := slices.Clone(place.After)
 	result, r, err := c.inEveryGroup(m, place.After)
 	if err != nil {
 		return err
+	}
+	for group, marked := range place.Marked {
+		place.Marked[group] = marked && place.After[group] == given[group]
 	}
 	if result == wire.OK && op == wire.PositionOpen && len(place.After) > 1 {
 		m.Op = wire.PositionSettle // it only spares later readers a wait, so its outcome is not needed

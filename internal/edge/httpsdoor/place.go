@@ -29,13 +29,14 @@ func (c *caller) isStopped(group int) bool {
 // of one group also takes a commit number, in the parameter of this name.
 func (c *call) place(number string) cursor.Cursor {
 	id, _ := hex.DecodeString(c.door.Cluster)
-	place := cursor.Cursor{Cluster: (*[16]byte)(id), After: make([]wire.Commit, c.groupsRead())}
+	place := cursor.Cursor{Cluster: (*[16]byte)(id), After: make([]wire.Commit, c.groupsRead()), Marked: make([]bool, c.groupsRead())}
 	given, err := cursor.Parse(c.query.Get("cursor"))
 	switch oldest := len(given.After) == 0 || len(given.After) == 1 && given.After[0] == 0; {
 	case !c.query.Has("cursor") && len(place.After) > 1:
 		c.complain("this cluster has %d groups, so this call needs a cursor in place of %s: begin with cursor=0", len(place.After), number)
 	case !c.query.Has("cursor"):
 		place.After[0] = wire.Commit(c.queryNumber(number, 0, math.MaxUint64))
+		place.Marked[0] = place.After[0] != 0 // a bare number cannot say
 	case c.query.Has(number):
 		c.complain("give cursor or %s, but not both", number)
 	case err != nil:
@@ -46,6 +47,7 @@ func (c *call) place(number string) cursor.Cursor {
 		c.complain("the cursor is of %d groups, and this reader has %d", len(given.After), len(place.After))
 	default:
 		copy(place.After, given.After)
+		copy(place.Marked, given.Marked)
 	}
 	return place
 }

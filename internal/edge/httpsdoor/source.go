@@ -73,7 +73,7 @@ func (s *source) ask() error {
 	case read == nil:
 		return s.refused(refusal)
 	default:
-		read.Fresh = s.head == 0
+		read.Fresh, read.Unmarked = s.head == 0, !l.place.Marked[s.group]
 		read.Placed = read.Placed || read.Fresh && l.placed
 		s.relay.Ask(s.reads, read)
 	}
@@ -160,7 +160,7 @@ func (s *source) placeBeforeHeld() {
 	var first wire.Record
 	_, _ = first.NextStamped(s.held.Records()[0]) // write meets any error
 	after := max(first.Commit, 1) - 1
-	s.listing.place.After[s.group] = after
+	s.listing.place.After[s.group], s.listing.place.Marked[s.group] = after, s.held.Bookmarked()
 	s.relay.Bookmark(s.held, after)
 }
 

@@ -137,6 +137,8 @@ type Request struct {
 	wire.Fetch
 	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
 	Bookmarked bool
+	// Unmarked says that the client was not left at a bookmark. One that is there is another caller's.
+	Unmarked bool
 	// Fresh holds back all records until a barrier sent after this request has returned,
 	// even if it is not its client's first.
 	Fresh bool
@@ -167,7 +169,7 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 		client.passed, client.began = 0, now
 		c.proof.wanted = true
 	}
-	if r.Bookmarked {
+	if r.Bookmarked && !r.Unmarked {
 		c.bookmarks.recall(now, r)
 	}
 	client.reader = r

@@ -10,6 +10,7 @@ import (
 // ahead. Its next request must say wire.Fetch.Onward, or it is truncated. So must one
 // that began at a new position say wire.Fetch.Made. An HTTPS caller need not know of them,
 // so the edge remembers where it left such readers: the last maxBookmarks, for bookmarkLife.
+// Other callers of the credential may come to the same number, so the door marks such a reader's cursor.
 const (
 	maxBookmarks = 1 << 14
 	bookmarkLife = 10 * time.Minute

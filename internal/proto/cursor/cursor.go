@@ -4,6 +4,7 @@
 //	5f0c3c1e9d7a4b0aa1c2d3e4f5061728.1200.988
 //
 // A commit number names its own history (see wire.Skip), so the text needs nothing more for that.
+// A zero before a number marks it. Versions that know no marks read the same number.
 package cursor
 
 import (
@@ -22,6 +23,8 @@ const maxGroups = 255
 type Cursor struct {
 	Cluster *[16]byte     // nil if the text left it out, and then any cluster is accepted
 	After   []wire.Commit // by group; 0 lies before its oldest record
+	// Marked says, by group, that an edge has left this very reader there among released records. It may be nil.
+	Marked []bool
 }
 
 // Parse reads a cursor. The empty text is the zero Cursor.
@@ -42,7 +45,7 @@ func Parse(text string) (c Cursor, err error) {
 		if err != nil {
 			return Cursor{}, malformed
 		}
-		c.After = append(c.After, wire.Commit(number))
+		c.After, c.Marked = append(c.After, wire.Commit(number)), append(c.Marked, number != 0 && field[0] == '0')
 	}
 	return c, nil
 }
@@ -55,6 +58,9 @@ func (c Cursor) Append(b []byte) []byte {
 	for group, after := range c.After {
 		if group > 0 || c.Cluster != nil {
 			b = append(b, '.')
+		}
+		if group < len(c.Marked) && c.Marked[group] {
+			b = append(b, '0')
 		}
 		b = strconv.AppendUint(b, uint64(after), 10)
 	}
