@@ -181,6 +181,9 @@ func (n *Node) Step(from int, m vsr.Message) {
 	n.proceed()
 }
 
+// Arriving is [vsr.Replica.Arriving].
+func (n *Node) Arriving(from int, start []byte) { n.vsr.Arriving(from, start) }
+
 // PeerDown says that the connection carrying a peer's beats has closed.
 func (n *Node) PeerDown(peer int) {
 	n.formats.peers[peer] = 0 // its clock still counts, or this node's own could be left to decide alone

@@ -220,8 +220,12 @@ func (s *server) receive(c *conn, r *route) error {
 			s.node.Step(r.peer, m)
 		}
 	}
+	var arriving func(start []byte)
+	if r.channel == vsr.ChannelBulk {
+		arriving = func(start []byte) { s.enter(func() { s.node.Arriving(r.peer, start) }) }
+	}
 	for {
-		b, err := readMessage(c)
+		b, err := readReporting(c, arriving)
 		if errors.Is(err, errOversize) {
 			return err
 		} else if err != nil {
@@ -237,7 +241,13 @@ func (s *server) receive(c *conn, r *route) error {
 var errOversize = errors.New("message too large")
 
 // readMessage returns a new buffer, since the node keeps what it decodes to.
-func readMessage(r io.Reader) ([]byte, error) {
+func readMessage(r io.Reader) ([]byte, error) { return readReporting(r, nil) }
+
+// arrivalPeriod is the least time between two reports of one message.
+const arrivalPeriod = 20 * time.Millisecond
+
+// readReporting is readMessage. While a message comes in parts, it shows what it has to arriving, if that is set.
+func readReporting(r io.Reader, arriving func(start []byte)) ([]byte, error) {
 	var length [4]byte
 	if _, err := io.ReadFull(r, length[:]); err != nil {
 		return nil, err
@@ -247,6 +257,16 @@ func readMessage(r io.Reader) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", errOversize, size, vsr.MaxMessage)
 	}
 	b := make([]byte, size)
-	_, err := io.ReadFull(r, b)
-	return b, err
+	var reported time.Time
+	for have := 0; have < len(b); {
+		n, err := io.ReadAtLeast(r, b[have:], 1)
+		if err != nil {
+			return nil, err
+		}
+		if have += n; arriving != nil && have < len(b) && time.Since(reported) >= arrivalPeriod {
+			reported = time.Now()
+			arriving(b[:have])
+		}
+	}
+	return b, nil
 }

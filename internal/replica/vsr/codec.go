@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -28,24 +29,30 @@ func Encode(m Message, version uint8) [][]byte {
 
 // Decode reads a message, which aliases b, and verifies its entries.
 func Decode(b []byte) (Message, error) {
+	m, c, err := decodeFields(b)
+	if err == nil {
+		err = cmp.Or(c.err, c.in.Finish("replica message"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// decodeFields reads as much of a message as b holds.
+func decodeFields(b []byte) (Message, *codec, error) {
 	c := newDecoder(b)
 	version, kind := c.in.U8(), int(c.in.U8())
 	c.version = version
 	if version < uint8(wire.OldestFormat) || version > MessageVersion {
-		return nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks versions %d to %d", version, wire.OldestFormat, MessageVersion)
+		return nil, nil, fmt.Errorf("replica protocol version %d is unknown: this build speaks versions %d to %d", version, wire.OldestFormat, MessageVersion)
 	}
 	if kind == 0 || kind >= len(makers) {
-		return nil, fmt.Errorf("replica message kind %d is unknown", kind)
+		return nil, nil, fmt.Errorf("replica message kind %d is unknown", kind)
 	}
 	m := makers[kind]()
 	m.fields(c)
-	if c.err != nil {
-		return nil, c.err
-	}
-	if err := c.in.Finish("replica message"); err != nil {
-		return nil, err
-	}
-	return m, nil
+	return m, c, nil
 }
 
 // A codec encodes if it has parts, and otherwise decodes, so that each layout

@@ -123,7 +123,7 @@ func (r *Replica) askForCheckpoint() {
 		t.tried[t.source], t.patience = true, r.now+patientTimeouts*r.timeout()
 	}
 	t.askAt = r.now + r.timeout()/2
-	r.host.Send(t.source, &FetchChunk{Bytes: int64(max(1, r.cfg.ChunkBytes/16))})
+	r.host.Send(t.source, &FetchChunk{Bytes: int64(max(1, min(r.cfg.ChunkBytes/16, firstPiece)))})
 }
 
 func (r *Replica) onChunk(from int, m *FetchedChunk) {

@@ -21,6 +21,7 @@ const firstPiece = 4 << 10
 // It starts with the least loaded peer, and uses others only if that one keeps it
 // waiting. It sizes its pieces so that they queue for less than half a timeout: on a
 // slow link more would hold up the beats, and be taken for lost and asked for again.
+// Where a piece cannot be made that small, since it is one entry, it asks for fewer.
 type window[T any] struct {
 	stash[T]
 	asked []piece // by from
@@ -38,9 +39,11 @@ type piece struct {
 	span
 	to   int
 	sent time.Duration
-	// moved is when it was sent, or one ahead of it at that peer was answered. Answers
-	// to later ones do not count, or they would keep a lost piece waiting for ever.
+	// moved is when it was sent, or bytes came of its answer or of one ahead of it at that peer.
+	// Answers to later ones do not count, or they would keep a lost piece waiting for ever.
 	moved time.Duration
+	// arriving says that part of such an answer has come. The peer's beats may be stuck behind the rest.
+	arriving bool
 }
 
 // A want is what a window should fetch just now.
@@ -81,7 +84,8 @@ func (w *window[T]) pull(r *Replica, want *want) {
 		if want.due != nil {
 			gap.end = min(gap.end, want.due(gap, waited))
 		}
-		crowded := w.overflowed || w.bytes+int64((len(w.asked)+1)*w.pieceBytes) > want.room
+		crowded := w.overflowed || w.bytes+int64((len(w.asked)+1)*w.pieceBytes) > want.room ||
+			int64(len(w.asked)+1)*want.unit > int64(Streams*(r.cfg.Replicas-1)*w.pieceBytes)
 		if gap.from >= gap.end || crowded && gap.from > want.from {
 			return
 		}
@@ -90,7 +94,7 @@ func (w *window[T]) pull(r *Replica, want *want) {
 			return
 		}
 		gap.end = min(gap.end, want.reach(to, &r.peers[to]), gap.from+uint64(max(1, int64(w.pieceBytes)/want.unit)))
-		w.asked = slices.Insert(w.asked, at, piece{gap, to, r.now, r.now})
+		w.asked = slices.Insert(w.asked, at, piece{span: gap, to: to, sent: r.now, moved: r.now})
 		r.host.Send(to, want.request(gap, w.pieceBytes))
 		if want.background {
 			r.health.Spend(to, int(min(int64(w.pieceBytes), int64(gap.end-gap.from)*want.unit)))
@@ -102,7 +106,7 @@ func (w *window[T]) pull(r *Replica, want *want) {
 func (w *window[T]) expire(r *Replica, from uint64) {
 	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
 		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
-		if r.live(p.to) && r.now-p.moved < 3*r.timeout()+r.trip(p.to)+2*r.backup.transit {
+		if (r.live(p.to) || p.arriving && r.peers[p.to].up) && r.now-p.moved < 3*r.timeout()+r.trip(p.to)+2*r.backup.transit {
 			return p.end <= from
 		}
 		w.fail(r, p.to)
@@ -139,20 +143,25 @@ func (w *window[T]) source(r *Replica, want *want, from uint64) int {
 	return -1
 }
 
+// advance notes that bytes have come of the answer for a piece. It returns the piece's index, or -1.
+func (w *window[T]) advance(r *Replica, peer int, from uint64, partly bool) int {
+	at := slices.IndexFunc(w.asked, func(p piece) bool { return p.to == peer && p.from == from })
+	for i := 0; at >= 0 && i < len(w.asked); i++ {
+		if p := &w.asked[i]; p.to == peer && p.sent >= w.asked[at].sent {
+			p.moved, p.arriving = r.now, p.arriving || partly
+		}
+	}
+	return at
+}
+
 // answered ends the piece that a peer was asked for, and reports whether there was one.
 func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) bool {
-	at := slices.IndexFunc(w.asked, func(p piece) bool { return p.to == peer && p.from == from })
+	at := w.advance(r, peer, from, false)
 	if at < 0 {
 		return false
 	}
-	sent := w.asked[at].sent
-	took := r.now - sent
+	took := r.now - w.asked[at].sent
 	w.asked = slices.Delete(w.asked, at, at+1)
-	for i := range w.asked {
-		if p := &w.asked[i]; p.to == peer && p.sent >= sent {
-			p.moved = r.now
-		}
-	}
 	if !useful {
 		w.fail(r, peer)
 		return true
