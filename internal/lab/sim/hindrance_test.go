@@ -92,3 +92,32 @@ func TestThreeReplicasGoOnThoughOnePathAmongThemLosesEntries(t *testing.T) {
 		})
 	}
 }
+
+// The fault keeps coming back, each time soon after the same replica has been made the primary again.
+func TestAPrimaryThatIsHinderedAgainAndAgainStillResignsInTime(t *testing.T) {
+	script(t, tempoPlan(), func(w *World, cast []*machine) {
+		p := cast[0].index
+		cut := func(on bool) {
+			for _, m := range cast[1:3] {
+				w.network.cut[m.index][p], w.network.cut[p][m.index] = on, on
+			}
+		}
+		for round := range 7 {
+			cut(true)
+			w.runFor(2 * time.Second)
+			w.expect(cast[0].leads(), "it led when the fault began")
+			w.starveOfEntries(cast[0], cast[3], cast[4])
+			began, write := w.now, w.devices[0].write(topics[0])
+			for !write.told {
+				w.expect(w.now-began < 25*time.Second, fmt.Sprint("a write was answered in time in round ", round))
+				w.runFor(100 * ms)
+			}
+			cut(false)
+			w.network.intercept = nil
+			w.runFor(2 * time.Second)
+			heir := w.primary()
+			heir.run(func() { _ = heir.node.Handover(p) })
+			w.until("it led again", cast[0].leads)
+		}
+	})
+}

@@ -1,10 +1,12 @@
 package vsr_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -83,4 +85,26 @@ func TestARunThatHasYetToRejoinFollowsNoBeat(t *testing.T) {
 	if _, leads := primary.Leading(); !leads || primary.InFlight() != 1 || primary.LedAt(beat) {
 		t.Errorf("it leads: %t, with %d entries in flight, and is confirmed: %t", leads, primary.InFlight(), primary.LedAt(beat))
 	}
+}
+
+// See journal/bugs/large-writes-stall-when-every-link-is-slow.md.
+func TestBeatsLeaveRoomForEntriesOnASlowLink(t *testing.T) {
+	const (
+		linkBytes = 1_000_000 / 8
+		perPacket = 4 + 22 + 66 // the length, TLS, and TCP, IP and Ethernet
+	)
+	c, cast := roles(t)
+	sent := 0
+	c.lose = func(from, _ int, m vsr.Message) bool {
+		if from == cast[0].index {
+			sent += len(slices.Concat(vsr.Encode(m, vsr.MessageVersion)...)) + perPacket
+		}
+		return false
+	}
+	c.do("wait 1s")
+	var shown error
+	if sent > linkBytes/2 {
+		shown = fmt.Errorf("an idle primary's beats take %d%% of a link of 1 Mbit/s", 100*sent/linkBytes)
+	}
+	knownbug.Expect(t, shown)
 }

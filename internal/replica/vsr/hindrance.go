@@ -11,6 +11,8 @@ const (
 	hinderedTimeouts = 8
 	// A primary that is hindered again within hindranceMemory waits twice as long, since all may be that slow.
 	hindranceMemory = time.Minute
+	// longestHindrance ends that doubling. It is about what the largest entry needs at 1 Mbit/s.
+	longestHindrance = 20 * time.Second
 )
 
 // A hindrance is the last time that this replica resigned because its quorum stored nothing.
@@ -28,7 +30,7 @@ func (r *Replica) watchWork() {
 	}
 	patience := hinderedTimeouts*r.cfg.Suspect + 2*(r.pulse.slack+r.commitTime()+p.transit)
 	if p.worked-r.hindrance.at < hindranceMemory {
-		patience = max(patience, 2*r.hindrance.waited)
+		patience = max(patience, min(2*r.hindrance.waited, longestHindrance))
 	}
 	if r.now-p.worked > patience {
 		r.hindrance = hindrance{r.now, patience}

@@ -1,0 +1,27 @@
+# Large writes stall when every replica's link is slow
+
+**Open.**
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Every replica's link was limited to 1 Mbit/s each way, and a gateway wrote five records of 200 kB. They were not all stored after 90 s. The view changed about once a second, and small writes of another gateway waited for over 60 s. Nothing is known to be lost or doubled.
+At 4 Mbit/s, ten such records took 30 s and about ten views, and small writes waited up to 8 s.
+
+**Cause.** There are at least two.
+
+1. An idle replica sends and receives 1 Mbit/s, most of it beats. At that speed an entry therefore crowds out beats, a silence of 150 ms follows, and the backups elect another primary. Of 90 views in one run, only 3 began with a primary that gave way.
+2. When writes queue, the primary [tries another](../leadership-by-trial.md), sooner than one such entry can cross the link. The edges then send their batches again. At 4 Mbit/s, primaries gave way 8 times in 12 views.
+
+**What was tried.** Each was one run at 1 Mbit/s, and none stored the five records in 70 s.
+
+| change | views |
+|---|---|
+| none | 64 |
+| a beat every 60 ms | 226 |
+| a peer counts as down after 1.5 s | 9 |
+| a beat every 200 ms, and 1.5 s | 30 |
+
+In a second run of the last, primaries gave way 14 times in 17 views. Why writes stall even with 9 views was not traced.
+A fix needs beats, timeouts and trials that all follow the speed of the links, without slowing failover on fast ones.
+
+**Test.** `TestBeatsLeaveRoomForEntriesOnASlowLink` in `internal/replica/vsr/beat_test.go` shows the first cause only. The simulator's narrow links do not delay beats.
