@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -100,11 +101,26 @@ type link struct {
 
 // Dial connects to a replica and checks that it is that replica.
 func (s *Links) Dial(ctx context.Context, index int) (*tls.Conn, error) {
+	s.reviewMove(index)
 	conn, err := s.dialAt(ctx, index, s.book.Address(index, int(s.failures[index].Load())))
 	if err != nil {
 		s.failures[index].Add(1)
 	}
 	return conn, err
+}
+
+// reviewMove sets a replica's move aside if the cluster has called it off without shutting the old machine out.
+func (s *Links) reviewMove(index int) {
+	name := pki.ReplicaNameIn(s.hub.Core.Group(), index)
+	calledOff := func(since uint64) bool {
+		s.hub.Lock()
+		defer s.hub.Unlock()
+		return s.hub.Core.CheckRevoked(edge.Identity{Name: admin.MovesOf(name), Issued: since}) != nil &&
+			s.hub.Core.CheckRevoked(edge.Identity{Name: name, Issued: since - 1}) == nil
+	}
+	if s.book.Review(index, calledOff) {
+		s.hosts.moved()
+	}
 }
 
 func (s *Links) dialAt(ctx context.Context, index int, address string) (*tls.Conn, error) {

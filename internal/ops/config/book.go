@@ -32,6 +32,8 @@ type Book struct {
 	mu      sync.Mutex
 	kept    keptBook
 	version int
+	// calledOff has the Since of each replica's residence, if that move was lost in a restore and then called off.
+	calledOff map[int]uint64
 }
 
 type keptBook struct {
@@ -94,13 +96,32 @@ func (b *Book) Residence(index int) Residence {
 	return b.kept.Residences[index]
 }
 
-// Address returns where to dial a replica, after so many failures in a row. There is more
-// than one place to try only while node.toml tells of a move that the node has not heard of.
+// Review sets a replica's last move aside for as long as calledOff says so of its Since, and reports whether that is news.
+// A node can have heard of a move that the replicas have since lost, because their machines were put back to snapshots.
+func (b *Book) Review(index int, calledOff func(since uint64) bool) (changed bool) {
+	since := b.Residence(index).Since
+	if since == 0 || !calledOff(since) {
+		since = 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.calledOff == nil {
+		b.calledOff = map[int]uint64{}
+	}
+	changed, b.calledOff[index] = b.calledOff[index] != since, since
+	return changed
+}
+
+// stands reports whether a replica has moved, and that move has not been set aside. The caller holds b.mu.
+func (b *Book) stands(index int) bool { return b.kept.Residences[index].Since > b.calledOff[index] }
+
+// Address returns where to dial a replica, after so many failures in a row. There is more than one
+// place to try only while node.toml tells of a move that the node has not heard of, or after one was set aside.
 func (b *Book) Address(index, failures int) string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	learnt := b.address(b.kept.Residences[index])
-	if learnt != "" && b.kept.Configured[index] == b.configured[index] {
+	if b.stands(index) && learnt != "" && b.kept.Configured[index] == b.configured[index] {
 		return learnt
 	}
 	places := []string{b.configured[index], learnt}
@@ -113,7 +134,9 @@ func (b *Book) Address(index, failures int) string {
 
 // CheckCertificate refuses a replica's certificate from before its last move.
 func (b *Book) CheckCertificate(index int, issued uint64) error {
-	if at := b.Residence(index); issued < at.Since {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if at := b.kept.Residences[index]; b.stands(index) && issued < at.Since {
 		return fmt.Errorf("replica %d has moved to %s, and this is its old machine: stop it", index, Host(at.Peer))
 	}
 	return nil
