@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
 func init() { register(newSalvageCommand) }
@@ -81,6 +82,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		}{successor.ID, report}, func(w io.Writer) {
 			fmt.Fprintf(w, "Made cluster %v in %s, with %d topics and %d named consumers.\n", successor.ID, *out, report.Topics, report.Consumers)
 			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes are lost.\n", report.Floor, report.Through)
+			writeDamage(w, report, op.cluster.DiskBudget)
 			writeRenumbered(w, report)
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			writePostponed(w, report)
@@ -119,6 +121,7 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		NamesUnknown bool `json:"names_unknown,omitempty"`
 	}{op.inGroup(), report, others.Unknown}, func(w io.Writer) {
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
+		writeDamage(w, report, op.cluster.DiskBudget)
 		writeRenumbered(w, report)
 		writePostponed(w, report)
 		writeUnheld(w, report)
@@ -135,6 +138,40 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 	})
+}
+
+func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
+	for _, u := range report.Unreadable {
+		if u.Bytes > 0 {
+			fmt.Fprintf(w, "%d bytes of %s could not be read.\n", u.Bytes, u.File)
+		} else {
+			fmt.Fprintf(w, "%s could not be opened.\n", u.File)
+		}
+		if filepath.Base(u.File) == blocklist.FileName {
+			fmt.Fprintln(w, "Revocations that only that file had are NOT in force.")
+		}
+	}
+	holes := report.Holes
+	if holes == nil {
+		return
+	}
+	fmt.Fprintf(w, "Part of the log was missing. So the records through commit %d that all their named consumers had read are released, and %d bytes of unread ones are kept.\n",
+		holes.Through, holes.KeptBytes)
+	if needed := config.Size(holes.LogBytes + holes.LogBytes/4); needed > budget {
+		fmt.Fprintf(w, "The log now takes %d bytes. Before you start the new replicas, raise disk_budget in their node.toml to %dMiB or more.\n", holes.LogBytes, needed/config.MiB+1)
+	}
+	if len(holes.Lost) == 0 {
+		fmt.Fprintln(w, "No unread record was in that part.")
+		return
+	}
+	fmt.Fprintln(w, "These unread records are LOST. A reader that has yet to pass them is stopped with \"truncated\", and gets all the others with --skip-released.")
+	for _, loss := range holes.Lost {
+		offsets := fmt.Sprintf("any unread offsets through %d", loss.LastOffset)
+		if loss.FirstOffset != nil {
+			offsets = fmt.Sprintf("offsets %d through %d", *loss.FirstOffset, loss.LastOffset)
+		}
+		fmt.Fprintf(w, "  %q: %s, after commit %d through commit %d\n", loss.Topic, offsets, loss.After, loss.Through)
+	}
 }
 
 func writeEarlier(w io.Writer, report salvage.Report) {

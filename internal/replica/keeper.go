@@ -98,7 +98,8 @@ func (n *Node) keep() {
 	}
 	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.keepingBudget()
 	old := state.Reaching(limit / keepFromShare)
-	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through)
+	// A salvage can leave more kept records than the share allows. They too must not chase each other.
+	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*state.Bytes
 	if t.full || b.used >= limit-limit/4 || b.Free < 3*reserve(limit) {
 		// With space short any gain counts, but the copies must not chase each other.
 		old = state.Swept

@@ -111,6 +111,9 @@ func (s snapshot) WriteTo(w io.Writer) (int64, error) {
 
 func (m *machine) Snapshot() io.WriterTo { return snapshot{m.digest, m.broker.Snapshot()} }
 
+// Snapshot returns what a checkpoint holds, for a state whose last entry used a commit number.
+func Snapshot(state *broker.Broker) io.WriterTo { return snapshot{state.Digest(), state.Snapshot()} }
+
 // LoadSnapshot reads the state that a checkpoint holds, and its [Status.Digest].
 func LoadSnapshot(r io.Reader) (state *broker.Broker, digest uint64, err error) {
 	if err = binary.Read(r, binary.LittleEndian, &digest); err == nil {

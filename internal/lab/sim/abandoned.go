@@ -129,7 +129,7 @@ func (m *machine) checkRetained() {
 	if !m.claimsWhole() {
 		return
 	}
-	if fs, _ := m.w.transplant(m, m.fs, 0); fs == nil {
+	if fs, report := m.w.transplant(m, m.fs, 0, m.w.rand.Uint64); fs == nil || report.Holes != nil {
 		m.w.failf("O9: replica %d says that its disk is whole, and it lacks entries that its own state retains", m.index)
 	}
 }

@@ -34,6 +34,7 @@ func (w *World) salvageTwice() {
 	m.checkRetained()
 	survivor := m.fs.Clone(w.rand.Uint64())
 	w.self.after(w.while(), func() {
+		w.salvageDamaged(m, survivor)
 		first := w.salvage(m, survivor, time.Minute)
 		if first == nil {
 			return
@@ -57,8 +58,8 @@ func (w *World) salvageTwice() {
 	})
 }
 
-// transplant returns a successor's disk, or nil if the survivor is refused, as one that is still fetching old records is.
-func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) (*vfs.Mem, salvage.Report) {
+// transplant returns a successor's disk, or nil if the survivor is empty.
+func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration, random func() uint64) (*vfs.Mem, salvage.Report) {
 	source, found := m.inspect(survivor)
 	fs := vfs.NewMem(1)
 	if err := store.Format(fs, m.identity()); err != nil {
@@ -68,21 +69,30 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration) (
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	report, err := salvage.Transplant(source, found, target, salvage.Seam{Now: w.wall().Add(delay), Random: w.rand.Uint64})
-	if err != nil || found.Head.Op == 0 {
+	report, err := salvage.Transplant(source, found, target, salvage.Seam{Now: w.wall().Add(delay), Random: random})
+	if found.Head.Op == 0 {
 		return nil, report
+	}
+	if err != nil {
+		w.failf("O9: the disk of replica %d cannot be salvaged: %v", m.index, err)
 	}
 	fs.PowerCut()
 	return fs, report
 }
 
-// salvage returns nil if the survivor is refused.
+// salvage returns nil if the survivor is empty, or its log has holes, as that of one which is still fetching old records has.
 func (w *World) salvage(m *machine, survivor *vfs.Mem, delay time.Duration) *successor {
-	fs, report := w.transplant(m, survivor, delay)
-	if fs == nil {
+	fs, report := w.transplant(m, survivor, delay, w.rand.Uint64)
+	if fs == nil || report.Holes != nil {
 		return nil
 	}
 	_, found := m.inspect(survivor)
+	s, disk := w.openSuccessor(m, fs)
+	s.checkRecords(disk, found.Head, wire.Commit(report.Through))
+	return s
+}
+
+func (w *World) openSuccessor(m *machine, fs *vfs.Mem) (*successor, *store.Store) {
 	disk, carried := m.inspect(fs)
 	s := &successor{w: w, state: broker.New(), head: carried.Checkpoint, sessions: map[wire.SessionID]*credential{}}
 	var err error
@@ -103,14 +113,18 @@ func (w *World) salvage(m *machine, survivor *vfs.Mem, delay time.Duration) *suc
 	if err != nil {
 		w.failf("a successor's disk cannot be read: %v", err)
 	}
-	s.checkRecords(disk, found.Head, wire.Commit(report.Through))
-	return s
+	return s, disk
+}
+
+// committed reports whether an entry is in the cluster's log.
+func (o *oracle) committed(h vsr.Header) bool {
+	return int(h.Op) <= len(o.log) && o.log[h.Op-1].sum == h.Sum
 }
 
 // checkRecords requires every record that was committed in the survivor's log, and no other.
 func (s *successor) checkRecords(disk *store.Store, survived vsr.Header, through wire.Commit) {
 	o := s.w.oracle
-	if int(survived.Op) > len(o.log) || o.log[survived.Op-1].sum != survived.Sum {
+	if !o.committed(survived) {
 		return // its last entries were never committed, and salvage keeps them too
 	}
 	// The records after through have new numbers, so they can only be counted.

@@ -55,16 +55,22 @@ func (s Seam) earlierThrough(skips wire.Skips, through uint64) (lowest *uint64) 
 	return lowest
 }
 
+// following makes the entry after head, with the same format and times, of a buffer that begins with room for its header.
+func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vsr.Entry {
+	return vsr.Seal(vsr.Header{
+		Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
+		Last: head.Last + skipped + wire.Commit(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch,
+		Format: head.Format, Clock: head.Clock,
+	}, buf)
+}
+
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
 // and disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
-		e := vsr.Seal(vsr.Header{
-			Parent: head.Sum, View: head.View, Op: head.Op + 1, Commit: head.Commit, Time: head.Time,
-			Last: head.Last + skipped + wire.Commit(numbers), Numbers: uint32(numbers), Kind: vsr.KindBatch,
-			Format: max(head.Format, uint8(wire.Format3)), Clock: s.clock(head, lead),
-		}, buf)
+		head.Format, head.Clock = max(head.Format, uint8(wire.Format3)), s.clock(head, lead)
+		e := following(head, skipped, numbers, buf)
 		entries, head = append(entries, e), e.Header
 	}
 	add(skip, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))

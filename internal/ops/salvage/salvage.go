@@ -10,7 +10,6 @@ package salvage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -20,7 +19,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -48,6 +46,10 @@ type Report struct {
 	Unheld []string `json:"unheld,omitempty"`
 	// Unread lists the folders of earlier salvages whose registers could not be read. The same goes for their followers.
 	Unread []string `json:"folders_unread,omitempty"`
+	// Unreadable lists the survivor's files that could not be read whole.
+	Unreadable []Unreadable `json:"unreadable,omitempty"`
+	// Holes is set if entries were missing between Floor and Through.
+	Holes *Holes `json:"holes,omitempty"`
 
 	first   uint64            // the end of the gap
 	inForce []wire.Revocation // in the successor's log
@@ -64,7 +66,7 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		if report, err = fill(old, c, index, data, Others{}); err != nil {
 			return err
 		}
-		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, report.inForce))
+		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, &report))
 	})
 	if err != nil {
 		return successor, report, err
@@ -93,7 +95,7 @@ func RunGroup(c *config.Cluster, place int, data string, others Others) (report 
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
 			return err
 		}
-		return writeBlocklists(*c, *c, place, data, report.inForce) // the replicas keep their folders
+		return writeBlocklists(*c, *c, place, data, &report) // the replicas keep their folders
 	})
 	return report, err
 }
@@ -121,19 +123,22 @@ func fill(old, successor config.Cluster, place int, data string, others Others) 
 	}
 	// Opening a folder changes it, so a copy is opened.
 	scratch := filepath.Join(successor.ReplicaDir(place), "survivor")
-	if err := os.CopyFS(scratch, volume{os.DirFS(data).(fs.ReadLinkFS)}); err != nil {
-		return report, err
+	unreadable, err := rescueFolder(os.DirFS(data), scratch)
+	if err != nil {
+		return report, fmt.Errorf("copying %s: %w", data, err)
 	}
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
-	report.Unheld, report.Unread = unheld, unread
+	report.Unheld, report.Unread, report.Unreadable = unheld, unread, unreadable
+	report.Damaged = report.Damaged || len(unreadable) > 0
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
 }
 
 // writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
 // in force: by the new log, by the old folder, and by the blocklists beside the survivor's data and in that folder.
-func writeBlocklists(old, successor config.Cluster, place int, data string, known []wire.Revocation) error {
+func writeBlocklists(old, successor config.Cluster, place int, data string, report *Report) error {
+	known := report.inForce
 	recorded, err := old.Revocations()
 	if err != nil {
 		return err
@@ -143,13 +148,16 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, know
 	}
 	dirs := []string{filepath.Join(data, "..")}
 	for other := range old.Replicas {
-		dirs = append(dirs, old.ReplicaDir(other))
+		if dir := old.ReplicaDir(other); dir != dirs[0] {
+			dirs = append(dirs, dir)
+		}
 	}
 	for _, dir := range dirs {
-		list, _, err := blocklist.Open(dir)
+		list, unreadable, err := rescueBlocklist(os.DirFS(dir), dir)
 		if err != nil {
 			return err
 		}
+		report.Unreadable = append(report.Unreadable, unreadable...)
 		known = append(known, list.All()...)
 	}
 	group, _ := successor.Seat(place)
@@ -158,7 +166,7 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, know
 		if err := vfs.MakeDir(dir); err != nil { // a folder from a backup has none
 			return err
 		}
-		list, _, err := blocklist.Open(dir)
+		list, _, err := rescueBlocklist(os.DirFS(dir), dir)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 const chunkBytes = 4 << 20
 
 // Transplant copies the checkpoint and the retained log, entry for entry but for its [ending],
-// and adds the seam. It applies the log on the way, to learn what is retained.
+// and adds the seam. It applies the log on the way, to learn what is retained. If some of that is missing, it builds a [bridge].
 func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, seam Seam) (Report, error) {
 	state, base := broker.New(), found.Checkpoint.Op
 	if base > 0 {
@@ -49,9 +49,12 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	}
 
 	stats, keep := state.Stats(), base+1
+	hole, above, err := lastHole(source, found.Checkpoint, state.Skips())
+	if err != nil {
+		return Report{}, err
+	}
 	if stats.Floor < found.Checkpoint.Last {
-		// With no entry held that early, the scan from op 1 reports the hole.
-		keep = max(1, source.Locate(stats.Floor+1))
+		keep = max(hole+1, source.Locate(stats.Floor+1))
 		if err := scan(source, keep, base, target.Fill); err != nil {
 			return Report{}, err
 		}
@@ -66,11 +69,23 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	if err != nil {
 		return Report{}, err
 	}
-	skips := state.Skips()
+	skips, head := state.Skips(), added[len(added)-1].Header
+	var holes *Holes
+	if hole > 0 && above.last > stats.Floor {
+		log, err := newRemnant(source, target, hole, above, skips)
+		if err != nil {
+			return Report{}, err
+		}
+		bridge := newBridge(log, state, head)
+		if holes, err = bridge.cross(); err != nil {
+			return Report{}, err
+		}
+		head = bridge.head
+	}
 	return Report{
 		EarlierThrough: seam.earlierThrough(skips, uint64(end.shared)), first: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(end.shared), Renumbered: uint64(found.Head.Last - end.shared),
-		Resumes: uint64(added[len(added)-1].Last), Damaged: found.Damaged || !found.Meta.Whole,
+		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: found.Head.View,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
@@ -93,9 +108,7 @@ func checkRevoked(state *broker.Broker, seam []vsr.Entry, revocations []config.R
 func scan(source *store.Store, first, last vsr.Op, use func([]vsr.Entry) error) error {
 	for first <= last {
 		entries, err := source.Read(first, chunkBytes)
-		if errors.Is(err, vsr.ErrMissing) {
-			return fmt.Errorf("its retained log is damaged or incomplete at entry %d; use another replica's folder, or an older copy", first)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		entries = entries[:min(len(entries), int(last-first+1))]

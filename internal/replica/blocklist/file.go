@@ -41,19 +41,29 @@ func Open(dir string) (l *List, sound bool, err error) {
 	} else if err != nil {
 		return nil, false, fmt.Errorf("%w; remove it, and the replica learns the same from its log and its peers", err)
 	}
+	if l, err = Decode(dir, data); err != nil {
+		return nil, false, err
+	}
+	l.file.sound = l.file.records*recordSize == len(data)
+	return l, l.file.sound, nil
+}
+
+// Decode is Open for a caller that has read the file itself. The next Save writes it anew.
+func Decode(dir string, data []byte) (*List, error) {
+	l := &List{file: file{path: filepath.Join(dir, FileName)}}
 	var list []wire.Revocation
 	for r := range slices.Chunk(data, recordSize) {
 		switch {
 		case len(r) < recordSize || crc32.ChecksumIEEE(r[:25]) != binary.LittleEndian.Uint32(r[25:]):
 		case r[0] != version:
-			return nil, false, fmt.Errorf("%s has version %d, and this build reads version %d", l.file.path, r[0], version)
+			return nil, fmt.Errorf("%s has version %d, and this build reads version %d", l.file.path, r[0], version)
 		default:
 			list = append(list, wire.Revocation{Key: wire.Key(r[1:17]), IssuedBefore: binary.LittleEndian.Uint64(r[17:])})
 		}
 	}
 	l.Add(list)
-	l.unsaved, l.file.records, l.file.sound = nil, len(list), len(list)*recordSize == len(data)
-	return l, l.file.sound, nil
+	l.unsaved, l.file.records = nil, len(list)
+	return l, nil
 }
 
 // Save makes durable all that was added before the call. Only one goroutine may call it.

@@ -117,6 +117,21 @@ func (s *Store) StartAt(at vsr.Header, state io.WriterTo) error {
 	})
 }
 
+// Rebase writes a checkpoint and removes the earlier ones, for a state that they and the log do not lead to.
+// It is for building a folder that no replica is using yet.
+func (s *Store) Rebase(at vsr.Header, state io.WriterTo) error {
+	if err := s.WriteCheckpoint(at, state); err != nil {
+		return err
+	}
+	return s.change("removing the earlier checkpoints", func() error {
+		s.mu.Lock()
+		earlier := s.checkpoints[1:]
+		s.checkpoints = s.checkpoints[:1:1]
+		s.mu.Unlock()
+		return s.removeLeftovers(nil, earlier)
+	})
+}
+
 func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
 	if err := s.reuseOlderCheckpoint(); err != nil {
 		return err

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+// salvageDamaged spoils some of a survivor's log, and salvages that. It has random numbers of its own.
+func (w *World) salvageDamaged(m *machine, survivor *vfs.Mem) {
+	_, whole := m.inspect(survivor)
+	r, damaged := rand.New(rand.NewPCG(whole.Head.Sum, 0)), survivor.Clone(1)
+	names, _ := damaged.List()
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	for range 1 + r.IntN(3) {
+		damaged.FlipBit(names[r.IntN(len(names))], r.Int64N(8*w.plan.SegmentSize))
+	}
+	fs, report := w.transplant(m, damaged, 0, r.Uint64)
+	if _, found := m.inspect(damaged); fs != nil && report.Holes != nil && w.oracle.committed(found.Head) {
+		s, disk := w.openSuccessor(m, fs)
+		s.checkLosses(disk, wire.Commit(report.Through), report.Holes.Lost)
+	}
+}
+
+// checkConsumersTold requires that each named consumer which has yet to pass a lost record is refused, whatever its waiver.
+func (s *successor) checkConsumersTold(wr *write, serve func(*logread.Query)) {
+	for _, c := range s.state.Consumers()() {
+		if c.Position >= wr.commit || !bytes.HasPrefix(wr.Topic, []byte(c.Prefix)) {
+			continue
+		}
+		q := logread.Query{Fetch: wire.Fetch{Prefix: []byte(c.Prefix), After: c.Position, Reader: wire.ReaderOf(wire.KeyOf(c.Owner)), Made: wire.MadeWhenever}}
+		if serve(&q); q.Answer.Result != wire.Truncated {
+			s.w.failf("O12: the successor of a damaged disk lacks record %d, and answers %v to consumer %s", wr.commit, q.Answer.Result, c.Name)
+		}
+	}
+}
+
+// checkLosses requires that a successor has each record through a commit number, or else refuses a reader
+// from just before it. One that it lacks must have been read, or be among those that the salvage named.
+func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []salvage.Loss) {
+	w, reader := s.w, s.state.NewReader(log)
+	serve := func(q *logread.Query) {
+		if err := reader.Serve(q); err != nil {
+			w.failf("the successor of a damaged disk cannot be read after %d: %v", q.After, err)
+		}
+	}
+	has := map[wire.Commit]wire.Record{}
+	for q := (logread.Query{Fetch: wire.Fetch{Until: through}}); q.After < through; q.After, q.Onward = q.Answer.Through, q.Answer.Onward {
+		if serve(&q); q.Answer.Result != wire.OK {
+			w.failf("the successor of a damaged disk answers %v after %d to a reader that skips", q.Answer.Result, q.After)
+		}
+		for data := bytes.Clone(q.Frame[wire.DeliveryHeadSize:]); len(data) > 0; {
+			var r wire.Record
+			data, _ = r.NextStamped(data)
+			has[r.Commit] = r
+		}
+	}
+	for _, wr := range w.oracle.between(nil, 0, through) {
+		r, found := has[wr.commit]
+		delete(has, wr.commit)
+		named := slices.IndexFunc(lost, func(l salvage.Loss) bool {
+			return l.Topic == string(wr.Topic) && l.After < uint64(wr.commit) && uint64(wr.commit) <= l.Through &&
+				wr.offset <= l.LastOffset && (l.FirstOffset == nil || *l.FirstOffset <= wr.offset)
+		}) >= 0
+		q := logread.Query{Fetch: wire.Fetch{Prefix: wr.Topic, After: wr.commit - 1}}
+		switch serve(&q); {
+		case found && (named || r.Offset != wr.offset || !bytes.Equal(r.Topic, wr.Topic) || !bytes.Equal(r.Payload, wr.Payload)):
+			w.failf("the successor of a damaged disk has %v for record %d, and its salvage named %+v", r, wr.commit, lost)
+		case found:
+		case q.Answer.Result != wire.Truncated:
+			w.failf("O12: the successor of a damaged disk lacks record %d, and answers %v to a reader from before it", wr.commit, q.Answer.Result)
+		case !named && !wr.read:
+			w.failf("O10: the successor of a damaged disk lacks the unread record %d, and its salvage named only %+v", wr.commit, lost)
+		case named:
+			s.checkConsumersTold(wr, serve)
+			w.count("salvage: a record named as lost", 1)
+		}
+	}
+	if len(has) > 0 {
+		w.failf("the successor of a damaged disk has %d records that did not take effect", len(has))
+	}
+	w.count("salvage: over a hole", 1)
+}

@@ -1,0 +1,61 @@
+package broker
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// This file lets a salvage take the floor past entries that its survivor has lost. No entry of the log
+// repeats these changes, so the state must go into a checkpoint that every replica starts from.
+
+// ReleaseRead releases what has been read, through the first mark at or above a commit number, as a full disk
+// would. It returns that mark. The floor passes it once the unread records through there are kept. It needs format 2.
+func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
+	t, r := &b.retention, &b.release
+	at := slices.IndexFunc(t.marks, func(m mark) bool { return m.commit >= commit })
+	if at < 0 {
+		at, t.marks = len(t.marks), append(t.marks, mark{b.commit, b.lastRecord, b.bytes, b.time})
+	}
+	end := t.marks[at]
+	if end.commit > r.bound.commit {
+		r.bound = end
+	}
+	t.sweep.visited = 0
+	b.releaseTopics(b.topics.slots)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.publish()
+	return end.commit
+}
+
+// Remaining describes a topic's records that have not been released.
+type Remaining struct {
+	Topic       string
+	First, Last wire.Commit // none is below First, and the latest is Last
+	Next        uint64      // the offset after the latest
+}
+
+// RemainingThrough lists the topics that may have a record at or below a commit number which has not been released.
+func (b *Broker) RemainingThrough(commit wire.Commit) (list []Remaining) {
+	for ref := flat.Ref(1); int(ref) <= b.topics.slots; ref++ {
+		if t := b.topics.pool.At(ref); !t.empty() && t.first <= commit {
+			list = append(list, Remaining{string(b.topics.name(ref)), t.first, t.last, t.records})
+		}
+	}
+	return list
+}
+
+// Lose records that a topic lacks a record at or below a commit number. Once the floor has passed that number, a
+// reader from before it is told "truncated". One that skips what is released still gets the topic's other records.
+func (b *Broker) Lose(topic string, through wire.Commit) {
+	b.release.ledger.forget(topic, through)
+	for length := range len(topic) + 1 {
+		for _, ref := range b.consumers.followers[topic[:length]] {
+			if b.consumers.pool.At(ref).position < through {
+				b.waive(ref, 0) // a waiver is only for what had gone before the position was made
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// spoil zeroes the sector of a replica's log in which some text begins.
+func (c *cluster) spoil(r *local.Replica, text string) {
+	files, err := filepath.Glob(filepath.Join(r.Data, "log-*"))
+	c.must(err)
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		c.must(err)
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			clear(data[at&^4095:][:4096])
+			c.must(os.WriteFile(file, data, 0o600))
+		}
+	}
+}
+
+func TestSalvageGetsPastBadSectorsAndTellsTheReadersOfWhatIsLost(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, DiskBudget: 64 * config.MiB, Dir: t.TempDir()})
+	survivor, gateway := c.Replicas[2], c.client("gateway", 1)
+	configs := map[string]client.ConsumerConfig{}
+	for _, name := range []string{"read", "spared", "hit"} {
+		configs[name] = client.ConsumerConfig{Name: name, Prefix: name + "/"}
+	}
+	reader, _ := c.caughtUpAs("reader", configs["read"])
+	c.caughtUpAs("reader", configs["spared"])
+	c.caughtUpAs("reader", configs["hit"])
+	written, padding := map[string][]string{}, strings.Repeat(".", 20_000)
+	write := func(name string, count int) (last client.Result) {
+		for range count {
+			payload := fmt.Sprintf("%s<%s %d>%s", padding, name, len(written[name]), padding)
+			last, written[name] = c.publish(gateway, name+"/1", payload), append(written[name], payload)
+		}
+		return last
+	}
+	for range 2 {
+		write("spared", 3)
+		write("hit", 8)
+		c.must(reader.Commit(c.ctx(), write("read", 8).Commit))
+	}
+	// The checkpoint must lie after the damage, even if the one being written now began before it.
+	for range 2 {
+		for before := c.status(survivor).Checkpoint; c.status(survivor).Checkpoint == before; {
+			c.publish(gateway, "bulk", padding+padding)
+		}
+	}
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.spoil(survivor, "<read 4>")
+	c.spoil(survivor, "<hit 12>")
+
+	dir, report := c.salvaged("2")
+	if report.Holes == nil || len(report.Holes.Lost) != 1 {
+		t.Fatalf("the salvage reported %+v", report.Holes)
+	}
+	// The record before goes too if its verdict was in the same entry.
+	loss := report.Holes.Lost[0]
+	if loss.Topic != "hit/1" || loss.FirstOffset == nil || *loss.FirstOffset < 11 || loss.LastOffset != 12 {
+		t.Fatalf("the salvage reported the loss of %+v", loss)
+	}
+	next := c.launchSuccessor(dir)
+	next.ready()
+	later := next.client("later", 1)
+	expect := func(config client.ConsumerConfig, want []string) {
+		t.Helper()
+		got, _, _, err := payloadsToEnd(next.ctx(), next.consumerAs("reader", config))
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s got %d records, want %d: %v", config.Name, len(got), len(want), err)
+		}
+	}
+	for range 2 {
+		expect(configs["read"], nil)
+		expect(configs["spared"], written["spared"])
+		hit := configs["hit"]
+		if _, _, _, err := payloadsToEnd(next.ctx(), next.consumerAs("reader", hit)); !errors.Is(err, client.ErrTruncated) {
+			t.Errorf("the reader that lacks a record was told %v", err)
+		}
+		hit.SkipReleased = true
+		expect(hit, slices.Concat(written["hit"][:*loss.FirstOffset], written["hit"][13:]))
+		next.publish(later, "bulk", "new")
+		next.agree()
+		next.must(next.EachReplica((*local.Replica).Kill), next.EachReplica((*local.Replica).Start))
+		next.ready()
+	}
+}
