@@ -32,6 +32,10 @@ type window[T any] struct {
 
 	failed     [MaxReplicas]bool // lacked a piece, or did not answer
 	lastFailed time.Duration
+
+	// slow marks the peers whose latest answer was overdue, though its bytes moved. If the link that is
+	// slow is this replica's own, all are soon marked, and then none is passed over.
+	slow [MaxReplicas]bool
 }
 
 // A piece is a request that has yet to be answered.
@@ -64,7 +68,7 @@ type want struct {
 
 // pull asks for the earliest parts of what is wanted, as far as there is room.
 func (w *window[T]) pull(r *Replica, want *want) {
-	w.expire(r, want.from)
+	w.expire(r, want)
 	// Pieces grow quickly, and a slow link may not have room for a window of large ones.
 	w.pieceBytes = cmp.Or(w.pieceBytes, max(1, min(r.cfg.ChunkBytes/16, max(int(want.unit), firstPiece))))
 	for rest := want.span; ; {
@@ -102,12 +106,18 @@ func (w *window[T]) pull(r *Replica, want *want) {
 	}
 }
 
-// expire forgets the pieces that are no longer needed, or will not come.
-func (w *window[T]) expire(r *Replica, from uint64) {
+// expire forgets the pieces that are no longer needed, will not come, or may come sooner from an idle peer.
+func (w *window[T]) expire(r *Replica, want *want) {
+	for _, p := range w.asked {
+		w.slow[p.to] = w.slow[p.to] || p.arriving && r.now-p.sent >= r.patienceWith(p.to)
+	}
+	mine := w.askedOf()
 	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
 		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
-		if (r.live(p.to) || p.arriving && r.peers[p.to].up) && r.now-p.moved < 3*r.timeout()+r.trip(p.to)+2*r.backup.transit {
-			return p.end <= from
+		moves := (r.live(p.to) || p.arriving && r.peers[p.to].up) && r.now-p.moved < r.patienceWith(p.to)
+		outdone := w.slow[p.to] && r.count(func(i int) bool { return mine[i] == 0 && !w.slow[i] && w.holds(r, want, i, p.from) }) > 0
+		if moves && !outdone {
+			return p.end <= want.from
 		}
 		w.fail(r, p.to)
 		w.resize(r, false)
@@ -115,13 +125,28 @@ func (w *window[T]) expire(r *Replica, from uint64) {
 	})
 }
 
+// patienceWith returns how long a peer has for a piece.
+func (r *Replica) patienceWith(peer int) time.Duration {
+	return 3*r.timeout() + r.trip(peer) + 2*r.backup.transit
+}
+
+// askedOf counts the pieces that wait at each peer.
+func (w *window[T]) askedOf() (count [MaxReplicas]int) {
+	for _, p := range w.asked {
+		count[p.to]++
+	}
+	return count
+}
+
+func (w *window[T]) holds(r *Replica, want *want, peer int, from uint64) bool {
+	return r.live(peer) && !w.failed[peer] && want.reach(peer, &r.peers[peer]) > from
+}
+
 // source returns the peer to ask for a piece, or -1 if that must wait.
 func (w *window[T]) source(r *Replica, want *want, from uint64) int {
-	var mine [MaxReplicas]int
-	for _, p := range w.asked {
-		mine[p.to]++
-	}
-	holds := func(i int) bool { return r.live(i) && !w.failed[i] && want.reach(i, &r.peers[i]) > from }
+	mine := w.askedOf()
+	choice := r.count(func(i int) bool { return !w.slow[i] && w.holds(r, want, i, from) }) > 0
+	holds := func(i int) bool { return w.holds(r, want, i, from) && (!choice || !w.slow[i]) }
 	idle := func(i int) bool { return mine[i] < Streams && (!want.background || r.health.Affords(i)) }
 	best := balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.health.Load(i), 0, holds(i) })
 	switch {
@@ -162,6 +187,7 @@ func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) boo
 	}
 	took := r.now - w.asked[at].sent
 	w.asked = slices.Delete(w.asked, at, at+1)
+	w.slow[peer] = w.slow[peer] && took >= r.patienceWith(peer)
 	if !useful {
 		w.fail(r, peer)
 		return true

@@ -140,3 +140,23 @@ func TestAnAnswerThatStopsArrivingIsAskedForAgain(t *testing.T) {
 	c.do("wait 600ms")
 	c.expectApplied(all, 4)
 }
+
+// One peer's answers take 10 s each, and the others' take no time.
+func TestOneSlowSourceDoesNotHoldUpCatchingUp(t *testing.T) {
+	all := largeEntries(50)
+	for slow := range 4 {
+		t.Run(fmt.Sprint("r", slow), func(t *testing.T) {
+			c := newCluster(t)
+			c.do("start r0 r1 r2 r3 r4; wait 100ms; crash r4; propose " + all + "; wait 50ms")
+			link := &slowLink{to: c.members[4], perTick: 100}
+			c.lose = func(from, to int, m vsr.Message) bool { return from == slow && link.take(from, to, m) }
+			c.do("start r4")
+			for end := c.now + 2*time.Second; c.now < end; {
+				link.tick()
+			}
+			if got := link.to.replica.Status().Applied; got <= 50 {
+				t.Errorf("it has applied %d entries, and the slow path was offered %d bytes", got, link.offered)
+			}
+		})
+	}
+}
