@@ -241,10 +241,13 @@ func (l *ledger) Account(read *wire.Fetch) logread.Account {
 	a := logread.Account{Began: e.began, Released: e.released, Oldest: e.oldest, Newest: e.newest}
 	list, anonymous := l.waivers[waiverKey{read.Reader, string(read.Prefix)}], read.Made == wire.MadeWhenever
 	for _, w := range list {
-		if w.through != 0 && w.admits(read) && !l.misses(e, read.After, w.through) && (!anonymous || !w.contested(list, read.After, e.oldest)) {
+		if w.through == 0 || !w.admits(read) || anonymous && w.contested(list, read.After, e.oldest) {
+			continue
+		}
+		a.Lacking = a.Lacking || read.After == w.position || read.After < w.through
+		if !l.misses(e, read.After, w.through) {
 			a.Placed = a.Placed || !anonymous || read.After == w.position
 			a.Waived, a.WaivedThrough = true, max(a.WaivedThrough, w.through)
-			a.Lacking = a.Lacking || read.After == w.position || read.After < w.through
 		}
 	}
 	return a

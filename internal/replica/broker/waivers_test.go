@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -127,4 +128,31 @@ func TestAnotherNamesWaiverHidesNoDiscard(t *testing.T) {
 	do(wire.PositionDelete, "billing", 0)
 	expect("the reader of the only name", read, wire.OK)
 	expect("a reader at no position", read+1, wire.Truncated)
+}
+
+// With many topics, a limit releases a topic's records some entries before the floor passes them.
+func TestANewPositionIsToldOfEarlierReleasesWhileALimitOvertakesIt(t *testing.T) {
+	p := releasingPrimary()
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{Topics: 10_000}, FieldTopics)))
+	p.put(t, "a/1")
+	p.expire()
+	p.put(t, "a/1")
+	for i := range 1000 {
+		p.put(t, fmt.Sprint("b/", i))
+	}
+	p.pass(5 * time.Second)
+	p.operate(t, "r", false, wire.PositionOpen, "a/", 0)
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: time.Second}, FieldMaxAge)))
+	for range 10_000 {
+		p.now += time.Millisecond
+		p.commitEntry(append(p.verdicts(), (&wire.Command{Kind: wire.KindBarrier}).Append(nil)...))
+		q := logread.Query{Fetch: p.readFrom("r", false)}
+		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Result == wire.OK && !q.Answer.Released {
+			t.Fatalf("its first read gets %+v: %v", q.Answer, err)
+		}
+		if q.Answer.Result == wire.Truncated {
+			return
+		}
+	}
+	t.Error("the limit never overtook it")
 }

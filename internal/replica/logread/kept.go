@@ -36,7 +36,8 @@ type Account struct {
 	WaivedThrough wire.Commit
 	// Placed says that it names that position, or starts just there. Only then may it pass a discard.
 	Placed bool
-	// Lacking says that such a reader is at that position, or has yet to pass what it waives.
+	// Lacking says that the reader is at a position with a waiver, or has yet to pass what it
+	// waives. It holds even if later records have been released too, which the log may still have.
 	Lacking bool
 }
 
@@ -132,6 +133,8 @@ func (q *Query) judge(v *View) {
 	case below && lost && q.After < a.Released:
 		q.refuse(wire.Truncated)
 		return
+	default:
+		q.Answer.Released = a.Lacking
 	}
 	q.ledger, q.newest = v.Ledger, a.Newest
 	if below {
