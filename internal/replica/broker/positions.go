@@ -86,6 +86,8 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	switch {
 	case c.fences(p) && p.Op != wire.PositionOpen:
 		return wire.Fenced, 0
+	case p.Holder == wire.Nobody && p.Op == wire.PositionOpen && b.format >= wire.Format4:
+		return wire.OK, c.position // a worker has made the name meanwhile, and keeps its share
 	case p.GivesWayTo(c.holder, b.format):
 		return wire.Fenced, 0 // or else each of the two readers would end the other, in different groups
 	case c.fences(p) && b.takenSinceRestore(&c, p):

@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -18,14 +20,15 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 		inCopy bool
 		steps  []step
 	}{
-		"it goes on":                         {true, []step{{open, 7, wire.OK}, {open, 7, wire.OK}}},
-		"it has a replacement":               {true, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}, {wire.PositionAdvance, 2, wire.OK}}},
-		"a replacement has made the name":    {false, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}}},
-		"a salvage has made the name":        {false, []step{{open, wire.Nobody, wire.OK}, {open, 7, wire.OK}}},
-		"its lost successor comes first":     {true, []step{{open, 8, wire.OK}, {open, 7, wire.Fenced}}},
-		"its lost successor comes second":    {false, []step{{open, 7, wire.OK}, {open, 8, wire.OK}, {open, 7, wire.Fenced}}},
-		"its name is deleted":                {true, []step{{remove, 2, wire.OK}, {open, 7, wire.NotFound}}},
-		"its name is deleted, and made anew": {true, []step{{remove, 2, wire.OK}, {open, 2, wire.OK}, {open, 7, wire.NotFound}}},
+		"it goes on":                          {true, []step{{open, 7, wire.OK}, {open, 7, wire.OK}}},
+		"it has a replacement":                {true, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}, {wire.PositionAdvance, 2, wire.OK}}},
+		"a replacement has made the name":     {false, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}}},
+		"a salvage has made the name":         {false, []step{{open, wire.Nobody, wire.OK}, {open, 7, wire.OK}}},
+		"an operator makes the name too late": {true, []step{{open, 7, wire.OK}, {open, wire.Nobody, wire.OK}, {wire.PositionAdvance, 7, wire.OK}}},
+		"its lost successor comes first":      {true, []step{{open, 8, wire.OK}, {open, 7, wire.Fenced}}},
+		"its lost successor comes second":     {false, []step{{open, 7, wire.OK}, {open, 8, wire.OK}, {open, 7, wire.Fenced}}},
+		"its name is deleted":                 {true, []step{{remove, 2, wire.OK}, {open, 7, wire.NotFound}}},
+		"its name is deleted, and made anew":  {true, []step{{remove, 2, wire.OK}, {open, 2, wire.OK}, {open, 7, wire.NotFound}}},
 	} {
 		t.Run(story, func(t *testing.T) {
 			p := newPrimaryForShares()
@@ -48,4 +51,30 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 			}
 		})
 	}
+}
+
+// See journal/bugs/remade-name-taken-for-deleted.md.
+func TestAWorkerGoesOnThoughARestoreBroughtBackAnOlderFormOfItsName(t *testing.T) {
+	p := newPrimaryForShares()
+	p.head.Format = uint8(wire.Format4)
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 1, 5), 0), wire.OK)
+	lost := p.commit + 700
+	p.head.Last += 6_000_000
+	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
+
+	// These are the two changes that an operator's tool makes.
+	p.commitEntry(p.operatorNow(AppendDropConsumer(nil, "billing", "reader")))
+	p.commitEntry(Name{Name: "billing", Owner: "reader", Shares: 2}.AppendOpen(nil, p.commit))
+	if names, _ := p.Names(1); len(names) != 1 || names[0].Shares != 2 {
+		t.Fatalf("the names are %+v", names)
+	}
+
+	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 2, 7)}
+	cmd := command("reader", wire.KindPosition, m.Append(nil))
+	cmd.Heard = p.commit
+	var shown error
+	if got := p.positioned(t, cmd); got != wire.OK {
+		shown = fmt.Errorf("its open is answered %v", got)
+	}
+	knownbug.Expect(t, shown)
 }
