@@ -39,6 +39,7 @@ func TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition(t *testing.T) {
 		{`{ "$@" | { cat; exit 1; }; :; } | cat`, "", "exited with 1"},
 		{`"$@" | cat | { head -n 1; exit 4; }`, "", "exited with 4"},
 		{`"$@" | while read l; do echo $l; sleep 2 </dev/null; exit 5; done`, "", "exited with 5"},
+		{`"$@" | { read l; echo $l; exit 8; }`, "", "exited with 8"},
 		{`"$@" | { sleep 1 </dev/null; cat; sleep 2 </dev/null; exit 6; }`, "", "exited with 6"},
 		{`"$@" | { cat; sleep 5; exit 1; }`, " --timeout 3s", "waiting for"},
 		{`bash -c '"$@" > >(cat; exit 7); :' bash "$@"`, "", "exited with 7"},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,7 +118,7 @@ func (k *positionKeeper) finish(ctx context.Context) error {
 		overdue := time.Since(began) > k.timeout
 		switch {
 		case readerGone(k.out):
-			return errReaderGone
+			return k.whyGone()
 		case overdue && ctx.Err() != nil:
 			return k.storeEverywhere(ctx)
 		case overdue && !said:
@@ -157,7 +158,7 @@ func (k *positionKeeper) awaitPrograms(ctx context.Context) error {
 		return err
 	}
 	if slices.ContainsFunc(k.programs, program.leftEarly) {
-		return errReaderGone
+		return k.whyGone()
 	}
 	if err := endPipe(k.out); err != nil {
 		return err
@@ -189,6 +190,12 @@ func (k *positionKeeper) awaitPrograms(ctx context.Context) error {
 			fmt.Fprintf(k.notes, "harrowgate: waiting for %q to end; the position moves only then\n", name)
 		}
 	}
+}
+
+// whyGone explains that the output has lost its reader, by a program's failure if one is known.
+func (k *positionKeeper) whyGone() error {
+	_, failure := stillRunning(slices.Concat(k.early, k.programs))
+	return cmp.Or(failure, errReaderGone)
 }
 
 // stillRunning returns the programs that have not ended, or the first failure.
@@ -258,7 +265,7 @@ func (k *positionKeeper) secure(bytes int64) error {
 		k.programs, k.awaitsPrograms = slices.Concat(k.early, programsReading(k.out)), false
 	}
 	if readerGone(k.out) {
-		return errReaderGone
+		return k.whyGone()
 	}
 	return nil
 }
