@@ -2,11 +2,13 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -113,5 +115,24 @@ func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {
 		if code := <-codes; code != 0 && code != http.StatusServiceUnavailable {
 			t.Errorf("a waiting read was answered %d", code)
 		}
+	}
+}
+
+func TestARestoreGivesAFollowerNoRecordsThatItsSinceHadDiscarded(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("old", 1)
+	time.Sleep(50 * time.Millisecond) // so that the records' times differ
+	kept := c.publish(c.client("first", 1), "t", "kept")
+	var record struct{ Time string }
+	c.must(json.Unmarshal([]byte(c.command(argv(fmt.Sprint("consume --json --after ", kept.Commit-1)))), &record))
+	restore := c.backUp()
+	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n --discard --since "+record.Time)
+	c.awaitStored("n", kept)
+	c.awaitStored("n", c.publish(c.client("second", 1), "t", "lost"))
+	restore()
+	c.awaitStored("n", c.publish(c.client("third", 1), "t", "new"))
+	c.must(r.Process.Signal(os.Interrupt), r.Wait(), mentions(fileText(r.out), []string{"kept", "new"}))
+	if out := fileText(r.out); strings.Contains(out, "old") {
+		t.Errorf("it printed %q", out)
 	}
 }

@@ -11,6 +11,7 @@
 **What is open.** A caller that uses `after` sends back only a record's commit number. The two callers' requests are then the same bytes, on new connections, and one must get 410 and the other 200. Answering 410 to both would leave no way to page from 0 past a discard, which is how such a reader recovers. So both get 200 and *released*.
 
 The mark says only that a reader was left at some bookmark. So one that is itself among released records can also be told *released* of a later discard, if another caller is left at its number within ten minutes. A cursor would have to name its bookmark to tell those apart, and earlier clients accept only 20 digits for a group. That has not been tried.
+It needs no other caller if the reader is itself paging past an earlier discard: it is then told *released* of the later one too, as of the first.
 
 **Test.** `TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithACursor` in `test`. `TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithANumber` there is expected to fail.
 

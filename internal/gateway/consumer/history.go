@@ -58,6 +58,9 @@ func (l *track) lostHistory(err error) {
 		l.openAgain()
 	}
 	l.placed, l.opened, l.made, l.onward, l.rewound = false, false, 0, false, true
+	if l.config.SkipUnread { // otherwise the records above the restored position are owed, however old
+		l.since = l.config.Since
+	}
 	l.lost, l.lostThrough = max(l.witness, l.position), max(l.lostThrough, l.position)
 	l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, places: true})
 }
