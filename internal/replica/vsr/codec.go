@@ -159,7 +159,7 @@ func (m *Beat) fields(c *codec) {
 	}
 	number(c, &m.Digest)
 	m.Roster.fields(c)
-	c.flags(new(true), &m.Far, &m.Note.Flags[2], &m.Stalled, &m.Roomless, &m.Asks, &m.Saving) // the last release ignores the rest unless the first is set
+	c.flags(new(true), &m.Far, &m.Note.Flags[2], &m.Stalled, &m.Roomless, &m.Asks, &m.Saving, &m.Proved) // the last release ignores the rest unless the first is set
 	number(c, &m.Done)
 	number(c, &m.Note.Numbers[0])
 	number(c, &m.Hears)

@@ -13,13 +13,22 @@ func (r *Replica) admitted() bool { return r.lastAdmitted == r.boot }
 
 // peerIsMember reports whether a peer is a member, as far as this replica can see. One that
 // ran on out of reach during a cold start still takes itself for one, with another history's log.
-func (r *Replica) peerIsMember(i int) bool {
+func (r *Replica) peerIsMember(i int) bool { return r.peers[i].Member && r.rosterNames(i) }
+
+// peerIsProved reports whether all that a peer holds is of this replica's history: it is a
+// member, or lacks only the commit of the entry that admits it.
+func (r *Replica) peerIsProved(i int) bool {
 	p := &r.peers[i]
+	return (p.Member || p.Proved && p.View == r.meta.View) && r.rosterNames(i)
+}
+
+// rosterNames reports whether the primary's roster, if one is known, has a peer's present run.
+func (r *Replica) rosterNames(i int) bool {
 	if r.mode == leading {
-		return p.Member && r.primary.roster[i].Boot == p.Boot
+		return r.primary.roster[i].Boot == r.peers[i].Boot
 	}
 	primary := r.primaryBeat()
-	return p.Member && (primary == nil || primary.Roster[i].Boot == p.Boot)
+	return primary == nil || primary.Roster[i].Boot == r.peers[i].Boot
 }
 
 // join makes this run a member, by the entry that admits it.
@@ -75,7 +84,12 @@ func (r *Replica) checkMembership() {
 // replica that is up voted for it: then nobody else could commit it.
 func (r *Replica) mayJoin(me Incarnation) bool {
 	op := me.Since.Op
-	if op > r.writer.synced || op > r.commit && !me.Cold || r.transfer.active || !r.viewSaved() {
+	return op <= r.writer.synced && (op <= r.commit || me.Cold) && r.holdsRetainedLog()
+}
+
+// holdsRetainedLog reports whether the disk is in this view, and lacks none of the committed entries that it needs.
+func (r *Replica) holdsRetainedLog() bool {
+	if r.transfer.active || !r.viewSaved() {
 		return false
 	}
 	_, _, hole := r.hole()

@@ -43,6 +43,7 @@ type Beat struct {
 	Stalled     bool // a write to its disk has hung
 	Asks        bool // a barrier waits for the answers to this beat; earlier versions ignore that
 	Saving      bool // View has yet to reach its disk; earlier versions ignore that
+	Proved      bool // it has yet to rejoin, but its log links to View's primary and has no hole; earlier versions ignore that
 
 	Head       Stamp
 	Acked      Op // as in Ack

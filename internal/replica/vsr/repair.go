@@ -75,9 +75,10 @@ func (r *Replica) mendHistory() {
 // primary's view, the hash chain proves that the two agree before it.
 //
 // A piece is proved only when the hole closes, and a member's readers see it before that.
-// So a member fetches only from members, whose logs have been proved.
+// So a member fetches only from logs that have been proved. Those of members are not enough:
+// the only good copy may be on a replica whose admission cannot commit until a backup has that entry.
 func (r *Replica) repairLimit(peer int, view View, commit Op) Op {
-	if r.member() && !r.peerIsMember(peer) {
+	if r.member() && !r.peerIsProved(peer) {
 		return 0
 	}
 	if view == r.meta.View && peer == r.cfg.primaryOf(view) && r.linked() {

@@ -40,3 +40,35 @@ func TestALateCopyOfAnEntryUnderRepairDoesNotHaveTheNextFetchedWithoutEnd(t *tes
 	c.do("wait 1s")
 	c.expectApplied(texts, 0, 1, 2, 3, 4)
 }
+
+// Two backups lack an entry that is damaged at the primary. The two that hold it have restarted,
+// and cannot be admitted until those backups have it.
+func TestADamagedPrimaryIsMendedByReplicasThatWaitToBeAdmitted(t *testing.T) {
+	for name, fault := range map[string]string{
+		"in its view":        "damage r1 first; crash r0 r2; start r0 r2",
+		"after a cold start": "crash r0 r1 r2 r3 r4; damage r1 first; start r0 r1 r2 r3 r4; wait 1s; crash r0 r2; start r0 r2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.do("start r0 r1 r2 r3 r4; wait 100ms")
+			c.lose = func(_, to int, m vsr.Message) bool { return to >= 3 && m.Channel() != vsr.ChannelControl }
+			c.do("propose first second third; wait 50ms; checkpoint r1; wait 50ms")
+			c.lose = func(from, to int, m vsr.Message) bool {
+				_, invites := m.(*vsr.Invite)
+				return invites && from != 1 || (to == 1 || to >= 3) && m.Channel() != vsr.ChannelControl
+			}
+			c.do(fault)
+			if s := c.members[1].replica.Status(); s.Primary != 1 {
+				t.Fatalf("r1 does not lead: %+v", s)
+			}
+			c.lose = nil
+			c.do("wait 5s")
+			c.expectApplied("first second third", 0, 1, 2, 3, 4)
+			for _, m := range c.members {
+				if !m.replica.Status().Whole {
+					t.Error(m.describe())
+				}
+			}
+		})
+	}
+}
