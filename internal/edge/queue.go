@@ -40,7 +40,8 @@ type flow struct {
 	turnEnds time.Duration
 	turnLeft int
 
-	shed shedding
+	shed    shedding
+	booking booking
 }
 
 const (

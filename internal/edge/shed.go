@@ -31,6 +31,12 @@ type shedding struct {
 	until time.Duration
 }
 
+// A booking is the time at which a flow was told to return, and the last write that has been allowed for.
+type booking struct {
+	until   time.Duration
+	through wire.RequestNum
+}
+
 // pendingBytes returns the size of what awaits the primary's answer.
 func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.queue.bytes }
 
@@ -38,7 +44,7 @@ func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.qu
 func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.Duration) {
 	f, size := &conn.credential.flow, len(r.body)+uplink.CommandOverhead
 	if r.writes > 0 && conn.terms.Pipelined && now < f.shed.until && r.first > f.shed.first {
-		cs.book(now, size)
+		cs.book(now, &f.booking, r, size)
 		return f.shed.until - now
 	}
 	if cs.hasRoom(conn, r.kind, size) {
@@ -47,7 +53,7 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 		}
 		return 0
 	}
-	wait = max(overloadHint, cs.book(now, size))
+	wait = max(overloadHint, cs.book(now, &f.booking, r, size))
 	if r.writes > 0 {
 		f.shed = shedding{first: r.first, until: now + wait}
 	}
@@ -56,8 +62,21 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 
 // book returns the wait until the next free time, so that those who are turned away
 // return no faster than they can be served. A command passes in one trip, however small the grant is.
-func (cs *commands) book(now time.Duration, size int) time.Duration {
+//
+// A flow that asks again before its time keeps that time. Only its further writes are more work.
+func (cs *commands) book(now time.Duration, b *booking, r *Request, size int) time.Duration {
+	var last wire.RequestNum
+	if r.writes > 0 {
+		last = r.first + wire.RequestNum(r.writes) - 1
+	}
+	if now < b.until && last <= b.through {
+		return b.until - now
+	}
 	cs.booked = min(max(cs.booked, now)+cs.uplink.Takes(min(size, cs.uplink.Grant())), now+maxOverloadHint)
+	b.through = last
+	if now >= b.until {
+		b.until = cs.booked
+	}
 	return cs.booked - now
 }
 

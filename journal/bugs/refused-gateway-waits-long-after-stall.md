@@ -4,10 +4,10 @@
 
 **How it showed.** With a pipeline of 1 KiB, a gateway sent nothing for over 10 s while the cluster took writes and had free slots. It had been told to retry after 12 s.
 
-**Cause.** A full edge books a time for each request that it turns away (`book` in `edge/shed.go`), up to 15 s ahead. It reckons by the grant and the round trip of the moment, which a stall makes poor, and books each repeat again. Nothing calls the gateway back when the queue clears sooner.
+**Cause.** A full edge books a time for each request that it turns away (`book` in `edge/shed.go`), up to 15 s ahead. It reckons by the grant and the round trip of the moment, which a stall makes poor. Nothing calls the gateway back when the queue clears sooner.
 
-**Fix.** None has been tried. A lower bound on the wait would change how a truly overloaded edge spreads its gateways, so it needs measuring under overload. Booking once for each credential would remove a part.
+**Fix.** [Repeats are no longer booked](repeats-lengthened-every-wait.md), which was the cause in the seven later seeds that were traced. What remains takes many different requests. A shorter limit on the wait would change how a truly overloaded edge spreads its gateways, so it needs measuring under overload, and has not been tried.
 
-**Test.** `TestRefusalsDuringAStallDoNotKeepAGatewayAwayLongAfterIt`, which is expected to fail. It shows the long wait, by repeats.
+**Test.** `TestRefusalsDuringAStallDoNotKeepAGatewayAwayLongAfterIt`, which is expected to fail. It shows the long wait with 30 gateways.
 
 **Cost.** A delay. Nothing is lost.
