@@ -88,7 +88,7 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	case a.Full:
 		// A priority credential replaces its own idle session by log time.
 		takeover := a.Sessions+a.Protected > 0 && now-t.commanded < session.TakeoverIdle+2*linger && n.space(0).overdraft < priorityShare
-		return (ageing || takeover) && waited >= linger
+		return (ageing || takeover || a.expiryMayFree) && waited >= linger
 	}
 	return (a.Sessions > 0 || a.Protected > 0 || ageing || a.expiring) && waited >= idleEvery
 }

@@ -145,3 +145,30 @@ func TestNoMQTTSessionExpiresWhileNoEdgeIsLinked(t *testing.T) {
 		})
 	}
 }
+
+func TestAnMQTTSessionThatHasFilledTheDiskExpires(t *testing.T) {
+	const expiry, filter = 60, "t/#"
+	c := newCluster(t, func(c *Config) { c.DiskBudget = 2 << 20 })
+	l, owner := c.connect(c.primary()), []byte("dashboard")
+	submit := func(s wire.Submit, part wire.MQTTCommand) wire.Answer {
+		s.MQTT = part.Append(nil)
+		return l.ask(wire.Command{Kind: wire.KindSubmit, Name: owner, Body: s.AppendBody(nil)})
+	}
+	id := submit(wire.Submit{Nonce: wire.Nonce{1}, Since: l.node.Status().Number, Window: 1}, wire.MQTTCommand{Client: 1, Persistent: true, Expiry: expiry, Lapses: true}).Session
+	subscribes := wire.MQTTCommand{Number: 1, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: filter}}}
+	expect(t, "its subscription", submit(wire.Submit{Session: id}, subscribes).Result, wire.OK)
+	open := wire.Position{Op: wire.PositionOpen, Name: []byte(wire.MQTTPosition(new(wire.KeyOf(string(owner))), 1, filter)), Prefix: []byte("t/")}
+	l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindPosition, Name: owner, Body: wire.Frame(open.Append(nil)).Body()})
+	l.drain()
+	expect(t, "its last word", submit(wire.Submit{Session: id}, wire.MQTTCommand{Number: 2, Expiry: expiry}).Result, wire.OK)
+	// Another consumer has read everything, so the records are released once the session has gone.
+	billing := follower{name: "billing", prefix: "t/"}
+	expect(t, "billing opens", billing.do(l, wire.PositionOpen, 0), wire.OK)
+	l.fill()
+	expect(t, "billing commits", billing.do(l, wire.PositionAdvance, l.node.Status().Number), wire.OK)
+
+	l.pass(expiry * time.Second / 2)
+	expect(t, "the disk is full", l.primary().applied.Full, true)
+	l.pass(expiry * time.Second)
+	expect(t, "a write after the interval", l.write("late", 1, 10), wire.Applied)
+}

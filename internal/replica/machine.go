@@ -44,6 +44,7 @@ type applied struct {
 	sweeping, expired bool
 	deleting          bool
 	expiring          bool
+	expiryMayFree     bool
 	expiredMQTT       bool
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
@@ -59,7 +60,7 @@ func (m *machine) report() applied {
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
-	a.expiring, a.expiredMQTT = m.broker.Expiring(), m.broker.HasExpiredMQTT()
+	a.expiring, a.expiryMayFree, a.expiredMQTT = m.broker.Expiring(), m.broker.ExpiryMayFree(), m.broker.HasExpiredMQTT()
 	a.restored, a.loaded, a.naming = m.broker.Restored(), m.loaded, m.broker.Naming()
 	m.answered, a.endings = nil, m.broker.TakeEndings()
 	return a

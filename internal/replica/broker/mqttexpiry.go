@@ -54,12 +54,38 @@ func (s *mqttSession) grace() time.Duration {
 }
 
 // timeLeft returns how long a session lasts if it stays unused. A full disk keeps its client out of
-// the log, so that time does not count, unless the client has left positions, which may be what fills the disk.
+// the log, so that time does not count.
 func (b *Broker) timeLeft(s *mqttSession) time.Duration {
-	if s.term.lapses && (len(s.Subscriptions) == 0 || !s.term.left) {
+	if s.term.lapses {
 		return s.grace() - (b.table.Clock() - s.term.clock)
 	}
-	return s.grace() - (b.time - s.used)
+	return b.logTimeLeft(s)
+}
+
+func (b *Broker) logTimeLeft(s *mqttSession) time.Duration { return s.grace() - (b.time - s.used) }
+
+// untilReview returns how long a session is left alone, or at most 0 if it ends now. One whose client has left
+// unread records may be what fills the disk. A full disk lets that client in, so for it the time counts.
+func (b *Broker) untilReview(s *mqttSession) time.Duration {
+	left := min(b.timeLeft(s), mqttReviewEvery)
+	if b.table.Frozen() && s.term.left && len(s.Subscriptions) > 0 {
+		if byLog := b.logTimeLeft(s); byLog > 0 || b.leavesUnread(s) {
+			return min(left, byLog)
+		}
+	}
+	return left
+}
+
+// leavesUnread reports whether a position of the session, in this group, has yet to pass a record.
+func (b *Broker) leavesUnread(s *mqttSession) bool {
+	return slices.ContainsFunc(s.Subscriptions, func(sub wire.MQTTSubscription) bool {
+		name := consumerName{name: wire.MQTTPosition(new(wire.KeyOf(s.term.owner)), s.client, sub.Filter)}
+		if s.term.gateway {
+			name = consumerName{gateway: s.term.owner, name: wire.MQTTSessionPositionOf(s.client, sub.Filter).Name()}
+		}
+		ref := b.consumers.byName[name]
+		return ref != 0 && b.holdsRecord(b.consumers.pool.At(ref))
+	})
 }
 
 // hasLapsed reports whether a session's time is up, though its review may be still to come.
@@ -91,6 +117,15 @@ func (b *Broker) watchExpiry(s *mqttSession) {
 // Expiring reports whether some session may expire, which it does only as entries move log time on.
 func (b *Broker) Expiring() bool { return len(b.mqtt.reviews) > 0 }
 
+// ExpiryMayFree reports whether a session that may expire could be what holds a full log.
+func (b *Broker) ExpiryMayFree() bool {
+	if !b.table.Frozen() || !b.Expiring() {
+		return false
+	}
+	holder := b.pin().Consumer
+	return wire.IsMQTTPosition(holder) || wire.IsMQTTSessionPosition(holder)
+}
+
 // expireMQTT follows each entry's commands. Void reviews are not counted, since a replica that has restarted lacks them.
 func (b *Broker) expireMQTT() {
 	m := &b.mqtt
@@ -105,8 +140,8 @@ func (b *Broker) expireMQTT() {
 		if b.table.Frozen() && !s.term.left {
 			s.used = b.time // a full disk logs no checks
 		}
-		if left := b.timeLeft(s); left > 0 {
-			s.term.review = b.time + min(left, mqttReviewEvery)
+		if wait := b.untilReview(s); wait > 0 {
+			s.term.review = b.time + wait
 			heap.Push(&m.reviews, mqttReview{s.term.review, due.key})
 		} else {
 			b.endExpired(ref)

@@ -82,3 +82,32 @@ func TestAnMQTTSessionWithoutSubscriptionsEndsJustAtItsInterval(t *testing.T) {
 		})
 	}
 }
+
+func TestOnAFullDiskASubscribersSessionExpiresOnlyIfItHoldsARecord(t *testing.T) {
+	for topic, remains := range map[string]bool{"a/1": false, "b/1": true} {
+		p, connect := mqttPrimary4(), wire.MQTTCommand{Client: 1, Persistent: true, Expiry: 60, Lapses: true}
+		e := p.dial(t, "billing", connect).log(wire.Registered)
+		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+		open := wire.Position{Op: wire.PositionOpen, Name: []byte(wire.MQTTPosition(new(wire.KeyOf("billing")), 1, "a/#")), Prefix: []byte("a/")}
+		cmd := command("billing", wire.KindPosition, open.Append(nil))
+		cmd.Heard = p.commit
+		p.expectPositioned(t, cmd, wire.OK)
+		e.run(e.next(wire.MQTTCommand{Expiry: 60}), wire.OK, 0)
+		p.put(t, topic)
+		p.commitEntry(AppendFull(nil, true))
+		p.pass(50 * time.Second)
+		if got := p.Stats().Consumers; got != 1 {
+			t.Errorf("with a record in %s, there are %d positions before the interval has passed", topic, got)
+		}
+		p.pass(20 * time.Second)
+		p.requireRestartChangesNothing(t)
+		if got := p.Stats().Consumers; (got == 1) != remains {
+			t.Errorf("with a record in %s, there are %d positions after it", topic, got)
+		}
+		p.commitEntry(AppendFull(nil, false))
+		p.put(t, "a/2")
+		if next := p.dial(t, "billing", connect).log(wire.Registered); next.Present != remains {
+			t.Errorf("with a record in %s, the next connection finds %+v", topic, next.MQTTSession)
+		}
+	}
+}
