@@ -86,14 +86,14 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	switch {
 	case c.fences(p) && p.Op != wire.PositionOpen:
 		return wire.Fenced, 0
-	case p.Holder == wire.Nobody && p.Op == wire.PositionOpen && b.format >= wire.Format4:
-		return wire.OK, c.position // a worker has made the name meanwhile, and keeps its share
 	case p.GivesWayTo(c.holder, b.format):
 		return wire.Fenced, 0 // or else each of the two readers would end the other, in different groups
 	case c.fences(p) && b.takenSinceRestore(&c, p):
 		return wire.Fenced, 0
 	case c.fences(p) && c.heldAt > b.walk.command.Heard:
 		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
+	case c.fences(p) && c.holder != 0 && c.created > b.walk.command.Heard && b.format >= wire.Format4:
+		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
 		b.advanceConsumer(ref, p.Commit)
 		return wire.OK, max(c.position, p.Commit)

@@ -20,15 +20,14 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 		inCopy bool
 		steps  []step
 	}{
-		"it goes on":                          {true, []step{{open, 7, wire.OK}, {open, 7, wire.OK}}},
-		"it has a replacement":                {true, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}, {wire.PositionAdvance, 2, wire.OK}}},
-		"a replacement has made the name":     {false, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}}},
-		"a salvage has made the name":         {false, []step{{open, wire.Nobody, wire.OK}, {open, 7, wire.OK}}},
-		"an operator makes the name too late": {true, []step{{open, 7, wire.OK}, {open, wire.Nobody, wire.OK}, {wire.PositionAdvance, 7, wire.OK}}},
-		"its lost successor comes first":      {true, []step{{open, 8, wire.OK}, {open, 7, wire.Fenced}}},
-		"its lost successor comes second":     {false, []step{{open, 7, wire.OK}, {open, 8, wire.OK}, {open, 7, wire.Fenced}}},
-		"its name is deleted":                 {true, []step{{remove, 2, wire.OK}, {open, 7, wire.NotFound}}},
-		"its name is deleted, and made anew":  {true, []step{{remove, 2, wire.OK}, {open, 2, wire.OK}, {open, 7, wire.NotFound}}},
+		"it goes on":                         {true, []step{{open, 7, wire.OK}, {open, 7, wire.OK}}},
+		"it has a replacement":               {true, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}, {wire.PositionAdvance, 2, wire.OK}}},
+		"a replacement has made the name":    {false, []step{{open, 2, wire.OK}, {open, 7, wire.Fenced}}},
+		"a salvage has made the name":        {false, []step{{open, wire.Nobody, wire.OK}, {open, 7, wire.OK}}},
+		"its lost successor comes first":     {true, []step{{open, 8, wire.OK}, {open, 7, wire.Fenced}}},
+		"its lost successor comes second":    {false, []step{{open, 7, wire.OK}, {open, 8, wire.OK}, {open, 7, wire.Fenced}}},
+		"its name is deleted":                {true, []step{{remove, 2, wire.OK}, {open, 7, wire.NotFound}}},
+		"its name is deleted, and made anew": {true, []step{{remove, 2, wire.OK}, {open, 2, wire.OK}, {open, 7, wire.NotFound}}},
 	} {
 		t.Run(story, func(t *testing.T) {
 			p := newPrimaryForShares()
@@ -51,6 +50,26 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOperatorsLateOpenOfALostNameFencesNoWorker(t *testing.T) {
+	p := newPrimaryForShares()
+	p.head.Format = uint8(wire.Format4)
+	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
+	lost := p.commit + 700
+	p.head.Last += 6_000_000
+	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
+	late := Name{Name: "billing", Owner: "reader", Shares: 1}.AppendOpen(nil, p.commit)
+
+	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 1, 7)}
+	cmd := command("reader", wire.KindPosition, m.Append(nil))
+	cmd.Heard = p.commit
+	p.expectPositioned(t, cmd, wire.OK)
+	p.commitEntry(late)
+	p.expectPositioned(t, p.shareNow(wire.PositionAdvance, m.Claim, 0), wire.OK)
+	// Any other reader may have that holder.
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 1, wire.Nobody), 0), wire.OK)
+	p.expectPositioned(t, p.shareNow(wire.PositionAdvance, m.Claim, 0), wire.Fenced)
 }
 
 // See journal/bugs/remade-name-taken-for-deleted.md.
