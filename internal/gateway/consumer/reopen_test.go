@@ -1,9 +1,11 @@
 package consumer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -49,4 +51,38 @@ func TestACommitThatCrossesTheNewsOfARestoreIsNotFenced(t *testing.T) {
 	if len(crossing) != 1 || !commit.Done || commit.Err != nil {
 		t.Errorf("%d commits crossed, and the commit is %+v", len(crossing), commit)
 	}
+}
+
+// See journal/bugs/worker-fenced-by-restore-before-first-read.md.
+func TestAWorkerWhoseOpenIsLostBeforeItsFirstReadIsNotFenced(t *testing.T) {
+	const copyEnds, openedAt = 50, 61
+	c := New(Config{Name: "n", Claim: wire.Claim{Share: wire.Share{Count: 1}, Holder: 7}, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }})
+	c.Start()
+	c.Poll(0)
+	c.Receive(0, 0, (&wire.Greeting{Commit: openedAt - 1}).Append(nil))
+	opens := 0
+	for range 5 {
+		effects, _ := c.Poll(0)
+		for _, frame := range slices.Clone(effects[0].Frames) {
+			var p wire.Position
+			var f wire.Fetch
+			switch frame := wire.Frame(frame); {
+			case frame.Type() == wire.TypePosition && p.Decode(frame.Body()) == nil:
+				opens++
+				c.Receive(0, 0, (&wire.Positioned{ID: p.ID, Result: wire.OK, Commit: 10, Made: 5}).Append(nil))
+			case frame.Type() != wire.TypeFetch || f.Decode(frame.Body()) != nil || opens > 1:
+			case f.After > copyEnds:
+				c.Receive(0, 0, (&wire.Delivery{ID: f.ID, Result: wire.Invalid, Foreign: true, Floor: copyEnds}).Append(nil))
+			case f.Holder != 0:
+				c.Receive(0, 0, (&wire.Delivery{ID: f.ID, Result: wire.Fenced}).Append(nil))
+			default:
+				c.Receive(0, 0, (&wire.Delivery{ID: f.ID, Result: wire.OK, Through: f.After, Head: copyEnds}).Append(nil))
+			}
+		}
+	}
+	_, _, err := c.Take(0)
+	if err == nil && opens < 2 {
+		t.Error("it has neither failed nor opened its share again")
+	}
+	knownbug.Expect(t, err)
 }

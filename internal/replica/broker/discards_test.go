@@ -251,3 +251,22 @@ func TestADeletionsWaiverHidesNoDiscardedRecordOfATopicThatStays(t *testing.T) {
 		t.Error("the one that missed nothing has no waiver for when the log has gone")
 	}
 }
+
+// See journal/bugs/waiver-of-format-3-hides-discard.md.
+func TestADiscardOfFormat3HidesNoLaterOneFromAWiderConsumer(t *testing.T) {
+	p := releasingPrimary()
+	p.operate(t, "r", false, wire.PositionOpen, "", 0)
+	p.put(t, "a/1")
+	p.put(t, "b/1")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+	p.head.Format = uint8(wire.Format4)
+	p.commitEntry(nil)
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "a/", true)))
+	var shown error
+	if _, last := p.fetchAll(t, p.readFrom("r", false)); last.Result != wire.Truncated {
+		if shown = fmt.Errorf("its reader gets %v", last.Result); !last.Released {
+			t.Error("its reader is told nothing")
+		}
+	}
+	knownbug.Expect(t, shown)
+}
