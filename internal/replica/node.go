@@ -139,7 +139,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
 	n.reads = fetches.New(fetches.Config{
-		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Allowance: ownDisk{n},
+		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Shared: n.shared, Allowance: ownDisk{n},
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: func() bool { return n.vsr.Serving() },
 	}, host, disk)
 	n.setApplied(n.machine.report())

@@ -81,16 +81,24 @@ func (n *Node) tellPast() {
 	}
 	if !t.toldStarts {
 		t.toldStarts = true
-		for _, s := range n.config.Past.Starts {
-			if skips := n.applied.skips; skips.Holds(s.First) && skips.Shared(s.First) > s.Shared {
-				n.enqueue(sender{numbers: 1}, broker.AppendBranch(nil, s.First, s.Shared))
-			}
+		for _, s := range n.Starts().UntoldBy(n.applied.skips) {
+			n.enqueue(sender{numbers: 1}, broker.AppendBranch(nil, s.First, s.Shared))
 		}
 	}
 	if !t.toldRestore && r.due {
 		t.toldRestore = true
 		n.enqueue(sender{numbers: 1}, broker.AppendRestored(nil, r.end))
 	}
+}
+
+// shared is fetches.Config.Shared. Reads are served from the skip on, and its branches
+// are logged after it, so the answer also counts those that this node has yet to apply.
+func (n *Node) shared(position wire.Commit) wire.Commit {
+	skips := n.applied.skips
+	for _, s := range n.Starts().UntoldBy(skips) {
+		skips, _ = skips.Branched(s.First, s.Shared)
+	}
+	return skips.Shared(position)
 }
 
 // Starts returns those that the host knew of, and that peers have told of since.

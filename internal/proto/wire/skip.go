@@ -1,6 +1,9 @@
 package wire
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // A Skip is a run of commit numbers that a log has passed over: those above From and
 // below To, which itself serves only as a position. A cold start and a salvage each make one,
@@ -49,6 +52,21 @@ func (s Skips) Shared(number Commit) Commit {
 		number = skip.Shared(number)
 	}
 	return number
+}
+
+// Branched returns the skips with a branch, and the index of the one that has it, or -1 if none can.
+// Several branches in one skip count as one, with the lowest root.
+func (s Skips) Branched(first, root Commit) (Skips, int) {
+	at := slices.IndexFunc(s, func(skip Skip) bool { return skip.From < first && first < skip.To && root < skip.From })
+	if at < 0 {
+		return s, at
+	}
+	if s[at].Branch != 0 {
+		first, root = min(first, s[at].Branch), min(root, s[at].Root)
+	}
+	s = slices.Clone(s)
+	s[at].Branch, s[at].Root = first, root
+	return s, at
 }
 
 // Holds reports whether a number is of another history.

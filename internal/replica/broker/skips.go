@@ -33,19 +33,12 @@ func AppendBranch(dst []byte, first, root wire.Commit) []byte {
 	return (&wire.Command{Kind: kindBranch, Body: le.AppendUint64(le.AppendUint64(nil, uint64(first)), uint64(root))}).Append(dst)
 }
 
-// branch runs that command. Several branches in one skip count as one, with the lowest root.
+// branch runs that command.
 func (b *Broker) branch(first, root wire.Commit) {
-	at := slices.IndexFunc(b.skips, func(s wire.Skip) bool { return s.From < first && first < s.To && root < s.From })
-	if at < 0 {
-		return
+	if skips, at := b.skips.Branched(first, root); at >= 0 {
+		b.skips = skips
+		b.fold(uint64(skips[at].Branch), uint64(skips[at].Root))
 	}
-	b.skips = slices.Clone(b.skips)
-	s := &b.skips[at]
-	if s.Branch != 0 {
-		first, root = min(first, s.Branch), min(root, s.Root)
-	}
-	s.Branch, s.Root = first, root
-	b.fold(uint64(first), uint64(root))
 }
 
 // Skips returns the commit numbers that the log has passed over.

@@ -178,8 +178,12 @@ func (s *Scheduler) passed(r *read) {
 }
 
 func (s *Scheduler) finishRead(r *read) {
-	if r.Answer.Foreign && r.Until == 0 {
-		s.config.Foreign(r.After)
+	if a := &r.Answer; a.Foreign {
+		if r.Until == 0 {
+			s.config.Foreign(r.After)
+		}
+		a.Floor = min(a.Floor, s.config.Shared(r.After))
+		a.Seal(r.Frame)
 	}
 	link := r.link
 	link.unanswered, link.room = link.unanswered-1, link.room-r.room()

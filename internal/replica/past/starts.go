@@ -28,6 +28,16 @@ func (s Starts) With(more Starts) Starts {
 	return all[max(0, len(all)-maxStarts):]
 }
 
+// UntoldBy returns the starts that a log has skipped, and of which it does not yet say how little it shares with them.
+func (s Starts) UntoldBy(skips wire.Skips) (untold Starts) {
+	for _, start := range s {
+		if skips.Holds(start.First) && skips.Shared(start.First) > start.Shared {
+			untold = append(untold, start)
+		}
+	}
+	return untold
+}
+
 // Encode returns the list as replicas send it.
 //
 //	| (first 8 | shared 8)... |
