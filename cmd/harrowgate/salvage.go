@@ -160,6 +160,9 @@ func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 	if needed := config.Size(holes.LogBytes + holes.LogBytes/4); needed > budget {
 		fmt.Fprintf(w, "The log now takes %d bytes. Before you start the new replicas, raise disk_budget in their node.toml to %dMiB or more.\n", holes.LogBytes, needed/config.MiB+1)
 	}
+	if holes.MaxBytes > 0 {
+		fmt.Fprintf(w, "The copies have made the log larger. So that this releases no unread record, the limit of \"retention --max-size\" is raised to %d bytes.\n", holes.MaxBytes)
+	}
 	if len(holes.Lost) == 0 {
 		fmt.Fprintln(w, "No unread record was in that part.")
 		return

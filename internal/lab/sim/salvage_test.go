@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -115,5 +119,40 @@ func TestASalvageRefusesAPositionThatADeposedPrimaryAlsoUsed(t *testing.T) {
 		position := w.oracle.lastRecord()
 		w.expect(position < found.Head.Last, "a record of the next primary had a number that the old one had logged")
 		w.expect(w.salvage(deposed, deposed.fs, time.Minute).state.Skips().Holds(position), "the successor took that for another history's")
+	})
+}
+
+// The log is just under its size limit, all unread, and nearly all of it has to be copied past the hole.
+func TestTheCopiesThatASalvageMakesReleaseNothingUnderASizeLimit(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		for range 100 {
+			w.put()
+		}
+		w.settle()
+		kept := w.oracle.reference.Keeping()
+		limit := kept.Behind(0) + 2048
+		w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: limit}, broker.FieldMaxBytes))
+		w.until("the limit was set", func() bool { return w.oracle.reference.Stats().Limits.MaxBytes == limit })
+		w.settle()
+		m, checked := cast[0], 0
+		names, _ := m.fs.List()
+		slices.Sort(names)
+		for _, name := range names {
+			if !strings.HasPrefix(name, "log-") {
+				continue
+			}
+			damaged := m.fs.Clone(1)
+			damaged.FlipBit(name, 8*w.plan.SegmentSize/2)
+			fs, report := w.transplant(m, damaged, 0, w.rand.Uint64)
+			if report.Holes == nil {
+				continue
+			}
+			checked++
+			s, disk := w.openSuccessor(m, fs)
+			s.checkLosses(disk, wire.Commit(report.Through), report.Holes.Lost)
+			now := s.state.Stats().Limits.MaxBytes
+			w.expect(now == cmp.Or(report.Holes.MaxBytes, limit) && now > report.Holes.LogBytes, "the limit was as reported, and left room")
+		}
+		w.expect(checked > 3, "several holes were tried")
 	})
 }

@@ -33,6 +33,9 @@ func newBridge(log *remnant, state *broker.Broker, head vsr.Header) *bridge {
 
 // cross does that, and makes the result the successor's only checkpoint.
 func (b *bridge) cross() (*Holes, error) {
+	// The copies are larger than the writes, and for a while the log has both. A size limit would release unread records for that.
+	limit, before := b.state.Stats().Limits.MaxBytes, b.logBytes()
+	b.state.LimitSize(0)
 	through := b.state.ReleaseRead(b.end)
 	holes := &Holes{Through: uint64(through)}
 	var err error
@@ -48,9 +51,17 @@ func (b *bridge) cross() (*Holes, error) {
 	if floor := b.state.Floor(); floor < b.end {
 		return nil, fmt.Errorf("its retained log is damaged through commit %d, and the floor stays at %d", b.end, floor)
 	}
-	kept := b.state.Keeping()
-	holes.LogBytes = kept.Behind(0)
+	if holes.LogBytes = b.logBytes(); limit > 0 && holes.LogBytes > before {
+		limit += min(holes.LogBytes-before, math.MaxInt64-limit)
+		holes.MaxBytes = limit
+	}
+	b.state.LimitSize(limit)
 	return holes, b.log.target.Rebase(b.head, replica.Snapshot(b.state))
+}
+
+func (b *bridge) logBytes() int64 {
+	kept := b.state.Keeping()
+	return kept.Behind(0)
 }
 
 // count reads every record that has not been released, and returns what is missing among them.

@@ -30,6 +30,9 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 	return end.commit
 }
 
+// LimitSize sets Limits.MaxBytes.
+func (b *Broker) LimitSize(bytes int64) { b.limits.MaxBytes = bytes }
+
 // Remaining describes a topic's records that have not been released.
 type Remaining struct {
 	Topic       string
