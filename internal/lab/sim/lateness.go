@@ -70,6 +70,7 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 }
 
 func (o *oracle) noteStored(e *vsr.Entry) {
+	o.latestClock = max(o.latestClock, time.Duration(e.Clock)*ms) // it may never leave its primary
 	if made := o.made[e.Sum]; made != nil {
 		made.timed = broker.Deadline(e) != 0
 	}
