@@ -1,6 +1,6 @@
 # One fast clock can end deadlines early, if the log is dated ahead (open)
 
-**Found by** the simulator: seed 270305550 at `6dfb4f0`.
+**Found by** the simulator: seed 270305550 at `6dfb4f0`, and 7740001 with `-moves` at `881e14dd`.
 
 **How it showed.** The cluster's clock was 10 hours ahead, though only one wall clock was wrong, by 5 hours. That ends every pending deadline early. No write ran late, and records' dates stayed within 0.7 s.
 

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// stopAsTheDateSteps sets the wall clocks ahead, and cuts the replicas' power once they have stored
+// the entry with the new lead. No disk says that it was committed, so none applies it before a view opens.
+func (w *World) stopAsTheDateSteps(cast []*machine, by time.Duration) {
+	w.runFor(2 * time.Second)
+	w.setClocks(by, cast...)
+	w.until("the lead was committed", func() bool { return w.oracle.reference.Lead() != 0 })
+	each(cast, func(m *machine) { m.crash(true) })()
+}
+
+// The entry that opens the cold start has a guess by the old lead, and so is ahead of the wall clocks.
+func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.stopAsTheDateSteps(cast, 2*time.Second)
+		w.edges[0].crash()
+		w.runFor(time.Second)
+		each(cast, (*machine).start)()
+		w.edges[0].start()
+		w.put()
+		w.expectNoTimeLost()
+		w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < 3*time.Second, "the clock gained no more than the step")
+	})
+}
+
+// The first primary dies before it has applied the log. See journal/bugs/cold-start-guessed-by-an-old-lead.md.
+func TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.stopAsTheDateSteps(cast, 2*time.Second)
+		w.edges[0].crash()
+		w.runFor(time.Second)
+		each(cast, (*machine).start)()
+		first := w.awaitOpening()
+		first.lanes[vsr.LaneApply].work.put(first.process, time.Second, func() {})
+		w.runFor(100 * ms)
+		first.crash(true)
+		w.edges[0].start()
+		w.put()
+		if gain := time.Duration(w.primary().node.Counted()) - epoch - w.now; gain > time.Hour {
+			shown = fmt.Errorf("the cluster's clock gained %v", gain)
+		}
+	})
+	knownbug.Expect(t, shown)
+}
+
+// One slow clock of three allows any earlier date, such as the one that the old lead gives.
+func TestANewPrimaryDoesNotGoBackToTheDateBeforeTheLastLead(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.stopAsTheDateSteps(cast, time.Minute)
+		cast[4].wallError = -time.Hour
+		each(cast[2:], (*machine).start)()
+		w.leaveOut(cast[0], cast[1])
+		w.put()
+		w.expect((w.oracle.reference.Lead()+time.Minute).Abs() < time.Second, "the date did not fall")
+	})
+}
