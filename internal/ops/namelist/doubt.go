@@ -10,12 +10,16 @@ import (
 // A list's heading and titles are found by guessing. These checks refuse a list in
 // which a wrong guess would leave out a device, or make one of a row that is none.
 
+const headingWords = `site|location|region|customer|owner|serial|model|type|role|status|description|notes?|comments?|topics?|prefix|ip|ipv[46]|mac|address|id|no\.?|number|name`
+
 var (
 	digits = regexp.MustCompile(`[0-9]+`)
 	date   = regexp.MustCompile(`^([0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})$`)
 	// A spreadsheet shows, and saves, a long serial number like 1.23457E+14.
 	rounded      = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
-	usualHeading = regexp.MustCompile(`(?i)^(#|((site|location|region|customer|owner|serial|model|type|role|status|description|notes?|comments?|topics?|prefix|ip|ipv[46]|mac|address|id|no\.?|number|name)([ _-]|$))+)$`)
+	usualHeading = regexp.MustCompile(`(?i)^(#|((` + headingWords + `)([ _-]|$))+)$`)
+	// A single column is also headed by what it lists.
+	soleHeading = regexp.MustCompile(`(?i)^((` + headingWords + `|(device|gateway|credential|consumer|client|host|hostname|unit|asset)s?|names)([ _-]|$))+$`)
 	// A sheet's last row may add up the others.
 	totals = regexp.MustCompile(`(?i)^(((grand |sub-?)?totals?|sum|count)(:.*| [0-9]+( .*)?)?|\(?[0-9]+ (rows?|records?|devices?)( \w+)?\)?)$`)
 )
@@ -79,6 +83,9 @@ func checkHeading(titles []row, heading row, body []row, column int) error {
 	for i, cell := range heading.cells {
 		if i != column && cell != "" && !usualHeading.MatchString(cell) {
 			return likeADevice(cell)
+		}
+		if at := slices.IndexFunc(body, func(r row) bool { return r.cell(i) != "" }); cell == "" && at >= 0 {
+			return fmt.Errorf("line %d has %q, like a heading, but nothing above %q of line %d; %s", heading.line, heading.cells[column], body[at].cell(i), body[at].line, fix)
 		}
 	}
 	return nil

@@ -152,7 +152,7 @@ func bare(rows []row) (List, error) {
 			return List{}, fmt.Errorf("line %d has several columns; %s", r.line, fix)
 		}
 	}
-	if len(rows) > 1 && oddOneOut(rows[0], rows[1:], column) {
+	if len(rows) > 0 && soleHeading.MatchString(rows[0].cells[column]) || len(rows) > 1 && oddOneOut(rows[0], rows[1:], column) {
 		return List{}, fmt.Errorf("line %d, %q, looks like a heading and not a name; %s", rows[0].line, rows[0].cells[column], fix)
 	}
 	names, err := collect(rows, column, column+1)

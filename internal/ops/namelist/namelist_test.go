@@ -146,3 +146,29 @@ func TestNamesAboveADeviceNamedLikeAHeadingAreNotDropped(t *testing.T) {
 		t.Errorf("under a heading, read %q, %v", list.Names, err)
 	}
 }
+
+func TestAColumnWithNoHeadingPutsItsRowInDoubt(t *testing.T) {
+	for _, text := range []string{",gateway\nb,meter\n", "site,,gateway\nA,,valve\nB,b,meter\n"} {
+		if list, err := Parse(text, ""); err == nil || !strings.Contains(err.Error(), "line 1") {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+	for text, column := range map[string]string{",gateway\n,meter\n": "", ",name\nb,meter\n": "", ",gateway\nb,meter\n": "gateway"} {
+		if list, err := Parse(text, column); err != nil || !slices.Equal(list.Names, []string{"meter"}) {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+}
+
+func TestTheHeadingOfASingleColumnIsNotTakenForAName(t *testing.T) {
+	for _, text := range []string{"device\nnorth\nsouth\n", "Devices\ngw-1\nnorth\n", ",device_id\n,north\n", "Site name\nOld mill\n", "hostname\n"} {
+		if list, err := Parse(text, ""); err == nil || !strings.Contains(err.Error(), "line 1") {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+	for _, text := range []string{"name\ndevice\nnorth\n", "north\ndevice\n", "device-1\ndevice-2\n", "site-a\nsite-b\n"} {
+		if list, err := Parse(text, ""); err != nil || len(list.Names) != 2 {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+}
