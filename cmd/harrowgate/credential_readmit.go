@@ -50,7 +50,7 @@ func (op *operator) revocationsOf(ctx context.Context, names []string, register 
 		return nil, err
 	}
 	defer op.groups.Close()
-	primaries, _ := eachGroup(op, func(op *operator) (*int, error) { return op.client.Status(ctx).Primary, nil })
+	primaries, _ := eachGroup(op, func(op *operator) (*int, error) { return op.client.Glance(ctx).Primary, nil })
 	err = op.inspectEach(ctx, primaries, issued, func(name string, seen admin.Credential) {
 		revokedBefore[name] = max(revokedBefore[name], seen.RevokedBefore)
 	})

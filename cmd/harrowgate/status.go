@@ -78,9 +78,10 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		if err != nil {
 			return err
 		}
+		end := time.Now().Add(op.timeout)
 		look := func(op *operator) (clusterStatus, error) {
 			if *wait {
-				status, err := op.awaitSound(ctx, except)
+				status, err := op.awaitSound(ctx, except, end)
 				if err == nil && op.client.Group.Index == 0 && status.Format >= int(wire.Format3) {
 					err = op.tellFollowers(ctx)
 				}
@@ -96,15 +97,23 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		if err != nil {
 			return err
 		}
-		if chosen || !op.severalGroups() {
-			status, err := look(op)
-			err = cmp.Or(err, op.settleHolds(ctx, status))
-			return errors.Join(op.print(status, status.write), err)
+		// A wait begins again if it loses the primary in the steps that follow it.
+		again := func(err error) bool {
+			return *wait && errors.Is(err, admin.ErrNoPrimary) && time.Now().Before(end) && ctx.Err() == nil
 		}
-		groups, err := eachGroup(op, look)
-		err = errors.Join(err, op.settleHolds(ctx, groups...))
-		status := op.joinStatuses(groups)
-		return errors.Join(op.print(status, status.write), err)
+		for chosen || !op.severalGroups() {
+			status, err := look(op)
+			if err = cmp.Or(err, op.settleHolds(ctx, status)); !again(err) {
+				return errors.Join(op.print(status, status.write), err)
+			}
+		}
+		for {
+			groups, err := eachGroup(op, look)
+			if err = errors.Join(err, op.settleHolds(ctx, groups...)); !again(err) {
+				status := op.joinStatuses(groups)
+				return errors.Join(op.print(status, status.write), err)
+			}
+		}
 	})
 }
 

@@ -64,12 +64,12 @@ func (p *probe) missedBy(s clusterStatus, except []string) (err error) {
 	return err
 }
 
-// awaitSound waits until the cluster can spare a node, or the timeout passes. It
-// returns its last survey and what is still wrong. The timeout never cuts a survey
+// awaitSound waits until the cluster can spare a node, or until end. It
+// returns its last survey and what is still wrong. The end never cuts a survey
 // short, nor the first probe.
-func (op *operator) awaitSound(ctx context.Context, except []string) (clusterStatus, error) {
+func (op *operator) awaitSound(ctx context.Context, except []string, end time.Time) (clusterStatus, error) {
 	var p *probe
-	for end := time.Now().Add(op.timeout); ; time.Sleep(statusInterval) {
+	for ; ; time.Sleep(statusInterval) {
 		status := op.survey(ctx)
 		late := time.Now().After(end)
 		unsound := status.unsound(except)

@@ -326,3 +326,28 @@ func TestAnAdminIsJudgedByTheClustersDate(t *testing.T) {
 		t.Errorf("an admin whose certificate has ended got %v", err)
 	}
 }
+
+func TestAStepThatDoesNotWaitForAPrimaryStillOutlastsAViewChange(t *testing.T) {
+	f := serve(t)
+	f.client.Timeout = time.Hour
+	for _, r := range f.replicas {
+		r.edit(func(s *scripted) { s.status.Status = ViewChange })
+	}
+	defer time.AfterFunc(200*time.Millisecond, func() { f.enter(1, 1, 2, 3) }).Stop()
+	if primary, err := f.client.primaryNow(t.Context()); err != nil || primary.Index != 1 {
+		t.Fatalf("got %+v, %v", primary, err)
+	}
+}
+
+func TestAGlanceGivesUpOnAClusterThatGetsNoPrimary(t *testing.T) {
+	for status, timeout := range map[string]time.Duration{Recovering: time.Hour, ViewChange: 100 * time.Millisecond} {
+		f := serve(t)
+		f.client.Timeout = timeout
+		for _, r := range f.replicas[:3] {
+			r.edit(func(s *scripted) { s.status.Status = status })
+		}
+		if o := f.client.Glance(t.Context()); o.Primary != nil {
+			t.Errorf("with most replicas in %s, replica %d passed for the primary", status, *o.Primary)
+		}
+	}
+}

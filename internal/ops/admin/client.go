@@ -90,8 +90,14 @@ func (c *Client) Status(ctx context.Context) Overview {
 }
 
 // Glance is Status that stops waiting for the other replicas once it has found the primary.
+// It does not wait for a cluster that is down, but gives a change of view one Timeout to end.
 func (c *Client) Glance(ctx context.Context) Overview {
-	return c.surveyMoved(ctx, func(o Overview) bool { return o.Primary != nil })
+	found := func(o Overview) bool { return o.Primary != nil }
+	overview := c.surveyMoved(ctx, found)
+	for end := time.Now().Add(c.Timeout); overview.changingView() && time.Now().Before(end) && pause(ctx); {
+		overview = c.surveyMoved(ctx, found)
+	}
+	return overview
 }
 
 // surveyMoved repeats a survey that has learnt of a move.

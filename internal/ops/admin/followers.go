@@ -111,7 +111,7 @@ func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) erro
 	return TellFollowers(cluster, primary, false, func(change Change) error { return c.commitPiece(ctx, change) })
 }
 
-// primaryNow is Primary without the wait.
+// primaryNow is Primary that waits only as long as Glance does.
 func (c *Client) primaryNow(ctx context.Context) (*Status, error) {
 	overview := c.Glance(ctx)
 	if overview.Primary == nil {

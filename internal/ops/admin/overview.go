@@ -59,6 +59,11 @@ func summarize(replicas []Replica) Overview {
 
 func (o Overview) majority() int { return len(o.Replicas)/2 + 1 }
 
+// changingView reports that there is no primary, but enough replicas to choose one.
+func (o Overview) changingView() bool {
+	return o.Primary == nil && len(o.with(Normal))+len(o.with(ViewChange)) >= o.majority()
+}
+
 // with lists the replicas that have a status.
 func (o Overview) with(status string) (indexes []int) {
 	for _, r := range o.Replicas {
