@@ -298,7 +298,7 @@ func TestFailedSyncStopsTheReplica(t *testing.T) {
 		c.must(r.FailSync())
 		code, err := r.Wait(c.ctx())
 		c.must(err)
-		if log := r.LogTail(); code <= 0 || !strings.Contains(log, "input/output error") {
+		if log := r.LogTail(); code <= 0 || !strings.Contains(log, "input/output error") || !strings.Contains(log, "move data/ aside") {
 			t.Fatalf("%s exited with %d, and should fail naming the cause:\n%s", r.Name, code, log)
 		}
 		l.progress()

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +38,11 @@ the others, or with all of them if no majority kept running.`,
 		if err := adjust(replica, &options); err != nil {
 			return err
 		}
-		return replicaserver.Run(cmd.Context(), replica, options)
+		err = replicaserver.Run(cmd.Context(), replica, options)
+		if errors.Is(err, syscall.EIO) {
+			return fmt.Errorf("%w. If the disk goes on failing in data/, move data/ aside and start with an empty one, which the other replicas fill; "+
+				"see \"Dead disk or machine\" in the manual", err)
+		}
+		return err
 	})
 }
