@@ -249,11 +249,25 @@ func TestGroupsSpreadOverMoreMachinesOneReplicaAtATime(t *testing.T) {
 		if got := m.primaryOf(group).Counters.Writes; got != written+1 {
 			t.Errorf("group %d has %d writes, want %d", group, got, written+1)
 		}
-		m.eventually("the preferred replica leads", func() error {
-			if primary := m.primaryOf(group).Index; primary != 0 {
-				return fmt.Errorf("replica %d does", primary)
-			}
-			return nil
-		})
+		m.awaitPreferred(group)
+	}
+}
+
+// awaitPreferred returns once replica 0 leads a group. One that is kept from running is rightly
+// passed over, so its time begins again whenever a busy machine has done that.
+func (c *cluster) awaitPreferred(group int) {
+	c.t.Helper()
+	began := time.Now()
+	for starved := began; ; time.Sleep(20 * time.Millisecond) {
+		primary := c.primaryOf(group)
+		if primary.Index == 0 {
+			return
+		}
+		if len(primary.Standings) > 0 && primary.Standings[0].Starved {
+			starved = time.Now()
+		}
+		if time.Since(starved) > localtest.Patience || time.Since(began) > 5*localtest.Patience {
+			c.t.Fatalf("replica %d leads group %d, and judges the replicas as %+v", primary.Index, group, primary.Standings)
+		}
 	}
 }
