@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -18,8 +19,10 @@ const (
 	keepFromShare = 2
 	// Kept records may take the budget over keptShare. Further ones hold the log.
 	keptShare = 8
-	// leastKeepingBudget is for backups that another program has filled while the log was short.
-	leastKeepingBudget = 1 << 20
+	// smallestBudget is the least that a backup is taken to have, however short the log.
+	smallestBudget = 1 << 20
+	// Copies take at least keepPace to fill what a crowded file system has free, so that beats can say when to stop.
+	keepPace = 500 * time.Millisecond
 
 	// One step copies about maxKeepStep bytes, and examines keepExamines times as many.
 	maxKeepStep  = 256 << 10
@@ -44,14 +47,42 @@ const (
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
 func KeptLimit(budget int64) int64 { return budget / keptShare }
 
-// keepingBudget returns the budget that copies are sized by. Backups do not say theirs. But if only
-// they are full, this log is about as long as theirs, and took nine tenths of it when they became so.
-func (n *Node) keepingBudget() int64 {
+// leastBudget returns a disk budget that the quorum has at least. Backups do not say theirs. But if only
+// they are full, this log is about as long as theirs, and took at most nine tenths of it when they became so.
+func (n *Node) leastBudget() int64 {
 	b, limit := &n.budget, n.config.DiskBudget
 	if !n.term.full || b.full {
 		return limit
 	}
-	return min(limit, max(b.usedWhenFull+b.usedWhenFull/9, leastKeepingBudget))
+	return min(limit, max(b.usedWhenFull+b.usedWhenFull/9, smallestBudget))
+}
+
+// keepingBudget returns the budget that copies are sized by. Where it is the
+// backups' file systems that are short, the log's length says little of their budgets.
+func (n *Node) keepingBudget() int64 {
+	if n.health.QuorumDisk().Leeway == health.Ample {
+		return n.leastBudget()
+	}
+	return n.config.DiskBudget
+}
+
+// spaceToCopy returns about how many bytes the quorum's file systems have free at least, if one is within its reserve.
+func (n *Node) spaceToCopy() (free int64, crowded bool) {
+	if !n.term.full || n.quorumLeeway() == health.Ample {
+		return 0, false
+	}
+	return max(int64(n.reserveLeft()*float64(reserve(n.leastBudget()))), 4*overdraftBytes), true
+}
+
+// reserveLeft returns the least share of its reserve that a replica of the quorum has left.
+func (n *Node) reserveLeft() float64 {
+	return 1 - max(n.ownSpace(0).overdraft, n.health.QuorumDisk().Overdraft)
+}
+
+// spentForCopies reports whether a file system has only what other remedies need. Copies
+// may end the shortage too, so they take half of what leeway keeps.
+func (n *Node) spentForCopies() bool {
+	return n.quorumLeeway() == health.Spent && n.reserveLeft() <= 1.0/16
 }
 
 // A keeper is a primary's progress in keeping. It has one step under way at a time.
@@ -84,10 +115,16 @@ type keepStep struct {
 	room         int // for more kept bytes
 	heldUp       wire.Commit
 	random       uint64
+	spent        bool // see spentForCopies
 
 	keeper  // as it is to be after the step
 	remains []logread.Remains
 	copied  int
+}
+
+// affords reports whether so many bytes may be copied to get past so many.
+func (s *keepStep) affords(copied, examined int) bool {
+	return !s.spent || leastGain*copied <= examined
 }
 
 // keep starts the next step, if one is due.
@@ -110,8 +147,8 @@ func (n *Node) keep() {
 
 	var work func(*keepStep) error
 	switch {
-	case renew:
-		work = func(s *keepStep) error { return s.renew(old) }
+	case renew && (now >= k.retry || !n.spentForCopies()):
+		work = func(s *keepStep) error { return s.renew(old, now) }
 	case len(state.Parcels) > 0 && now >= k.tidyDue && (k.tidyAfter != 0 || k.releases != state.Releases):
 		k.tidyDue, work = now+tidyPause, (*keepStep).tidy
 	case state.Through < old && now >= k.retry:
@@ -128,6 +165,10 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
 	if b.used >= limit { // then they wait their turn, as positions do
 		s.size = min(s.size, overdraftBytes)
+	}
+	free, crowded := n.spaceToCopy()
+	if crowded {
+		s.size, s.spent = int(min(int64(s.size), free/4)), n.spentForCopies()
 	}
 	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8, minParcel), s.size)
 	var commands []byte
@@ -152,6 +193,9 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 			again()
 		case len(commands) > 0:
 			k.busy = true
+			if crowded {
+				k.resume = n.host.Now() + min(keepPace, keepPace*time.Duration(s.copied)/time.Duration(free))
+			}
 			n.counts.KeptCopied += uint64(s.copied)
 			n.commit(sender{numbers: len(s.remains)}, commands, func(_ wire.Commit, err error) {
 				k.busy = false
@@ -181,9 +225,9 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 		s.add(r)
 		after, examined = r.Through, examined+r.Examined
 	}
-	s.blocked = after == s.Through
+	s.blocked = after == s.Through || !s.affords(s.copied, examined)
 	makesWay := s.heldUp > s.Through && s.Behind(s.Through)-s.Behind(s.heldUp) <= 2*int64(s.room)
-	if 2*s.copied > examined && after > s.surveyed && !makesWay {
+	if !s.blocked && 2*s.copied > examined && after > s.surveyed && !makesWay {
 		fits, err := s.survey()
 		if err != nil {
 			return err
@@ -223,7 +267,7 @@ func (s *keepStep) survey() (fits bool, err error) {
 
 // renew copies the oldest parcels of those that lie at or before a commit number.
 // Each takes in as many of those that follow it as fit.
-func (s *keepStep) renew(old wire.Commit) error {
+func (s *keepStep) renew(old wire.Commit, now time.Duration) error {
 	var due []int
 	for i := range s.Parcels {
 		if s.Parcels[i].At <= max(old, s.Oldest) {
@@ -231,8 +275,8 @@ func (s *keepStep) renew(old wire.Commit) error {
 		}
 	}
 	slices.SortFunc(due, func(a, b int) int { return cmp.Compare(s.Parcels[a].At, s.Parcels[b].At) })
-	taken := map[int]bool{}
-	for examined := 0; len(due) > 0 && examined < s.size; due = due[1:] {
+	taken, examined := map[int]bool{}, 0
+	for ; len(due) > 0 && examined < s.size; due = due[1:] {
 		first, end := due[0], due[0]
 		for size := 0; end < len(s.Parcels) && !taken[end] && (end == first || size+s.Parcels[end].Bytes <= s.parcel); end++ {
 			size, taken[end] = size+s.Parcels[end].Bytes, true
@@ -246,6 +290,9 @@ func (s *keepStep) renew(old wire.Commit) error {
 		}
 		s.add(r)
 		examined += r.Examined
+	}
+	if s.Bytes > int64(s.size) && !s.affords(s.copied, examined) {
+		s.remains, s.copied, s.retry = nil, 0, now+keepPause
 	}
 	return nil
 }
@@ -263,7 +310,7 @@ func (s *keepStep) tidy() error {
 			return err
 		}
 		left := len(r.Records)
-		if freed := r.Examined - left; freed > 0 && (freed >= left || left <= overdraftBytes || s.blocked && 8*freed >= left) {
+		if freed := r.Examined - left; freed > 0 && s.affords(left, r.Examined) && (freed >= left || left <= overdraftBytes || s.blocked && 8*freed >= left) {
 			s.add(r)
 		}
 		s.tidyAfter, examined = r.Through, examined+r.Examined

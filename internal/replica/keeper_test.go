@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // writeAndRead has a meter write so many bytes, which billing reads at once. A refusal may not last.
@@ -46,4 +47,47 @@ func TestLargeUnreadRecordsAreKeptIfTheyFit(t *testing.T) {
 		expect(t, "a large record", l.outcome(l.settle(submitOf("firmware", request+1, large, "images/1"))), wire.Applied)
 	}
 	l.writeAndRead(billing, 4000, budget)
+}
+
+// crowdedBackups returns a cluster whose log begins with so many bytes that nobody reads, and goes on with far more
+// that have been read. Another program has left so many bytes free on the backups' file systems.
+func crowdedBackups(t *testing.T, budget int64, unread, free int) *link {
+	const size = 6000
+	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Limits.KeepBytes = budget, budget/4 })
+	l, billing := c.connect(c.primary()), follower{name: "billing", prefix: "t/"}
+	expect(t, "billing opens", billing.do(l, wire.PositionOpen, 0), wire.OK)
+	for request := range wire.RequestNum(unread / size) {
+		expect(t, "an unread record", l.outcome(l.settle(submitOf("firmware", request+1, size, "images/1"))), wire.Applied)
+	}
+	l.writeAndRead(billing, size, int(budget/6))
+	l.shrink(int64(free), l.backup(1), l.backup(2))
+	l.pass(10 * time.Second)
+	return l
+}
+
+func TestKeepingMakesRoomOnBackupsThatAnotherProgramHasCrowded(t *testing.T) {
+	const budget = 32 << 20
+	for name, c := range map[string]struct{ unread, free int }{
+		"more than an eighth of the log":  {1500 << 10, 2 << 20},
+		"more than there is space for":    {3 << 20, 2 << 20},
+		"a little, with hardly any space": {12 << 10, 150 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := crowdedBackups(t, budget, c.unread, c.free)
+			expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+		})
+	}
+}
+
+func TestCopiesLeaveTheBackupsSpaceForARemedy(t *testing.T) {
+	const budget, free = 32 << 20, 750 << 10
+	l := crowdedBackups(t, budget, 1500<<10, free)
+	for _, backup := range []int{l.backup(1), l.backup(2)} {
+		if left, _ := l.disks[backup].Free(); left < reserve(budget)/32 {
+			t.Fatalf("a backup has %d bytes free", left)
+		}
+	}
+	expect(t, "a size limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 1 << 20}, broker.FieldMaxBytes)), nil)
+	l.pass(5 * time.Second)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
 }

@@ -11,4 +11,4 @@ Where their file systems were nearly full too, the commit that would have ended 
 
 **Test.** `TestAPrimaryWithALargerBudgetKeepsRecordsWithinTheBackupsBudgets` and `TestAPrimaryWithALargerBudgetLeavesBackupsRoomForRemedies` (`internal/replica`).
 
-**Cost.** Where another program has filled the backups' file systems, fewer records are kept apart from the log than their budgets would allow. No format change.
+**Cost.** No format change. At first this also applied where the backups' file systems were short, which [stopped writes](kept-share-shrank-on-crowded-backups.md).
