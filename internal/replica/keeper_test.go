@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -90,4 +92,24 @@ func TestCopiesLeaveTheBackupsSpaceForARemedy(t *testing.T) {
 	expect(t, "a size limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 1 << 20}, broker.FieldMaxBytes)), nil)
 	l.pass(5 * time.Second)
 	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+}
+
+// See journal/bugs/no-remedy-without-any-space.md.
+func TestARemedyCommitsThoughAnotherProgramHasTakenAllTheSpace(t *testing.T) {
+	const size = 200_000
+	l, _ := stoppedConsumer(t, 32<<20, 0)
+	request := wire.RequestNum(1)
+	for ; request <= 30; request++ {
+		expect(t, "a write", l.write("meter", request, size), wire.Applied)
+	}
+	l.shrink(0, l.backup(1), l.backup(2))
+	for l.write("meter", request, size) == wire.Applied { // into files that the backups have already
+		request++
+	}
+	l.pass(2 * time.Second)
+	outcome := errors.New("no answer")
+	limit := broker.AppendConfigure(nil, broker.Limits{MaxBytes: 1 << 20}, broker.FieldMaxBytes)
+	l.node.Commit(limit, 1, func(_ wire.Commit, err error) { outcome = err })
+	l.pass(10 * time.Second)
+	knownbug.Expect(t, outcome)
 }
