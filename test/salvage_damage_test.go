@@ -29,6 +29,50 @@ func (c *cluster) spoil(r *local.Replica, text string) {
 	}
 }
 
+// checkpointAfresh writes to "bulk" until a replica's checkpoint lies after all that was written before.
+func (c *cluster) checkpointAfresh(r *local.Replica, gateway *client.Client) (last client.Result) {
+	for range 2 { // the one being written now may have begun too early
+		for before := c.status(r).Checkpoint; c.status(r).Checkpoint == before; {
+			last = c.publish(gateway, "bulk", strings.Repeat(".", 40_000))
+		}
+	}
+	c.agree()
+	return last
+}
+
+func TestTheCopiesThatASalvageMakesDoNotTripTheSizeLimit(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, DiskBudget: 64 * config.MiB, Dir: t.TempDir()})
+	survivor, gateway := c.Replicas[2], c.client("gateway", 1)
+	unread := client.ConsumerConfig{Name: "unread", Prefix: "unread/"}
+	c.caughtUpAs("reader", unread)
+	reader, _ := c.caughtUpAs("reader", client.ConsumerConfig{Name: "bulk", Prefix: "bulk"})
+	const records = 50
+	padding := strings.Repeat(".", 20_000)
+	for range records {
+		c.publish(gateway, "unread/1", padding+padding)
+	}
+	for _, payload := range []string{"", "<spoil>"} {
+		c.publish(gateway, "bulk", padding+payload+padding)
+	}
+	c.must(reader.Commit(c.ctx(), c.checkpointAfresh(survivor, gateway).Commit))
+	c.agree()
+	commandJSON[any](c, "retention", "--max-size", fmt.Sprintf("%dKiB", c.status(survivor).Log.Bytes>>10+64))
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.spoil(survivor, "<spoil>")
+
+	dir, report := c.salvaged("2")
+	if report.Holes == nil || len(report.Holes.Lost) > 0 {
+		t.Fatalf("the salvage reported %+v", report.Holes)
+	}
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.publish(next.client("later", 1), "bulk", "new")
+	if got, _, _, err := payloadsToEnd(next.ctx(), next.consumerAs("reader", unread)); err != nil || len(got) != records {
+		t.Errorf("got %d of %d unread records: %v", len(got), records, err)
+	}
+}
+
 func TestSalvageGetsPastBadSectorsAndTellsTheReadersOfWhatIsLost(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, DiskBudget: 64 * config.MiB, Dir: t.TempDir()})
 	survivor, gateway := c.Replicas[2], c.client("gateway", 1)
@@ -52,13 +96,7 @@ func TestSalvageGetsPastBadSectorsAndTellsTheReadersOfWhatIsLost(t *testing.T) {
 		write("hit", 8)
 		c.must(reader.Commit(c.ctx(), write("read", 8).Commit))
 	}
-	// The checkpoint must lie after the damage, even if the one being written now began before it.
-	for range 2 {
-		for before := c.status(survivor).Checkpoint; c.status(survivor).Checkpoint == before; {
-			c.publish(gateway, "bulk", padding+padding)
-		}
-	}
-	c.agree()
+	c.checkpointAfresh(survivor, gateway)
 	c.must(c.EachReplica((*local.Replica).Kill))
 	c.spoil(survivor, "<read 4>")
 	c.spoil(survivor, "<hit 12>")

@@ -157,11 +157,11 @@ func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 	}
 	fmt.Fprintf(w, "Part of the log was missing. So the records through commit %d that all their named consumers had read are released, and %d bytes of unread ones are kept.\n",
 		holes.Through, holes.KeptBytes)
-	if needed := config.Size(holes.LogBytes + holes.LogBytes/4); needed > budget {
-		fmt.Fprintf(w, "The log now takes %d bytes. Before you start the new replicas, raise disk_budget in their node.toml to %dMiB or more.\n", holes.LogBytes, needed/config.MiB+1)
-	}
 	if holes.MaxBytes > 0 {
-		fmt.Fprintf(w, "The copies have made the log larger. So that this releases no unread record, the limit of \"retention --max-size\" is raised to %d bytes.\n", holes.MaxBytes)
+		fmt.Fprintf(w, "Their copies count towards \"retention --max-size\", so that is raised to %v. Lower it again once they have been read.\n", config.Size(holes.MaxBytes))
+	}
+	if needed := config.Size(max(holes.LogBytes+holes.LogBytes/4, holes.MaxBytes+holes.MaxBytes/3)); needed > budget {
+		fmt.Fprintf(w, "The log now takes %d bytes. Before you start the new replicas, raise disk_budget in their node.toml to %dMiB or more.\n", holes.LogBytes, needed/config.MiB+1)
 	}
 	if len(holes.Lost) == 0 {
 		fmt.Fprintln(w, "No unread record was in that part.")

@@ -25,17 +25,20 @@ type bridge struct {
 	reader *logread.Reader
 	head   vsr.Header  // of the successor's log
 	end    wire.Commit // of the last hole
+
+	resumeLimit func() int64
 }
 
+// newBridge is called before the seam is applied.
 func newBridge(log *remnant, state *broker.Broker, head vsr.Header) *bridge {
-	return &bridge{log: log, state: state, reader: state.NewReader(log), head: head, end: log.pieces[len(log.pieces)-1].last}
+	return &bridge{
+		log: log, state: state, reader: state.NewReader(log), head: head, end: log.pieces[len(log.pieces)-1].last,
+		resumeLimit: state.SuspendMaxBytes(),
+	}
 }
 
 // cross does that, and makes the result the successor's only checkpoint.
 func (b *bridge) cross() (*Holes, error) {
-	// The copies are larger than the writes, and for a while the log has both. A size limit would release unread records for that.
-	limit, before := b.state.Stats().Limits.MaxBytes, b.logBytes()
-	b.state.LimitSize(0)
 	through := b.state.ReleaseRead(b.end)
 	holes := &Holes{Through: uint64(through)}
 	var err error
@@ -51,17 +54,9 @@ func (b *bridge) cross() (*Holes, error) {
 	if floor := b.state.Floor(); floor < b.end {
 		return nil, fmt.Errorf("its retained log is damaged through commit %d, and the floor stays at %d", b.end, floor)
 	}
-	if holes.LogBytes = b.logBytes(); limit > 0 && holes.LogBytes > before {
-		limit += min(holes.LogBytes-before, math.MaxInt64-limit)
-		holes.MaxBytes = limit
-	}
-	b.state.LimitSize(limit)
-	return holes, b.log.target.Rebase(b.head, replica.Snapshot(b.state))
-}
-
-func (b *bridge) logBytes() int64 {
 	kept := b.state.Keeping()
-	return kept.Behind(0)
+	holes.LogBytes, holes.MaxBytes = kept.Behind(0), b.resumeLimit()
+	return holes, b.log.target.Rebase(b.head, replica.Snapshot(b.state))
 }
 
 // count reads every record that has not been released, and returns what is missing among them.

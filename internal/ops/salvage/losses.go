@@ -16,7 +16,7 @@ type Holes struct {
 	KeptBytes int64  `json:"kept_bytes"` // of the others, which were copied to the end of the log
 	LogBytes  int64  `json:"log_bytes"`  // that the successor retains; a copy is larger than the write was
 	Lost      []Loss `json:"lost"`       // by commit number
-	// MaxBytes is the size limit of retention, if it was raised by what the copies added to the log.
+	// MaxBytes is the successor's limit on retention by size, if that was raised to make room for the copies.
 	MaxBytes int64 `json:"max_bytes,omitempty"`
 }
 

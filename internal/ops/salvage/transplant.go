@@ -62,6 +62,15 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	seam.stale, seam.lacking = broker.CompareNames(namesOf(state), seam.Others.Names)
 	due, later := seam.due(end.head, state.Lead())
 	added := seam.entries(end.head, end.skip(state.Lead()), state.Lead(), due)
+	head := added[len(added)-1].Header
+	var bridge *bridge
+	if hole > 0 && above.last > stats.Floor {
+		log, err := newRemnant(source, target, hole, above, state.Skips())
+		if err != nil {
+			return Report{}, err
+		}
+		bridge = newBridge(log, state, head)
+	}
 	err = checkRevoked(state, added, due)
 	if err == nil {
 		err = target.Append(added)
@@ -69,14 +78,9 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	if err != nil {
 		return Report{}, err
 	}
-	skips, head := state.Skips(), added[len(added)-1].Header
+	skips := state.Skips()
 	var holes *Holes
-	if hole > 0 && above.last > stats.Floor {
-		log, err := newRemnant(source, target, hole, above, skips)
-		if err != nil {
-			return Report{}, err
-		}
-		bridge := newBridge(log, state, head)
+	if bridge != nil {
 		if holes, err = bridge.cross(); err != nil {
 			return Report{}, err
 		}

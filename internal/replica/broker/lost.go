@@ -30,8 +30,21 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 	return end.commit
 }
 
-// LimitSize sets Limits.MaxBytes.
-func (b *Broker) LimitSize(bytes int64) { b.limits.MaxBytes = bytes }
+// SuspendMaxBytes keeps the entries that a salvage adds from releasing anything by their size. The limit takes all
+// kept records at once, so if there are any, resume raises it by that size, in whole MiB. It returns the raised limit, or 0.
+func (b *Broker) SuspendMaxBytes() (resume func() (raised int64)) {
+	const unit = 1 << 20
+	limit, before := b.limits.MaxBytes, b.bytes
+	b.limits.MaxBytes = 0
+	return func() int64 {
+		b.limits.MaxBytes = limit
+		if limit == 0 || len(b.release.kept.parcels) == 0 {
+			return 0
+		}
+		b.limits.MaxBytes = max(limit, limit+int64(b.bytes-before+unit-1)/unit*unit) // which may overflow
+		return b.limits.MaxBytes
+	}
+}
 
 // Remaining describes a topic's records that have not been released.
 type Remaining struct {
