@@ -11,8 +11,12 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // spoil zeroes the sector of a replica's log in which some text begins.
@@ -27,6 +31,20 @@ func (c *cluster) spoil(r *local.Replica, text string) {
 			c.must(os.WriteFile(file, data, 0o600))
 		}
 	}
+}
+
+// spoilCheckpointEntry cuts a replica's log short within the entry of its newest checkpoint. A salvage's skip then follows the hole.
+func (c *cluster) spoilCheckpointEntry(r *local.Replica) {
+	disk, found, err := store.Open(vfs.OS(r.Data), datadir.Identity(c.Config, r.Index), store.Options{SegmentSize: store.SegmentSizeFor(int64(c.Config.DiskBudget))})
+	c.must(err)
+	entries, err := disk.Read(found.Checkpoint.Op, 1)
+	c.must(err)
+	header := string(entries[0].Bytes[:vsr.HeaderSize])
+	if found.Head.Op > found.Checkpoint.Op {
+		c.must(disk.Truncate(found.Checkpoint))
+	}
+	c.must(disk.Close())
+	c.spoil(r, header)
 }
 
 // checkpointAfresh writes to "bulk" until a replica's checkpoint lies after all that was written before.
@@ -54,9 +72,17 @@ func TestTheCopiesThatASalvageMakesDoNotTripTheSizeLimit(t *testing.T) {
 	for _, payload := range []string{"", "<spoil>"} {
 		c.publish(gateway, "bulk", padding+payload+padding)
 	}
-	c.must(reader.Commit(c.ctx(), c.checkpointAfresh(survivor, gateway).Commit))
-	c.agree()
-	commandJSON[any](c, "retention", "--max-size", fmt.Sprintf("%dKiB", c.status(survivor).Log.Bytes>>10+64))
+	last := c.checkpointAfresh(survivor, gateway)
+	c.must(reader.Commit(c.ctx(), last.Commit))
+	// The limit is above the log, by less than one entry of copies.
+	var size int64
+	c.eventually("the status counts every record", func() error {
+		if size = c.status(survivor).Log.Bytes; size < int64(records+last.Offset+1)*40_000 {
+			return fmt.Errorf("the log has %d bytes", size)
+		}
+		return nil
+	})
+	commandJSON[any](c, "retention", "--max-size", fmt.Sprintf("%dKiB", size>>10+96))
 	c.agree()
 	c.must(c.EachReplica((*local.Replica).Kill))
 	c.spoil(survivor, "<spoil>")
@@ -71,6 +97,22 @@ func TestTheCopiesThatASalvageMakesDoNotTripTheSizeLimit(t *testing.T) {
 	if got, _, _, err := payloadsToEnd(next.ctx(), next.consumerAs("reader", unread)); err != nil || len(got) != records {
 		t.Errorf("got %d of %d unread records: %v", len(got), records, err)
 	}
+}
+
+func TestTheSuccessorOfAHoleThatEndsAtASkipIsWholeAndRestarts(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, DiskBudget: 64 * config.MiB, Dir: t.TempDir()})
+	survivor, gateway := c.Replicas[2], c.client("gateway", 1)
+	c.checkpointAfresh(survivor, gateway)
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.spoilCheckpointEntry(survivor)
+
+	dir, _ := c.salvaged("2")
+	next := c.launchSuccessor(dir)
+	for range 2 {
+		next.command(argv("status --wait --timeout 50s"))
+		next.must(next.EachReplica((*local.Replica).Kill), next.EachReplica((*local.Replica).Start))
+	}
+	next.ready()
 }
 
 func TestSalvageGetsPastBadSectorsAndTellsTheReadersOfWhatIsLost(t *testing.T) {

@@ -89,7 +89,7 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 func (m *machine) DecodeAhead(e *vsr.Entry) { m.broker.DecodeAhead(e) }
 
 func (m *machine) Summary() (digest uint64, floor wire.Commit) {
-	return m.broker.Digest(), m.broker.Floor()
+	return m.broker.Digest(), m.broker.Spent()
 }
 
 // snapshot keeps the digest too, or a cluster that restarts with nothing more

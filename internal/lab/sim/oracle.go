@@ -148,10 +148,14 @@ func (o *oracle) lastRecord() wire.Commit {
 	return o.records[len(o.records)-1].commit
 }
 
-// firstRetained returns the first op that has a commit number above the floor.
+// firstRetained returns the first op that has a commit number above the floor. One that only skips numbers has none.
 func (o *oracle) firstRetained() vsr.Op {
 	floor := o.reference.Floor()
-	return vsr.Op(1 + sort.Search(len(o.log), func(i int) bool { return o.log[i].last > floor }))
+	at := sort.Search(len(o.log), func(i int) bool { return o.log[i].last > floor })
+	for floor > 0 && at < len(o.log) && o.log[at].first > o.log[at].last {
+		at++
+	}
+	return vsr.Op(1 + at)
 }
 
 // applied checks an entry that a replica has applied (P1, P3, P9).

@@ -28,6 +28,9 @@ func (w *World) salvageDamaged(m *machine, survivor *vfs.Mem) {
 	fs, report := w.transplant(m, damaged, 0, r.Uint64)
 	if _, found := m.inspect(damaged); fs != nil && report.Holes != nil && w.oracle.committed(found.Head) {
 		s, disk := w.openSuccessor(m, fs)
+		if disk.Locate(s.state.Spent()+1) == 0 {
+			w.failf("O9: the successor of a damaged disk cannot find its floor, %d, in its log", s.state.Floor())
+		}
 		s.checkLosses(disk, wire.Commit(report.Through), report.Holes.Lost)
 	}
 }

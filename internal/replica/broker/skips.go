@@ -44,6 +44,15 @@ func (b *Broker) branch(first, root wire.Commit) {
 // Skips returns the commit numbers that the log has passed over.
 func (b *Broker) Skips() wire.Skips { return b.skips }
 
+// Spent returns the floor, or the end of a skip that follows it at once. The log may begin with the entry
+// after that skip, and then has no entry for the number after the floor.
+func (b *Broker) Spent() wire.Commit {
+	if b.Floor() == 0 {
+		return 0
+	}
+	return b.skips.Next(b.Floor()) - 1
+}
+
 // MayHaveReached reports whether this log can once have ended at a commit number. It has not
 // if it skipped that number, and nobody can say if the number is before the skips that are remembered.
 func (b *Broker) MayHaveReached(number wire.Commit) bool {

@@ -57,7 +57,7 @@ func (b *Builder) Step() (more bool) {
 		b.load()
 	}
 	view := b.decoder.View()
-	retained := b.log.Locate(view.Floor + 1)
+	retained := b.log.Locate(view.Skips.Next(view.Floor))
 	b.index.far.release(retained)
 	for _, r := range b.index.list() {
 		if r.until <= retained || r.damaged.Load() {
