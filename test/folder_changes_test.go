@@ -56,6 +56,27 @@ func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
 	c.must(err, mentions(string(toml), []string{after.Groups[1].String()}))
 }
 
+func TestAnInterruptedSalvageOfAGroupIsNotTakenForTheSurvivor(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c.command(argv("status --wait --timeout 50s"))
+	survivor := c.Group(1)[c.primaryOf(1).Index]
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill), local.Each(c.Group(0), (*local.Replica).Kill))
+	// This is all that the command does before it reports.
+	folder, err := config.LoadCluster(c.Dir)
+	c.must(err)
+	first, err := salvage.RunGroup(&folder, folder.Place(1, survivor.Index%3), survivor.Data, salvage.Others{Unknown: true})
+	c.must(err)
+
+	original := filepath.Join(c.Dir, config.ReplacedFolder, survivor.Name+"-unfinished", "data")
+	c.commandFails([]string{"salvage", survivor.Name}, original)
+	if second := commandJSON[salvage.Report](c, "salvage", survivor.Name, "--data", original); second.Through != first.Through {
+		t.Errorf("after %+v came %+v", first, second)
+	}
+	if left, _ := filepath.Glob(filepath.Join(c.Dir, config.ReplacedFolder, "*-unfinished")); len(left) > 0 {
+		t.Errorf("the salvage left %v", left)
+	}
+}
+
 func TestARefusedSalvageMovesNoData(t *testing.T) {
 	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	group := c.Group(1)

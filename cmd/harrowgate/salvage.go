@@ -61,6 +61,10 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if primary := status.Primary; primary != nil {
 			return fmt.Errorf("the cluster is running, with replica %d as its primary; to mend a replica use \"harrowgate replace\"", *primary)
 		}
+		if original := op.cluster.Unfinished(op.place(index)); original != "" && *data == "" {
+			return fmt.Errorf("an earlier salvage was interrupted after it had set this replica's data aside; to do it again give --data %s, or if the group has run since, --data %s",
+				shellWords(original), shellWords(op.cluster.DataDir(op.place(index))))
+		}
 		survivor := cmp.Or(*data, op.cluster.DataDir(op.place(index)))
 		running, _ := op.runningSettings(status, index)
 		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
@@ -115,7 +119,7 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		return err
 	}
 	op.salvaged = group == 0 // its new log has the followers, and its replicas are down
-	return op.print(struct {
+	err = op.print(struct {
 		inGroup
 		salvage.Report
 		NamesUnknown bool `json:"names_unknown,omitempty"`
@@ -138,6 +142,10 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 	})
+	if err != nil {
+		return err
+	}
+	return op.cluster.FinishRemake(group)
 }
 
 func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {

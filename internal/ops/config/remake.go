@@ -21,7 +21,7 @@ func SameGroup(a, b ID) bool { return bytes.Equal(a[:lineageBytes], b[:lineageBy
 // RemakeGroup gives one of several groups a new history, and its replicas new certificates
 // and data, so that nothing of the old one can join it. fill makes the data folders in a
 // scratch folder. Until it has succeeded nothing changes, and the old data is then set aside.
-// The caller holds the folder's lock.
+// The caller holds the folder's lock, and calls FinishRemake once it has reported the result.
 func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err error) {
 	authority, err := c.Authority()
 	if err != nil {
@@ -55,7 +55,7 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 		return err
 	}
 	for place := first; place < end; place++ {
-		if err := c.emptyData(place); err != nil {
+		if err := c.emptyDataForRemake(place); err != nil {
 			return err
 		}
 		if err := errors.Join(os.RemoveAll(c.DataDir(place)), os.Rename(scratch.DataDir(place), c.DataDir(place))); err != nil {
@@ -72,6 +72,49 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 		return err
 	}
 	*c = next
+	return nil
+}
+
+// heldAside is the folder that has a replica's old data until a remake is finished.
+func (c Cluster) heldAside(place int) string {
+	return filepath.Join(c.Dir, ReplacedFolder, c.ReplicaName(place)+"-unfinished")
+}
+
+// Unfinished returns the data folder that a replica had before a remake which was interrupted, or "".
+func (c Cluster) Unfinished(place int) string {
+	data := filepath.Join(c.heldAside(place), dataFolder)
+	if _, err := os.Stat(data); err != nil {
+		return ""
+	}
+	return data
+}
+
+// emptyDataForRemake is emptyData, but leaves the original where Unfinished finds it.
+func (c Cluster) emptyDataForRemake(place int) error {
+	if c.Unfinished(place) != "" {
+		return c.emptyData(place)
+	}
+	return c.moveDataAside(place, func() (string, error) { return c.heldAside(place), os.MkdirAll(c.heldAside(place), folderMode) })
+}
+
+// FinishRemake files a group's old data like that of any replaced replica.
+func (c Cluster) FinishRemake(group int) error {
+	for place := c.Place(group, 0); place < c.Place(group+1, 0); place++ {
+		data := c.Unfinished(place)
+		if data == "" {
+			continue
+		}
+		aside, err := c.newAside(place)
+		if err == nil {
+			err = os.Rename(data, filepath.Join(aside, dataFolder))
+		}
+		if err == nil {
+			err = os.Remove(c.heldAside(place))
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -127,6 +127,19 @@ func (c Cluster) checkStopped(index int) error {
 
 // emptyData moves a replica's data aside, since it may be the last copy of something.
 func (c Cluster) emptyData(index int) error {
+	return c.moveDataAside(index, func() (string, error) { return c.newAside(index) })
+}
+
+func (c Cluster) newAside(index int) (string, error) {
+	replaced := filepath.Join(c.Dir, ReplacedFolder)
+	if err := os.MkdirAll(replaced, folderMode); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(replaced, c.ReplicaName(index)+"-")
+}
+
+// moveDataAside asks for a folder only if there is something to put in it.
+func (c Cluster) moveDataAside(index int, makeAside func() (string, error)) error {
 	data := c.DataDir(index)
 	folder := vfs.OS(data)
 	lock, err := c.lockData(index)
@@ -139,11 +152,7 @@ func (c Cluster) emptyData(index int) error {
 		return err
 	}
 	if len(files) > 0 {
-		replaced := filepath.Join(c.Dir, ReplacedFolder)
-		if err := os.MkdirAll(replaced, folderMode); err != nil {
-			return err
-		}
-		aside, err := os.MkdirTemp(replaced, c.ReplicaName(index)+"-")
+		aside, err := makeAside()
 		if err != nil {
 			return err
 		}
