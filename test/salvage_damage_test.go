@@ -93,7 +93,11 @@ func TestTheCopiesThatASalvageMakesDoNotTripTheSizeLimit(t *testing.T) {
 	}
 	next := c.launchSuccessor(dir)
 	next.ready()
-	next.publish(next.client("later", 1), "bulk", "new")
+	// This is more than the survivor had room for, and would have cost it only its oldest records.
+	later := next.client("later", 1)
+	for range records / 4 {
+		next.publish(later, "bulk", padding+padding)
+	}
 	if got, _, _, err := payloadsToEnd(next.ctx(), next.consumerAs("reader", unread)); err != nil || len(got) != records {
 		t.Errorf("got %d of %d unread records: %v", len(got), records, err)
 	}
