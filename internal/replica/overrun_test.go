@@ -246,6 +246,37 @@ func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testin
 	knownbug.Expect(t, errorIf(got != wire.OK, "after %v its commit still got %v", 2*turnPause, got))
 }
 
+func TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted(t *testing.T) {
+	l, _ := stoppedConsumer(t, tinyBudget, 0)
+	audit := follower{name: "audit"}
+	expect(t, "audit opens", audit.do(l, wire.PositionOpen, 0), wire.OK)
+	earlier := l.node.Status().Number
+	expect(t, "a second process deletes it", audit.do(l, wire.PositionDelete, 0), wire.OK)
+	l.pass(stateEvery)
+	expect(t, "and makes it anew", audit.do(l, wire.PositionOpen, 0), wire.OK)
+	gone := follower{name: "gone"}
+	expect(t, "another opens", gone.do(l, wire.PositionOpen, 0), wire.OK)
+	later := l.node.Status().Number
+	expect(t, "and is deleted", gone.do(l, wire.PositionDelete, 0), wire.OK)
+	l.fill()
+	expect(t, "it leaves the log to billing", audit.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
+	l.useReserve(priorityShare)
+	expect(t, "another takes the turn", follower{name: "other"}.do(l, wire.PositionOpen, 0), wire.OK)
+
+	advance := func(sender, name string, made wire.Commit) wire.Result {
+		p := wire.Position{Op: wire.PositionAdvance, Commit: l.state.Commit, Name: []byte(name), Made: made}
+		return l.positioned(l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindPosition, Name: []byte(sender), Body: wire.Frame(p.Append(nil)).Body()}))
+	}
+	head := l.node.Status().Head
+	expect(t, "the reader of the earlier position", advance(audit.name, audit.name, earlier), wire.NotFound)
+	expect(t, "the reader of the later one", advance(audit.name, audit.name, later), wire.RetryLater)
+	expect(t, "a reader that does not say which", advance(audit.name, audit.name, 0), wire.RetryLater)
+	expect(t, "another credential", advance("stranger", audit.name, earlier), wire.RetryLater)
+	expect(t, "the reader of one that stays deleted", advance(gone.name, gone.name, later), wire.NotFound)
+	expect(t, "the reader of one that this log has yet to make", advance(gone.name, gone.name, l.state.Commit+1000), wire.RetryLater)
+	expect(t, "the head of the log", l.node.Status().Head, head)
+}
+
 func errorIf(wrong bool, format string, args ...any) error {
 	if !wrong {
 		return nil

@@ -53,7 +53,11 @@ func (f follower) send(l *link, op wire.PositionOp, commit wire.Commit) uint64 {
 
 // do returns what an operation is told without any time passing, or 0 if nothing.
 func (f follower) do(l *link, op wire.PositionOp, commit wire.Commit) wire.Result {
-	id := f.send(l, op, commit)
+	return l.positioned(f.send(l, op, commit))
+}
+
+// positioned is the same for a batch that has been sent.
+func (l *link) positioned(id uint64) wire.Result {
 	l.drain()
 	var a wire.Positioned
 	if l.answers[id] != nil {

@@ -260,7 +260,7 @@ func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 // peekPosition answers an operation on a position that is not being logged.
 func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 	a := wire.Positioned{ID: p.ID, Result: wire.RetryLater}
-	if b.lacksSessionPosition(p) {
+	if b.lacksSessionPosition(p) || b.advancesDeletedPosition(p) {
 		a.Result = wire.NotFound
 	}
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
@@ -268,6 +268,22 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 		c.describe(&a, p)
 	}
 	return a.Append(dst)
+}
+
+// advancesDeletedPosition reports whether an advance names a position that this log has made and then deleted.
+// Nothing undoes that, and its reader must hear of it before it can open a new one and free space.
+func (b *Broker) advancesDeletedPosition(p *wire.Position) bool {
+	cmd := &b.walk.command
+	isPast := func(number wire.Commit) bool { return number <= b.commit && !b.skips.Holds(number) }
+	if p.Op != wire.PositionAdvance || p.Made <= wire.MadeInFormat1 || !isPast(p.Made) || !isPast(p.Commit) || cmd.Denied != 0 || b.uncheckedRevocation() {
+		return false
+	}
+	ref := b.consumers.byName[positionName(cmd, p).withIndex(0)]
+	if ref == 0 {
+		return true
+	}
+	c := b.consumers.pool.At(ref)
+	return c.owner == string(cmd.Name) && c.created > p.Made && c.created <= cmd.Heard
 }
 
 func positionName(cmd *wire.Command, p *wire.Position) consumerName {
