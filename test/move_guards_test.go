@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 var smallCluster = local.Options{Replicas: 3, Edges: 1}
@@ -85,6 +86,27 @@ func TestARenewalDoesNotDefeatAMove(t *testing.T) {
 	m.arrive(old)
 	m.operator.command(argv("status --wait --timeout 50s"))
 	m.operator.command(argv("renew"))
+}
+
+func TestARenewalThatNoReplicaAnswersLeavesOutOneThatMayHaveYetToMove(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.must(m.EachReplica((*local.Replica).Kill))
+	mover, other := m.certificate("replica-2"), m.certificate("replica-1")
+	m.operator.commandFails(argv("renew"), "replica-2 was NOT renewed")
+	if m.certificate("replica-2").Issued != mover.Issued || m.certificate("replica-1").Issued == other.Issued {
+		t.Error("the others should have been renewed, and only they")
+	}
+
+	// If every replica had moved, none would ever answer without a new certificate.
+	m.must(os.Remove(m.folder().CredentialPath("replica-2")))
+	m.operator.command(argv("renew replica-2"))
+}
+
+func (m *removal) certificate(name string) *pki.Credential {
+	credential, err := pki.Load(m.folder().CredentialPath(name))
+	m.must(err)
+	return credential
 }
 
 func TestANewMachineDoesNotKeepItsGroupFromStarting(t *testing.T) {

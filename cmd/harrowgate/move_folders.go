@@ -2,12 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -102,18 +105,40 @@ func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m mo
 
 // checkNoneMoving refuses to renew a replica that has yet to move. A take-over shuts out
 // the certificates from before the move, so it would miss an old machine with a new one.
-func (op *operator) checkNoneMoving(ctx context.Context, names []string) error {
+// It returns the replicas of which nobody can say that, and whose renewal can wait until somebody can.
+func (op *operator) checkNoneMoving(ctx context.Context, names []string) (unknown []string, _ error) {
 	if !slices.ContainsFunc(names, func(name string) bool { return op.cluster.Former[name].Peer != "" }) {
-		return nil
+		return nil, nil
 	}
 	if err := op.connect(askTimeout); err != nil {
-		return err
+		return nil, err
 	}
 	defer op.groups.Close()
-	for _, place := range op.pendingMoves(op.surveyGroups(ctx)) {
-		if name := op.cluster.ReplicaName(place); slices.Contains(names, name) {
-			return fmt.Errorf("nothing was renewed, because %s has yet to move; let that finish, call it off, or name only other nodes", name)
+	for group, status := range op.surveyGroups(ctx) {
+		for _, place := range op.unconfirmedIn(group, status) {
+			switch name := op.cluster.ReplicaName(place); {
+			case !slices.Contains(names, name):
+			case knowsOfMoves(status):
+				return nil, fmt.Errorf("nothing was renewed, because %s has yet to move; let that finish, call it off, or name only other nodes", name)
+			case op.hasLastingCertificate(name): // without one, its group might never answer
+				unknown = append(unknown, name)
+			}
 		}
 	}
-	return nil
+	return unknown, nil
+}
+
+func (op *operator) hasLastingCertificate(name string) bool {
+	credential, err := pki.Load(op.cluster.CredentialPath(name))
+	return err == nil && time.Until(credential.Expires) > expiryWarning
+}
+
+// notRenewed explains why renew has left some replicas out, if it has.
+func (op *operator) notRenewed(names []string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, fmt.Errorf("%s was NOT renewed: no replica of its group answers, so it is not known whether it has left %s. "+
+			"Its new machine can go on with %s. Once the group runs and the move is done, run: harrowgate renew %[1]s",
+			name, config.Host(op.cluster.Former[name].Peer), shellWords(op.cluster.CredentialPath(name))))
+	}
+	return err
 }

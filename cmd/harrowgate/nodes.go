@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -67,8 +68,12 @@ certificates work until they expire, so there is no hurry between the steps.`,
 		if len(names) == 0 {
 			names = members
 		}
-		if err := op.checkNoneMoving(ctx, names); err != nil {
+		left, err := op.checkNoneMoving(ctx, names)
+		if err != nil {
 			return err
+		}
+		if names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(left, name) }); len(names) == 0 {
+			return op.notRenewed(left)
 		}
 		authority, err := op.cluster.Authority()
 		if err != nil {
@@ -82,7 +87,7 @@ certificates work until they expire, so there is no hurry between the steps.`,
 			}
 			renewed = append(renewed, describeIssued(credential, op.cluster.CredentialPath(name)))
 		}
-		return op.print(map[string]any{"renewed": renewed}, func(w io.Writer) {
+		err = op.print(map[string]any{"renewed": renewed}, func(w io.Writer) {
 			tableRow(w, "NAME", "FILE", "EXPIRES")
 			for _, r := range renewed {
 				tableRow(w, r.Name, r.File, r.Expires.Format(time.DateOnly))
@@ -91,5 +96,6 @@ certificates work until they expire, so there is no hurry between the steps.`,
 				fmt.Fprintln(w, "\nCopy each node.pem to its host, and restart the nodes one at a time.")
 			}
 		})
+		return errors.Join(err, op.notRenewed(left))
 	})
 }
