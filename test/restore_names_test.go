@@ -196,6 +196,24 @@ func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
 	}
 }
 
+func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	restore := c.backUpGroup(0, func(*local.Replica) {})
+	for _, name := range []string{"absent", "remade", "kept"} {
+		c.expectConsumed("--name " + name + " m/")
+	}
+	c.awaitRecordOfName("kept")
+	restore()
+	c.ready()
+	c.expectConsumed("--name absent --delete m/")
+	c.expectConsumed("--name remade m/")
+	c.agree()
+	c.command(argv("consumers delete remade"))
+	c.agree()
+	c.command(argv("status --wait --timeout 50s"))
+	c.expectNames("kept  m/")
+}
+
 // Its replicas read the register themselves, and must not take that for all that they have lost.
 func TestTheRegisterAloneEndsNoDoubtOfAClusterThatHasLostNames(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
