@@ -27,8 +27,6 @@ const (
 	expiryWarning  = 30 * 24 * time.Hour
 )
 
-var errNoPrimary = errors.New("the cluster has no primary")
-
 // A clusterStatus describes one group, which is all that most clusters have.
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
@@ -41,7 +39,8 @@ type clusterStatus struct {
 	Warnings    []string       `json:"warnings"`
 	inGroup
 
-	group wire.Group
+	group  wire.Group
+	unseen bool // it may have a primary all the same: see mayServeUnseen
 }
 
 type edgeStatus struct {
@@ -89,7 +88,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			}
 			status := op.survey(ctx)
 			if status.Primary == nil {
-				return status, errNoPrimary
+				return status, status.noPrimary()
 			}
 			return status, nil
 		}
@@ -140,7 +139,10 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
-	s.Warnings = orEmpty(slices.Concat(op.warnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), copyWarnings(s)))
+	if s.unseen = op.mayServeUnseen(s); s.unseen {
+		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(op.unjoined(s.Overview)) + " may be serving"
+	}
+	s.Warnings = orEmpty(slices.Concat(op.warnings(s), op.replacedWarnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), copyWarnings(s)))
 	return s
 }
 
@@ -218,9 +220,12 @@ func describeLost(lost admin.LostHistory) string {
 }
 
 func (s clusterStatus) write(w io.Writer) {
-	if s.Primary == nil {
+	switch {
+	case s.unseen:
+		fmt.Fprintf(w, "%s: the primary is NOT KNOWN (view %d): %s.\n", s.title(), s.View, s.Problem)
+	case s.Primary == nil:
 		fmt.Fprintf(w, "%s has NO PRIMARY (view %d): %s.\n", s.title(), s.View, s.Problem)
-	} else {
+	default:
 		fmt.Fprintf(w, "%s: view %d, primary replica %d.\n", s.title(), s.View, *s.Primary)
 	}
 	if s.Margin != nil {
@@ -247,6 +252,13 @@ func (s clusterStatus) write(w io.Writer) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}
+}
+
+func (s clusterStatus) noPrimary() error {
+	if s.unseen {
+		return errors.New("the primary is not known")
+	}
+	return errors.New("the cluster has no primary")
 }
 
 func (s clusterStatus) title() string {

@@ -23,9 +23,12 @@ func (op *operator) joinStatuses(groups []clusterStatus) groupsStatus {
 	all := groupsStatus{Cluster: op.cluster.ID, Groups: groups, Warnings: []string{}, hosts: make([]string, len(groups))}
 	var primaries []admin.Status
 	for index, s := range groups {
-		if s.Primary == nil {
+		switch {
+		case s.unseen:
+			all.Warnings = append(all.Warnings, fmt.Sprintf("the primary of group %d is NOT KNOWN: %s", index, s.Problem))
+		case s.Primary == nil:
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d has NO PRIMARY, so its gateways wait: %s", index, s.Problem))
-		} else {
+		default:
 			primaries = append(primaries, s.mostAdvanced().Status)
 			place := op.cluster.Place(index, *s.Primary)
 			addresses := op.cluster.Replicas[place]
@@ -51,6 +54,8 @@ func (all groupsStatus) write(w io.Writer) {
 		r, primary, host, margin := s.mostAdvanced(), "NONE", "-", "-"
 		if s.Primary != nil {
 			primary, host = s.name(*s.Primary), all.hosts[index]
+		} else if s.unseen {
+			primary = "unknown"
 		}
 		if s.Margin != nil {
 			margin = fmt.Sprint(max(0, *s.Margin))

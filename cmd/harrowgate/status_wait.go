@@ -102,7 +102,7 @@ func (op *operator) awaitSound(ctx context.Context, except []string, end time.Ti
 // unsound lists what one survey shows to be wrong with the nodes not excepted.
 func (s clusterStatus) unsound(except []string) (err error) {
 	if s.Primary == nil {
-		return errNoPrimary
+		return s.noPrimary()
 	}
 	for _, r := range s.Replicas {
 		switch name := s.name(r.Index); {

@@ -68,7 +68,7 @@ func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Cluster{}, err
 	}
-	c.Dir, c.Origin, c.Former = dir, new(c.AuthorityID()), nil
+	c.Dir, c.Origin, c.Former, c.MovedAt = dir, new(c.AuthorityID()), nil, nil
 	rand.Read(c.ID[:])
 	return c.create(authority.For(c.ID), register, fill)
 }
