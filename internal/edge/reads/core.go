@@ -122,6 +122,8 @@ type Client struct {
 	barrier uint64  // the first that counts for it
 	fetchID uint64  // of its latest Fetch
 	closed  bool
+	// truncated says that it was refused so, and no replica has served it since. Only one can say what it skips.
+	truncated bool
 
 	// Its records come from a source that has reached least, the commit number of barrier passed.
 	passed uint64

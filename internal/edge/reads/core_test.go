@@ -21,6 +21,7 @@ type world struct {
 	cluster Cluster
 	log     []wire.Record // by commit number, from 1; a barrier has no topic
 
+	released   wire.Commit // a replica no longer has these records, though the feed may
 	remembered wire.Commit // the edge takes the log to reach at least this far
 
 	links         []*link
@@ -88,6 +89,13 @@ func (w *world) Send(id Link, frames []byte) {
 
 func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
 	m, frame := wire.Delivery{ID: f.ID, Result: wire.OK, Through: f.After, Head: w.head()}, make([]byte, wire.DeliveryHeadSize)
+	if !l.Feed && f.After != 0 && f.After < w.released {
+		if m.Released = f.Onward; !f.Onward {
+			m.Result = wire.Truncated
+			return m.Seal(frame)
+		}
+		m.Through = w.released
+	}
 	for ; m.Through < m.Head && (f.Until == 0 || m.Through < f.Until) && !m.Full; m.Through++ {
 		r := &w.log[m.Through]
 		if r.Topic == nil || l.Feed && !l.watched.Matches(r.Topic) || !bytes.HasPrefix(r.Topic, f.Prefix) {
@@ -381,6 +389,26 @@ func TestAReadFromANewPositionAsksACurrentReplicaThoughTheFeedHasItsRecords(t *t
 	w.holdScans = false
 	if w.pass(2 * tick); c.records != 1 {
 		t.Fatalf("%d records", c.records)
+	}
+}
+
+func TestAReaderThatSkipsAfterItWasTruncatedIsToldReleasedThoughTheFeedHasItsRecords(t *testing.T) {
+	w := newWorld(t)
+	w.follow("t", 1)
+	w.pass(time.Second)
+	after := w.head()
+	w.write("t", 1)
+	w.pass(2 * tick)
+	w.released = w.head()
+	c := &client{w: w}
+	c.Client, w.clients = NewClient(c), append(w.clients, c)
+	w.core.Ask(w.now, c.Client, &Request{Placed: true, Fetch: wire.Fetch{ID: 1, After: after, Prefix: []byte("t")}})
+	if w.pass(5 * tick); c.last.Result != wire.Truncated {
+		t.Fatalf("its first read gets %+v", c.last)
+	}
+	w.core.Ask(w.now, c.Client, &Request{Fetch: wire.Fetch{ID: 2, After: after, Onward: true, Prefix: []byte("t")}})
+	if w.pass(5 * tick); c.last.Result != wire.OK || !c.last.Released {
+		t.Errorf("its second gets %+v", c.last)
 	}
 }
 

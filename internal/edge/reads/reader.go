@@ -53,7 +53,7 @@ func newReader(now time.Duration, client *Client, request *Request) *reader {
 		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After,
 		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
-	r.doubted = r.Placed && r.Replica == 0
+	r.doubted = (r.Placed || client.truncated) && r.Replica == 0
 	r.Fresh = r.Fresh || r.doubted
 	r.replica = -1
 	if request.Ahead == wire.Unasked || r.allowed < request.ID {
