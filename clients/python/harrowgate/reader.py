@@ -80,6 +80,8 @@ class Reader:
         self._looking = bool(terms.name) and terms.since is not None and not terms.skip_unread
         self.named = self._passed_over = 0
         self._since = 0 if terms.since is None else _nanoseconds(terms.since)
+        # After a restore it asks by time again, unless the records above the restored position are owed.
+        self._since_again = self._since if terms.skip_unread else 0
         self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
         self._position, self.opened = self._after, not terms.name
         self._gives_way = bool(terms.share and choice)  # Its opens do, to a later holder: see merge.py.
@@ -288,6 +290,7 @@ class Reader:
         """Go back to the named position, since the cluster has lost this one. Others must stop."""
         if not self._by_name:
             raise refusal
+        self._since = self._since_again or self._since
         self._lost = max(self._witness, self._position)
         self._lost_through = max(self._lost_through, self._position)
         self.opened, self._made, self._onward, self._at_end, self._rewound = False, 0, False, False, True

@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 import unittest
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -198,11 +198,23 @@ class GroupsTest(unittest.TestCase):
         self.assertEqual(read(self.consumer("steady"))[0], {})
 
 
+def back_up(cluster: Cluster) -> Callable[[], None]:
+    """Copy the data of three replicas, and return a function that restores it."""
+    folders = [cluster.data(index) for index in range(3)]
+
+    def put_back() -> None:
+        for folder in folders:
+            shutil.rmtree(folder)
+            folder.with_name("copy").rename(folder)
+
+    cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
+    return lambda: cluster.restart(put_back)
+
+
 class RestoreTest(unittest.TestCase):
     def test_a_lost_position_is_refused_and_a_name_goes_on(self) -> None:
         cluster = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
         meter, reader = cluster.credential("meter"), cluster.credential("reader", role="consumer")
-        folders = [cluster.data(index) for index in range(3)]
 
         def publish(text: bytes, count: int) -> Ledger:
             with Client(cluster.edges, meter) as client:
@@ -210,20 +222,15 @@ class RestoreTest(unittest.TestCase):
                     client.publish("t", text)
             return {"meter": [text] * count}
 
-        def restore() -> None:
-            for folder in folders:
-                shutil.rmtree(folder)
-                folder.with_name("copy").rename(folder)
-
         named = self.enterContext(Consumer(cluster.edges, reader, name="billing"))
         publish(b"kept", 2)
         cursor = read(named)[1].cursor
         self.assertRaises(OtherClusterError, named.commit, "f" * 32 + cursor[32:])
         named.commit(cursor)
-        cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
+        restore = back_up(cluster)
         publish(b"lost", 5)
         _, lost = read(named, 5)
-        cluster.restart(restore)
+        restore()
         fresh = publish(b"new", 30)
 
         with Consumer(cluster.edges, reader, cursor=lost.cursor) as own:
@@ -232,15 +239,30 @@ class RestoreTest(unittest.TestCase):
         got, batch = read(named, 30)
         self.assertEqual((got, batch.rewound), (fresh, True))
 
+    def test_a_reader_is_given_no_records_that_its_since_had_skipped(self) -> None:
+        cluster = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        meter, reader = cluster.credential("meter"), cluster.credential("reader", role="consumer")
+
+        def publish(text: bytes) -> None:
+            with Client(cluster.edges, meter) as client:
+                client.publish("t", text)
+
+        publish(b"old")
+        time.sleep(0.05)  # So that the records' times differ.
+        publish(b"kept")
+        with Consumer(cluster.edges, reader) as everything:
+            since = read(everything, 2)[1].records[-1].time
+        restore = back_up(cluster)
+        named = self.enterContext(Consumer(cluster.edges, reader, name="n", since=since, skip_unread=True))
+        publish(b"lost")
+        self.assertEqual(read(named, 2)[0], {"meter": [b"kept", b"lost"]})
+        restore()
+        publish(b"new")
+        self.assertEqual(read(named, 2)[0], {"meter": [b"kept", b"new"]})
+
     def test_readers_that_are_behind_go_on_though_their_opens_are_lost(self) -> None:
         cluster = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
         meter, reader = cluster.credential("meter"), cluster.credential("reader", role="consumer")
-        folders = [cluster.data(index) for index in range(3)]
-
-        def restore() -> None:
-            for folder in folders:
-                shutil.rmtree(folder)
-                folder.with_name("copy").rename(folder)
 
         def worker() -> Consumer:
             return self.enterContext(Consumer(cluster.edges, reader, name="shared", share=(0, 1)))
@@ -248,12 +270,12 @@ class RestoreTest(unittest.TestCase):
         with Client(cluster.edges, meter) as client:
             client.publish("t", b"kept")
         read(worker(), 1)
-        cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
+        restore = back_up(cluster)
         named, later = self.enterContext(Consumer(cluster.edges, reader, name="new")), worker()
         commit = read(named, 1)[1].records[0].commit
         read(hung := worker(), 1)
         read(later, 1)
-        cluster.restart(restore)
+        restore()
         named.commit(commit)
         later.commit(commit)
 
