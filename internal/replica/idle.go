@@ -88,7 +88,9 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	case a.Full:
 		// A priority credential replaces its own idle session by log time.
 		takeover := a.Sessions+a.Protected > 0 && now-t.commanded < session.TakeoverIdle+2*linger && n.space(0).overdraft < priorityShare
-		return (ageing || takeover || a.expiryMayFree) && waited >= linger
+		// The wait for an MQTT session's end must leave room for priority writes.
+		expiry := a.expiryMayFree && n.space(0).overdraft < positionsShare
+		return (ageing || takeover || expiry) && waited >= linger
 	}
 	return (a.Sessions > 0 || a.Protected > 0 || ageing || a.expiring) && waited >= idleEvery
 }

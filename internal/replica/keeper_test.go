@@ -105,6 +105,7 @@ func TestARemedyCommitsThoughAnotherProgramHasTakenAllTheSpace(t *testing.T) {
 	l.shrink(0, l.backup(1), l.backup(2))
 	for l.write("meter", request, size) == wire.Applied { // into files that the backups have already
 		request++
+		l.pass(200 * time.Millisecond)
 	}
 	l.pass(2 * time.Second)
 	outcome := errors.New("no answer")

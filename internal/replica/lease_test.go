@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -146,29 +149,64 @@ func TestNoMQTTSessionExpiresWhileNoEdgeIsLinked(t *testing.T) {
 	}
 }
 
-func TestAnMQTTSessionThatHasFilledTheDiskExpires(t *testing.T) {
-	const expiry, filter = 60, "t/#"
-	c := newCluster(t, func(c *Config) { c.DiskBudget = 2 << 20 })
-	l, owner := c.connect(c.primary()), []byte("dashboard")
+// leaveSubscription makes a consumer's MQTT session with a position on a prefix, and ends its connection.
+func (l *link) leaveSubscription(consumer, prefix string, expiry uint32) {
+	owner, filter := []byte(consumer), prefix+"#"
 	submit := func(s wire.Submit, part wire.MQTTCommand) wire.Answer {
 		s.MQTT = part.Append(nil)
 		return l.ask(wire.Command{Kind: wire.KindSubmit, Name: owner, Body: s.AppendBody(nil)})
 	}
-	id := submit(wire.Submit{Nonce: wire.Nonce{1}, Since: l.node.Status().Number, Window: 1}, wire.MQTTCommand{Client: 1, Persistent: true, Expiry: expiry, Lapses: true}).Session
+	connects := wire.MQTTCommand{Client: 1, Persistent: true, Expiry: expiry, Lapses: expiry != 0}
+	id := submit(wire.Submit{Nonce: wire.Nonce{1}, Since: l.node.Status().Number, Window: 1}, connects).Session
 	subscribes := wire.MQTTCommand{Number: 1, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: filter}}}
-	expect(t, "its subscription", submit(wire.Submit{Session: id}, subscribes).Result, wire.OK)
-	open := wire.Position{Op: wire.PositionOpen, Name: []byte(wire.MQTTPosition(new(wire.KeyOf(string(owner))), 1, filter)), Prefix: []byte("t/")}
+	if got := submit(wire.Submit{Session: id}, subscribes).Result; got != wire.OK {
+		l.t.Fatal("its subscription:", got)
+	}
+	open := wire.Position{Op: wire.PositionOpen, Name: []byte(wire.MQTTPosition(new(wire.KeyOf(consumer)), 1, filter)), Prefix: []byte(prefix)}
 	l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindPosition, Name: owner, Body: wire.Frame(open.Append(nil)).Body()})
 	l.drain()
-	expect(t, "its last word", submit(wire.Submit{Session: id}, wire.MQTTCommand{Number: 2, Expiry: expiry}).Result, wire.OK)
-	// Another consumer has read everything, so the records are released once the session has gone.
-	billing := follower{name: "billing", prefix: "t/"}
-	expect(t, "billing opens", billing.do(l, wire.PositionOpen, 0), wire.OK)
+	if got := submit(wire.Submit{Session: id}, wire.MQTTCommand{Number: 2, Expiry: cmp.Or(expiry, math.MaxUint32)}).Result; got != wire.OK {
+		l.t.Fatal("its last word:", got)
+	}
+}
+
+func TestAnMQTTSessionThatHasFilledTheDiskExpires(t *testing.T) {
+	const expiry = 60
+	for _, older := range []bool{false, true} {
+		l, billing := stoppedConsumer(t, 2<<20, 0)
+		if older {
+			expect(t, "a record that nobody reads", l.outcome(l.settle(submitOf("firmware", 1, 10, "images/1"))), wire.Applied)
+		}
+		l.leaveSubscription("dashboard", "t/", expiry)
+		l.fill()
+		expect(t, "billing commits", billing.do(l, wire.PositionAdvance, l.node.Status().Number), wire.OK)
+
+		l.pass(expiry * time.Second / 2)
+		expect(t, "the disk is full", l.primary().applied.Full, true)
+		l.pass(expiry * time.Second)
+		expect(t, fmt.Sprint("a write after the interval, with an older record: ", older), l.write("late", 1, 10), wire.Applied)
+	}
+}
+
+func TestAFullDiskDoesNotGrowForMQTTSessionsWhoseEndFreesNothing(t *testing.T) {
+	l, billing := stoppedConsumer(t, 2<<20, 0)
+	l.leaveSubscription("lasting", "t/", 0)
+	l.leaveSubscription("idle", "other/", 60)
 	l.fill()
 	expect(t, "billing commits", billing.do(l, wire.PositionAdvance, l.node.Status().Number), wire.OK)
+	l.pass(30 * time.Second)
+	head := l.node.Status().Head
+	l.pass(30 * time.Second)
+	expect(t, "the head of the log", l.node.Status().Head, head)
+}
 
-	l.pass(expiry * time.Second / 2)
-	expect(t, "the disk is full", l.primary().applied.Full, true)
-	l.pass(expiry * time.Second)
-	expect(t, "a write after the interval", l.write("late", 1, 10), wire.Applied)
+func TestTheWaitForAnMQTTSessionsEndLeavesRoomForPriorityWrites(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.leaveSubscription("dashboard", "t/", 1_000_000)
+	l.fill()
+	l.useReserve(positionsShare)
+	l.pass(30 * time.Second)
+	head := l.node.Status().Head
+	l.pass(30 * time.Second)
+	expect(t, "the head of the log", l.node.Status().Head, head)
 }

@@ -2,7 +2,8 @@
 
 - **Found by:** an independent tester (a model), with Mosquitto's clients and Paho for Python.
 - **How it showed:** A subscriber left, and its unread records filled the disk. Its session never expired, so writes stayed refused. Under an age limit, a gateway that had nothing unread was refused for its whole interval, lost its session, and had a QoS 2 message stored twice.
-- **Cause:** Expiry needs entries, and a full disk made empty ones only for an age limit. And time on a full disk counted for every session with subscriptions, though only a client with unread records is let in then.
-- **Fix:** While an MQTT session holds a full log and some session may expire, the primary logs an empty entry each second. That time counts only for a session that has unread records in the full group.
-- **Test:** `TestAnMQTTSessionThatHasFilledTheDiskExpires` in `internal/replica`, and `TestOnAFullDiskASubscribersSessionExpiresOnlyIfItHoldsARecord` in `internal/replica/broker`.
-- **Cost:** The full disk grows by those entries meanwhile. If a priority write gives a session its first unread record after the interval, the session ends at its next review unless its client has returned.
+- **Cause:** Expiry needs entries, and a full disk made empty ones only for an age limit. And time on a full disk counted for every session with subscriptions, though its client may be refused then.
+- **Fix:** That time counts only for a consumer's session with unread records. While there is one, the primary logs an empty entry each second, until 30% of the reserve is used.
+- **First attempt:** It counted the time for gateways with unread records too, and made entries whenever any MQTT position was the oldest. Another tester doubled a message again, used up the room for priority writes behind a session that never ends, and stopped the expiry with one older record.
+- **Test:** `TestAnMQTTSessionThatHasFilledTheDiskExpires` and the two after it in `internal/replica/lease_test.go`. `TestOnAFullDiskASubscribersSessionExpiresOnlyIfItHoldsARecord` and `TestAGatewaysSessionDoesNotExpireOnAFullDisk` in `internal/replica/broker`.
+- **Cost:** The full disk grows by about 100 bytes a second meanwhile. A session whose interval outlasts that share of the reserve must be deleted by an operator.

@@ -64,11 +64,10 @@ func (b *Broker) timeLeft(s *mqttSession) time.Duration {
 
 func (b *Broker) logTimeLeft(s *mqttSession) time.Duration { return s.grace() - (b.time - s.used) }
 
-// untilReview returns how long a session is left alone, or at most 0 if it ends now. One whose client has left
-// unread records may be what fills the disk. A full disk lets that client in, so for it the time counts.
+// untilReview returns how long a session is left alone, or at most 0 if it ends now.
 func (b *Broker) untilReview(s *mqttSession) time.Duration {
 	left := min(b.timeLeft(s), mqttReviewEvery)
-	if b.table.Frozen() && s.term.left && len(s.Subscriptions) > 0 {
+	if b.table.Frozen() && s.isAbsentConsumer() {
 		if byLog := b.logTimeLeft(s); byLog > 0 || b.leavesUnread(s) {
 			return min(left, byLog)
 		}
@@ -76,14 +75,16 @@ func (b *Broker) untilReview(s *mqttSession) time.Duration {
 	return left
 }
 
-// leavesUnread reports whether a position of the session, in this group, has yet to pass a record.
+// isAbsentConsumer reports whether the time on a full disk may count for a session. A consumer's unread records may be
+// what fills the disk, and it is let in. A gateway may be refused, and has positions that outlast its session.
+func (s *mqttSession) isAbsentConsumer() bool {
+	return s.expires() && s.term.left && !s.term.gateway && len(s.Subscriptions) > 0
+}
+
+// leavesUnread reports whether a position of a consumer's session has yet to pass a record.
 func (b *Broker) leavesUnread(s *mqttSession) bool {
 	return slices.ContainsFunc(s.Subscriptions, func(sub wire.MQTTSubscription) bool {
-		name := consumerName{name: wire.MQTTPosition(new(wire.KeyOf(s.term.owner)), s.client, sub.Filter)}
-		if s.term.gateway {
-			name = consumerName{gateway: s.term.owner, name: wire.MQTTSessionPositionOf(s.client, sub.Filter).Name()}
-		}
-		ref := b.consumers.byName[name]
+		ref := b.consumers.byName[consumerName{name: wire.MQTTPosition(new(wire.KeyOf(s.term.owner)), s.client, sub.Filter)}]
 		return ref != 0 && b.holdsRecord(b.consumers.pool.At(ref))
 	})
 }
@@ -117,13 +118,23 @@ func (b *Broker) watchExpiry(s *mqttSession) {
 // Expiring reports whether some session may expire, which it does only as entries move log time on.
 func (b *Broker) Expiring() bool { return len(b.mqtt.reviews) > 0 }
 
-// ExpiryMayFree reports whether a session that may expire could be what holds a full log.
+// ExpiryMayFree reports whether the disk is full, and some session that holds records is to expire meanwhile.
 func (b *Broker) ExpiryMayFree() bool {
 	if !b.table.Frozen() || !b.Expiring() {
 		return false
 	}
-	holder := b.pin().Consumer
-	return wire.IsMQTTPosition(holder) || wire.IsMQTTSessionPosition(holder)
+	for name, position := range b.consumers.shared.first { // consumers are few, and gateways' sessions are many
+		if !wire.IsMQTTPosition(name) {
+			continue
+		}
+		owner := wire.KeyOf(b.consumers.pool.At(position).owner)
+		for seat := range wire.MaxMQTTSeats {
+			if ref := b.mqtt.table.Find(seatKey(&owner, seat)); ref != 0 && b.mqtt.table.At(ref).isAbsentConsumer() && b.leavesUnread(b.mqtt.table.At(ref)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // expireMQTT follows each entry's commands. Void reviews are not counted, since a replica that has restarted lacks them.

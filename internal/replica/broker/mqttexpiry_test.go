@@ -111,3 +111,21 @@ func TestOnAFullDiskASubscribersSessionExpiresOnlyIfItHoldsARecord(t *testing.T)
 		}
 	}
 }
+
+// A full disk may refuse a gateway even if it has unread records, and its other position would hold them anyway.
+func TestAGatewaysSessionDoesNotExpireOnAFullDisk(t *testing.T) {
+	p, connect := mqttPrimary4(), wire.MQTTCommand{Client: 1, Persistent: true, Expiry: 60, Lapses: true}
+	e := p.dial(t, "gateway", connect).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+	open := p.positionNow("gateway", wire.PositionOpen, wire.MQTTSessionPositionOf(1, "a/#").Name(), 0)
+	open.Gateway = true
+	p.expectPositioned(t, open, wire.OK)
+	e.run(e.next(wire.MQTTCommand{Expiry: 60}), wire.OK, 0)
+	p.put(t, "a/1")
+	p.commitEntry(AppendFull(nil, true))
+	p.pass(10 * time.Minute)
+	p.commitEntry(AppendFull(nil, false))
+	if next := p.dial(t, "gateway", connect).log(wire.Registered); !next.Present {
+		t.Errorf("the next connection finds %+v", next.MQTTSession)
+	}
+}
