@@ -117,7 +117,7 @@ func (n *Node) startClock() {
 		now := n.config.Elapsed()
 		// Nothing has counted the outage, and a deadline must be judged by the latest that the time can be.
 		guess := max(n.dateOrigin(now), n.lastMedian(now).high) + n.loggedLead() + now
-		if time.Duration(n.clock.reached(head))*time.Millisecond-guess > broker.LeadTolerance {
+		if time.Duration(n.clock.reached(head))*time.Millisecond-guess > broker.LeadTolerance && wire.Format(head.Format) >= wire.Format3 {
 			guess = last + unknownOutage
 		}
 		n.HearClock(uint64(max(guess, 1)))

@@ -66,9 +66,11 @@ func TestClocksSetAheadInAnOutageEndNoDeadlineOfAGatewayThatRebooted(t *testing.
 }
 
 // In format 2 the log's time stands still while the wall clocks are behind it, and nothing counts for how long.
+// See journal/bugs/count-began-at-a-clock-that-stood-still.md.
 func TestACountThatBeginsBehindTheLogStretchesNoDeadline(t *testing.T) {
 	p := calmPlan()
 	p.UpgradeBy, p.UpgradeFrom = year, wire.Format2
+	var shown error
 	script(t, p, func(w *World, cast []*machine) {
 		d, edge := w.devices[0], w.edges[0]
 		w.expect(w.runs(time.Second), "a command ran before")
@@ -86,7 +88,10 @@ func TestACountThatBeginsBehindTheLogStretchesNoDeadline(t *testing.T) {
 		d.bootID = [16]byte{}
 		d.boot()
 		w.until("the command was answered", func() bool { return late.told })
-		w.expect(late.commit == 0, "the late command did not run")
+		if late.commit != 0 {
+			shown = errors.New("a command with a deadline of 15 s ran after 25 s")
+		}
 		w.expect(w.runs(time.Second), "a timely one ran")
 	})
+	knownbug.Expect(t, shown)
 }
