@@ -253,20 +253,20 @@ func TestGroupsSpreadOverMoreMachinesOneReplicaAtATime(t *testing.T) {
 	}
 }
 
-// awaitPreferred returns once replica 0 leads a group. One that is kept from running is rightly
-// passed over, so its time begins again whenever a busy machine has done that.
+// awaitPreferred returns once replica 0 leads a group. One that has lately been slow is rightly
+// passed over, as happens on a busy machine, so its time counts from when the primary has forgotten that.
 func (c *cluster) awaitPreferred(group int) {
 	c.t.Helper()
 	began := time.Now()
-	for starved := began; ; time.Sleep(20 * time.Millisecond) {
+	for slow := began; ; time.Sleep(20 * time.Millisecond) {
 		primary := c.primaryOf(group)
 		if primary.Index == 0 {
 			return
 		}
-		if len(primary.Standings) > 0 && primary.Standings[0].Starved {
-			starved = time.Now()
+		if len(primary.Standings) > 0 && primary.Standings[0].LatelySlow {
+			slow = time.Now()
 		}
-		if time.Since(starved) > localtest.Patience || time.Since(began) > 5*localtest.Patience {
+		if time.Since(slow) > localtest.Patience || time.Since(began) > 5*localtest.Patience {
 			c.t.Fatalf("replica %d leads group %d, and judges the replicas as %+v", primary.Index, group, primary.Standings)
 		}
 	}

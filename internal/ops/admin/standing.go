@@ -24,6 +24,8 @@ type Standing struct {
 	CatchUpMS *int64 `json:"catch_up_ms,omitempty"`
 	// Starved says that its process is kept from running for much of the time.
 	Starved bool `json:"starved,omitempty"`
+	// LatelySlow says that it has been starved, stalled or behind in the last 30 s, and so leads only after the others.
+	LatelySlow bool `json:"lately_slow,omitempty"`
 }
 
 // A Shortage says that writes queue because the cluster carries less than it is offered.

@@ -41,6 +41,8 @@ type Verdict struct {
 	Full bool
 	// Starved says that it is kept from running for much of the time. It may still be in step.
 	Starved bool
+	// Ailed says that it has been starved, stalled or behind within ailingMemory, and so leads only after the others.
+	Ailed bool
 
 	behind bool
 }
@@ -88,6 +90,7 @@ func (m *Monitor) judge() {
 		if v.Starved || v.Degraded || v.NoRoom || v.Trouble == stalled {
 			p.ailingTo = m.now + ailingMemory
 		}
+		v.Ailed = m.now < p.ailingTo
 		if v.inStep() {
 			p.trail.add(float64(m.outlook.Head-min(m.outlook.Head, p.Done)), m.elapsed, slowly)
 		}

@@ -70,7 +70,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}
 	}
 	for _, own := range node.Health.Verdicts {
-		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded, NoRoom: own.NoRoom, DiskFull: own.Full, Starved: own.Starved}
+		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded, NoRoom: own.NoRoom, DiskFull: own.Full, Starved: own.Starved, LatelySlow: own.Ailed}
 		if own.Degraded && own.CatchUp >= 0 {
 			standing.CatchUpMS = new(own.CatchUp.Milliseconds())
 		}
