@@ -51,7 +51,7 @@ The skip is part of the entry that opens the view. A separate entry would need a
 
 ## What it cannot tell
 
-- A snapshot whose last entries were never committed, because it was taken during a failover. Those few numbers belong to both histories.
+- A snapshot whose last entries were never committed, because it was taken during a failover. Those few numbers belong to both histories. The resume point now [lies before them](bugs/snapshot-pause-reused-commit-numbers.md).
 - Snapshots from before format 3. They skip nothing.
 - A clock at the restore that is slow by most of the snapshot's age, and yet ahead of the log.
 - A write whose `since` and session are older than the snapshot, and which ran only in the lost history. Its repeat runs, once, in the history that remains.

@@ -72,7 +72,7 @@ func (n *Node) coldView() vsr.View { return vsr.View(max(0, n.Date().UnixMilli()
 
 // A LostHistory is evidence that the cluster started from old copies of its disks.
 type LostHistory struct {
-	Shared wire.Commit // the last commit number that those copies had
+	Shared wire.Commit // the last number that those copies knew to be committed
 	Seen   wire.Commit // a later one, which a client or an edge has seen
 }
 
@@ -89,7 +89,7 @@ type history struct {
 func (n *Node) noteNumber(number wire.Commit) {
 	h := &n.history
 	if skip, found := n.applied.skips.Find(number); found {
-		h.lost, h.lostAt = LostHistory{Shared: skip.From, Seen: number}, n.host.Now()
+		h.lost, h.lostAt = LostHistory{Shared: skip.Sure(), Seen: number}, n.host.Now()
 	} else if number > n.applied.commit && h.ahead == 0 {
 		h.ahead = number
 	}

@@ -30,6 +30,7 @@ func TestTheFirstReaderAfterASecondRestoreIsToldWhatItShares(t *testing.T) {
 	expect(t, "Monday's write", l.write("a", 1, 10), wire.Applied)
 	monday := l.node.Status().Number
 	expect(t, "Tuesday's write", l.write("a", 2, 10), wire.Applied)
+	expect(t, "a write whose entry shows that one committed", l.write("a", 3, 10), wire.Applied)
 	lost := l.node.Status().Number + 1000 // where the history began that went on from Monday's copy
 	c.now += time.Minute
 	c.restartAll(past.Known{Copied: true, Starts: past.Starts{{First: lost, Shared: monday}}})

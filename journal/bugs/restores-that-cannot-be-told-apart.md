@@ -9,6 +9,6 @@
 - **After two restores, the second from a newer copy, the resume point is too high,** if [`past.json`](second-restore-skipped-records.md) was put back too. A lost history that continued from the newer copy, and had a power cut at the time of the first restore, gives the very same number, and there the answer is right.
   The only safe answer to both is to read everything again. Named consumers are not affected.
   A [second salvage](second-salvage-skipped-records.md) has this fault if it is made from a copy of the operator's folder that is older than the first, or follows a restore. If its disk is from before format 4, it only prints the right number.
-- **Copies from a failover, from before format 3, or started with slow clocks** share numbers with the lost history, so a reader can skip records. For the first kind, every change of view would have to skip numbers, which would soon fill the list of 1,024 skips. `salvage` covers all three.
+- **Copies from a failover, from before format 3, or started with slow clocks** share numbers with the lost history, so a reader can skip records. The first kind now harms only [a reader that stopped among those numbers](snapshot-pause-reused-commit-numbers.md). To cover that one, every change of view would have to skip numbers, which would soon fill the list of 1,024 skips. `salvage` covers all three.
 
 **Test.** `test/restore_limits_test.go` shows the first two, marked as expected to fail.

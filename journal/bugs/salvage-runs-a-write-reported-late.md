@@ -18,6 +18,12 @@ A replica becomes sure before it can learn that the write was acknowledged, and 
 Never to refuse it, they must have bound themselves before any disk became sure, and so before anybody could see the write. If the quorum is lost between those two steps, the write has to run when the cluster returns, however late.
 That brings back [late commits](write-commits-after-deadline.md) after any outage, to mend a case that needs the loss of every other disk. Having the client say "may have run" of every late write that it sent in time would take the definite answer away just as widely.
 
-**Tests.** In `internal/lab/sim`: `TestASalvageDoesNotRunAWriteThatWasReportedLate`, and `TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed` for the other side. `TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate` is expected to fail.
+**A restore has the same fault.** Copies of every disk may hold a write that was [dropped just afterwards](snapshot-pause-reused-commit-numbers.md), as when the pause for a snapshot outlasts its deadline.
+A primary acknowledges a write as soon as a quorum has stored it, and only a later entry records that. So the copies are the same, byte for byte, whether they were taken just before the last acknowledgement reached the primary or just after the client had its answer.
+A start that dropped the entry would lose an acknowledged write in the second case, and after a plain power cut unless it knew the disks for copies. To record the commit before answering would only move the doubt to that record, as above.
+Only something outside the copies can tell. Replicas could note each dropped entry beside `data/`, before any client is told, and a cold start could honour those notes. That was not built: snapshots of whole machines and new machines lack the notes,
+and a wrong one, such as of an entry that a later view or an earlier restore did commit, would cut acknowledged writes from the log.
+
+**Tests.** In `internal/lab/sim`: `TestASalvageDoesNotRunAWriteThatWasReportedLate`, and `TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed` for the other side. `TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate` and `TestARestoreDoesNotRunAWriteThatWasReportedLate` are expected to fail.
 
 **Cost.** If the next primary did keep and commit those entries, a salvage of the old one lacks them, as it lacks all else that was committed after it was cut off.

@@ -65,10 +65,21 @@ func (w *World) restore(how restoring) {
 		absent = pick(w.rand, w.machines...)
 	}
 	head, old := w.newestEntry(absent), w.oracle
-	// Copies whose last entries were never committed hold numbers that both histories use.
-	if wire.Format(head.Format) < wire.Format3 || int(head.Op) >= len(old.log) || old.log[head.Op-1].sum != head.Sum ||
-		old.log[len(old.log)-1].last == head.Last || how.absent && !absent.wouldNotice(head) {
+	if wire.Format(head.Format) < wire.Format3 || int(head.Op) >= len(old.log) ||
+		old.log[len(old.log)-1].last <= head.Last || how.absent && !absent.wouldNotice(head) {
 		return
+	}
+	// Copies whose last entries were never committed hold numbers that both histories use.
+	common := head.Op
+	if old.log[common-1].sum != head.Sum {
+		if !how.replaced {
+			return
+		}
+		common = head.Commit
+	}
+	sure := head.Last
+	if wire.Format(head.Format) >= wire.Format4 && head.Commit > 0 {
+		sure = old.log[head.Commit-1].last
 	}
 	w.logf("every disk goes back to commit %d", head.Last)
 	w.count("restored every disk", 1)
@@ -80,7 +91,10 @@ func (w *World) restore(how restoring) {
 		}
 	}
 	w.oracle = newOracle(w)
-	w.oracle.log, w.oracle.lost = slices.Clone(old.log[:head.Op]), old.log[head.Op:]
+	w.oracle.log, w.oracle.lost = slices.Clone(old.log[:common]), old.log[common:]
+	for common < head.Op && w.oracle.lost[0].first <= head.Last {
+		w.oracle.lost = w.oracle.lost[1:]
+	}
 	w.oracle.credentials, w.oracle.writes = old.credentials, old.writes
 	w.putBack(how, absent)
 	for _, e := range w.edges {
@@ -97,7 +111,7 @@ func (w *World) restore(how restoring) {
 	if how.absent {
 		w.bringBack(absent, how)
 	} else {
-		w.askAfterRestore(head.Last)
+		w.askAfterRestore(sure, head.Last)
 	}
 	w.runFor(2 * time.Second)
 	for _, m := range w.machines {
@@ -123,7 +137,8 @@ func (w *World) writeAfterRestore() {
 }
 
 // askAfterRestore brings a lost number to each edge, as a position and as a since.
-func (w *World) askAfterRestore(shared wire.Commit) {
+// The copies ended at shared, and knew that they were committed through sure.
+func (w *World) askAfterRestore(sure, shared wire.Commit) {
 	lost := pick(w.rand, w.oracle.lost...).last
 	if lost == shared {
 		return
@@ -136,7 +151,7 @@ func (w *World) askAfterRestore(shared wire.Commit) {
 			return f.Type() == wire.TypeDelivery && d.Decode(f.Body()) == nil && d.Result != wire.RetryLater && !d.More()
 		})
 		// A lost number is above all the new ones only if a wrong clock has made it so.
-		if ahead := d.CaughtUp && d.Head < lost; !ahead && d.Result != wire.Truncated && (!d.Foreign || d.Floor < shared) {
+		if ahead := d.CaughtUp && d.Head < lost; !ahead && d.Result != wire.Truncated && (!d.Foreign || d.Floor < sure) {
 			w.failf("position %d, which was lost with all after %d, was answered %+v", lost, shared, d)
 		}
 		var a wire.Answer

@@ -1,8 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // Few seeds have a session that outlives both the copies and the restore.
@@ -19,4 +24,57 @@ func TestAGatewayLeavesASessionThatARestoreSetBack(t *testing.T) {
 		w.restore(restoring{})
 		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
 	})
+}
+
+// restorePause copies the disks in a pause that makes a write late, and later puts the copies back. It returns the
+// positions that a reader can have had: the last before that write, and each one since, with the skips that judge them.
+func (w *World) restorePause(cast []*machine) (before wire.Commit, since []wire.Commit, skips wire.Skips) {
+	late := w.order(500*ms, each(cast[1:], freeze))
+	w.runFor(20 * ms)
+	freeze(cast[0])
+	before = w.oracle.log[len(w.oracle.log)-1].last
+	w.backUpAll()
+	w.runFor(time.Second)
+	each(cast, (*machine).resume)()
+	w.until("the write was reported", func() bool { return late.told })
+	w.expect(late.not, "it was too late")
+	w.put()
+	w.put()
+	for _, e := range w.oracle.log {
+		if e.last > before {
+			since = append(since, e.last)
+		}
+	}
+	w.finish()
+	w.restore(restoring{replaced: true})
+	w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
+	skips, _ = w.primary().node.ServedSkips()
+	return before, since, skips
+}
+
+func TestNoReaderPassesAnEntryThatOnlyTheRestoredCopiesKept(t *testing.T) {
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		before, since, skips := w.restorePause(cast)
+		for _, position := range append(since, before) {
+			if got := skips.Shared(position); got != before {
+				w.failf("a reader at %d goes on after %d, and the histories part after %d", position, got, before)
+			}
+		}
+	})
+}
+
+// The copies are as they would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
+func TestARestoreDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.restorePause(cast)
+		asked := false
+		w.primary().node.Query(func(b *broker.Broker) {
+			for range b.Topics(topics[1]) {
+				shown = errors.New("the restored log has a record of a write that was reported as late")
+			}
+		}, func() { asked = true })
+		w.until("the primary answered", func() bool { return asked })
+	})
+	knownbug.Expect(t, shown)
 }

@@ -13,17 +13,23 @@ import (
 // this log, which has nothing after From in common with the log that did give it out.
 type Skip struct {
 	From, To Commit
+	// Unsure is how many of the last numbers through From the disks did not know to be committed.
+	// This log has kept their entries, which the other may have replaced.
+	Unsure Commit
 	// Branch, unless 0, is the first of these numbers that may be of an earlier salvage's or
 	// restore's history. That was made from an older disk, and has nothing after Root in common with this log.
 	Branch, Root Commit
 }
 
-// Shared returns the last number that this log has in common with the one that gave out a skipped number.
+// Sure returns the last number that the disks knew to be committed.
+func (s Skip) Sure() Commit { return s.From - s.Unsure }
+
+// Shared returns the last number that this log is sure to have in common with the one that gave out a skipped number.
 func (s Skip) Shared(number Commit) Commit {
 	if s.Branch != 0 && number >= s.Branch {
-		return s.Root
+		return min(s.Root, s.Sure())
 	}
-	return s.From
+	return s.Sure()
 }
 
 // Skips lists a log's skips in order. Its elements never change, so goroutines may share it.

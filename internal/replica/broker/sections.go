@@ -44,6 +44,7 @@ var sections = []section{
 	writersSection,
 	deletionsSection,
 	unnamedSection,
+	unsureSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

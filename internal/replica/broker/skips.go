@@ -19,7 +19,7 @@ func (b *Broker) skipTo(e *vsr.Entry) {
 	if wire.Format(e.Format) < wire.Format3 || e.First() <= b.commit+1 {
 		return
 	}
-	skip := wire.Skip{From: b.commit, To: e.First() - 1}
+	skip := wire.Skip{From: b.commit, To: e.First() - 1, Unsure: min(e.Unsure(), b.commit)}
 	b.skips = append(b.skips[max(0, len(b.skips)+1-maxSkips):], skip)
 	b.commit = skip.To
 }
@@ -122,6 +122,28 @@ var skipsSection = section{
 				s.Branch, s.Root = wire.Commit(d.AtMost("a skip's branch", uint64(s.To))), wire.Commit(d.AtMost("a skip's root", uint64(s.From)))
 			}
 			b.skips, last = append(b.skips, s), s.To
+		}
+	},
+}
+
+// | unsure, for each skip |
+var unsureSection = section{
+	name:  "unsure",
+	since: wire.Format4,
+	capture: func(b *Broker) image {
+		skips := b.skips
+		if !slices.ContainsFunc(skips, func(s wire.Skip) bool { return s.Unsure != 0 }) {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) {
+			for _, s := range skips {
+				e.Uint(uint64(s.Unsure))
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		for i, s := range b.skips {
+			b.skips[i].Unsure = wire.Commit(d.AtMost("a skip's unsure numbers", uint64(s.From)))
 		}
 	},
 }

@@ -31,3 +31,22 @@ func TestABranchInASkipOutlastsACheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUnsureNumbersOfASkipOutlastACheckpoint(t *testing.T) {
+	b := New()
+	first := vsr.Seal(vsr.Header{Op: 1, Last: 100, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format4)},
+		AppendDisown(make([]byte, vsr.HeaderSize)))
+	b.Apply(first, nil)
+	const rosterBytes = 25 * vsr.MaxReplicas
+	b.Apply(vsr.Seal(vsr.Header{Parent: first.Sum, Op: 2, Last: 1000, Kind: vsr.KindRoster, Format: first.Format},
+		le.AppendUint64(make([]byte, vsr.HeaderSize+rosterBytes), 1)), nil)
+	loaded, err := Load(bytes.NewReader(checkpoint(t, b)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for number, want := range map[wire.Commit]wire.Commit{100: 100, 101: 99} {
+		if got := loaded.Skips().Shared(number); got != want {
+			t.Errorf("a reader at %d is sent to %d, want %d", number, got, want)
+		}
+	}
+}

@@ -80,7 +80,7 @@ func (r *Record) Serving(skips wire.Skips, heard Starts) error {
 	}
 	starts := slices.Clone(heard)
 	for _, s := range skips {
-		starts = append(starts, Start{First: s.To, Shared: s.From})
+		starts = append(starts, Start{First: s.To, Shared: s.Sure()})
 	}
 	next := contents{Marker: r.marker(), Starts: r.saved.Starts.With(starts)}
 	if next.Marker == r.saved.Marker && slices.Equal(next.Starts, r.saved.Starts) {

@@ -14,7 +14,7 @@ const maxStarts = 1024
 // A Start is where a history went on after all its replicas had stopped.
 type Start struct {
 	First  wire.Commit `json:"first"`  // the lowest position that only this history has
-	Shared wire.Commit `json:"shared"` // the last commit number of the disks that it began from
+	Shared wire.Commit `json:"shared"` // the last number that the disks it began from knew to be committed
 }
 
 // Starts lists them in order. Its elements never change, so goroutines may share it.

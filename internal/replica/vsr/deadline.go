@@ -161,11 +161,24 @@ func (r *Replica) dropUncommitted(votes []*Vote) {
 	}
 	if first := r.firstDeadline(r.mayBeCommitted(votes)); first != 0 {
 		r.counts.Dropped += uint64(r.log.head().Op - first + 1)
+		r.dropped = max(r.dropped, r.log.head().Last)
 		r.cut(first - 1)
 		b := &r.backup
 		b.match, b.acked = min(b.match, first-1), min(b.acked, first-1)
 		b.head, b.window, b.outlines = b.match, window[Entry]{}, nil
 	}
+}
+
+// mostRetired is more commit numbers than uncommitted entries can use. A greater distance spans a skip.
+const mostRetired = 1 << 24
+
+// numbersToRetire returns how many commit numbers the opening of a view must use to end above those of the dropped
+// entries. A copy of the disks may have those entries. If it is restored, no reader's position may lie among them.
+func (r *Replica) numbersToRetire() int {
+	if last := r.log.head().Last; last < r.dropped && r.dropped-last < mostRetired {
+		return int(r.dropped-last) + 1
+	}
+	return 0
 }
 
 // dropFromEndedView does not wait for the next view, since a salvage of this disk would run the entries.

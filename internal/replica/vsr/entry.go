@@ -33,7 +33,7 @@ type Kind uint8
 // The kinds of entry.
 const (
 	KindBatch  Kind = iota + 1 // the state machine's commands
-	KindRoster                 // opens a view or rejoins a replica; the state machine sees only its time
+	KindRoster                 // opens a view or rejoins a replica; the state machine sees only its header, and Entry.Unsure
 )
 
 // The entry format.

@@ -52,6 +52,15 @@ func (r *Replica) openView(invite *Invite) {
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, worked: r.now}
 	r.counts.ViewsOpened++
+	var numbers int
+	var unsure wire.Commit
+	if wire.Format(r.log.head().Format) >= wire.Format4 {
+		if invite.Cold {
+			unsure = r.log.head().Last - r.log.header(r.commit).Last
+		} else {
+			numbers = r.numbersToRetire()
+		}
+	}
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
 			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true, Restored: restored}
@@ -62,13 +71,16 @@ func (r *Replica) openView(invite *Invite) {
 			r.primary.skip, r.primary.clock = r.cfg.ColdSkip(*r.log.head())
 		}
 	}
-	r.proposeRoster()
+	r.proposeRoster(numbers, unsure)
 }
 
-func (r *Replica) proposeRoster() {
+func (r *Replica) proposeRoster(numbers int, unsure wire.Commit) {
 	c := codec{parts: [][]byte{make([]byte, HeaderSize, 256)}}
 	r.primary.roster.fields(&c)
-	r.propose(KindRoster, c.parts[0], 0, nil)
+	if unsure != 0 {
+		number(&c, &unsure)
+	}
+	r.propose(KindRoster, c.parts[0], numbers, nil)
 }
 
 // Leading reports whether this replica is a primary that has applied every
@@ -190,7 +202,7 @@ func (r *Replica) onRejoin(from int, m *Rejoin) {
 	}
 	p.roster[from] = Incarnation{Boot: m.Boot, Since: Stamp{r.meta.View, r.log.head().Op + 1}}
 	p.acked[from] = 0
-	r.proposeRoster()
+	r.proposeRoster(0, 0)
 }
 
 // watchQuorum makes a primary that has no quorum resign, and one that has been

@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // mode is a replica's part in its current view.
@@ -46,6 +48,7 @@ type Replica struct {
 
 	// vouched is the last entry that this process has acknowledged or committed, in a view whose opening it held.
 	vouched   Stamp
+	dropped   wire.Commit // the highest number of the entries that it has dropped for a deadline
 	overrun   overrun
 	hindrance hindrance
 

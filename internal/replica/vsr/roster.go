@@ -1,5 +1,7 @@
 package vsr
 
+import "corvale.example/harrowgate/internal/proto/wire"
+
 // MaxReplicas is the size of the largest cluster.
 const MaxReplicas = 5
 
@@ -15,8 +17,21 @@ type Incarnation struct {
 // A Roster holds each replica's newest incarnation. It is the body of a
 // KindRoster entry.
 //
-//	| (boot 8 | view 8 | op 8 | flags 1) x 5 |
+//	| (boot 8 | view 8 | op 8 | flags 1) x 5 | Entry.Unsure 8, unless that is 0 |
 type Roster [MaxReplicas]Incarnation
+
+// Unsure returns, for an entry that opens a cold start, how many of the log's last commit numbers its primary
+// did not know to be committed. If the disks are copies, the log that went on may have used those otherwise.
+// It is 0 for any other entry, and before format 4.
+func (e *Entry) Unsure() (numbers wire.Commit) {
+	if e.Kind == KindRoster {
+		c := newDecoder(e.Body())
+		if new(Roster).fields(c); c.in.Len() > 0 {
+			number(c, &numbers)
+		}
+	}
+	return numbers
+}
 
 // merge keeps the newer incarnation of each replica.
 func (r *Roster) merge(other *Roster) {
