@@ -49,6 +49,10 @@ type allowances struct {
 	credentials flat.LRU[applicant]
 	renewals    allowance // of all leases together
 
+	// Of all consumers that do not hold the log together, so that their commits use up nobody's opens. See mayAdvance.
+	advances     allowance
+	lastAdvances int64 // bytes spent beyond advancesShare since the cluster became full
+
 	lastTurn  time.Duration
 	next      string // who has waited longest for a turn, of those that still ask
 	nextPlace uint64

@@ -236,7 +236,7 @@ func (n *Node) watchDisk() {
 func (n *Node) watchCluster() {
 	t, was := n.term, n.term.refusing
 	if full := n.budget.full || n.health.FullBackupsDenyQuorum(); full != t.full {
-		t.full = full
+		t.full, t.allowances.lastAdvances = full, 0
 		n.enqueue(sender{numbers: 1}, broker.AppendFull(nil, full))
 		n.hurrySweep(full)
 	}

@@ -232,18 +232,90 @@ func TestAPrimaryWithALargerBudgetLeavesBackupsRoomForRemedies(t *testing.T) {
 	}
 }
 
-func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testing.T) {
-	l, _ := stoppedConsumer(t, tinyBudget, 0)
+// A bystander is a consumer with unread records on a full disk, whose log is held by one that is silent.
+type bystander struct {
+	*link
+	audit    follower
+	position wire.Commit
+}
+
+func newBystander(t *testing.T) (b *bystander, billing follower) {
+	l, billing := stoppedConsumer(t, tinyBudget, 0)
 	l.fill()
-	audit := follower{name: "audit"}
-	expect(t, "audit opens", audit.do(l, wire.PositionOpen, l.state.Commit), wire.OK)
+	b = &bystander{l, follower{name: "audit"}, l.state.Commit}
+	expect(t, "audit opens", b.audit.do(l, wire.PositionOpen, b.position), wire.OK)
 	l.useReserve(priorityShare)
 	expect(t, "positions are rationed", l.node.space(0).overdraft >= positionsShare, true)
-	var got wire.Result
-	for end := l.now + 2*turnPause; got != wire.OK && l.now < end; l.pass(time.Second) {
-		got = audit.do(l, wire.PositionAdvance, l.state.Commit)
+	return b, billing
+}
+
+// creep commits one number at a time until it is refused, and returns how many commits were taken.
+func (b *bystander) creep() (taken int) {
+	for b.audit.do(b.link, wire.PositionAdvance, b.position+1) == wire.OK {
+		b.position++
+		taken++
 	}
-	knownbug.Expect(t, errorIf(got != wire.OK, "after %v its commit still got %v", 2*turnPause, got))
+	return taken
+}
+
+// creepFor does so each second.
+func (b *bystander) creepFor(d time.Duration) (taken int) {
+	for end := b.now + d; b.now < end; b.pass(time.Second) {
+		taken += b.creep()
+	}
+	return taken
+}
+
+// shrinkBudget lowers the budgets until so much of their reserve is used.
+func (b *bystander) shrinkBudget(overdraft float64) {
+	budget := int64(float64(b.node.Status().DiskUsed) / (0.9 + overdraft/10))
+	for _, n := range b.nodes {
+		n.config.DiskBudget = budget
+	}
+	b.pass(turnPause)
+}
+
+func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testing.T) {
+	for _, overdraft := range []float64{priorityShare, 1.5} {
+		b, _ := newBystander(t)
+		b.shrinkBudget(overdraft)
+		expect(t, fmt.Sprint("its commit at ", overdraft), b.audit.do(b.link, wire.PositionAdvance, b.state.Commit), wire.OK)
+	}
+}
+
+func TestCommitsThatFreeNothingAreATrickleAndKeepNobodyFromOpening(t *testing.T) {
+	b, billing := newBystander(t)
+	before := b.node.Status().DiskUsed
+	b.creep()
+	if taken := b.creepFor(2 * turnPause); taken == 0 || taken > 5 {
+		t.Fatalf("%d commits were taken after the allowance", taken)
+	}
+	if grown := b.node.Status().DiskUsed - before; grown > reserve(tinyBudget)/16 {
+		t.Fatalf("they took %d bytes", grown)
+	}
+	expect(t, "another opens", follower{name: "other"}.do(b.link, wire.PositionOpen, 0), wire.OK)
+	expect(t, "the holder commits", billing.do(b.link, wire.PositionAdvance, b.state.Commit), wire.OK)
+}
+
+func TestCommitsThatFreeNothingStopBeforeTheReserveIsGone(t *testing.T) {
+	b, _ := newBystander(t)
+	b.shrinkBudget(advancesShare)
+	b.creepFor(2 * turnPause)
+	expect(t, "later commits", b.creepFor(2*turnPause), 0)
+	expect(t, "the log is within its budget", b.node.Status().DiskUsed <= b.node.config.DiskBudget, true)
+}
+
+func TestCommitsThatFreeNothingLeaveTheEndOfAFileSystemsReserve(t *testing.T) {
+	b, _ := newBystander(t)
+	b.shrink(reserve(tinyBudget)*14/100, 0, 1, 2)
+	expect(t, "commits", b.creepFor(2*turnPause), 0)
+}
+
+func TestAConsumerThatCommitsOftenDoesNotWaitForTheOneThatHoldsTheLog(t *testing.T) {
+	b, _ := newBystander(t)
+	b.creep()
+	got := b.audit.do(b.link, wire.PositionAdvance, b.state.Commit)
+	knownbug.Expect(t, errorIf(got != wire.OK, "with the allowance used up, its commit got %v", got))
 }
 
 func TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted(t *testing.T) {
@@ -259,8 +331,10 @@ func TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted(t *testing
 	later := l.node.Status().Number
 	expect(t, "and is deleted", gone.do(l, wire.PositionDelete, 0), wire.OK)
 	l.fill()
-	expect(t, "it leaves the log to billing", audit.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
+	b := bystander{l, audit, l.state.Commit}
+	expect(t, "it leaves the log to billing", audit.do(l, wire.PositionAdvance, b.position), wire.OK)
 	l.useReserve(priorityShare)
+	b.creep()
 	expect(t, "another takes the turn", follower{name: "other"}.do(l, wire.PositionOpen, 0), wire.OK)
 
 	advance := func(sender, name string, made wire.Commit) wire.Result {

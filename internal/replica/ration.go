@@ -29,6 +29,7 @@ const (
 	priorityShare  = 0.6
 	deliveryShare  = 0.7
 	readersShare   = 0.8
+	advancesShare  = 0.85 // short of where a backup has no room
 	// A commit frees more than it takes if it passes leastGain times its own size. It brings
 	// entries of the sweep after it, and the log is trimmed only by whole segments.
 	leastGain = 4
@@ -136,6 +137,21 @@ func (n *Node) reach() int64 { return reserve(n.config.DiskBudget) / 8 }
 // been read. Such a reader ends the shortage only if the log grows first, so it may while the file systems have their reserve.
 func (n *Node) mayOverrun() bool { return n.term.full && n.quorumLeeway() == health.Ample }
 
+// mayAdvance reports whether a commit of a consumer that does not hold the log is logged, and charges it if so.
+// The holder may be away for long, so the others share an allowance. Their commits free nothing yet, so it is renewed
+// only up to advancesShare. Beyond that they have one more for the whole shortage, if the file systems have room.
+func (n *Node) mayAdvance(cost int64, overdraft float64) bool {
+	a, most := &n.term.allowances, n.mostAtOnce(false)
+	if overdraft < advancesShare {
+		return a.advances.spend(n.host.Now(), cost, most)
+	}
+	if !n.mayOverrun() || a.lastAdvances >= most {
+		return false
+	}
+	a.lastAdvances += cost
+	return true
+}
+
 // quorumLeeway returns the least leeway of the replicas that commits need.
 func (n *Node) quorumLeeway() health.Leeway {
 	return max(n.leeway(n.budget.unwritten), n.health.QuorumDisk().Leeway)
@@ -224,6 +240,8 @@ func (n *Node) isWorthLogging(from *Edge, cmd *wire.Command, a *broker.Appraisal
 	case a.Use == broker.Begins:
 		inTurn := overdraft < readersShare && t.allowances.inTurn(now, string(cmd.Name))
 		return inTurn && allowed() || t.allowances.awaitTurn(now, string(cmd.Name), overdraft)
+	case a.Use == broker.Advances:
+		return n.mayAdvance(cost, overdraft)
 	case a.Use == broker.Renews:
 		return t.allowances.renewals.spend(now, cost, n.mostAtOnce(false))
 	}

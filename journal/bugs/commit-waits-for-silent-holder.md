@@ -1,11 +1,17 @@
-# On a full disk a consumer's commit waits for another consumer that is silent (open)
+# On a full disk a consumer's commit waits for another consumer that is silent (partly open)
 
-**Found by** the simulator: `harrowgate-sim -moves -replay 386000936` at 2d24f66.
+**Found by** the simulator: `harrowgate-sim -moves -replay 386000936` at 2d24f66, seed 280161131 at 3c489f64, and later seed 215 of `TestSeeds`.
 
-**How it shows.** A consumer that had read everything could not commit for over 10 s after the faults had ended.
+**How it showed.** A consumer that had read everything could not commit for over 10 s after the faults had ended.
 
-**Cause.** The disk was full, with 78% of the reserve used and no room to keep more records. Beyond 30% a commit is logged only if it frees the oldest part of the log. Another consumer held that part. It had a keep-alive of 15 s, took itself to have caught up, and read nothing until 14 s after the faults had ended. Then the run finished, with nothing lost. Why that consumer heard of no records sooner has not been traced. In seed 280161131 at `3c489f64`, which shows the same, the holder got no frame at all after a fetch that may wait for 14 s, on a link that loses 15% of frames.
+**Cause.** Beyond 30% of the reserve a consumer's commit was logged only if it freed the oldest part of the log. Another consumer held that part, and was silent. In seed 215 that one has a keep-alive of 15 s and a single edge, so no lookout. At 0.3 s it sent a fetch that may wait for 15 s, on a link that loses 15% of frames, and it had not read on when the run failed at 17 s. The waiting commit was first refused at 38% of the reserve. In seed 280161131 the log was already at twice the reserve.
 
-**Why it is open.** Such a commit frees nothing and takes from the reserve that remedies need. Giving it turns would make [a full disk grow](full-disk-keeps-growing.md) faster. No fix was attempted, and the simulator's limit is unchanged.
+**Fix.** Such commits share one allowance, apart from the turns and allowances that opens need. It is renewed only up to 85% of the reserve. Beyond that there is one more for the whole shortage under one primary, and only while the quorum's file systems have their reserve free. Only the primary's choice of what to log changes, and no format.
 
-**Test.** `TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent` (`internal/replica`), which is expected to fail.
+The allowance up to 85% alone cured seeds 215 and 386000936, but not 280161131. The holder was left as it is: it cannot tell a lost fetch from a lack of records without more traffic while idle, and it may as well be stopped.
+
+**What is open.** Once the allowance is used up, these commits get about one in 7 s between them, in no order, and beyond 85% none. Each takes space and frees none, so they cannot all be logged on a disk of bounded size.
+
+**Test.** In `internal/replica`: `TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent`, and the three `TestCommitsThatFreeNothing…` for the bounds. `TestAConsumerThatCommitsOftenDoesNotWaitForTheOneThatHoldsTheLog` is expected to fail.
+
+**Cost.** Up to 64 KiB of the reserve at once (a thirty-second of a small one, and at least 1 KiB), and 20 bytes a second up to 85%. Priority writes and gateways' reads have that much less. Beyond 85%, as much again at once for each primary, which can take the log past its budget.

@@ -24,6 +24,8 @@ const (
 	NoUse Use = iota + 1
 	// SomeUse means that the command may change something.
 	SomeUse
+	// Advances means that a consumer commits a position that holds a record, though not the oldest part of the log.
+	Advances
 	// Renews is the use of a keep-alive that would lengthen a lease.
 	Renews
 	// Begins means that a consumer cannot go on until it has the answer. It may be the one that would free kept records.
@@ -175,6 +177,8 @@ func (b *Broker) appraisePosition(p *wire.Position, near int64) Appraisal {
 		return Appraisal{Use: Frees, Passes: b.passes(c, p)}
 	case c.gateway != "":
 		a.Use = Acknowledges
+	case p.Op == wire.PositionAdvance:
+		a.Use = Advances
 	}
 	if b.holdsRecord(c) {
 		a.Behind = c.position

@@ -24,7 +24,7 @@ func TestSkippedNumbersBringNoPositionNearToTheOldestRecord(t *testing.T) {
 	p.commitEntry(nil)
 	p.commitEntry(nil)
 
-	for name, want := range map[string]Use{"stopped": Frees, "busy": SomeUse} {
+	for name, want := range map[string]Use{"stopped": Frees, "busy": Advances} {
 		cmd := command(name, wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Commit: half + 2, Name: []byte(name)}).Append(nil))
 		cmd.Heard = p.commit
 		if got := p.Appraise(cmd.Append(nil), int64(p.retained()/100))[0].Use; got != want {
