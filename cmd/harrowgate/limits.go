@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -142,10 +143,24 @@ func checkAlike(primaries []admin.Status) error {
 		case s.Limits != primaries[0].Limits:
 			return errors.New(`the groups' limits differ; set them again with "harrowgate limits"`)
 		case s.Retention != primaries[0].Retention:
-			return errors.New(`the groups' retention differs; set it again with "harrowgate retention"`)
+			return retentionDiffers(primaries)
 		}
 	}
 	return nil
+}
+
+// retentionDiffers says what each group has. A salvage may have raised one's size limit, so it never advises a smaller one.
+func retentionDiffers(primaries []admin.Status) error {
+	var each []string
+	var sizes []int64
+	for group, s := range primaries {
+		each, sizes = append(each, fmt.Sprintf("group %d keeps records %s", group, describeRetention(s.Retention))), append(sizes, s.Retention.MaxBytes)
+	}
+	advice := `set it again with "harrowgate retention"`
+	if least, most := slices.Min(sizes), config.Size(slices.Max(sizes)); least > 0 && config.Size(least) < most {
+		advice += fmt.Sprintf(". A salvage raises its group's size limit, and lowering that drops unread records, so give --max-size %dMiB until they have been read", (most+config.MiB-1)/config.MiB)
+	}
+	return fmt.Errorf("the groups' retention differs (%s); %s", strings.Join(each, "; "), advice)
 }
 
 func describeRetention(r admin.Retention) string {
