@@ -103,7 +103,7 @@ func (l *lineReader) noteFailure(err error) {
 func (l *lineReader) split(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	if !l.sawLF && !l.endsCR {
 		l.sawLF = bytes.Contains(data, lineEnd)
-		l.endsCR = !l.sawLF && (atEOF || len(data) >= maxRawLine)
+		l.endsCR = !l.sawLF && (atEOF || len(data) >= maxRawLine) && bytes.IndexByte(data, '\r') >= 0
 	}
 	if l.endsCR {
 		if end := bytes.IndexAny(data, "\r\n"); end >= 0 {

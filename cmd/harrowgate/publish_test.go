@@ -244,3 +244,12 @@ func TestALongFirstLineWithCRsDoesNotJoinLaterLines(t *testing.T) {
 		t.Errorf("it ended with %v", lines.err())
 	}
 }
+
+func TestALongFirstLineWithoutCRsIsCalledTooLong(t *testing.T) {
+	for _, end := range []string{"\n", "\r\n", "\r", ""} {
+		lines := newLineReader(io.MultiReader(strings.NewReader(strings.Repeat("x", 1_000_000)), strings.NewReader(end)))
+		if lines.next() || !strings.Contains(fmt.Sprint(lines.err()), "line 1: it is longer than") {
+			t.Errorf("before %q it ended with %v", end, lines.err())
+		}
+	}
+}
