@@ -12,6 +12,9 @@ import (
 
 const headingWords = `site|location|region|customer|owner|serial|model|type|role|status|description|notes?|comments?|topics?|prefix|ip|ipv[46]|mac|address|id|no\.?|number|name`
 
+// listed is what a list may be of.
+const listed = `(device|gateway|credential|consumer|client|host|unit|asset|site|location|serial)`
+
 var (
 	digits = regexp.MustCompile(`[0-9]+`)
 	date   = regexp.MustCompile(`^([0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})$`)
@@ -19,7 +22,11 @@ var (
 	rounded      = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
 	usualHeading = regexp.MustCompile(`(?i)^(#|((` + headingWords + `)([ _-]|$))+)$`)
 	// A single column is also headed by what it lists.
-	soleHeading = regexp.MustCompile(`(?i)^((` + headingWords + `|(device|gateway|credential|consumer|client|host|hostname|unit|asset)s?|names)([ _-]|$))+$`)
+	soleHeading = regexp.MustCompile(`(?i)^((` + headingWords + `|` + listed + `(name|id|number)?s?|names|ids)([ _-]|$))+$`)
+	// Markdown draws a line under a heading.
+	rule = regexp.MustCompile(`^(:-+:?|-+:|-{3,}|={3,})$`)
+	// A spreadsheet may name its separator in a first line, such as "sep=;".
+	separatorNote = regexp.MustCompile(`^sep=\W*$`)
 	// A sheet's last row may add up the others.
 	totals = regexp.MustCompile(`(?i)^(((grand |sub-?)?totals?|sum|count)(:.*| [0-9]+( .*)?)?|\(?[0-9]+ (rows?|records?|devices?)( \w+)?\)?)$`)
 )
@@ -32,6 +39,23 @@ func (r row) cell(column int) string {
 		return r.cells[column]
 	}
 	return ""
+}
+
+func (r row) namesSeparator() bool { return separatorNote.MatchString(r.cells[0]) }
+
+// soleHeadingIn returns the row that looks like the heading of a single column, or -1.
+// Below the first row, that needs names under it and only titles above.
+func soleHeadingIn(rows []row, column int) int {
+	for i, r := range rows[:min(len(rows), headingRows)] {
+		if soleHeading.MatchString(strings.TrimRight(r.cells[column], " #:")) &&
+			(i == 0 || i < len(rows)-1 && checkTitles(rows[:i], r, rows[i+1:], column) == nil) {
+			return i
+		}
+	}
+	if len(rows) > 1 && oddOneOut(rows[0], rows[1:], column) {
+		return 0
+	}
+	return -1
 }
 
 // checkTitles refuses rows above the heading that may be devices.
@@ -120,6 +144,8 @@ func checkNames(rows []row, names []string) error {
 			return fmt.Errorf("line %d: %q is a number that a spreadsheet has rounded; format the column as text and save it again", rows[i].line, name)
 		case strings.HasPrefix(name, "# ") || name[0] == '#' && !allMarked:
 			what = "a comment or a spreadsheet's error"
+		case rule.MatchString(name):
+			what = "a ruled line"
 		case totals.MatchString(name):
 			what = "a row of totals"
 		case i == last && othersAreWords && strings.Count(name, " ") > 2:

@@ -72,7 +72,7 @@ func Parse(text, column string) (List, error) {
 		return bare(rows)
 	}
 	top := slices.IndexFunc(rows, func(r row) bool { return r.line == heading.line })
-	titles := slices.DeleteFunc(rows[:top], func(r row) bool { return strings.HasPrefix(r.cells[0], "sep=") })
+	titles := slices.DeleteFunc(rows[:top], row.namesSeparator)
 	body := slices.DeleteFunc(rows[top+1:], func(r row) bool { return slices.EqualFunc(r.cells, heading.cells, strings.EqualFold) })
 	var doubt error
 	if column == "" && !strings.HasPrefix(strings.ToLower(heading.cells[at]), "name") { // no device is of the type "name"
@@ -143,6 +143,9 @@ func split(text string, separator rune, limit int) ([]row, error) {
 // bare reads a list that has no heading that we know.
 func bare(rows []row) (List, error) {
 	const fix = `head the column of names "name", or give its heading with --column`
+	if len(rows) > 0 && len(rows[0].cells) == 1 && rows[0].namesSeparator() {
+		rows = rows[1:]
+	}
 	column := 0
 	for i, r := range rows {
 		if i == 0 {
@@ -152,8 +155,8 @@ func bare(rows []row) (List, error) {
 			return List{}, fmt.Errorf("line %d has several columns; %s", r.line, fix)
 		}
 	}
-	if len(rows) > 0 && soleHeading.MatchString(rows[0].cells[column]) || len(rows) > 1 && oddOneOut(rows[0], rows[1:], column) {
-		return List{}, fmt.Errorf("line %d, %q, looks like a heading and not a name; %s", rows[0].line, rows[0].cells[column], fix)
+	if at := soleHeadingIn(rows, column); at >= 0 {
+		return List{}, fmt.Errorf("line %d, %q, looks like a heading and not a name; %s", rows[at].line, rows[at].cells[column], fix)
 	}
 	names, err := collect(rows, column, column+1)
 	return List{Names: names}, err

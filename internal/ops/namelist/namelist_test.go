@@ -172,3 +172,30 @@ func TestTheHeadingOfASingleColumnIsNotTakenForAName(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherHeadingsAndRulesAreNotTakenForNames(t *testing.T) {
+	refused := map[string]string{
+		"Fleet\ndevice\ngw-1\ngw-2\n":                "line 2",
+		"Fleet 2031\n2031-05-01\ndevice\nPump 1\n":   "line 3",
+		"sep=;\ndevice\nnorth\n":                     "line 2",
+		"| name |\n|---|\n| gw-1 |\n":                "line 2",
+		"| name | site |\n|:-:|--:|\n| gw-1 | A |\n": "line 2",
+		"north\n---\nsouth\n":                        "line 2",
+	}
+	for _, heading := range []string{"sites", "DeviceName", "deviceId", "Device #", "Device Name:"} {
+		refused[heading+"\nnorth\nOld mill\n"] = "line 1"
+	}
+	for text, want := range refused {
+		if list, err := Parse(text, ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+	for _, text := range []string{
+		"sep=;\nnorth\nsouth\neast\n", "sep=a\nsouth\neast\n", "gw-1\nhost\ngw-2\n", "name\nsites\nDeviceName\na---b\n",
+		"SiteGateway\nnorth\nsouth\n", "Device #1\nDevice #2\nDevice #3\n",
+	} {
+		if list, err := Parse(text, ""); err != nil || len(list.Names) != 3 {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+}
