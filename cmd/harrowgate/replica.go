@@ -40,8 +40,8 @@ the others, or with all of them if no majority kept running.`,
 		}
 		err = replicaserver.Run(cmd.Context(), replica, options)
 		if errors.Is(err, syscall.EIO) {
-			return fmt.Errorf("%w. If the disk goes on failing in data/, move data/ aside and start with an empty one, which the other replicas fill; "+
-				"see \"Dead disk or machine\" in the manual", err)
+			return fmt.Errorf("%w. If this goes on and the file is not in data/, treat the machine as gone. "+
+				"If it is in data/, move data/ aside and start with an empty one, which the other replicas fill; see \"Dead disk or machine\" in the manual", err)
 		}
 		return err
 	})

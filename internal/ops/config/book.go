@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // A Residence is where a replica has been since it last moved. The zero Residence
@@ -64,6 +65,9 @@ func (e Edge) OpenBook(group int) (*Book, error) {
 
 func (b *Book) load(history ID) error {
 	text, err := os.ReadFile(b.file)
+	if errors.Is(err, syscall.EIO) { // removing the file does not mend the disk
+		return err
+	}
 	if err == nil {
 		err = json.Unmarshal(text, &b.kept)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -36,9 +37,12 @@ type file struct {
 func Open(dir string) (l *List, sound bool, err error) {
 	l = &List{file: file{path: filepath.Join(dir, FileName)}}
 	data, err := os.ReadFile(l.file.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return l, false, nil
-	} else if err != nil {
+	case errors.Is(err, syscall.EIO): // removing the file does not mend the disk
+		return nil, false, err
+	case err != nil:
 		return nil, false, fmt.Errorf("%w; remove it, and the replica learns the same from its log and its peers", err)
 	}
 	if l, err = Decode(dir, data); err != nil {
