@@ -109,6 +109,12 @@ func TestAnIssueThatFailsLeavesNoHoldThatCannotBeEnded(t *testing.T) {
 		text, _ := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput()
 		return strings.Contains(string(text), `has not finished for 1 gateways, such as ["killed"]`)
 	}
+	running, err := (&config.Cluster{Dir: far.Dir}).Lock(c.ctx(), func() {})
+	c.must(err)
+	if warns() {
+		t.Error("status names the gateway while the command still runs")
+	}
+	c.must(running.Close())
 	if !warns() {
 		t.Error("status does not name the gateway")
 	}

@@ -51,12 +51,22 @@ func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer, fail
 	if err != nil && ctx.Err() == nil && (!failed || !errors.Is(err, admin.ErrNoPrimary)) {
 		fmt.Fprintf(stderr, "harrowgate: %v.\n", err)
 	}
-	if names, _ := op.unfinishedHolds(); len(names) > 0 { // a register that cannot be read has just been reported
+	if names := op.abandonedHolds(); len(names) > 0 {
 		fmt.Fprintf(stderr, "harrowgate: \"credential issue\" has not finished for %d gateways, such as %q. %s.\n", len(names), names[:min(len(names), shownNames)], endAHold)
 	}
 }
 
 const endAHold = "The cluster may hold the records of --follow until each name is issued again, with or without that, or is revoked"
+
+// abandonedHolds is unfinishedHolds, but names none while the command that is to finish them may be running.
+func (op *operator) abandonedHolds() (abandoned []string) {
+	names, _ := op.unfinishedHolds() // a register that cannot be read has just been reported
+	if len(names) == 0 || op.locked {
+		return names
+	}
+	op.cluster.UnlessChanging(func() { abandoned, _ = op.unfinishedHolds() }) // it may have finished since
+	return abandoned
+}
 
 // unfinishedHolds names the gateways that the cluster was asked to hold records for, and that have been neither issued nor revoked since.
 func (op *operator) unfinishedHolds() ([]string, error) {

@@ -24,6 +24,7 @@ type operator struct {
 	client  *admin.Client // of the group that is being worked on; at first, the first
 	timeout time.Duration
 
+	locked   bool // this command has the folder's lock
 	salvaged bool // a successor has taken the place of the cluster, and knows its followers
 }
 
@@ -62,6 +63,7 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 				return err
 			}
 			defer lock.Close()
+			op.locked = true
 		}
 		return run(cmd.Context(), op, args)
 	}

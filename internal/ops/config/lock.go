@@ -19,8 +19,7 @@ const (
 // Lock waits until no other command is changing the cluster's folder, and reads cluster.toml again.
 // It calls waiting if that takes long. The lock ends with Close, or with the process.
 func (c *Cluster) Lock(ctx context.Context, waiting func()) (io.Closer, error) {
-	// The lock is on the authority's folder: that needs no file to be made, and "harrowgate up" locks the whole.
-	lock := flock.New(c.authorityFile(""), flock.SetFlag(os.O_RDONLY))
+	lock := c.folderLock()
 	slow := time.AfterFunc(lockPatience, waiting)
 	_, err := lock.TryLockContext(ctx, lockRetry)
 	slow.Stop()
@@ -31,4 +30,19 @@ func (c *Cluster) Lock(ctx context.Context, waiting func()) (io.Closer, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// UnlessChanging calls read, and keeps the folder from changing meanwhile, unless a command has its Lock.
+// Where the folder cannot be locked at all, no command has.
+func (c Cluster) UnlessChanging(read func()) {
+	lock := c.folderLock()
+	defer func() { _ = lock.Close() }()
+	if locked, err := lock.TryRLock(); locked || err != nil {
+		read()
+	}
+}
+
+// folderLock is on the authority's folder: that needs no file to be made, and "harrowgate up" locks the whole.
+func (c Cluster) folderLock() *flock.Flock {
+	return flock.New(c.authorityFile(""), flock.SetFlag(os.O_RDONLY))
 }
