@@ -2,12 +2,14 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // writeAndRead has a meter write so many bytes, which billing reads at once. A refusal may not last.
@@ -113,4 +115,49 @@ func TestARemedyCommitsThoughAnotherProgramHasTakenAllTheSpace(t *testing.T) {
 	l.node.Commit(limit, 1, func(_ wire.Commit, err error) { outcome = err })
 	l.pass(10 * time.Second)
 	knownbug.Expect(t, outcome)
+}
+
+func TestCopiesThatFreeNothingLeaveSpaceForANewConsumer(t *testing.T) {
+	l, saver := crowdedBackups(t, 32<<20, 1500<<10, 750<<10), follower{name: "saver", prefix: "images/"}
+	expect(t, "a write before the records are read", l.write("late", 1, 100) == wire.Applied, false)
+	expect(t, "the saver opens", saver.do(l, wire.PositionOpen, 0), wire.OK)
+	l.pass(time.Second)
+	expect(t, "it commits", saver.do(l, wire.PositionAdvance, l.node.Status().Number), wire.OK)
+	l.pass(5 * time.Second)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+}
+
+// See journal/bugs/copies-misjudge-the-last-space.md.
+func TestCopiesLeaveSpaceForARemedyAfterRestarts(t *testing.T) {
+	const budget = 32 << 20
+	l := crowdedBackups(t, budget, 1500<<10, 750<<10)
+	capacities := map[*testDisk]int64{}
+	for _, i := range []int{l.backup(1), l.backup(2)} {
+		d := l.disks[i]
+		d.free, _ = d.Free()
+		capacities[d] = d.Used() + d.free
+		d.fs.SetCapacity(budget) // the fixture takes an append that finds no space for fatal
+	}
+	var shown error
+	for restarts := 1; restarts <= 3 && shown == nil; restarts++ {
+		l.restartAll(past.Known{})
+		for end := l.now + 5*time.Second; l.now < end && shown == nil; l.pass(TickInterval) {
+			for d, capacity := range capacities {
+				if d.free = max(0, capacity-d.Used()); d.free < reserve(budget)/64 {
+					shown = fmt.Errorf("restart %d led to %d bytes of copies, and a backup has %d free", restarts, l.primary().counts.KeptCopied, d.free)
+				}
+			}
+		}
+	}
+	knownbug.Expect(t, shown)
+}
+
+// See journal/bugs/copies-misjudge-the-last-space.md.
+func TestCopiesThatWouldJustFitAreMade(t *testing.T) {
+	l := crowdedBackups(t, 32<<20, 400<<10, 512<<10)
+	var shown error
+	if result := l.write("late", 1, 100); result != wire.Applied {
+		shown = fmt.Errorf("a write got %v, with %d bytes kept", result, l.node.applied.keeping.Bytes)
+	}
+	knownbug.Expect(t, shown)
 }

@@ -19,7 +19,7 @@ import (
 //  4. Beyond priorityShare: all that priority credentials send.
 //  5. Beyond deliveryShare: what gateways need in order to read those writes.
 //  6. Beyond readersShare: all but a trickle of what takes more space than it frees. See mayOverrun for the exception.
-//  7. When a file system is spent: that trickle too.
+//  7. When a file system is spent: that trickle too. See coversLeave for the exception.
 //
 // Each replica measures its own disk, and the primary goes by the worst of the quorum that has most room.
 // The rest of the reserve is for what frees space, and for restarts and elections.
@@ -33,6 +33,9 @@ const (
 	// A commit frees more than it takes if it passes leastGain times its own size. It brings
 	// entries of the sweep after it, and the log is trimmed only by whole segments.
 	leastGain = 4
+	// Copies can spend a file system and free nothing. So the records that hold the log may
+	// get their first position until only this share of the reserve is left. See spentForCopies.
+	coversLeave = 1.0 / 64
 )
 
 // A Holder is a credential whose writes are refused, because its commands take
@@ -219,8 +222,10 @@ func (n *Node) isWorthLogging(from *Edge, cmd *wire.Command, a *broker.Appraisal
 	allowed := func() bool { return t.allowances.spend(now, string(cmd.Name), cost, n.mostAtOnce(cmd.Gateway)) }
 	gains := a.Use == broker.Frees && a.Passes >= leastGain*cost
 	switch {
-	case a.Use == broker.NoUse || !gains && n.quorumLeeway() == health.Spent:
+	case a.Use == broker.NoUse:
 		return false
+	case !gains && n.quorumLeeway() == health.Spent:
+		return a.Covers && n.reserveLeft() > coversLeave && allowed()
 	case a.Use == broker.Confirms: // see barrier.go
 		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
 	case a.Use == broker.Frees:

@@ -47,6 +47,8 @@ type Appraisal struct {
 	Use Use
 	// Passes is about how many bytes of log a command that Frees lets go.
 	Passes int64
+	// Covers says that a command that Unblocks would make a position over the records that hold the log, which have none.
+	Covers bool
 	// Behind is a position of its sender that holds a record, though not the oldest part of the log; or 0.
 	Behind wire.Commit
 	// Waning is the session of a submit that is no keep-alive, if a third of its lease has passed.
@@ -153,7 +155,9 @@ func (b *Broker) appraisePosition(p *wire.Position, near int64) Appraisal {
 	c := b.ownPosition(p)
 	switch {
 	case c == nil && b.namesPin(p):
-		return Appraisal{Use: Unblocks}
+		cmd := &b.walk.command
+		makes := p.Op == wire.PositionOpen && cmd.Denied == 0 && b.consumers.byName[positionName(cmd, p)] == 0
+		return Appraisal{Use: Unblocks, Covers: makes && b.pin().Consumer == ""}
 	case c == nil:
 		a := b.appraiseReader(near)
 		if cmd := &b.walk.command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && b.hasRecord(p.Prefix) {
