@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os/exec"
@@ -24,8 +25,28 @@ func TestWaitFailsWithEdgesDown(t *testing.T) {
 	c.command(argv("status --wait --timeout 50s --except edge-1"))
 }
 
+// awaitQuiet returns once the entries that follow a start have ended, and every replica has written them.
+func (c *cluster) awaitQuiet() {
+	c.t.Helper()
+	const longerThanTheirPauses = 1500 * time.Millisecond
+	var last admin.Replica
+	since := time.Now()
+	c.eventually("nothing is being written", func() error {
+		for _, r := range c.Admin.Status(c.t.Context()).Replicas {
+			if r.Op != last.Op || r.Log.Bytes != last.Log.Bytes || r.WritingMS > 0 {
+				last, since = r, time.Now()
+			}
+		}
+		if time.Since(since) < longerThanTheirPauses {
+			return fmt.Errorf("replica %d has lately written op %d", last.Index, last.Op)
+		}
+		return nil
+	})
+}
+
 func TestWaitFailsWhileSyncsHang(t *testing.T) {
 	c := start(t, local.Options{Faults: true, Edges: 1})
+	c.awaitQuiet()
 	_, backups := c.roles()
 	// Nothing is being written, so only the wait's own entry can show it.
 	c.must(backups[0].StallDisk(true), backups[1].StallDisk(true))
