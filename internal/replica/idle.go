@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -68,6 +69,9 @@ func (n *Node) watchSweep(now time.Duration) {
 // would run out while nobody can renew them. On a full disk leases are frozen, but MQTT sessions still expire.
 func (n *Node) timeStandsStill() bool {
 	a := &n.applied
+	if a.expiryMayFree && (n.quorumLeeway() == health.Spent || n.space(0).overdraft >= readersShare) { // even consumers are kept out
+		return true
+	}
 	return (!a.Full && a.Sessions+a.Protected > 0 || a.expiring) && !n.hearsGateways()
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/session"
@@ -209,4 +210,30 @@ func TestTheWaitForAnMQTTSessionsEndLeavesRoomForPriorityWrites(t *testing.T) {
 	head := l.node.Status().Head
 	l.pass(30 * time.Second)
 	expect(t, "the head of the log", l.node.Status().Head, head)
+}
+
+func TestAnMQTTSessionDoesNotExpireWhileASpentFileSystemRefusesItsConsumer(t *testing.T) {
+	l, _ := stoppedConsumer(t, 32<<20, 0)
+	expect(t, "an age limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Hour}, broker.FieldMaxAge)), nil)
+	l.leaveSubscription("dashboard", "t/", 30)
+	expect(t, "a record", l.write("meter", 1, 10), wire.Applied)
+	l.shrink(100<<10, 0, 1, 2)
+	expect(t, "its return", follower{name: "dashboard"}.connectMQTT(l), wire.RetryLater)
+	l.pass(time.Minute)
+	expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers, 2)
+}
+
+// See journal/bugs/mqtt-expiry-on-a-full-disk.md.
+func TestAnMQTTSessionThatHasFilledTheDiskExpiresThoughTheReserveIsInUse(t *testing.T) {
+	const expiry = 60
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.leaveSubscription("dashboard", "t/", expiry)
+	l.fill()
+	l.useReserve(positionsShare)
+	l.pass(2 * expiry * time.Second)
+	var shown error
+	if l.primary().machine.broker.Stats().Consumers == 2 {
+		shown = errors.New("a session of a minute lasts after two")
+	}
+	knownbug.Expect(t, shown)
 }
