@@ -179,3 +179,12 @@ func TestWithdrawnEntriesDoNotComeBackWithAnOldFile(t *testing.T) {
 		}
 	})
 }
+
+// In these runs a replica's floor rests just before a skip, and it has trimmed the entry that skips.
+func TestAWholeDiskThatBeginsAfterASkipIsSalvagedWithoutHoles(t *testing.T) {
+	for _, r := range []Result{Run(280397334, nil), RunWithMoves(280414962, nil)} {
+		if r.Err != nil {
+			t.Error(r.Err)
+		}
+	}
+}

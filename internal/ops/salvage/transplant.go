@@ -64,7 +64,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	added := seam.entries(end.head, end.skip(state.Lead()), state.Lead(), due)
 	head := added[len(added)-1].Header
 	var bridge *bridge
-	if hole > 0 && above.last > stats.Floor {
+	if hole > 0 && above.last > state.Spent() { // a replica need not keep an entry that only skips numbers
 		log, err := newRemnant(source, target, hole, above, state.Skips())
 		if err != nil {
 			return Report{}, err
