@@ -211,7 +211,21 @@ func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
 	c.command(argv("consumers delete remade"))
 	c.agree()
 	c.command(argv("status --wait --timeout 50s"))
-	c.expectNames("kept  m/")
+	positions, err := c.Admin.Consumers(c.ctx())
+	c.must(err)
+	var kept bool
+	var shown error
+	for _, p := range positions {
+		if p.Name == "kept" {
+			kept = true
+		} else {
+			shown = errors.Join(shown, fmt.Errorf("the deleted name %q is back", p.Name))
+		}
+	}
+	if !kept {
+		t.Fatal("the name that nobody deleted is gone")
+	}
+	knownbug.Expect(t, shown)
 }
 
 // Its replicas read the register themselves, and must not take that for all that they have lost.

@@ -57,7 +57,7 @@ func (c *Client) names(ctx context.Context) (names []broker.Name, err error) {
 // LostNames is what a replica remembers of the names.
 type LostNames struct {
 	Commit uint64 `json:"commit"` // as of which it remembers them
-	// Names has those whose making the log has lost, and that have been neither made again nor deleted.
+	// Names has those whose making the log has lost, and that have not been made again.
 	Names []Name `json:"names"`
 }
 

@@ -62,11 +62,6 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 		return wire.RetryLater, 0 // it may have been meant for an earlier position of this name
 	case p.Op == wire.PositionDelete:
 		b.noteDeletion(name)
-		if p.Commit <= wire.MadeInFormat1 { // it asks for whichever is there, and is not repeated if none is
-			b.retire(name, string(cmd.Name), cmd.Heard)
-		} else {
-			b.retire(name, string(cmd.Name), min(cmd.Heard, p.Commit))
-		}
 		if ref != 0 {
 			b.dropConsumer(ref)
 		}
@@ -218,8 +213,6 @@ func (b *Broker) dropNamed(name, owner string) error {
 	if c := b.consumers.pool.At(ref); owner != "" && c.owner != owner || b.unseen(c.created) {
 		return ErrNoConsumer
 	}
-	c := b.consumers.pool.At(ref)
-	b.retire(c.consumerName, c.owner, c.created) // an older form is deleted to make way for the lost one
 	b.dropConsumer(ref)
 	return nil
 }

@@ -49,33 +49,6 @@ func CompareNames(has, wanted []Name) (stale, lacking []Name) {
 type sharedNames struct {
 	first map[string]flat.Ref
 	sum   uint64
-	// retired has the names that were deleted while the log was unsure, each with a commit number that
-	// its deletion knew of. It is in no checkpoint, so nothing that replicas agree on may depend on it.
-	retired map[ownedName]wire.Commit
-}
-
-type ownedName struct{ name, owner string }
-
-// maxRetired bounds sharedNames.retired. A name that is not there is made again, which loses nothing.
-const maxRetired = 1 << 14
-
-// retire follows a deletion that means its name as it was at a commit number.
-func (b *Broker) retire(name consumerName, owner string, known wire.Commit) {
-	s := &b.consumers.shared
-	switch key := (ownedName{name.name, owner}); {
-	case b.follows.told != Unsure:
-		s.retired = nil
-	case name.gateway != "" || len(s.retired) >= maxRetired:
-	case s.retired == nil:
-		s.retired = map[ownedName]wire.Commit{key: known}
-	default:
-		s.retired[key] = max(s.retired[key], known)
-	}
-}
-
-// RetiredAfter reports that a restored log has deleted a name as it was after a commit number. It may have forgotten.
-func (b *Broker) RetiredAfter(n Name, commit wire.Commit) bool {
-	return b.consumers.shared.retired[ownedName{n.Name, n.Owner}] > commit
 }
 
 // note follows the making of a position, or with a ref of 0 its deletion.

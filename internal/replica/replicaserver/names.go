@@ -90,7 +90,7 @@ func (b backend) LostNames(context.Context) (admin.LostNames, error) {
 	return served(b, func(state *broker.Broker) admin.LostNames {
 		lost := admin.LostNames{Commit: uint64(saved.Commit)}
 		for _, n := range saved.LostBy(state.Skips()) {
-			if !state.MadeAfter(n.Name, saved.Commit) && !state.RetiredAfter(n, saved.Commit) {
+			if !state.MadeAfter(n.Name, saved.Commit) {
 				lost.Names = append(lost.Names, admin.NameOf(n))
 			}
 		}
