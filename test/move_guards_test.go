@@ -103,6 +103,24 @@ func TestARenewalThatNoReplicaAnswersLeavesOutOneThatMayHaveYetToMove(t *testing
 	m.operator.command(argv("renew replica-2"))
 }
 
+func TestAReplicaThatNeverJoinedDoesNotStopARenewal(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.operator.command(argv("move 2 --host 127.0.0.2"))
+	m.arrive(m.Replicas[2])
+	m.settle()
+	empty := m.Replicas[0]
+	m.must(m.EachReplica((*local.Replica).Kill), empty.EmptyDisk(), os.RemoveAll(filepath.Join(empty.Data, "..", "moved.json")), empty.Start())
+	m.eventually("the empty replica answers", func() error {
+		if r := m.Admin.Status(m.ctx()).Replicas[0]; r.Absent() || r.Opening {
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	m.operator.commandFails(argv("renew"), "replica-2 was NOT renewed")
+	m.must(os.Remove(m.folder().CredentialPath("replica-2"))) // as good as one that has ended
+	m.operator.command(argv("renew replica-2"))
+}
+
 func (m *removal) certificate(name string) *pki.Credential {
 	credential, err := pki.Load(m.folder().CredentialPath(name))
 	m.must(err)

@@ -118,7 +118,7 @@ func (op *operator) checkNoneMoving(ctx context.Context, names []string) (unknow
 		for _, place := range op.unconfirmedIn(group, status) {
 			switch name := op.cluster.ReplicaName(place); {
 			case !slices.Contains(names, name):
-			case knowsOfMoves(status):
+			case slices.ContainsFunc(status.Replicas, remembersMoves):
 				return nil, fmt.Errorf("nothing was renewed, because %s has yet to move; let that finish, call it off, or name only other nodes", name)
 			case op.hasLastingCertificate(name): // without one, its group might never answer
 				unknown = append(unknown, name)
@@ -126,6 +126,11 @@ func (op *operator) checkNoneMoving(ctx context.Context, names []string) (unknow
 		}
 	}
 	return unknown, nil
+}
+
+// remembersMoves is false of a replica that has started on an empty disk, and has yet to join.
+func remembersMoves(r admin.Replica) bool {
+	return !r.Absent() && !r.Opening && (r.Whole || len(r.Moves) > 0)
 }
 
 func (op *operator) hasLastingCertificate(name string) bool {
@@ -136,7 +141,7 @@ func (op *operator) hasLastingCertificate(name string) bool {
 // notRenewed explains why renew has left some replicas out, if it has.
 func (op *operator) notRenewed(names []string) (err error) {
 	for _, name := range names {
-		err = errors.Join(err, fmt.Errorf("%s was NOT renewed: no replica of its group answers, so it is not known whether it has left %s. "+
+		err = errors.Join(err, fmt.Errorf("%s was NOT renewed: no replica of its group that has its data answers, so it is not known whether it has left %s. "+
 			"Its new machine can go on with %s. Once the group runs and the move is done, run: harrowgate renew %[1]s",
 			name, config.Host(op.cluster.Former[name].Peer), shellWords(op.cluster.CredentialPath(name))))
 	}
