@@ -74,13 +74,13 @@ func (c *Core) answer(r *reader, a *Answer) {
 	if r.Bookmarked && (r.Onward || a.Released) {
 		c.bookmarks.add(c.now, r, a)
 	}
-	r.told, r.deadline, r.client.truncated = r.After, c.now, r.client.truncated && r.doubted
+	r.told, r.deadline, r.client.doubted = r.After, c.now, r.client.doubted && r.doubted
 	c.deliver(r, a)
 }
 
 func (c *Core) refuse(r *reader, result wire.Result) {
 	a := &Answer{}
-	a.Foreign, r.client.truncated = r.foreign, r.client.truncated || result == wire.Truncated
+	a.Foreign, r.client.doubted = r.foreign, r.client.doubted || result == wire.Truncated
 	a.Result, a.Through, a.Elsewhere = result, r.told, result == wire.RetryLater && c.replicas.CutOff
 	c.deliver(r, a)
 }

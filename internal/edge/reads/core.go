@@ -122,8 +122,9 @@ type Client struct {
 	barrier uint64  // the first that counts for it
 	fetchID uint64  // of its latest Fetch
 	closed  bool
-	// truncated says that it was refused so, and no replica has served it since. Only one can say what it skips.
-	truncated bool
+	// doubted says that it may start at a new position, or was refused as truncated, and that no
+	// replica has served it since. Only one can say what it skips: the feed does not know.
+	doubted bool
 
 	// Its records come from a source that has reached least, the commit number of barrier passed.
 	passed uint64
@@ -165,6 +166,8 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	if client.reader != nil {
 		c.end(client.reader)
 	}
+	// A new client's position may have been made on any connection.
+	client.doubted = client.doubted || request.Placed || client.barrier == 0 && request.Made != 0
 	r := newReader(now, client, request)
 	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1

@@ -465,3 +465,29 @@ func TestNobodyCatchesUpWithAHistoryThatWasLost(t *testing.T) {
 		t.Fatalf("the log ends at %d, and a reader was told %+v", w.head(), c.last)
 	}
 }
+
+// Its position may have been made on another connection, or be one of many on this one.
+func TestANewNamedReaderIsToldReleasedThoughTheFeedHasItsRecords(t *testing.T) {
+	for _, asks := range []int{1, 2} { // the second replaces the first before it is answered
+		w := newWorld(t)
+		w.follow("t", 1)
+		w.pass(time.Second)
+		after := w.head()
+		w.write("t", 1)
+		w.pass(2 * tick)
+		w.released = w.head()
+		c := &client{w: w, fetch: wire.Fetch{After: after, Made: w.head(), Onward: true, Prefix: []byte("t")}}
+		c.Client, w.clients = NewClient(c), append(w.clients, c)
+		for range asks {
+			c.ask()
+		}
+		if w.pass(5 * tick); c.last.Result != wire.OK || !c.last.Released {
+			t.Errorf("after %d requests it gets %+v", asks, c.last)
+		}
+		scans, records := w.core.Stats().Scans, c.records
+		w.write("t", 1)
+		if w.pass(5 * tick); c.records != records+1 || w.core.Stats().Scans != scans {
+			t.Errorf("its next read gets %d records from %d scans", c.records-records, w.core.Stats().Scans-scans)
+		}
+	}
+}

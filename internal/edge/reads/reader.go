@@ -33,7 +33,7 @@ type reader struct {
 	foreign    bool          // its position is of another history
 	released   bool          // its next answer says wire.Delivery.Released
 	cameOnward bool          // its last piece began at 0, or went on from there, among released records
-	doubted    bool          // it is Placed, or a replica has said truncated, so only a current one may serve it
+	doubted    bool          // its client is, or a replica has said truncated, so only a current replica may serve it
 	deadline   time.Duration // the end of its wait
 	stalled    time.Duration // since when it has waited for its client; never while it does not
 	needsProof time.Duration // since when; never until then
@@ -53,7 +53,7 @@ func newReader(now time.Duration, client *Client, request *Request) *reader {
 		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After,
 		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
-	r.doubted = (r.Placed || client.truncated) && r.Replica == 0
+	r.doubted = client.doubted && r.Replica == 0
 	r.Fresh = r.Fresh || r.doubted
 	r.replica = -1
 	if request.Ahead == wire.Unasked || r.allowed < request.ID {
