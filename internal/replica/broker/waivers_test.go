@@ -1,10 +1,12 @@
 package broker
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -155,4 +157,28 @@ func TestANewPositionIsToldOfEarlierReleasesWhileALimitOvertakesIt(t *testing.T)
 		}
 	}
 	t.Error("the limit never overtook it")
+}
+
+func TestANewPositionThatIsCommittedBeforeItsFirstReadIsToldReleased(t *testing.T) {
+	p := releasingPrimary()
+	p.put(t, "a/1")
+	p.expire()
+	p.put(t, "a/1")
+	p.operate(t, "r", false, wire.PositionOpen, "a/", 0)
+	told := func() bool {
+		q := logread.Query{Fetch: p.readFrom("r", false)}
+		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Result != wire.OK {
+			t.Fatalf("its first read gets %+v: %v", q.Answer, err)
+		}
+		return q.Answer.Released
+	}
+	if !told() {
+		t.Fatal("it is not told even without a commit")
+	}
+	p.operate(t, "r", false, wire.PositionAdvance, "a/", 0)
+	var shown error
+	if !told() {
+		shown = errors.New("after a commit that moved nothing, its first read does not say released")
+	}
+	knownbug.Expect(t, shown)
 }
