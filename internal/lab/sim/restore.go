@@ -111,7 +111,7 @@ func (w *World) restore(how restoring) {
 	if how.absent {
 		w.bringBack(absent, how)
 	} else {
-		w.askAfterRestore(sure, head.Last)
+		w.askAfterRestore(sure, old.log[common-1].last)
 	}
 	w.runFor(2 * time.Second)
 	for _, m := range w.machines {
@@ -137,7 +137,8 @@ func (w *World) writeAfterRestore() {
 }
 
 // askAfterRestore brings a lost number to each edge, as a position and as a since.
-// The copies ended at shared, and knew that they were committed through sure.
+// The histories part after shared. The newest entry of the copies shows that they were committed through sure,
+// and a replica may know of more.
 func (w *World) askAfterRestore(sure, shared wire.Commit) {
 	lost := pick(w.rand, w.oracle.lost...).last
 	if lost == shared {
@@ -151,7 +152,7 @@ func (w *World) askAfterRestore(sure, shared wire.Commit) {
 			return f.Type() == wire.TypeDelivery && d.Decode(f.Body()) == nil && d.Result != wire.RetryLater && !d.More()
 		})
 		// A lost number is above all the new ones only if a wrong clock has made it so.
-		if ahead := d.CaughtUp && d.Head < lost; !ahead && d.Result != wire.Truncated && (!d.Foreign || d.Floor < sure) {
+		if ahead := d.CaughtUp && d.Head < lost; !ahead && d.Result != wire.Truncated && (!d.Foreign || d.Floor < sure || d.Floor > shared) {
 			w.failf("position %d, which was lost with all after %d, was answered %+v", lost, shared, d)
 		}
 		var a wire.Answer
