@@ -6,6 +6,7 @@
 - **Fix:** A primary leaves its own guess out of that comparison. The clock still gains the step, as it does if the step falls within the outage.
 - **Still open:** If that primary fails before it has begun to count, the next one adds the day, as in seeds 280094886 and 280100926. It sees the same log as when the guess was right and the wall clocks have been set back since, and then overdue writes could run.
   The opening cannot go without a time, since the next gap in the commit numbers is measured from it. Reading the lead from the entries that have yet to be applied has not been tried. It would not cover a jump.
+  Seed 280287182 at `62c75d1a` adds the day with no power cut: the replicas restart in turn until none has a count, a monotonic clock jumps by 5 minutes, and the next primary is cut off as it starts.
 - **Test:** `TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage` in `internal/lab/sim`. `TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage` is expected to fail.
 - **Oracle:** It allows the day if the log was dated ahead when the clock was lost. It knew only of entries that had left their primary, and now also counts one that is only on that primary's disk: seed 280050086 with `-moves`.
 - **Cost:** None.

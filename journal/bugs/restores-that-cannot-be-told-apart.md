@@ -11,4 +11,4 @@
   A [second salvage](second-salvage-skipped-records.md) has this fault if it is made from a copy of the operator's folder that is older than the first, or follows a restore. If its disk is from before format 4, it only prints the right number.
 - **Copies from a failover, from before format 3, or started with slow clocks** share numbers with the lost history, so a reader can skip records. The first kind now harms only [a reader that stopped among those numbers](snapshot-pause-reused-commit-numbers.md). To cover that one, every change of view would have to skip numbers, which would soon fill the list of 1,024 skips. `salvage` covers all three.
 
-**Test.** `test/restore_limits_test.go` shows the first two, marked as expected to fail.
+**Test.** `test/restore_limits_test.go` shows the first two, and `TestNoReaderPassesAnEntryOfCopiesFromAFailover` in `internal/lab/sim` shows copies from a failover. They are marked as expected to fail.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -75,6 +76,38 @@ func TestARestoreDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
 			}
 		}, func() { asked = true })
 		w.until("the primary answered", func() bool { return asked })
+	})
+	knownbug.Expect(t, shown)
+}
+
+// See journal/bugs/restores-that-cannot-be-told-apart.md.
+func TestNoReaderPassesAnEntryOfCopiesFromAFailover(t *testing.T) {
+	var shown error
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		late := w.order(500*ms, func() { w.isolate(cast[0].index) })
+		w.runFor(20 * ms)
+		each(cast, freeze)()
+		before := w.oracle.log[len(w.oracle.log)-1].last
+		w.backUpAll()
+		copied := w.newestEntry(nil).Last
+		w.expect(copied > before, "the primary's copy has an entry that the others lack")
+		w.runFor(time.Second)
+		each(cast[1:], (*machine).resume)()
+		w.until("the write was reported", func() bool { return late.told })
+		w.put()
+		w.put()
+		cast[0].resume()
+		w.isolate()
+		w.finish()
+		lost := w.oracle.log
+		w.restore(restoring{replaced: true})
+		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
+		skips, _ := w.primary().node.ServedSkips()
+		for _, e := range lost {
+			if got := skips.Shared(e.last); got > before {
+				shown = fmt.Errorf("a reader at %d goes on after %d, and the histories part after %d", e.last, got, before)
+			}
+		}
 	})
 	knownbug.Expect(t, shown)
 }
