@@ -196,8 +196,30 @@ func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
 	}
 }
 
+// The bug shows only in some runs.
+func TestANameOutlastsTheRestoreOfACopyOfANewCluster(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	restore := c.backUpGroup(0, func(*local.Replica) {})
+	c.expectConsumed("--name kept m/")
+	c.awaitRecordOfName("kept")
+	restore()
+	c.command(argv("status --wait --timeout 50s"))
+	positions, err := c.Admin.Consumers(c.ctx())
+	c.must(err)
+	var shown error
+	if len(positions) == 0 {
+		shown = errors.New("the name is gone")
+	}
+	knownbug.Expect(t, shown)
+}
+
 func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	meter := c.client("meter", 1)
+	for range 3 { // a copy of a new cluster has the bug above
+		c.publish(meter, "other", "x")
+		c.agree()
+	}
 	restore := c.backUpGroup(0, func(*local.Replica) {})
 	for _, name := range []string{"absent", "remade", "kept"} {
 		c.expectConsumed("--name " + name + " m/")
