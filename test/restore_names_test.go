@@ -196,7 +196,7 @@ func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
 	}
 }
 
-// The bug shows only in some runs.
+// Such a copy may not know any of its entries to be committed.
 func TestANameOutlastsTheRestoreOfACopyOfANewCluster(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	restore := c.backUpGroup(0, func(*local.Replica) {})
@@ -206,20 +206,13 @@ func TestANameOutlastsTheRestoreOfACopyOfANewCluster(t *testing.T) {
 	c.command(argv("status --wait --timeout 50s"))
 	positions, err := c.Admin.Consumers(c.ctx())
 	c.must(err)
-	var shown error
 	if len(positions) == 0 {
-		shown = errors.New("the name is gone")
+		t.Error("the name is gone")
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	meter := c.client("meter", 1)
-	for range 3 { // a copy of a new cluster has the bug above
-		c.publish(meter, "other", "x")
-		c.agree()
-	}
 	restore := c.backUpGroup(0, func(*local.Replica) {})
 	for _, name := range []string{"absent", "remade", "kept"} {
 		c.expectConsumed("--name " + name + " m/")

@@ -1,13 +1,13 @@
-# A restore of a copy of a new cluster can lose a name
+# A restore of a copy of a new cluster lost a name
 
 **Found by** stressing a test.
 
-**How it showed.** A cluster was copied just after its first start, before any write. A name was made, and the copy was restored. In about 3 runs of 8, `status` did not make the name again, though `names.bin` had it.
+**How it showed.** A cluster was copied just after its first start, before any write. A name was made, and the copy was restored. In 6 runs of 16, `status` did not make the name again, though `names.bin` had it.
 
-**Cause.** Not proved. `Names.LostBy` takes a name for one of an earlier installation if the log shares no commit number with the name's history, which may be so for such a copy.
+**Cause.** `Names.LostBy` takes a name for one of an earlier installation if the log shares no commit number with the name's history. Since `be9f07d7` only numbers that were known to be committed count as shared, and such a copy may have none.
 
-**Fix.** None: this is open, and none was tried, for lack of time.
+**Fix.** That test goes by all of the copy's numbers.
 
-**Test.** `TestANameOutlastsTheRestoreOfACopyOfANewCluster` is expected to fail, in some runs.
+**Test.** `TestANameOutlastsTheRestoreOfACopyOfANewCluster` in `test`, which failed in some runs only.
 
-**Cost.** The name holds no records until its consumer runs again.
+**Cost.** None.

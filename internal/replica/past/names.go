@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -53,6 +54,11 @@ func (n Names) Save(dir string) error {
 
 // LostBy returns those that were made after a log with these skips had branched off.
 func (n Names) LostBy(skips wire.Skips) (lost []broker.Name) {
+	// A copy is of this installation even if it knew none of its entries to be committed.
+	skips = slices.Clone(skips)
+	for i := range skips {
+		skips[i].Unsure = 0
+	}
 	for _, name := range n.List {
 		if skips.Holds(name.Made) && skips.Shared(name.Made) != 0 { // or else it is of an earlier installation
 			lost = append(lost, name.Name)
