@@ -21,6 +21,15 @@ The cluster and the drill shared it. Each cell lists every run, in order. Every 
 The p99 has gained about one round trip of the links. That is what the fix for [new writes that were dropped](bugs/new-writes-dropped-as-unknown.md)
 predicts, since a write after a pause of 4 s now asks first. The fixes were not timed one by one. `steady` no longer meets its target of 160 ms.
 
+The same at `a280c8f7`, near the end of the fixes:
+
+| | 0.3.0 | fixed |
+|---|---|---|
+| meters, p50 in ms | 87, 87, 87 | 90, 90, 90 |
+| meters, p99 in ms | 122, 122, 122 | **209, 209, 209** |
+| controls, p99 in ms | 164, 164, 162 | **219, 217, 217** |
+| CPU seconds, with the drill's | 960, 943, 925 | 969, 951, 947 |
+
 ## A few busy gateways
 
 900 gateways make 300,000 writes/s on ideal links. The fixed code was `91ac964`.
@@ -45,4 +54,4 @@ The same at `95a9bba`, which also checks [deadlines at the commit](bugs/write-co
 
 ## Not measured
 
-MQTT, where a subscriber now needs one more commit for each batch, and a reconnection after a dead link 5 to 13 more; writes with deadlines; outboxes; full disks; and anything on separate machines.
+MQTT, where a subscriber now needs one more commit for each batch, and a reconnection after a dead link 5 to 13 more; HTTPS reads, each of which now goes to a replica; writes with deadlines; outboxes; full disks; and anything on separate machines.

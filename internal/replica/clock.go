@@ -6,7 +6,6 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // The cluster keeps two times. Its date follows the replicas' wall clocks: see date.go.
@@ -35,18 +34,6 @@ type clock struct {
 	slewedAt time.Duration
 
 	servingFrom time.Duration // as a backup, while unchecked
-
-	// guessed is the time that this node gave the opening of a cold start, and found is what the log had reached before.
-	guessed, found uint64
-}
-
-// reached returns a time that the cluster's clock had reached. The node's own guess is no proof of
-// that: it was made before the log was applied, and so perhaps by a lead that no longer held.
-func (c *clock) reached(head vsr.Header) uint64 {
-	if head.Clock == c.guessed {
-		return c.found
-	}
-	return head.Clock
 }
 
 // Counted returns the cluster's clock for a peer's HearClock, or 0 if this node does not know it.
@@ -117,7 +104,7 @@ func (n *Node) startClock() {
 		now := n.config.Elapsed()
 		// Nothing has counted the outage, and a deadline must be judged by the latest that the time can be.
 		guess := max(n.dateOrigin(now), n.lastMedian(now).high) + n.loggedLead() + now
-		if time.Duration(n.clock.reached(head))*time.Millisecond-guess > broker.LeadTolerance && wire.Format(head.Format) >= wire.Format3 {
+		if last-guess > broker.LeadTolerance && wire.Format(head.Format) >= wire.Format3 {
 			guess = last + unknownOutage
 		}
 		n.HearClock(uint64(max(guess, 1)))

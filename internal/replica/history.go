@@ -36,7 +36,6 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 		return 0, 0
 	}
 	clock = n.clockMillis()
-	n.clock.found, n.clock.guessed = n.clock.reached(head), max(clock, head.Clock)
 	return SkipAfter(head, clock, n.host.Random), clock
 }
 

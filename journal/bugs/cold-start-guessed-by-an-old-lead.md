@@ -1,12 +1,12 @@
-# A cold start took its own guess for a sign that clocks were set back (partly open)
+# A cold start took its own guess for a sign that clocks were set back (open)
 
 - **Found by:** the simulator: seeds 280008483, 280094886 and 280100926, and 7740605 with `-moves`, at `efa37a7b`.
 - **How it showed:** After a power cut the cluster's clock was a day ahead, though no wall clock had been set back. That ends every pending deadline. It runs no write late.
 - **Cause:** The entry that opens a cold start has a guess at the clock: the date, and the last lead that the replica has applied. The log may hold a lower lead, if the wall clocks stepped ahead just before the outage. A jump of the replica's monotonic clock raises the guess too. Once the log was applied, the primary found that entry ahead of the wall clocks, and counted the outage as a day.
-- **Fix:** A primary leaves its own guess out of that comparison. The clock still gains the step, as it does if the step falls within the outage.
-- **Still open:** If that primary fails before it has begun to count, the next one adds the day, as in seeds 280094886 and 280100926. It sees the same log as when the guess was right and the wall clocks have been set back since, and then overdue writes could run.
+- **Fix, which was undone:** A primary left its own guess out of that comparison. Then [a write ran late](write-ran-late-just-after-a-cold-start.md), which is worse than a refusal.
+- **What that fix did not cover:** If that primary fails before it has begun to count, the next one adds the day, as in seeds 280094886 and 280100926. It sees the same log as when the guess was right and the wall clocks have been set back since, and then overdue writes could run.
   The opening cannot go without a time, since the next gap in the commit numbers is measured from it. Reading the lead from the entries that have yet to be applied has not been tried. It would not cover a jump.
   Seed 280287182 at `62c75d1a` adds the day with no power cut: the replicas restart in turn until none has a count, a monotonic clock jumps by 5 minutes, and the next primary is cut off as it starts.
-- **Test:** `TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage` in `internal/lab/sim`. `TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage` is expected to fail.
+- **Test:** `TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage` and `TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage` in `internal/lab/sim` are expected to fail.
 - **Oracle:** It allows the day if the log was dated ahead when the clock was lost. It knew only of entries that had left their primary, and now also counts one that is only on that primary's disk: seed 280050086 with `-moves`.
 - **Cost:** None.

@@ -1,8 +1,8 @@
-# Open: a write ran 40 ms late just after a cold start
+# A write ran late just after a cold start
 
 - **Found by:** the simulator: seed 280437015 at `977cd489`.
-- **How it showed:** Every replica's wall clock was set back by 2 s, and then all lost power. A write that was queued just after the cold start took effect in an entry that was made 40 ms after it was due.
-- **Cause:** Not established. The cluster's clock was about 100 ms behind the true time after that start. A gateway that still used a reading from before it would stamp a deadline that much too late, as in [a related bug](deadlines-outlived-a-fall-of-the-clock.md).
-- **Fix:** None has been tried.
-- **Test:** `TestAWriteJustAfterAColdStartDoesNotRunLate` in `internal/lab/sim`, which is expected to fail.
-- **Cost:** None.
+- **How it showed:** A write took effect 40 ms after its deadline, just after every replica had lost power. Their clocks had been set back shortly before.
+- **Cause:** Since `79358de8` a primary [left its own guess out](cold-start-guessed-by-an-old-lead.md) when it judged whether clocks had been set back. The seed passes with that one rule off. Why the guess was needed here has not been traced further.
+- **Fix:** That rule is undone.
+- **Test:** `TestAWriteJustAfterAColdStartDoesNotRunLate` in `internal/lab/sim` replays the seed.
+- **Cost:** A step of the clocks just before a power cut again makes the outage count as a day.

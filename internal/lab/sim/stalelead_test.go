@@ -19,7 +19,9 @@ func (w *World) stopAsTheDateSteps(cast []*machine, by time.Duration) {
 }
 
 // The entry that opens the cold start has a guess by the old lead, and so is ahead of the wall clocks.
+// See journal/bugs/cold-start-guessed-by-an-old-lead.md.
 func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
+	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopAsTheDateSteps(cast, 2*time.Second)
 		w.edges[0].crash()
@@ -28,8 +30,11 @@ func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
 		w.edges[0].start()
 		w.put()
 		w.expectNoTimeLost()
-		w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < 3*time.Second, "the clock gained no more than the step")
+		if gain := time.Duration(w.primary().node.Counted()) - epoch - w.now; gain >= 3*time.Second {
+			shown = fmt.Errorf("the cluster's clock gained %v", gain)
+		}
 	})
+	knownbug.Expect(t, shown)
 }
 
 // The first primary dies before it has applied the log. See journal/bugs/cold-start-guessed-by-an-old-lead.md.
