@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -91,16 +92,23 @@ func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {
 	const readers = 20
 	transport := &http.Transport{TLSClientConfig: c.issue("web", pki.RoleConsumer).ClientTLS(pki.RoleEdge)}
 	codes := make(chan int, readers)
+	var stopping atomic.Bool
 	for range readers {
 		request, err := http.NewRequestWithContext(c.ctx(), http.MethodGet, c.HTTP()[0]+"/v1/records?wait=600", http.NoBody)
 		c.must(err)
 		go func() {
-			code := 0 // for a broken connection, which any caller repeats
-			if response, err := transport.RoundTrip(request); err == nil {
-				code = response.StatusCode
-				_ = response.Body.Close()
+			for ; ; time.Sleep(20 * time.Millisecond) {
+				code := 0 // for a broken connection, which any caller repeats
+				if response, err := transport.RoundTrip(request); err == nil {
+					code = response.StatusCode
+					_ = response.Body.Close()
+				}
+				// An edge also sends reads elsewhere while it has lost its links, as on a busy machine.
+				if stopping.Load() || request.Context().Err() != nil || code != 0 && code != http.StatusServiceUnavailable {
+					codes <- code
+					return
+				}
 			}
-			codes <- code
 		}()
 	}
 	type status struct{ Reading struct{ Readers int } }
@@ -110,6 +118,7 @@ func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {
 		}
 		return nil
 	})
+	stopping.Store(true)
 	c.must(c.Edges[0].Stop())
 	for range readers {
 		if code := <-codes; code != 0 && code != http.StatusServiceUnavailable {
