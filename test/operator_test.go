@@ -84,6 +84,11 @@ func (c *cluster) waitFails(timeout string, words ...string) {
 	c.t.Helper()
 	c.unlessElecting("status --wait names the cause", func() error {
 		out, err := c.tryCommand("status", "--wait", "--timeout", timeout)
+		// A stall of the machine can also leave an edge without its primary for a moment, which is reported first.
+		for end := time.Now().Add(localtest.Patience); err != nil && mentions(err.Error(), words) != nil &&
+			strings.Contains(err.Error(), "not every edge is ready") && time.Now().Before(end); {
+			out, err = c.tryCommand("status", "--wait", "--timeout", timeout)
+		}
 		if failed, ok := errors.AsType[*exec.ExitError](err); !ok || failed.ExitCode() != 1 {
 			c.t.Fatalf("status --wait was not refused (%v):\n%s", err, out)
 		}
