@@ -15,9 +15,10 @@ import (
 
 // The commits of the earlier versions.
 const (
-	release1 = "0f406fd" // 0.1.0, in cluster format 1
-	release2 = "8c068cd" // 0.2.0, in cluster format 2
-	release3 = "cd3fe51" // 0.3.0, in cluster format 3
+	release1 = "0f406fd"  // 0.1.0, in cluster format 1
+	release2 = "8c068cd"  // 0.2.0, in cluster format 2
+	release3 = "cd3fe51"  // 0.3.0, in cluster format 3
+	release4 = "c38d5cd4" // 0.4.0, in cluster format 4
 )
 
 // A release is an earlier version, built from the repository's history.

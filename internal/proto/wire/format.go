@@ -13,12 +13,13 @@ const (
 	Format2
 	Format3
 	Format4
+	Format5
 
 	// OldestFormat is the lowest in which this build works with other nodes. It
 	// applies a stored log of an earlier one, and then turns to this one at once.
 	OldestFormat = Format2
 	// LatestFormat is the highest that this build understands.
-	LatestFormat = Format4
+	LatestFormat = Format5
 )
 
 // The TLS application protocols. By each, a peer shows that it understands a
@@ -27,15 +28,18 @@ const (
 	ALPN  = "harrowgate/2"
 	ALPN3 = "harrowgate/3"
 	ALPN4 = "harrowgate/4"
+	ALPN5 = "harrowgate/5"
 )
 
 // Protocols returns the application protocols that a node speaks, newest first.
-func Protocols() []string { return []string{ALPN4, ALPN3, ALPN} }
+func Protocols() []string { return []string{ALPN5, ALPN4, ALPN3, ALPN} }
 
 // FormatSpoken returns the highest format that a peer understands, given the
 // protocol that its TLS handshake chose.
 func FormatSpoken(negotiated string) Format {
 	switch negotiated {
+	case ALPN5:
+		return Format5
 	case ALPN4:
 		return Format4
 	case ALPN3:

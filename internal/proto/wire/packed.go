@@ -26,12 +26,19 @@ const (
 
 	// A submit with an MQTT part begins | packedMQTT | length | part |. No count gives that byte.
 	packedMQTT = 0xff
+	// A submit in which a write has Extras has this byte before its count, and after any MQTT part.
+	// Each write's lengths are then multiplied by 8, and 4 is added if extras follow its deadline.
+	packedExtras = 0xfe
 )
 
 // Pack makes the command a packed s. Heard must be set. The body is appended to b.
 func (m *Command) Pack(s *Submit, b []byte) {
 	if s.MQTT != nil {
 		b = append(binary.AppendUvarint(append(b, packedMQTT), uint64(len(s.MQTT))), s.MQTT...)
+	}
+	shift := 2
+	if s.hasExtras() {
+		b, shift = append(b, packedExtras), 3
 	}
 	finished := flat.Abridge(&s.Finished)
 	flags := Flag(s.Session == 0, packedRegisters) | Flag(finished != Nonce{}, packedFinished) | Flag(s.First == 1, packedFirstIsOne)
@@ -52,14 +59,14 @@ func (m *Command) Pack(s *Submit, b []byte) {
 		if i < len(s.Writes)-1 {
 			size = len(w.Payload)
 		}
-		b = binary.AppendUvarint(AppendText(le.AppendUint64(b, w.Checksum), w.Topic), uint64(size)<<2|uint64(w.optional()))
+		b = binary.AppendUvarint(AppendText(le.AppendUint64(b, w.Checksum), w.Topic), uint64(size)<<shift|uint64(w.optional()|Flag(w.HasExtras(), 4)))
 		if w.Tag != 0 {
 			b = binary.AppendUvarint(b, w.Tag)
 		}
 		if w.Deadline != 0 {
 			b = binary.AppendUvarint(b, w.Deadline)
 		}
-		b = append(b, w.Payload...)
+		b = append(w.appendExtras(b), w.Payload...)
 	}
 	m.Kind, m.Packed, m.Body = KindSubmit, true, b
 }
@@ -78,6 +85,10 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 	*s = Submit{First: 1, Writes: s.Writes[:0]}
 	if flags == packedMQTT {
 		s.MQTT = c.Bytes(int(min(c.Varint(), MaxFrame)))
+		flags = c.U8()
+	}
+	extras := flags == packedExtras
+	if extras {
 		flags = c.U8()
 	}
 	if flags&packedRegisters == 0 {
@@ -107,7 +118,12 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 		if size&writeDeadline != 0 {
 			w.Deadline = c.Varint()
 		}
-		size >>= 2
+		if size >>= 2; extras {
+			if size&1 != 0 {
+				w.Extras = c.extras()
+			}
+			size >>= 1
+		}
 		if count == 1 {
 			size = uint64(c.Len())
 		}

@@ -24,6 +24,8 @@ type Write struct {
 	// Deadline is a time on the cluster's clock, in Unix milliseconds. A write that
 	// reaches the log after it is refused.
 	Deadline uint64 `format:"2"`
+
+	Extras `format:"5"`
 }
 
 // The bits beside a payload's length that say which optional fields follow it.
@@ -32,6 +34,9 @@ const (
 	writeDeadline
 
 	writeShift = 30
+
+	// hasExtras is added to the payload length of a write or a record that has Extras.
+	hasExtras = 1 << 29
 )
 
 func (w *Write) optional() uint8 {
@@ -40,7 +45,7 @@ func (w *Write) optional() uint8 {
 
 // Size returns the bytes that the write takes in a Submit.
 func (w *Write) Size() int {
-	return 13 + 8*bits.OnesCount8(w.optional()) + len(w.Topic) + len(w.Payload)
+	return 13 + 8*bits.OnesCount8(w.optional()) + w.extrasSize() + len(w.Topic) + len(w.Payload)
 }
 
 // Checksum identifies a write's content: the first eight bytes of
@@ -91,8 +96,8 @@ const (
 //
 //	| session 8 | registration, if session is 0 | first 8 | count 1 | writes |
 //	registration: | nonce 16 | since 8 | window + 32 * asks tag + 64 * tenure 1 | finished 16 |
-//	write:        | checksum 8 | payload length + 2^30 * has tag + 2^31 * has deadline 4 |
-//	              | [tag 8] | [deadline 8] | topic length 1 | topic | payload |
+//	write:        | checksum 8 | payload length + 2^29 * has extras + 2^30 * has tag + 2^31 * has deadline 4 |
+//	              | [tag 8] | [deadline 8] | [extras] | topic length 1 | topic | payload |
 type Submit struct {
 	Session SessionID
 
@@ -149,14 +154,14 @@ func (s *Submit) AppendBody(b []byte) []byte {
 	b = appendCount(AppendU64(b, s.First), len(s.Writes), s.MQTT)
 	for i := range s.Writes {
 		w := &s.Writes[i]
-		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload))|uint32(w.optional())<<writeShift)
+		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), w.flagExtras(len(w.Payload))|uint32(w.optional())<<writeShift)
 		if w.Tag != 0 {
 			b = le.AppendUint64(b, w.Tag)
 		}
 		if w.Deadline != 0 {
 			b = le.AppendUint64(b, w.Deadline)
 		}
-		b = append(AppendText(b, w.Topic), w.Payload...)
+		b = append(AppendText(w.appendExtras(b), w.Topic), w.Payload...)
 	}
 	return b
 }
@@ -191,7 +196,10 @@ func (s *Submit) Decode(body []byte) error {
 		if size>>writeShift&writeDeadline != 0 {
 			w.Deadline = c.U64()
 		}
-		size &= 1<<writeShift - 1
+		if size&hasExtras != 0 {
+			w.Extras = c.extras()
+		}
+		size &= hasExtras - 1
 		if size > MaxPayload {
 			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
 		}
@@ -233,7 +241,7 @@ func (s *Submit) Check() error {
 	return nil
 }
 
-// Verify checks every write's topic and checksum in a client's submit, which has no MQTT part.
+// Verify checks every write's topic, headers and checksum in a client's submit, which has no MQTT part.
 func (s *Submit) Verify() error {
 	if s.MQTT != nil {
 		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, hasMQTT+len(s.Writes), MaxWindow)
@@ -241,6 +249,9 @@ func (s *Submit) Verify() error {
 	for i := range s.Writes {
 		w := &s.Writes[i]
 		err := CheckTopic(w.Topic)
+		if err == nil {
+			err = w.Headers.Check()
+		}
 		if err == nil && w.Checksum != Checksum(w.Topic, w.Payload) {
 			err = errors.New("the checksum does not match the topic and payload")
 		}
@@ -253,6 +264,9 @@ func (s *Submit) Verify() error {
 
 // Format returns the lowest cluster format that understands the submit.
 func (s *Submit) Format() Format {
+	if s.hasExtras() {
+		return Format5
+	}
 	if s.MQTT != nil {
 		return Format3
 	}
@@ -260,6 +274,15 @@ func (s *Submit) Format() Format {
 		return Format2
 	}
 	return Format1
+}
+
+func (s *Submit) hasExtras() bool {
+	for i := range s.Writes {
+		if s.Writes[i].HasExtras() {
+			return true
+		}
+	}
+	return false
 }
 
 // Numbers returns how many commit numbers the submit uses: one for a

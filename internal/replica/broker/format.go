@@ -26,6 +26,9 @@ func (b *Broker) enterFormat(format wire.Format) {
 	if b.format < wire.Format4 && format >= wire.Format4 {
 		b.enterFormat4()
 	}
+	if b.format < wire.Format5 && format >= wire.Format5 {
+		b.enterFormat5()
+	}
 }
 
 // enterFormat2 runs once, before the commands of the first entry in format 2.
@@ -55,6 +58,13 @@ func (b *Broker) enterFormat4() {
 	b.format = wire.Format4
 	tablehook.Of(b.table).Revise()
 	b.follows.beginAll(b.commit)
+	b.fold(uint64(b.format), uint64(b.commit))
+}
+
+// enterFormat5 runs once, before the commands of the first entry in format 5.
+// It carries the state of format 4 over to the new rules.
+func (b *Broker) enterFormat5() {
+	b.format = wire.Format5
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 
