@@ -55,20 +55,24 @@ func (w *World) changePrimaries() {
 }
 
 func TestAnAbandonedHistorysFloorTrimsNobody(t *testing.T) {
+	t.Parallel()
 	restoreAfter(t, restoring{staggered: true}, (*World).trimTheLog)
 	restoreAfter(t, restoring{absent: true}, (*World).trimTheLog)
 }
 
 func TestAnAbandonedHistoryLosesAColdStart(t *testing.T) {
+	t.Parallel()
 	restoreAfter(t, restoring{absent: true, powerCut: true}, (*World).changePrimaries)
 }
 
 func TestAForkIsReportedAfterRetentionHasPassedIt(t *testing.T) {
+	t.Parallel()
 	restoreAfter(t, restoring{absent: true, retention: true}, (*World).changePrimaries)
 	restoreAfter(t, restoring{absent: true, retention: true, again: true}, func(w *World) { w.churn(40) })
 }
 
 func TestALaggardKeepsWhatItsOwnStateRetains(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.churn(200)
 		w.network.intercept = func(_, to int, m vsr.Message) bool { return to == cast[4].index && m.Channel() != vsr.ChannelControl }
@@ -80,6 +84,7 @@ func TestALaggardKeepsWhatItsOwnStateRetains(t *testing.T) {
 
 // Release 0.3.0 saved a peer's floor as its own.
 func TestAStoredFloorIsWorkedOutAgain(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		m := cast[4]
 		m.crash(true)
@@ -94,6 +99,7 @@ func TestAStoredFloorIsWorkedOutAgain(t *testing.T) {
 }
 
 func TestAFirstFolderIsNotWholeOnceTheClusterHasRun(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		var gone [vsr.MaxReplicas]bool
 		w.isolate(cast[3].index, cast[4].index)
@@ -117,6 +123,7 @@ func TestAFirstFolderIsNotWholeOnceTheClusterHasRun(t *testing.T) {
 }
 
 func TestAPrimaryThatLostItsFloorLearnsWhereToFetchFrom(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.trimTheLog()
 		w.command(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
@@ -146,6 +153,7 @@ func TestAPrimaryThatLostItsFloorLearnsWhereToFetchFrom(t *testing.T) {
 }
 
 func TestFirstFoldersThatStartAgainUseNewNumbers(t *testing.T) {
+	t.Parallel()
 	old := script(t, calmPlan(), func(*World, []*machine) {})
 	w := newWorld(rand.New(rand.NewPCG(1, 2)), calmPlan(), nil)
 	w.guard(func() {
@@ -160,6 +168,7 @@ func TestFirstFoldersThatStartAgainUseNewNumbers(t *testing.T) {
 }
 
 func TestWithdrawnEntriesDoNotComeBackWithAnOldFile(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		m := cast[0]
 		w.isolate(m.index)
@@ -182,6 +191,7 @@ func TestWithdrawnEntriesDoNotComeBackWithAnOldFile(t *testing.T) {
 
 // In these runs a replica's floor rests just before a skip, and it has trimmed the entry that skips.
 func TestAWholeDiskThatBeginsAfterASkipIsSalvagedWithoutHoles(t *testing.T) {
+	t.Parallel()
 	for _, r := range []Result{Run(280397334, nil), RunWithMoves(280414962, nil)} {
 		if r.Err != nil {
 			t.Error(r.Err)

@@ -24,6 +24,7 @@ func (w *World) leaveOut(absent ...*machine) {
 
 // One of the three machines that return has no battery, and goes on from the time at which it stopped.
 func TestOneSlowClockOfThreeDoesNotSetTheDate(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopPastADeadline(cast)
 		cast[4].wallError = -24 * time.Second
@@ -37,6 +38,7 @@ func TestOneSlowClockOfThreeDoesNotSetTheDate(t *testing.T) {
 }
 
 func TestOneFastClockEndsNoDeadlineThatAnEdgeKeptCounting(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(2 * time.Second)
 		cast[4].wallError = time.Hour
@@ -55,6 +57,7 @@ func TestOneFastClockEndsNoDeadlineThatAnEdgeKeptCounting(t *testing.T) {
 
 // Half of the clocks that remain are wrong, though they are a minority of all.
 func TestNoMinorityOfClocksStretchesADeadlineAfterAStartWithout(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{-24 * time.Second, 24 * time.Second} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			cast[3].wallError, cast[4].wallError = wrong, wrong
@@ -74,6 +77,7 @@ func TestNoMinorityOfClocksStretchesADeadlineAfterAStartWithout(t *testing.T) {
 }
 
 func TestNoMinorityOfClocksSetsTheDateWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{-time.Hour, time.Hour} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			cast[3].wallError, cast[4].wallError = wrong, wrong
@@ -94,6 +98,7 @@ func TestNoMinorityOfClocksSetsTheDateWhileAReplicaIsDown(t *testing.T) {
 
 // The next two primaries do not hear one of the three clocks that are set.
 func TestNoRecordsTimeFallsAfterAStepThatSomeReplicasMissed(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(time.Second)
 		deaf := &w.network.cut[cast[4].index]
@@ -111,6 +116,7 @@ func TestNoRecordsTimeFallsAfterAStepThatSomeReplicasMissed(t *testing.T) {
 }
 
 func TestAReadFromATimeFindsRecordsThatWereDatedAhead(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.setClocks(time.Minute, cast...)
 		w.runFor(8 * time.Second)
@@ -123,6 +129,7 @@ func TestAReadFromATimeFindsRecordsThatWereDatedAhead(t *testing.T) {
 
 // The entry that opens the cold start has the count's time, by which the two right clocks would be behind the log.
 func TestACountThatIsAheadDoesNotLeaveOneFastClockToDecide(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(2 * time.Second)
 		cast[4].wallError = 18 * time.Hour
@@ -138,6 +145,7 @@ func TestACountThatIsAheadDoesNotLeaveOneFastClockToDecide(t *testing.T) {
 
 // Its readings of the other wall clocks are too old by the time that it first looks at them.
 func TestAPrimaryThatIsFrozenInAColdStartDoesNotGoByItsOwnClock(t *testing.T) {
+	t.Parallel()
 	for _, edgeCounts := range []bool{true, false} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			w.runFor(2 * time.Second)
@@ -169,6 +177,7 @@ func TestAPrimaryThatIsFrozenInAColdStartDoesNotGoByItsOwnClock(t *testing.T) {
 
 // Monotonic clocks jump, and date the log ahead of the right wall clocks. See journal/bugs/fast-clock-decides-behind-a-log-dated-ahead.md.
 func TestOneFastClockDoesNotDecideThoughTheLogIsDatedAhead(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(2 * time.Second)
@@ -190,6 +199,7 @@ func TestOneFastClockDoesNotDecideThoughTheLogIsDatedAhead(t *testing.T) {
 
 // The replicas see what they see in the story above, but here the one clock that is ahead is right.
 func TestTwoClocksBehindTheLogDoNotOutvoteTheRightOne(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.put()
 		waited, _ := w.stopPastADeadline(cast)

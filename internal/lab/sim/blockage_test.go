@@ -10,6 +10,7 @@ import (
 // Every batch is too large for these paths, and a handshake or a ping is not.
 
 func TestPrimaryThatNoBatchReachesGivesWayForGood(t *testing.T) {
+	t.Parallel()
 	p := tempoPlan()
 	p.Edges = 2
 	script(t, p, func(w *World, cast []*machine) {
@@ -24,6 +25,7 @@ func TestPrimaryThatNoBatchReachesGivesWayForGood(t *testing.T) {
 
 // The edges' own network loses large packets until every replica but one has been called unfit.
 func TestAPrimaryThatNoEdgeHearsGivesWayToAReplicaThatWasUnfit(t *testing.T) {
+	t.Parallel()
 	p := tempoPlan()
 	p.Edges = 2
 	script(t, p, func(w *World, cast []*machine) {
@@ -49,6 +51,7 @@ func TestAPrimaryThatNoEdgeHearsGivesWayToAReplicaThatWasUnfit(t *testing.T) {
 }
 
 func TestGatewaysLeaveAnEdgeWhoseBatchesDoNotArrive(t *testing.T) {
+	t.Parallel()
 	for _, datagrams := range []int{0, 1} {
 		p := tempoPlan()
 		p.Edges, p.ClockRate = 2, datagrams
@@ -75,6 +78,7 @@ func TestGatewaysLeaveAnEdgeWhoseBatchesDoNotArrive(t *testing.T) {
 }
 
 func TestLinkThatNeverPingsDoesNotKeepAPrimary(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		_, err := cast[0].node.Connect(cast[0].format, func([]byte) {})
 		w.expect(err == nil, "the link was made")

@@ -65,6 +65,7 @@ func (w *World) expectNoTimeLost() {
 }
 
 func TestCountThatWaitedLosesNoTimeIfTheFirstPrimaryDies(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{time.Second, 3 * time.Second} {
 		loseTheFirstPrimary(t, func(*World, []*machine) {}, func(w *World, cast []*machine) {
 			rest := slices.DeleteFunc(slices.Clone(cast), func(m *machine) bool { return m.dead })
@@ -76,6 +77,7 @@ func TestCountThatWaitedLosesNoTimeIfTheFirstPrimaryDies(t *testing.T) {
 
 // The next primary has a slow wall clock. As a backup it heard only the first primary, or else all but one, of whom another is slow.
 func TestSlowWallClocksPassNoLowCount(t *testing.T) {
+	t.Parallel()
 	for _, twoAreSlow := range []bool{false, true} {
 		loseTheFirstPrimary(t, func(w *World, cast []*machine) {
 			unheard := cast[2:]
@@ -103,6 +105,7 @@ func TestSlowWallClocksPassNoLowCount(t *testing.T) {
 
 // The backups may serve at any moment around the step, with or without the lead that the primary logs for it.
 func TestWallClocksThatStepDuringAColdStartRaiseNoBackupsClock(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 60*ms; delay += 10 * ms {
 		p := calmPlan()
 		p.Disk = 20 * ms

@@ -11,6 +11,7 @@ import (
 // A backup installs a checkpoint and crashes before it has the entries up to it. The next
 // primary holds the last of them under a lower commit point, and needs that backup to commit.
 func TestColdStartCompletesWithABackupThatHasOnlyACheckpoint(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Replicas, p.Consumers, p.VSR.CheckpointBytes = 3, 1, 512
 	script(t, p, func(w *World, cast []*machine) {
@@ -56,6 +57,7 @@ func TestColdStartCompletesWithABackupThatHasOnlyACheckpoint(t *testing.T) {
 }
 
 func TestClusterStartsWithoutTwoReplicasOnlyWithAnOperatorsLeave(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.isolate(cast[3].index, cast[4].index)
 		w.put()

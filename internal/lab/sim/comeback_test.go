@@ -7,6 +7,7 @@ import (
 
 // The outage is far longer than those of the random faults, so every back-off reaches its limit.
 func TestGatewaysComeBackAfterEdgesStartLongBeforeTheReplicas(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Edges, p.Gateways, p.Leasing, p.ClockRate, p.Waiting = 4, 12, 0, 1, true
 	script(t, p, func(w *World, cast []*machine) {

@@ -10,6 +10,7 @@ import (
 // A backup whose entries arrive late, but all of them, must not fetch them as
 // well: on a full network that makes them later still.
 func TestLateEntriesAreNotFetchedForEver(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.WriteEvery, p.VSR.TailBytes = 5*ms, 1<<20
 	script(t, p, func(w *World, cast []*machine) {

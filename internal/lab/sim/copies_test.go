@@ -36,6 +36,7 @@ func (w *World) countSpread() *spreadCount {
 }
 
 func TestBackupsPutEntriesTogetherFromTheEdgesCopies(t *testing.T) {
+	t.Parallel()
 	script(t, copyingPlan(), func(w *World, _ []*machine) {
 		w.runFor(time.Second)
 		c := w.countSpread()
@@ -46,6 +47,7 @@ func TestBackupsPutEntriesTogetherFromTheEdgesCopies(t *testing.T) {
 }
 
 func TestAnEdgeWhoseCopiesDoNotArriveStopsSendingThem(t *testing.T) {
+	t.Parallel()
 	script(t, copyingPlan(), func(w *World, cast []*machine) {
 		w.runFor(time.Second)
 		withheld := 0
@@ -68,6 +70,7 @@ func TestAnEdgeWhoseCopiesDoNotArriveStopsSendingThem(t *testing.T) {
 }
 
 func TestABackupThatNoEdgeReachesGetsEntriesFromAnother(t *testing.T) {
+	t.Parallel()
 	p := copyingPlan()
 	p.Disk = 10 * ms // so that several entries are in flight
 	script(t, p, func(w *World, cast []*machine) {

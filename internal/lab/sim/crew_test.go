@@ -6,6 +6,7 @@ import (
 )
 
 func TestStoppedGroupHoldsUpOnlyItsOwnRecords(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {
 		other := w.addGroup(calmPlan())
 		c := w.addCrew(2)

@@ -32,6 +32,7 @@ func (*bareReader) Drop() {}
 // The record is in the edge's memory. The backup that feeds the edge may also miss the discard, and
 // still look current. A prefix that the edge does not follow is read from each backup in turn.
 func TestAReaderThatBeginsAfterADiscardIsToldOfIt(t *testing.T) {
+	t.Parallel()
 	for name, lags := range map[string]bool{"a current feed": false, "a backup that lags": true} {
 		t.Run(name, func(t *testing.T) {
 			script(t, calmPlan(), func(w *World, _ []*machine) {

@@ -15,6 +15,7 @@ import (
 // loses data on real disks. The two in its client table are in package session.
 
 func TestAskingForStateGivesUpNoEntry(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		primary, a, b := cast[0], cast[1], cast[2]
 		// Three replicas hold a write, and only the primary knows that it is committed.
@@ -40,6 +41,7 @@ func TestAskingForStateGivesUpNoEntry(t *testing.T) {
 }
 
 func TestLateStartOfViewOverwritesNothing(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		var start []envelope
 		w.network.intercept = func(from, to int, m vsr.Message) bool {
@@ -62,6 +64,7 @@ func TestLateStartOfViewOverwritesNothing(t *testing.T) {
 }
 
 func TestForgottenPromiseCompletesNoView(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		primary, candidate, forgetful, late := cast[0], cast[1], cast[2], cast[3]
 		before := forgetful.fs.Clone(1)
@@ -101,6 +104,7 @@ func TestForgottenPromiseCompletesNoView(t *testing.T) {
 
 // A replaced machine that still runs must not count as its successor.
 func TestSupersededRunHasNoVote(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		primary, candidate, replaced, voter := cast[0], cast[1], cast[2], cast[3]
 		var ghost *vsr.Beat
@@ -138,6 +142,7 @@ func TestSupersededRunHasNoVote(t *testing.T) {
 // A write is on three replicas. One of them loses it while the other two are
 // cut off. It must not make a quorum with the two that never had the write.
 func TestHolderWithABadDiskMakesNoQuorum(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(m *machine, before *vfs.Mem){
 		"old":   func(m *machine, before *vfs.Mem) { m.fs = before },
 		"empty": func(m *machine, _ *vfs.Mem) { m.fs = vfs.NewMem(1) },
@@ -164,6 +169,7 @@ func TestHolderWithABadDiskMakesNoQuorum(t *testing.T) {
 }
 
 func TestColdStartSurvivesTwoOldDisksOfThreeHolders(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		before := []*vfs.Mem{cast[0].fs.Clone(1), cast[1].fs.Clone(1)}
 		w.isolate(cast[3].index, cast[4].index)
@@ -185,6 +191,7 @@ func TestColdStartSurvivesTwoOldDisksOfThreeHolders(t *testing.T) {
 }
 
 func TestThreeEmptyDisksStartNoCluster(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		kept := cast[0].fs
 		for _, m := range cast[:3] {
@@ -197,6 +204,7 @@ func TestThreeEmptyDisksStartNoCluster(t *testing.T) {
 }
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {
+	t.Parallel()
 	w := script(t, calmPlan(), func(w *World, cast []*machine) {
 		// The write needs the failing replica, whose cache keeps showing it.
 		w.isolate(cast[3].index, cast[4].index)
@@ -217,6 +225,7 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 // A replica that has missed a view change fetches a checkpoint, and crashes at
 // each step of storing it and the view.
 func TestCheckpointIsNeverAheadOfTheSavedView(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Consumers = 1
 	// The disk halts after each number of steps, up to ten more than a transfer takes.
@@ -247,6 +256,7 @@ func TestCheckpointIsNeverAheadOfTheSavedView(t *testing.T) {
 }
 
 func TestDeafBackupForcesNoViewChange(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		view := cast[0].node.Status().View
 		for i := range cast {
@@ -261,6 +271,7 @@ func TestDeafBackupForcesNoViewChange(t *testing.T) {
 }
 
 func TestDeafPrimaryGivesWay(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		for i := range cast {
 			w.network.cut[i][cast[0].index] = true
@@ -271,6 +282,7 @@ func TestDeafPrimaryGivesWay(t *testing.T) {
 }
 
 func TestStalledPrimaryDiskEndsNoSession(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Limits.Lease, p.Limits.Sessions, p.WriteEvery = time.Second, 3, 100*ms
 	w := script(t, p, func(w *World, cast []*machine) {
@@ -284,6 +296,7 @@ func TestStalledPrimaryDiskEndsNoSession(t *testing.T) {
 }
 
 func TestOutageAgesTheLogByOneSecond(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(100 * ms) // an entry that is on its way would seem to take the hour, and start a trial
 		before := w.oracle.reference.Stats().Time
@@ -297,6 +310,7 @@ func TestOutageAgesTheLogByOneSecond(t *testing.T) {
 }
 
 func TestReplicaStopsOnlyWhenAQuorumDisagrees(t *testing.T) {
+	t.Parallel()
 	for liars := 2; liars <= 3; liars++ {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			m := cast[4]
@@ -319,6 +333,7 @@ func TestReplicaStopsOnlyWhenAQuorumDisagrees(t *testing.T) {
 }
 
 func TestDistantReplicasKeepTheirView(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Peers, p.WriteEvery = weather{Delay: 20 * ms, Loss: 0.001}, 50*ms
 	script(t, p, func(w *World, cast []*machine) {
@@ -329,6 +344,7 @@ func TestDistantReplicasKeepTheirView(t *testing.T) {
 }
 
 func TestStarvedReplicasWaitLongerForTheirPrimary(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		silence := func(d time.Duration, machines ...*machine) {
 			for _, m := range machines {

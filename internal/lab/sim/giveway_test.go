@@ -20,6 +20,7 @@ func (w *World) withoutLinks(d time.Duration, machines ...*machine) {
 }
 
 func TestPrimaryThatNoEdgeReachesGivesWay(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.withoutLinks(time.Second, cast[0], cast[1])
 		w.expect(cast[2].leads() || cast[3].leads() || cast[4].leads(), "a replica with an edge led")
@@ -28,6 +29,7 @@ func TestPrimaryThatNoEdgeReachesGivesWay(t *testing.T) {
 }
 
 func TestPrimaryStaysWhenNoEdgeReachesAnyone(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		view := cast[0].node.Status().View
 		w.withoutLinks(3*time.Second, cast...)
@@ -38,6 +40,7 @@ func TestPrimaryStaysWhenNoEdgeReachesAnyone(t *testing.T) {
 
 // A late tick makes the backups patient with their primary for longer than an edge is.
 func TestPatientBackupsSendNoGatewayAwayFromAFrozenPrimary(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		for _, m := range cast {
 			m.paused = true
@@ -59,6 +62,7 @@ func TestPatientBackupsSendNoGatewayAwayFromAFrozenPrimary(t *testing.T) {
 }
 
 func TestPrimaryWithAStalledDiskGivesWayToAFullBackup(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.shrink(cast[1:]...)
 		allFull := func() bool {

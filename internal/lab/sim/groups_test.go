@@ -55,6 +55,7 @@ func oneWrite(topic string) []wire.Write {
 
 // Any answer would do harm: this table would call the gateway's session unknown, or register it a second time.
 func TestAGroupTellsAnothersGatewayNothing(t *testing.T) {
+	t.Parallel()
 	const stranger = "stranger@group-0"
 	script(t, groupPlan(1), func(w *World, _ []*machine) {
 		w.expect(w.edges[0].visit(stranger, edge.Gateway, edge.StreamTerms).conn == nil, "an edge's core for one group does not greet another's gateway")
@@ -81,6 +82,7 @@ func TestAGroupTellsAnothersGatewayNothing(t *testing.T) {
 }
 
 func TestAReaderIsNeverGivenOneGroupForTheWhole(t *testing.T) {
+	t.Parallel()
 	script(t, groupPlan(0), func(w *World, _ []*machine) {
 		reads := func(role edge.Role, prefix string, first ...wire.Message) bool {
 			v := w.edges[0].visit("reader@group-0", role, edge.StreamTerms)
@@ -98,6 +100,7 @@ func TestAReaderIsNeverGivenOneGroupForTheWhole(t *testing.T) {
 }
 
 func TestNoCommandIsWrittenWhereItsGatewayWillNotLook(t *testing.T) {
+	t.Parallel()
 	script(t, groupPlan(1), func(w *World, _ []*machine) {
 		d := w.devices[1]
 		d.rights = append(d.rights, "commands/")
@@ -111,6 +114,7 @@ func TestNoCommandIsWrittenWhereItsGatewayWillNotLook(t *testing.T) {
 
 // A retry under the new certificate would meet another table, and run a second time.
 func TestACertificatesFlagsDoNotChangeItsGroup(t *testing.T) {
+	t.Parallel()
 	script(t, groupPlan(0), func(w *World, _ []*machine) {
 		e := w.edges[0]
 		for _, priority := range []bool{false, true} {
@@ -124,6 +128,7 @@ func TestACertificatesFlagsDoNotChangeItsGroup(t *testing.T) {
 
 // A gateway takes the commit number in a pong for its next since.
 func TestAGroupThatAGatewayOnlyReadsGivesItNoSince(t *testing.T) {
+	t.Parallel()
 	script(t, groupPlan(0), func(w *World, _ []*machine) {
 		own, guest := w.edges[0].visit("a@group-0", edge.Gateway, edge.StreamTerms), w.edges[0].visit("b@group-1", edge.Gateway, edge.GuestTerms)
 		own.say(&wire.Ping{Token: 1})
@@ -141,6 +146,7 @@ func (w *World) addSecondGroup() []*World {
 
 // A retry that met the other group's table would run a second time.
 func TestADoorLeadsARotatedGatewayToItsGroup(t *testing.T) {
+	t.Parallel()
 	script(t, groupPlan(0), func(w *World, _ []*machine) {
 		both, door := w.addSecondGroup(), make(groups.Set, 2)
 		for _, g := range both {
@@ -163,6 +169,7 @@ func TestADoorLeadsARotatedGatewayToItsGroup(t *testing.T) {
 // A gateway of the second group reads its commands in the first, whose numbers are higher. With
 // one of those as its since, it would vouch for sessions of its own group that it has not heard of.
 func TestAGatewayTakesNoSinceFromAPosition(t *testing.T) {
+	t.Parallel()
 	script(t, groupPlan(0), func(w *World, _ []*machine) {
 		own := w.addSecondGroup()[1]
 		d := own.devices[0]

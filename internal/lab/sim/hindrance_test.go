@@ -23,6 +23,7 @@ func (w *World) starveOfEntries(from *machine, to ...*machine) {
 }
 
 func TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced(t *testing.T) {
+	t.Parallel()
 	stall := func(w *World, m *machine) { m.stalledTil = w.now + 10*time.Second }
 	for name, fault := range map[string]func(w *World, cast []*machine){
 		"a path loses entries":   func(w *World, cast []*machine) { w.starveOfEntries(cast[0], cast[3]) },
@@ -50,6 +51,7 @@ func TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced(t *testing.T) {
 }
 
 func TestAPrimaryStaysIfNoOtherCouldHaveABetterQuorum(t *testing.T) {
+	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
 		view := cast[0].node.Status().View
 		cast[1].crash(true)
@@ -61,6 +63,7 @@ func TestAPrimaryStaysIfNoOtherCouldHaveABetterQuorum(t *testing.T) {
 }
 
 func TestAPrimaryStaysWhileItsBareQuorumIsMerelySlow(t *testing.T) {
+	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
 		view := cast[0].node.Status().View
 		for _, m := range cast {
@@ -80,6 +83,7 @@ func TestAPrimaryStaysWhileItsBareQuorumIsMerelySlow(t *testing.T) {
 
 // The primary hears all, but only one backup that it would choose as its heir can store entries.
 func TestThreeReplicasGoOnThoughOnePathAmongThemLosesEntries(t *testing.T) {
+	t.Parallel()
 	for starved := 3; starved <= 4; starved++ {
 		script(t, tempoPlan(), func(w *World, cast []*machine) {
 			cast[1].crash(true)
@@ -95,6 +99,7 @@ func TestThreeReplicasGoOnThoughOnePathAmongThemLosesEntries(t *testing.T) {
 
 // The fault keeps coming back, each time soon after the same replica has been made the primary again.
 func TestAPrimaryThatIsHinderedAgainAndAgainStillResignsInTime(t *testing.T) {
+	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
 		p := cast[0].index
 		cut := func(on bool) {

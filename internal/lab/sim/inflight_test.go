@@ -50,6 +50,7 @@ func freeze(m *machine) { m.paused = true }
 
 // Each outage begins as the entry leaves the primary, and lasts 4 s.
 func TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate(t *testing.T) {
+	t.Parallel()
 	type outage struct {
 		strike    func(*machine) // each backup
 		meanwhile func(cast []*machine)
@@ -94,6 +95,7 @@ func TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate(t *testing.T) {
 
 // The backups never hear that it was committed, and it is long past its deadline when they choose a primary.
 func TestAWriteThatWasAcknowledgedOutlastsItsDeadline(t *testing.T) {
+	t.Parallel()
 	for _, dies := range []bool{false, true} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			command := w.order(time.Second, each(cast[3:], freeze))
@@ -115,6 +117,7 @@ func TestAWriteThatWasAcknowledgedOutlastsItsDeadline(t *testing.T) {
 }
 
 func TestShortDeadlinesOnSlowDisksChangeNoPrimary(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{10 * ms, 300 * ms} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			each(cast, func(m *machine) { m.syncTime = sync })()
@@ -148,6 +151,7 @@ func (w *World) stallCommand(length time.Duration) *write {
 }
 
 func TestTwoStallsDoNotLetAWriteOutlastAThird(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		for range 2 {
 			w.expect(w.stallCommand(3*time.Second).not, "the command did not run")
@@ -168,6 +172,7 @@ func (w *World) slowView(cast []*machine, sync time.Duration) {
 
 // Every commit of the view has taken 3 s, so twice its quickest would cover the stall.
 func TestAViewThatBeganSlowlyDoesNotLetAWriteOutlastAStall(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.slowView(cast, 3*time.Second)
 		d, struck := w.devices[0], false
@@ -187,6 +192,7 @@ func TestAViewThatBeganSlowlyDoesNotLetAWriteOutlastAStall(t *testing.T) {
 
 // Each command costs an election, which such disks make long.
 func TestCommitsThatAlwaysOutlastTheAllowanceStopNoWriter(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.slowView(cast, 5*time.Second)
 		for range 2 {
@@ -203,6 +209,7 @@ func TestCommitsThatAlwaysOutlastTheAllowanceStopNoWriter(t *testing.T) {
 
 // See journal/bugs/missed-deadlines-hold-up-other-writers.md.
 func TestWritesThatMissTheirDeadlinesChangeNoView(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		views := map[vsr.View]bool{w.primary().node.Status().View: true}
@@ -221,6 +228,7 @@ func TestWritesThatMissTheirDeadlinesChangeNoView(t *testing.T) {
 
 // The backups are as they would be had their acknowledgements arrived: see journal/bugs/write-commits-after-deadline.md.
 func TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		command := w.order(time.Second, func() { cast[0].paused = true })

@@ -66,6 +66,7 @@ func (w *World) gaveWay() (n uint64) {
 
 // No one peer can send faster than the log grows.
 func TestBackupCatchesUpFromSeveralPeersAndIsSentNothingElse(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		behind := cast[4]
 		w.feed(4)
@@ -99,6 +100,7 @@ func TestBackupCatchesUpFromSeveralPeersAndIsSentNothingElse(t *testing.T) {
 }
 
 func TestBackupCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
+	t.Parallel()
 	p := busyPlan()
 	p.VSR.PipelineBytes = 1 << 20 // many seconds of the log
 	script(t, p, func(w *World, cast []*machine) {
@@ -115,6 +117,7 @@ func TestBackupCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
 }
 
 func TestLaggardThatAQuorumNeedsTakesACheckpointFirst(t *testing.T) {
+	t.Parallel()
 	p := busyPlan()
 	p.VSR.CheckpointBytes = 32 << 10
 	script(t, p, func(w *World, cast []*machine) {
@@ -134,6 +137,7 @@ func TestLaggardThatAQuorumNeedsTakesACheckpointFirst(t *testing.T) {
 
 // One backup stops passing entries on while it still acknowledges.
 func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
+	t.Parallel()
 	p := busyPlan()
 	p.Disk = 10 * ms // so that several entries are in flight
 	script(t, p, func(w *World, cast []*machine) {
@@ -156,6 +160,7 @@ func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
 }
 
 func TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*World, *machine){
 		"one that nearly keeps up": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate * 98 / 100 },
 		"one that is far too slow": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate * 3 / 10 },
@@ -175,6 +180,7 @@ func TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed(t *testing.T) {
 }
 
 func TestPrimaryThatWasFrozenIsNotCalledSlow(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		w.feed(4)
 		w.isolate(cast[0].index) // so that it wakes to its own timers, not to news of its successor
@@ -188,6 +194,7 @@ func TestPrimaryThatWasFrozenIsNotCalledSlow(t *testing.T) {
 }
 
 func TestSlowPrimaryGivesWay(t *testing.T) {
+	t.Parallel()
 	for cause, slow := range map[string]func(*World, *machine){
 		health.Starved: func(w *World, m *machine) { w.starve(m.process, 3*time.Second) },
 		health.Queued:  func(w *World, m *machine) { w.network.narrow[m.index] = feedRate / 2 },
@@ -212,6 +219,7 @@ func TestSlowPrimaryGivesWay(t *testing.T) {
 }
 
 func TestMarginNamesWhatDoesNotCount(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		expect := func(margin int, m *machine, trouble string) {
 			w.runFor(time.Second)

@@ -8,6 +8,7 @@ import (
 
 // Every copy of the kept records that any disk first had is gone by the end.
 func TestKeptRecordsOutliveEveryDisk(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*World, *machine){
 		"wiped":   func(_ *World, m *machine) { m.fs = vfs.NewMem(1) },
 		"old":     (*World).rollBack,

@@ -26,6 +26,7 @@ func (w *World) restartAll() {
 
 // Gateways keep their readings of the clock, so each of their deadlines would gain the time that it loses.
 func TestClockLosesNoTimeThroughAnEdgeThatWasFrozen(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		restarts bool
 		frozen   time.Duration
@@ -59,6 +60,7 @@ func TestClockLosesNoTimeThroughAnEdgeThatWasFrozen(t *testing.T) {
 
 // The replies to one datagram may be only three times its size, and a long wait takes many.
 func TestGatewayThatWaitsLongForASlotHearsOfItAtOnce(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Gateways, p.ClockRate, p.Limits.Sessions = 2, 1, 1
 	script(t, p, func(w *World, _ []*machine) {
@@ -85,6 +87,7 @@ func TestGatewayThatWaitsLongForASlotHearsOfItAtOnce(t *testing.T) {
 }
 
 func TestStalledBatchDoesNotLengthenLaterWaits(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {
 		edge := w.edges[0]
 		wr := w.devices[0].write(topics[0])
@@ -122,6 +125,7 @@ func (w *World) fillReserve() {
 // The oldest records have no reader, and could be kept. Those behind them could not, and their
 // reader's position is refused, since it does not hold the oldest.
 func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Gateways, p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 8, 1, 1, 96<<10, 1024
 	script(t, p, func(w *World, _ []*machine) {
@@ -138,6 +142,7 @@ func TestReaderFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
 
 // It can read nothing until its CONNECT has been logged.
 func TestMQTTSubscriberFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Gateways, p.DiskBudget, p.SegmentSize = 8, 96<<10, 1024
 	script(t, p, func(w *World, _ []*machine) {
@@ -157,6 +162,7 @@ func TestMQTTSubscriberFreesAFullDiskBehindRecordsThatNobodyReads(t *testing.T) 
 
 // If it came to lead, its records would be dated earlier than those before them.
 func TestReplicaThatIsFrozenAsItStartsKnowsTheDate(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		m := cast[1]
 		m.crash(true)
@@ -175,6 +181,7 @@ func TestReplicaThatIsFrozenAsItStartsKnowsTheDate(t *testing.T) {
 
 // The edge drops the repeat, since it holds the write. A reply to the first datagram would be under the old keys.
 func TestHeldWriteIsAnsweredUnderTheNewTicket(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.ClockRate = 1
 	script(t, p, func(w *World, cast []*machine) {
@@ -198,6 +205,7 @@ func TestHeldWriteIsAnsweredUnderTheNewTicket(t *testing.T) {
 
 // A gateway waits for only its latest datagrams, and a large window soon has more repeats than that.
 func TestWindowThatWasHeldForLongIsAnsweredAtOnce(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.ClockRate = 1
 	script(t, p, func(w *World, cast []*machine) {
@@ -221,6 +229,7 @@ func TestWindowThatWasHeldForLongIsAnsweredAtOnce(t *testing.T) {
 
 // It was one of the quorum for its last entries, and cannot tell that they are committed.
 func TestLaggardKeepsItsLastEntriesWhenItTakesACheckpoint(t *testing.T) {
+	t.Parallel()
 	p := busyPlan()
 	p.VSR.CheckpointBytes = 32 << 10
 	script(t, p, func(w *World, cast []*machine) {
@@ -243,6 +252,7 @@ func TestLaggardKeepsItsLastEntriesWhenItTakesACheckpoint(t *testing.T) {
 }
 
 func TestHandoverThatFailsAfterAFreezeHoldsUpNoWriteForLong(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		primary := cast[0]
 		wr := w.devices[0].write(topics[0])
@@ -262,6 +272,7 @@ func TestHandoverThatFailsAfterAFreezeHoldsUpNoWriteForLong(t *testing.T) {
 
 // The peers have released the first of the entries that it cannot tell to be committed, and not the last.
 func TestLaggardKeepsItsLastEntriesWhenEarlierOnesAreReleased(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Consumers = 1
 	script(t, p, func(w *World, cast []*machine) {

@@ -13,6 +13,7 @@ func (w *World) valve(within time.Duration) *write {
 
 // An entry that got its time as the write arrived would commit after the outage, and look punctual.
 func TestDeadlineCountsTheTimeWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		punctual := w.valve(time.Second)
 		w.until("a command ran in time", func() bool { return punctual.told })
@@ -28,6 +29,7 @@ func TestDeadlineCountsTheTimeWithoutAQuorum(t *testing.T) {
 
 // A primary whose peers have all died must not be left with its own clock.
 func TestOneWrongClockDoesNotSetTheLogsTime(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		cast[0].wallError = 24 * time.Hour
 		for _, m := range cast[1:] {
@@ -49,6 +51,7 @@ func TestOneWrongClockDoesNotSetTheLogsTime(t *testing.T) {
 
 // A step is believed once it has lasted, so these clocks are wrong for long.
 func TestOneWrongClockDoesNotSetTheDate(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		cast[0].wallError = 24 * time.Hour
 		w.runFor(10 * time.Second)
@@ -63,6 +66,7 @@ func TestOneWrongClockDoesNotSetTheDate(t *testing.T) {
 
 // The edge takes a write while it is cut off, and so has not heard of the revocation.
 func TestRevokedWriteWaitsAtAnEdgeThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		edge, d := w.edges[0], w.devices[0]
 		edge.strand(cast[4])

@@ -13,6 +13,7 @@ func (w *World) awaitMove(v *move) {
 }
 
 func TestMovesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	sum := Sweep(RunWithMoves, 1, 150, 1)
 	for _, f := range sum.Failures {
 		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -moves -replay %d", f.Err, f.Seed)
@@ -25,6 +26,7 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 }
 
 func TestAMoveAlwaysRunsTheSame(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		var first, second strings.Builder
 		RunWithMoves(seed, &first)
@@ -36,6 +38,7 @@ func TestAMoveAlwaysRunsTheSame(t *testing.T) {
 }
 
 func TestAReplicaMovesWhileItsOldMachineRunsOn(t *testing.T) {
+	t.Parallel()
 	for _, role := range []int{0, 1} { // the primary, and a backup
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			for range 40 {
@@ -56,6 +59,7 @@ func TestAReplicaMovesWhileItsOldMachineRunsOn(t *testing.T) {
 
 // The source has released its first entries and has no checkpoint, so the copy begins at op 1.
 func TestAReplicaMovesBeforeTheFirstCheckpoint(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Consumers, p.VSR.CheckpointBytes = 1, 1<<30
 	script(t, p, func(w *World, cast []*machine) {
@@ -72,6 +76,7 @@ func TestAReplicaMovesBeforeTheFirstCheckpoint(t *testing.T) {
 
 // A copy cannot take an entry back, and a new primary may replace one that its source has stored.
 func TestAMoveCopiesOnlyWhatIsCommitted(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		primary, source := cast[0], cast[1]
 		w.network.intercept = func(from, to int, m vsr.Message) bool {
@@ -92,6 +97,7 @@ func TestAMoveCopiesOnlyWhatIsCommitted(t *testing.T) {
 
 // The old machine still serves, and gets no more entries. The copy has a checkpoint from beyond its log.
 func TestAMoverLeavesASourceThatIsBehindItsCopy(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		old := cast[1]
 		w.network.intercept = func(_, to int, m vsr.Message) bool { return to == old.index && m.Channel() != vsr.ChannelControl }
@@ -112,6 +118,7 @@ func TestAMoverLeavesASourceThatIsBehindItsCopy(t *testing.T) {
 
 // Its successor gives way to any replica that an edge reaches, sooner than it would let a mover take over.
 func TestAPrimaryThatStepsDownForItsMoveIsNotGivenThePartBack(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		v := w.startMove(cast[0])
 		for end := w.now + 20*time.Second; !v.done && w.now < end; {

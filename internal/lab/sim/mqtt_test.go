@@ -8,6 +8,7 @@ import (
 // A CONNECT and a message stall on their way. The client sends the message again on another
 // connection and finishes it, and its session is forgotten. Then the first two arrive.
 func TestAStalledMQTTMessageOutlastsItsSession(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Limits.Receipts = 1
 	script(t, p, func(w *World, _ []*machine) {

@@ -23,11 +23,13 @@ func expectOfSeed(t *testing.T, run func(uint64, io.Writer) Result, seed uint64,
 
 // See journal/bugs/primary-mends-only-its-first-hole.md.
 func TestAPrimaryMendsALaterHoleWhileTheFirstMustWait(t *testing.T) {
+	t.Parallel()
 	expectOfSeed(t, Run, 280282425, "waiting for a quorum of others to admit it")
 }
 
 // See journal/bugs/write-ran-late-just-after-a-cold-start.md.
 func TestAWriteJustAfterAColdStartDoesNotRunLate(t *testing.T) {
+	t.Parallel()
 	if err := Run(280437015, nil).Err; err != nil {
 		t.Error(err)
 	}
@@ -35,6 +37,7 @@ func TestAWriteJustAfterAColdStartDoesNotRunLate(t *testing.T) {
 
 // See journal/bugs/untraced-seeds.md.
 func TestSeedsThatHaveNotBeenTraced(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		run     func(uint64, io.Writer) Result
 		seed    uint64

@@ -37,6 +37,7 @@ func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool) (ran bool)
 }
 
 func TestDeadlinesOutlastAnOutageInWhichTheGatewayReboots(t *testing.T) {
+	t.Parallel()
 	for _, edgeRuns := range []bool{false, true} {
 		if outage(t, 15*time.Second, 0, edgeRuns) || !outage(t, time.Minute, 0, edgeRuns) {
 			t.Errorf("with right clocks, and the edge running %v, a deadline was misjudged", edgeRuns)
@@ -49,6 +50,7 @@ func TestDeadlinesOutlastAnOutageInWhichTheGatewayReboots(t *testing.T) {
 
 // See journal/bugs/deadlines-outlived-a-fall-of-the-clock.md.
 func TestClocksSetBackWhileNothingRunsStretchNoDeadline(t *testing.T) {
+	t.Parallel()
 	var shown error
 	if outage(t, 15*time.Second, -24*time.Second, false) {
 		shown = errors.New("a command with a deadline of 15 s ran after 25 s")
@@ -58,6 +60,7 @@ func TestClocksSetBackWhileNothingRunsStretchNoDeadline(t *testing.T) {
 
 // See journal/bugs/timely-write-refused-after-a-jump.md.
 func TestClocksSetAheadInAnOutageEndNoDeadlineOfAGatewayThatRebooted(t *testing.T) {
+	t.Parallel()
 	var shown error
 	if !outage(t, 2*time.Minute, time.Hour, true) {
 		shown = errors.New("a command with a deadline of 2 minutes was refused after 25 s")
@@ -68,6 +71,7 @@ func TestClocksSetAheadInAnOutageEndNoDeadlineOfAGatewayThatRebooted(t *testing.
 // In format 2 the log's time stands still while the wall clocks are behind it, and nothing counts for how long.
 // See journal/bugs/count-began-at-a-clock-that-stood-still.md.
 func TestACountThatBeginsBehindTheLogStretchesNoDeadline(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.UpgradeBy, p.UpgradeFrom = year, wire.Format2
 	var shown error

@@ -8,6 +8,7 @@ import (
 
 // At a limit on size, the log can grow past a new position before its reader has read anything.
 func TestAReaderThatALimitOutrunsGoesOnWithWhatRemains(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Consumers, p.Clients.Delay, p.SegmentSize, p.VSR.CheckpointBytes = 1, 80*ms, 1024, 1024
 	p.Limits.KeepBytes = 1 << 20

@@ -19,6 +19,7 @@ import (
 // A member is invited, and before it has saved the view it installs the checkpoint
 // of a source that has just started cold. That ends its membership.
 func TestVoteOwedByAReplicaThatMustRejoinIsWithheld(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Consumers = 1
 	script(t, p, func(w *World, cast []*machine) {
@@ -83,6 +84,7 @@ func (w *World) idleSessions() {
 
 // A table that is over a lowered limit evicts at any entry, even one without commands.
 func TestRosterMayEvict(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Limits.Lease = time.Second
 	script(t, p, func(w *World, cast []*machine) {
@@ -112,6 +114,7 @@ func TestRosterMayEvict(t *testing.T) {
 
 // The lease that evicts may be one that holds for only part of an entry.
 func TestLimitThatIsSetAndReplacedInOneEntryMayEvict(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.VSR.PipelineEntries = 1
 	script(t, p, func(w *World, cast []*machine) {
@@ -133,6 +136,7 @@ func TestLimitThatIsSetAndReplacedInOneEntryMayEvict(t *testing.T) {
 
 // Two replicas of five are told that there are three, and are cut off from the rest.
 func TestWrongSizeMakesNoQuorum(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*machine){
 		"own disks":   func(*machine) {},
 		"empty disks": func(m *machine) { m.bad, m.fs = true, vfs.NewMem(1) },
@@ -156,6 +160,7 @@ func TestWrongSizeMakesNoQuorum(t *testing.T) {
 
 // A deposed primary learns of the entries that replace its own, while its disk is too slow to drop those.
 func TestReplacedEntriesAreNotReadFromASlowDisk(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		old := cast[0]
 		view := old.node.Status().View
@@ -183,6 +188,7 @@ func TestReplacedEntriesAreNotReadFromASlowDisk(t *testing.T) {
 // A protected receipt holds off its own credential, whose registrations are then
 // refused outside the log. So the primary must move log time by itself.
 func TestProtectionRunsOutInAnIdleClusterWithoutSessions(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Gateways, p.Leasing, p.Limits.Sessions, p.Limits.Lease = 2, 0, 1, 90*time.Second
 	script(t, p, func(w *World, _ []*machine) {
@@ -201,6 +207,7 @@ func TestProtectionRunsOutInAnIdleClusterWithoutSessions(t *testing.T) {
 
 // The last release of kept records starts a round of tidying, whose first read fails.
 func TestReleasedKeptRecordsAreFreedAfterAFailedRead(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 1, 2, 48<<10, 1024
 	script(t, p, func(w *World, cast []*machine) {

@@ -8,6 +8,7 @@ import (
 
 // Only a credential's newest receipt keeps replies. Random faults hardly ever leave a gateway with the older one.
 func TestAGatewayLearnsFromItsOlderReceiptThatAWriteRan(t *testing.T) {
+	t.Parallel()
 	w := script(t, calmPlan(), func(w *World, _ []*machine) {
 		d := w.devices[0]
 		unanswered := d.write(topics[0])

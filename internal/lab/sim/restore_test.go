@@ -13,6 +13,7 @@ import (
 
 // Few seeds have a session that outlives both the copies and the restore.
 func TestAGatewayLeavesASessionThatARestoreSetBack(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Leasing, p.Limits.Lease = 1, time.Hour
 	script(t, p, func(w *World, _ []*machine) {
@@ -54,6 +55,7 @@ func (w *World) restorePause(cast []*machine) (before wire.Commit, since []wire.
 }
 
 func TestNoReaderPassesAnEntryThatOnlyTheRestoredCopiesKept(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		before, since, skips := w.restorePause(cast)
 		for _, position := range append(since, before) {
@@ -66,6 +68,7 @@ func TestNoReaderPassesAnEntryThatOnlyTheRestoredCopiesKept(t *testing.T) {
 
 // The copies are as they would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
 func TestARestoreDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.restorePause(cast)
@@ -82,6 +85,7 @@ func TestARestoreDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
 
 // See journal/bugs/restores-that-cannot-be-told-apart.md.
 func TestNoReaderPassesAnEntryOfCopiesFromAFailover(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		late := w.order(500*ms, func() { w.isolate(cast[0].index) })

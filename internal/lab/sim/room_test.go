@@ -35,6 +35,7 @@ func (w *World) releaseAndHold() {
 }
 
 func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.VSR.CheckpointBytes = 1 << 20 // so no peer has one with the release unless it is asked
 	script(t, p, func(w *World, cast []*machine) {
@@ -52,6 +53,7 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 }
 
 func TestABackupWithoutRoomSoonAsksAgainForACheckpointThatDidNotCome(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		small := cast[4]
 		w.shrink(small)
@@ -70,6 +72,7 @@ func TestABackupWithoutRoomSoonAsksAgainForACheckpointThatDidNotCome(t *testing.
 }
 
 func TestReadRecordsGiveWayToASmallBackup(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Limits.KeepBytes = 16 * smallBudget
 	script(t, p, func(w *World, cast []*machine) {
@@ -83,6 +86,7 @@ func TestReadRecordsGiveWayToASmallBackup(t *testing.T) {
 }
 
 func TestAFullBackupThatIsLevelIsNotInTheMargin(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		small := cast[4]
 		w.shrink(small)
@@ -98,6 +102,7 @@ func TestAFullBackupThatIsLevelIsNotInTheMargin(t *testing.T) {
 }
 
 func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(w *World, m *machine){
 		"a crash":        func(_ *World, m *machine) { m.crash(true) },
 		"a stalled disk": func(w *World, m *machine) { m.stalledTil = w.now + 30*time.Second },
@@ -116,6 +121,7 @@ func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
 }
 
 func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		small := cast[4]
@@ -137,6 +143,7 @@ func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
 
 // A write that finds no space fails the story. On a real disk it would wait, and all trimming behind it.
 func TestAReturningBackupNeverFillsItsFileSystem(t *testing.T) {
+	t.Parallel()
 	const budget = 4 * smallBudget
 	for name, turnsOver := range map[string]bool{"with new entries": false, "with old entries, after a checkpoint": true} {
 		t.Run(name, func(t *testing.T) {
@@ -170,6 +177,7 @@ func TestAReturningBackupNeverFillsItsFileSystem(t *testing.T) {
 }
 
 func TestOldEntriesAreFetchedWhenNobodyHasRoom(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Pieced, p.DiskBudget = 1, 320<<10 // large records, and too little room to keep them apart from the log
 	script(t, p, func(w *World, cast []*machine) {

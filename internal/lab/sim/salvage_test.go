@@ -15,6 +15,7 @@ import (
 )
 
 func TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		d := w.devices[0]
 		timely := d.queue(w.oracle.newWrite(d, topics[1]), 5*time.Second)
@@ -42,6 +43,7 @@ func (s *successor) records(prefix string) (count uint64) {
 
 // The primary is cut off with one backup, just as it sends the write's entry.
 func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		late := w.order(100*ms, func() { w.isolate(cast[0].index, cast[1].index) })
 		w.runFor(50 * ms)
@@ -59,6 +61,7 @@ func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
 
 // The survivor's disk is as it would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
 func TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		late := w.order(100*ms, func() { w.isolate(cast[0].index) })
@@ -74,6 +77,7 @@ func TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate(t *testin
 }
 
 func TestALaterSuccessorHasHigherNumbersWhicheverCopyItBeginsFrom(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		var copies []*vfs.Mem
 		for range 8 {
@@ -91,6 +95,7 @@ func TestALaterSuccessorHasHigherNumbersWhicheverCopyItBeginsFrom(t *testing.T) 
 }
 
 func TestASalvageRefusesAPositionThatABackupOfADeposedPrimaryAlsoUsed(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		backup := cast[1]
 		w.isolate(cast[0].index, backup.index)
@@ -108,6 +113,7 @@ func TestASalvageRefusesAPositionThatABackupOfADeposedPrimaryAlsoUsed(t *testing
 }
 
 func TestASalvageRefusesAPositionThatADeposedPrimaryAlsoUsed(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		deposed := cast[0]
 		w.isolate(deposed.index)
@@ -124,6 +130,7 @@ func TestASalvageRefusesAPositionThatADeposedPrimaryAlsoUsed(t *testing.T) {
 
 // The log is just under its size limit, all unread, and nearly all of it has to be copied past the hole.
 func TestTheCopiesThatASalvageMakesReleaseNothingUnderASizeLimit(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		for range 100 {
 			w.put()

@@ -17,6 +17,7 @@ func (m *machine) flip(name string) {
 }
 
 func TestTheScrubFindsDamageBehindTheCacheAndInTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.CacheSize, p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes = 1<<20, 64<<10, 64<<10
 	script(t, p, func(w *World, cast []*machine) {

@@ -10,6 +10,7 @@ import (
 var seeds = flag.Int("seeds", 1500, "how many seeds TestSeeds runs")
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	sum := Sweep(Run, 1, *seeds, 1)
 	for _, f := range sum.Failures {
 		t.Fatalf("seed %d: %v\nreplay it with: go run ./cmd/harrowgate-sim -replay %[1]d", f.Seed, f.Err)
@@ -43,6 +44,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedAlwaysRunsTheSame(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		var first, second strings.Builder
 		a, b := Run(seed, &first), Run(seed, &second)

@@ -21,6 +21,7 @@ func (w *World) stopAsTheDateSteps(cast []*machine, by time.Duration) {
 // The entry that opens the cold start has a guess by the old lead, and so is ahead of the wall clocks.
 // See journal/bugs/cold-start-guessed-by-an-old-lead.md.
 func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopAsTheDateSteps(cast, 2*time.Second)
@@ -39,6 +40,7 @@ func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
 
 // The first primary dies before it has applied the log. See journal/bugs/cold-start-guessed-by-an-old-lead.md.
 func TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage(t *testing.T) {
+	t.Parallel()
 	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopAsTheDateSteps(cast, 2*time.Second)
@@ -60,6 +62,7 @@ func TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage(t *testing.T) {
 
 // One slow clock of three allows any earlier date, such as the one that the old lead gives.
 func TestANewPrimaryDoesNotGoBackToTheDateBeforeTheLastLead(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopAsTheDateSteps(cast, time.Minute)
 		cast[4].wallError = -time.Hour

@@ -10,6 +10,7 @@ import (
 // A replica gives up an entry for a view that comes to nothing. The view after
 // that commits the entry, and only then does the replica's disk drop it.
 func TestAStalledDiskDropsAnEntryThatHasSinceBeenCommitted(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		old, slow := cast[0], cast[4]
 		op := old.node.Status().Head + 1
@@ -34,6 +35,7 @@ func TestAStalledDiskDropsAnEntryThatHasSinceBeenCommitted(t *testing.T) {
 
 // A replica joins a view that lacks its entry. It is paused with that view's log on the way, and wakes after the next view has committed the entry.
 func TestAReplicaInAnOldViewGivesUpAnEntryThatWasCommittedWithoutIt(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		old, laggard := cast[0], cast[4]
 		op := old.node.Status().Head + 1

@@ -17,6 +17,7 @@ import (
 // saved. After a restart, that knowledge must not count in an earlier view,
 // whose primary has another entry there.
 func TestCommitPointOfALaterViewCommitsNothingInAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.VSR.CheckpointBytes, p.VSR.ChunkBytes = 1, vsr.HeaderSize
 	script(t, p, func(w *World, cast []*machine) {
@@ -74,6 +75,7 @@ func TestCommitPointOfALaterViewCommitsNothingInAnEarlierOne(t *testing.T) {
 
 // A route that drops large packets lets beats and votes through, and no entry.
 func TestPrimaryWhoseEntriesReachNobodyGivesWay(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.network.choked[cast[0].index] = true
 		w.put()
@@ -82,6 +84,7 @@ func TestPrimaryWhoseEntriesReachNobodyGivesWay(t *testing.T) {
 }
 
 func TestPrimaryStaysWhileItsBackupsOnlyWaitForTheirDisks(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		view := cast[0].node.Status().View
 		for _, m := range cast[1:] {
@@ -94,6 +97,7 @@ func TestPrimaryStaysWhileItsBackupsOnlyWaitForTheirDisks(t *testing.T) {
 
 // A replica forgives silence during its own pause. That must not extend into the future.
 func TestPrimaryElectedAsItWakesStillGivesWay(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		heir, view := cast[1], cast[1].node.Status().View
 		var beats, votes []envelope
@@ -129,6 +133,7 @@ func TestPrimaryElectedAsItWakesStillGivesWay(t *testing.T) {
 
 // A source that is rebuilt may come back with another file for the same op.
 func TestCheckpointThatChangesDuringItsTransferIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.VSR.ChunkBytes = 128
 	script(t, p, func(w *World, cast []*machine) {
@@ -155,6 +160,7 @@ func TestCheckpointThatChangesDuringItsTransferIsFetchedAgain(t *testing.T) {
 
 // The primary and the two backups that it sends to are what a commit waits for.
 func TestRebuildComesFromOutsideTheQuorumAndFromANewCheckpoint(t *testing.T) {
+	t.Parallel()
 	for wiped, spare := range map[int]int{1: 4, 4: 3} {
 		p := calmPlan()
 		p.VSR.CheckpointBytes = 1 << 16
@@ -192,6 +198,7 @@ func TestRebuildComesFromOutsideTheQuorumAndFromANewCheckpoint(t *testing.T) {
 // Under steady writes a checkpoint is soon stale. A replica that has given up on
 // one peer and goes round them all must not find each wanting to write another.
 func TestRebuildThatGoesRoundItsPeersEndsUnderLoad(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.VSR.CheckpointBytes = 1 << 16
 	script(t, p, func(w *World, cast []*machine) {
@@ -216,6 +223,7 @@ func TestRebuildThatGoesRoundItsPeersEndsUnderLoad(t *testing.T) {
 
 // A replaced machine that still runs must not acknowledge for its successor.
 func TestSupersededRunHasNoAcknowledgement(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		primary, replaced := cast[0], cast[2]
 		var ghost vsr.Ack
@@ -240,6 +248,7 @@ func TestSupersededRunHasNoAcknowledgement(t *testing.T) {
 }
 
 func TestPrimaryDeposedDuringAReadServesOnlyWhatIsCommitted(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.VSR.TailBytes, p.SegmentSize = 1, 1<<16
 	script(t, p, func(w *World, cast []*machine) {
@@ -266,6 +275,7 @@ func TestPrimaryDeposedDuringAReadServesOnlyWhatIsCommitted(t *testing.T) {
 
 // It would acknowledge that checkpoint's op to a primary that has another entry there.
 func TestCheckpointOfALaterViewIsNotInstalled(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		heir, behind := cast[1], cast[4]
 		putUntilCheckpointsPass := func(op vsr.Op) {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAClusterWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
+	t.Parallel()
 	const size, outage = 300, 15 * time.Second
 	for name, test := range map[string]struct {
 		begin func(w *World) (end func())

@@ -34,6 +34,7 @@ func (w *World) longestGap(d time.Duration) (gap time.Duration) {
 }
 
 func TestElectionsSettleOnSlowDisks(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(w *World){
 		"handover": func(w *World) {
 			if m := w.primary(); m != nil {
@@ -76,6 +77,7 @@ func TestElectionsSettleOnSlowDisks(t *testing.T) {
 
 // The candidate has invited a run that has since ended, and another's disk seems very slow.
 func TestStalledWriteDoesNotProlongAHopelessCandidacy(t *testing.T) {
+	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
 		for _, m := range cast {
 			m.crash(true)
@@ -95,6 +97,7 @@ func TestStalledWriteDoesNotProlongAHopelessCandidacy(t *testing.T) {
 }
 
 func TestPrimaryWithTheOnlySlowDiskGivesWay(t *testing.T) {
+	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
 		cast[0].syncTime = time.Second
 		w.longestGap(3 * time.Second)
@@ -103,6 +106,7 @@ func TestPrimaryWithTheOnlySlowDiskGivesWay(t *testing.T) {
 }
 
 func TestElectionSettlesAmongDistantReplicas(t *testing.T) {
+	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
 		for range 3 { // a sudden delay would look like silence
 			for i := range cast {
@@ -120,6 +124,7 @@ func TestElectionSettlesAmongDistantReplicas(t *testing.T) {
 }
 
 func TestDistantReplicaGetsBackInStep(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		distant := cast[4]
 		w.network.far[distant.index] = 125 * ms

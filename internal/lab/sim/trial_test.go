@@ -28,6 +28,7 @@ func (w *World) narrowAll(rate int) {
 }
 
 func TestTrialsThatGainNothingSoonStop(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		trouble func(*World, *feed)
 		most    uint64 // in the first 20 s
@@ -68,6 +69,7 @@ func TestTrialsThatGainNothingSoonStop(t *testing.T) {
 }
 
 func TestShortageEndsWithItsCause(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, _ []*machine) {
 		w.feed(4)
 		w.narrowAll(feedRate / 2)
@@ -85,6 +87,7 @@ func TestShortageEndsWithItsCause(t *testing.T) {
 
 // Every quorum needs the two slow survivors, so neither is seen to lag.
 func TestBestOfThreeSurvivorsLeadsWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		f := w.feed(4)
 		cast[4].crash(false)
@@ -101,6 +104,7 @@ func TestBestOfThreeSurvivorsLeadsWithinTwoSeconds(t *testing.T) {
 
 // Everything that the primary sends waits in one long queue.
 func TestPrimaryBehindALongQueueGivesWayThoughEveryBackupLags(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		w.feed(4)
 		slowed := w.now
@@ -119,6 +123,7 @@ func TestPrimaryBehindALongQueueGivesWayThoughEveryBackupLags(t *testing.T) {
 }
 
 func TestReplicaThatWasLatelySlowStandsLast(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.starve(cast[1].process, time.Second)
 		w.runFor(5 * time.Second)
@@ -131,6 +136,7 @@ func TestReplicaThatWasLatelySlowStandsLast(t *testing.T) {
 
 // No backup has been seen to carry more, so only a trial can show that one would.
 func TestPrimaryThatWasAlwaysSlowIsFoundOut(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		w.network.narrow[cast[0].index] = feedRate / 2
 		f := w.feed(4)
@@ -142,6 +148,7 @@ func TestPrimaryThatWasAlwaysSlowIsFoundOut(t *testing.T) {
 }
 
 func TestBackupThatTrailsIsNotTheFirstToBeTried(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		w.self.every(60*ms, func() { cast[1].stalledTil = w.now + 59*ms })
 		w.feed(4)
@@ -152,6 +159,7 @@ func TestBackupThatTrailsIsNotTheFirstToBeTried(t *testing.T) {
 }
 
 func TestBadTrialEnds(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*World, *machine){
 		"the heir's link is thinner": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate / 4 },
 		"its entries do not get out": func(w *World, m *machine) { w.network.choked[m.index] = true },
@@ -175,6 +183,7 @@ func TestBadTrialEnds(t *testing.T) {
 }
 
 func TestPreferredReplicaLeadsWhileNothingSpeaksAgainstIt(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, _ []*machine) {
 		for _, m := range w.machines {
 			m.preferred = new(3)
@@ -229,6 +238,7 @@ func (w *World) returnTwo(cast []*machine, rate time.Duration, queueOf func(to i
 
 // The sources have little to spare, so two that fetched at once would both be late.
 func TestLaggardsReturnOneAtATime(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		more, less := w.returnTwo(cast, 5*feedRate/2, func(int) int { return 0 })
 		w.expect(more > 3*less, fmt.Sprintf("one had most of what was sent: %d and %d", more, less))
@@ -237,6 +247,7 @@ func TestLaggardsReturnOneAtATime(t *testing.T) {
 
 // Each is limited by what it can take itself, so neither would gain from the other's waiting.
 func TestLaggardsReturnTogetherFromAmpleSources(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		more, less := w.returnTwo(cast, 7*feedRate/2, func(to int) int { return to })
 		w.expect(more < 2*less, fmt.Sprintf("both were served: %d and %d", more, less))
@@ -245,6 +256,7 @@ func TestLaggardsReturnTogetherFromAmpleSources(t *testing.T) {
 
 // The quorum's links carry the log with a quarter to spare, and a laggard could use them all.
 func TestCatchingUpYieldsToCommits(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		f := w.feed(4)
 		cast[3].crash(false)
@@ -264,6 +276,7 @@ func TestCatchingUpYieldsToCommits(t *testing.T) {
 
 // Writes queue because of a backup's thin link, and would do so for ever if the laggards kept yielding to them.
 func TestLaggardsRelieveAQuorumThatIsTooSlow(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		f := w.feed(4)
 		w.isolate(cast[3].index, cast[4].index)
@@ -280,6 +293,7 @@ func TestLaggardsRelieveAQuorumThatIsTooSlow(t *testing.T) {
 
 // While it reads from its disk, the part of the log that memory holds moves on.
 func TestReplayReachesTheEndOfAGrowingLog(t *testing.T) {
+	t.Parallel()
 	p := busyPlan()
 	p.VSR.TailBytes = feedRate
 	script(t, p, func(w *World, cast []*machine) {
@@ -295,6 +309,7 @@ func TestReplayReachesTheEndOfAGrowingLog(t *testing.T) {
 }
 
 func TestOutageIsNotReportedAsAShortage(t *testing.T) {
+	t.Parallel()
 	script(t, busyPlan(), func(w *World, cast []*machine) {
 		w.feed(4)
 		w.runFor(3 * time.Second)

@@ -40,6 +40,7 @@ func (w *World) takeTurns(through *edgeHost, index int, turns *int, stopped *boo
 }
 
 func TestTheGatewaysOfAFarEdgeGetTheirTurns(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Edges, p.Gateways, p.Leasing, p.Limits.Sessions = 2, 1, 0, 1
 	script(t, p, func(w *World, _ []*machine) {

@@ -57,6 +57,7 @@ func (w *World) expectRightDate() {
 }
 
 func TestDeadlinesHoldAfterClocksAreCorrected(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []string{"none", "one by one", "all at once"} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			w.setClocks(20*time.Second, cast...)
@@ -101,6 +102,7 @@ func TestDeadlinesHoldAfterClocksAreCorrected(t *testing.T) {
 }
 
 func TestClocksThatWereWrongDoNoLastingHarm(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ by, lasts time.Duration }{{year, 2 * time.Second}, {year, 20 * time.Second}, {-year, 20 * time.Second}} {
 		script(t, calmPlan(), func(w *World, cast []*machine) {
 			w.expect(w.runs(time.Second), "a command ran before")
@@ -137,6 +139,7 @@ func TestClocksThatWereWrongDoNoLastingHarm(t *testing.T) {
 
 // Nothing can say how long the cluster was down, so no deadline from before may hold good.
 func TestClocksSetBackDuringAPowerCutStretchNoDeadline(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.expect(w.runs(time.Second), "a command ran before")
 		for _, m := range cast {
@@ -165,6 +168,7 @@ func TestClocksSetBackDuringAPowerCutStretchNoDeadline(t *testing.T) {
 
 // The gateway stores a command offline, with a clock that is ahead, and then loses power for too long.
 func TestDeadlineStoredOfflineDoesNotTrustTheGatewaysClock(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {
 		d, edge := w.devices[0], w.edges[0]
 		w.expect(w.runs(time.Second), "a command ran before")
@@ -189,6 +193,7 @@ func TestDeadlineStoredOfflineDoesNotTrustTheGatewaysClock(t *testing.T) {
 
 // A replica that was frozen finds a pulse in its socket, from a peer that has since died.
 func TestCountThatWaitedLosesNoTimeAtAColdStart(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		waited, late := w.stopPastADeadline(cast)
 		for _, m := range cast {
@@ -203,6 +208,7 @@ func TestCountThatWaitedLosesNoTimeAtAColdStart(t *testing.T) {
 
 // Each of two replicas whose clocks are ahead hears only the other and the primary.
 func TestMinorityOfWallClocksDoesNotSetTheClockAtAColdStart(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(time.Second)
 		for _, m := range cast {
@@ -229,6 +235,7 @@ func TestMinorityOfWallClocksDoesNotSetTheClockAtAColdStart(t *testing.T) {
 
 // The wall clocks are corrected while the entry that follows their step is still on its way.
 func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Disk = 60 * ms
 	script(t, p, func(w *World, cast []*machine) {
@@ -248,6 +255,7 @@ func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
 }
 
 func TestTheDayOfAnUnknownOutageOutlastsAnotherOnceAnEdgeHasIt(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		e := w.edges[0]
 		restartAll := func(wallError time.Duration) {
@@ -274,6 +282,7 @@ func TestTheDayOfAnUnknownOutageOutlastsAnotherOnceAnEdgeHasIt(t *testing.T) {
 }
 
 func TestAFastOscillatorMakesNoRecordsTimeFall(t *testing.T) {
+	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.put()
 		cast[3].skew += 240 * ms // what it has gained so far

@@ -10,6 +10,7 @@ import (
 
 // Seeds draw tables too small to have a reserve.
 func TestHoldersShutOutNeitherAPriorityLeaseNorAGatewayThatYields(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Gateways, p.Holders, p.Limits.Sessions, p.Limits.Receipts = 1, 70, 64, 128
 	script(t, p, func(w *World, _ []*machine) {
@@ -28,6 +29,7 @@ func TestHoldersShutOutNeitherAPriorityLeaseNorAGatewayThatYields(t *testing.T) 
 
 // Random faults reach this about once in 800 seeds: the first of a visit's frames is lost while every slot is leased.
 func TestVisitWithoutASlotOrItsFirstRequestOpensNothing(t *testing.T) {
+	t.Parallel()
 	p := calmPlan()
 	p.Limits.Sessions, p.Holders, p.Leasing = 1, 1, 0
 	script(t, p, func(w *World, _ []*machine) {
