@@ -42,18 +42,9 @@ type worker struct {
 	lost   bool          // that has ever happened
 }
 
-// addGroup starts another group, which shares only time and the crew with this one.
-func (w *World) addGroup(p plan) *World {
-	g := newWorld(w.rand, p, w.trace)
-	g.timeline, g.Paths, g.index = w.timeline, w.Paths, 1+len(w.others)
-	w.others = append(w.others, g)
-	g.start()
-	return g
-}
-
 // addCrew follows addGroup. It starts no worker.
 func (w *World) addCrew(shares int) *crew {
-	c := &crew{w: w, groups: append([]*World{w}, w.others...), shares: shares, newest: make([]*worker, max(shares, 1))}
+	c := &crew{w: w, groups: w.cluster.groups, shares: shares, newest: make([]*worker, max(shares, 1))}
 	for range c.newest {
 		c.taken = append(c.taken, make([]wire.Commit, len(c.groups)))
 	}

@@ -158,6 +158,7 @@ func (w *World) connect(client *process, id edge.Identity, receive func(wire.Fra
 }
 
 func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receive func(wire.Frame), closed func()) *connection {
+	e = e.door(&id)
 	c := &connection{w: w, edge: e, server: e.proc, client: client, receive: receive, closed: closed, name: id.Name, identity: id}
 	if e.proc.dead {
 		c.reset()
@@ -188,9 +189,12 @@ func (c *connection) greet(remindAt time.Duration) {
 	c.conn, refusal = core.Open(now, c.identity, edge.StreamTerms, c)
 	if refusal != nil {
 		c.reset()
-	} else {
-		c.Answer(core.Greeting(c.conn))
+		return
 	}
+	if c.identity.Role == edge.Consumer {
+		c.conn.ReadGroup(c.edge.group.Index) // a stream would bring its choice first
+	}
+	c.Answer(core.Greeting(c.conn))
 }
 
 // send passes a frame to the edge.

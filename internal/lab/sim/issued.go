@@ -13,6 +13,9 @@ import (
 // the cluster of it until that has been committed.
 func (f *follower) becomeLateGateway() {
 	w := f.w
+	if w.plan.Group.Several() {
+		return // a gateway may then follow only commands
+	}
 	f.identity.Role, f.identity.Follow, f.config.StretchBytes = edge.Gateway, []string{f.config.Prefix}, 0
 	f.busyUntil = w.plan.Length/2 + w.upTo(w.plan.Length)
 	command := broker.AppendFollow(nil, 0, broker.RegisterMark{Size: 1}, []broker.Follower{{Name: f.identity.Name, Issued: 1, Prefixes: f.identity.Follow}})

@@ -145,7 +145,7 @@ func (w *World) askAfterRestore(sure, shared wire.Commit) {
 		return
 	}
 	reader := edge.Identity{Name: "latecomer", Role: edge.Consumer, Speaks: wire.LatestFormat}
-	writer := edge.Identity{Name: "latecomer", Role: edge.Gateway, Speaks: wire.LatestFormat}
+	writer := edge.Identity{Name: w.gatewayName("latecomer"), Role: edge.Gateway, Speaks: wire.LatestFormat}
 	for _, e := range w.edges {
 		var d wire.Delivery
 		w.insist(e, reader, &wire.Fetch{ID: 1, After: lost}, func(f wire.Frame) bool {

@@ -56,7 +56,7 @@ type World struct {
 	mqtt         []*mqttClient
 	prober       *prober  // nil if there is no consumer
 	crew         *crew    // nil in most runs
-	others       []*World // the other groups, if this is the first
+	cluster      *cluster // all the groups
 	index        int      // among the groups
 	oracle       *oracle
 	backup       []*vfs.Mem // of every disk: see restore.go
@@ -83,6 +83,10 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	if moved || shared || grouped {
 		w.plan.UpgradeBy = 0
 	}
+	if grouped {
+		w.plan.joinCluster(0, pick(r, 2, 2, 3))
+		w.mqttClients = 0 // they follow "a/", which a gateway may not if other groups hold it too
+	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
@@ -93,11 +97,7 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 			w.addCrew(pick(r, 2, 3)).work()
 		}
 		if grouped {
-			p := drawPlan(r)
-			p.UpgradeBy, p.Length = 0, w.plan.Length
-			w.logf("plan of group 1 %+v", p)
-			g := w.addGroup(p)
-			g.self.after(300*ms, g.misbehave)
+			w.addOtherGroups()
 			w.addCrew(pick(r, 0, 2)).work()
 		}
 		w.self.after(300*ms, w.misbehave)
@@ -110,7 +110,7 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 
 func newWorld(r *rand.Rand, p plan, trace io.Writer) *World {
 	w := &World{timeline: new(timeline), plan: p, rand: r, trace: trace, Result: Result{Paths: map[string]int{}}}
-	w.self = &process{w: w}
+	w.self, w.cluster = &process{w: w}, &cluster{groups: []*World{w}}
 	w.oracle = newOracle(w)
 	return w
 }
@@ -222,19 +222,7 @@ func (w *World) await(limit time.Duration, lacking func() string) {
 }
 
 // finish heals everything, and requires that every write, consumer and replica finishes.
-func (w *World) finish() {
-	w.heal()
-	for _, g := range w.others {
-		g.heal()
-	}
-	w.finishGroup()
-	for _, g := range w.others {
-		g.finishGroup()
-	}
-	if w.crew != nil {
-		w.crew.finish()
-	}
-}
+func (w *World) finish() { w.cluster.finish() }
 
 func (w *World) finishGroup() {
 	checkComebacks := w.watchComebacks()
